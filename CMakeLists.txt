@@ -1,0 +1,23 @@
+cmake_minimum_required(VERSION 3.25)
+project(tracksplit VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+
+include(CTest)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt tools/*/CMakeLists.txt)
+if(BUILD_TESTING)
+  file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
+endif()
+foreach(list_file IN LISTS component_lists test_lists)
+  cmake_path(GET list_file PARENT_PATH directory)
+  add_subdirectory(${directory})
+endforeach()

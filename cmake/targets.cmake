@@ -1,0 +1,20 @@
+# Builds every source file of the current directory as tracksplit_<name>; further arguments are its dependencies.
+function(add_component name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  if(sources)
+    add_library(tracksplit_${name} STATIC ${sources})
+    target_link_libraries(tracksplit_${name} PUBLIC ${ARGN})
+  else()
+    add_library(tracksplit_${name} INTERFACE)
+    target_link_libraries(tracksplit_${name} INTERFACE ${ARGN})
+  endif()
+endfunction()
+
+# Builds every source file of the current directory as the GoogleTest program <name>_test.
+function(add_component_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
+endfunction()

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "net/runtime.h"
+#include "protocol/client_messages.h"
+
+namespace tracksplit {
+
+struct PublisherOptions {
+  /// Ingest addresses as "host:port", tried in order.
+  std::vector<std::string> addresses;
+  ChannelRequest channel;
+  std::string token;
+  /// publish() refuses units beyond this many unacknowledged payload bytes.
+  size_t max_buffered_size = 64 * 1024 * 1024;
+};
+
+enum class UnitOutcome : uint8_t {
+  /// Synced on two nodes; it appears exactly once in each output.
+  acknowledged,
+  /// It appears in no output.
+  rejected,
+  /// Sent to an incarnation that lost its quorum; it is not resent.
+  unknown,
+};
+
+/// Publishes one channel. It reconnects by itself and resends from the last acknowledgement.
+class Publisher {
+ public:
+  /// Each handler is optional.
+  struct Handlers {
+    /// After every accepted connection.
+    std::function<void(ChannelId incarnation, const std::string& address)> on_accepted;
+    /// Once per published unit, in sequence order per source. `reason` is set for a rejection by the cluster.
+    std::function<void(const Unit& unit, UnitOutcome outcome, std::optional<RejectReason> reason)> on_outcome;
+    /// The last callback: without an error once the end of the stream is durable, or with a final refusal.
+    std::function<void(std::optional<Error>)> on_finished;
+  };
+
+  Publisher(Runtime& runtime, PublisherOptions options, Handlers handlers);
+  ~Publisher();
+
+  /// Queues `unit`, filling in its sequence (from 0 per source) and checksum. Returns false, and consumes no
+  /// sequence number, if the buffer is full.
+  [[nodiscard]] bool publish(Unit unit);
+  /// Ends the stream after the queued units.
+  void finish();
+  /// Drops the connection and reconnects after `delay`.
+  void reconnect_after(Duration delay);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "net/runtime.h"
+#include "protocol/client_messages.h"
+
+namespace tracksplit {
+
+struct ViewerOptions {
+  /// Edge addresses as "host:port", tried in order.
+  std::vector<std::string> addresses;
+  std::string channel;
+  std::string language;
+  std::string token;
+  /// Empty starts at the latest keyframe.
+  std::optional<Cursor> cursor;
+  bool pin_incarnation = false;
+  /// Keeps retrying while the channel does not exist yet.
+  bool wait_for_channel = false;
+};
+
+/// Watches one output. It reconnects by itself and resumes at its cursor, so each bundle arrives once.
+class Viewer {
+ public:
+  /// Each handler is optional.
+  struct Handlers {
+    /// After every WatchAccepted. A new incarnation is a discontinuity.
+    std::function<void(const WatchAccepted& accepted, const std::string& address)> on_accepted;
+    /// Payload checksums are left to the application.
+    std::function<void(const Bundle& bundle)> on_bundle;
+    /// An accepted connection was lost or a request was refused; the viewer tries again.
+    std::function<void(const Error& cause)> on_interrupted;
+    /// The last callback: without an error at the end of the stream, or with a final refusal.
+    std::function<void(std::optional<Error>)> on_finished;
+  };
+
+  Viewer(Runtime& runtime, ViewerOptions options, Handlers handlers);
+  ~Viewer();
+
+  /// Applies backpressure to the edge, which disconnects a viewer that falls too far behind.
+  void set_reading_paused(bool is_paused);
+  std::optional<Cursor> get_cursor() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/identifiers.h"
+#include "core/unit.h"
+
+namespace tracksplit {
+
+enum class MediaFormat : uint8_t {
+  synthetic = 0,
+  /// H.264 in Annex B with parameter sets before every keyframe; AAC in ADTS.
+  h264_aac = 1,
+};
+
+/// What a publisher declares about one source. Admission reserves capacity from it.
+struct SourceRate {
+  /// Nominal time between units; zero if the channel has no such source.
+  Duration unit_interval{};
+  uint32_t kbps = 0;
+
+  bool is_present() const { return unit_interval > 0us; }
+  bool operator==(const SourceRate&) const = default;
+};
+
+/// What a publisher asks for. The coordinator expands it into a ChannelConfig.
+struct ChannelRequest {
+  std::string name;
+  /// A pipeline of the cluster configuration; empty selects the default for `format`.
+  std::string pipeline;
+  MediaFormat format = MediaFormat::synthetic;
+  /// Empty selects the pipeline's languages.
+  std::vector<std::string> languages;
+  PerSource<SourceRate> rates;
+  /// Zero releases each bundle at once.
+  Duration playout_delay{};
+
+  bool operator==(const ChannelRequest&) const = default;
+};
+
+struct StageConfig {
+  /// Selects the implementation on the processor.
+  std::string kind;
+  /// A JSON object that only the implementation interprets.
+  std::string parameters;
+  Duration cpu_per_unit{};
+  /// The longest time that a healthy processor needs for one unit, jitter and bursts included.
+  Duration max_latency{};
+  /// Public viewers never receive this stage's unprocessed input.
+  bool privacy = false;
+
+  bool operator==(const StageConfig&) const = default;
+};
+
+inline constexpr size_t max_track_count = 32;
+inline constexpr size_t max_output_count = 16;
+/// The longest chain of stages from a source to an output.
+inline constexpr size_t max_stage_depth = 4;
+
+struct TrackConfig {
+  std::string name;
+  /// Also selects the processor pool.
+  Source source = Source::video;
+  /// An earlier track of the same source, or empty to read the source. Always empty for video.
+  std::optional<TrackIndex> input;
+  StageConfig stage;
+  /// Reserved processor time, in millionths of a core.
+  uint64_t cost_microcores = 0;
+
+  bool operator==(const TrackConfig&) const = default;
+};
+
+/// One language version. Its video is ChannelConfig::tracks[video_track].
+struct OutputConfig {
+  std::string language;
+  TrackIndex audio_track = 0;
+  std::optional<TrackIndex> caption_track;
+
+  bool operator==(const OutputConfig&) const = default;
+};
+
+/// Every channel has exactly one video track, shared by all outputs.
+inline constexpr TrackIndex video_track = 0;
+
+/// Immutable for the life of an incarnation.
+struct ChannelConfig {
+  ChannelRequest request;
+  std::vector<TrackConfig> tracks;
+  std::vector<OutputConfig> outputs;
+  Duration retention = 60s;
+
+  bool operator==(const ChannelConfig&) const = default;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "protocol/client_messages.h"
+#include "protocol/directory_entries.h"
+
+namespace tracksplit {
+
+class Link;
+
+/// A node's view of the cluster and its line to the coordinator. The view never goes back in time while the
+/// process runs, and stays usable while no coordinator is reachable.
+class Directory {
+ public:
+  /// Handlers run after the view has changed, and never inside a call.
+  struct Handlers {
+    /// The node was added, changed or removed.
+    std::function<void(NodeId)> on_node_change;
+    /// The channel was added, changed or removed.
+    std::function<void(ChannelId)> on_channel_change;
+    /// Polled about once per second.
+    std::function<NodeLoad()> get_load;
+  };
+  /// Receives the live incarnation, whose entry is in the view by then, or the refusal.
+  using OpenHandler = std::function<void(std::variant<ChannelId, Error>)>;
+
+  virtual ~Directory() = default;
+
+  /// Registers `self` and starts following the directory.
+  virtual void start(const NodeEntry& self, Handlers handlers) = 0;
+  virtual NodeId get_self_id() const = 0;
+
+  virtual const std::map<NodeId, NodeEntry>& get_nodes() const = 0;
+  virtual const std::map<ChannelId, ChannelEntry>& get_channels() const = 0;
+  /// Returns the latest incarnation of `name`, or null.
+  virtual const ChannelEntry* find_channel_by_name(const std::string& name) const = 0;
+  /// True only if the view proves that `channel` existed and that the coordinator has removed it.
+  virtual bool is_channel_removed(ChannelId channel) const = 0;
+
+  /// Admits the channel, or returns its live incarnation unless that is `lost_incarnation`. `on_open` always
+  /// runs once, with `unavailable` if no coordinator answers in time.
+  virtual void open_channel(const ChannelRequest& request, ChannelId lost_incarnation,
+                            OpenHandler on_open) = 0;
+  /// Keeps `report` current at the coordinator, across reconnects, until withdraw_report.
+  virtual void report_channel(const ChannelReport& report) = 0;
+  virtual void withdraw_report(ChannelId channel) = 0;
+  /// Asks the coordinator to mark this node as draining.
+  virtual void announce_drain() = 0;
+
+  /// Mergers pass on each frame that they do not know, so that nodes can fetch this view while no coordinator
+  /// is reachable. Returns false if the frame is not a directory request.
+  virtual bool serve_cached_view(Link& link, const Frame& frame) = 0;
+
+  const NodeEntry* find_node(NodeId id) const {
+    const auto found = get_nodes().find(id);
+    return found == get_nodes().end() ? nullptr : &found->second;
+  }
+  const ChannelEntry* find_channel(ChannelId id) const {
+    const auto found = get_channels().find(id);
+    return found == get_channels().end() ? nullptr : &found->second;
+  }
+};
+
+}  // namespace tracksplit

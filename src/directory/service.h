@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+namespace tracksplit {
+
+/// What every role needs to know about its own node.
+struct NodeOptions {
+  std::string name;
+  std::string zone;
+  /// "host:port" of the peer port; port 0 picks a free one.
+  std::string listen_address = "127.0.0.1:0";
+  /// The host that other nodes and clients dial; empty uses the bound host.
+  std::string advertised_host;
+
+  std::string get_advertised_address(const std::string& bound_address) const {
+    if (advertised_host.empty()) return bound_address;
+    return advertised_host + bound_address.substr(bound_address.rfind(':'));
+  }
+};
+
+/// A running role. It serves from construction to destruction.
+class Service {
+ public:
+  virtual ~Service() = default;
+  /// Moves this node's work elsewhere, then calls `on_drained` once.
+  virtual void drain(std::function<void()> on_drained) = 0;
+};
+
+}  // namespace tracksplit

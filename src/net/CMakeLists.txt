@@ -1,0 +1,1 @@
+add_component(net tracksplit_protocol)

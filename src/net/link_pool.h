@@ -1,0 +1,88 @@
+#pragma once
+
+#include "net/runtime.h"
+#include "protocol/link_messages.h"
+
+namespace tracksplit {
+
+/// Never reused within a LinkPool. A dialed link keeps its id across reconnects.
+enum class LinkId : uint64_t { none = 0 };
+
+/// A connection between two nodes, with identification, heartbeats and failure detection.
+class Link {
+ public:
+  LinkId get_id() const { return id_; }
+  NodeId get_peer() const { return peer_.node; }
+  Role get_peer_role() const { return peer_.role; }
+  bool is_dialed() const { return is_dialed_; }
+  /// The peer has identified itself and is not silent.
+  bool is_up() const { return is_up_; }
+
+  /// Dropped if the link has no connection. Queued in order while the peer is merely silent.
+  template <class Message>
+  void send(const Message& message) {
+    if (connection_ == nullptr) return;
+    connection_->send(message);
+    has_sent_ = true;
+  }
+  size_t get_queued_size() const { return connection_ == nullptr ? 0 : connection_->get_queued_size(); }
+
+ protected:
+  LinkId id_ = LinkId::none;
+  Hello peer_;
+  bool is_dialed_ = false;
+  bool is_up_ = false;
+  bool has_sent_ = false;
+  std::unique_ptr<Connection> connection_;
+};
+
+enum class LinkLoss : uint8_t {
+  /// Nothing has arrived for silence_timeout. No message is lost unless `closed` follows.
+  silent,
+  /// Messages may be lost, and the peer drops its state for this link. An accepted link is destroyed after
+  /// the callback; a dialed one reconnects.
+  closed,
+};
+
+struct LinkOptions {
+  Duration heartbeat_interval = 50ms;
+  Duration silence_timeout = 250ms;
+  /// A connection that stays silent for this long is closed.
+  Duration close_timeout = 5s;
+};
+
+/// All links of one node.
+class LinkPool {
+ public:
+  /// Handlers never run inside a call to the pool or to a link.
+  struct Handlers {
+    /// Frames arrive only while the link is up.
+    std::function<void(Link&, const Frame&)> on_frame;
+    /// After the peer's Hello, and again when a silence ends.
+    std::function<void(Link&)> on_up;
+    /// Only for a link that has been up since it last closed. `closed` may follow `silent`.
+    std::function<void(Link&, LinkLoss)> on_down;
+    /// Returns the JSON for a StatusReply.
+    std::function<std::string(const StatusRequest&)> on_status;
+  };
+
+  LinkPool(Runtime& runtime, Hello self, Handlers handlers, LinkOptions options = {});
+  ~LinkPool();
+
+  /// Accepts links and status requests; returns the bound address.
+  std::string listen(const std::string& address);
+  /// Keeps a link to `peer` until hang_up, reconnecting with backoff. Idempotent; a new `address` replaces
+  /// the old one. A node with another id at that address counts as unreachable, unless `peer` is none.
+  Link& dial(NodeId peer, const std::string& address);
+  /// Closes and destroys a link without a callback.
+  void hang_up(LinkId id);
+
+  Link* find(LinkId id);
+  Link* find_dialed(NodeId peer);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit

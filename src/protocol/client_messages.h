@@ -1,0 +1,168 @@
+#pragma once
+
+// The public protocol of publishers and viewers, specified in docs/protocol.md.
+
+#include "core/bundle.h"
+#include "protocol/frame.h"
+
+namespace tracksplit {
+
+enum class ErrorCode : uint16_t {
+  malformed_message = 1,
+  unsupported_version = 2,
+  message_too_large = 3,
+  bad_checksum = 4,
+  timestamp_regression = 5,
+  sequence_gap = 6,
+  invalid_request = 7,
+  unauthorized = 8,
+  /// Admission refused the channel or the viewer; the message names the exhausted resource.
+  capacity_exhausted = 9,
+  /// This node cannot serve now. The client continues at `redirect` or another address.
+  unavailable = 10,
+  unknown_channel = 11,
+  unknown_language = 12,
+  /// A newer publisher took the channel over.
+  replaced = 13,
+  /// The incarnation has ended and accepts no more units.
+  channel_ended = 14,
+  /// The incarnation has had no quorum for too long; the publisher continues on a new one.
+  incarnation_lost = 15,
+  cursor_expired = 16,
+  too_slow = 17,
+};
+
+/// The last message before a server closes a connection.
+struct Error {
+  static constexpr MessageType type = 1;
+  ErrorCode code = ErrorCode::malformed_message;
+  std::string message;
+  Duration retry_after{};
+  /// "host:port", or empty.
+  std::string redirect;
+};
+
+/// Sent on an otherwise idle connection, so that silence means failure.
+struct Heartbeat {
+  static constexpr MessageType type = 2;
+};
+
+struct PublisherSession {
+  /// Random and nonzero; constant across reconnects. A different value takes the channel over.
+  uint64_t id = 0;
+  /// Increases with each connection of the session, which fences the earlier ones.
+  uint32_t attempt = 0;
+  /// The incarnation that accepted this session before, or none.
+  ChannelId resumed_incarnation = ChannelId::none;
+  /// The sequence numbers at which the session starts, if the incarnation does not know it yet.
+  PerSource<uint64_t> first_sequence;
+  /// The offset to continue with when a session moves to a new incarnation; otherwise zero.
+  Duration timestamp_offset{};
+};
+
+struct PublishRequest {
+  static constexpr MessageType type = 10;
+  ChannelRequest channel;
+  std::string token;
+  PublisherSession session;
+  /// The incarnation for which the publisher received incarnation_lost, or none.
+  ChannelId lost_incarnation = ChannelId::none;
+};
+
+enum class RejectReason : uint8_t {
+  /// The output has already passed the unit's timestamp.
+  late = 1,
+  /// A delta frame whose reference frames were never accepted.
+  missing_keyframe = 2,
+  /// An isolated timestamp far in the future.
+  timestamp_jump = 3,
+  /// The group of pictures exceeds its frame or byte limit.
+  keyframe_interval_too_long = 4,
+};
+
+/// Units in [first_sequence, end_sequence) that are not acknowledged and never appear in an output.
+struct RejectedRange {
+  Source source = Source::video;
+  RejectReason reason = RejectReason::late;
+  uint64_t first_sequence = 0;
+  uint64_t end_sequence = 0;
+
+  bool operator==(const RejectedRange&) const = default;
+};
+
+/// Every unit below `next_sequence` is synced on two nodes, unless this or an earlier message of the
+/// connection lists it as rejected. Ranges may be repeated.
+struct PublishProgress {
+  PerSource<uint64_t> next_sequence;
+  std::vector<RejectedRange> rejected;
+  /// What the cluster adds to this session's timestamps, so that the channel's timeline never goes back.
+  Duration timestamp_offset{};
+  /// The end of the stream is durable too.
+  bool is_ended = false;
+};
+
+/// The publisher sends or resends from `progress.next_sequence`.
+struct PublishAccepted {
+  static constexpr MessageType type = 11;
+  ChannelId incarnation = ChannelId::none;
+  PublishProgress progress;
+};
+
+struct PublishUnit {
+  static constexpr MessageType type = 12;
+  Unit unit;
+};
+
+struct PublishAck {
+  static constexpr MessageType type = 13;
+  PublishProgress progress;
+};
+
+/// Follows the last unit.
+struct PublishEnd {
+  static constexpr MessageType type = 14;
+};
+
+struct Cursor {
+  ChannelId incarnation = ChannelId::none;
+  BundleIndex next_bundle = 0;
+
+  bool operator==(const Cursor&) const = default;
+};
+
+struct WatchRequest {
+  static constexpr MessageType type = 20;
+  std::string channel;
+  std::string language;
+  std::string token;
+  /// Empty starts at the latest keyframe. Incarnation none selects the current one.
+  std::optional<Cursor> cursor;
+  /// Reads the cursor's incarnation to its end, even if a newer one has replaced it.
+  bool pin_incarnation = false;
+  /// Redirects followed since the last accepted request; edges stop redirecting when it is high.
+  uint8_t redirect_count = 0;
+};
+
+/// Bundles follow from `cursor` on. A change of incarnation, here or in a later WatchAccepted on the same
+/// connection, is an explicit discontinuity.
+struct WatchAccepted {
+  static constexpr MessageType type = 21;
+  Cursor cursor;
+  MediaFormat format = MediaFormat::synthetic;
+};
+
+struct Bundle {
+  static constexpr MessageType type = 22;
+  BundleIndex index = 0;
+  BundleAudio audio;
+  BundleVideo video;
+
+  bool operator==(const Bundle&) const = default;
+};
+
+/// The viewer has received the last bundle of the stream.
+struct WatchEnded {
+  static constexpr MessageType type = 23;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,92 @@
+#pragma once
+
+// The cluster directory: the desired state that the coordinator publishes and the other roles act on.
+
+#include "core/channel_config.h"
+#include "protocol/link_messages.h"
+
+namespace tracksplit {
+
+enum class NodeState : uint8_t {
+  up,
+  /// Being removed on purpose: it keeps working until its work has moved.
+  draining,
+  /// Not heard from by the coordinator. A hint only: each node judges its own links.
+  down,
+  /// Its disk is gone for good: it was replaced by an empty one, or declared lost. Never reverts.
+  lost,
+};
+
+struct NodeEntry {
+  NodeId id = NodeId::none;
+  Role role = Role::coordinator;
+  NodeState state = NodeState::up;
+  std::string name;
+  std::string zone;
+  /// "host:port" for other nodes.
+  std::string peer_address;
+  /// "host:port" for publishers or viewers; empty for other roles.
+  std::string client_address;
+  /// Processors: work threads, in millionths of a core.
+  uint64_t capacity_microcores = 0;
+  /// Processors: tracks; mergers: replicas; edges: viewers. Zero is unlimited.
+  uint32_t max_item_count = 0;
+  /// Mergers: the bandwidth of units and results that the node can log. Zero is unlimited.
+  uint64_t max_kbps = 0;
+  /// Mergers: disk space for the log. Zero is unlimited.
+  uint64_t max_disk_bytes = 0;
+
+  bool operator==(const NodeEntry&) const = default;
+};
+
+enum class ChannelState : uint8_t {
+  /// The listed mergers create the log. The placement does not change in this state.
+  starting,
+  live,
+  /// The leader must end the stream: an operator stopped it, or a newer incarnation replaced it.
+  stopping,
+  /// All output is in the log. The entry is removed after the retention time.
+  ended,
+};
+
+struct ChannelEntry {
+  ChannelId id = ChannelId::none;
+  std::string name;
+  ChannelState state = ChannelState::starting;
+  /// Increases with each change of `replicas` or `retiring`.
+  uint32_t placement_version = 0;
+  /// The desired voters. The first is the preferred leader.
+  std::vector<NodeId> replicas;
+  /// Former members that keep their data until the leader reports `replicas` as the committed membership.
+  std::vector<NodeId> retiring;
+  /// Present at least for the mergers in `replicas` when the entry comes from a coordinator.
+  std::optional<ChannelConfig> config;
+
+  bool operator==(const ChannelEntry&) const = default;
+};
+
+/// A channel leader's account of its channel, from which the coordinator advances the entry.
+struct ChannelReport {
+  ChannelId channel = ChannelId::none;
+  Term term = 0;
+  /// The placement version whose `replicas` are the committed membership.
+  uint32_t settled_placement_version = 0;
+  /// Every track has had a lease accepted, which completes admission.
+  bool is_started = false;
+  /// While starting: the pool in which no processor accepts a track.
+  std::optional<Source> exhausted_pool;
+  /// The end of the stream and all decisions are committed.
+  bool is_ended = false;
+
+  bool operator==(const ChannelReport&) const = default;
+};
+
+/// Measured load, for admission and steering.
+struct NodeLoad {
+  /// Tracks, led channels or clients, by role.
+  uint32_t item_count = 0;
+  /// Utilization of the node's scarcest resource, from 0 to 1.
+  float pressure = 0;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,31 @@
+#pragma once
+
+// Messages that every node's peer port understands.
+
+#include "core/identifiers.h"
+#include "protocol/frame.h"
+
+namespace tracksplit {
+
+enum class Role : uint8_t { coordinator, ingest, merger, video_processor, audio_processor, edge };
+
+/// The first message in each direction of a link between nodes.
+struct Hello {
+  static constexpr MessageType type = 100;
+  NodeId node = NodeId::none;
+  Role role = Role::coordinator;
+};
+
+/// Sent instead of Hello by a tool that wants one StatusReply.
+struct StatusRequest {
+  static constexpr MessageType type = 101;
+  /// Adds per-channel detail: for the channel of this name, or for all if it is "*".
+  std::string channel;
+};
+
+struct StatusReply {
+  static constexpr MessageType type = 102;
+  std::string json;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,114 @@
+#pragma once
+
+// The records of a channel log. Every output is a deterministic function of them.
+
+#include <variant>
+
+#include "protocol/client_messages.h"
+
+namespace tracksplit {
+
+/// The first entry of every term. It ends all leases of earlier terms.
+struct TermStartRecord {
+  NodeId leader = NodeId::none;
+};
+
+/// In force from the moment that it is appended.
+struct Membership {
+  std::vector<NodeId> voters;
+  /// The previous voters during a change; a quorum then needs a majority of both sets.
+  std::vector<NodeId> outgoing_voters;
+  std::vector<NodeId> learners;
+  /// The ChannelEntry::placement_version that this membership follows.
+  uint32_t placement_version = 0;
+
+  bool operator==(const Membership&) const = default;
+};
+
+/// Lets a reader rebuild the channel from the entries at and after `replay_from`.
+struct CheckpointRecord {
+  LogIndex replay_from = 0;
+  /// No output has released this bundle yet.
+  BundleIndex next_bundle = 0;
+  /// An encoded ChannelSnapshot.
+  Bytes snapshot;
+};
+
+struct SessionRecord {
+  uint64_t session_id = 0;
+  PerSource<uint64_t> first_sequence;
+};
+
+/// Precedes the first unit of a session; that session's units are logged with the offset applied.
+struct TimestampOffsetRecord {
+  Duration offset{};
+};
+
+struct UnitRecord {
+  Position position = 0;
+  Unit unit;
+};
+
+/// Consumes the next sequence number of `source` without output.
+struct RejectionRecord {
+  Source source = Source::video;
+  RejectReason reason = RejectReason::late;
+};
+
+/// No further unit of `source` has a timestamp below `until`.
+struct GapRecord {
+  Source source = Source::video;
+  SourceTime until;
+};
+
+struct GrantRecord {
+  TrackIndex track = 0;
+  Epoch epoch;
+  NodeId processor = NodeId::none;
+  Position first_position = 0;
+};
+
+/// The one outcome of a unit on a track. A fallback has the zero epoch and no payload, and ends the lease.
+struct DecisionRecord {
+  TrackIndex track = 0;
+  FallbackReason fallback_reason = FallbackReason::none;
+  uint8_t flags = 0;
+  uint32_t checksum = 0;
+  Position position = 0;
+  Epoch epoch;
+  Bytes payload;
+};
+
+struct EndRecord {};
+
+/// The order of alternatives is part of the stored format: add new ones at the end.
+using Record =
+    std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord, TimestampOffsetRecord,
+                 UnitRecord, RejectionRecord, GapRecord, GrantRecord, DecisionRecord, EndRecord>;
+
+struct LogEntry {
+  Term term = 0;
+  Record record;
+
+  /// Structural entries are indexed in memory for the whole retained log.
+  bool is_structural() const {
+    return std::holds_alternative<TermStartRecord>(record) || std::holds_alternative<Membership>(record) ||
+           std::holds_alternative<CheckpointRecord>(record);
+  }
+};
+
+/// Identifies an entry. A greater value at the end of a log means a more current log.
+struct EntryId {
+  Term term = 0;
+  LogIndex index = 0;
+
+  auto operator<=>(const EntryId&) const = default;
+};
+
+/// What remains of the entries that retention has removed.
+struct LogBase {
+  EntryId last_removed;
+  Membership membership;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,127 @@
+#pragma once
+
+// Messages between a merger and the ingests and edges that dial it.
+
+#include "protocol/client_messages.h"
+
+namespace tracksplit {
+
+/// Asks for a LeaderNotice now, if a leader is known, and at every change until the link closes. The merger
+/// keeps the request even if it holds no replica of the channel yet.
+struct WatchLeader {
+  static constexpr MessageType type = 300;
+  ChannelId channel = ChannelId::none;
+};
+
+struct UnwatchLeader {
+  static constexpr MessageType type = 301;
+  ChannelId channel = ChannelId::none;
+};
+
+/// The notice with the highest term wins. A leader accepts requests as soon as any node announces it.
+struct LeaderNotice {
+  static constexpr MessageType type = 302;
+  ChannelId channel = ChannelId::none;
+  Term term = 0;
+  NodeId leader = NodeId::none;
+};
+
+/// Names one input stream or subscription. The dialing node picks a fresh `serial` for each, so that late
+/// messages of an earlier one are recognized. All streams of a link end when it closes.
+struct StreamKey {
+  ChannelId channel = ChannelId::none;
+  uint64_t serial = 0;
+
+  bool operator==(const StreamKey&) const = default;
+};
+
+/// Ends a stream, in either direction. Code `unavailable` from a merger means that it does not lead the
+/// channel: the stream is opened again after the next LeaderNotice or a short delay.
+struct CloseStream {
+  static constexpr MessageType type = 303;
+  StreamKey stream;
+  Error error;
+};
+
+/// An ingest keeps at most this many unacknowledged units, and bytes beyond one unit, on an input stream.
+inline constexpr size_t input_window_unit_count = 512;
+inline constexpr size_t input_window_size = 8 * 1024 * 1024;
+
+/// Answered by InputProgress once the session is committed. Units may follow without waiting for it;
+/// duplicates are dropped by sequence.
+struct OpenInput {
+  static constexpr MessageType type = 310;
+  StreamKey stream;
+  PublisherSession session;
+};
+
+struct InputUnit {
+  static constexpr MessageType type = 311;
+  StreamKey stream;
+  Unit unit;
+};
+
+struct EndInput {
+  static constexpr MessageType type = 312;
+  StreamKey stream;
+};
+
+struct InputProgress {
+  static constexpr MessageType type = 313;
+  StreamKey stream;
+  PublishProgress progress;
+};
+
+/// Subscribes to all outputs of a channel. A link may hold several subscriptions to one channel.
+struct Subscribe {
+  static constexpr MessageType type = 320;
+  StreamKey stream;
+  /// Empty starts at the latest join point.
+  std::optional<BundleIndex> first_bundle;
+};
+
+struct SubscribeAccepted {
+  static constexpr MessageType type = 321;
+  StreamKey stream;
+  BundleIndex first_bundle = 0;
+  MediaFormat format = MediaFormat::synthetic;
+  /// In the order of AudioPart::output_index.
+  std::vector<std::string> languages;
+};
+
+/// Sent once per bundle, in order, before the bundle's first AudioPart.
+template <class Body>
+struct VideoPartOf {
+  static constexpr MessageType type = 322;
+  StreamKey stream;
+  BundleIndex index = 0;
+  /// A decoder can start here.
+  bool is_join_point = false;
+  /// The frames are the raw input of a privacy stage.
+  bool is_private = false;
+  /// How long the edge holds the bundle to reach the channel's playout delay.
+  Duration hold_time{};
+  Body body;
+};
+using VideoPart = VideoPartOf<BundleVideo>;
+using EncodedVideoPart = VideoPartOf<EncodedTail>;
+
+/// Releases one bundle of one output. In order per output; outputs advance independently.
+template <class Body>
+struct AudioPartOf {
+  static constexpr MessageType type = 323;
+  StreamKey stream;
+  BundleIndex index = 0;
+  uint8_t output_index = 0;
+  Body body;
+};
+using AudioPart = AudioPartOf<BundleAudio>;
+using EncodedAudioPart = AudioPartOf<EncodedTail>;
+
+/// Every output has released its last bundle. Ends the subscription.
+struct OutputEnded {
+  static constexpr MessageType type = 324;
+  StreamKey stream;
+};
+
+}  // namespace tracksplit

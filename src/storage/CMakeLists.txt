@@ -1,0 +1,1 @@
+add_component(storage tracksplit_net)

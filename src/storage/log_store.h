@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "protocol/log_records.h"
+
+namespace tracksplit {
+
+/// Everything durable about a replica except its entries.
+struct ReplicaState {
+  Term term = 0;
+  NodeId voted_for = NodeId::none;
+  /// Entries up to base.last_removed.index may be deleted once this state is synced.
+  LogBase base;
+  /// The ChannelEntry::placement_version for which this node created the replica.
+  uint32_t created_placement_version = 0;
+};
+
+struct IndexedEntry {
+  LogIndex index = 0;
+  LogEntry entry;
+};
+
+/// A replica as found on disk. After a torn write or corruption it is an earlier state of that replica: its
+/// entries are always a contiguous range that follows the base.
+struct StoredReplica {
+  ChannelId channel = ChannelId::none;
+  ChannelConfig config;
+  ReplicaState state;
+  LogIndex last_index = 0;
+  /// The entries after the base for which is_structural() holds, in order.
+  std::vector<IndexedEntry> structural_entries;
+};
+
+/// Orders the writes of one store: a write is durable once get_synced_ticket() has reached its ticket.
+using WriteTicket = uint64_t;
+
+/// The durable logs of all replicas on a node. Calls never block; callbacks run on the caller's Runtime and
+/// never inside a call. Writes become durable in call order. A failed write or sync terminates the process.
+class LogStore {
+ public:
+  /// Receives consecutive entries from the requested index, or none if they are gone or unreadable.
+  using ReadHandler = std::function<void(std::vector<LogEntry>)>;
+
+  virtual ~LogStore() = default;
+
+  /// Returns the replicas that existed when the store was opened, all synced. Call it once.
+  virtual std::vector<StoredReplica> take_stored_replicas() = 0;
+
+  /// Creates the replica, or replaces it and discards all its entries.
+  virtual WriteTicket reset_replica(ChannelId channel, const ChannelConfig& config,
+                                    const ReplicaState& state) = 0;
+  virtual WriteTicket write_state(ChannelId channel, const ReplicaState& state) = 0;
+  /// Discards the entries at and after `first_index`, if any, and appends `entries` there.
+  virtual WriteTicket append(ChannelId channel, LogIndex first_index, std::span<const LogEntry> entries) = 0;
+  virtual void remove_replica(ChannelId channel) = 0;
+
+  /// Reads synced entries from `first_index`: at least one, and about `max_size` bytes at most. The result
+  /// reflects the log at the time of this call.
+  virtual void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadHandler on_read) = 0;
+
+  virtual WriteTicket get_synced_ticket() const = 0;
+  /// `on_synced` runs whenever get_synced_ticket() has advanced.
+  virtual void set_sync_handler(std::function<void()> on_synced) = 0;
+  /// True while the disk is nearly full or too many bytes await a sync. The caller then takes no new input.
+  virtual bool is_congested() const = 0;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,1 @@
+add_component_test(protocol tracksplit_protocol)
