@@ -1,0 +1,1 @@
+add_component(processor tracksplit_stage tracksplit_directory)

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "directory/directory.h"
+#include "directory/service.h"
+#include "net/runtime.h"
+#include "stage/work_executor.h"
+
+namespace tracksplit {
+
+struct ProcessorOptions {
+  NodeOptions node;
+  /// The source whose tracks this node processes.
+  Source pool = Source::video;
+  /// Zero is unlimited. The CPU capacity is the executor's core count.
+  uint32_t max_track_count = 0;
+  /// Searched in order for the program of a stage kind that is not built in.
+  std::vector<std::filesystem::path> stage_directories;
+  /// A drain ends after this time even if leases remain; their mergers then fail over.
+  Duration drain_timeout = 20s;
+};
+
+/// Runs the stages of the tracks that channel leaders lease to this node. It stores nothing.
+class Processor final : public Service {
+ public:
+  /// All three references must outlive the processor.
+  Processor(Runtime& runtime, Directory& directory, WorkExecutor& executor, ProcessorOptions options);
+  ~Processor() override;
+
+  void drain(std::function<void()> on_drained) override;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit

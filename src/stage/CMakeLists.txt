@@ -1,0 +1,1 @@
+add_component(stage tracksplit_protocol nlohmann_json::nlohmann_json)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+
+#include "core/time.h"
+
+namespace tracksplit {
+
+/// CPU work for a WorkExecutor. It is created and destroyed on the runtime's thread.
+class Task {
+ public:
+  virtual ~Task() = default;
+
+  /// Runs once, on any thread, concurrently with other tasks.
+  virtual void run() = 0;
+  /// Runs on the runtime's thread, `delay` after run() has returned.
+  virtual void complete() = 0;
+
+  /// The expected duration of run().
+  Duration cost{};
+  Duration delay{};
+  /// When tasks wait for a thread, the one with the earliest rank starts first.
+  Instant rank;
+};
+
+/// Runs tasks for one Runtime, and is called only on that runtime's thread. Destroying it discards the tasks
+/// that have not completed.
+class WorkExecutor {
+ public:
+  virtual ~WorkExecutor() = default;
+
+  /// Never completes `task` inside the call. The tasks of one loop iteration are handed over as one batch.
+  virtual void submit(std::unique_ptr<Task> task) = 0;
+  virtual uint32_t get_core_count() const = 0;
+  /// Recent share of time that the cores spent on tasks, from 0 to 1.
+  virtual float measure_utilization() = 0;
+};
+
+}  // namespace tracksplit
