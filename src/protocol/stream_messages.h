@@ -78,6 +78,8 @@ struct Subscribe {
   StreamKey stream;
   /// Empty starts at the latest join point.
   std::optional<BundleIndex> first_bundle;
+  /// The subscriber needs no bundle from this index on, and closes the stream when it has the earlier ones.
+  std::optional<BundleIndex> end_bundle;
 };
 
 struct SubscribeAccepted {
