@@ -1,0 +1,1 @@
+add_component(config tracksplit_net tomlplusplus::tomlplusplus)

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/time.h"
+#include "protocol/link_messages.h"
+
+namespace tracksplit {
+
+enum class FaultAction : uint8_t { kill, power_loss, wipe, rollback, pause, partition, slow, drain, add };
+
+enum class FaultSelector : uint8_t { random, busiest, leader, all };
+
+struct HolderSelector {
+  std::string channel;
+  /// Empty selects the channel's leading merger.
+  std::string track;
+};
+
+/// One [[faults]] entry of a scenario whose target is a node. Times count from FaultInjector::start.
+struct FaultSpec {
+  Duration at{};
+  FaultAction action = FaultAction::kill;
+  /// Empty with `zone_index` selects every node of the zone.
+  std::optional<Role> role;
+  int count = 1;
+  FaultSelector selector = FaultSelector::random;
+  std::optional<HolderSelector> holder_of;
+  std::optional<int> zone_index;
+  std::optional<Duration> duration;
+  std::optional<Duration> repeat_interval;
+  double factor = 10;
+  bool is_one_way = false;
+};
+
+}  // namespace tracksplit
