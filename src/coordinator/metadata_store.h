@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tracksplit {
+
+/// The key that elects and fences the active coordinator. Every transaction rewrites it.
+struct LeaderRecord {
+  /// Increases with each write; zero if the key has never been written.
+  int64_t revision = 0;
+  std::string value;
+};
+
+struct StoreWrite {
+  std::string key;
+  /// Empty deletes the key.
+  std::string value;
+};
+
+/// Applied atomically, and only if the leader record still has `expected_revision`.
+struct StoreTransaction {
+  int64_t expected_revision = 0;
+  std::string leader_value;
+  std::vector<StoreWrite> writes;
+};
+
+inline constexpr size_t max_transaction_write_count = 1000;
+
+struct StoreContents {
+  LeaderRecord leader;
+  /// In key order.
+  std::vector<StoreWrite> entries;
+};
+
+/// A linearizable key-value store. Each handler runs once, on the runtime's thread and never inside the call.
+/// It receives no value if the store did not answer in time; a transaction may then still take effect.
+class MetadataStore {
+ public:
+  using LeaderHandler = std::function<void(std::optional<LeaderRecord>)>;
+  using ContentsHandler = std::function<void(std::optional<StoreContents>)>;
+
+  virtual ~MetadataStore() = default;
+
+  virtual void read_leader(LeaderHandler on_done) = 0;
+  virtual void read_contents(ContentsHandler on_done) = 0;
+  /// `on_done` receives the leader record after the transaction, whether or not it was applied.
+  virtual void commit(StoreTransaction transaction, LeaderHandler on_done) = 0;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "core/channel_config.h"
+
+namespace tracksplit {
+
+/// One stage of a pipeline's graph.
+struct PipelineStage {
+  /// The track name; "<name>.<language>" for a stage that runs per language.
+  std::string name;
+  Source source = Source::audio;
+  /// The name of an earlier audio stage, or empty to read the source.
+  std::string input;
+  /// One track per language of the channel. Required if `input` runs per language.
+  bool is_per_language = false;
+  StageConfig config;
+};
+
+struct PipelineConfig {
+  std::string name;
+  /// The first pipeline of each format is the default for requests that name none.
+  MediaFormat format = MediaFormat::synthetic;
+  /// The languages of a request that lists none.
+  std::vector<std::string> languages{"es", "fr", "de", "ja"};
+  /// Exactly one video stage, and at least one audio stage.
+  std::vector<PipelineStage> stages;
+  /// The stage whose result is the audio of each output.
+  std::string audio_output = "translate";
+  /// The stage whose result is the captions of each output, or empty.
+  std::string caption_output = "captions";
+};
+
+/// The stages of the default graph: video; denoise -> captions; denoise -> translate.<language>.
+struct DefaultStages {
+  StageConfig video;
+  StageConfig denoise;
+  StageConfig captions;
+  StageConfig translate;
+};
+
+PipelineConfig make_default_pipeline(std::string name, MediaFormat format, const DefaultStages& stages);
+
+/// The default graph with the default synthetic work, named "synthetic".
+PipelineConfig make_synthetic_pipeline();
+
+/// Throws std::invalid_argument that names the defective stage or field.
+void validate_pipeline(const PipelineConfig& pipeline);
+
+/// Builds the tracks and outputs of a channel from valid `pipelines`. Throws std::invalid_argument that names
+/// the field of `request` that is invalid or exceeds its limit.
+ChannelConfig expand_request(const ChannelRequest& request, const std::vector<PipelineConfig>& pipelines,
+                             Duration retention);
+
+}  // namespace tracksplit

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+
+#include "directory/directory.h"
+#include "net/runtime.h"
+
+namespace tracksplit {
+
+struct DirectoryClientOptions {
+  /// The identity of this node's data directory.
+  NodeId self_id = NodeId::none;
+  /// "host:port" of each coordinator's peer port.
+  std::vector<std::string> coordinator_addresses;
+  /// The last value that an earlier process on this data directory passed to `store_cache`, or empty.
+  Bytes cache;
+  /// Must replace the stored cache atomically and durably before it returns. It is called when the node first
+  /// joins a cluster, and afterwards only when the set of mergers or their addresses change.
+  std::function<void(const Bytes&)> store_cache;
+};
+
+/// Follows the directory of the active coordinator: one snapshot, then deltas. While no coordinator is
+/// reachable it fetches newer views from mergers. It binds to the first cluster that it joins and ignores the
+/// directory of any other.
+///
+/// A processor's view holds only its own entry. Links to mergers identify themselves with a random id and
+/// Role::coordinator, so that they are never mistaken for the node's data links.
+class DirectoryClient final : public Directory {
+ public:
+  /// Throws std::runtime_error if `options.cache` is damaged or has an unknown format version.
+  DirectoryClient(Runtime& runtime, DirectoryClientOptions options);
+  ~DirectoryClient() override;
+
+  void start(const NodeEntry& self, Handlers handlers) override;
+  NodeId get_self_id() const override;
+  const std::map<NodeId, NodeEntry>& get_nodes() const override;
+  const std::map<ChannelId, ChannelEntry>& get_channels() const override;
+  const ChannelEntry* find_channel_by_name(const std::string& name) const override;
+  bool is_channel_removed(ChannelId channel) const override;
+  void open_channel(const ChannelRequest& request, ChannelId lost_incarnation, OpenHandler on_open) override;
+  void report_channel(const ChannelReport& report) override;
+  void withdraw_report(ChannelId channel) override;
+  void announce_drain() override;
+  bool serve_cached_view(Link& link, const Frame& frame) override;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit
