@@ -19,14 +19,14 @@ enum class UnitOutcome : uint8_t {
   acknowledged,
   /// It appears in no output.
   rejected,
-  /// Sent to an incarnation that lost its quorum; it is not resent.
+  /// Sent to an incarnation that lost its quorum, or before a final refusal; it is not resent.
   unknown,
 };
 
 /// Publishes one channel. It reconnects by itself and resends from the last acknowledgement.
 class Publisher {
  public:
-  /// Each handler is optional.
+  /// Each handler is optional, and may call or destroy the publisher.
   struct Handlers {
     /// After every accepted connection.
     std::function<void(ChannelId incarnation, const std::string& address)> on_accepted;
@@ -34,18 +34,22 @@ class Publisher {
     std::function<void(const Unit& unit, UnitOutcome outcome, std::optional<RejectReason> reason)> on_outcome;
     /// The last callback: without an error once the end of the stream is durable, or with a final refusal.
     std::function<void(std::optional<Error>)> on_finished;
+    /// A connection failed or was refused for now; the publisher tries again.
+    std::function<void(const Error& cause)> on_interrupted;
   };
 
   Publisher(Runtime& runtime, PublisherOptions options, Handlers handlers);
   ~Publisher();
 
   /// Queues `unit`, filling in its sequence (from 0 per source) and checksum. Returns false, and consumes no
-  /// sequence number, if the buffer is full.
+  /// sequence number, if the buffer is full or the stream has finished.
   [[nodiscard]] bool publish(Unit unit);
   /// Ends the stream after the queued units.
   void finish();
   /// Drops the connection and reconnects after `delay`.
   void reconnect_after(Duration delay);
+  /// Payload bytes of the units that have no outcome yet.
+  size_t get_buffered_size() const;
 
  private:
   class Impl;

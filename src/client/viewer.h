@@ -21,7 +21,7 @@ struct ViewerOptions {
 /// Watches one output. It reconnects by itself and resumes at its cursor, so each bundle arrives once.
 class Viewer {
  public:
-  /// Each handler is optional.
+  /// Each handler is optional, and may call or destroy the viewer.
   struct Handlers {
     /// After every WatchAccepted. A new incarnation is a discontinuity.
     std::function<void(const WatchAccepted& accepted, const std::string& address)> on_accepted;
@@ -31,6 +31,8 @@ class Viewer {
     std::function<void(const Error& cause)> on_interrupted;
     /// The last callback: without an error at the end of the stream, or with a final refusal.
     std::function<void(std::optional<Error>)> on_finished;
+    /// A connection failed before any answer; the viewer tries again.
+    std::function<void(const Error& cause)> on_unreachable;
   };
 
   Viewer(Runtime& runtime, ViewerOptions options, Handlers handlers);

@@ -1,0 +1,239 @@
+#include "client/publisher.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "client/reconnecting_connection.h"
+#include "client/unit_window.h"
+#include "core/checksum.h"
+
+namespace tracksplit {
+namespace {
+
+/// Keeps the connection of a silent source within the ingest's idle timeout.
+constexpr Duration heartbeat_interval = 5s;
+/// Bounds the buffer when payloads are tiny.
+constexpr size_t max_buffered_unit_count = size_t{1} << 18;
+
+}  // namespace
+
+class Publisher::Impl {
+ public:
+  Impl(Runtime& runtime, PublisherOptions options, Handlers handlers)
+      : options_(std::move(options)),
+        handlers_(std::make_shared<Handlers>(std::move(handlers))),
+        session_{.id = runtime.generate_random() | 1},
+        connection_(runtime, std::move(options_.addresses),
+                    {.on_open = [this] { send_request(); },
+                     .on_frame = [this](const Frame& frame) { handle_frame(frame); },
+                     .on_loss = [this](const Error& cause, bool) { handle_loss(cause); }}),
+        heartbeat_timer_(runtime, heartbeat_interval, [this] { connection_.send(Heartbeat{}); }) {}
+
+  bool publish(Unit unit) {
+    if (is_end_requested_ || is_finished_ || window_.size() >= max_buffered_unit_count ||
+        window_.get_payload_size() + unit.payload.size() > options_.max_buffered_size) {
+      return false;
+    }
+    unit.sequence = next_sequence_[unit.source]++;
+    unit.checksum = compute_checksum(unit.payload);
+    if (is_streaming_) send_unit(unit);
+    window_.push(std::move(unit));
+    return true;
+  }
+
+  void request_end() {
+    if (!std::exchange(is_end_requested_, true) && is_streaming_) connection_.send(PublishEnd{});
+  }
+
+  void reconnect_after(Duration delay) {
+    if (is_finished_) return;
+    is_streaming_ = false;
+    connection_.reconnect_after(delay);
+  }
+
+  size_t get_buffered_size() const { return window_.get_payload_size(); }
+
+ private:
+  struct Outcome {
+    Unit unit;
+    UnitOutcome outcome = UnitOutcome::acknowledged;
+    std::optional<RejectReason> reason;
+  };
+
+  /// The callbacks that one event causes. They run after all state has changed, so a handler may call or
+  /// destroy the publisher.
+  struct Notifications {
+    std::optional<std::string> accepted_address;
+    std::vector<Outcome> outcomes;
+    std::optional<Error> interruption;
+    bool is_finished = false;
+    std::optional<Error> final_error;
+  };
+
+  void send_request() {
+    ++session_.attempt;
+    connection_.send(PublishRequest{.channel = options_.channel,
+                                    .token = options_.token,
+                                    .session = session_,
+                                    .lost_incarnation = lost_incarnation_});
+  }
+
+  void send_unit(const Unit& unit) {
+    connection_.send(PublishUnit{unit});
+    first_unsent_sequence_[unit.source] = unit.sequence + 1;
+  }
+
+  void handle_frame(const Frame& frame) {
+    dispatch_frame<PublishAck, PublishAccepted>(frame, [this](const auto& message) { handle(message); });
+    notify();
+  }
+
+  void handle(const PublishAck& ack) {
+    if (!is_streaming_) throw ProtocolError("received PublishAck before PublishAccepted");
+    apply_progress(ack.progress);
+  }
+
+  void handle(const PublishAccepted& accepted) {
+    // Resending to another incarnation could output a unit twice.
+    const bool is_expected = session_.resumed_incarnation == ChannelId::none
+                                 ? accepted.incarnation > lost_incarnation_
+                                 : accepted.incarnation == session_.resumed_incarnation;
+    if (!is_expected || is_streaming_) {
+      throw ProtocolError(
+          fmt::format("unexpected PublishAccepted for incarnation={}", to_integer(accepted.incarnation)));
+    }
+    session_.resumed_incarnation = accepted.incarnation;
+    lost_incarnation_ = ChannelId::none;
+    has_been_accepted_ = true;
+    connection_.mark_accepted();
+    notifications_.accepted_address = connection_.get_address();
+    apply_progress(accepted.progress);
+    if (is_finished_) return;
+    is_streaming_ = true;
+    window_.for_each([this](const Unit& unit) { send_unit(unit); });
+    if (is_end_requested_) connection_.send(PublishEnd{});
+  }
+
+  void apply_progress(const PublishProgress& progress) {
+    rejected_ranges_.insert(rejected_ranges_.end(), progress.rejected.begin(), progress.rejected.end());
+    for (const Source source : all_sources) {
+      while (auto unit = window_.pop_below(source, progress.next_sequence[source])) {
+        const auto reason = find_reject_reason(*unit);
+        if (!reason) timestamp_offset_ = progress.timestamp_offset;
+        add_outcome(std::move(*unit), reason ? UnitOutcome::rejected : UnitOutcome::acknowledged, reason);
+      }
+    }
+    std::erase_if(rejected_ranges_, [&](const RejectedRange& range) {
+      return range.end_sequence <= progress.next_sequence[range.source];
+    });
+    if (progress.is_ended) {
+      finish({.code = ErrorCode::channel_ended, .message = "the cluster ended the channel"});
+    }
+  }
+
+  std::optional<RejectReason> find_reject_reason(const Unit& unit) const {
+    const auto found = std::ranges::find_if(rejected_ranges_, [&](const RejectedRange& range) {
+      return range.source == unit.source && range.first_sequence <= unit.sequence &&
+             unit.sequence < range.end_sequence;
+    });
+    return found == rejected_ranges_.end() ? std::nullopt : std::optional(found->reason);
+  }
+
+  void handle_loss(const Error& cause) {
+    is_streaming_ = false;
+    if (is_retryable(cause.code)) {
+      if (cause.code == ErrorCode::incarnation_lost) leave_incarnation();
+      connection_.retry(cause);
+      notifications_.interruption = cause;
+    } else {
+      finish(cause);
+    }
+    notify();
+  }
+
+  bool is_retryable(ErrorCode code) const {
+    // A channel that has been live waits for capacity; a new one takes the refusal as its answer.
+    if (code == ErrorCode::capacity_exhausted) return has_been_accepted_;
+    return code == ErrorCode::unavailable || code == ErrorCode::incarnation_lost || code == ErrorCode::too_slow;
+  }
+
+  void leave_incarnation() {
+    if (session_.resumed_incarnation == ChannelId::none) return;
+    lost_incarnation_ = std::exchange(session_.resumed_incarnation, ChannelId::none);
+    session_.first_sequence = first_unsent_sequence_;
+    session_.timestamp_offset = timestamp_offset_;
+    rejected_ranges_.clear();
+    abandon_units(first_unsent_sequence_, UnitOutcome::unknown);
+  }
+
+  void finish(const Error& cause) {
+    is_finished_ = true;
+    is_streaming_ = false;
+    connection_.close();
+    notifications_.is_finished = true;
+    const bool is_complete = cause.code == ErrorCode::channel_ended && is_end_requested_ && window_.empty();
+    if (!is_complete) notifications_.final_error = cause;
+    abandon_units(first_unsent_sequence_, UnitOutcome::unknown);
+    abandon_units(next_sequence_, UnitOutcome::rejected);
+  }
+
+  void abandon_units(const PerSource<uint64_t>& end_sequence, UnitOutcome outcome) {
+    for (const Source source : all_sources) {
+      while (auto unit = window_.pop_below(source, end_sequence[source])) {
+        add_outcome(std::move(*unit), outcome, std::nullopt);
+      }
+    }
+  }
+
+  void add_outcome(Unit unit, UnitOutcome outcome, std::optional<RejectReason> reason) {
+    if (handlers_->on_outcome) notifications_.outcomes.push_back({std::move(unit), outcome, reason});
+  }
+
+  void notify() {
+    const Notifications events = std::exchange(notifications_, {});
+    const std::shared_ptr<Handlers> handlers = handlers_;
+    const auto call = [&](const auto& handler, const auto&... arguments) {
+      const bool is_publisher_alive = handlers.use_count() > 1;
+      if (handler && is_publisher_alive) handler(arguments...);
+    };
+    if (events.accepted_address) {
+      call(handlers->on_accepted, ChannelId(session_.resumed_incarnation), *events.accepted_address);
+    }
+    for (const auto& [unit, outcome, reason] : events.outcomes) call(handlers->on_outcome, unit, outcome, reason);
+    if (events.interruption) call(handlers->on_interrupted, *events.interruption);
+    if (events.is_finished) call(handlers->on_finished, events.final_error);
+  }
+
+  PublisherOptions options_;
+  std::shared_ptr<Handlers> handlers_;
+  PublisherSession session_;
+  ChannelId lost_incarnation_ = ChannelId::none;
+  Duration timestamp_offset_{};
+
+  UnitWindow window_;
+  PerSource<uint64_t> next_sequence_;
+  PerSource<uint64_t> first_unsent_sequence_;
+  std::vector<RejectedRange> rejected_ranges_;
+  Notifications notifications_;
+
+  bool has_been_accepted_ = false;
+  /// The current connection is accepted and has carried every unit of the window.
+  bool is_streaming_ = false;
+  bool is_end_requested_ = false;
+  bool is_finished_ = false;
+
+  ReconnectingConnection connection_;
+  PeriodicTimer heartbeat_timer_;
+};
+
+Publisher::Publisher(Runtime& runtime, PublisherOptions options, Handlers handlers)
+    : impl_(std::make_unique<Impl>(runtime, std::move(options), std::move(handlers))) {}
+Publisher::~Publisher() = default;
+
+bool Publisher::publish(Unit unit) { return impl_->publish(std::move(unit)); }
+void Publisher::finish() { impl_->request_end(); }
+void Publisher::reconnect_after(Duration delay) { impl_->reconnect_after(delay); }
+size_t Publisher::get_buffered_size() const { return impl_->get_buffered_size(); }
+
+}  // namespace tracksplit

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "net/runtime.h"
+#include "protocol/client_messages.h"
+
+namespace tracksplit {
+
+/// A client's connection to any one of several servers: address rotation, redirects, backoff and the idle
+/// timeout. It connects in the next loop iteration and reconnects when its owner calls retry.
+class ReconnectingConnection {
+ public:
+  /// Each handler may destroy this object.
+  struct Handlers {
+    /// Send the request now.
+    std::function<void()> on_open;
+    /// Every frame except Heartbeat and Error.
+    std::function<void(const Frame&)> on_frame;
+    /// The connection is gone. Without `is_from_server` it failed, closed or timed out, and the code is
+    /// `unavailable`.
+    std::function<void(const Error& cause, bool is_from_server)> on_loss;
+  };
+
+  /// Throws std::invalid_argument if `addresses` is empty.
+  ReconnectingConnection(Runtime& runtime, std::vector<std::string> addresses, Handlers handlers);
+  ReconnectingConnection(const ReconnectingConnection&) = delete;
+  ReconnectingConnection& operator=(const ReconnectingConnection&) = delete;
+
+  template <class Message>
+  void send(const Message& message) {
+    if (connection_ != nullptr) connection_->send(message);
+  }
+  /// The server has accepted the request.
+  void mark_accepted();
+  /// Follows the redirect of `cause`, or moves to the next address: at once the first time, then with backoff.
+  void retry(const Error& cause);
+  /// Drops the connection and connects to the same address after `delay`.
+  void reconnect_after(Duration delay);
+  /// Drops the connection without a callback.
+  void close();
+  /// Also suspends the idle timeout, and carries over to later connections.
+  void set_reading_paused(bool is_paused);
+
+  /// Whether the current connection, or the one just lost, was accepted.
+  bool is_accepted() const { return accept_time_.has_value(); }
+  const std::string& get_address() const { return address_; }
+  uint8_t get_redirect_count() const { return redirect_count_; }
+  /// Retries since the last stable connection, redirects aside.
+  uint32_t get_failure_count() const { return failure_count_; }
+
+ private:
+  void open();
+  void handle_frame(const Frame& frame);
+  void handle_failure(const std::string& reason);
+  void restart_idle_timeout();
+  void check_idle_timeout();
+  bool follow_redirect(const std::string& redirect);
+  Duration add_jitter(Duration base, Duration max_jitter);
+
+  Runtime& runtime_;
+  std::vector<std::string> addresses_;
+  Handlers handlers_;
+  std::unique_ptr<Connection> connection_;
+  /// The idle timeout while connected, and the backoff otherwise.
+  std::unique_ptr<Timer> timer_;
+
+  size_t address_index_ = 0;
+  std::string address_;
+  std::optional<Instant> accept_time_;
+  uint32_t failure_count_ = 0;
+  uint8_t redirect_count_ = 0;
+  /// The server that last failed without a word; the others may not have noticed yet.
+  std::string failed_address_;
+  Instant failure_time_;
+
+  bool is_reading_paused_ = false;
+  uint32_t idle_timeout_count_ = 0;
+  Duration idle_timeout_{};
+  Instant last_receive_time_;
+  /// In observed time.
+  Instant silence_start_;
+  /// now() less the observed time, at the last check.
+  Duration stall_total_{};
+};
+
+}  // namespace tracksplit

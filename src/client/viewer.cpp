@@ -1,0 +1,113 @@
+#include "client/viewer.h"
+
+#include <fmt/format.h>
+
+#include "client/reconnecting_connection.h"
+
+namespace tracksplit {
+namespace {
+
+/// An edge that has just started may not know a channel that the viewer was already watching.
+constexpr uint32_t max_unknown_channel_retry_count = 12;
+
+}  // namespace
+
+class Viewer::Impl {
+ public:
+  Impl(Runtime& runtime, ViewerOptions options, Handlers handlers)
+      : options_(std::move(options)),
+        handlers_(std::move(handlers)),
+        connection_(runtime, std::move(options_.addresses),
+                    {.on_open = [this] { send_request(); },
+                     .on_frame = [this](const Frame& frame) { handle_frame(frame); },
+                     .on_loss = [this](const Error& cause,
+                                       bool is_from_server) { handle_loss(cause, is_from_server); }}) {}
+
+  void set_reading_paused(bool is_paused) { connection_.set_reading_paused(is_paused); }
+  std::optional<Cursor> get_cursor() const { return options_.cursor; }
+
+ private:
+  void send_request() {
+    connection_.send(WatchRequest{.channel = options_.channel,
+                                  .language = options_.language,
+                                  .token = options_.token,
+                                  .cursor = options_.cursor,
+                                  .pin_incarnation = options_.pin_incarnation,
+                                  .redirect_count = connection_.get_redirect_count()});
+  }
+
+  // Each path calls the application last, because a handler may destroy the viewer.
+  void handle_frame(const Frame& frame) {
+    dispatch_frame<Bundle, WatchAccepted, WatchEnded>(frame, [this](const auto& message) { handle(message); });
+  }
+
+  void handle(const Bundle& bundle) {
+    if (!connection_.is_accepted()) return reject_server("received a bundle before WatchAccepted");
+    if (bundle.index != options_.cursor->next_bundle) {
+      return reject_server(
+          fmt::format("received bundle index={}, expected {}", bundle.index, options_.cursor->next_bundle));
+    }
+    ++options_.cursor->next_bundle;
+    if (handlers_.on_bundle) handlers_.on_bundle(bundle);
+  }
+
+  void handle(const WatchAccepted& accepted) {
+    if (has_been_accepted_ && accepted.cursor != options_.cursor &&
+        accepted.cursor.incarnation <= options_.cursor->incarnation) {
+      return reject_server(fmt::format("accepted at incarnation={} bundle={}, expected incarnation={} bundle={}",
+                                       to_integer(accepted.cursor.incarnation), accepted.cursor.next_bundle,
+                                       to_integer(options_.cursor->incarnation), options_.cursor->next_bundle));
+    }
+    has_been_accepted_ = true;
+    options_.cursor = accepted.cursor;
+    connection_.mark_accepted();
+    if (handlers_.on_accepted) handlers_.on_accepted(accepted, connection_.get_address());
+  }
+
+  void handle(const WatchEnded&) { finish(std::nullopt); }
+
+  void reject_server(const std::string& cause) {
+    interrupt({.code = ErrorCode::malformed_message,
+               .message = fmt::format("{}: {}", connection_.get_address(), cause)});
+  }
+
+  void handle_loss(const Error& cause, bool is_from_server) {
+    if (!is_retryable(cause.code)) return finish(cause);
+    if (is_from_server || connection_.is_accepted()) return interrupt(cause);
+    connection_.retry(cause);
+    if (handlers_.on_unreachable) handlers_.on_unreachable(cause);
+  }
+
+  bool is_retryable(ErrorCode code) const {
+    if (code == ErrorCode::unknown_channel) {
+      return has_been_accepted_ ? connection_.get_failure_count() < max_unknown_channel_retry_count
+                                : options_.wait_for_channel;
+    }
+    return code == ErrorCode::unavailable || code == ErrorCode::capacity_exhausted ||
+           code == ErrorCode::too_slow;
+  }
+
+  void interrupt(const Error& cause) {
+    connection_.retry(cause);
+    if (handlers_.on_interrupted) handlers_.on_interrupted(cause);
+  }
+
+  void finish(std::optional<Error> error) {
+    connection_.close();
+    if (const auto on_finished = std::move(handlers_.on_finished)) on_finished(std::move(error));
+  }
+
+  ViewerOptions options_;
+  Handlers handlers_;
+  ReconnectingConnection connection_;
+  bool has_been_accepted_ = false;
+};
+
+Viewer::Viewer(Runtime& runtime, ViewerOptions options, Handlers handlers)
+    : impl_(std::make_unique<Impl>(runtime, std::move(options), std::move(handlers))) {}
+Viewer::~Viewer() = default;
+
+void Viewer::set_reading_paused(bool is_paused) { impl_->set_reading_paused(is_paused); }
+std::optional<Cursor> Viewer::get_cursor() const { return impl_->get_cursor(); }
+
+}  // namespace tracksplit
