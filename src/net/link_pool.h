@@ -18,7 +18,8 @@ class Link {
   /// The peer has identified itself and is not silent.
   bool is_up() const { return is_up_; }
 
-  /// Dropped if the link has no connection. Queued in order while the peer is merely silent.
+  /// Dropped if the link has no connection, or if the handshake fails. Queued in order while the peer is
+  /// merely silent.
   template <class Message>
   void send(const Message& message) {
     if (connection_ == nullptr) return;
@@ -49,12 +50,14 @@ struct LinkOptions {
   Duration silence_timeout = 250ms;
   /// A connection that stays silent for this long is closed.
   Duration close_timeout = 5s;
+  /// A dialed connection without the peer's Hello is retried after this time.
+  Duration handshake_timeout = 1s;
 };
 
 /// All links of one node.
 class LinkPool {
  public:
-  /// Handlers never run inside a call to the pool or to a link.
+  /// Handlers never run inside a call to the pool or to a link, and must not destroy the pool.
   struct Handlers {
     /// Frames arrive only while the link is up.
     std::function<void(Link&, const Frame&)> on_frame;

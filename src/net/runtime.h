@@ -25,7 +25,10 @@ class Connection {
 
   virtual ~Connection() = default;
 
-  void set_handlers(Handlers handlers) { handlers_ = std::move(handlers); }
+  void set_handlers(Handlers handlers) {
+    handlers_ = std::move(handlers);
+    ++handlers_version_;
+  }
   /// A larger incoming frame is refused from its header alone.
   void set_max_body_size(size_t size) { max_body_size_ = size; }
 
@@ -51,6 +54,7 @@ class Connection {
   virtual void schedule_flush() = 0;
 
   Handlers handlers_;
+  uint32_t handlers_version_ = 0;
   ByteQueue output_;
   size_t max_body_size_ = max_frame_body_size;
 };

@@ -14,6 +14,8 @@ struct Hello {
   static constexpr MessageType type = 100;
   NodeId node = NodeId::none;
   Role role = Role::coordinator;
+  /// Set by the dialing node unless any node will do. Another node reads nothing that follows.
+  NodeId expected_peer = NodeId::none;
 };
 
 /// Sent instead of Hello by a tool that wants one StatusReply.

@@ -1,0 +1,149 @@
+#include "net/event_loop.h"
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "net/signal_router.h"
+#include "net/tcp_connection.h"
+#include "net/tcp_listener.h"
+#include "net/timer_queue.h"
+
+namespace tracksplit {
+namespace {
+
+/// A pause inside a wait looks like idle time until the wait is overdue, so waits are kept short.
+constexpr Duration max_wait_time = 25ms;
+/// The time beyond its wait that an iteration may take before the excess counts as a stall.
+constexpr Duration stall_threshold = 20ms;
+constexpr Duration utilization_window = 100ms;
+
+Instant read_clock() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+
+std::mt19937_64 create_random_generator() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+}  // namespace
+
+struct EventLoop::Impl {
+  Impl(EventLoop& loop, const EventLoopOptions& loop_options)
+      : options(loop_options),
+        tcp{loop, poller, Resolver(tasks), LingeringSockets(loop, poller, options.linger_timeout)} {
+    poller.add(tasks->get_descriptor(), EPOLLIN, [this](uint32_t) { tasks->run_tasks(); });
+  }
+
+  void run_iteration() {
+    Instant idle_start = read_clock();
+    record_busy_time(idle_start);
+    Instant wake_time = idle_start + max_wait_time;
+    if (const auto deadline = timers.get_next_deadline()) wake_time = std::min(wake_time, *deadline);
+
+    Duration planned_wait{};
+    const Duration batch_wait = now + options.batch_interval - idle_start;
+    if (batch_wait > 0us && utilization >= options.min_batch_utilization && !tcp.has_unread_input) {
+      std::this_thread::sleep_for(batch_wait);
+      planned_wait = batch_wait;
+      idle_start += batch_wait;
+    }
+    const Duration timeout = std::max(wake_time, idle_start) - idle_start;
+    tcp.has_unread_input = poller.wait(timeout);
+    advance_clocks(planned_wait + timeout);
+
+    poller.dispatch();
+    timers.run_expired(now);
+    tcp.flush_connections();
+  }
+
+  void advance_clocks(Duration planned_wait) {
+    const Instant previous = std::exchange(now, read_clock());
+    observed_time += std::min(now - previous, planned_wait + stall_threshold);
+  }
+
+  void record_busy_time(Instant idle_start) {
+    window_busy_time += idle_start - now;
+    const Duration window_length = idle_start - window_start;
+    if (window_length < utilization_window) return;
+    const float sample =
+        static_cast<float>(window_busy_time.count()) / static_cast<float>(window_length.count());
+    utilization = utilization + (sample - utilization) / 4;
+    window_start = idle_start;
+    window_busy_time = {};
+  }
+
+  const EventLoopOptions options;
+  Poller poller;
+  TimerQueue timers;
+  std::shared_ptr<TaskQueue> tasks = std::make_shared<TaskQueue>();
+  TcpContext tcp;
+  std::optional<SignalRouter> signals;
+  std::mt19937_64 random_generator = create_random_generator();
+
+  bool is_running = false;
+  std::atomic<bool> is_stopping = false;
+  Instant now = read_clock();
+  Instant observed_time = now;
+  Instant window_start = now;
+  Duration window_busy_time{};
+  std::atomic<float> utilization = 0;
+};
+
+EventLoop::EventLoop(EventLoopOptions options) : impl_(std::make_unique<Impl>(*this, options)) {}
+
+// Tasks may own connections and timers, which need a complete loop when they are destroyed.
+EventLoop::~EventLoop() { impl_->tasks->discard_tasks(); }
+
+void EventLoop::run() {
+  impl_->advance_clocks({});
+  impl_->is_running = true;
+  impl_->tcp.flush_connections();
+  while (!impl_->is_stopping.exchange(false)) impl_->run_iteration();
+  impl_->is_running = false;
+}
+
+void EventLoop::stop() {
+  impl_->is_stopping = true;
+  post([] {});
+}
+
+void EventLoop::on_signal(int signal_number, std::function<void()> callback) {
+  if (!impl_->signals) impl_->signals.emplace(impl_->poller);
+  impl_->signals->set_handler(signal_number, std::move(callback));
+}
+
+Poller& EventLoop::get_poller() { return impl_->poller; }
+
+Instant EventLoop::now() const {
+  if (!impl_->is_running) impl_->advance_clocks({});
+  return impl_->now;
+}
+
+Instant EventLoop::get_observed_time() const {
+  if (!impl_->is_running) impl_->advance_clocks({});
+  return impl_->observed_time;
+}
+
+uint64_t EventLoop::generate_random() { return impl_->random_generator(); }
+
+float EventLoop::get_utilization() const { return impl_->utilization; }
+
+std::unique_ptr<Connection> EventLoop::connect(const std::string& address) {
+  return std::make_unique<TcpConnection>(impl_->tcp, address);
+}
+
+std::unique_ptr<Listener> EventLoop::listen(const std::string& address, AcceptHandler on_accept) {
+  return std::make_unique<TcpListener>(
+      *this, impl_->poller, address, [this, on_accept = std::move(on_accept)](UniqueDescriptor socket) {
+        on_accept(std::make_unique<TcpConnection>(impl_->tcp, std::move(socket)));
+      });
+}
+
+std::unique_ptr<Timer> EventLoop::create_timer(std::function<void()> on_expiry) {
+  return impl_->timers.create_timer(std::move(on_expiry));
+}
+
+void EventLoop::post(std::function<void()> task) { impl_->tasks->post(std::move(task)); }
+
+}  // namespace tracksplit

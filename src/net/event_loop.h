@@ -1,0 +1,51 @@
+#pragma once
+
+#include "net/runtime.h"
+
+namespace tracksplit {
+
+class Poller;
+
+struct EventLoopOptions {
+  /// While utilization is at least `min_batch_utilization`, iterations start at most this often, so that
+  /// each wake-up and system call carries more messages. It adds up to this much delay per hop, which is why
+  /// it is off by default; set it where processor time or packet rate is the limit.
+  Duration batch_interval{};
+  float min_batch_utilization = 0.1F;
+  /// How long a closed connection may take to deliver its remaining output.
+  Duration linger_timeout = 5s;
+};
+
+/// The Runtime of a real process: epoll, TCP and the monotonic clock. Each iteration reads input and runs
+/// posted tasks, then runs expired timers, then writes once to each connection that has new output.
+/// The loop must outlive its connections, listeners and timers.
+class EventLoop final : public Runtime {
+ public:
+  explicit EventLoop(EventLoopOptions options = {});
+  ~EventLoop() override;
+
+  /// Runs until stop(), and may then be called again.
+  void run();
+  /// Ends the current or next run() after its current iteration. Any thread may call it.
+  void stop();
+  /// Runs `callback` on this loop for each delivery of the signal to the process.
+  void on_signal(int signal_number, std::function<void()> callback);
+  /// For descriptors that do not carry frames (net/poller.h).
+  Poller& get_poller();
+
+  /// Outside run(), both clocks are read at the time of the call.
+  Instant now() const override;
+  Instant get_observed_time() const override;
+  uint64_t generate_random() override;
+  float get_utilization() const override;
+  std::unique_ptr<Connection> connect(const std::string& address) override;
+  std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept) override;
+  std::unique_ptr<Timer> create_timer(std::function<void()> on_expiry) override;
+  void post(std::function<void()> task) override;
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit

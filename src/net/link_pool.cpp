@@ -1,0 +1,324 @@
+#include "net/link_pool.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "net/frame_splitter.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration min_reconnect_delay = 20ms;
+constexpr Duration max_reconnect_delay = 250ms;
+/// Deadlines that are closer together than this share one pass over the links.
+constexpr Duration min_check_interval = 5ms;
+constexpr size_t max_handshake_body_size = 4096;
+constexpr size_t max_unidentified_connection_count = 4096;
+
+struct ManagedLink final : Link {
+  using Link::connection_;
+  using Link::has_sent_;
+  using Link::id_;
+  using Link::is_dialed_;
+  using Link::is_up_;
+  using Link::peer_;
+
+  NodeId dialed_peer = NodeId::none;
+  std::string address;
+  /// The current connection has delivered the peer's Hello.
+  bool is_identified = false;
+  /// The address changed, so the connection is gone, but on_down has not run yet.
+  bool has_unreported_close = false;
+  bool was_idle = false;
+  Instant last_receive_time;
+  /// Observed times.
+  Instant connect_time;
+  Instant silence_start;
+  Instant reconnect_time;
+  Duration reconnect_delay = min_reconnect_delay;
+};
+
+}  // namespace
+
+class LinkPool::Impl {
+ public:
+  Impl(Runtime& runtime, Hello self, Handlers handlers, LinkOptions options)
+      : runtime_(runtime),
+        self_(self),
+        handlers_(std::move(handlers)),
+        options_(options),
+        check_timer_(runtime.create_timer([this] { check_links(); })) {}
+
+  std::string listen(const std::string& address) {
+    listeners_.push_back(runtime_.listen(address, [this](std::unique_ptr<Connection> connection) {
+      if (unidentified_count_ >= max_unidentified_connection_count) return;
+      ++unidentified_count_;
+      attach_connection(create_link(), std::move(connection));
+    }));
+    return listeners_.back()->get_address();
+  }
+
+  Link& dial(NodeId peer, const std::string& address) {
+    ManagedLink*& link = dialed_links_[peer];
+    if (link == nullptr) {
+      link = &create_link();
+      link->is_dialed_ = true;
+      link->dialed_peer = link->peer_.node = peer;
+    } else if (link->address == address) {
+      return *link;
+    }
+    link->address = address;
+    link->reconnect_delay = min_reconnect_delay;
+    link->has_unreported_close |= link->is_identified;
+    detach_connection(*link);
+    if (link->has_unreported_close) {
+      schedule_check({});
+    } else {
+      connect(*link);
+    }
+    return *link;
+  }
+
+  void remove_link(LinkId id) {
+    auto entry = links_.extract(id);
+    if (entry.empty()) return;
+    ManagedLink& link = *entry.mapped();
+    if (link.is_dialed_) dialed_links_.erase(link.dialed_peer);
+    if (!link.is_dialed_ && !link.is_identified) --unidentified_count_;
+    links_by_id_.erase(id);
+    detach_connection(link);
+    // A handler on the stack may still refer to the link.
+    removed_links_.push_back(std::move(entry.mapped()));
+  }
+
+  Link* find(LinkId id) const {
+    const auto found = links_by_id_.find(id);
+    return found == links_by_id_.end() ? nullptr : found->second;
+  }
+
+  Link* find_dialed(NodeId peer) const {
+    const auto found = dialed_links_.find(peer);
+    return found == dialed_links_.end() ? nullptr : found->second;
+  }
+
+ private:
+  ManagedLink& create_link() {
+    const LinkId id{++link_count_};
+    ManagedLink& link = *(links_[id] = std::make_unique<ManagedLink>());
+    link.id_ = id;
+    links_by_id_[id] = &link;
+    return link;
+  }
+
+  void connect(ManagedLink& link) {
+    attach_connection(link, runtime_.connect(link.address));
+    link.send(Hello{.node = self_.node, .role = self_.role, .expected_peer = link.dialed_peer});
+  }
+
+  void attach_connection(ManagedLink& link, std::unique_ptr<Connection> connection) {
+    connection->set_max_body_size(max_handshake_body_size);
+    connection->set_handlers({
+        .on_frame = [this, &link](const Frame& frame) { handle_frame(link, frame); },
+        .on_close = [this, &link](const std::string& reason) { close_link(link, reason); },
+    });
+    link.connection_ = std::move(connection);
+    link.connect_time = link.silence_start = runtime_.get_observed_time();
+    schedule_check(get_heartbeat_check_interval());
+  }
+
+  static void detach_connection(ManagedLink& link) {
+    link.connection_.reset();
+    link.is_identified = link.is_up_ = false;
+  }
+
+  void handle_frame(ManagedLink& link, const Frame& frame) {
+    if (frame.type == Error::type) {
+      const auto error = decode<Error>(frame.body);
+      if (link.is_identified) {
+        spdlog::warn("peer reported an error: peer={:x} message={:?}", to_integer(link.get_peer()),
+                     error.message);
+      }
+      return close_link(link, error.message);
+    }
+    if (!link.is_identified) return handle_first_frame(link, frame);
+    if (!link.is_up_) mark_up(link);
+    // on_up may have hung up.
+    if (link.is_up_ && frame.type != Heartbeat::type && handlers_.on_frame) handlers_.on_frame(link, frame);
+  }
+
+  void handle_first_frame(ManagedLink& link, const Frame& frame) {
+    if (frame.type == StatusRequest::type && !link.is_dialed_) {
+      const auto request = decode<StatusRequest>(frame.body);
+      link.send(StatusReply{handlers_.on_status ? handlers_.on_status(request) : "{}"});
+      return remove_link(link.id_);
+    }
+    if (frame.type != Hello::type) {
+      throw ProtocolError(fmt::format(
+          "this is a peer port: expected Hello or StatusRequest, received message type {}", frame.type));
+    }
+    const auto hello = decode<Hello>(frame.body);
+    const NodeId expected = link.is_dialed_ ? link.dialed_peer : hello.expected_peer;
+    const NodeId actual = link.is_dialed_ ? hello.node : self_.node;
+    if (expected != NodeId::none && expected != actual) {
+      throw CodedProtocolError(ErrorCode::unavailable,
+                               fmt::format("expected node {:x} at this address, found node {:x}",
+                                           to_integer(expected), to_integer(actual)));
+    }
+    if (!link.is_dialed_) {
+      --unidentified_count_;
+      link.send(self_);
+    }
+    link.peer_ = hello;
+    link.is_identified = true;
+    link.reconnect_delay = min_reconnect_delay;
+    link.connection_->set_max_body_size(max_frame_body_size);
+    mark_up(link);
+  }
+
+  void mark_up(ManagedLink& link) {
+    link.is_up_ = true;
+    link.silence_start = runtime_.get_observed_time();
+    if (handlers_.on_up) handlers_.on_up(link);
+  }
+
+  void report_loss(ManagedLink& link, LinkLoss loss) const {
+    link.is_up_ = false;
+    if (handlers_.on_down) handlers_.on_down(link, loss);
+  }
+
+  void close_link(ManagedLink& link, std::string_view reason) {
+    spdlog::debug("link closed: peer={:x} address={} reason={:?}", to_integer(link.get_peer()), link.address,
+                  reason);
+    const bool was_identified = link.is_identified;
+    if (link.is_dialed_) {
+      detach_connection(link);
+      // Jitter keeps the peers of a restarted node from reconnecting in step.
+      const Duration delay = link.reconnect_delay -
+                             link.reconnect_delay * static_cast<int>(runtime_.generate_random() % 25) / 100;
+      link.reconnect_time = runtime_.get_observed_time() + delay;
+      link.reconnect_delay = std::min(link.reconnect_delay * 2, max_reconnect_delay);
+      schedule_check(delay);
+    } else {
+      remove_link(link.id_);
+    }
+    if (was_identified) report_loss(link, LinkLoss::closed);
+  }
+
+  Duration get_heartbeat_check_interval() const { return options_.heartbeat_interval / 2; }
+
+  void schedule_check(Duration delay) {
+    const Instant deadline = runtime_.now() + delay;
+    if (check_timer_->is_running() && next_check_time_ <= deadline) return;
+    next_check_time_ = deadline;
+    check_timer_->start_at(deadline);
+  }
+
+  void check_links() {
+    removed_links_.clear();
+    const Instant now = runtime_.now();
+    const Instant observed_time = runtime_.get_observed_time();
+    const bool is_heartbeat_due = now >= next_heartbeat_time_;
+    if (is_heartbeat_due) next_heartbeat_time_ = now + get_heartbeat_check_interval();
+
+    // Handlers may add and remove links; removed ones stay allocated until the next check.
+    checked_links_.clear();
+    for (const auto& [id, link] : links_) checked_links_.push_back(link.get());
+    Duration delay = next_heartbeat_time_ - now;
+    for (ManagedLink* link : checked_links_) {
+      if (link->connection_ != nullptr) {
+        if (is_heartbeat_due) send_heartbeat_if_idle(*link);
+        delay = std::min(delay, check_connection(*link, now, observed_time));
+      } else if (find(link->id_) != nullptr) {
+        delay = std::min(delay, check_reconnect(*link, observed_time));
+      }
+    }
+    last_check_observed_time_ = observed_time;
+    if (!links_.empty()) schedule_check(std::max(delay, min_check_interval));
+  }
+
+  /// Sends after two consecutive checks without output, so that no gap exceeds 1.5 heartbeat intervals.
+  static void send_heartbeat_if_idle(ManagedLink& link) {
+    if (!link.is_identified) return;
+    const bool is_idle = !std::exchange(link.has_sent_, false);
+    const bool is_due = is_idle && link.was_idle;
+    link.was_idle = is_idle && !is_due;
+    if (is_due && link.get_queued_size() == 0) link.connection_->send(Heartbeat{});
+  }
+
+  /// Returns the time until the link needs another check.
+  Duration check_connection(ManagedLink& link, Instant now, Instant observed_time) {
+    if (!link.is_identified) {
+      const Duration timeout = link.is_dialed_ ? options_.handshake_timeout : options_.close_timeout;
+      if (observed_time - link.connect_time >= timeout) close_link(link, "handshake timeout");
+      return Duration::max();
+    }
+    const Instant receive_time = link.connection_->get_last_receive_time();
+    if (std::exchange(link.last_receive_time, receive_time) != receive_time) {
+      // The bytes arrived after the previous check, even if a stall since then makes them look older.
+      link.silence_start =
+          std::max({link.silence_start, last_check_observed_time_, observed_time - (now - receive_time)});
+    }
+    const Duration silence = observed_time - link.silence_start;
+    if (silence < options_.silence_timeout) {
+      if (!link.is_up_) mark_up(link);
+      return options_.silence_timeout - silence;
+    }
+    if (link.is_up_) {
+      report_loss(link, LinkLoss::silent);
+    } else if (silence >= options_.close_timeout) {
+      close_link(link, "silence timeout");
+    }
+    return Duration::max();
+  }
+
+  /// Returns the time until the link needs another check.
+  Duration check_reconnect(ManagedLink& link, Instant observed_time) {
+    if (std::exchange(link.has_unreported_close, false)) {
+      link.reconnect_time = observed_time;
+      report_loss(link, LinkLoss::closed);
+      return {};
+    }
+    if (observed_time < link.reconnect_time) return link.reconnect_time - observed_time;
+    connect(link);
+    return Duration::max();
+  }
+
+  Runtime& runtime_;
+  const Hello self_;
+  const Handlers handlers_;
+  const LinkOptions options_;
+
+  uint64_t link_count_ = 0;
+  size_t unidentified_count_ = 0;
+  /// Ordered, so that a simulation replays exactly.
+  std::map<LinkId, std::unique_ptr<ManagedLink>> links_;
+  absl::flat_hash_map<LinkId, ManagedLink*> links_by_id_;
+  absl::flat_hash_map<NodeId, ManagedLink*> dialed_links_;
+  std::vector<std::unique_ptr<ManagedLink>> removed_links_;
+  std::vector<ManagedLink*> checked_links_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+
+  std::unique_ptr<Timer> check_timer_;
+  Instant next_check_time_;
+  Instant next_heartbeat_time_;
+  Instant last_check_observed_time_;
+};
+
+LinkPool::LinkPool(Runtime& runtime, Hello self, Handlers handlers, LinkOptions options)
+    : impl_(std::make_unique<Impl>(runtime, self, std::move(handlers), options)) {}
+
+LinkPool::~LinkPool() = default;
+
+std::string LinkPool::listen(const std::string& address) { return impl_->listen(address); }
+
+Link& LinkPool::dial(NodeId peer, const std::string& address) { return impl_->dial(peer, address); }
+
+void LinkPool::hang_up(LinkId id) { impl_->remove_link(id); }
+
+Link* LinkPool::find(LinkId id) { return impl_->find(id); }
+
+Link* LinkPool::find_dialed(NodeId peer) { return impl_->find_dialed(peer); }
+
+}  // namespace tracksplit

@@ -1,0 +1,184 @@
+#include "net/tcp_connection.h"
+
+#include <system_error>
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t read_block_size = 256 * 1024;
+/// A block with less free space is abandoned, which bounds the waste at an eighth.
+constexpr size_t min_read_size = 32 * 1024;
+/// Keeps one busy connection from delaying the others.
+constexpr size_t max_read_size_per_iteration = 1024 * 1024;
+
+}  // namespace
+
+void TcpContext::flush_connections() {
+  // Flushing runs no handler, so the list does not change meanwhile.
+  for (TcpConnection* connection : dirty_connections) {
+    if (connection == nullptr) continue;
+    connection->dirty_index_ = TcpConnection::not_dirty;
+    connection->flush();
+  }
+  dirty_connections.clear();
+}
+
+TcpConnection::TcpConnection(TcpContext& context, UniqueDescriptor accepted_socket)
+    : context_(context), state_(State::open), last_receive_time_(context.runtime.now()) {
+  attach_socket(std::move(accepted_socket));
+}
+
+TcpConnection::TcpConnection(TcpContext& context, const std::string& address)
+    : context_(context), last_receive_time_(context.runtime.now()) {
+  try {
+    if (const auto numeric_address = parse_numeric_address(address)) {
+      attach_socket(start_connect(*numeric_address));
+      return;
+    }
+    on_resolved_ = std::make_shared<Resolver::Handler>([this](const Resolver::Result& result) {
+      if (const auto* reason = std::get_if<std::string>(&result)) return close_and_notify(*reason);
+      connect_to(std::get<SocketAddress>(result));
+    });
+    context_.resolver.resolve(address, on_resolved_);
+  } catch (const std::system_error& error) {
+    defer([this, reason = std::string(error.what())] { close_and_notify(reason); });
+  }
+}
+
+TcpConnection::~TcpConnection() { close_transport(); }
+
+void TcpConnection::set_reading_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) == is_paused || state_ != State::open) return;
+  update_events();
+  if (!is_paused) defer([this] { deliver_frames(); });
+}
+
+void TcpConnection::schedule_flush() {
+  if (state_ == State::closed) return output_.consume(output_.size());
+  if (dirty_index_ != not_dirty || is_write_blocked_ || state_ == State::connecting) return;
+  dirty_index_ = context_.dirty_connections.size();
+  context_.dirty_connections.push_back(this);
+}
+
+void TcpConnection::close_transport() {
+  const State previous_state = std::exchange(state_, State::closed);
+  if (dirty_index_ != not_dirty) context_.dirty_connections[std::exchange(dirty_index_, not_dirty)] = nullptr;
+  deferred_task_.reset();
+  on_resolved_.reset();
+  if (socket_.is_open()) {
+    context_.poller.remove(socket_.get());
+    if (previous_state == State::open || !output_.empty()) {
+      context_.lingering_sockets.add(std::move(socket_), std::exchange(output_, {}));
+    }
+    socket_ = {};
+  }
+  output_.consume(output_.size());
+}
+
+void TcpConnection::connect_to(const SocketAddress& address) {
+  try {
+    attach_socket(start_connect(address));
+  } catch (const std::system_error& error) {
+    close_and_notify(error.what());
+  }
+}
+
+void TcpConnection::attach_socket(UniqueDescriptor socket) {
+  context_.poller.add(socket.get(), state_ == State::open ? EPOLLIN : EPOLLOUT,
+                      [this](uint32_t events) { handle_events(events); });
+  socket_ = std::move(socket);
+}
+
+void TcpConnection::defer(std::function<void()> task) {
+  deferred_task_ = context_.runtime.create_timer(std::move(task));
+  deferred_task_->start_at(context_.runtime.now());
+}
+
+void TcpConnection::handle_events(uint32_t events) {
+  const bool has_failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
+  // A failure cannot be masked in epoll, so it also ends a paused connection.
+  if (has_failed && (state_ == State::connecting || is_paused_)) {
+    int error = 0;
+    socklen_t size = sizeof error;
+    getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+    return fail(state_ == State::connecting ? "connect" : "connection", error != 0 ? error : ECONNRESET);
+  }
+  if ((events & EPOLLOUT) != 0) {
+    state_ = State::open;
+    is_write_blocked_ = false;
+    schedule_flush();
+  }
+  if (has_failed || (events & EPOLLIN) != 0) read_input();
+}
+
+void TcpConnection::read_input() {
+  // Frames that were buffered during a pause come first.
+  if (deferred_task_ != nullptr) {
+    deferred_task_.reset();
+    if (!deliver_frames()) return;
+  }
+  size_t total_size = 0;
+  for (bool is_full = true; is_full && !is_paused_;) {
+    if (total_size >= max_read_size_per_iteration) {
+      context_.has_unread_input = true;
+      return;
+    }
+    const ssize_t size = receive_into_splitter(is_full);
+    if (size == 0) return close_and_notify("connection closed by the peer");
+    if (size < 0) {
+      if (errno != EAGAIN && errno != EINTR) fail("receive", errno);
+      return;
+    }
+    total_size += size;
+    last_receive_time_ = context_.runtime.now();
+    if (!deliver_frames()) return;
+  }
+}
+
+ssize_t TcpConnection::receive_into_splitter(bool& is_full) {
+  Bytes& block = context_.read_block;
+  size_t& used_size = context_.read_block_used_size;
+  // Reusing a block that no frame refers to keeps it in the cache.
+  if (block.is_unique()) used_size = 0;
+  if (block.size() - used_size < min_read_size) {
+    block = Bytes::allocate(read_block_size);
+    used_size = 0;
+  }
+  const std::span<uint8_t> body = splitter_.get_missing_body();
+  std::array<iovec, 2> vectors{
+      {{body.data(), body.size()}, {block.get_writable_data() + used_size, block.size() - used_size}}};
+  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t result = body.empty() ? recv(socket_.get(), vectors[1].iov_base, vectors[1].iov_len, 0)
+                                      : recvmsg(socket_.get(), &message, 0);
+  if (result <= 0) return result;
+
+  const size_t body_size = std::min<size_t>(result, body.size());
+  const size_t shared_size = result - body_size;
+  is_full = shared_size == vectors[1].iov_len;
+  splitter_.commit_body_bytes(body_size);
+  splitter_.feed(block.slice(used_size, shared_size));
+  used_size += shared_size;
+  return result;
+}
+
+void TcpConnection::flush() {
+  if (send_queue(socket_.get(), output_) != 0) {
+    // The read path reports the failure, after any input that explains it.
+    output_.consume(output_.size());
+    shutdown(socket_.get(), SHUT_RDWR);
+  }
+  is_write_blocked_ = !output_.empty();
+  update_events();
+}
+
+void TcpConnection::update_events() {
+  context_.poller.set_events(socket_.get(),
+                             (is_paused_ ? 0U : EPOLLIN) | (is_write_blocked_ ? EPOLLOUT : 0U));
+}
+
+void TcpConnection::fail(const char* operation, int error) {
+  output_.consume(output_.size());
+  close_and_notify(std::string(operation) + " failed: " + std::generic_category().message(error));
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "net/framed_connection.h"
+#include "net/lingering_sockets.h"
+#include "net/resolver.h"
+
+namespace tracksplit {
+
+class TcpConnection;
+
+/// What the connections of one EventLoop share.
+struct TcpContext {
+  Runtime& runtime;
+  Poller& poller;
+  Resolver resolver;
+  LingeringSockets lingering_sockets;
+  /// Connections with new output; null where one has been closed since.
+  std::vector<TcpConnection*> dirty_connections;
+  /// All connections read into one block, one after another, so that retained frames pack it densely and an
+  /// idle connection owns no buffer.
+  Bytes read_block;
+  size_t read_block_used_size = 0;
+  /// A connection has reached its read limit for this iteration.
+  bool has_unread_input = false;
+
+  void flush_connections();
+};
+
+class TcpConnection final : public FramedConnection {
+ public:
+  TcpConnection(TcpContext& context, UniqueDescriptor accepted_socket);
+  TcpConnection(TcpContext& context, const std::string& address);
+  ~TcpConnection() override;
+
+  void set_reading_paused(bool is_paused) override;
+  Instant get_last_receive_time() const override { return last_receive_time_; }
+
+ private:
+  friend TcpContext;
+  enum class State : uint8_t { connecting, open, closed };
+  static constexpr size_t not_dirty = SIZE_MAX;
+
+  void schedule_flush() override;
+  void close_transport() override;
+
+  void connect_to(const SocketAddress& address);
+  void attach_socket(UniqueDescriptor socket);
+  /// Runs `task` from the loop unless the connection closes first; it replaces an earlier task.
+  void defer(std::function<void()> task);
+  void handle_events(uint32_t events);
+  void read_input();
+  /// Returns like recv, and sets `is_full` if the socket may hold more.
+  ssize_t receive_into_splitter(bool& is_full);
+  void flush();
+  void update_events();
+  void fail(const char* operation, int error);
+
+  TcpContext& context_;
+  UniqueDescriptor socket_;
+  State state_ = State::connecting;
+  bool is_write_blocked_ = false;
+  size_t dirty_index_ = not_dirty;
+  Instant last_receive_time_;
+  std::unique_ptr<Timer> deferred_task_;
+  std::shared_ptr<Resolver::Handler> on_resolved_;
+};
+
+}  // namespace tracksplit
