@@ -30,6 +30,8 @@ struct CheckpointRecord {
   LogIndex replay_from = 0;
   /// No output has released this bundle yet.
   BundleIndex next_bundle = 0;
+  /// How far the slowest output has come; retention counts back from it.
+  SourceTime output_time;
   /// An encoded ChannelSnapshot.
   Bytes snapshot;
 };

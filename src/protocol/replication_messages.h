@@ -1,0 +1,117 @@
+#pragma once
+
+// Messages between the replicas of a channel log. Each merger sends on the link that it dialed.
+
+#include <span>
+
+#include "protocol/log_records.h"
+
+namespace tracksplit {
+
+/// Entries that follow `previous` in the sender's log.
+template <class Entries>
+struct LogSuffixOf {
+  EntryId previous;
+  /// Set if `previous` is the sender's base, so that a replica without that entry can start from it.
+  std::optional<Membership> base_membership;
+  Entries entries;
+};
+using LogSuffix = LogSuffixOf<std::vector<LogEntry>>;
+using LogSuffixView = LogSuffixOf<std::span<const LogEntry>>;
+
+template <class Suffix>
+struct AppendOf {
+  static constexpr MessageType type = 500;
+  ChannelId channel = ChannelId::none;
+  Term term = 0;
+  /// Increases whenever the leader rewinds, so that it can ignore the replies to earlier appends.
+  uint32_t round = 0;
+  LogIndex commit_index = 0;
+  Suffix suffix;
+};
+using Append = AppendOf<LogSuffix>;
+using AppendView = AppendOf<LogSuffixView>;
+
+enum class AppendStatus : uint8_t {
+  /// The log equals the leader's, and is synced, up to `position.index`.
+  synced,
+  /// `position` is the last entry that may match.
+  mismatch,
+  /// The node has no replica yet, is recovering, or cannot write.
+  not_ready,
+};
+
+struct AppendReply {
+  static constexpr MessageType type = 501;
+  ChannelId channel = ChannelId::none;
+  Term term = 0;
+  uint32_t round = 0;
+  AppendStatus status = AppendStatus::not_ready;
+  bool can_lead = false;
+  EntryId position;
+};
+
+struct VoteRequest {
+  static constexpr MessageType type = 502;
+  ChannelId channel = ChannelId::none;
+  Term term = 0;
+  /// A pre-vote changes no state, so a replica that cannot win does not disturb a working leader.
+  bool is_pre_vote = false;
+  EntryId last_entry;
+};
+
+struct VoteReply {
+  static constexpr MessageType type = 503;
+  ChannelId channel = ChannelId::none;
+  /// The requested term if granted, otherwise the voter's term.
+  Term term = 0;
+  bool is_pre_vote = false;
+  bool is_granted = false;
+};
+
+/// The leader of `term` has resigned in favor of the receiver, which already has all its entries.
+struct TakeLeadership {
+  static constexpr MessageType type = 504;
+  ChannelId channel = ChannelId::none;
+  Term term = 0;
+};
+
+struct RecoveryQuery {
+  static constexpr MessageType type = 505;
+  ChannelId channel = ChannelId::none;
+  uint64_t nonce = 0;
+};
+
+struct RecoveryAnswer {
+  static constexpr MessageType type = 506;
+  ChannelId channel = ChannelId::none;
+  uint64_t nonce = 0;
+  Term term = 0;
+  /// False while the sender's own disk may still be out of date.
+  bool is_recovered = false;
+  EntryId last_entry;
+  Membership membership;
+};
+
+/// Copies a more current log while there is no leader to send it.
+struct RecoveryFetch {
+  static constexpr MessageType type = 507;
+  ChannelId channel = ChannelId::none;
+  uint64_t nonce = 0;
+  /// The last entry of the requester that may match.
+  EntryId position;
+};
+
+template <class Suffix>
+struct RecoveryEntriesOf {
+  static constexpr MessageType type = 508;
+  ChannelId channel = ChannelId::none;
+  uint64_t nonce = 0;
+  Term term = 0;
+  EntryId last_entry;
+  Suffix suffix;
+};
+using RecoveryEntries = RecoveryEntriesOf<LogSuffix>;
+using RecoveryEntriesView = RecoveryEntriesOf<LogSuffixView>;
+
+}  // namespace tracksplit
