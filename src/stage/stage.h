@@ -1,0 +1,66 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "net/runtime.h"
+#include "protocol/lease_messages.h"
+#include "stage/work_executor.h"
+
+namespace tracksplit {
+
+struct StageResult {
+  Position position = 0;
+  /// unit_flags::keyframe and unit_flags::untranslated.
+  uint8_t flags = 0;
+  uint32_t checksum = 0;
+  Bytes payload;
+};
+
+/// The processing of one lease. It lives on the runtime's thread and never blocks it: the work itself runs in
+/// a WorkExecutor or in another process. Destroying it cancels its work.
+class Stage {
+ public:
+  /// Never called inside a call to the stage. Any of the methods may destroy the stage.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    /// Once for each unit that is not decode-only, in any order.
+    virtual void handle_result(StageResult result) = 0;
+    /// The next `unit_count` decode-only units have been consumed.
+    virtual void handle_decoded(size_t unit_count) = 0;
+    /// The last call. The lease is given up.
+    virtual void handle_failure(const std::string& reason) = 0;
+  };
+
+  virtual ~Stage() = default;
+
+  /// Positions are consecutive, and decode-only units come first. A stage may hold a result back until it has
+  /// seen later units, within StageConfig::max_latency.
+  virtual void submit(Position position, Unit unit) = 0;
+  /// No unit follows, so the results that wait for later units must be produced without them.
+  virtual void flush() = 0;
+};
+
+/// Time spent in synthetic computation.
+struct StageCounters {
+  std::chrono::nanoseconds cpu_time{};
+  std::chrono::nanoseconds decode_cpu_time{};
+};
+
+/// What the stages of one processor share.
+struct StageEnvironment {
+  Runtime& runtime;
+  WorkExecutor& executor;
+  std::vector<std::filesystem::path> stage_directories;
+  /// Shared with tasks, which can outlive the processor.
+  std::shared_ptr<StageCounters> counters = std::make_shared<StageCounters>();
+};
+
+/// Returns the stage of `offer.track`. Throws a std::exception that names the cause if its kind is unknown or
+/// its parameters are invalid. `environment` and `listener` must outlive the stage.
+std::unique_ptr<Stage> create_stage(const StageEnvironment& environment, const OfferLease& offer,
+                                    Stage::Listener& listener);
+
+}  // namespace tracksplit
