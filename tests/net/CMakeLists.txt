@@ -1,0 +1,1 @@
+add_component_test(net tracksplit_net tracksplit_simulation)

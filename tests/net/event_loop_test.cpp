@@ -1,0 +1,199 @@
+#include "net/event_loop.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+#include "net/socket.h"
+#include "protocol/client_messages.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::HasSubstr;
+
+/// A connection that records what it receives.
+struct Recorder {
+  explicit Recorder(std::unique_ptr<Connection> recorded) : connection(std::move(recorded)) {
+    connection->set_handlers(
+        {.on_frame = [this](const Frame& frame) { messages.push_back(decode<Error>(frame.body)); },
+         .on_close = [this](const std::string& reason) { close_reason = reason; }});
+  }
+
+  std::unique_ptr<Connection> connection;
+  std::vector<Error> messages;
+  std::optional<std::string> close_reason;
+};
+
+class EventLoopTest : public testing::Test {
+ protected:
+  bool run_until(const std::function<bool()>& condition) {
+    const Instant deadline = loop.now() + 60s;
+    const PeriodicTimer timer(loop, 1ms, [&] {
+      if (condition() || loop.now() > deadline) loop.stop();
+    });
+    loop.run();
+    return condition();
+  }
+  Recorder& connect_and_accept() {
+    const size_t count = servers.size();
+    Recorder& client = clients.emplace_back(loop.connect(listener->get_address()));
+    EXPECT_TRUE(run_until([&] { return servers.size() > count; }));
+    return client;
+  }
+
+  EventLoop loop;
+  std::deque<Recorder> clients;
+  std::deque<Recorder> servers;
+  std::unique_ptr<Listener> listener = loop.listen(
+      "127.0.0.1:0",
+      [this](std::unique_ptr<Connection> accepted) { servers.emplace_back(std::move(accepted)); });
+};
+
+std::string make_text(size_t index) {
+  return std::string(index * index * 37 % 700'000, static_cast<char>('a' + index % 26));
+}
+
+TEST_F(EventLoopTest, DeliversQueuedOutputInOrderAfterTheSenderIsDestroyed) {
+  constexpr size_t message_count = 200;
+  auto connection = loop.connect(listener->get_address());
+  for (size_t index = 0; index < message_count; ++index) connection->send(Error{.message = make_text(index)});
+  connection.reset();
+  ASSERT_TRUE(run_until([&] { return !servers.empty() && servers[0].close_reason; }));
+  ASSERT_EQ(servers[0].messages.size(), message_count);
+  for (size_t index = 0; index < message_count; ++index)
+    ASSERT_TRUE(servers[0].messages[index].message == make_text(index));
+}
+
+TEST_F(EventLoopTest, FramingErrorsReachTheSenderDespiteUnreadInputAndSpareOtherConnections) {
+  const std::vector<std::pair<FrameHeader, ErrorCode>> cases{
+      {{.version = 99}, ErrorCode::unsupported_version},
+      {{.body_size = max_frame_body_size + 1}, ErrorCode::message_too_large},
+      {{.body_size = 1, .type = Error::type}, ErrorCode::malformed_message},
+  };
+  Recorder& healthy_client = connect_and_accept();
+  for (const auto& [header, expected_code] : cases) {
+    Recorder& client = connect_and_accept();
+    client.connection->send_encoded(encode_to_bytes(header));
+    client.connection->send(Error{.message = std::string(8 << 20, 'x')});
+    ASSERT_TRUE(run_until([&] { return client.close_reason && servers.back().close_reason; }));
+    ASSERT_EQ(client.messages.size(), 1);
+    EXPECT_EQ(client.messages[0].code, expected_code);
+    EXPECT_EQ(client.messages[0].message, servers.back().close_reason);
+  }
+  healthy_client.connection->send(Error{});
+  EXPECT_TRUE(run_until([&] { return servers[0].messages.size() == 1; }));
+}
+
+TEST_F(EventLoopTest, PauseHoldsBackBufferedFramesUntilResumed) {
+  Recorder& client = connect_and_accept();
+  Connection& server = *servers[0].connection;
+  int frame_count = 0;
+  server.set_handlers({.on_frame = [&](const Frame&) {
+    ++frame_count;
+    server.set_reading_paused(true);
+  }});
+  for (int index = 0; index < 3; ++index) client.connection->send(Heartbeat{});
+  for (int expected_count = 1; expected_count <= 3; ++expected_count) {
+    ASSERT_TRUE(run_until([&] { return frame_count >= expected_count; }));
+    EXPECT_EQ(frame_count, expected_count);
+    server.set_reading_paused(false);
+  }
+}
+
+TEST_F(EventLoopTest, HandlerMayReplaceTheHandlersOrDestroyTheConnection) {
+  Recorder& client = connect_and_accept();
+  std::unique_ptr<Connection>& server = servers[0].connection;
+  std::string calls;
+  server->set_handlers({.on_frame = [&, first = std::string("first;")](const Frame&) {
+    server->set_handlers({.on_frame = [&, second = std::string("second;")](const Frame&) {
+      server.reset();
+      calls += second;
+    }});
+    calls += first;
+  }});
+  for (int index = 0; index < 3; ++index) client.connection->send(Heartbeat{});
+  ASSERT_TRUE(run_until([&] { return client.close_reason.has_value(); }));
+  EXPECT_EQ(calls, "first;second;");
+}
+
+TEST_F(EventLoopTest, ReportsFailedConnectsThroughOnClose) {
+  // A bound socket that does not listen refuses connections and keeps other tests off its port.
+  const UniqueDescriptor bound_socket(socket(AF_INET, SOCK_STREAM, 0));
+  const SocketAddress address = resolve_address("127.0.0.1:0");
+  ASSERT_EQ(bind(bound_socket.get(), address.get(), address.size), 0);
+  Recorder refused(loop.connect(get_local_address(bound_socket.get())));
+  Recorder malformed(loop.connect("127.0.0.1:99999"));
+  ASSERT_TRUE(run_until([&] { return refused.close_reason && malformed.close_reason; }));
+  EXPECT_THAT(*refused.close_reason, HasSubstr("refused"));
+  EXPECT_THAT(*malformed.close_reason, HasSubstr("port must be"));
+}
+
+TEST_F(EventLoopTest, ResolvesHostNames) {
+  const std::string address = listener->get_address();
+  const auto connection = loop.connect("localhost" + address.substr(address.rfind(':')));
+  connection->send(Error{});
+  EXPECT_TRUE(run_until([&] { return !servers.empty() && servers[0].messages.size() == 1; }));
+}
+
+TEST_F(EventLoopTest, ListenThrowsForAnAddressInUse) {
+  EXPECT_THROW(loop.listen(listener->get_address(), nullptr), std::system_error);
+}
+
+TEST_F(EventLoopTest, RefusesConnectionsAtTheDescriptorLimitAndRecovers) {
+  Recorder client(loop.connect(listener->get_address()));
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const rlimit limit{static_cast<rlim_t>(UniqueDescriptor(dup(STDERR_FILENO)).get()),
+                     original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_TRUE(run_until([&] { return client.close_reason.has_value(); }));
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  EXPECT_TRUE(servers.empty());
+  connect_and_accept();
+}
+
+TEST_F(EventLoopTest, RunsPostedTasksAndSignalHandlersOnItsThread) {
+  std::vector<std::thread::id> thread_ids;
+  const auto record_thread = [&] { thread_ids.push_back(std::this_thread::get_id()); };
+  loop.on_signal(SIGUSR1, record_thread);
+  const std::jthread thread([&] {
+    loop.post(record_thread);
+    raise(SIGUSR1);
+  });
+  ASSERT_TRUE(run_until([&] { return thread_ids.size() == 2; }));
+  EXPECT_THAT(thread_ids, testing::Each(std::this_thread::get_id()));
+}
+
+TEST_F(EventLoopTest, ObservedTimeExcludesAStopSignal) {
+  const auto get_stalled_time = [&] { return loop.now() - loop.get_observed_time(); };
+  const Duration initial_stalled_time = get_stalled_time();
+  const pid_t test_process = getpid();
+  const pid_t child = fork();
+  if (child == 0) {
+    usleep(50'000);
+    kill(test_process, SIGSTOP);
+    usleep(600'000);
+    kill(test_process, SIGCONT);
+    _exit(0);
+  }
+  ASSERT_TRUE(run_until([&] { return waitpid(child, nullptr, WNOHANG) != 0; }));
+  EXPECT_GE(get_stalled_time() - initial_stalled_time, 400ms);
+}
+
+TEST(EventLoopBatchingTest, SpacesIterationsByTheBatchInterval) {
+  EventLoop loop({.batch_interval = 5ms, .min_batch_utilization = 0});
+  std::vector<Instant> times;
+  const PeriodicTimer timer(loop, 1us, [&] {
+    times.push_back(loop.now());
+    if (times.size() == 5) loop.stop();
+  });
+  loop.run();
+  EXPECT_GE(times.back() - times.front(), 20ms);
+}
+
+}  // namespace
+}  // namespace tracksplit

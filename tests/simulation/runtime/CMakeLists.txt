@@ -1,0 +1,1 @@
+add_component_test(simulation_runtime tracksplit_simulation)

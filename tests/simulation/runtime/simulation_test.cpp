@@ -1,0 +1,105 @@
+#include "simulation/simulation.h"
+
+#include <gtest/gtest.h>
+
+namespace tracksplit {
+namespace {
+
+/// A client that is connected to a server that counts its frames.
+struct ConnectedHosts {
+  explicit ConnectedHosts(uint64_t seed = 1) : simulation(seed) {
+    client_connection->set_handlers({.on_close = [this](const std::string&) { is_client_closed = true; }});
+    simulation.run_for(10ms);
+  }
+  void send_and_run(Duration duration) {
+    client_connection->send(Heartbeat{});
+    simulation.run_for(duration);
+  }
+
+  Simulation simulation;
+  SimulatedRuntime& server = simulation.add_host("server");
+  SimulatedRuntime& client = simulation.add_host("client");
+  int frame_count = 0;
+  bool is_client_closed = false;
+  std::unique_ptr<Connection> server_connection;
+  std::unique_ptr<Listener> listener =
+      server.listen("server:1", [this](std::unique_ptr<Connection> accepted) {
+        server_connection = std::move(accepted);
+        server_connection->set_handlers({.on_frame = [this](const Frame&) { ++frame_count; }});
+      });
+  std::unique_ptr<Connection> client_connection = client.connect("server:1");
+};
+
+TEST(SimulationTest, PartitionDelaysDataWithoutLoss) {
+  ConnectedHosts hosts;
+  hosts.simulation.get_network().block(hosts.client, hosts.server);
+  hosts.send_and_run(1s);
+  EXPECT_EQ(hosts.frame_count, 0);
+  hosts.simulation.get_network().heal();
+  hosts.send_and_run(1s);
+  EXPECT_EQ(hosts.frame_count, 2);
+}
+
+TEST(SimulationTest, CrashResetsConnections) {
+  ConnectedHosts hosts;
+  hosts.server.crash();
+  hosts.send_and_run(1ms);
+  EXPECT_TRUE(hosts.is_client_closed);
+  EXPECT_EQ(hosts.frame_count, 0);
+}
+
+TEST(SimulationTest, PowerLossIsSilentUntilPowerReturns) {
+  ConnectedHosts hosts;
+  hosts.server.cut_power();
+  hosts.send_and_run(1s);
+  EXPECT_FALSE(hosts.is_client_closed);
+  hosts.server.restore_power();
+  hosts.send_and_run(1s);
+  EXPECT_TRUE(hosts.is_client_closed);
+}
+
+TEST(SimulationTest, PauseBuffersInputAndStopsObservedTime) {
+  ConnectedHosts hosts;
+  const Instant start_time = hosts.server.get_observed_time();
+  hosts.server.pause();
+  hosts.send_and_run(1s);
+  EXPECT_EQ(hosts.frame_count, 0);
+  hosts.server.resume();
+  hosts.simulation.run_for(1ms);
+  EXPECT_EQ(hosts.frame_count, 1);
+  EXPECT_LT(hosts.server.get_observed_time() - start_time, 50ms);
+}
+
+TEST(SimulationTest, PausedReaderBlocksTheSender) {
+  ConnectedHosts hosts;
+  hosts.server_connection->set_reading_paused(true);
+  for (int index = 0; index < 4; ++index)
+    hosts.client_connection->send(Error{.message = std::string(1 << 20, 'x')});
+  hosts.simulation.run_for(1s);
+  EXPECT_GT(hosts.client_connection->get_queued_size(), 2 << 20);
+  hosts.server_connection->set_reading_paused(false);
+  hosts.simulation.run_for(1s);
+  EXPECT_EQ(hosts.frame_count, 4);
+}
+
+TEST(SimulationTest, TimersFollowTheDriftingClock) {
+  Simulation simulation;
+  SimulatedRuntime& host = simulation.add_host("host", {.clock_drift_ppm = 250'000});
+  const auto timer = host.create_timer([] {});
+  timer->start_at(host.now() + 1s);
+  ASSERT_TRUE(simulation.run_until([&] { return !timer->is_running(); }, 2s));
+  EXPECT_EQ(simulation.get_time(), 800ms);
+}
+
+TEST(SimulationTest, TraceDependsOnlyOnTheSeed) {
+  const auto compute_trace_hash = [](uint64_t seed) {
+    ConnectedHosts hosts(seed);
+    hosts.send_and_run(1s);
+    return hosts.simulation.get_network().get_trace_hash();
+  };
+  EXPECT_EQ(compute_trace_hash(1), compute_trace_hash(1));
+  EXPECT_NE(compute_trace_hash(1), compute_trace_hash(2));
+}
+
+}  // namespace
+}  // namespace tracksplit

@@ -1,0 +1,150 @@
+#include "simulation/simulated_log_store.h"
+
+#include "core/check.h"
+
+namespace tracksplit {
+
+SimulatedLogStore::SimulatedLogStore(Runtime& runtime, SimulatedDisk& disk, DiskOptions options)
+    : runtime_(runtime),
+      disk_(disk),
+      options_(options),
+      random_(runtime.generate_random()),
+      sync_timer_(runtime.create_timer([this] { advance_sync(); })),
+      early_report_timer_(runtime.create_timer([this] { report_sync(last_ticket_); })),
+      read_timer_(runtime.create_timer([this] { finish_read(); })) {}
+
+void SimulatedLogStore::persist_random_prefix() {
+  persist_writes(random_.draw_integer<size_t>(0, unsynced_writes_.size()));
+  if (!unsynced_writes_.empty() && unsynced_writes_.front().entries.size() > 1) {
+    std::vector<LogEntry>& entries = unsynced_writes_.front().entries;
+    entries.resize(random_.draw_index(entries.size()));
+    if (!entries.empty()) persist_writes(1);
+  }
+  unsynced_writes_.clear();
+  syncing_count_ = 0;
+}
+
+std::vector<StoredReplica> SimulatedLogStore::take_stored_replicas() {
+  std::vector<StoredReplica> result;
+  for (const auto& [channel, replica] : disk_.replicas) {
+    StoredReplica& stored = result.emplace_back(StoredReplica{.channel = channel,
+                                                              .config = replica.config,
+                                                              .state = replica.state,
+                                                              .last_index = replica.get_first_index() - 1});
+    for (const LogEntry& entry : replica.entries) {
+      ++stored.last_index;
+      if (entry.is_structural()) stored.structural_entries.push_back({stored.last_index, entry});
+    }
+  }
+  return result;
+}
+
+WriteTicket SimulatedLogStore::reset_replica(ChannelId channel, const ChannelConfig& config,
+                                             const ReplicaState& state) {
+  return enqueue_write({.kind = Write::Kind::reset, .channel = channel, .config = config, .state = state});
+}
+
+WriteTicket SimulatedLogStore::write_state(ChannelId channel, const ReplicaState& state) {
+  return enqueue_write({.kind = Write::Kind::state, .channel = channel, .state = state});
+}
+
+WriteTicket SimulatedLogStore::append(ChannelId channel, LogIndex first_index,
+                                      std::span<const LogEntry> entries) {
+  return enqueue_write(
+      {.channel = channel, .first_index = first_index, .entries = {entries.begin(), entries.end()}});
+}
+
+void SimulatedLogStore::remove_replica(ChannelId channel) {
+  enqueue_write({.kind = Write::Kind::remove, .channel = channel});
+}
+
+void SimulatedLogStore::read(ChannelId channel, LogIndex first_index, size_t max_size, ReadHandler on_read) {
+  std::vector<LogEntry> entries;
+  const auto found = disk_.replicas.find(channel);
+  if (found != disk_.replicas.end() && first_index >= found->second.get_first_index()) {
+    const SimulatedDisk::Replica& replica = found->second;
+    LogIndex end_index = replica.get_first_index() + replica.entries.size();
+    // Entries that an unsynced write discards are already gone for the caller.
+    for (const Write& write : unsynced_writes_) {
+      if (write.channel == channel && write.kind != Write::Kind::state)
+        end_index = std::min(end_index, write.first_index);
+    }
+    size_t size = 0;
+    for (LogIndex index = first_index; index < end_index && (entries.empty() || size < max_size); ++index) {
+      entries.push_back(replica.entries[index - replica.get_first_index()]);
+      size += get_encoded_size(entries.back());
+    }
+  }
+  reads_.push_back({std::move(on_read), std::move(entries)});
+  if (!read_timer_->is_running())
+    read_timer_->start_at(runtime_.now() + random_.draw_duration(1us, options_.max_read_latency));
+}
+
+WriteTicket SimulatedLogStore::enqueue_write(Write write) {
+  unsynced_writes_.push_back(std::move(write));
+  // The sync starts after the other writes of this iteration.
+  if (!sync_timer_->is_running()) sync_timer_->start_at(runtime_.now());
+  if (options_.reports_sync_early) early_report_timer_->start_at(runtime_.now());
+  return ++last_ticket_;
+}
+
+void SimulatedLogStore::advance_sync() {
+  persist_writes(syncing_count_);
+  syncing_count_ = unsynced_writes_.size();
+  if (syncing_count_ > 0) {
+    sync_timer_->start_at(runtime_.now() +
+                          random_.draw_duration(options_.min_sync_latency, options_.max_sync_latency));
+  }
+  report_sync(last_ticket_ - syncing_count_);
+}
+
+void SimulatedLogStore::report_sync(WriteTicket ticket) {
+  if (ticket <= synced_ticket_) return;
+  synced_ticket_ = ticket;
+  if (on_synced_) on_synced_();
+}
+
+void SimulatedLogStore::persist_writes(size_t count) {
+  for (; count > 0; --count) {
+    apply_write(unsynced_writes_.front());
+    unsynced_writes_.pop_front();
+  }
+}
+
+void SimulatedLogStore::apply_write(Write& write) {
+  if (write.kind == Write::Kind::remove) {
+    disk_.replicas.erase(write.channel);
+    return;
+  }
+  if (write.kind == Write::Kind::reset) {
+    disk_.replicas[write.channel] = {.config = std::move(*write.config), .state = write.state};
+    return;
+  }
+  TRACKSPLIT_CHECK(disk_.replicas.contains(write.channel));
+  SimulatedDisk::Replica& replica = disk_.replicas.at(write.channel);
+  const LogIndex first_index = replica.get_first_index();
+  if (write.kind == Write::Kind::state) {
+    replica.state = write.state;
+    TRACKSPLIT_CHECK(replica.get_first_index() >= first_index);
+    const size_t removed_count = std::min(replica.get_first_index() - first_index, replica.entries.size());
+    replica.entries.erase(replica.entries.begin(), replica.entries.begin() + removed_count);
+    return;
+  }
+  TRACKSPLIT_CHECK(write.first_index >= first_index &&
+                   write.first_index <= first_index + replica.entries.size());
+  replica.entries.resize(write.first_index - first_index);
+  for (LogEntry& entry : write.entries) {
+    if (entry_observer_) entry_observer_(write.channel, first_index + replica.entries.size(), entry);
+    replica.entries.push_back(std::move(entry));
+  }
+}
+
+void SimulatedLogStore::finish_read() {
+  PendingRead read = std::move(reads_.front());
+  reads_.pop_front();
+  if (!reads_.empty())
+    read_timer_->start_at(runtime_.now() + random_.draw_duration(1us, options_.max_read_latency));
+  read.on_read(std::move(read.entries));
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <map>
+
+#include "net/runtime.h"
+#include "simulation/random.h"
+#include "storage/log_store.h"
+
+namespace tracksplit {
+
+/// What is durable on one node. It outlives its stores. While no store is open, assign {} to wipe it, or an
+/// earlier copy to roll it back.
+struct SimulatedDisk {
+  struct Replica {
+    ChannelConfig config;
+    ReplicaState state;
+    /// The entries after state.base.
+    std::deque<LogEntry> entries;
+
+    LogIndex get_first_index() const { return state.base.last_removed.index + 1; }
+  };
+
+  std::map<ChannelId, Replica> replicas;
+};
+
+struct DiskOptions {
+  Duration min_sync_latency = 200us;
+  Duration max_sync_latency = 2ms;
+  Duration max_read_latency = 1ms;
+  bool is_congested = false;
+  /// A defect, to prove that checkers find it: writes are reported as synced before they are.
+  bool reports_sync_early = false;
+};
+
+/// A LogStore with group commit on a SimulatedDisk. Destroying it loses every unsynced write.
+class SimulatedLogStore final : public LogStore {
+ public:
+  using EntryObserver = std::function<void(ChannelId, LogIndex, const LogEntry&)>;
+
+  SimulatedLogStore(Runtime& runtime, SimulatedDisk& disk, DiskOptions options = {});
+
+  /// Changes apply from the next sync.
+  DiskOptions& get_options() { return options_; }
+  /// Sees each entry when it becomes durable.
+  void set_entry_observer(EntryObserver observer) { entry_observer_ = std::move(observer); }
+  /// Call it before destruction to model a crash that a random prefix of the unsynced writes survives.
+  void persist_random_prefix();
+
+  std::vector<StoredReplica> take_stored_replicas() override;
+  WriteTicket reset_replica(ChannelId channel, const ChannelConfig& config,
+                            const ReplicaState& state) override;
+  WriteTicket write_state(ChannelId channel, const ReplicaState& state) override;
+  WriteTicket append(ChannelId channel, LogIndex first_index, std::span<const LogEntry> entries) override;
+  void remove_replica(ChannelId channel) override;
+  void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadHandler on_read) override;
+  WriteTicket get_synced_ticket() const override { return synced_ticket_; }
+  void set_sync_handler(std::function<void()> on_synced) override { on_synced_ = std::move(on_synced); }
+  bool is_congested() const override { return options_.is_congested; }
+
+ private:
+  struct Write {
+    enum class Kind : uint8_t { reset, state, append, remove };
+
+    Kind kind = Kind::append;
+    ChannelId channel = ChannelId::none;
+    std::optional<ChannelConfig> config;
+    ReplicaState state;
+    LogIndex first_index = 0;
+    std::vector<LogEntry> entries;
+  };
+  struct PendingRead {
+    ReadHandler on_read;
+    std::vector<LogEntry> entries;
+  };
+
+  WriteTicket enqueue_write(Write write);
+  void advance_sync();
+  void report_sync(WriteTicket ticket);
+  void persist_writes(size_t count);
+  void apply_write(Write& write);
+  void finish_read();
+
+  Runtime& runtime_;
+  SimulatedDisk& disk_;
+  DiskOptions options_;
+  Random random_;
+  EntryObserver entry_observer_;
+  std::function<void()> on_synced_;
+
+  /// The first `syncing_count_` belong to the sync in progress.
+  std::deque<Write> unsynced_writes_;
+  size_t syncing_count_ = 0;
+  WriteTicket last_ticket_ = 0;
+  WriteTicket synced_ticket_ = 0;
+  std::deque<PendingRead> reads_;
+  std::unique_ptr<Timer> sync_timer_;
+  std::unique_ptr<Timer> early_report_timer_;
+  std::unique_ptr<Timer> read_timer_;
+};
+
+}  // namespace tracksplit

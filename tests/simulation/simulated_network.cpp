@@ -1,0 +1,353 @@
+#include "simulation/simulated_network.h"
+
+#include <system_error>
+
+#include "core/checksum.h"
+#include "net/framed_connection.h"
+#include "simulation/simulation.h"
+
+namespace tracksplit {
+namespace {
+
+/// After a partition heals, each stream waits for its next retransmission.
+constexpr Duration max_retransmission_delay = 50ms;
+
+}  // namespace
+
+struct SimulatedNetwork::Segment {
+  enum class Kind : uint8_t { open, data, end };
+
+  Kind kind = Kind::data;
+  Bytes data;
+  const char* end_reason = nullptr;
+  Duration arrival_time{};
+};
+
+struct SimulatedNetwork::Socket {
+  SocketId id = 0;
+  SimulatedRuntime* host = nullptr;
+  Socket* peer = nullptr;
+  /// The dialed address, on the accepting side.
+  std::string address;
+  SimulatedConnection* connection = nullptr;
+  /// False on the accepting side until the open segment has arrived.
+  bool is_established = false;
+  bool is_closed = false;
+  bool is_read_requested = false;
+  /// No further segment is queued for this socket.
+  bool is_input_ended = false;
+
+  /// The first `arrived_count` are readable; the others are in flight.
+  std::deque<Segment> input;
+  size_t arrived_count = 0;
+  size_t input_size = 0;
+  FrameSplitter observer_splitter;
+  bool is_observable = true;
+};
+
+class SimulatedNetwork::SimulatedConnection final : public FramedConnection {
+ public:
+  SimulatedConnection(SimulatedNetwork& network, Socket& socket)
+      : network_(network), socket_(&socket), last_receive_time_(socket.host->now()) {
+    socket.connection = this;
+  }
+  ~SimulatedConnection() override { close_transport(); }
+
+  void set_reading_paused(bool is_paused) override {
+    if (std::exchange(is_paused_, is_paused) && !is_paused && socket_ != nullptr)
+      network_.request_read(*socket_);
+  }
+  Instant get_last_receive_time() const override { return last_receive_time_; }
+
+  /// The process is dead: nothing more is sent or delivered.
+  void detach() { std::exchange(socket_, nullptr)->connection = nullptr; }
+
+  void read_input() {
+    if (!deliver_frames()) return;
+    while (!is_paused_ && socket_->arrived_count > 0) {
+      Segment segment = std::move(socket_->input.front());
+      socket_->input.pop_front();
+      --socket_->arrived_count;
+      if (segment.kind == Segment::Kind::end) return close_and_notify(segment.end_reason);
+
+      socket_->input_size -= segment.data.size();
+      SimulatedConnection* sender = socket_->peer->connection;
+      if (sender != nullptr && !sender->output_.empty()) sender->schedule_flush();
+      last_receive_time_ = socket_->host->now();
+      network_.observe_data(*socket_, segment.data);
+      splitter_.feed(std::move(segment.data));
+      if (!deliver_frames()) return;
+    }
+  }
+
+ private:
+  void schedule_flush() override {
+    if (socket_ == nullptr) return output_.consume(output_.size());
+    if (std::exchange(is_dirty_, true)) return;
+    socket_->host->post_flush([network = &network_, id = socket_->id] {
+      const Socket* socket = network->find_socket(id);
+      if (socket != nullptr && socket->connection != nullptr) socket->connection->flush();
+    });
+  }
+
+  void flush() {
+    is_dirty_ = false;
+    Socket& receiver = *socket_->peer;
+    const size_t window_size = network_.options_.window_size;
+    const size_t size = std::min(output_.size(), window_size - std::min(window_size, receiver.input_size));
+    if (size == 0) return;
+    Bytes data = output_.take_all();
+    output_.append_shared(data.slice(size, data.size() - size));
+    network_.send_data(receiver, data.slice(0, size));
+  }
+
+  void close_transport() override {
+    if (socket_ == nullptr) return;
+    Socket& socket = *socket_;
+    detach();
+    if (!output_.empty()) network_.send_data(*socket.peer, output_.take_all());
+    network_.send_segment(*socket.peer,
+                          {.kind = Segment::Kind::end, .end_reason = "connection closed by the peer"});
+    network_.close_socket(socket);
+  }
+
+  SimulatedNetwork& network_;
+  Socket* socket_;
+  Instant last_receive_time_;
+  bool is_dirty_ = false;
+};
+
+class SimulatedNetwork::SimulatedListener final : public Listener {
+ public:
+  SimulatedListener(SimulatedNetwork& network, std::string address, Runtime::AcceptHandler handler)
+      : on_accept(std::make_shared<Runtime::AcceptHandler>(std::move(handler))),
+        network_(network),
+        address_(std::move(address)) {}
+  ~SimulatedListener() override {
+    const auto found = network_.listeners_.find(address_);
+    if (found != network_.listeners_.end() && found->second == this) network_.listeners_.erase(found);
+  }
+
+  std::string get_address() const override { return address_; }
+
+  /// Shared with the call in progress, which may destroy this listener.
+  const std::shared_ptr<Runtime::AcceptHandler> on_accept;
+
+ private:
+  SimulatedNetwork& network_;
+  const std::string address_;
+};
+
+SimulatedNetwork::SimulatedNetwork(Simulation& simulation, NetworkOptions options)
+    : simulation_(simulation), options_(options) {}
+
+SimulatedNetwork::~SimulatedNetwork() = default;
+
+void SimulatedNetwork::block(const SimulatedRuntime& sender, const SimulatedRuntime& receiver) {
+  blocks_.emplace(&sender, &receiver);
+}
+
+void SimulatedNetwork::unblock(const SimulatedRuntime& sender, const SimulatedRuntime& receiver) {
+  blocks_.extract({&sender, &receiver});
+  retry_blocked_streams();
+}
+
+void SimulatedNetwork::partition(const SimulatedRuntime& first, const SimulatedRuntime& second) {
+  block(first, second);
+  block(second, first);
+}
+
+void SimulatedNetwork::isolate(const SimulatedRuntime& host) {
+  for (const auto& [name, other] : hosts_) {
+    if (other != &host) partition(host, *other);
+  }
+}
+
+void SimulatedNetwork::heal() {
+  blocks_.clear();
+  retry_blocked_streams();
+}
+
+void SimulatedNetwork::reset_connections(const SimulatedRuntime& host, const SimulatedRuntime* peer) {
+  for (const SocketId id : list_sockets(host)) {
+    Socket& socket = *sockets_[id];
+    if ((peer != nullptr && socket.peer->host != peer) || !socket.is_established ||
+        !socket.peer->is_established) {
+      continue;
+    }
+    send_reset(socket);
+    send_reset(*socket.peer);
+  }
+}
+
+std::unique_ptr<Connection> SimulatedNetwork::connect(SimulatedRuntime& host, const std::string& address) {
+  // An address of no host is refused by the dialing host itself.
+  SimulatedRuntime* target = &host;
+  if (const auto owner = hosts_by_address_.find(address); owner != hosts_by_address_.end()) {
+    target = owner->second;
+  } else if (const auto named = hosts_.find(address.substr(0, address.rfind(':'))); named != hosts_.end()) {
+    target = named->second;
+  }
+  const SocketId id = sockets_.size();
+  Socket& client = *sockets_.emplace_back(
+      std::make_unique<Socket>(Socket{.id = id, .host = &host, .is_established = true}));
+  Socket& server = *sockets_.emplace_back(
+      std::make_unique<Socket>(Socket{.id = id + 1, .host = target, .peer = &client, .address = address}));
+  client.peer = &server;
+  send_segment(server, {.kind = Segment::Kind::open});
+  return std::make_unique<SimulatedConnection>(*this, client);
+}
+
+std::unique_ptr<Listener> SimulatedNetwork::listen(SimulatedRuntime& host, std::string address,
+                                                   Runtime::AcceptHandler on_accept) {
+  if (address.ends_with(":0")) address = host.get_name() + ":" + std::to_string(next_port_++);
+  if (listeners_.contains(address)) {
+    throw std::system_error(std::make_error_code(std::errc::address_in_use), "cannot listen on " + address);
+  }
+  auto listener = std::make_unique<SimulatedListener>(*this, address, std::move(on_accept));
+  listeners_[address] = listener.get();
+  hosts_by_address_[address] = &host;
+  return listener;
+}
+
+void SimulatedNetwork::abort_connections(const SimulatedRuntime& host) {
+  std::erase_if(listeners_, [&](const auto& entry) { return hosts_by_address_.at(entry.first) == &host; });
+  for (const SocketId id : list_sockets(host)) {
+    Socket* socket = find_socket(id);
+    if (socket == nullptr || !socket->is_established || socket->is_closed) continue;
+    if (socket->connection != nullptr) socket->connection->detach();
+    send_reset(*socket->peer);
+    close_socket(*socket);
+  }
+}
+
+void SimulatedNetwork::retry_blocked_streams() {
+  for (const SocketId id : std::exchange(blocked_receivers_, {})) {
+    simulation_.schedule(simulation_.get_random().draw_duration(0us, max_retransmission_delay),
+                         [this, id] { receive_segments(id); });
+  }
+}
+
+SimulatedNetwork::Socket* SimulatedNetwork::find_socket(SocketId id) { return sockets_[id].get(); }
+
+std::vector<SimulatedNetwork::SocketId> SimulatedNetwork::list_sockets(const SimulatedRuntime& host) const {
+  std::vector<SocketId> ids;
+  for (const auto& socket : sockets_) {
+    if (socket != nullptr && socket->host == &host) ids.push_back(socket->id);
+  }
+  return ids;
+}
+
+bool SimulatedNetwork::is_blocked(const Socket& receiver) const {
+  const SimulatedRuntime* sender_host = receiver.peer->host;
+  if (!sender_host->has_power() || !receiver.host->has_power()) return true;
+  return blocks_.contains({sender_host, receiver.host}) ||
+         (!receiver.is_established && blocks_.contains({receiver.host, sender_host}));
+}
+
+void SimulatedNetwork::send_data(Socket& receiver, const Bytes& data) {
+  Random& random = simulation_.get_random();
+  const size_t split_size =
+      random.draw_boolean(options_.split_probability) ? random.draw_index(data.size()) : 0;
+  if (split_size > 0) send_segment(receiver, {.data = data.slice(0, split_size)});
+  send_segment(receiver, {.data = data.slice(split_size, data.size() - split_size)});
+}
+
+void SimulatedNetwork::send_segment(Socket& receiver, Segment segment) {
+  if (receiver.is_closed || receiver.is_input_ended) return;
+  Random& random = simulation_.get_random();
+  Duration delay = random.draw_duration(options_.min_delay, options_.max_delay);
+  // The handshake takes one and a half round trips.
+  if (segment.kind == Segment::Kind::open) delay *= 3;
+  if (random.draw_boolean(options_.spike_probability))
+    delay += random.draw_duration(0us, options_.max_spike_delay);
+  segment.arrival_time = simulation_.get_time() + delay;
+  receiver.is_input_ended = segment.kind == Segment::Kind::end;
+  receiver.input_size += segment.data.size();
+  receiver.input.push_back(std::move(segment));
+  simulation_.schedule(delay, [this, id = receiver.id] { receive_segments(id); });
+}
+
+void SimulatedNetwork::send_reset(Socket& receiver) {
+  if (receiver.is_closed || receiver.is_input_ended) return;
+  // A host without power cannot retransmit; otherwise any prefix of the data in flight may still arrive.
+  const size_t min_count = receiver.is_established ? receiver.arrived_count : 1;
+  const size_t kept_count = receiver.peer->host->has_power()
+                                ? simulation_.get_random().draw_integer(min_count, receiver.input.size())
+                                : min_count;
+  receiver.input.resize(kept_count);
+  send_segment(receiver, {.kind = Segment::Kind::end, .end_reason = "connection reset by the peer"});
+}
+
+void SimulatedNetwork::close_socket(Socket& socket) {
+  socket.is_closed = true;
+  socket.input.clear();
+  socket.arrived_count = socket.input_size = 0;
+  if (!socket.peer->is_closed) return;
+  const SocketId id = socket.id;
+  sockets_[id].reset();
+  sockets_[id ^ 1].reset();
+}
+
+void SimulatedNetwork::receive_segments(SocketId id) {
+  Socket* socket = find_socket(id);
+  if (socket == nullptr || socket->arrived_count == socket->input.size()) return;
+  if (is_blocked(*socket)) {
+    blocked_receivers_.insert(id);
+    return;
+  }
+  const size_t previous_count = socket->arrived_count;
+  while (socket->arrived_count < socket->input.size() &&
+         socket->input[socket->arrived_count].arrival_time <= simulation_.get_time()) {
+    ++socket->arrived_count;
+  }
+  if (socket->arrived_count == previous_count) return;
+  if (!socket->is_established && !listeners_.contains(socket->address)) return accept_socket(*socket);
+  socket->is_established = true;
+  request_read(*socket);
+}
+
+void SimulatedNetwork::request_read(Socket& socket) {
+  if (std::exchange(socket.is_read_requested, true)) return;
+  socket.host->post([this, id = socket.id] { read_socket(id); });
+}
+
+void SimulatedNetwork::read_socket(SocketId id) {
+  Socket* socket = find_socket(id);
+  if (socket == nullptr || socket->is_closed) return;
+  socket->is_read_requested = false;
+  if (socket->connection == nullptr) return accept_socket(*socket);
+  socket->connection->read_input();
+}
+
+void SimulatedNetwork::accept_socket(Socket& socket) {
+  const auto listener = listeners_.find(socket.address);
+  if (listener == listeners_.end() || hosts_by_address_.at(socket.address) != socket.host) {
+    send_segment(*socket.peer,
+                 {.kind = Segment::Kind::end, .end_reason = "connect failed: Connection refused"});
+    return close_socket(socket);
+  }
+  socket.input.pop_front();
+  --socket.arrived_count;
+  request_read(socket);
+  const auto on_accept = listener->second->on_accept;
+  (*on_accept)(std::make_unique<SimulatedConnection>(*this, socket));
+}
+
+void SimulatedNetwork::observe_data(Socket& receiver, const Bytes& data) {
+  trace_hash_ =
+      Random(trace_hash_ ^ receiver.id ^ (static_cast<uint64_t>(simulation_.get_time().count()) << 20))
+          .generate() +
+      compute_checksum(data);
+  if (!frame_observer_ || !receiver.is_observable) return;
+  receiver.observer_splitter.feed(data);
+  try {
+    while (const auto frame = receiver.observer_splitter.take_frame(max_frame_body_size)) {
+      frame_observer_(*receiver.peer->host, *receiver.host, *frame);
+    }
+  } catch (const CodedProtocolError&) {
+    receiver.is_observable = false;
+  }
+}
+
+}  // namespace tracksplit
