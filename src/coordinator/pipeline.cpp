@@ -1,0 +1,214 @@
+#include "coordinator/pipeline.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <stdexcept>
+
+#include "stage/synthetic_work.h"
+
+namespace tracksplit {
+namespace {
+
+/// What a processor spends on receiving, scheduling and answering one unit, apart from the stage itself.
+constexpr Duration processor_overhead_per_unit = 4us;
+
+constexpr size_t max_channel_name_size = 128;
+constexpr size_t max_identifier_size = 32;
+constexpr Duration min_unit_interval = 2ms;
+constexpr PerSource<uint32_t> max_source_kbps{.video = 200'000, .audio = 10'000};
+constexpr Duration max_playout_delay = 30s;
+constexpr Duration max_stage_latency = 60s;
+
+template <class... Arguments>
+void require(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  if (!condition) throw std::invalid_argument(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+/// Names become parts of URLs, file names and metric labels, so they are limited to a portable character set.
+void validate_name(std::string_view field, std::string_view name, size_t max_size, std::string_view symbols) {
+  require(!name.empty() && name.size() <= max_size, "{} has {} bytes; expected 1 to {}", field, name.size(),
+          max_size);
+  for (size_t index = 0; index < name.size(); ++index) {
+    const char character = name[index];
+    const bool is_alphanumeric = (character >= '0' && character <= '9') ||
+                                 (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z');
+    require(is_alphanumeric || (index > 0 && symbols.find(character) != std::string_view::npos),
+            "{} has byte {:#04x} at index {}; expected an ASCII letter or digit, or after the first one of \"{}\"",
+            field, static_cast<uint8_t>(character), index, symbols);
+  }
+}
+
+void validate_languages(const std::vector<std::string>& languages) {
+  require(!languages.empty() && languages.size() <= max_output_count, "language_count={} is not within 1 to {}",
+          languages.size(), max_output_count);
+  std::set<std::string_view> seen;
+  for (const std::string& language : languages) {
+    validate_name("language", language, max_identifier_size, "-_");
+    require(seen.insert(language).second, "language \"{}\" is listed twice", language);
+  }
+}
+
+void validate_rates(const ChannelRequest& request) {
+  require(request.rates.video.is_present() || request.rates.audio.is_present(),
+          "the channel declares neither a video nor an audio rate");
+  for (const Source source : all_sources) {
+    const SourceRate& rate = request.rates[source];
+    const std::string_view name = source == Source::video ? "video" : "audio";
+    require(rate.unit_interval == 0us ||
+                (rate.unit_interval >= min_unit_interval && rate.unit_interval <= max_unit_duration),
+            "{} unit_interval_us={} is neither 0 nor within {} to {}", name, rate.unit_interval.count(),
+            min_unit_interval.count(), max_unit_duration.count());
+    require(rate.kbps <= max_source_kbps[source], "{} kbps={} exceeds max_kbps={}", name, rate.kbps,
+            max_source_kbps[source]);
+  }
+  require(request.playout_delay >= 0us && request.playout_delay <= max_playout_delay,
+          "playout_delay_ms={} is not within 0 to {}", request.playout_delay / 1ms, max_playout_delay / 1ms);
+}
+
+const PipelineStage* find_stage(const PipelineConfig& pipeline, const std::string& name) {
+  const auto found = std::ranges::find(pipeline.stages, name, &PipelineStage::name);
+  return found == pipeline.stages.end() ? nullptr : &*found;
+}
+
+size_t count_tracks(const PipelineConfig& pipeline, size_t language_count) {
+  size_t track_count = 0;
+  for (const PipelineStage& stage : pipeline.stages) track_count += stage.is_per_language ? language_count : 1;
+  return track_count;
+}
+
+void validate_track_count(const PipelineConfig& pipeline, size_t language_count) {
+  const size_t track_count = count_tracks(pipeline, language_count);
+  require(track_count <= max_track_count, "language_count={} gives track_count={}, above max_track_count={}",
+          language_count, track_count, max_track_count);
+}
+
+void validate_stages(const PipelineConfig& pipeline) {
+  std::map<std::string, size_t> depths;
+  for (const PipelineStage& stage : pipeline.stages) {
+    validate_name("stage name", stage.name, max_identifier_size, "-_");
+    require(!stage.config.kind.empty(), "stage \"{}\" has no kind", stage.name);
+    require(stage.config.cpu_per_unit >= 0us && stage.config.cpu_per_unit <= max_stage_latency &&
+                stage.config.max_latency >= 0us && stage.config.max_latency <= max_stage_latency,
+            "stage \"{}\": cpu_us={} and max_latency_us={} must be within 0 to {}", stage.name,
+            stage.config.cpu_per_unit.count(), stage.config.max_latency.count(), max_stage_latency.count());
+    require(stage.source == Source::audio || (stage.input.empty() && !stage.is_per_language),
+            "video stage \"{}\" can neither have an input nor run per language", stage.name);
+    size_t depth = 1;
+    if (!stage.input.empty()) {
+      const PipelineStage* input = find_stage(pipeline, stage.input);
+      require(depths.contains(stage.input) && input->source == Source::audio,
+              "stage \"{}\": input \"{}\" is not an earlier audio stage", stage.name, stage.input);
+      require(stage.is_per_language || !input->is_per_language,
+              "stage \"{}\" must run per language, because its input \"{}\" does", stage.name, stage.input);
+      require(stage.input != pipeline.caption_output, "stage \"{}\" reads the captions of stage \"{}\" as audio",
+              stage.name, stage.input);
+      depth += depths[stage.input];
+    }
+    require(depth <= max_stage_depth, "stage \"{}\" has depth={}, above max_stage_depth={}", stage.name, depth,
+            max_stage_depth);
+    require(depths.emplace(stage.name, depth).second, "stage \"{}\" is defined twice", stage.name);
+  }
+  const auto video_stage_count = std::ranges::count(pipeline.stages, Source::video, &PipelineStage::source);
+  require(video_stage_count == 1, "video_stage_count={}; expected 1", video_stage_count);
+}
+
+void validate_output(const PipelineConfig& pipeline, std::string_view field, const std::string& stage_name) {
+  const PipelineStage* stage = find_stage(pipeline, stage_name);
+  require(stage != nullptr && stage->source == Source::audio, "{} \"{}\" is not an audio stage", field,
+          stage_name);
+}
+
+const PipelineConfig& select_pipeline(const ChannelRequest& request, const std::vector<PipelineConfig>& pipelines) {
+  if (request.pipeline.empty()) {
+    const auto found = std::ranges::find(pipelines, request.format, &PipelineConfig::format);
+    require(found != pipelines.end(), "no pipeline is configured for format={}", to_integer(request.format));
+    return *found;
+  }
+  validate_name("pipeline name", request.pipeline, max_identifier_size, "-_");
+  const auto found = std::ranges::find(pipelines, request.pipeline, &PipelineConfig::name);
+  require(found != pipelines.end(), "pipeline \"{}\" is not configured", request.pipeline);
+  require(found->format == request.format, "pipeline \"{}\" takes format={}, not format={}", request.pipeline,
+          to_integer(found->format), to_integer(request.format));
+  return *found;
+}
+
+uint64_t compute_cost_microcores(const StageConfig& stage, const SourceRate& rate) {
+  if (!rate.is_present()) return 0;
+  return (stage.cpu_per_unit + processor_overhead_per_unit) * 1'000'000 / rate.unit_interval;
+}
+
+}  // namespace
+
+PipelineConfig make_default_pipeline(std::string name, MediaFormat format, const DefaultStages& stages) {
+  return {.name = std::move(name),
+          .format = format,
+          .stages = {{.name = "video", .source = Source::video, .config = stages.video},
+                     {.name = "denoise", .config = stages.denoise},
+                     {.name = "captions", .input = "denoise", .config = stages.captions},
+                     {.name = "translate", .input = "denoise", .is_per_language = true, .config = stages.translate}}};
+}
+
+PipelineConfig make_synthetic_pipeline() {
+  const StageConfig audio = make_synthetic_stage_config(default_audio_work);
+  return make_default_pipeline("synthetic", MediaFormat::synthetic,
+                               {make_synthetic_stage_config(default_video_work), audio, audio, audio});
+}
+
+void validate_pipeline(const PipelineConfig& pipeline) {
+  validate_name("pipeline name", pipeline.name, max_identifier_size, "-_");
+  try {
+    validate_languages(pipeline.languages);
+    validate_stages(pipeline);
+    validate_track_count(pipeline, pipeline.languages.size());
+    validate_output(pipeline, "audio_output", pipeline.audio_output);
+    if (!pipeline.caption_output.empty()) validate_output(pipeline, "caption_output", pipeline.caption_output);
+    require(pipeline.audio_output != pipeline.caption_output, "stage \"{}\" is both audio_output and caption_output",
+            pipeline.audio_output);
+  } catch (const std::invalid_argument& error) {
+    throw std::invalid_argument(fmt::format("pipeline \"{}\": {}", pipeline.name, error.what()));
+  }
+}
+
+ChannelConfig expand_request(const ChannelRequest& request, const std::vector<PipelineConfig>& pipelines,
+                             Duration retention) {
+  validate_name("channel name", request.name, max_channel_name_size, "-_.");
+  validate_rates(request);
+  const PipelineConfig& pipeline = select_pipeline(request, pipelines);
+  const std::vector<std::string>& languages = request.languages.empty() ? pipeline.languages : request.languages;
+  validate_languages(languages);
+  validate_track_count(pipeline, languages.size());
+
+  ChannelConfig config{.request = request, .retention = retention};
+  std::map<std::string, TrackIndex> first_tracks;
+  const auto get_track = [&](const std::string& stage_name, size_t language_index) {
+    const size_t offset = find_stage(pipeline, stage_name)->is_per_language ? language_index : 0;
+    return static_cast<TrackIndex>(first_tracks.at(stage_name) + offset);
+  };
+  // The video stage comes first, at index video_track.
+  for (const Source source : all_sources) {
+    for (const PipelineStage& stage : pipeline.stages) {
+      if (stage.source != source) continue;
+      first_tracks[stage.name] = static_cast<TrackIndex>(config.tracks.size());
+      for (size_t index = 0; index < (stage.is_per_language ? languages.size() : 1); ++index) {
+        TrackConfig& track = config.tracks.emplace_back();
+        track.name = stage.is_per_language ? stage.name + "." + languages[index] : stage.name;
+        track.source = source;
+        if (!stage.input.empty()) track.input = get_track(stage.input, index);
+        track.stage = stage.config;
+        track.cost_microcores = compute_cost_microcores(stage.config, request.rates[source]);
+      }
+    }
+  }
+  for (size_t index = 0; index < languages.size(); ++index) {
+    OutputConfig& output = config.outputs.emplace_back();
+    output.language = languages[index];
+    output.audio_track = get_track(pipeline.audio_output, index);
+    if (!pipeline.caption_output.empty()) output.caption_track = get_track(pipeline.caption_output, index);
+  }
+  return config;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/control_messages.h"
+
+namespace tracksplit {
+
+/// The entries that one update added, changed or removed.
+struct ViewChanges {
+  std::vector<NodeId> nodes;
+  std::vector<ChannelId> channels;
+};
+
+/// One version of the directory.
+class DirectoryView {
+ public:
+  /// An entry of `update` that has no configuration keeps the one that the view holds.
+  ViewChanges apply_update(DirectoryUpdate update);
+  /// Returns the whole view, with its configurations.
+  DirectoryUpdate make_snapshot() const;
+
+  ViewVersion get_version() const { return version_; }
+  ChannelId get_next_channel_id() const { return next_channel_id_; }
+  bool is_initialized() const { return version_.cluster_id != 0; }
+  const std::map<NodeId, NodeEntry>& get_nodes() const { return nodes_; }
+  const std::map<ChannelId, ChannelEntry>& get_channels() const { return channels_; }
+
+  const NodeEntry* find_node(NodeId id) const;
+  const ChannelEntry* find_channel(ChannelId id) const;
+  /// Returns the latest incarnation of `name`, or null.
+  const ChannelEntry* find_channel_by_name(const std::string& name) const;
+
+  /// Each returns whether the view changed.
+  bool put_node(NodeEntry node);
+  bool put_channel(ChannelEntry channel);
+  bool erase_node(NodeId id);
+  bool erase_channel(ChannelId id);
+
+ private:
+  ViewVersion version_;
+  ChannelId next_channel_id_{1};
+  std::map<NodeId, NodeEntry> nodes_;
+  std::map<ChannelId, ChannelEntry> channels_;
+  std::map<std::string, std::set<ChannelId>> incarnations_;
+};
+
+}  // namespace tracksplit
