@@ -39,6 +39,8 @@ class Directory {
   /// True only if the view proves that `channel` existed and that the coordinator has removed it.
   virtual bool is_channel_removed(ChannelId channel) const = 0;
 
+  /// The link to the active coordinator is up.
+  virtual bool is_coordinator_reachable() const { return true; }
   /// Admits the channel, or returns its live incarnation unless that is `lost_incarnation`. `on_open` always
   /// runs once, with `unavailable` if no coordinator answers in time.
   virtual void open_channel(const ChannelRequest& request, ChannelId lost_incarnation,

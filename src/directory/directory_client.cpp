@@ -52,6 +52,7 @@ class DirectoryClient::Impl {
   }
 
   NodeId get_self_id() const { return options_.self_id; }
+  bool is_registered() const { return is_registered_; }
   const DirectoryView& get_view() const { return view_; }
 
   bool is_channel_removed(ChannelId channel) const {
@@ -304,6 +305,8 @@ const ChannelEntry* DirectoryClient::find_channel_by_name(const std::string& nam
 }
 
 bool DirectoryClient::is_channel_removed(ChannelId channel) const { return impl_->is_channel_removed(channel); }
+
+bool DirectoryClient::is_coordinator_reachable() const { return impl_->is_registered(); }
 
 void DirectoryClient::open_channel(const ChannelRequest& request, ChannelId lost_incarnation,
                                    OpenHandler on_open) {

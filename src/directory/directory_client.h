@@ -37,6 +37,7 @@ class DirectoryClient final : public Directory {
   const std::map<ChannelId, ChannelEntry>& get_channels() const override;
   const ChannelEntry* find_channel_by_name(const std::string& name) const override;
   bool is_channel_removed(ChannelId channel) const override;
+  bool is_coordinator_reachable() const override;
   void open_channel(const ChannelRequest& request, ChannelId lost_incarnation, OpenHandler on_open) override;
   void report_channel(const ChannelReport& report) override;
   void withdraw_report(ChannelId channel) override;

@@ -54,7 +54,7 @@ struct EncodedDirectoryUpdate {
   EncodedTail update;
 };
 
-/// Precedes a DirectoryUpdate, once for each of its channels of which the receiving merger holds a replica.
+/// Precedes a DirectoryUpdate, for each of its channels: to ingests, and to the mergers that hold a replica.
 struct ChannelConfigNotice {
   static constexpr MessageType type = 203;
   ChannelId channel = ChannelId::none;

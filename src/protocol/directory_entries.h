@@ -59,7 +59,7 @@ struct ChannelEntry {
   std::vector<NodeId> replicas;
   /// Former members that keep their data until the leader reports `replicas` as the committed membership.
   std::vector<NodeId> retiring;
-  /// Present at least for the mergers in `replicas` when the entry comes from a coordinator.
+  /// Present at least for ingests and the mergers in `replicas` when the entry comes from a coordinator.
   std::optional<ChannelConfig> config;
 
   bool operator==(const ChannelEntry&) const = default;
