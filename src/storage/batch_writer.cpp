@@ -1,0 +1,119 @@
+#include "storage/batch_writer.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "core/check.h"
+
+namespace tracksplit::storage {
+namespace {
+
+constexpr size_t batch_buffer_size = AlignedBuffer::huge_page_size;
+constexpr size_t max_free_buffer_count = 3;
+
+}  // namespace
+
+BatchWriter::BatchWriter(const WriteAheadLogOptions& options, SegmentPool& pool, SegmentId first_segment,
+                         std::function<void()> on_synced)
+    : segment_size_(options.segment_size),
+      min_commit_interval_(options.min_commit_interval),
+      pool_(pool),
+      on_synced_(std::move(on_synced)),
+      end_address_(make_address(first_segment.sequence, 0)),
+      segment_(first_segment),
+      synced_address_(end_address_),
+      thread_(start_disk_thread("wal-commit", [this] { run_commits(); })) {}
+
+BatchWriter::~BatchWriter() {
+  pool_.cancel_waiting();
+  const std::lock_guard lock(mutex_);
+  is_stopping_ = true;
+  condition_.notify_one();
+}
+
+uint8_t* BatchWriter::reserve_record(size_t size) {
+  if (pending_batches_.empty() || pending_batches_.back().size + size > pending_batches_.back().max_size) {
+    open_batch(size);
+  }
+  Batch& batch = pending_batches_.back();
+  batch.size += size;
+  added_size_ += size;
+  end_address_ = batch.address + batch.size;
+  return batch.buffer.data() + batch.size - size;
+}
+
+void BatchWriter::open_batch(size_t record_size) {
+  const size_t min_size = align_to_block(sizeof(BatchHeader) + record_size);
+  TRACKSPLIT_CHECK(min_size <= max_segment_size);
+  LogAddress address = align_to_block(end_address_);
+  // A record that is larger than a segment gets one of its own, and extends the file.
+  if (get_offset(address) != 0 && get_offset(address) + min_size > segment_size_) {
+    address = make_address(get_sequence(address) + 1, 0);
+  }
+  Batch& batch = pending_batches_.emplace_back(Batch{
+      .address = address,
+      .size = sizeof(BatchHeader),
+      .max_size = std::max(min_size, std::min(batch_buffer_size, segment_size_ - get_offset(address))),
+  });
+  if (batch.max_size <= batch_buffer_size && !free_buffers_.empty()) {
+    batch.buffer = std::move(free_buffers_.back());
+    free_buffers_.pop_back();
+  } else {
+    batch.buffer = AlignedBuffer(std::max(batch.max_size, batch_buffer_size));
+  }
+}
+
+void BatchWriter::run_commits() {
+  std::vector<Batch> batches;
+  while (true) {
+    {
+      std::unique_lock lock(mutex_);
+      condition_.wait(lock, [this] { return is_stopping_ || !pending_batches_.empty(); });
+      if (pending_batches_.empty()) return;
+      batches.swap(pending_batches_);
+    }
+    const auto start_time = std::chrono::steady_clock::now();
+    for (auto first = batches.begin(); first != batches.end();) {
+      const auto end = std::find_if(first + 1, batches.end(),
+                                    [](const Batch& batch) { return get_offset(batch.address) == 0; });
+      if (!commit_batches({first, end})) return;
+      first = end;
+    }
+    commit_time_us_ +=
+        std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time).count();
+    {
+      const std::lock_guard lock(mutex_);
+      for (Batch& batch : batches) {
+        if (batch.buffer.size() == batch_buffer_size && free_buffers_.size() < max_free_buffer_count) {
+          free_buffers_.push_back(std::move(batch.buffer));
+        }
+      }
+    }
+    batches.clear();
+    std::this_thread::sleep_until(start_time + min_commit_interval_);
+  }
+}
+
+bool BatchWriter::commit_batches(std::span<Batch> batches) {
+  if (get_offset(batches.front().address) == 0) {
+    const auto path = pool_.take_next_segment();
+    if (!path) return false;
+    file_ = File(*path, O_WRONLY | O_DIRECT);
+    segment_.sequence = get_sequence(batches.front().address);
+  }
+  size_t record_size_sum = 0;
+  for (Batch& batch : batches) {
+    seal_batch(segment_, get_offset(batch.address), {batch.buffer.data(), batch.size});
+    file_.write_at(get_offset(batch.address), {batch.buffer.data(), align_to_block(batch.size)});
+    record_size_sum += batch.size - sizeof(BatchHeader);
+  }
+  file_.sync_data();
+  ++sync_count_;
+  synced_size_ += record_size_sum;
+  synced_address_ = batches.back().address + batches.back().size;
+  on_synced_();
+  return true;
+}
+
+}  // namespace tracksplit::storage

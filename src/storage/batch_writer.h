@@ -1,0 +1,88 @@
+#pragma once
+
+#include "storage/segment_pool.h"
+
+namespace tracksplit::storage {
+
+/// Group commit. One thread adds records to the open batch and learns their addresses at once; the commit
+/// thread takes everything that has accumulated, checksums it, writes it and syncs it.
+class BatchWriter {
+ public:
+  /// Writes from the start of `first_segment`. `on_synced` runs on the commit thread after each sync.
+  BatchWriter(const WriteAheadLogOptions& options, SegmentPool& pool, SegmentId first_segment,
+              std::function<void()> on_synced);
+  /// Commits the remaining records, unless the disk is full.
+  ~BatchWriter();
+
+  /// Adds a record whose body is the encoding of `values`, of `header.body_size` bytes. Returns its address.
+  template <class Value>
+  LogAddress add_record(const RecordHeader& header, std::span<const Value> values) {
+    const std::lock_guard lock(mutex_);
+    MemorySink sink{reserve_record(sizeof header + header.body_size)};
+    sink.append(&header, sizeof header);
+    for (const Value& value : values) encode(sink, value);
+    return end_address_ - sizeof header - header.body_size;
+  }
+  /// Wakes the commit thread. Calling it once after many records puts them in one batch.
+  void request_commit() { condition_.notify_one(); }
+
+  /// The end of the last record. Only for the thread that adds records, as is get_unsynced_size().
+  LogAddress get_end_address() const { return end_address_; }
+  size_t get_unsynced_size() const { return added_size_ - get_synced_size(); }
+  LogAddress get_synced_address() const { return synced_address_.load(); }
+  uint64_t get_synced_size() const { return synced_size_.load(std::memory_order_relaxed); }
+  uint64_t get_sync_count() const { return sync_count_.load(std::memory_order_relaxed); }
+  /// The total time spent in writes and syncs.
+  Duration get_commit_time() const { return Duration(commit_time_us_.load(std::memory_order_relaxed)); }
+
+ private:
+  struct MemorySink {
+    uint8_t* cursor;
+
+    void append(const void* source, size_t size) {
+      if (size != 0) std::memcpy(cursor, source, size);
+      cursor += size;
+    }
+    void append(const Bytes& bytes) { append(bytes.data(), bytes.size()); }
+  };
+
+  struct Batch {
+    LogAddress address = 0;
+    size_t size = 0;
+    size_t max_size = 0;
+    AlignedBuffer buffer;
+  };
+
+  uint8_t* reserve_record(size_t size);
+  void open_batch(size_t record_size);
+  void run_commits();
+  /// Writes and syncs batches of one segment. Returns false if the log closes before a segment is available.
+  bool commit_batches(std::span<Batch> batches);
+
+  const size_t segment_size_;
+  const Duration min_commit_interval_;
+  SegmentPool& pool_;
+  const std::function<void()> on_synced_;
+
+  // Owned by the thread that adds records.
+  LogAddress end_address_;
+  uint64_t added_size_ = 0;
+
+  // Owned by the commit thread.
+  SegmentId segment_;
+  File file_;
+
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::vector<Batch> pending_batches_;
+  std::vector<AlignedBuffer> free_buffers_;
+  bool is_stopping_ = false;
+
+  std::atomic<LogAddress> synced_address_;
+  std::atomic<uint64_t> synced_size_ = 0;
+  std::atomic<uint64_t> sync_count_ = 0;
+  std::atomic<int64_t> commit_time_us_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace tracksplit::storage

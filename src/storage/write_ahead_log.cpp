@@ -1,0 +1,283 @@
+#include "storage/write_ahead_log.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <random>
+
+#include "core/check.h"
+#include "storage/segment_reader.h"
+
+namespace tracksplit {
+
+using namespace storage;
+
+namespace {
+
+constexpr size_t min_segment_size = 4 * block_size;
+constexpr Duration reclaim_interval = 100ms;
+/// Relocation starts when the log is larger than twice its live bytes plus this many segments. It then
+/// writes at most one byte for each byte that it frees.
+constexpr size_t relocation_slack_segment_count = 4;
+/// Bounds the time for which one relocation step occupies the event loop and delays other reads.
+constexpr size_t max_relocation_step_size = size_t{1} << 20;
+
+WriteAheadLogOptions prepare_directory(WriteAheadLogOptions options) {
+  if (options.segment_size < min_segment_size || options.segment_size > max_segment_size ||
+      options.segment_size % block_size != 0) {
+    throw std::invalid_argument(fmt::format("segment_size={} is not a multiple of {} from {} to {}",
+                                            options.segment_size, block_size, min_segment_size,
+                                            max_segment_size));
+  }
+  std::filesystem::create_directories(options.directory);
+  File(options.directory / "..", O_RDONLY | O_DIRECTORY).sync_all();
+  return options;
+}
+
+SegmentId choose_first_new_segment(const SegmentTable& table) {
+  const auto& segments = table.get_segments();
+  // Not Runtime::generate_random(), whose sequence a seed may repeat.
+  return {.sequence = segments.empty() ? 1 : segments.back().id.sequence + 1, .salt = std::random_device()()};
+}
+
+std::vector<SegmentId> get_segment_ids(const SegmentTable& table) {
+  std::vector<SegmentId> ids;
+  for (const auto& segment : table.get_segments()) ids.push_back(segment.id);
+  return ids;
+}
+
+}  // namespace
+
+WriteAheadLog::WriteAheadLog(Runtime& runtime, WriteAheadLogOptions options)
+    : runtime_(runtime),
+      options_(prepare_directory(std::move(options))),
+      recovered_(recover_log(options_.directory, segments_)),
+      replicas_(std::move(recovered_.replicas)),
+      first_new_segment_(choose_first_new_segment(segments_)),
+      synced_ticket_(make_address(first_new_segment_.sequence, 0)),
+      damaged_range_count_(recovered_.damaged_range_count),
+      commit_timer_(runtime.create_timer([this] { writer_.request_commit(); })),
+      reclaim_timer_(runtime, reclaim_interval, [this] { reclaim_segments(); }),
+      pool_(options_, get_segment_ids(segments_), recovered_.unused_segments, first_new_segment_),
+      writer_(options_, pool_, first_new_segment_, [this] { post_to_runtime([this] { handle_sync(); }); }) {
+  for (const ChannelId channel : recovered_.lost_channels) write_removal(channel);
+  for (const auto& [channel, replica] : replicas_)
+    write_descriptor(channel, *replica, replica->get_descriptor());
+}
+
+WriteAheadLog::~WriteAheadLog() = default;
+
+WriteTicket WriteAheadLog::reset_replica(ChannelId channel, const ChannelConfig& config,
+                                         const ReplicaState& state) {
+  auto& replica = replicas_[channel] = std::make_unique<ReplicaIndex>(segments_);
+  write_descriptor(channel, *replica, {state, Bytes::copy_from(encode_to_bytes(config).as_text())});
+  return writer_.get_end_address();
+}
+
+WriteTicket WriteAheadLog::write_state(ChannelId channel, const ReplicaState& state) {
+  ReplicaIndex& replica = get_replica(channel);
+  TRACKSPLIT_CHECK(state.base.last_removed.index >= replica.get_base_index());
+  write_descriptor(channel, replica, {state, replica.get_descriptor().config});
+  return writer_.get_end_address();
+}
+
+WriteTicket WriteAheadLog::append(ChannelId channel, LogIndex first_index,
+                                  std::span<const LogEntry> entries) {
+  write_entries(channel, RecordKind::append, first_index, entries);
+  return writer_.get_end_address();
+}
+
+void WriteAheadLog::remove_replica(ChannelId channel) {
+  if (replicas_.erase(channel) != 0) write_removal(channel);
+}
+
+void WriteAheadLog::read(ChannelId channel, LogIndex first_index, size_t max_size, ReadHandler on_read) {
+  std::vector<std::pair<SegmentId, Extent>> extents;
+  bool is_synced = true;
+  if (const auto found = replicas_.find(channel); found != replicas_.end()) {
+    for (const Extent& extent : found->second->find_extents(first_index, max_size)) {
+      // An extent is read from its last record, which must be on disk even if only earlier ones are needed.
+      if (extent.last_record >= synced_ticket_) {
+        if (!extents.empty()) break;
+        is_synced = false;
+      }
+      extents.emplace_back(segments_.get_segment_id(extent.last_record), extent);
+    }
+  }
+  auto task = [this, extents = std::move(extents), on_read = std::move(on_read)]() mutable {
+    std::vector<LogEntry> entries;
+    for (const auto& [segment, extent] : extents) {
+      auto extent_entries = read_extent(options_.directory, segment, extent);
+      if (extent_entries.empty()) {
+        ++damaged_range_count_;
+        break;
+      }
+      std::ranges::move(extent_entries, std::back_inserter(entries));
+    }
+    post_to_runtime([entries = std::move(entries), on_read = std::move(on_read)]() mutable {
+      on_read(std::move(entries));
+    });
+  };
+  is_synced ? read_tasks_.post(std::move(task)) : post_read_task_after_sync(std::move(task));
+}
+
+bool WriteAheadLog::is_congested() const {
+  return pool_.is_low_on_space() || writer_.get_unsynced_size() > options_.max_unsynced_size;
+}
+
+WriteAheadLogStatistics WriteAheadLog::get_statistics() const {
+  return {.sync_count = writer_.get_sync_count(),
+          .synced_size = writer_.get_synced_size(),
+          .commit_time = writer_.get_commit_time(),
+          .relocated_size = relocated_size_,
+          .damaged_range_count = damaged_range_count_,
+          .unsynced_size = writer_.get_unsynced_size(),
+          .live_size = segments_.get_live_size(),
+          .disk_size = pool_.get_file_count() * options_.segment_size};
+}
+
+ReplicaIndex& WriteAheadLog::get_replica(ChannelId channel) {
+  const auto found = replicas_.find(channel);
+  TRACKSPLIT_CHECK(found != replicas_.end());
+  return *found->second;
+}
+
+template <class Value>
+LogAddress WriteAheadLog::write_record(const RecordHeader& header, std::span<const Value> values) {
+  const LogAddress address = writer_.add_record(header, values);
+  if (get_offset(address) == sizeof(BatchHeader)) {
+    segments_.add_segment({get_sequence(address), first_new_segment_.salt});
+  }
+  // Only the first record of a batch can find the commit thread idle.
+  if (address % block_size == sizeof(BatchHeader)) commit_timer_->start_at(runtime_.now());
+  return address;
+}
+
+void WriteAheadLog::write_descriptor(ChannelId channel, ReplicaIndex& replica, ReplicaDescriptor descriptor) {
+  const RecordHeader header{.body_size = static_cast<uint32_t>(get_encoded_size(descriptor)),
+                            .channel = channel,
+                            .previous = replica.get_last_record(),
+                            .first_index = replica.get_end_index(),
+                            .kind = RecordKind::descriptor};
+  const LogAddress address = write_record<ReplicaDescriptor>(header, {&descriptor, 1});
+  replica.apply_descriptor(address, header, std::move(descriptor));
+}
+
+void WriteAheadLog::write_entries(ChannelId channel, RecordKind kind, LogIndex first_index,
+                                  std::span<const LogEntry> entries) {
+  ReplicaIndex& replica = get_replica(channel);
+  TRACKSPLIT_CHECK(first_index > replica.get_base_index() && first_index <= replica.get_end_index());
+  // Small records keep the unused end of each segment short.
+  const size_t max_body_size = std::min(max_extent_size, options_.segment_size / 4);
+  do {
+    RecordHeader header{
+        .channel = channel, .previous = replica.get_last_record(), .first_index = first_index, .kind = kind};
+    for (const LogEntry& entry : entries) {
+      const size_t body_size = header.body_size + get_encoded_size(entry);
+      if (header.entry_count != 0 && body_size > max_body_size) break;
+      header.body_size = body_size;
+      header.has_structural_entry |= entry.is_structural();
+      ++header.entry_count;
+    }
+    replica.apply_entries(write_record(header, entries.first(header.entry_count)), header);
+    first_index += header.entry_count;
+    entries = entries.subspan(header.entry_count);
+  } while (!entries.empty());
+}
+
+void WriteAheadLog::write_removal(ChannelId channel) {
+  write_record<LogEntry>({.channel = channel, .kind = RecordKind::removal}, {});
+}
+
+void WriteAheadLog::post_read_task_after_sync(std::function<void()> task) {
+  if (synced_ticket_ == writer_.get_end_address()) return read_tasks_.post(std::move(task));
+  tasks_awaiting_sync_.emplace_back(writer_.get_end_address(), std::move(task));
+}
+
+void WriteAheadLog::post_to_runtime(std::function<void()> task) {
+  runtime_.post([lifetime = std::weak_ptr(lifetime_), task = std::move(task)] {
+    if (!lifetime.expired()) task();
+  });
+}
+
+void WriteAheadLog::handle_sync() {
+  const WriteTicket ticket = writer_.get_synced_address();
+  if (std::exchange(synced_ticket_, ticket) == ticket) return;
+  while (!tasks_awaiting_sync_.empty() && tasks_awaiting_sync_.front().first <= ticket) {
+    read_tasks_.post(std::move(tasks_awaiting_sync_.front().second));
+    tasks_awaiting_sync_.pop_front();
+  }
+  if (on_synced_) on_synced_();
+}
+
+void WriteAheadLog::reclaim_segments() {
+  const auto& segments = segments_.get_segments();
+  const size_t original_count = segments.size();
+  while (segments.size() > 1 && segments.front().live_size == 0) segments_.remove_oldest_segment();
+  if (segments.size() != original_count) {
+    // The records that made these segments obsolete must be durable first, and earlier reads complete.
+    post_read_task_after_sync(
+        [this, end_sequence = segments.front().id.sequence] { pool_.release_segments(end_sequence); });
+  }
+  const uint64_t max_size =
+      2 * segments_.get_live_size() + relocation_slack_segment_count * options_.segment_size;
+  if (segments.size() * options_.segment_size > max_size && !is_relocating_ &&
+      writer_.get_unsynced_size() <= options_.max_unsynced_size / 4) {
+    start_relocation();
+  }
+}
+
+void WriteAheadLog::start_relocation() {
+  const SegmentId oldest = segments_.get_segments().front().id;
+  std::vector<ExtentRead> reads;
+  size_t step_size = 0;
+  for (const auto& [channel, replica] : replicas_) {
+    if (step_size >= max_relocation_step_size) break;
+    if (get_sequence(replica->get_descriptor_address()) == oldest.sequence) {
+      write_descriptor(channel, *replica, replica->get_descriptor());
+    }
+    for (const Extent& extent : replica->get_extents()) {
+      if (get_sequence(extent.last_record) != oldest.sequence) continue;
+      reads.push_back({channel, oldest, extent});
+      step_size += extent.size;
+      if (step_size >= max_relocation_step_size) break;
+    }
+  }
+  is_relocating_ = true;
+  post_read_task_after_sync([this, reads = std::move(reads)]() mutable {
+    for (ExtentRead& read : reads) read.entries = read_extent(options_.directory, read.segment, read.extent);
+    post_to_runtime([this, reads = std::move(reads)] { finish_relocation(reads); });
+  });
+}
+
+void WriteAheadLog::finish_relocation(const std::vector<ExtentRead>& reads) {
+  for (const ExtentRead& read : reads) {
+    // The replica may have been truncated, reset or removed during the read.
+    const auto found = replicas_.find(read.channel);
+    if (found == replicas_.end()) continue;
+    ReplicaIndex& replica = *found->second;
+    const LogIndex first_index = std::max(read.extent.first_index, replica.get_base_index() + 1);
+    const auto current = replica.find_extents(first_index, 0);
+    if (first_index >= read.extent.get_end_index() || current.empty() ||
+        current.front().last_record != read.extent.last_record) {
+      continue;
+    }
+
+    if (read.entries.empty()) {
+      // Unreadable entries must not block reclamation. After a restart the replica ends before them.
+      ++damaged_range_count_;
+    } else {
+      write_entries(read.channel, RecordKind::relocation, first_index,
+                    std::span(read.entries)
+                        .subspan(first_index - read.extent.first_index, current.front().entry_count));
+      relocated_size_ += read.extent.size;
+    }
+    replica.erase_extents(read.extent.first_index,
+                          read.entries.empty() ? current.front().get_end_index() : first_index);
+  }
+  is_relocating_ = false;
+  reclaim_segments();
+}
+
+}  // namespace tracksplit

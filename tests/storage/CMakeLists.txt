@@ -1,0 +1,2 @@
+add_component_test(storage tracksplit_storage)
+target_compile_definitions(storage_test PRIVATE STORAGE_FIXTURE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
