@@ -111,6 +111,20 @@ bool ConfigTable::read(std::string_view key, double& value, double min, double m
   return true;
 }
 
+bool ConfigTable::read(std::string_view key, std::vector<double>& value, double min, double max) const {
+  const toml::node* node = impl_->find_and_mark(key);
+  if (node == nullptr) return false;
+  const std::string problem = fmt::format("expected an array of numbers from {} to {}", min, max);
+  if (!node->is_array()) reject(key, problem);
+  value.clear();
+  for (const toml::node& element : *node->as_array()) {
+    const std::optional<double> number = element.value<double>();
+    if (!number || !(*number >= min && *number <= max)) reject(key, problem);
+    value.push_back(*number);
+  }
+  return true;
+}
+
 bool ConfigTable::read(std::string_view key, Duration& value, Duration min, Duration max) const {
   const std::chrono::duration<double, std::micro> unit = get_key_unit(key);
   double unit_count = 0;

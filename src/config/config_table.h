@@ -29,6 +29,7 @@ class ConfigTable {
   bool read(std::string_view key, std::string& value) const;
   bool read(std::string_view key, std::vector<std::string>& value) const;
   bool read(std::string_view key, double& value, double min, double max) const;
+  bool read(std::string_view key, std::vector<double>& value, double min, double max) const;
   /// The unit is the suffix of `key`: _us, _ms or _s. Fractions are allowed.
   bool read(std::string_view key, Duration& value, Duration min = 0us, Duration max = 24h) const;
   template <std::integral Integer>

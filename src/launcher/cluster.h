@@ -44,6 +44,8 @@ struct ClusterOptions {
   std::optional<int> processor_cores;
   std::optional<int> video_tracks_per_node;
   std::optional<int> audio_tracks_per_node;
+  /// Appended to the command line of each node of a role.
+  std::map<Role, std::vector<std::string>> extra_arguments;
   /// Listen on config/default_addresses.h instead of free ports.
   bool use_default_ports = false;
   /// Also start the RTMP, SRT, HLS and admin listeners.
@@ -57,6 +59,9 @@ struct ResourceUsage {
   Duration cpu_time{};
   /// Of the role's largest node, with its children.
   uint64_t peak_rss_bytes = 0;
+  /// Current sums over the role's processes.
+  uint64_t rss_bytes = 0;
+  uint64_t descriptor_count = 0;
 };
 
 /// A cluster of real processes on loopback. They end with this object, or with this process however it ends.
@@ -100,6 +105,9 @@ class Cluster {
   class Impl;
   std::unique_ptr<Impl> impl_;
 };
+
+/// The loopback address from which query_statuses connects.
+inline constexpr const char* status_query_source_host = "127.0.0.2";
 
 /// Queries `nodes` in parallel and blocks for at most `timeout`. Returns the status of each, in order, or
 /// null for one that does not answer. It also reaches nodes that the fault injector has partitioned.

@@ -1,9 +1,13 @@
 #include "net/event_loop.h"
 
+#include <fmt/format.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <random>
 #include <thread>
 
+#include "core/process_usage.h"
 #include "net/signal_router.h"
 #include "net/tcp_connection.h"
 #include "net/tcp_listener.h"
@@ -128,6 +132,14 @@ Instant EventLoop::get_observed_time() const {
 uint64_t EventLoop::generate_random() { return impl_->random_generator(); }
 
 float EventLoop::get_utilization() const { return impl_->utilization; }
+
+std::string EventLoop::get_process_status() const {
+  const ProcessUsage usage = read_process_usage(getpid());
+  return fmt::format(
+      R"({{"cpu_us":{},"rss_bytes":{},"peak_rss_bytes":{},"descriptor_count":{},"unix_time_us":{}}})",
+      usage.cpu_time.count(), usage.rss_bytes, usage.peak_rss_bytes, usage.descriptor_count,
+      std::chrono::system_clock::now().time_since_epoch() / 1us);
+}
 
 std::unique_ptr<Connection> EventLoop::connect(const std::string& address) {
   return std::make_unique<TcpConnection>(impl_->tcp, address);

@@ -112,6 +112,14 @@ class LinkPool::Impl {
     return link;
   }
 
+  /// Returns the role's JSON object with the member "process" added.
+  std::string get_status(const StatusRequest& request) const {
+    std::string json = handlers_.on_status ? handlers_.on_status(request) : "{}";
+    const std::string process = runtime_.get_process_status();
+    if (process == "{}" || json == "{}" || !json.ends_with('}')) return json;
+    return json.insert(json.size() - 1, ",\"process\":" + process);
+  }
+
   void connect(ManagedLink& link) {
     attach_connection(link, runtime_.connect(link.address));
     link.send(Hello{.node = self_.node, .role = self_.role, .expected_peer = link.dialed_peer});
@@ -151,7 +159,7 @@ class LinkPool::Impl {
   void handle_first_frame(ManagedLink& link, const Frame& frame) {
     if (frame.type == StatusRequest::type && !link.is_dialed_) {
       const auto request = decode<StatusRequest>(frame.body);
-      link.send(StatusReply{handlers_.on_status ? handlers_.on_status(request) : "{}"});
+      link.send(StatusReply{get_status(request)});
       return remove_link(link.id_);
     }
     if (frame.type != Hello::type) {

@@ -91,6 +91,8 @@ class Runtime {
   virtual uint64_t generate_random() = 0;
   /// Recent share of time that this loop was busy, from 0 to 1.
   virtual float get_utilization() const = 0;
+  /// A JSON object with the resource usage of this process, for status replies.
+  virtual std::string get_process_status() const { return "{}"; }
 
   /// Messages may be sent at once; they leave when the connection is established.
   virtual std::unique_ptr<Connection> connect(const std::string& address) = 0;

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "launcher/cluster.h"
+#include "launcher/port_allocator.h"
+
+namespace tracksplit {
+
+/// Such as "video-processor".
+std::string get_node_name_prefix(Role role);
+
+/// Assigns the name, paths and addresses of the node of `role` with the zero-based `index`.
+NodeInfo plan_node(const ClusterOptions& options, Role role, int index, int zone_index, PortAllocator& ports);
+
+/// Returns the command line of `node`, with the program first.
+std::vector<std::string> make_node_command(const ClusterOptions& options, const NodeInfo& node,
+                                           const std::vector<std::string>& coordinator_addresses);
+
+std::filesystem::path get_config_path(const ClusterOptions& options);
+
+}  // namespace tracksplit

@@ -1,0 +1,82 @@
+#include <arpa/inet.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <nlohmann/json.hpp>
+
+#include "launcher/cluster.h"
+#include "net/frame_splitter.h"
+#include "net/socket.h"
+
+namespace tracksplit {
+namespace {
+
+/// One request and its reply. It uses a plain socket because it must choose its source address.
+class BlockingQuery {
+ public:
+  explicit BlockingQuery(const std::string& peer_address)
+      : socket_(check_system_call(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {inet_addr(status_query_source_host)}};
+    const auto* generic_address = reinterpret_cast<const sockaddr*>(&address);
+    const int enabled = 1;
+    setsockopt(socket_.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &enabled, sizeof(enabled));
+    check_system_call(bind(socket_.get(), generic_address, sizeof(address)), "bind");
+    address.sin_addr.s_addr = htonl(INADDR_LOOPBACK);
+    address.sin_port = htons(std::stoi(peer_address.substr(peer_address.rfind(':') + 1)));
+    if (connect(socket_.get(), generic_address, sizeof(address)) != 0 && errno != EINPROGRESS) socket_ = {};
+  }
+
+  /// The descriptor is negative once the query has finished.
+  pollfd get_poll_entry() const { return {socket_.get(), static_cast<short>(has_sent_ ? POLLIN : POLLOUT)}; }
+
+  void advance(const Bytes& request, nlohmann::json& status) {
+    if (!std::exchange(has_sent_, true)) {
+      if (send(socket_.get(), request.data(), request.size(), MSG_NOSIGNAL) < 0) socket_ = {};
+      return;
+    }
+    Bytes buffer = Bytes::allocate(64 * 1024);
+    const ssize_t size = recv(socket_.get(), buffer.get_writable_data(), buffer.size(), 0);
+    if (size <= 0) {
+      socket_ = {};
+      return;
+    }
+    splitter_.feed(buffer.slice(0, size));
+    while (const std::optional<Frame> frame = splitter_.take_frame(max_frame_body_size)) {
+      dispatch_frame<StatusReply>(*frame, [&](const StatusReply& reply) {
+        status = nlohmann::json::parse(reply.json);
+        socket_ = {};
+      });
+    }
+  }
+
+ private:
+  UniqueDescriptor socket_;
+  bool has_sent_ = false;
+  FrameSplitter splitter_;
+};
+
+}  // namespace
+
+std::vector<nlohmann::json> query_statuses(const std::vector<NodeInfo>& nodes, const std::string& channel, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  ByteQueue output;
+  write_frame(output, StatusRequest{.channel = channel});
+  const Bytes request = output.take_all();
+
+  std::vector<BlockingQuery> queries;
+  queries.reserve(nodes.size());
+  for (const NodeInfo& node : nodes) queries.emplace_back(node.peer_address);
+  std::vector<nlohmann::json> statuses(nodes.size());
+  std::vector<pollfd> entries(nodes.size());
+  for (;;) {
+    std::ranges::transform(queries, entries.begin(), &BlockingQuery::get_poll_entry);
+    const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
+    if (remaining <= 0ms || std::ranges::all_of(entries, [](const pollfd& entry) { return entry.fd < 0; })) return statuses;
+    if (poll(entries.data(), entries.size(), static_cast<int>(remaining.count())) <= 0) continue;
+    for (size_t index = 0; index < entries.size(); ++index) {
+      if (entries[index].revents != 0) queries[index].advance(request, statuses[index]);
+    }
+  }
+}
+
+}  // namespace tracksplit

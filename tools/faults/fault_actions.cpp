@@ -1,0 +1,141 @@
+#include "faults/fault_actions.h"
+
+#include <algorithm>
+#include <csignal>
+
+namespace tracksplit {
+namespace {
+
+void stop_etcd_member(const Cluster& cluster, const NodeInfo& node) {
+  if (node.role != Role::coordinator) return;
+  const std::vector<pid_t> process_ids = cluster.get_process_ids(node.name);
+  for (size_t index = 1; index < process_ids.size(); ++index) kill(process_ids[index], SIGSTOP);
+}
+
+}  // namespace
+
+NodeControl& FaultActions::get_control(const NodeInfo& node) {
+  const auto can_suffer = [&](FaultAction action) {
+    return std::ranges::any_of(specs_, [&](const FaultSpec& spec) {
+      return spec.action == action && spec.role.value_or(node.role) == node.role;
+    });
+  };
+  const bool can_lose_power = can_suffer(FaultAction::power_loss);
+  const NodeControlOptions options{
+      .use_shim = node.role == Role::merger || can_lose_power || can_suffer(FaultAction::partition),
+      .simulate_power_loss = can_lose_power};
+  const std::lock_guard lock(controls_mutex_);
+  return controls_.try_emplace(node.name, node, options).first->second;
+}
+
+NodeControl* FaultActions::find_control(const std::string& node_name) {
+  const std::lock_guard lock(controls_mutex_);
+  const auto found = controls_.find(node_name);
+  return found == controls_.end() ? nullptr : &found->second;
+}
+
+Snapshots FaultActions::take_snapshots(Cluster& cluster, const FaultSpec& spec) {
+  Snapshots snapshots;
+  for (const NodeInfo& node : cluster.get_nodes(spec.role)) {
+    if (spec.zone_index.value_or(node.zone_index) != node.zone_index) continue;
+    // etcd updates its database in place, so only a copy of a stopped member is a state that its disk ever had.
+    stop_etcd_member(cluster, node);
+    NodeControl& control = get_control(node);
+    snapshots[&control] = control.take_snapshot();
+    const std::lock_guard lock(conditions_mutex_);
+    apply_conditions(cluster, node);
+  }
+  return snapshots;
+}
+
+std::vector<NodeInfo> FaultActions::start_fault(Cluster& cluster, const FaultSpec& spec, const std::vector<NodeInfo>& targets,
+                                                const Snapshots& snapshots) {
+  switch (spec.action) {
+    case FaultAction::add: {
+      std::vector<NodeInfo> added;
+      added.reserve(spec.count);
+      for (int index = 0; index < spec.count; ++index) added.push_back(cluster.add_node(spec.role.value(), spec.zone_index));
+      return added;
+    }
+    case FaultAction::drain:
+      for (const NodeInfo& node : targets) cluster.drain_node(node.name);
+      break;
+    case FaultAction::pause:
+    case FaultAction::partition:
+    case FaultAction::slow:
+      for (const NodeInfo& node : targets) set_condition(cluster, node, spec, true);
+      break;
+    default: {
+      std::vector<std::string> names(targets.size());
+      std::ranges::transform(targets, names.begin(), &NodeInfo::name);
+      cluster.kill_nodes(names);
+      for (const NodeInfo& node : targets) damage_disk(spec.action, node, snapshots);
+    }
+  }
+  return targets;
+}
+
+std::vector<NodeInfo> FaultActions::end_fault(Cluster& cluster, const FaultSpec& spec, const std::vector<NodeInfo>& targets) {
+  std::vector<NodeInfo> nodes = targets;
+  for (NodeInfo& node : nodes) {
+    switch (spec.action) {
+      case FaultAction::add:
+        break;
+      case FaultAction::drain:
+        node = cluster.add_node(node.role, node.zone_index);
+        break;
+      case FaultAction::pause:
+      case FaultAction::partition:
+      case FaultAction::slow:
+        set_condition(cluster, node, spec, false);
+        break;
+      default:
+        cluster.start_node(node.name);
+    }
+  }
+  return nodes;
+}
+
+void FaultActions::damage_disk(FaultAction action, const NodeInfo& node, const Snapshots& snapshots) {
+  if (action == FaultAction::kill) return;
+  NodeControl& control = get_control(node);
+  if (action == FaultAction::power_loss) return control.drop_unsynced_changes();
+  // A node that joined after the snapshots had an empty disk at their time.
+  const auto snapshot = snapshots.find(&control);
+  if (snapshot == snapshots.end()) return control.erase_data_directory();
+  control.restore_snapshot(snapshot->second);
+}
+
+void FaultActions::set_condition(Cluster& cluster, const NodeInfo& node, const FaultSpec& spec, bool is_active) {
+  const std::lock_guard lock(conditions_mutex_);
+  std::vector<const FaultSpec*>& conditions = conditions_[node.name];
+  if (is_active) {
+    conditions.push_back(&spec);
+  } else {
+    conditions.erase(std::ranges::find(conditions, &spec));
+  }
+  apply_conditions(cluster, node);
+}
+
+void FaultActions::apply_conditions(Cluster& cluster, const NodeInfo& node) {
+  bool is_paused = false;
+  PartitionMode partition_mode = PartitionMode::none;
+  double factor = 0;
+  for (const FaultSpec* spec : conditions_[node.name]) {
+    is_paused |= spec->action == FaultAction::pause;
+    if (spec->action == FaultAction::slow) factor = std::max(factor, spec->factor);
+    if (spec->action == FaultAction::partition) {
+      partition_mode = std::max(partition_mode, spec->is_one_way ? PartitionMode::one_way : PartitionMode::two_way);
+    }
+  }
+  NodeControl& control = get_control(node);
+  control.set_partition_mode(partition_mode);
+  control.set_work_slowdown(factor);
+  control.set_sync_duration(node.role == Role::merger ? std::chrono::round<Duration>(factor * 1ms) : 0us);
+  if (is_paused) return cluster.pause_node(node.name);
+  cluster.resume_node(node.name);
+  // etcd makes its system calls without libc. Stopped, it is as silent to the other members as if cut off.
+  if (partition_mode != PartitionMode::none) stop_etcd_member(cluster, node);
+}
+
+}  // namespace tracksplit

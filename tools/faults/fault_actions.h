@@ -1,0 +1,39 @@
+#pragma once
+
+#include "faults/fault.h"
+#include "faults/node_control.h"
+
+namespace tracksplit {
+
+/// The snapshot slot of each node that a rollback may select.
+using Snapshots = std::map<NodeControl*, int>;
+
+/// Starts and ends faults on given nodes. Thread-safe. Faults may overlap on one node.
+class FaultActions {
+ public:
+  /// `specs` determine which nodes load the shim.
+  explicit FaultActions(std::vector<FaultSpec> specs) : specs_(std::move(specs)) {}
+
+  /// Creates the control on first use.
+  NodeControl& get_control(const NodeInfo& node);
+  NodeControl* find_control(const std::string& node_name);
+
+  Snapshots take_snapshots(Cluster& cluster, const FaultSpec& spec);
+  /// These return the affected nodes: the new ones where nodes join, otherwise `targets`.
+  std::vector<NodeInfo> start_fault(Cluster& cluster, const FaultSpec& spec, const std::vector<NodeInfo>& targets, const Snapshots& snapshots);
+  std::vector<NodeInfo> end_fault(Cluster& cluster, const FaultSpec& spec, const std::vector<NodeInfo>& targets);
+
+ private:
+  void damage_disk(FaultAction action, const NodeInfo& node, const Snapshots& snapshots);
+  /// Applies the combined effect of the node's active pauses, partitions and slowdowns.
+  void set_condition(Cluster& cluster, const NodeInfo& node, const FaultSpec& spec, bool is_active);
+  void apply_conditions(Cluster& cluster, const NodeInfo& node);
+
+  const std::vector<FaultSpec> specs_;
+  std::mutex controls_mutex_;
+  std::map<std::string, NodeControl> controls_;
+  std::mutex conditions_mutex_;
+  std::map<std::string, std::vector<const FaultSpec*>> conditions_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,189 @@
+#include "faults/fault_injector.h"
+
+#include <condition_variable>
+#include <future>
+#include <list>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "faults/fault_actions.h"
+#include "faults/target_selection.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration snapshot_age = 5s;
+constexpr Duration status_timeout = 500ms;
+
+Instant get_time() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+
+struct Occurrence {
+  Instant time;
+  size_t spec_index = 0;
+  size_t index = 0;
+  Snapshots snapshots;
+  /// Guarded by the injector's mutex.
+  bool has_snapshots = false;
+  std::string snapshot_error;
+};
+
+}  // namespace
+
+/// One thread starts the faults in order, so that each selects among the nodes that the earlier ones left. Ends
+/// and snapshots have their own threads, so that a slow one delays nothing else.
+class FaultInjector::Impl {
+ public:
+  Impl(std::vector<FaultSpec> fault_specs, uint64_t seed) : specs(std::move(fault_specs)), actions(specs), random_(seed) {}
+
+  void start(Instant start_time, Duration run_duration) {
+    for (size_t spec_index = 0; spec_index < specs.size(); ++spec_index) {
+      const FaultSpec& spec = specs[spec_index];
+      for (Duration at = spec.at; at <= run_duration; at += *spec.repeat_interval) {
+        occurrences_.push_back({.time = start_time + at, .spec_index = spec_index});
+        if (spec.repeat_interval.value_or(0us) <= 0us || at + *spec.repeat_interval >= run_duration) break;
+      }
+    }
+    occurrences_.sort([](const Occurrence& left, const Occurrence& right) { return left.time < right.time; });
+    for (size_t index = 0; Occurrence& occurrence : occurrences_) occurrence.index = index++;
+    unfinished_count = occurrences_.size();
+    snapshot_thread_ = std::thread([this] { run_snapshots(); });
+    start_thread_ = std::thread([this] { run_starts(); });
+  }
+
+  void stop() {
+    {
+      const std::lock_guard lock(mutex_);
+      is_stopped_ = true;
+    }
+    changed_.notify_all();
+    if (snapshot_thread_.joinable()) snapshot_thread_.join();
+    if (start_thread_.joinable()) start_thread_.join();
+    end_tasks_.clear();
+    occurrences_.clear();
+  }
+
+  const std::vector<FaultSpec> specs;
+  FaultActions actions;
+  Cluster* cluster = nullptr;
+  Handlers handlers;
+  std::atomic<size_t> unfinished_count = 0;
+
+ private:
+  /// Returns false if the injector was stopped first.
+  bool wait_until(Instant time) {
+    std::unique_lock lock(mutex_);
+    return !changed_.wait_until(lock, time, [this] { return is_stopped_; });
+  }
+
+  void run_snapshots() {
+    for (Occurrence& occurrence : occurrences_) {
+      const FaultSpec& spec = specs[occurrence.spec_index];
+      if (spec.action != FaultAction::rollback) continue;
+      if (!wait_until(occurrence.time - snapshot_age)) return;
+      try {
+        occurrence.snapshots = actions.take_snapshots(*cluster, spec);
+      } catch (const std::exception& error) {
+        occurrence.snapshot_error = error.what();
+      }
+      const std::lock_guard lock(mutex_);
+      occurrence.has_snapshots = true;
+      changed_.notify_all();
+    }
+  }
+
+  void run_starts() {
+    for (Occurrence& occurrence : occurrences_) {
+      if (!wait_until(occurrence.time)) return;
+      const FaultSpec& spec = specs[occurrence.spec_index];
+      if (spec.action == FaultAction::rollback) {
+        std::unique_lock lock(mutex_);
+        changed_.wait(lock, [&] { return occurrence.has_snapshots || is_stopped_; });
+        if (is_stopped_) return;
+      }
+      FaultEvent event{.spec_index = occurrence.spec_index, .occurrence_index = occurrence.index, .error = occurrence.snapshot_error};
+      if (event.error.empty() && spec.action != FaultAction::add) select_nodes(spec, event);
+      perform(event, [&] { return actions.start_fault(*cluster, spec, event.nodes, occurrence.snapshots); });
+      for (const auto& [control, slot] : occurrence.snapshots) control->release_snapshot(slot);
+      if (!spec.duration || spec.action == FaultAction::add || !event.error.empty()) {
+        --unfinished_count;
+        continue;
+      }
+      std::erase_if(end_tasks_, [](const std::future<void>& task) { return task.wait_for(0s) == std::future_status::ready; });
+      end_tasks_.push_back(std::async(std::launch::async, [this, event] { run_end(event); }));
+    }
+  }
+
+  void run_end(FaultEvent event) {
+    const FaultSpec& spec = specs[event.spec_index];
+    if (!wait_until(event.time + *spec.duration)) return;
+    event.phase = FaultPhase::end;
+    perform(event, [&] { return actions.end_fault(*cluster, spec, event.nodes); });
+    --unfinished_count;
+  }
+
+  void select_nodes(const FaultSpec& spec, FaultEvent& event) {
+    const auto get_statuses = [](const std::vector<NodeInfo>& nodes, const std::string& channel) {
+      return query_statuses(nodes, channel, status_timeout);
+    };
+    try {
+      event.nodes = select_targets(spec, cluster->get_nodes(), get_statuses, random_);
+      if (event.nodes.empty()) event.error = "no running node matches the fault's selector";
+    } catch (const std::exception& error) {
+      event.error = error.what();
+    }
+  }
+
+  void perform(FaultEvent& event, const std::function<std::vector<NodeInfo>()>& action) {
+    event.time = get_time();
+    if (event.error.empty()) {
+      notify(handlers.on_before_event, event);
+      event.time = get_time();
+      try {
+        event.nodes = action();
+      } catch (const std::exception& error) {
+        event.error = error.what();
+      }
+    }
+    notify(handlers.on_event, event);
+  }
+
+  void notify(const std::function<void(const FaultEvent&)>& handler, const FaultEvent& event) {
+    const std::lock_guard lock(handler_mutex_);
+    if (handler) handler(event);
+  }
+
+  std::mt19937_64 random_;
+  std::list<Occurrence> occurrences_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  bool is_stopped_ = false;
+  std::mutex handler_mutex_;
+  std::thread snapshot_thread_;
+  std::thread start_thread_;
+  std::vector<std::future<void>> end_tasks_;
+};
+
+FaultInjector::FaultInjector(std::vector<FaultSpec> specs, uint64_t seed) : impl_(std::make_unique<Impl>(std::move(specs), seed)) {}
+
+FaultInjector::~FaultInjector() { stop(); }
+
+void FaultInjector::configure(ClusterOptions& options) {
+  options.get_environment = [this](const NodeInfo& node) { return impl_->actions.get_control(node).get_environment(); };
+}
+
+void FaultInjector::start(Cluster& cluster, Instant start_time, Duration run_duration, Handlers handlers) {
+  impl_->cluster = &cluster;
+  impl_->handlers = std::move(handlers);
+  impl_->start(start_time, run_duration);
+}
+
+bool FaultInjector::is_finished() const { return impl_->unfinished_count == 0; }
+
+void FaultInjector::stop() { impl_->stop(); }
+
+std::vector<SyncRecord> FaultInjector::take_sync_records(const std::string& node_name) {
+  NodeControl* control = impl_->actions.find_control(node_name);
+  return control == nullptr ? std::vector<SyncRecord>{} : control->take_sync_records();
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,110 @@
+#include "faults/node_control.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
+#include "faults/disk_faults.h"
+
+namespace tracksplit {
+namespace {
+
+std::filesystem::path find_shim() {
+  constexpr const char* file_name = "libtracksplit_fault_shim.so";
+  const std::filesystem::path directory = std::filesystem::canonical("/proc/self/exe").parent_path();
+  for (const std::filesystem::path& path : {directory / file_name, directory / "../lib/tracksplit" / file_name}) {
+    if (std::filesystem::exists(path)) return path;
+  }
+  throw std::runtime_error(fmt::format("{} is neither in {} nor in its ../lib/tracksplit", file_name, directory.string()));
+}
+
+}  // namespace
+
+NodeControl::NodeControl(const NodeInfo& node, NodeControlOptions options)
+    : options_(options), uses_copied_snapshots_(!options.use_shim || node.role == Role::coordinator), data_directory_(node.data_directory), undo_directory_(node.data_directory.string() + ".undo") {
+  node.data_directory.string().copy(shim_->data_directory, PATH_MAX - 1);
+  undo_directory_.string().copy(shim_->undo_directory, PATH_MAX - 1);
+  if (options.simulate_power_loss) {
+    erase_directory_content(get_slot_directory(unsynced_undo_slot));
+    shim_->active_undo_slots = 1U << unsynced_undo_slot;
+  }
+  shim_->peer_port = std::stoi(node.peer_address.substr(node.peer_address.rfind(':') + 1));
+  shim_->exempt_source_address = inet_addr(status_query_source_host);
+}
+
+std::vector<std::string> NodeControl::get_environment() const {
+  std::vector<std::string> environment{"TRACKSPLIT_SYNTHETIC_SLOWDOWN_FILE=" + work_slowdown_.get_path()};
+  if (!options_.use_shim) return environment;
+  const char* sanitizer_options = std::getenv("ASAN_OPTIONS");
+  environment.push_back(fmt::format("ASAN_OPTIONS=verify_asan_link_order=0:{}", sanitizer_options != nullptr ? sanitizer_options : ""));
+  environment.push_back("LD_PRELOAD=" + find_shim().string());
+  environment.push_back(fmt::format("{}={}", shim_control_variable, shim_.get_path()));
+  return environment;
+}
+
+int NodeControl::take_snapshot() {
+  const std::lock_guard lock(mutex_);
+  if (used_slots_.all()) throw std::runtime_error(fmt::format("more than {} rollbacks overlap", undo_slot_count - 1));
+  int slot = 0;
+  while (used_slots_[slot]) ++slot;
+  used_slots_.set(slot);
+  if (uses_copied_snapshots_) {
+    copy_directory(data_directory_, get_slot_directory(slot));
+  } else {
+    erase_directory_content(get_slot_directory(slot));
+    shim_->active_undo_slots |= 1U << slot;
+  }
+  return slot;
+}
+
+void NodeControl::release_snapshot(int slot) {
+  const std::lock_guard lock(mutex_);
+  shim_->active_undo_slots &= ~(1U << slot);
+  used_slots_.reset(slot);
+  // The directory stays, because the shim may be adding a last record.
+  std::error_code ignored_error;
+  for (const auto& entry : std::filesystem::directory_iterator(get_slot_directory(slot), ignored_error)) {
+    std::filesystem::remove_all(entry, ignored_error);
+  }
+}
+
+void NodeControl::restore_snapshot(int slot) {
+  const std::lock_guard lock(mutex_);
+  if (uses_copied_snapshots_) {
+    copy_directory(get_slot_directory(slot), data_directory_);
+  } else {
+    revert_changes(data_directory_, get_slot_directory(slot));
+  }
+  clear_undo_logs();
+}
+
+void NodeControl::drop_unsynced_changes() {
+  const std::lock_guard lock(mutex_);
+  revert_changes(data_directory_, get_slot_directory(unsynced_undo_slot));
+}
+
+void NodeControl::erase_data_directory() {
+  const std::lock_guard lock(mutex_);
+  erase_directory_content(data_directory_);
+  clear_undo_logs();
+}
+
+void NodeControl::clear_undo_logs() {
+  for (int slot = 0; slot < undo_slot_count; ++slot) {
+    if ((shim_->active_undo_slots >> slot & 1) != 0) erase_directory_content(get_slot_directory(slot));
+  }
+}
+
+std::vector<SyncRecord> NodeControl::take_sync_records() {
+  const std::lock_guard lock(mutex_);
+  const uint64_t first_index = std::exchange(taken_sync_count_, shim_->sync_count.load());
+  std::vector<SyncRecord> records;
+  for (uint64_t index = first_index; index < taken_sync_count_; ++index) {
+    records.push_back(shim_->sync_records[index % sync_record_capacity]);
+  }
+  if (shim_->sync_count - first_index >= sync_record_capacity) {
+    throw std::runtime_error(fmt::format("more than {} sync records have accumulated", sync_record_capacity));
+  }
+  return records;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,49 @@
+#pragma once
+
+// The memory that the fault injector shares with the shim in one node. It outlives the node's restarts.
+
+#include <climits>
+
+#include <atomic>
+
+#include "faults/sync_record.h"
+
+namespace tracksplit {
+
+/// Names the file that holds the ShimControl.
+inline constexpr const char* shim_control_variable = "TRACKSPLIT_FAULT_CONTROL";
+
+enum class PartitionMode : uint8_t {
+  none,
+  /// The node receives but cannot send.
+  one_way,
+  two_way,
+};
+
+/// Syncs discard the undo records of this slot. Each other slot keeps all changes since a snapshot.
+inline constexpr int unsynced_undo_slot = 0;
+inline constexpr int undo_slot_count = 32;
+
+/// All zeros is a valid value.
+struct ShimControl {
+  // Constant while the node runs.
+  char data_directory[PATH_MAX];
+  /// Holds one subdirectory of undo logs for each slot, named by its index.
+  char undo_directory[PATH_MAX];
+  /// Connections that the node opens, or accepts on this port, are subject to partitions.
+  uint16_t peer_port;
+  /// Except those from this IPv4 address, in network byte order.
+  uint32_t exempt_source_address;
+
+  /// Bit `n` is set while changes are recorded in undo slot `n`.
+  std::atomic<uint32_t> active_undo_slots;
+  std::atomic<PartitionMode> partition_mode;
+  /// The minimum duration of each sync.
+  std::atomic<int64_t> sync_duration_us;
+
+  /// Written by the shim: record `n` is at index `n % sync_record_capacity`.
+  std::atomic<uint64_t> sync_count;
+  SyncRecord sync_records[sync_record_capacity];
+};
+
+}  // namespace tracksplit
