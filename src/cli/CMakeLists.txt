@@ -6,3 +6,5 @@ target_link_libraries(tracksplit PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_js
 
 target_link_libraries(tracksplit PRIVATE tracksplit_config)
 target_link_libraries(tracksplit PRIVATE tracksplit_directory)
+target_link_libraries(tracksplit PRIVATE tracksplit_launcher)
+target_link_libraries(tracksplit PRIVATE tracksplit_storage)

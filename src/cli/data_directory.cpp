@@ -32,20 +32,23 @@ DataDirectory::DataDirectory(const std::filesystem::path& path, const std::strin
   if (!std::filesystem::exists(path_ / identity_file_name)) {
     std::random_device random;
     const int64_t id = std::uniform_int_distribution<int64_t>(1)(random);
-    replace_file(identity_file_name,
-                 Bytes::copy_from(fmt::format("format_version = {}\nnode_id = {}\nname = \"{}\"\nrole = \"{}\"\n",
-                                              identity_format_version, id, node_name, role_name)));
+    replace_file(identity_file_name, Bytes::copy_from(fmt::format(
+                                         "format_version = {}\nnode_id = {}\nname = \"{}\"\nrole = \"{}\"\n",
+                                         identity_format_version, id, node_name, role_name)));
   }
   const ConfigTable identity = ConfigTable::parse_file(path_ / identity_file_name);
   int format_version = 0;
   identity.read("format_version", format_version);
   if (format_version != identity_format_version) {
-    identity.reject("format_version", fmt::format("this program reads version {} only", identity_format_version));
+    identity.reject("format_version",
+                    fmt::format("this program reads version {} only", identity_format_version));
   }
   const auto require_value = [&](const char* key, const std::string& expected) {
     std::string stored;
     identity.read(key, stored);
-    if (stored != expected) identity.reject(key, fmt::format("the data directory belongs to \"{}\", not to \"{}\"", stored, expected));
+    if (stored != expected)
+      identity.reject(key,
+                      fmt::format("the data directory belongs to \"{}\", not to \"{}\"", stored, expected));
   };
   require_value("name", node_name);
   require_value("role", role_name);

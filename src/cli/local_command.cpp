@@ -12,8 +12,12 @@ namespace tracksplit {
 namespace {
 
 struct LocalFlags {
-  ClusterOptions cluster{.node_counts = {{Role::coordinator, 3},     {Role::ingest, 1},          {Role::merger, 3},
-                                         {Role::video_processor, 2}, {Role::audio_processor, 2}, {Role::edge, 1}},
+  ClusterOptions cluster{.node_counts = {{Role::coordinator, 3},
+                                         {Role::ingest, 1},
+                                         {Role::merger, 3},
+                                         {Role::video_processor, 2},
+                                         {Role::audio_processor, 2},
+                                         {Role::edge, 1}},
                          .enable_gateways = true};
   std::string config_path;
   bool use_free_ports = false;
@@ -44,12 +48,15 @@ void print_addresses(const Cluster& cluster) {
     std::string addresses = node.client_address;
     for (const auto& [flag, address] : node.other_addresses) {
       if (flag.starts_with("--etcd")) continue;
-      addresses += fmt::format("{}{}={}", addresses.empty() ? "" : " ", flag.substr(2, flag.rfind('-') - 2), address);
+      addresses +=
+          fmt::format("{}{}={}", addresses.empty() ? "" : " ", flag.substr(2, flag.rfind('-') - 2), address);
     }
     const std::vector<pid_t> ids = cluster.get_process_ids(node.name);
-    std::cout << fmt::format(row_format, node.name, ids.empty() ? 0 : ids.front(), node.peer_address, addresses);
+    std::cout << fmt::format(row_format, node.name, ids.empty() ? 0 : ids.front(), node.peer_address,
+                             addresses);
   }
-  std::cout << "Data and logs: " << cluster.get_directory().string() << "\nThe cluster is ready. Ctrl-C stops it." << std::endl;
+  std::cout << "Data and logs: " << cluster.get_directory().string()
+            << "\nThe cluster is ready. Ctrl-C stops it." << std::endl;
 }
 
 void run_local_cluster(LocalFlags flags) {
@@ -72,18 +79,23 @@ void run_local_cluster(LocalFlags flags) {
 void add_local_command(CLI::App& app) {
   auto flags = std::make_shared<LocalFlags>();
   CLI::App* command = app.add_subcommand("local", "Run a whole cluster on this machine, on loopback");
-  command->add_option("--data-directory", flags->cluster.directory, "Keep data and logs here, and restart from them (default: temporary)");
+  command->add_option("--data-directory", flags->cluster.directory,
+                      "Keep data and logs here, and restart from them (default: temporary)");
   command->add_option("--config", flags->config_path, "TOML configuration file");
-  command->add_flag("--free-ports", flags->use_free_ports, "Use free ports instead of the defaults, to run several clusters");
+  command->add_flag("--free-ports", flags->use_free_ports,
+                    "Use free ports instead of the defaults, to run several clusters");
   const auto add_count_option = [&](const std::string& flag, Role role, int min_count) {
-    command->add_option(flag, flags->cluster.node_counts[role], "Number of nodes")->capture_default_str()->check(CLI::Range(min_count, 200));
+    command->add_option(flag, flags->cluster.node_counts[role], "Number of nodes")
+        ->capture_default_str()
+        ->check(CLI::Range(min_count, 200));
   };
   add_count_option("--ingests", Role::ingest, 1);
   add_count_option("--mergers", Role::merger, 3);
   add_count_option("--video-processors", Role::video_processor, 2);
   add_count_option("--audio-processors", Role::audio_processor, 2);
   add_count_option("--edges", Role::edge, 1);
-  command->add_option("--processor-cores", flags->cluster.processor_cores, "Work threads of each processor")->check(CLI::Range(1, 1024));
+  command->add_option("--processor-cores", flags->cluster.processor_cores, "Work threads of each processor")
+      ->check(CLI::Range(1, 1024));
   command->callback([flags] { run_local_cluster(*flags); });
 }
 

@@ -21,31 +21,47 @@ void configure_logging(const NodeFlags& flags) {
 }
 
 std::string validate_identifier(const std::string& value) {
-  const auto is_allowed = [](unsigned char character) { return std::isalnum(character) != 0 || std::string_view("-_.").find(character) != std::string_view::npos; };
-  return !value.empty() && value.size() <= 64 && std::ranges::all_of(value, is_allowed) ? "" : "expected 1 to 64 letters, digits, '-', '_' or '.'";
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || std::string_view("-_.").find(character) != std::string_view::npos;
+  };
+  return !value.empty() && value.size() <= 64 && std::ranges::all_of(value, is_allowed)
+             ? ""
+             : "expected 1 to 64 letters, digits, '-', '_' or '.'";
 }
 
 }  // namespace
 
 void add_node_flags(CLI::App& command, NodeFlags& flags) {
   flags.node.zone = "default";
-  command.add_option("--name", flags.node.name, "Unique name of this node")->required()->check(validate_identifier);
-  command.add_option("--zone", flags.node.zone, "Failure zone")->capture_default_str()->check(validate_identifier);
-  command.add_option("--listen", flags.node.listen_address, "HOST:PORT for other nodes")->capture_default_str();
-  command.add_option("--advertise-host", flags.node.advertised_host, "Host that others dial, if not the bound one");
-  command.add_option("--data-directory", flags.data_directory, "Created if missing; one for each node")->required();
-  command.add_option("--coordinators", flags.coordinators, "The --listen addresses of all coordinators")->required()->delimiter(',');
+  command.add_option("--name", flags.node.name, "Unique name of this node")
+      ->required()
+      ->check(validate_identifier);
+  command.add_option("--zone", flags.node.zone, "Failure zone")
+      ->capture_default_str()
+      ->check(validate_identifier);
+  command.add_option("--listen", flags.node.listen_address, "HOST:PORT for other nodes")
+      ->capture_default_str();
+  command.add_option("--advertise-host", flags.node.advertised_host,
+                     "Host that others dial, if not the bound one");
+  command.add_option("--data-directory", flags.data_directory, "Created if missing; one for each node")
+      ->required();
+  command.add_option("--coordinators", flags.coordinators, "The --listen addresses of all coordinators")
+      ->required()
+      ->delimiter(',');
   command.add_option("--config", flags.config_path, "TOML configuration file");
-  command.add_option("--log-level", flags.log_level, "Least severe level to log")->capture_default_str()->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  command.add_option("--log-level", flags.log_level, "Least severe level to log")
+      ->capture_default_str()
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
 }
 
 class NodeRunner::Impl {
  public:
   Impl(const NodeFlags& node_flags, Role role)
       : flags(node_flags),
-        config(flags.config_path.empty() ? read_config(ConfigTable::parse_text("", "")) : read_config(ConfigTable::parse_file(flags.config_path))),
+        config(flags.config_path.empty() ? read_config(ConfigTable::parse_text("", ""))
+                                         : read_config(ConfigTable::parse_file(flags.config_path))),
         data_directory(flags.data_directory, flags.node.name, role),
-        loop(config.get_loop_options(role)) {}
+        loop(config.event_loops.at(role)) {}
 
   const NodeFlags flags;
   const Config config;
@@ -57,7 +73,8 @@ class NodeRunner::Impl {
 NodeRunner::NodeRunner(const NodeFlags& flags, Role role) {
   configure_logging(flags);
   impl_ = std::make_unique<Impl>(flags, role);
-  spdlog::info("starting: version={} name={} node_id={}", TRACKSPLIT_VERSION, flags.node.name, to_integer(get_node_id()));
+  spdlog::info("starting: version={} name={} node_id={}", TRACKSPLIT_VERSION, flags.node.name,
+               to_integer(get_node_id()));
 }
 
 NodeRunner::~NodeRunner() = default;
@@ -65,18 +82,22 @@ NodeRunner::~NodeRunner() = default;
 const Config& NodeRunner::get_config() const { return impl_->config; }
 const NodeOptions& NodeRunner::get_node_options() const { return impl_->flags.node; }
 NodeId NodeRunner::get_node_id() const { return impl_->data_directory.get_node_id(); }
-const std::filesystem::path& NodeRunner::get_data_directory() const { return impl_->data_directory.get_path(); }
+const std::filesystem::path& NodeRunner::get_data_directory() const {
+  return impl_->data_directory.get_path();
+}
 EventLoop& NodeRunner::get_loop() { return impl_->loop; }
 
 Directory& NodeRunner::get_directory() {
   if (impl_->directory) return *impl_->directory;
   DataDirectory& files = impl_->data_directory;
   return impl_->directory.emplace(
-      impl_->loop,
-      DirectoryClientOptions{.self_id = get_node_id(),
-                             .coordinator_addresses = impl_->flags.coordinators,
-                             .cache = Bytes::copy_from(files.read_file(directory_cache_file_name).value_or("")),
-                             .store_cache = [&files](const Bytes& cache) { files.replace_file(directory_cache_file_name, cache); }});
+      impl_->loop, DirectoryClientOptions{
+                       .self_id = get_node_id(),
+                       .coordinator_addresses = impl_->flags.coordinators,
+                       .cache = Bytes::copy_from(files.read_file(directory_cache_file_name).value_or("")),
+                       .store_cache = [&files](const Bytes& cache) {
+                         files.replace_file(directory_cache_file_name, cache);
+                       }});
 }
 
 void NodeRunner::run(Service& service) {

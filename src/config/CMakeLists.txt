@@ -1,1 +1,1 @@
-add_component(config tracksplit_net tomlplusplus::tomlplusplus)
+add_component(config tracksplit_coordinator tomlplusplus::tomlplusplus)

@@ -1,7 +1,45 @@
 #include "config/config.h"
 
+#include "config/pipeline_config.h"
+
 namespace tracksplit {
 namespace {
+
+constexpr int64_t mebibyte = 1 << 20;
+
+void read_mebibytes(const ConfigTable& table, std::string_view key, uint64_t& size, int64_t min,
+                    int64_t max) {
+  uint64_t mebibyte_count = 0;
+  if (table.read(key, mebibyte_count, min, max)) size = mebibyte_count * mebibyte;
+}
+
+void read_policy(const ConfigTable& table, ClusterPolicy& policy) {
+  table.read("retention_s", policy.retention, 1ms);
+  table.read("headroom_fraction", policy.headroom_fraction, 0, 0.9);
+  table.read("repair_delay_s", policy.repair_delay, 100ms);
+  table.read("lost_timeout_s", policy.lost_timeout, 1s);
+  if (policy.lost_timeout < policy.repair_delay)
+    table.reject("lost_timeout_s", "must be at least repair_delay_s");
+}
+
+void read_storage(const ConfigTable& table, WriteAheadLogOptions& options) {
+  read_mebibytes(table, "segment_size_mib", options.segment_size, 1, 128);
+  table.read("min_commit_interval_ms", options.min_commit_interval, 0us, 1s);
+  read_mebibytes(table, "max_unsynced_mib", options.max_unsynced_size, 1, 1 << 16);
+  read_mebibytes(table, "min_free_mib", options.min_free_size, 0, 1 << 30);
+}
+
+void read_event_loops(const ConfigTable& root, std::map<Role, EventLoopOptions>& loops) {
+  constexpr std::pair<Role, const char*> tables[] = {{Role::coordinator, "coordinator"},
+                                                     {Role::ingest, "ingest"},
+                                                     {Role::merger, "merger"},
+                                                     {Role::video_processor, "processor"},
+                                                     {Role::audio_processor, "processor"},
+                                                     {Role::edge, "edge"}};
+  for (const auto& [role, name] : tables) {
+    root.get_table(name).read("batch_interval_ms", loops[role].batch_interval, 0us, 20ms);
+  }
+}
 
 void read_links(const ConfigTable& table, LinkOptions& options) {
   table.read("heartbeat_interval_ms", options.heartbeat_interval, 1ms, 10s);
@@ -19,6 +57,10 @@ void read_links(const ConfigTable& table, LinkOptions& options) {
 
 Config read_config(const ConfigTable& root) {
   Config config;
+  read_policy(root.get_table("cluster"), config.policy);
+  config.policy.pipelines = read_pipelines(root);
+  read_storage(root.get_table("storage"), config.storage);
+  read_event_loops(root, config.event_loops);
   read_links(root.get_table("links"), config.links);
   root.reject_unknown_keys();
   return config;

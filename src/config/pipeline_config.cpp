@@ -9,7 +9,8 @@ constexpr Duration max_stage_time = 60s;
 
 /// Reads the name of an enumerator; `names` are in the order of their values.
 template <class Enum>
-void read_enum(const ConfigTable& table, std::string_view key, Enum& value, const std::array<std::string, 2>& names) {
+void read_enum(const ConfigTable& table, std::string_view key, Enum& value,
+               const std::array<std::string, 2>& names) {
   std::string name;
   if (!table.read(key, name)) return;
   const auto found = std::ranges::find(names, name);
@@ -33,8 +34,10 @@ PipelineStage read_stage(const ConfigTable& table) {
   if (stage.config.kind == synthetic_stage_kind) {
     stage.config = read_synthetic_stage(table.get_table("work"), stage.source);
   } else {
-    if (!table.read("cpu_us", stage.config.cpu_per_unit, 0us, max_stage_time)) table.reject("cpu_us", "is required");
-    if (!table.read("max_latency_ms", stage.config.max_latency, 1ms, max_stage_time)) table.reject("max_latency_ms", "is required");
+    if (!table.read("cpu_us", stage.config.cpu_per_unit, 0us, max_stage_time))
+      table.reject("cpu_us", "is required");
+    if (!table.read("max_latency_ms", stage.config.max_latency, 1ms, max_stage_time))
+      table.reject("max_latency_ms", "is required");
     table.read_json("parameters", stage.config.parameters);
     // Raw video is withheld unless the configuration says that it may be shown.
     stage.config.privacy = stage.source == Source::video;
@@ -61,11 +64,12 @@ PipelineConfig read_pipeline(const ConfigTable& table) {
 }
 
 PipelineConfig read_synthetic_pipeline(const ConfigTable& work) {
-  return make_default_pipeline("synthetic", MediaFormat::synthetic,
-                               {.video = read_synthetic_stage(work.get_table("video"), Source::video),
-                                .denoise = read_synthetic_stage(work.get_table("denoise"), Source::audio),
-                                .captions = read_synthetic_stage(work.get_table("captions"), Source::audio),
-                                .translate = read_synthetic_stage(work.get_table("translate"), Source::audio)});
+  return make_default_pipeline(
+      "synthetic", MediaFormat::synthetic,
+      {.video = read_synthetic_stage(work.get_table("video"), Source::video),
+       .denoise = read_synthetic_stage(work.get_table("denoise"), Source::audio),
+       .captions = read_synthetic_stage(work.get_table("captions"), Source::audio),
+       .translate = read_synthetic_stage(work.get_table("translate"), Source::audio)});
 }
 
 }  // namespace

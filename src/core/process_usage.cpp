@@ -37,7 +37,8 @@ uint64_t count_descriptors(const std::filesystem::path& directory) {
   if (stat(directory.c_str(), &status) == 0 && status.st_size > 0) return status.st_size;
   uint64_t count = 0;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
     ++count;
   }
   return count;

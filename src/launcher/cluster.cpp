@@ -29,7 +29,9 @@ std::string read_log_end(const std::filesystem::path& path) {
   return {std::istreambuf_iterator<char>(file), {}};
 }
 
-bool is_flag_set(const nlohmann::json& status, const char* key) { return status.is_object() && status.value(key, false); }
+bool is_flag_set(const nlohmann::json& status, const char* key) {
+  return status.is_object() && status.value(key, false);
+}
 
 }  // namespace
 
@@ -47,7 +49,8 @@ class Cluster::Impl {
     options.directory = std::filesystem::canonical(options.directory);
     directory_lock = open_file(options.directory, O_RDONLY | O_DIRECTORY);
     if (flock(directory_lock.get(), LOCK_EX | LOCK_NB) != 0) {
-      throw std::runtime_error(fmt::format("directory {} is in use by another cluster", options.directory.string()));
+      throw std::runtime_error(
+          fmt::format("directory {} is in use by another cluster", options.directory.string()));
     }
     if (!(std::ofstream(get_config_path(options)) << options.config_text << std::flush)) {
       throw std::runtime_error("cannot write " + get_config_path(options).string());
@@ -65,8 +68,10 @@ class Cluster::Impl {
   }
 
   Node& create_node(Role role, std::optional<int> zone_index) {
-    const auto index = static_cast<int>(std::ranges::count(nodes, role, [](const Node& node) { return node.info.role; }));
-    return nodes.emplace_back(Node{plan_node(options, role, index, zone_index.value_or(index % options.zone_count), *ports)});
+    const auto index =
+        static_cast<int>(std::ranges::count(nodes, role, [](const Node& node) { return node.info.role; }));
+    return nodes.emplace_back(
+        Node{plan_node(options, role, index, zone_index.value_or(index % options.zone_count), *ports)});
   }
 
   /// Returns the node with an up-to-date state.
@@ -89,8 +94,10 @@ class Cluster::Impl {
     if (node.processes) return;
     std::filesystem::create_directories(node.info.data_directory);
     node.processes = std::make_unique<ProcessGroup>(ProcessOptions{
-        .arguments = make_node_command(options, node.info, get_addresses(Role::coordinator, &NodeInfo::peer_address)),
-        .environment = options.get_environment ? options.get_environment(node.info) : std::vector<std::string>{},
+        .arguments =
+            make_node_command(options, node.info, get_addresses(Role::coordinator, &NodeInfo::peer_address)),
+        .environment =
+            options.get_environment ? options.get_environment(node.info) : std::vector<std::string>{},
         .log_path = node.info.log_path});
     node.info.state = ProcessState::running;
   }
@@ -99,7 +106,8 @@ class Cluster::Impl {
     const std::optional<int> status = node.processes ? node.processes->poll_exit() : std::nullopt;
     if (!status) return;
     if (node.info.state != ProcessState::draining || *status != 0) {
-      unexpected_exits.push_back(fmt::format("{} {}; its log ends:\n{}", node.info.name, describe_wait_status(*status),
+      unexpected_exits.push_back(fmt::format("{} {}; its log ends:\n{}", node.info.name,
+                                             describe_wait_status(*status),
                                              read_log_end(node.info.log_path)));
     }
     record_exit(node, *std::exchange(node.processes, nullptr));
@@ -141,14 +149,17 @@ bool Cluster::wait_until_ready(Duration timeout, const std::function<bool()>& is
     std::vector<NodeInfo> nodes = get_nodes();
     std::erase_if(nodes, [](const NodeInfo& node) { return node.state != ProcessState::running; });
     const std::vector<nlohmann::json> statuses = query_statuses(nodes);
-    const auto unready = std::ranges::find_if(statuses, [](const auto& status) { return !is_flag_set(status, "is_ready"); });
-    const bool has_leader = std::ranges::any_of(statuses, [](const auto& status) { return is_flag_set(status, "is_leader"); });
+    const auto unready =
+        std::ranges::find_if(statuses, [](const auto& status) { return !is_flag_set(status, "is_ready"); });
+    const bool has_leader =
+        std::ranges::any_of(statuses, [](const auto& status) { return is_flag_set(status, "is_leader"); });
     if (unready == statuses.end() && has_leader) return true;
     if (std::chrono::steady_clock::now() < deadline) continue;
-    if (unready == statuses.end()) throw std::runtime_error(fmt::format("no coordinator leads after {} s", timeout / 1s));
+    if (unready == statuses.end())
+      throw std::runtime_error(fmt::format("no coordinator leads after {} s", timeout / 1s));
     const NodeInfo& node = nodes[unready - statuses.begin()];
-    throw std::runtime_error(
-        fmt::format("{} is not ready after {} s; its log ends:\n{}", node.name, timeout / 1s, read_log_end(node.log_path)));
+    throw std::runtime_error(fmt::format("{} is not ready after {} s; its log ends:\n{}", node.name,
+                                         timeout / 1s, read_log_end(node.log_path)));
   }
 }
 

@@ -32,21 +32,27 @@ std::string get_node_name_prefix(Role role) {
   return prefixes[to_integer(role)];
 }
 
-NodeInfo plan_node(const ClusterOptions& options, Role role, int index, int zone_index, PortAllocator& ports) {
-  NodeInfo node{.name = fmt::format("{}-{}", get_node_name_prefix(role), index), .role = role, .zone_index = zone_index};
+NodeInfo plan_node(const ClusterOptions& options, Role role, int index, int zone_index,
+                   PortAllocator& ports) {
+  NodeInfo node{.name = fmt::format("{}-{}", get_node_name_prefix(role), index),
+                .role = role,
+                .zone_index = zone_index};
   node.data_directory = options.directory / node.name;
   node.log_path = options.directory / (node.name + ".log");
 
   const auto allocate_address = [&](std::string_view flag, std::optional<uint16_t> default_port, int count) {
     const bool is_default = options.use_default_ports && default_port && index < count;
-    return get_loopback_address(ports.get_port(fmt::format("{}{}", node.name, flag),
-                                               is_default ? std::optional<uint16_t>(*default_port + index) : std::nullopt));
+    return get_loopback_address(
+        ports.get_port(fmt::format("{}{}", node.name, flag),
+                       is_default ? std::optional<uint16_t>(*default_port + index) : std::nullopt));
   };
   node.peer_address = allocate_address(
-      "--listen", role == Role::coordinator ? std::optional(default_ports::coordinator) : std::nullopt, default_port_count);
+      "--listen", role == Role::coordinator ? std::optional(default_ports::coordinator) : std::nullopt,
+      default_port_count);
   if (role == Role::ingest || role == Role::edge) {
-    node.client_address = allocate_address(
-        "--client-listen", role == Role::ingest ? default_ports::ingest : default_ports::edge, default_port_count);
+    node.client_address = allocate_address("--client-listen",
+                                           role == Role::ingest ? default_ports::ingest : default_ports::edge,
+                                           default_port_count);
   }
   for (const ExtraListener& listener : extra_listeners) {
     if (listener.role != role || (listener.is_gateway && !options.enable_gateways)) continue;
@@ -74,7 +80,8 @@ std::vector<std::string> make_node_command(const ClusterOptions& options, const 
     const bool is_video = node.role == Role::video_processor;
     add_flag("--pool", is_video ? "video" : "audio");
     if (options.processor_cores) add_flag("--cores", std::to_string(*options.processor_cores));
-    const std::optional<int>& max_track_count = is_video ? options.video_tracks_per_node : options.audio_tracks_per_node;
+    const std::optional<int>& max_track_count =
+        is_video ? options.video_tracks_per_node : options.audio_tracks_per_node;
     if (max_track_count) add_flag("--max-tracks", std::to_string(*max_track_count));
   }
   if (const auto extra = options.extra_arguments.find(node.role); extra != options.extra_arguments.end()) {
@@ -83,6 +90,8 @@ std::vector<std::string> make_node_command(const ClusterOptions& options, const 
   return command;
 }
 
-std::filesystem::path get_config_path(const ClusterOptions& options) { return options.directory / "tracksplit.toml"; }
+std::filesystem::path get_config_path(const ClusterOptions& options) {
+  return options.directory / "tracksplit.toml";
+}
 
 }  // namespace tracksplit

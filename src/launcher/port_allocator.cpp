@@ -21,7 +21,8 @@ bool is_port_free(uint16_t port) {
   const UniqueDescriptor probe(check_system_call(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
   const int enabled = 1;
   setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-  const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
   return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
 }
 
@@ -65,7 +66,8 @@ bool PortAllocator::reserve_block(int block_index) {
 uint16_t PortAllocator::find_free_port() {
   for (int attempt = 0; attempt < port_count; ++attempt) {
     const auto port = static_cast<uint16_t>(first_port + next_port_++ % port_count);
-    const bool is_assigned = std::ranges::any_of(ports_, [&](const auto& entry) { return entry.second == port; });
+    const bool is_assigned =
+        std::ranges::any_of(ports_, [&](const auto& entry) { return entry.second == port; });
     if (!is_assigned && reserve_block(port / block_size) && is_port_free(port)) return port;
   }
   throw std::runtime_error(fmt::format("no free port from {} to {}", first_port, end_port - 1));

@@ -78,9 +78,10 @@ ProcessGroup::ProcessGroup(const ProcessOptions& options) {
   lifetime_pipe_ = UniqueDescriptor(pipe_ends[1]);
 
   const std::vector<std::string> environment = merge_environment(options.environment);
-  leader_id_ = check_system_call(spawn_child(make_pointer_array(options.arguments).data(),
-                                             make_pointer_array(environment).data(), read_end.get(), log.get()),
-                                 "vfork");
+  leader_id_ =
+      check_system_call(spawn_child(make_pointer_array(options.arguments).data(),
+                                    make_pointer_array(environment).data(), read_end.get(), log.get()),
+                        "vfork");
   // ThreadSanitizer replaces vfork with fork, so the child may not have made this call yet.
   setpgid(leader_id_, leader_id_);
 }

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "net/socket.h"
 #include "core/process_usage.h"
+#include "net/socket.h"
 
 namespace tracksplit {
 

@@ -57,7 +57,8 @@ class BlockingQuery {
 
 }  // namespace
 
-std::vector<nlohmann::json> query_statuses(const std::vector<NodeInfo>& nodes, const std::string& channel, Duration timeout) {
+std::vector<nlohmann::json> query_statuses(const std::vector<NodeInfo>& nodes, const std::string& channel,
+                                           Duration timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   ByteQueue output;
   write_frame(output, StatusRequest{.channel = channel});
@@ -70,8 +71,10 @@ std::vector<nlohmann::json> query_statuses(const std::vector<NodeInfo>& nodes, c
   std::vector<pollfd> entries(nodes.size());
   for (;;) {
     std::ranges::transform(queries, entries.begin(), &BlockingQuery::get_poll_entry);
-    const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
-    if (remaining <= 0ms || std::ranges::all_of(entries, [](const pollfd& entry) { return entry.fd < 0; })) return statuses;
+    const auto remaining =
+        std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
+    if (remaining <= 0ms || std::ranges::all_of(entries, [](const pollfd& entry) { return entry.fd < 0; }))
+      return statuses;
     if (poll(entries.data(), entries.size(), static_cast<int>(remaining.count())) <= 0) continue;
     for (size_t index = 0; index < entries.size(); ++index) {
       if (entries[index].revents != 0) queries[index].advance(request, statuses[index]);

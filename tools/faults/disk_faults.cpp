@@ -30,13 +30,14 @@ void revert_recursively(const fs::path& path, const fs::path& undo_directory) {
       if (fs::exists(record.data)) fs::rename(record.data, record.path);
     } else {
       const UniqueDescriptor file = open_file(path, O_WRONLY);
-      UndoLog::require(pwrite(file.get(), record.data.data(), record.data.size(), static_cast<off_t>(record.offset)) ==
-                       static_cast<ssize_t>(record.data.size()));
+      UndoLog::require(pwrite(file.get(), record.data.data(), record.data.size(),
+                              static_cast<off_t>(record.offset)) == static_cast<ssize_t>(record.data.size()));
       fs::resize_file(path, record.old_file_size);
     }
   }
   if (!fs::is_directory(fs::symlink_status(path))) return;
-  for (const fs::directory_entry& entry : fs::directory_iterator(path)) revert_recursively(entry.path(), undo_directory);
+  for (const fs::directory_entry& entry : fs::directory_iterator(path))
+    revert_recursively(entry.path(), undo_directory);
 }
 
 /// Skips holes, so that preallocated space costs nothing. Does nothing if `source` has been removed.
@@ -49,7 +50,8 @@ void copy_sparse_file(const fs::path& source, const fs::path& destination) {
   for (off_t offset = 0; (offset = lseek(input.get(), offset, SEEK_DATA)) >= 0 && offset < size;) {
     const off_t end = std::min(size, lseek(input.get(), offset, SEEK_HOLE));
     off_t output_offset = offset;
-    const ssize_t copied_size = copy_file_range(input.get(), &offset, output.get(), &output_offset, end - offset, 0);
+    const ssize_t copied_size =
+        copy_file_range(input.get(), &offset, output.get(), &output_offset, end - offset, 0);
     if (copied_size == 0) return;
     check_system_call(copied_size < 0 ? -1 : 0, "copy " + source.string());
   }

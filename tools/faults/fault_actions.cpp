@@ -38,7 +38,8 @@ Snapshots FaultActions::take_snapshots(Cluster& cluster, const FaultSpec& spec) 
   Snapshots snapshots;
   for (const NodeInfo& node : cluster.get_nodes(spec.role)) {
     if (spec.zone_index.value_or(node.zone_index) != node.zone_index) continue;
-    // etcd updates its database in place, so only a copy of a stopped member is a state that its disk ever had.
+    // etcd updates its database in place, so only a copy of a stopped member is a state that its disk ever
+    // had.
     stop_etcd_member(cluster, node);
     NodeControl& control = get_control(node);
     snapshots[&control] = control.take_snapshot();
@@ -48,13 +49,15 @@ Snapshots FaultActions::take_snapshots(Cluster& cluster, const FaultSpec& spec) 
   return snapshots;
 }
 
-std::vector<NodeInfo> FaultActions::start_fault(Cluster& cluster, const FaultSpec& spec, const std::vector<NodeInfo>& targets,
+std::vector<NodeInfo> FaultActions::start_fault(Cluster& cluster, const FaultSpec& spec,
+                                                const std::vector<NodeInfo>& targets,
                                                 const Snapshots& snapshots) {
   switch (spec.action) {
     case FaultAction::add: {
       std::vector<NodeInfo> added;
       added.reserve(spec.count);
-      for (int index = 0; index < spec.count; ++index) added.push_back(cluster.add_node(spec.role.value(), spec.zone_index));
+      for (int index = 0; index < spec.count; ++index)
+        added.push_back(cluster.add_node(spec.role.value(), spec.zone_index));
       return added;
     }
     case FaultAction::drain:
@@ -75,7 +78,8 @@ std::vector<NodeInfo> FaultActions::start_fault(Cluster& cluster, const FaultSpe
   return targets;
 }
 
-std::vector<NodeInfo> FaultActions::end_fault(Cluster& cluster, const FaultSpec& spec, const std::vector<NodeInfo>& targets) {
+std::vector<NodeInfo> FaultActions::end_fault(Cluster& cluster, const FaultSpec& spec,
+                                              const std::vector<NodeInfo>& targets) {
   std::vector<NodeInfo> nodes = targets;
   for (NodeInfo& node : nodes) {
     switch (spec.action) {
@@ -106,7 +110,8 @@ void FaultActions::damage_disk(FaultAction action, const NodeInfo& node, const S
   control.restore_snapshot(snapshot->second);
 }
 
-void FaultActions::set_condition(Cluster& cluster, const NodeInfo& node, const FaultSpec& spec, bool is_active) {
+void FaultActions::set_condition(Cluster& cluster, const NodeInfo& node, const FaultSpec& spec,
+                                 bool is_active) {
   const std::lock_guard lock(conditions_mutex_);
   std::vector<const FaultSpec*>& conditions = conditions_[node.name];
   if (is_active) {
@@ -125,7 +130,8 @@ void FaultActions::apply_conditions(Cluster& cluster, const NodeInfo& node) {
     is_paused |= spec->action == FaultAction::pause;
     if (spec->action == FaultAction::slow) factor = std::max(factor, spec->factor);
     if (spec->action == FaultAction::partition) {
-      partition_mode = std::max(partition_mode, spec->is_one_way ? PartitionMode::one_way : PartitionMode::two_way);
+      partition_mode =
+          std::max(partition_mode, spec->is_one_way ? PartitionMode::one_way : PartitionMode::two_way);
     }
   }
   NodeControl& control = get_control(node);

@@ -20,8 +20,10 @@ class FaultActions {
 
   Snapshots take_snapshots(Cluster& cluster, const FaultSpec& spec);
   /// These return the affected nodes: the new ones where nodes join, otherwise `targets`.
-  std::vector<NodeInfo> start_fault(Cluster& cluster, const FaultSpec& spec, const std::vector<NodeInfo>& targets, const Snapshots& snapshots);
-  std::vector<NodeInfo> end_fault(Cluster& cluster, const FaultSpec& spec, const std::vector<NodeInfo>& targets);
+  std::vector<NodeInfo> start_fault(Cluster& cluster, const FaultSpec& spec,
+                                    const std::vector<NodeInfo>& targets, const Snapshots& snapshots);
+  std::vector<NodeInfo> end_fault(Cluster& cluster, const FaultSpec& spec,
+                                  const std::vector<NodeInfo>& targets);
 
  private:
   void damage_disk(FaultAction action, const NodeInfo& node, const Snapshots& snapshots);

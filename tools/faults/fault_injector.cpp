@@ -29,11 +29,12 @@ struct Occurrence {
 
 }  // namespace
 
-/// One thread starts the faults in order, so that each selects among the nodes that the earlier ones left. Ends
-/// and snapshots have their own threads, so that a slow one delays nothing else.
+/// One thread starts the faults in order, so that each selects among the nodes that the earlier ones left.
+/// Ends and snapshots have their own threads, so that a slow one delays nothing else.
 class FaultInjector::Impl {
  public:
-  Impl(std::vector<FaultSpec> fault_specs, uint64_t seed) : specs(std::move(fault_specs)), actions(specs), random_(seed) {}
+  Impl(std::vector<FaultSpec> fault_specs, uint64_t seed)
+      : specs(std::move(fault_specs)), actions(specs), random_(seed) {}
 
   void start(Instant start_time, Duration run_duration) {
     for (size_t spec_index = 0; spec_index < specs.size(); ++spec_index) {
@@ -44,7 +45,7 @@ class FaultInjector::Impl {
       }
     }
     occurrences_.sort([](const Occurrence& left, const Occurrence& right) { return left.time < right.time; });
-    for (size_t index = 0; Occurrence& occurrence : occurrences_) occurrence.index = index++;
+    for (size_t index = 0; Occurrence & occurrence : occurrences_) occurrence.index = index++;
     unfinished_count = occurrences_.size();
     snapshot_thread_ = std::thread([this] { run_snapshots(); });
     start_thread_ = std::thread([this] { run_starts(); });
@@ -100,7 +101,9 @@ class FaultInjector::Impl {
         changed_.wait(lock, [&] { return occurrence.has_snapshots || is_stopped_; });
         if (is_stopped_) return;
       }
-      FaultEvent event{.spec_index = occurrence.spec_index, .occurrence_index = occurrence.index, .error = occurrence.snapshot_error};
+      FaultEvent event{.spec_index = occurrence.spec_index,
+                       .occurrence_index = occurrence.index,
+                       .error = occurrence.snapshot_error};
       if (event.error.empty() && spec.action != FaultAction::add) select_nodes(spec, event);
       perform(event, [&] { return actions.start_fault(*cluster, spec, event.nodes, occurrence.snapshots); });
       for (const auto& [control, slot] : occurrence.snapshots) control->release_snapshot(slot);
@@ -108,7 +111,9 @@ class FaultInjector::Impl {
         --unfinished_count;
         continue;
       }
-      std::erase_if(end_tasks_, [](const std::future<void>& task) { return task.wait_for(0s) == std::future_status::ready; });
+      std::erase_if(end_tasks_, [](const std::future<void>& task) {
+        return task.wait_for(0s) == std::future_status::ready;
+      });
       end_tasks_.push_back(std::async(std::launch::async, [this, event] { run_end(event); }));
     }
   }
@@ -163,12 +168,15 @@ class FaultInjector::Impl {
   std::vector<std::future<void>> end_tasks_;
 };
 
-FaultInjector::FaultInjector(std::vector<FaultSpec> specs, uint64_t seed) : impl_(std::make_unique<Impl>(std::move(specs), seed)) {}
+FaultInjector::FaultInjector(std::vector<FaultSpec> specs, uint64_t seed)
+    : impl_(std::make_unique<Impl>(std::move(specs), seed)) {}
 
 FaultInjector::~FaultInjector() { stop(); }
 
 void FaultInjector::configure(ClusterOptions& options) {
-  options.get_environment = [this](const NodeInfo& node) { return impl_->actions.get_control(node).get_environment(); };
+  options.get_environment = [this](const NodeInfo& node) {
+    return impl_->actions.get_control(node).get_environment();
+  };
 }
 
 void FaultInjector::start(Cluster& cluster, Instant start_time, Duration run_duration, Handlers handlers) {

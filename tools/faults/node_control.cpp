@@ -11,16 +11,21 @@ namespace {
 std::filesystem::path find_shim() {
   constexpr const char* file_name = "libtracksplit_fault_shim.so";
   const std::filesystem::path directory = std::filesystem::canonical("/proc/self/exe").parent_path();
-  for (const std::filesystem::path& path : {directory / file_name, directory / "../lib/tracksplit" / file_name}) {
+  for (const std::filesystem::path& path :
+       {directory / file_name, directory / "../lib/tracksplit" / file_name}) {
     if (std::filesystem::exists(path)) return path;
   }
-  throw std::runtime_error(fmt::format("{} is neither in {} nor in its ../lib/tracksplit", file_name, directory.string()));
+  throw std::runtime_error(
+      fmt::format("{} is neither in {} nor in its ../lib/tracksplit", file_name, directory.string()));
 }
 
 }  // namespace
 
 NodeControl::NodeControl(const NodeInfo& node, NodeControlOptions options)
-    : options_(options), uses_copied_snapshots_(!options.use_shim || node.role == Role::coordinator), data_directory_(node.data_directory), undo_directory_(node.data_directory.string() + ".undo") {
+    : options_(options),
+      uses_copied_snapshots_(!options.use_shim || node.role == Role::coordinator),
+      data_directory_(node.data_directory),
+      undo_directory_(node.data_directory.string() + ".undo") {
   node.data_directory.string().copy(shim_->data_directory, PATH_MAX - 1);
   undo_directory_.string().copy(shim_->undo_directory, PATH_MAX - 1);
   if (options.simulate_power_loss) {
@@ -35,7 +40,8 @@ std::vector<std::string> NodeControl::get_environment() const {
   std::vector<std::string> environment{"TRACKSPLIT_SYNTHETIC_SLOWDOWN_FILE=" + work_slowdown_.get_path()};
   if (!options_.use_shim) return environment;
   const char* sanitizer_options = std::getenv("ASAN_OPTIONS");
-  environment.push_back(fmt::format("ASAN_OPTIONS=verify_asan_link_order=0:{}", sanitizer_options != nullptr ? sanitizer_options : ""));
+  environment.push_back(fmt::format("ASAN_OPTIONS=verify_asan_link_order=0:{}",
+                                    sanitizer_options != nullptr ? sanitizer_options : ""));
   environment.push_back("LD_PRELOAD=" + find_shim().string());
   environment.push_back(fmt::format("{}={}", shim_control_variable, shim_.get_path()));
   return environment;
@@ -43,7 +49,8 @@ std::vector<std::string> NodeControl::get_environment() const {
 
 int NodeControl::take_snapshot() {
   const std::lock_guard lock(mutex_);
-  if (used_slots_.all()) throw std::runtime_error(fmt::format("more than {} rollbacks overlap", undo_slot_count - 1));
+  if (used_slots_.all())
+    throw std::runtime_error(fmt::format("more than {} rollbacks overlap", undo_slot_count - 1));
   int slot = 0;
   while (used_slots_[slot]) ++slot;
   used_slots_.set(slot);

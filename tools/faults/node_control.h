@@ -28,8 +28,8 @@ class NodeControl {
   void set_work_slowdown(double factor) { work_slowdown_->store(factor); }
   std::vector<SyncRecord> take_sync_records();
 
-  /// Marks the current state of the data directory and returns a slot for it. With the shim this copies nothing:
-  /// later changes are recorded instead, so a merger's gigabytes of log cost no time.
+  /// Marks the current state of the data directory and returns a slot for it. With the shim this copies
+  /// nothing: later changes are recorded instead, so a merger's gigabytes of log cost no time.
   int take_snapshot();
   void release_snapshot(int slot);
   /// The node must be stopped for these.

@@ -23,7 +23,9 @@ class SharedMemory {
   SharedMemory& operator=(const SharedMemory&) = delete;
   ~SharedMemory() { munmap(value_, sizeof(Value)); }
 
-  std::string get_path() const { return "/proc/" + std::to_string(getpid()) + "/fd/" + std::to_string(file_.get()); }
+  std::string get_path() const {
+    return "/proc/" + std::to_string(getpid()) + "/fd/" + std::to_string(file_.get());
+  }
   Value* operator->() const { return value_; }
 
  private:

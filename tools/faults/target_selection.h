@@ -8,7 +8,8 @@
 namespace tracksplit {
 
 /// Returns the status of each node, with detail for the channel if one is named.
-using StatusSource = std::function<std::vector<nlohmann::json>(const std::vector<NodeInfo>&, const std::string& channel)>;
+using StatusSource =
+    std::function<std::vector<nlohmann::json>(const std::vector<NodeInfo>&, const std::string& channel)>;
 
 /// True if `node` runs and has the role and the zone that `spec` asks for.
 bool is_candidate(const FaultSpec& spec, const NodeInfo& node);

@@ -51,8 +51,10 @@ class UndoLog {
   uint64_t get_end_position() const { return range_.end; }
 
   void append(const UndoRecord& record) {
-    const Header header{record.kind, record.offset, record.old_file_size, record.path.size(), record.data.size()};
-    const std::string bytes = std::string(reinterpret_cast<const char*>(&header), sizeof(header)) + record.path + record.data;
+    const Header header{record.kind, record.offset, record.old_file_size, record.path.size(),
+                        record.data.size()};
+    const std::string bytes =
+        std::string(reinterpret_cast<const char*>(&header), sizeof(header)) + record.path + record.data;
     write_at(get_offset(range_.end), bytes.data(), bytes.size());
     range_.end += bytes.size();
     write_at(0, &range_, sizeof(range_));
@@ -69,7 +71,8 @@ class UndoLog {
       Header header{};
       read_next(&header, sizeof(header));
       UndoRecord& record = records.emplace_back(UndoRecord{header.kind, header.offset, header.old_file_size,
-                                                           std::string(header.path_size, 0), std::string(header.data_size, 0)});
+                                                           std::string(header.path_size, 0),
+                                                           std::string(header.data_size, 0)});
       read_next(record.path.data(), record.path.size());
       read_next(record.data.data(), record.data.size());
     }
@@ -104,7 +107,9 @@ class UndoLog {
     uint64_t data_size;
   };
 
-  off_t get_offset(uint64_t position) const { return static_cast<off_t>(sizeof(Range) + position - range_.base); }
+  off_t get_offset(uint64_t position) const {
+    return static_cast<off_t>(sizeof(Range) + position - range_.base);
+  }
   void write_at(off_t offset, const void* source, size_t size) const {
     require(pwrite(descriptor_, source, size, offset) == static_cast<ssize_t>(size));
   }

@@ -45,11 +45,13 @@ bool are_changes_recorded() { return control->active_undo_slots != 0; }
 std::optional<DataFile> DataFile::find(int descriptor) {
   // Asking for timestamps would make the kernel update them more finely, at a cost to each later write.
   struct statx status {};
-  if (statx(descriptor, "", AT_EMPTY_PATH, STATX_TYPE | STATX_INO | STATX_SIZE, &status) != 0) return std::nullopt;
+  if (statx(descriptor, "", AT_EMPTY_PATH, STATX_TYPE | STATX_INO | STATX_SIZE, &status) != 0)
+    return std::nullopt;
   if (!S_ISREG(status.stx_mode) && !S_ISDIR(status.stx_mode)) return std::nullopt;
   char path[PATH_MAX];
   const ssize_t size = readlink(get_descriptor_path(descriptor).c_str(), path, sizeof(path));
-  DataFile file{std::string(path, std::max<ssize_t>(size, 0)), status.stx_ino, status.stx_size, S_ISDIR(status.stx_mode)};
+  DataFile file{std::string(path, std::max<ssize_t>(size, 0)), status.stx_ino, status.stx_size,
+                S_ISDIR(status.stx_mode)};
   return is_in_data_directory(file.path) ? std::optional(std::move(file)) : std::nullopt;
 }
 
@@ -71,7 +73,9 @@ void DataFile::save_content(uint64_t offset, uint64_t size) const {
 std::optional<DataEntry> DataEntry::find(int directory_descriptor, const char* path) {
   if (!are_changes_recorded()) return std::nullopt;
   const std::filesystem::path full_path =
-      std::filesystem::path(directory_descriptor == AT_FDCWD ? "." : get_descriptor_path(directory_descriptor)) / path;
+      std::filesystem::path(directory_descriptor == AT_FDCWD ? "."
+                                                             : get_descriptor_path(directory_descriptor)) /
+      path;
   std::error_code error;
   const std::filesystem::path parent = std::filesystem::canonical(full_path.parent_path(), error);
   struct stat status {};
@@ -81,18 +85,18 @@ std::optional<DataEntry> DataEntry::find(int directory_descriptor, const char* p
 
 void DataEntry::save_state() const {
   for_each_undo_directory([&](const std::string& directory) {
-  UndoLog log(directory, parent_inode);
-  const std::string backup_path =
-      UndoLog::get_path(directory, parent_inode) + '.' + std::to_string(log.get_end_position());
-  unlink(backup_path.c_str());
-  if (link(path.c_str(), backup_path.c_str()) == 0) {
-    log.append({.kind = UndoKind::rename_entry, .path = path, .data = backup_path});
-  } else if (errno == ENOENT) {
-    log.append({.kind = UndoKind::remove_entry, .path = path});
-  } else {
-    // Directories cannot be linked; changes to their names count as durable at once.
-    UndoLog::require(errno == EPERM);
-  }
+    UndoLog log(directory, parent_inode);
+    const std::string backup_path =
+        UndoLog::get_path(directory, parent_inode) + '.' + std::to_string(log.get_end_position());
+    unlink(backup_path.c_str());
+    if (link(path.c_str(), backup_path.c_str()) == 0) {
+      log.append({.kind = UndoKind::rename_entry, .path = path, .data = backup_path});
+    } else if (errno == ENOENT) {
+      log.append({.kind = UndoKind::remove_entry, .path = path});
+    } else {
+      // Directories cannot be linked; changes to their names count as durable at once.
+      UndoLog::require(errno == EPERM);
+    }
   });
 }
 
@@ -100,7 +104,9 @@ PendingSync::PendingSync(DataFile file) : file_(std::move(file)), start_time_ns_
   const std::lock_guard lock(mutex);
   const auto found = write_end_offsets.find(file_.inode);
   end_offset_ = found == write_end_offsets.end() ? file_.file_size : found->second;
-  if (is_slot_active(unsynced_undo_slot)) { undo_position_ = UndoLog(get_undo_directory(unsynced_undo_slot), file_.inode).get_end_position(); }
+  if (is_slot_active(unsynced_undo_slot)) {
+    undo_position_ = UndoLog(get_undo_directory(unsynced_undo_slot), file_.inode).get_end_position();
+  }
 }
 
 void PendingSync::complete() const {
@@ -133,7 +139,8 @@ void record_write_end(uint64_t inode, uint64_t end_offset) {
 }
 
 void record_creation(uint64_t inode) {
-  for_each_undo_directory([&](const std::string& directory) { unlink(UndoLog::get_path(directory, inode).c_str()); });
+  for_each_undo_directory(
+      [&](const std::string& directory) { unlink(UndoLog::get_path(directory, inode).c_str()); });
   const std::lock_guard lock(mutex);
   write_end_offsets.erase(inode);
 }

@@ -117,11 +117,13 @@ int openat(int directory_descriptor, const char* path, int flags, ...) {
 }
 
 ssize_t write(int descriptor, const void* buffer, size_t size) {
-  return intercept_write(descriptor, current_offset, size, 0, [&] { return TRACKSPLIT_NEXT(write)(descriptor, buffer, size); });
+  return intercept_write(descriptor, current_offset, size, 0,
+                         [&] { return TRACKSPLIT_NEXT(write)(descriptor, buffer, size); });
 }
 
 ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
-  return intercept_write(descriptor, offset, size, 0, [&] { return TRACKSPLIT_NEXT(pwrite)(descriptor, buffer, size, offset); });
+  return intercept_write(descriptor, offset, size, 0,
+                         [&] { return TRACKSPLIT_NEXT(pwrite)(descriptor, buffer, size, offset); });
 }
 
 ssize_t writev(int descriptor, const iovec* vectors, int vector_count) {
@@ -134,8 +136,9 @@ ssize_t pwritev(int descriptor, const iovec* vectors, int vector_count, off_t of
 }
 
 ssize_t pwritev2(int descriptor, const iovec* vectors, int vector_count, off_t offset, int flags) {
-  return intercept_write(descriptor, offset, get_total_size(vectors, vector_count), flags,
-                         [&] { return TRACKSPLIT_NEXT(pwritev2)(descriptor, vectors, vector_count, offset, flags); });
+  return intercept_write(descriptor, offset, get_total_size(vectors, vector_count), flags, [&] {
+    return TRACKSPLIT_NEXT(pwritev2)(descriptor, vectors, vector_count, offset, flags);
+  });
 }
 
 int fsync(int descriptor) { return intercept_sync(descriptor, TRACKSPLIT_NEXT(fsync)); }
@@ -164,7 +167,9 @@ int renameat(int old_directory, const char* old_path, int new_directory, const c
   return TRACKSPLIT_NEXT(renameat)(old_directory, old_path, new_directory, new_path);
 }
 
-int rename(const char* old_path, const char* new_path) noexcept { return renameat(AT_FDCWD, old_path, AT_FDCWD, new_path); }
+int rename(const char* old_path, const char* new_path) noexcept {
+  return renameat(AT_FDCWD, old_path, AT_FDCWD, new_path);
+}
 
 int unlinkat(int directory_descriptor, const char* path, int flags) noexcept {
   save_entry(directory_descriptor, path);

@@ -177,7 +177,8 @@ int epoll_ctl(int epoll_descriptor, int operation, int descriptor, epoll_event* 
   if (state == nullptr) return TRACKSPLIT_NEXT(epoll_ctl)(epoll_descriptor, operation, descriptor, event);
   const std::lock_guard lock(mutex);
   const PartitionMode mode = get_mode(*state);
-  if (mode == PartitionMode::none && TRACKSPLIT_NEXT(epoll_ctl)(epoll_descriptor, operation, descriptor, event) != 0) {
+  if (mode == PartitionMode::none &&
+      TRACKSPLIT_NEXT(epoll_ctl)(epoll_descriptor, operation, descriptor, event) != 0) {
     return -1;
   }
   if (operation != EPOLL_CTL_DEL) {

@@ -9,10 +9,10 @@
 #include "faults/shim_control.h"
 
 /// The definition of the libc function `name` that the shim's own hides.
-#define TRACKSPLIT_NEXT(name)                                                            \
-  ([] {                                                                                  \
+#define TRACKSPLIT_NEXT(name)                                                                  \
+  ([] {                                                                                        \
     static const auto function = reinterpret_cast<decltype(&::name)>(dlsym(RTLD_NEXT, #name)); \
-    return function;                                                                     \
+    return function;                                                                           \
   }())
 
 namespace tracksplit::shim {
