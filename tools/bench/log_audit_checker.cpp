@@ -1,0 +1,114 @@
+#include "bench/log_audit_checker.h"
+
+#include <algorithm>
+
+namespace tracksplit::bench {
+namespace {
+
+std::string format_subject(ChannelId channel) { return fmt::format("incarnation {}", to_integer(channel)); }
+
+}  // namespace
+
+void LogAuditChecker::add_synced_entries(size_t node_index, ChannelId channel, LogIndex first_index,
+                                         std::span<const LogEntry> entries, Instant sync_time) {
+  ChannelHistory& history = channels_[channel];
+  NodeHistory& node = history.nodes[node_index];
+  for (LogIndex index = first_index; const LogEntry& entry : entries) {
+    const EntryId entry_id{entry.term, index++};
+    if (add_entry_term(node, entry_id)) mark_truncated(history, node_index, entry_id.index, sync_time);
+    check_epoch(channel, history.terms[entry.term], entry_id.index, entry);
+    if (const auto* record = std::get_if<UnitRecord>(&entry.record)) {
+      SourceHistory& source = history.sources[record->unit.source];
+      if (record->unit.sequence < source.judged_end_sequence) continue;
+      source.unjudged_units[record->unit.sequence].push_back({node_index, entry_id, sync_time});
+    }
+  }
+}
+
+bool LogAuditChecker::add_entry_term(NodeHistory& node, EntryId entry) {
+  auto& starts = node.term_starts;
+  const bool is_rewrite = entry.index < node.end_index;
+  if (is_rewrite) {
+    const auto next_start = starts.upper_bound(entry.index);
+    if (next_start == starts.begin() || std::prev(next_start)->second == entry.term) return false;
+    starts.erase(starts.lower_bound(entry.index), starts.end());
+  }
+  if (starts.empty() || starts.rbegin()->second != entry.term) starts[entry.index] = entry.term;
+  node.end_index = entry.index + 1;
+  return is_rewrite;
+}
+
+void LogAuditChecker::mark_truncated(ChannelHistory& history, size_t node_index, LogIndex first_index,
+                                     Instant time) {
+  for (const Source source : all_sources) {
+    for (auto& [sequence, copies] : history.sources[source].unjudged_units) {
+      for (UnitCopy& copy : copies) {
+        if (copy.node_index != node_index || copy.entry.index < first_index) continue;
+        copy.truncation_time = std::min(copy.truncation_time, time);
+      }
+    }
+  }
+}
+
+void LogAuditChecker::check_epoch(ChannelId channel, TermHistory& term, LogIndex index,
+                                  const LogEntry& entry) {
+  if (index < term.next_index) return;
+  if (index > term.next_index) {
+    term.is_complete = term.next_index == 0 && std::holds_alternative<TermStartRecord>(entry.record);
+    term.granted_epochs.clear();
+  }
+  term.next_index = index + 1;
+
+  const auto report = [&](const char* record_name, TrackIndex track, Epoch epoch, Epoch granted_epoch) {
+    result_.violations.add(Violation::stale_epoch, format_subject(channel),
+                           "{} at index={} term={} has track={} epoch={}.{}, but granted_epoch={}.{}",
+                           record_name, index, entry.term, track, epoch.term, epoch.counter,
+                           granted_epoch.term, granted_epoch.counter);
+  };
+  if (const auto* grant = std::get_if<GrantRecord>(&entry.record)) {
+    Epoch& granted_epoch = term.granted_epochs[grant->track];
+    if (grant->epoch <= granted_epoch || grant->epoch.term != entry.term) {
+      report("grant", grant->track, grant->epoch, granted_epoch);
+    }
+    granted_epoch = grant->epoch;
+  } else if (const auto* decision = std::get_if<DecisionRecord>(&entry.record)) {
+    const auto granted = term.granted_epochs.find(decision->track);
+    const bool has_grant = granted != term.granted_epochs.end();
+    if (!has_grant && !term.is_complete) return;
+    ++result_.checked_decision_count;
+    const bool is_fallback = decision->epoch == Epoch{} && decision->fallback_reason != FallbackReason::none;
+    if (!is_fallback && (!has_grant || decision->epoch != granted->second)) {
+      report("decision", decision->track, decision->epoch, has_grant ? granted->second : Epoch{});
+    }
+  }
+}
+
+bool LogAuditChecker::has_two_copies(const UnitCopies& copies, Instant time) {
+  const auto is_present = [&](const UnitCopy& copy) {
+    return copy.sync_time <= time && time < copy.truncation_time;
+  };
+  return std::ranges::any_of(copies, [&](const UnitCopy& first) {
+    return is_present(first) && std::ranges::any_of(copies, [&](const UnitCopy& second) {
+             return is_present(second) && second.node_index != first.node_index &&
+                    second.entry == first.entry;
+           });
+  });
+}
+
+void LogAuditChecker::check_ack(const AckedRange& ack) {
+  SourceHistory& source = channels_[ack.incarnation].sources[ack.source];
+  auto& units = source.unjudged_units;
+  for (uint64_t sequence = std::max(ack.first_sequence, source.judged_end_sequence);
+       sequence < ack.end_sequence; ++sequence) {
+    ++result_.checked_unit_count;
+    const auto found = units.find(sequence);
+    if (found != units.end() && has_two_copies(found->second, ack.receive_time)) continue;
+    result_.violations.add(Violation::under_replicated_ack, format_subject(ack.incarnation),
+                           "{} sequence={} was not synced on two disks when it was acknowledged",
+                           ack.source == Source::video ? "video" : "audio", sequence);
+  }
+  source.judged_end_sequence = std::max(source.judged_end_sequence, ack.end_sequence);
+  units.erase(units.begin(), units.lower_bound(source.judged_end_sequence));
+}
+
+}  // namespace tracksplit::bench

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/container/small_vector.hpp>
+#include <map>
+#include <span>
+
+#include "bench/violations.h"
+#include "protocol/log_records.h"
+
+namespace tracksplit::bench {
+
+/// Units in [first_sequence, end_sequence) that a publisher saw acknowledged. An incarnation has one session.
+struct AckedRange {
+  ChannelId incarnation = ChannelId::none;
+  Source source = Source::video;
+  uint64_t first_sequence = 0;
+  uint64_t end_sequence = 0;
+  /// Read from the monotonic clock after the acknowledgement arrived; not a loop's cached time.
+  Instant receive_time;
+};
+
+struct LogAuditResult {
+  ViolationLog violations;
+  uint64_t checked_unit_count = 0;
+  uint64_t checked_decision_count = 0;
+  /// Syncs whose file was gone before the audit could open it. Their units may be reported as violations.
+  uint64_t unreadable_sync_count = 0;
+};
+
+/// The rules of LogAudit, without I/O. It keeps a unit only until its acknowledgement is judged.
+class LogAuditChecker {
+ public:
+  /// Call it in the order of each node's log.
+  void add_synced_entries(size_t node_index, ChannelId channel, LogIndex first_index,
+                          std::span<const LogEntry> entries, Instant sync_time);
+  /// Every sync up to `ack.receive_time` must have been added.
+  void check_ack(const AckedRange& ack);
+  void count_unreadable_syncs(size_t count) { result_.unreadable_sync_count += count; }
+
+  const LogAuditResult& get_result() const { return result_; }
+
+ private:
+  struct UnitCopy {
+    size_t node_index = 0;
+    EntryId entry;
+    Instant sync_time;
+    /// When a conflicting entry replaced it on that node.
+    Instant truncation_time = Instant::max();
+  };
+  using UnitCopies = boost::container::small_vector<UnitCopy, 3>;
+
+  struct SourceHistory {
+    uint64_t judged_end_sequence = 0;
+    std::map<uint64_t, UnitCopies> unjudged_units;
+  };
+
+  /// One leader wrote all entries of a term, so they are checked once, from whichever node has them first.
+  struct TermHistory {
+    LogIndex next_index = 0;
+    /// False if entries of the term were missed, any of which may have been a grant.
+    bool is_complete = false;
+    absl::flat_hash_map<TrackIndex, Epoch> granted_epochs;
+  };
+
+  /// The terms of the entries that one node has synced. A rollback or a wipe does not shorten it.
+  struct NodeHistory {
+    LogIndex end_index = 0;
+    std::map<LogIndex, Term> term_starts;
+  };
+
+  struct ChannelHistory {
+    PerSource<SourceHistory> sources;
+    std::map<Term, TermHistory> terms;
+    std::map<size_t, NodeHistory> nodes;
+  };
+
+  /// Adds `entry` to `node`. Returns true if it replaces an entry of another term, and so all later ones.
+  static bool add_entry_term(NodeHistory& node, EntryId entry);
+  static void mark_truncated(ChannelHistory& history, size_t node_index, LogIndex first_index, Instant time);
+  static bool has_two_copies(const UnitCopies& copies, Instant time);
+  void check_epoch(ChannelId channel, TermHistory& term, LogIndex index, const LogEntry& entry);
+
+  absl::flat_hash_map<ChannelId, ChannelHistory> channels_;
+  LogAuditResult result_;
+};
+
+}  // namespace tracksplit::bench
