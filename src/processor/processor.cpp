@@ -41,8 +41,7 @@ class Processor::Impl {
         directory_(directory),
         options_(std::move(options)),
         capacity_microcores_(executor.get_core_count() * microcores_per_core),
-        environment_{
-            .runtime = runtime, .executor = executor, .stage_directories = options_.stage_directories},
+        environment_{.runtime = runtime, .executor = executor, .launcher = options_.launcher},
         links_(runtime, {.node = directory.get_self_id(), .role = get_role(options_.pool)},
                {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
                 .on_up = [this](Link& link) { handle_link_up(link); },

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <filesystem>
 #include <memory>
-#include <vector>
 
 #include "directory/directory.h"
 #include "directory/service.h"
@@ -11,14 +9,16 @@
 
 namespace tracksplit {
 
+class ProgramLauncher;
+
 struct ProcessorOptions {
   NodeOptions node;
   /// The source whose tracks this node processes.
   Source pool = Source::video;
   /// Zero is unlimited. The CPU capacity is the executor's core count.
   uint32_t max_track_count = 0;
-  /// Searched in order for the program of a stage kind that is not built in.
-  std::vector<std::filesystem::path> stage_directories;
+  /// Starts the programs of external stages and must outlive the processor. Null allows only built-in stages.
+  ProgramLauncher* launcher = nullptr;
   /// A drain ends after this time even if leases remain; their mergers then fail over.
   Duration drain_timeout = 20s;
 };

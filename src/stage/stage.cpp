@@ -2,16 +2,21 @@
 
 #include <fmt/format.h>
 
+#include "stage/external_stage.h"
+#include "stage/media_stage_configs.h"
 #include "stage/synthetic_stage.h"
 #include "stage/synthetic_work.h"
+#include "stage/untranslated_stage.h"
 
 namespace tracksplit {
 
 std::unique_ptr<Stage> create_stage(const StageEnvironment& environment, const OfferLease& offer,
                                     Stage::Listener& listener) {
-  if (offer.track.stage.kind == synthetic_stage_kind)
-    return create_synthetic_stage(environment, offer, listener);
-  throw std::invalid_argument(fmt::format("unknown stage kind {:?}", offer.track.stage.kind));
+  const std::string& kind = offer.track.stage.kind;
+  if (kind == synthetic_stage_kind) return create_synthetic_stage(environment, offer, listener);
+  if (kind == untranslated_stage_kind) return create_untranslated_stage(environment.runtime, listener);
+  if (environment.launcher != nullptr) return create_external_stage(environment, offer, listener);
+  throw std::invalid_argument(fmt::format("unknown stage kind {:?}", kind));
 }
 
 }  // namespace tracksplit

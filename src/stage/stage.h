@@ -1,14 +1,14 @@
 #pragma once
 
-#include <filesystem>
 #include <memory>
-#include <vector>
 
 #include "net/runtime.h"
 #include "protocol/lease_messages.h"
 #include "stage/work_executor.h"
 
 namespace tracksplit {
+
+class ProgramLauncher;
 
 struct StageResult {
   Position position = 0;
@@ -53,7 +53,8 @@ struct StageCounters {
 struct StageEnvironment {
   Runtime& runtime;
   WorkExecutor& executor;
-  std::vector<std::filesystem::path> stage_directories;
+  /// Null allows only the built-in stages.
+  ProgramLauncher* launcher = nullptr;
   /// Shared with tasks, which can outlive the processor.
   std::shared_ptr<StageCounters> counters = std::make_shared<StageCounters>();
 };

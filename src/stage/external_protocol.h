@@ -1,0 +1,37 @@
+#pragma once
+
+// The protocol between a processor and a stage program, which docs/stages.md describes. The program reads one
+// line of JSON and then units from its standard input, and answers each unit in order on its standard output.
+
+#include <cstdint>
+
+namespace tracksplit {
+
+inline constexpr int external_protocol_version = 1;
+
+/// A stage of kind K runs the program of this name followed by K.
+inline constexpr const char* stage_program_prefix = "tracksplit-stage-";
+
+/// Precedes each input payload. All fields are little-endian.
+struct ExternalInputHeader {
+  uint32_t payload_size = 0;
+  /// unit_flags::keyframe and unit_flags::decode_only.
+  uint32_t flags = 0;
+  int64_t timestamp_us = 0;
+  int32_t presentation_offset_us = 0;
+  uint32_t duration_us = 0;
+};
+static_assert(sizeof(ExternalInputHeader) == 24);
+
+/// Precedes each output payload. The answer to a decode-only unit is discarded.
+struct ExternalOutputHeader {
+  uint32_t payload_size = 0;
+  /// unit_flags::keyframe, unit_flags::untranslated and external_error_flag.
+  uint32_t flags = 0;
+};
+static_assert(sizeof(ExternalOutputHeader) == 8);
+
+/// The payload is an error message, and the stage has failed.
+inline constexpr uint32_t external_error_flag = 0x80000000;
+
+}  // namespace tracksplit

@@ -1,0 +1,196 @@
+#include "stage/external_stage.h"
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <nlohmann/json.hpp>
+
+#include "core/checksum.h"
+#include "net/poller.h"
+#include "stage/external_protocol.h"
+#include "stage/program_launcher.h"
+
+namespace tracksplit {
+namespace {
+
+/// A process closes its descriptors shortly before its exit status becomes readable.
+constexpr Duration exit_status_delay = 10ms;
+constexpr size_t max_error_message_size = 500;
+constexpr uint32_t allowed_result_flags = unit_flags::keyframe | unit_flags::untranslated;
+
+std::string format_start_line(const OfferLease& offer) {
+  const std::string& text = offer.track.stage.parameters;
+  const auto parameters = nlohmann::json::parse(text.empty() ? "{}" : text, nullptr, false);
+  if (!parameters.is_object()) throw std::invalid_argument("stage parameters are not a JSON object");
+  const size_t dot_index = offer.track.name.find('.');
+  const nlohmann::json start{
+      {"version", external_protocol_version},
+      {"channel", offer.channel_name},
+      {"track", offer.track.name},
+      {"language", dot_index == std::string::npos ? "" : offer.track.name.substr(dot_index + 1)},
+      {"source", offer.track.source == Source::video ? "video" : "audio"},
+      {"format", offer.format == MediaFormat::h264_aac ? "h264_aac" : "synthetic"},
+      {"parameters", parameters}};
+  return start.dump() + '\n';
+}
+
+class ExternalStage final : public Stage {
+ public:
+  ExternalStage(const StageEnvironment& environment, const OfferLease& offer, Listener& listener)
+      : runtime_(environment.runtime),
+        poller_(environment.launcher->get_poller()),
+        listener_(listener),
+        kind_(offer.track.stage.kind),
+        progress_timeout_(std::clamp<Duration>(offer.track.stage.max_latency, 0us, 24h) +
+                          external_stage_grace),
+        is_keyframe_required_(offer.track.source == Source::video),
+        write_timer_(runtime_.create_timer([this] { write_input(); })),
+        progress_timer_(runtime_.create_timer([this] { check_progress(); })),
+        exit_timer_(runtime_.create_timer([this] { fail_stage(program_->describe_exit()); })) {
+    const std::string start_line = format_start_line(offer);
+    input_.append(start_line.data(), start_line.size());
+    program_ = environment.launcher->start_program(kind_);
+    poller_.add(program_->get_socket(), EPOLLIN | EPOLLOUT,
+                [this](uint32_t events) { handle_events(events); });
+  }
+  ~ExternalStage() override { stop_polling(); }
+
+  void submit(Position position, Unit unit) override {
+    if (pending_units_.empty()) last_progress_time_ = runtime_.get_observed_time();
+    if (!progress_timer_->is_running()) progress_timer_->start_at(runtime_.now() + progress_timeout_);
+    pending_units_.push_back(
+        {.position = position, .is_decode_only = unit.has_flag(unit_flags::decode_only)});
+    encode(input_,
+           ExternalInputHeader{.payload_size = static_cast<uint32_t>(unit.payload.size()),
+                               .flags = unit.flags & uint32_t{unit_flags::keyframe | unit_flags::decode_only},
+                               .timestamp_us = unit.timestamp.time_since_epoch().count(),
+                               .presentation_offset_us = unit.presentation_offset_us,
+                               .duration_us = unit.duration_us});
+    input_.append(unit.payload);
+    write_timer_->start_at(runtime_.now());
+  }
+
+  void flush() override {
+    is_flushed_ = true;
+    write_timer_->start_at(runtime_.now());
+  }
+
+ private:
+  struct PendingUnit {
+    Position position = 0;
+    bool is_decode_only = false;
+  };
+
+  void handle_events(uint32_t events) {
+    if ((events & EPOLLOUT) != 0) write_input();
+    if ((events & ~EPOLLOUT) != 0) read_answer();
+  }
+
+  void write_input() {
+    if (!is_polling_) return;
+    // A program that has exited is reported by the read side, after its last answers and its error message.
+    if (send_queue(program_->get_socket(), input_) != 0) input_.consume(input_.size());
+    if (is_flushed_ && input_.empty()) shutdown(program_->get_socket(), SHUT_WR);
+    poller_.set_events(program_->get_socket(), input_.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
+  }
+
+  /// Reads at most one answer, because the listener may destroy this stage.
+  void read_answer() {
+    if (!has_header_) {
+      if (!read_fully({reinterpret_cast<uint8_t*>(&header_), sizeof header_})) return;
+      if (header_.payload_size > max_payload_size) {
+        return fail_stage(fmt::format("sent payload_size={}, above max_payload_size={}", header_.payload_size,
+                                      max_payload_size));
+      }
+      payload_ = Bytes::allocate(header_.payload_size);
+      has_header_ = true;
+    }
+    if (!read_fully({payload_.get_writable_data(), payload_.size()})) return;
+    has_header_ = false;
+    handle_answer(header_.flags, std::move(payload_));
+  }
+
+  /// Continues the previous call if that returned false.
+  bool read_fully(std::span<uint8_t> target) {
+    if (target.empty()) return true;
+    const ssize_t size = recv(program_->get_socket(), &target[read_size_], target.size() - read_size_, 0);
+    if (size > 0) {
+      read_size_ += size;
+    } else if (size == 0 || (errno != EAGAIN && errno != EINTR)) {
+      stop_polling();
+      if (!is_flushed_ || !pending_units_.empty()) exit_timer_->start_at(runtime_.now() + exit_status_delay);
+    }
+    if (read_size_ < target.size()) return false;
+    read_size_ = 0;
+    return true;
+  }
+
+  void handle_answer(uint32_t flags, Bytes payload) {
+    if (flags == external_error_flag) {
+      return fail_stage(fmt::format("failed: {:?}", payload.as_text().substr(0, max_error_message_size)));
+    }
+    if ((flags & ~allowed_result_flags) != 0)
+      return fail_stage(fmt::format("sent invalid flags={:#x}", flags));
+    if (pending_units_.empty()) return fail_stage("sent more answers than it has received units");
+    const PendingUnit unit = pending_units_.front();
+    pending_units_.pop_front();
+    last_progress_time_ = runtime_.get_observed_time();
+    if (unit.is_decode_only) return listener_.handle_decoded(1);
+    if (std::exchange(is_keyframe_required_, false) && (flags & unit_flags::keyframe) == 0) {
+      return fail_stage("did not start its video with a keyframe");
+    }
+    const uint32_t checksum = compute_checksum(payload);
+    listener_.handle_result({.position = unit.position,
+                             .flags = static_cast<uint8_t>(flags),
+                             .checksum = checksum,
+                             .payload = std::move(payload)});
+  }
+
+  void check_progress() {
+    if (pending_units_.empty()) return;
+    const Duration remaining_time = last_progress_time_ + progress_timeout_ - runtime_.get_observed_time();
+    if (remaining_time > 0us) return progress_timer_->start_at(runtime_.now() + remaining_time);
+    fail_stage(fmt::format("did not answer position={} within timeout_ms={}", pending_units_.front().position,
+                           progress_timeout_ / 1ms));
+  }
+
+  void stop_polling() {
+    if (std::exchange(is_polling_, false)) poller_.remove(program_->get_socket());
+  }
+
+  void fail_stage(const std::string& cause) {
+    stop_polling();
+    progress_timer_->cancel();
+    exit_timer_->cancel();
+    listener_.handle_failure(fmt::format("{}{} {}", stage_program_prefix, kind_, cause));
+  }
+
+  Runtime& runtime_;
+  Poller& poller_;
+  Listener& listener_;
+  const std::string kind_;
+  const Duration progress_timeout_;
+  std::unique_ptr<StageProgram> program_;
+  ByteQueue input_;
+  std::deque<PendingUnit> pending_units_;
+  Instant last_progress_time_;
+  ExternalOutputHeader header_;
+  Bytes payload_;
+  size_t read_size_ = 0;
+  bool has_header_ = false;
+  bool is_keyframe_required_;
+  bool is_flushed_ = false;
+  bool is_polling_ = true;
+  std::unique_ptr<Timer> write_timer_;
+  std::unique_ptr<Timer> progress_timer_;
+  std::unique_ptr<Timer> exit_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Stage> create_external_stage(const StageEnvironment& environment, const OfferLease& offer,
+                                             Stage::Listener& listener) {
+  return std::make_unique<ExternalStage>(environment, offer, listener);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "stage/stage.h"
+
+namespace tracksplit {
+
+/// A program that has units and answers none for StageConfig::max_latency plus this time is killed. It is a
+/// backstop: the merger enforces each unit's deadline by itself.
+inline constexpr Duration external_stage_grace = 2s;
+
+/// Returns a stage that runs in a process of its own, which lasts as long as the lease. A crash, a timeout or
+/// a malformed answer of that process fails this lease and no other.
+std::unique_ptr<Stage> create_external_stage(const StageEnvironment& environment, const OfferLease& offer,
+                                             Stage::Listener& listener);
+
+}  // namespace tracksplit

@@ -1,0 +1,113 @@
+#include "stage/program_launcher.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "stage/external_protocol.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration reap_interval = 100ms;
+constexpr size_t max_kind_size = 64;
+
+bool is_valid_kind(const std::string& kind) {
+  return !kind.empty() && kind.size() <= max_kind_size &&
+         kind.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_-") == std::string::npos;
+}
+
+pid_t spawn_process(const std::filesystem::path& program, int socket) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, socket, STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, socket, STDOUT_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  // A SIGTERM for the whole process group starts a drain, during which the programs must keep working.
+  sigset_t blocked_signals;
+  sigemptyset(&blocked_signals);
+  sigaddset(&blocked_signals, SIGTERM);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+
+  std::string name = program.string();
+  const std::array<char*, 2> arguments{name.data(), nullptr};
+  pid_t process_id = 0;
+  const int error = posix_spawn(&process_id, name.c_str(), &actions, &attributes, arguments.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start " + name);
+  return process_id;
+}
+
+}  // namespace
+
+StageProgram::~StageProgram() { launcher_.kill_process(process_id_); }
+
+std::string StageProgram::describe_exit() const {
+  // WNOWAIT keeps the process id reserved until kill_process has used it.
+  siginfo_t info{};
+  if (waitid(P_PID, process_id_, &info, WEXITED | WNOHANG | WNOWAIT) != 0 || info.si_pid == 0) {
+    return "closed its standard output";
+  }
+  if (info.si_code == CLD_EXITED) return fmt::format("exited with status {}", info.si_status);
+  return fmt::format("was killed by signal {}", info.si_status);
+}
+
+ProgramLauncher::ProgramLauncher(Runtime& runtime, Poller& poller,
+                                 std::vector<std::filesystem::path> directories)
+    : runtime_(runtime),
+      poller_(poller),
+      directories_(std::move(directories)),
+      reap_timer_(runtime.create_timer([this] { reap_processes(); })) {}
+
+ProgramLauncher::~ProgramLauncher() {
+  for (const pid_t process_id : killed_process_ids_) waitpid(process_id, nullptr, 0);
+}
+
+std::unique_ptr<StageProgram> ProgramLauncher::start_program(const std::string& kind) {
+  const std::filesystem::path program = find_program(kind);
+  std::array<int, 2> ends{};
+  check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  UniqueDescriptor own_end(ends[0]);
+  const UniqueDescriptor program_end(ends[1]);
+  check_system_call(fcntl(own_end.get(), F_SETFL, O_NONBLOCK), "fcntl");
+  return std::make_unique<StageProgram>(*this, spawn_process(program, program_end.get()), std::move(own_end));
+}
+
+std::filesystem::path ProgramLauncher::find_program(const std::string& kind) const {
+  if (!is_valid_kind(kind)) {
+    throw std::invalid_argument(
+        fmt::format("stage kind {:?} is not 1 to {} characters of a-z, 0-9, '_' and '-'",
+                    kind.substr(0, max_kind_size + 1), max_kind_size));
+  }
+  const std::string name = stage_program_prefix + kind;
+  std::vector<std::string> searched_directories;
+  for (const auto& directory : directories_) {
+    if (std::filesystem::is_regular_file(directory / name)) return directory / name;
+    searched_directories.push_back(directory.string());
+  }
+  throw std::invalid_argument(fmt::format("unknown stage kind {:?}: no program {} in [{}]", kind, name,
+                                          fmt::join(searched_directories, ", ")));
+}
+
+void ProgramLauncher::kill_process(pid_t process_id) {
+  kill(process_id, SIGKILL);
+  killed_process_ids_.push_back(process_id);
+  if (!reap_timer_->is_running()) reap_timer_->start_at(runtime_.now() + reap_interval);
+}
+
+void ProgramLauncher::reap_processes() {
+  std::erase_if(killed_process_ids_,
+                [](pid_t process_id) { return waitpid(process_id, nullptr, WNOHANG) != 0; });
+  if (!killed_process_ids_.empty()) reap_timer_->start_at(runtime_.now() + reap_interval);
+}
+
+}  // namespace tracksplit
