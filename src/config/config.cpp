@@ -41,6 +41,17 @@ void read_event_loops(const ConfigTable& root, std::map<Role, EventLoopOptions>&
   }
 }
 
+void read_edge(const ConfigTable& table, EdgeOptions& options) {
+  table.read("max_viewer_count", options.max_viewer_count, 1);
+  table.read("write_interval_ms", options.write_interval, 0us, max_write_interval);
+  table.read("cache_duration_s", options.cache_duration, 1s, 60s);
+  table.read("max_replay_count", options.max_replay_count, 1, 4096);
+  table.read("max_direct_edge_count", options.max_direct_edge_count, 1);
+  table.read("relay_fanout", options.relay_fanout, 2, 64);
+  table.read("spread_viewer_count", options.spread_viewer_count, 1);
+  table.read("drain_duration_s", options.drain_duration, 0us, 600s);
+}
+
 void read_links(const ConfigTable& table, LinkOptions& options) {
   table.read("heartbeat_interval_ms", options.heartbeat_interval, 1ms, 10s);
   table.read("silence_timeout_ms", options.silence_timeout, 2ms, 60s);
@@ -61,6 +72,7 @@ Config read_config(const ConfigTable& root) {
   config.policy.pipelines = read_pipelines(root);
   read_storage(root.get_table("storage"), config.storage);
   read_event_loops(root, config.event_loops);
+  read_edge(root.get_table("edge"), config.edge);
   read_links(root.get_table("links"), config.links);
   root.reject_unknown_keys();
   return config;

@@ -4,6 +4,7 @@
 
 #include "config/config_table.h"
 #include "coordinator/cluster_policy.h"
+#include "edge/edge_options.h"
 #include "net/event_loop.h"
 #include "net/link_pool.h"
 #include "storage/write_ahead_log_options.h"
@@ -14,6 +15,7 @@ namespace tracksplit {
 /// each validates all of it. What differs between nodes of a role is on the command line.
 struct Config {
   ClusterPolicy policy;
+  EdgeOptions edge;
   LinkOptions links;
   std::map<Role, EventLoopOptions> event_loops;
   WriteAheadLogOptions storage;

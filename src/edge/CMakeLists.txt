@@ -1,0 +1,1 @@
+add_component(edge tracksplit_directory nlohmann_json::nlohmann_json)

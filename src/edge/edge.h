@@ -1,0 +1,26 @@
+#pragma once
+
+#include "directory/directory.h"
+#include "edge/edge_options.h"
+
+namespace tracksplit {
+
+/// Serves viewers from one subscription per channel. docs/edge.md describes its behaviour.
+class Edge final : public Service {
+ public:
+  /// Throws std::system_error if an address cannot be bound.
+  Edge(Runtime& runtime, Directory& directory, EdgeOptions options);
+  ~Edge() override;
+
+  /// Redirects the viewers to other edges, spread over drain_duration.
+  void drain(std::function<void()> on_drained) override;
+  /// The bound address for viewers.
+  std::string get_client_address() const;
+  std::string get_status() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "directory/service.h"
+#include "net/link_pool.h"
+
+namespace tracksplit {
+
+/// A viewer leaves an edge that has been silent for 400 ms, so writes must be more frequent than that.
+inline constexpr Duration max_write_interval = 300ms;
+
+/// docs/edge.md explains how these act together.
+struct EdgeOptions {
+  NodeOptions node;
+  /// "host:port" for viewers; port 0 picks a free one.
+  std::string client_listen_address = "127.0.0.1:0";
+  LinkOptions links;
+  uint32_t max_viewer_count = 18'000;
+  /// If nonzero, each viewer gets one write per interval instead of one per bundle. That multiplies the
+  /// viewers per core, but adds up to this much delay, so it is off by default. Set it to 250 ms where
+  /// processor time costs more than delay (journal/edge-send-path.md).
+  Duration write_interval{};
+  /// How long bundles stay cached after their release, and so how far a viewer may fall behind.
+  Duration cache_duration = 4s;
+  /// The limit on concurrent subscriptions for cursors that are older than the cache.
+  uint32_t max_replay_count = 256;
+  /// Up to this many edges, each serves any channel and subscribes to the mergers itself.
+  uint32_t max_direct_edge_count = 8;
+  /// With more edges: the children per edge in a channel's relay tree.
+  uint32_t relay_fanout = 8;
+  /// With more edges: the viewers of one channel beyond which an edge passes new ones to its children.
+  uint32_t spread_viewer_count = 2'000;
+  /// The time over which a draining edge sends its viewers elsewhere.
+  Duration drain_duration = 2s;
+};
+
+}  // namespace tracksplit

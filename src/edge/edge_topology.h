@@ -1,0 +1,45 @@
+#pragma once
+
+#include "directory/directory.h"
+#include "edge/edge_options.h"
+
+namespace tracksplit {
+
+/// Arranges the edges in one tree per channel name, from the directory alone. Rendezvous hashing ranks them;
+/// rank r has the children r * fanout + 1 to r * fanout + fanout. Viewers enter at the root and overflow to
+/// children, and bundles follow the same tree. A parent always has a higher score than its child, so edges
+/// with different directory views cannot form a cycle.
+class EdgeTopology {
+ public:
+  EdgeTopology(Runtime& runtime, const Directory& directory, const EdgeOptions& options)
+      : runtime_(runtime), directory_(directory), options_(options) {}
+
+  void handle_node_change() { edges_.reset(); }
+
+  /// False while there are so few edges that each subscribes to the mergers itself.
+  bool has_trees() { return get_edges().size() > options_.max_direct_edge_count; }
+  /// Null if this edge is the root, or if there are no trees.
+  const NodeEntry* find_root(const std::string& channel_name);
+  const NodeEntry* find_parent(const std::string& channel_name);
+  /// These choose at random, and return null if there is none.
+  const NodeEntry* choose_child(const std::string& channel_name);
+  const NodeEntry* choose_other_edge();
+
+ private:
+  struct Ranking {
+    std::vector<NodeId> edges;
+    /// The size of `edges` if this edge is not up in the directory.
+    size_t own_rank = 0;
+  };
+
+  /// The edges that are up, in id order.
+  const std::vector<NodeId>& get_edges();
+  Ranking rank_edges(const std::string& channel_name);
+
+  Runtime& runtime_;
+  const Directory& directory_;
+  const EdgeOptions& options_;
+  std::optional<std::vector<NodeId>> edges_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,272 @@
+#include "edge/feed_pool.h"
+
+#include <fmt/format.h>
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration maintenance_interval = 50ms;
+constexpr BundleIndex replay_bundle_count = 64;
+/// Feeds without readers are kept for this long, because viewers of a channel tend to arrive together.
+constexpr Duration unused_live_feed_timeout = 5s;
+constexpr Duration unused_replay_feed_timeout = 500ms;
+constexpr Duration unused_relay_timeout = 10s;
+constexpr Duration relay_accept_timeout = 300ms;
+constexpr Duration relay_check_interval = 2s;
+/// Follows the links' own silence timeout. New links get twice as long, for their handshake.
+constexpr Duration cut_off_timeout = 200ms;
+/// A reachable majority would have replaced a dead leader by then, so the fault is on the way to this edge.
+constexpr Duration unreachable_leader_timeout = 2s;
+/// A replaced incarnation that is still finishing its output is silent for at most a unit's deadline.
+constexpr Duration abandon_timeout = 1500ms;
+/// Once it has ended, all its output exists and is worth a failover.
+constexpr Duration ended_abandon_timeout = 5s;
+
+}  // namespace
+
+FeedPool::FeedPool(Runtime& runtime, const Directory& directory, LinkPool& links, EdgeTopology& topology,
+                   const EdgeOptions& options)
+    : runtime_(runtime),
+      directory_(directory),
+      links_(links),
+      topology_(topology),
+      options_(options),
+      leaders_(runtime, directory, links,
+               {.on_leader = [this](ChannelId channel, Link& link) { handle_leader(channel, link); },
+                .on_leader_lost = [this](ChannelId channel, Link*) { handle_leader_loss(channel); }}),
+      maintenance_timer_(runtime, maintenance_interval, [this] { maintain_feeds(); }) {}
+
+bool FeedPool::has_live_feed(ChannelId channel) const {
+  return std::ranges::any_of(get_routes(channel),
+                             [](const auto& item) { return !item.second->feed->get_range(); });
+}
+
+Feed& FeedPool::get_live_feed(const ChannelEntry& channel) {
+  for (const auto& [key, route] : get_routes(channel.id)) {
+    if (route->feed->get_range() || route->feed->get_error()) continue;
+    route->last_use_time = runtime_.get_observed_time();
+    return *route->feed;
+  }
+  return add_feed(channel, std::nullopt);
+}
+
+Feed* FeedPool::get_replay_feed(const ChannelEntry& channel, BundleIndex index) {
+  for (const auto& [key, route] : get_routes(channel.id)) {
+    Feed& feed = *route->feed;
+    if (!feed.get_range() || !feed.get_range()->contains(index) || feed.get_error()) continue;
+    // A subscription that starts earlier could still be refused as expired, although `index` is not.
+    if (feed.get_cache() != nullptr || feed.get_range()->first == index) return &feed;
+  }
+  if (replay_feed_count_ >= options_.max_replay_count) return nullptr;
+  ++replay_feed_count_;
+  return &add_feed(channel, BundleRange{index, index + replay_bundle_count});
+}
+
+FeedPool::Statistics FeedPool::get_statistics() const {
+  Statistics result = counters_;
+  result.replay_feed_count = replay_feed_count_;
+  result.live_feed_count = routes_.size() - replay_feed_count_;
+  for (const auto& [key, route] : routes_) {
+    if (route->relay != NodeId::none) ++result.relayed_feed_count;
+    if (const BundleCache* cache = route->feed->get_cache())
+      result.cached_byte_count += cache->get_byte_count();
+  }
+  return result;
+}
+
+bool FeedPool::handle_frame(Link& link, const Frame& frame) {
+  return dispatch_frame<EncodedAudioPart, EncodedVideoPart, SubscribeAccepted, OutputEnded, CloseStream>(
+             frame,
+             [&]<class Message>(const Message& message) {
+               Route* route = find_route(link, message.stream);
+               if (route == nullptr) return;
+               if constexpr (std::is_same_v<Message, CloseStream>) {
+                 handle_close(*route, message.error);
+               } else {
+                 if constexpr (std::is_same_v<Message, SubscribeAccepted>) {
+                   route->relay_accept_deadline.reset();
+                   if (route->is_tracking_leader) leaders_.confirm_leader(message.stream.channel);
+                 }
+                 route->feed->handle_message(message);
+                 if (!route->feed->is_incomplete()) close_subscription(*route);
+               }
+             }) ||
+         leaders_.handle_frame(link, frame);
+}
+
+void FeedPool::handle_link_up(Link& link) {
+  if (link.get_peer_role() != Role::edge) return leaders_.handle_link_up(link);
+  for (const auto& [key, route] : routes_) {
+    if (route->relay == link.get_peer()) open_subscription(*route, link);
+  }
+}
+
+void FeedPool::handle_link_down(Link& link, LinkLoss loss) {
+  if (link.get_peer_role() != Role::edge) return leaders_.handle_link_down(link, loss);
+  for (const auto& [key, route] : routes_) {
+    if (route->relay == link.get_peer()) bypass_relay(*route);
+  }
+}
+
+Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange> range) {
+  const Instant now = runtime_.get_observed_time();
+  auto& route = routes_[{channel.id, ++last_serial_}];
+  route = std::make_unique<Route>(Route{.feed = std::make_unique<Feed>(runtime_, channel.id, range),
+                                        .channel_name = channel.name,
+                                        .next_relay_check_time = now + relay_check_interval,
+                                        .last_use_time = now});
+  const NodeEntry* parent = range ? nullptr : topology_.find_parent(channel.name);
+  parent != nullptr ? follow_relay(*route, dial_relay(*parent)) : follow_leader(*route);
+  return *route->feed;
+}
+
+FeedPool::Route* FeedPool::find_route(const Link& link, const StreamKey& stream) const {
+  for (const auto& [key, route] : get_routes(stream.channel)) {
+    if (route->serial == stream.serial && route->link == link.get_id()) return route.get();
+  }
+  return nullptr;
+}
+
+void FeedPool::follow_leader(Route& route) {
+  stop_following(route);
+  const ChannelId channel = route.feed->get_channel();
+  route.is_tracking_leader = true;
+  route.last_reachable_time = runtime_.get_observed_time() + cut_off_timeout;
+  leaders_.track(channel);
+  if (Link* link = leaders_.find_leader_link(channel)) open_subscription(route, *link);
+}
+
+void FeedPool::follow_relay(Route& route, Link& link) {
+  stop_following(route);
+  route.relay = link.get_peer();
+  route.relay_accept_deadline = runtime_.get_observed_time() + relay_accept_timeout;
+  if (link.is_up()) open_subscription(route, link);
+}
+
+void FeedPool::bypass_relay(Route& route) {
+  ++counters_.relay_failure_count;
+  route.next_relay_check_time = runtime_.get_observed_time() + relay_check_interval;
+  follow_leader(route);
+}
+
+void FeedPool::stop_following(Route& route) {
+  close_subscription(route);
+  if (std::exchange(route.is_tracking_leader, false)) leaders_.untrack(route.feed->get_channel());
+  route.relay = NodeId::none;
+  route.relay_accept_deadline.reset();
+}
+
+Link& FeedPool::dial_relay(const NodeEntry& relay) {
+  relay_use_times_[relay.id] = runtime_.get_observed_time();
+  return links_.dial(relay.id, relay.peer_address);
+}
+
+void FeedPool::open_subscription(Route& route, Link& link) {
+  if (route.link != LinkId::none || !route.feed->is_incomplete()) return;
+  route.link = link.get_id();
+  route.serial = ++last_serial_;
+  ++counters_.subscription_count;
+  link.send(route.feed->make_subscription(route.serial));
+}
+
+void FeedPool::close_subscription(Route& route) {
+  if (route.link == LinkId::none) return;
+  if (Link* link = links_.find(std::exchange(route.link, LinkId::none))) {
+    link->send(CloseStream{.stream = {route.feed->get_channel(), route.serial},
+                           .error = {.code = ErrorCode::unavailable, .message = "closed by the subscriber"}});
+  }
+}
+
+void FeedPool::handle_close(Route& route, const Error& error) {
+  route.link = LinkId::none;
+  if (route.relay != NodeId::none) return bypass_relay(route);
+  if (error.code == ErrorCode::cursor_expired) return route.feed->fail(error);
+  leaders_.report_unavailable(route.feed->get_channel());
+}
+
+void FeedPool::handle_leader(ChannelId channel, Link& link) {
+  for (const auto& [key, route] : get_routes(channel)) {
+    if (route->is_tracking_leader) open_subscription(*route, link);
+  }
+}
+
+void FeedPool::handle_leader_loss(ChannelId channel) {
+  for (const auto& [key, route] : get_routes(channel)) {
+    if (route->is_tracking_leader) close_subscription(*route);
+  }
+}
+
+void FeedPool::maintain_feeds() {
+  const Instant now = runtime_.get_observed_time();
+  // Readers may add feeds meanwhile, which invalidates no iterator.
+  for (auto item = routes_.begin(); item != routes_.end();) {
+    Route& route = *item->second;
+    Feed& feed = *route.feed;
+    if (!feed.get_error() && directory_.is_channel_removed(feed.get_channel()) && feed.is_incomplete()) {
+      feed.fail({.code = ErrorCode::cursor_expired,
+                 .message = fmt::format("incarnation={} has expired", to_integer(feed.get_channel()))});
+    }
+    feed.is_incomplete() ? maintain_relay(route) : stop_following(route);
+    feed.evict_bundles(options_.cache_duration);
+    feed.set_status(compute_status(route));
+    if (feed.has_readers()) route.last_use_time = now;
+    if (now - route.last_use_time <
+        (feed.get_range() ? unused_replay_feed_timeout : unused_live_feed_timeout)) {
+      ++item;
+      continue;
+    }
+    stop_following(route);
+    if (feed.get_range()) --replay_feed_count_;
+    item = routes_.erase(item);
+  }
+  std::erase_if(relay_use_times_, [&](const auto& item) {
+    if (now - item.second < unused_relay_timeout) return false;
+    if (const Link* link = links_.find_dialed(item.first)) links_.hang_up(link->get_id());
+    return true;
+  });
+}
+
+void FeedPool::maintain_relay(Route& route) {
+  const Instant now = runtime_.get_observed_time();
+  if (route.relay != NodeId::none) relay_use_times_[route.relay] = now;
+  if (route.relay_accept_deadline && now >= *route.relay_accept_deadline) bypass_relay(route);
+  if (route.feed->get_range() || now < route.next_relay_check_time) return;
+  route.next_relay_check_time = now + relay_check_interval;
+  const NodeEntry* parent = topology_.find_parent(route.channel_name);
+  if (parent == nullptr) {
+    if (route.relay != NodeId::none) follow_leader(route);
+  } else if (parent->id != route.relay) {
+    // The current source is kept until the parent is known to be reachable.
+    if (Link& link = dial_relay(*parent); link.is_up()) follow_relay(route, link);
+  }
+}
+
+FeedStatus FeedPool::compute_status(Route& route) {
+  const Feed& feed = *route.feed;
+  const ChannelEntry* channel = directory_.find_channel(feed.get_channel());
+  const ChannelEntry* latest = directory_.find_channel_by_name(route.channel_name);
+  FeedStatus status;
+  if (latest != nullptr && latest->id > feed.get_channel()) {
+    const bool is_ended = channel != nullptr && channel->state == ChannelState::ended;
+    status.successor = latest->id;
+    status.is_abandoned =
+        feed.is_incomplete() && feed.get_idle_time() >= (is_ended ? ended_abandon_timeout : abandon_timeout);
+  }
+  status.is_cut_off = route.is_tracking_leader && channel != nullptr && is_cut_off(route, *channel) &&
+                      topology_.choose_other_edge() != nullptr;
+  return status;
+}
+
+bool FeedPool::is_cut_off(Route& route, const ChannelEntry& channel) {
+  const Instant now = runtime_.get_observed_time();
+  const size_t reachable_count = leaders_.count_reachable_members(channel.id);
+  if (reachable_count == 0) return now - route.last_reachable_time >= cut_off_timeout;
+  route.last_reachable_time = now;
+  const NodeId leader = leaders_.get_announced_leader(channel.id);
+  if (leader == NodeId::none || reachable_count <= channel.replicas.size() / 2) return false;
+  const Link* link = links_.find_dialed(leader);
+  return (link == nullptr || !link->is_up()) &&
+         leaders_.get_leaderless_time(channel.id) >= unreachable_leader_timeout;
+}
+
+}  // namespace tracksplit

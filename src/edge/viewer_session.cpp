@@ -1,0 +1,301 @@
+#include "edge/viewer_session.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t max_request_size = 16 * 1024;
+constexpr size_t max_queued_size = 256 * 1024;
+constexpr Duration handshake_timeout = 5s;
+constexpr Duration heartbeat_interval = 100ms;
+/// Session timers expire on multiples of this, so that thousands of them share few wake-ups.
+constexpr Duration timer_resolution = 10ms;
+/// A channel that its publisher has just opened may not be in this edge's directory view yet.
+constexpr Duration directory_timeout = 500ms;
+/// A viewer that joined near the oldest cached bundle is not blamed for its eviction.
+constexpr Duration catch_up_timeout = 1s;
+constexpr Duration stall_timeout = 10s;
+constexpr Duration closing_timeout = 10s;
+
+}  // namespace
+
+ViewerSession::ViewerSession(ViewerContext& context, uint64_t id, std::unique_ptr<Connection> connection)
+    : context_(context),
+      connection_(std::move(connection)),
+      last_send_time_(context.runtime.now()),
+      id_(id),
+      transition_time_(context.runtime.get_observed_time()),
+      timer_(context.runtime.create_timer([this] { handle_timer(); })) {
+  connection_->set_max_body_size(max_request_size);
+  connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
+                             .on_close = [this](const std::string&) { context_.on_finished(id_); }});
+  schedule_timer();
+}
+
+ViewerSession::~ViewerSession() {
+  if (is_admitted_) context_.admission.release_viewer(request_.channel);
+}
+
+void ViewerSession::handle_feed_change() {
+  if (context_.options.write_interval == 0us || !is_accepted_) advance();
+}
+
+void ViewerSession::close(const Error& error) {
+  if (state_ == State::closing) return;
+  if (!is_admitted_) ++context_.counters.refused_viewer_count;
+  connection_->send(error);
+  start_closing();
+}
+
+void ViewerSession::handle_frame(const Frame& frame) {
+  if (frame.type == Heartbeat::type || state_ == State::closing) return;
+  if (frame.type != WatchRequest::type || state_ != State::awaiting_request) {
+    return close(
+        {.code = ErrorCode::invalid_request,
+         .message = fmt::format("unexpected message type={}: an edge accepts one WatchRequest", frame.type)});
+  }
+  request_ = decode<WatchRequest>(frame.body);
+  state_ = State::awaiting_channel;
+  transition_time_ = context_.runtime.get_observed_time();
+  resolve_channel();
+  schedule_timer();
+}
+
+void ViewerSession::handle_timer() {
+  const Instant now = context_.runtime.now();
+  const Duration state_age = context_.runtime.get_observed_time() - transition_time_;
+  switch (state_) {
+    case State::awaiting_request:
+      if (state_age < handshake_timeout) break;
+      close({.code = ErrorCode::invalid_request,
+             .message = fmt::format("no WatchRequest within timeout_s={}", handshake_timeout / 1s)});
+      break;
+    case State::awaiting_channel:
+      resolve_channel();
+      break;
+    case State::watching:
+      advance();
+      if (state_ == State::watching && is_blocked_ && now - last_send_time_ >= stall_timeout)
+        close_as_too_slow();
+      break;
+    case State::closing:
+      if (connection_->get_queued_size() == 0 || state_age >= closing_timeout)
+        return context_.on_finished(id_);
+  }
+  const bool is_waiting = state_ == State::awaiting_channel || (state_ == State::watching && !is_blocked_);
+  if (is_waiting && now - last_send_time_ >= heartbeat_interval) {
+    if (connection_->get_queued_size() == 0) connection_->send(Heartbeat{});
+    last_send_time_ = now;
+  }
+  schedule_timer();
+}
+
+void ViewerSession::schedule_timer() {
+  const Instant now = context_.runtime.now();
+  const Duration write_interval = context_.options.write_interval;
+  Instant deadline = now + timer_resolution;
+  if (state_ == State::awaiting_request) {
+    deadline = now + heartbeat_interval;
+  } else if (state_ == State::watching && !is_blocked_) {
+    deadline = last_send_time_ + heartbeat_interval;
+    if (write_interval != 0us && is_accepted_) {
+      // Each viewer has its own phase, which spreads the writes evenly over the interval.
+      const Duration phase = id_ * timer_resolution;
+      timer_->start_at(now + write_interval - (now.time_since_epoch() + phase) % write_interval);
+      return;
+    }
+  }
+  timer_->start_at(deadline +
+                   (timer_resolution - deadline.time_since_epoch() % timer_resolution) % timer_resolution);
+}
+
+void ViewerSession::resolve_channel() {
+  const Directory& directory = context_.directory;
+  const ChannelEntry* latest = directory.find_channel_by_name(request_.channel);
+  const ChannelId requested = request_.cursor ? request_.cursor->incarnation : ChannelId::none;
+  const ChannelEntry* channel = requested == ChannelId::none ? latest : directory.find_channel(requested);
+  std::optional<BundleIndex> first_bundle;
+  if (request_.cursor) first_bundle = request_.cursor->next_bundle;
+
+  if (channel == nullptr && requested != ChannelId::none && directory.is_channel_removed(requested)) {
+    if (request_.pin_incarnation || latest == nullptr || latest->id < requested) {
+      return close({.code = ErrorCode::cursor_expired,
+                    .message = fmt::format("incarnation={} has expired", to_integer(requested))});
+    }
+    channel = latest;
+    first_bundle.reset();
+  }
+  if (channel == nullptr) {
+    if (context_.runtime.get_observed_time() - transition_time_ < directory_timeout) return;
+    // A cursor proves that the channel existed, and an empty view proves nothing.
+    if (requested != ChannelId::none || directory.get_nodes().empty()) {
+      return close(context_.admission.make_redirect("this edge's directory view is out of date"));
+    }
+    return close({.code = ErrorCode::unknown_channel, .message = "no channel has the requested name"});
+  }
+  if (channel->name != request_.channel) {
+    return close(
+        {.code = ErrorCode::invalid_request,
+         .message = fmt::format("incarnation={} belongs to another channel", to_integer(requested))});
+  }
+  if (const auto refusal = context_.admission.admit_viewer(request_, channel->id)) return close(*refusal);
+  is_admitted_ = true;
+  ++context_.counters.admitted_viewer_count;
+  state_ = State::watching;
+  start_incarnation(channel->id, first_bundle);
+  advance();
+}
+
+void ViewerSession::start_incarnation(ChannelId channel, std::optional<BundleIndex> first_bundle) {
+  channel_ = channel;
+  next_bundle_ = first_bundle;
+  is_accepted_ = false;
+  attach_to(context_.feeds.get_live_feed(*context_.directory.find_channel(channel)));
+}
+
+void ViewerSession::advance() {
+  const bool was_blocked = is_blocked_;
+  while (read_feed()) {
+  }
+  if (is_blocked_ && !was_blocked) schedule_timer();
+}
+
+bool ViewerSession::read_feed() {
+  if (feed_->get_error()) return handle_feed_error();
+  const FeedStatus& status = feed_->get_status();
+  const bool has_successor = status.successor != ChannelId::none && !request_.pin_incarnation;
+  // No edge reaches the mergers of a lost incarnation, so its viewers wait here for the successor.
+  if (status.is_cut_off && !has_successor) {
+    ++context_.counters.cut_off_viewer_count;
+    close(context_.admission.make_redirect("this edge cannot reach the channel's mergers"));
+    return false;
+  }
+  if (const BundleCache* cache = feed_->get_cache()) {
+    if (next_bundle_ && select_feed()) return true;
+    if (state_ == State::closing) return false;
+    if (!is_accepted_ && !accept_request()) {
+      return state_ == State::watching && status.is_abandoned && move_to_successor();
+    }
+    send_bundles(cache->get_released_end(output_index_));
+    if (is_blocked_) return false;
+    if (feed_->get_range() && *next_bundle_ >= feed_->get_range()->end) return true;
+    if (*next_bundle_ < cache->get_received_end(output_index_)) return false;
+    if (feed_->is_ended()) {
+      if (move_to_successor()) return true;
+      connection_->send(WatchEnded{});
+      start_closing();
+      return false;
+    }
+  }
+  return status.is_abandoned && move_to_successor();
+}
+
+bool ViewerSession::select_feed() {
+  const bool is_live = !feed_->get_range();
+  if (is_live && *next_bundle_ >= feed_->get_cache()->get_first_index()) return false;
+  if (is_live && is_accepted_ && is_blocked_ && !request_.pin_incarnation &&
+      context_.runtime.get_observed_time() - transition_time_ >= catch_up_timeout) {
+    close_as_too_slow();
+    return false;
+  }
+  const bool is_in_range = !is_live && feed_->get_range()->contains(*next_bundle_);
+  const ChannelEntry* channel = context_.directory.find_channel(channel_);
+  if (channel == nullptr) {
+    if (!is_in_range) close(context_.admission.make_redirect("the incarnation has left the directory"));
+    return false;
+  }
+  Feed* feed = &context_.feeds.get_live_feed(*channel);
+  if (feed->get_cache() == nullptr || *next_bundle_ < feed->get_cache()->get_first_index()) {
+    if (is_in_range) return false;
+    feed = context_.feeds.get_replay_feed(*channel, *next_bundle_);
+  }
+  if (feed == nullptr) {
+    close({.code = ErrorCode::capacity_exhausted,
+           .message =
+               fmt::format("this edge has reached max_replay_count={}", context_.options.max_replay_count),
+           .retry_after = heartbeat_interval});
+    return false;
+  }
+  attach_to(*feed);
+  return true;
+}
+
+bool ViewerSession::handle_feed_error() {
+  if (has_changed_incarnation_ && !is_accepted_ && next_bundle_ &&
+      context_.directory.find_channel(channel_) != nullptr) {
+    // The successor's first bundles have expired.
+    start_incarnation(channel_, std::nullopt);
+    return true;
+  }
+  if (move_to_successor()) return true;
+  // A live feed's position is not this viewer's cursor, which may still be valid on another connection.
+  close(feed_->get_range() ? *feed_->get_error()
+                           : context_.admission.make_redirect(feed_->get_error()->message));
+  return false;
+}
+
+bool ViewerSession::move_to_successor() {
+  const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel);
+  if (request_.pin_incarnation || latest == nullptr || latest->id <= channel_) return false;
+  has_changed_incarnation_ = true;
+  start_incarnation(latest->id, 0);
+  return true;
+}
+
+bool ViewerSession::accept_request() {
+  const std::vector<std::string>& languages = feed_->get_languages();
+  output_index_ = std::ranges::find(languages, request_.language) - languages.begin();
+  if (output_index_ == languages.size()) {
+    close({.code = ErrorCode::unknown_language,
+           .message = fmt::format("the channel's languages are {}", fmt::join(languages, ", "))});
+    return false;
+  }
+  if (!next_bundle_) next_bundle_ = feed_->get_cache()->find_join_point(output_index_);
+  // Without a join point, the viewer waits for the next one, unless the stream has ended.
+  if (!next_bundle_ && feed_->is_ended()) next_bundle_ = feed_->get_cache()->get_video_end();
+  if (!next_bundle_) return false;
+  is_accepted_ = true;
+  attach_to(*feed_);
+  connection_->send(WatchAccepted{.cursor = {channel_, *next_bundle_}, .format = feed_->get_format()});
+  return true;
+}
+
+void ViewerSession::send_bundles(BundleIndex end) {
+  const BundleCache& cache = *feed_->get_cache();
+  BundleIndex& index = *next_bundle_;
+  for (; index < end && connection_->get_queued_size() < max_queued_size; ++index) {
+    const BundleCache::Entry& entry = cache.get_entry(index);
+    connection_->send_encoded(entry.frame_prefixes[output_index_]);
+    connection_->send_encoded(entry.video);
+    last_send_time_ = context_.runtime.now();
+    ++context_.counters.sent_bundle_count;
+  }
+  is_blocked_ = index < end;
+}
+
+void ViewerSession::attach_to(Feed& feed) {
+  feed_ = &feed;
+  is_blocked_ = false;
+  transition_time_ = context_.runtime.get_observed_time();
+  is_accepted_ ? feed.attach_to_output(*this, output_index_) : feed.attach(*this);
+}
+
+void ViewerSession::start_closing() {
+  unlink();
+  feed_ = nullptr;
+  state_ = State::closing;
+  transition_time_ = context_.runtime.get_observed_time();
+  if (std::exchange(is_admitted_, false)) context_.admission.release_viewer(request_.channel);
+  schedule_timer();
+}
+
+void ViewerSession::close_as_too_slow() {
+  ++context_.counters.slow_viewer_count;
+  close({.code = ErrorCode::too_slow,
+         .message = fmt::format("the viewer reads too slowly: next_bundle={} released_end={}", *next_bundle_,
+                                feed_->get_cache()->get_released_end(output_index_))});
+}
+
+}  // namespace tracksplit

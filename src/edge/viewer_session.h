@@ -1,0 +1,84 @@
+#pragma once
+
+#include "edge/viewer_admission.h"
+
+namespace tracksplit {
+
+struct ViewerCounters {
+  uint64_t admitted_viewer_count = 0;
+  uint64_t refused_viewer_count = 0;
+  uint64_t slow_viewer_count = 0;
+  uint64_t cut_off_viewer_count = 0;
+  uint64_t sent_bundle_count = 0;
+};
+
+/// What all sessions of an edge share.
+struct ViewerContext {
+  Runtime& runtime;
+  const Directory& directory;
+  const EdgeOptions& options;
+  FeedPool& feeds;
+  ViewerAdmission& admission;
+  /// Must destroy the session with this id.
+  std::function<void(uint64_t id)> on_finished;
+  ViewerCounters counters;
+};
+
+/// One viewer's connection. The viewer is a cursor into a feed: its backlog stays in the shared cache, and it
+/// is too slow when the cache evicts its next bundle.
+class ViewerSession final : public FeedReader {
+ public:
+  ViewerSession(ViewerContext& context, uint64_t id, std::unique_ptr<Connection> connection);
+  ~ViewerSession() override;
+
+  void handle_feed_change() override;
+  /// Sends `error` after the queued output and finishes later. Does nothing if the session is closing.
+  void close(const Error& error);
+
+ private:
+  enum class State : uint8_t { awaiting_request, awaiting_channel, watching, closing };
+
+  void handle_frame(const Frame& frame);
+  void handle_timer();
+  void schedule_timer();
+  void resolve_channel();
+  void start_incarnation(ChannelId channel, std::optional<BundleIndex> first_bundle);
+
+  void advance();
+  /// These return true if the session has moved to another feed, which is then read at once.
+  bool read_feed();
+  bool select_feed();
+  bool handle_feed_error();
+  bool move_to_successor();
+
+  bool accept_request();
+  void send_bundles(BundleIndex end);
+  void attach_to(Feed& feed);
+  void start_closing();
+  void close_as_too_slow();
+
+  // The members that each bundle touches come first.
+  ViewerContext& context_;
+  std::unique_ptr<Connection> connection_;
+  Feed* feed_ = nullptr;
+  /// Empty until the join point is known.
+  std::optional<BundleIndex> next_bundle_;
+  Instant last_send_time_;
+  size_t output_index_ = 0;
+  State state_ = State::awaiting_request;
+  /// WatchAccepted has been sent for the current incarnation.
+  bool is_accepted_ = false;
+  /// Released bundles are waiting for room in the connection's queue.
+  bool is_blocked_ = false;
+  bool is_admitted_ = false;
+  bool has_changed_incarnation_ = false;
+
+  uint64_t id_;
+  WatchRequest request_;
+  ChannelId channel_ = ChannelId::none;
+  /// When the state or the feed last changed, in observed time.
+  Instant transition_time_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace tracksplit

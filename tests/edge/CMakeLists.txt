@@ -1,0 +1,1 @@
+add_component_test(edge tracksplit_edge tracksplit_client tracksplit_simulation)

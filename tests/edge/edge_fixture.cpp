@@ -1,0 +1,104 @@
+#include "edge/edge_fixture.h"
+
+namespace tracksplit {
+
+Duration EdgeFixture::Recording::get_longest_gap() const {
+  Duration result{};
+  for (size_t index = 1; index < arrival_times.size(); ++index) {
+    result = std::max(result, arrival_times[index] - arrival_times[index - 1]);
+  }
+  return result;
+}
+
+EdgeFixture::EdgeFixture()
+    : release_timer(simulation.add_host("clock"), bundle_interval, [this] {
+        for (auto& [id, channel] : channels) {
+          if (channel.is_ended) continue;
+          const BundleIndex end = std::ranges::max(channel.released_ends) + 1;
+          for (size_t output = 0; output < channel.released_ends.size(); ++output) {
+            if (!channel.is_stalled[output]) channel.released_ends[output] = end;
+          }
+        }
+      }) {
+  for (uint64_t number = 1; number <= 3; ++number) {
+    const NodeId id{number};
+    merger_hosts.push_back(&simulation.add_host("merger" + std::to_string(number)));
+    mergers.push_back(std::make_unique<ScriptedMerger>(*merger_hosts.back(), id, channels));
+    view.nodes[id] = {.id = id, .role = Role::merger, .peer_address = mergers.back()->get_address()};
+  }
+}
+
+ScriptedChannel& EdgeFixture::add_channel(ChannelId id, const std::string& name) {
+  channels[id].leader = NodeId{1};
+  view.channels[id] = {
+      .id = id, .name = name, .state = ChannelState::live, .replicas = {NodeId{1}, NodeId{2}, NodeId{3}}};
+  view.notify_channel_change(id);
+  return channels[id];
+}
+
+EdgeFixture::EdgeNode& EdgeFixture::add_edge(EdgeOptions options) {
+  EdgeNode& node = edges.emplace_back();
+  options.node.name = "edge" + std::to_string(edges.size());
+  node.host = &simulation.add_host(options.node.name);
+  node.directory = std::make_unique<SharedDirectory>(view, NodeId{100 + edges.size()});
+  node.edge = std::make_unique<Edge>(*node.host, *node.directory, std::move(options));
+  node.address = node.edge->get_client_address();
+  return node;
+}
+
+EdgeFixture::Recording& EdgeFixture::add_viewer(ViewerOptions options) {
+  if (options.channel.empty()) options.channel = "news";
+  if (options.language.empty()) options.language = "es";
+  if (options.addresses.empty()) {
+    for (const EdgeNode& node : edges) options.addresses.push_back(node.address);
+  }
+  const size_t output_index = options.language == "es" ? 0 : 1;
+  Recording& recording = recordings.emplace_back();
+  recording.viewer = std::make_unique<Viewer>(
+      viewer_host, std::move(options),
+      Viewer::Handlers{.on_accepted =
+                           [&recording](const WatchAccepted& accepted, const std::string& address) {
+                             recording.accepted_cursors.push_back(accepted.cursor);
+                             recording.address = address;
+                           },
+                       .on_bundle =
+                           [this, &recording, output_index](const Bundle& bundle) {
+                             recording.arrival_times.push_back(simulation.get_time());
+                             if (bundle.video.frames.at(0).unit.has_flag(unit_flags::withheld)) {
+                               return recording.withheld_bundles.push_back(bundle);
+                             }
+                             const ChannelId channel = recording.accepted_cursors.back().incarnation;
+                             EXPECT_TRUE(bundle ==
+                                         ScriptedChannel::make_bundle(channel, bundle.index, output_index));
+                           },
+                       .on_interrupted =
+                           [&recording](const Error& cause) {
+                             EXPECT_NE(cause.code, ErrorCode::malformed_message) << cause.message;
+                             recording.interruptions.push_back(cause.code);
+                           },
+                       .on_finished =
+                           [&recording](const std::optional<Error>& error) {
+                             recording.is_finished = true;
+                             if (error) recording.final_error = error->code;
+                           }});
+  return recording;
+}
+
+void EdgeFixture::elect_leader(ScriptedChannel& channel, size_t merger_index) {
+  ++channel.term;
+  channel.leader = NodeId{merger_index + 1};
+}
+
+size_t EdgeFixture::count_merger_subscriptions() const {
+  size_t count = 0;
+  for (const auto& merger : mergers) count += merger != nullptr ? merger->get_subscription_count() : 0;
+  return count;
+}
+
+void EdgeFixture::expect_live(const Recording& recording, size_t output_index) {
+  ASSERT_FALSE(recording.accepted_cursors.empty());
+  const ScriptedChannel& channel = channels.at(recording.accepted_cursors.back().incarnation);
+  EXPECT_GE(recording.get_next_bundle() + 1, channel.released_ends[output_index]);
+}
+
+}  // namespace tracksplit
