@@ -1,0 +1,32 @@
+#!/usr/bin/env bash
+# Installs those Debian packages in the given list files that are missing.
+set -euo pipefail
+
+missing=()
+while read -r package; do
+  status=$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null || true)
+  [[ $status == installed ]] || missing+=("$package")
+done < <(grep --no-filename --invert-match --extended-regexp '^(#|$)' "$@" | sort --unique)
+((${#missing[@]} > 0)) || exit 0
+
+if ! command -v apt-get >/dev/null; then
+  echo "apt-get is not available. Install the equivalents of $*, then run 'make build'." >&2
+  exit 1
+fi
+as_root=()
+((EUID == 0)) || as_root=(sudo)
+
+echo "Installing: ${missing[*]}"
+"${as_root[@]}" apt-get update --quiet=2
+"${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
+  apt-get install --yes --quiet=2 --no-install-recommends "${missing[@]}"
+
+# Debian starts a standalone etcd on installation. Each coordinator runs its own member instead.
+if [[ " ${missing[*]} " == *" etcd-server "* ]]; then
+  if [[ -d /run/systemd/system ]]; then
+    "${as_root[@]}" systemctl disable --now etcd.service
+  elif [[ -x /etc/init.d/etcd ]]; then
+    "${as_root[@]}" update-rc.d etcd disable
+    "${as_root[@]}" /etc/init.d/etcd stop || true
+  fi
+fi

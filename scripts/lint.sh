@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Checks formatting and runs the static analyzers.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+list_files() { git ls-files -z --cached --others --exclude-standard -- "$@"; }
+
+status=0
+list_files '*.cpp' '*.h' | xargs -0 clang-format-16 --dry-run --Werror || status=1
+list_files '*.sh' .ci/run | xargs -0 shellcheck || status=1
+list_files '*.py' | xargs -0 --no-run-if-empty flake8 || status=1
+list_files '*.py' | xargs -0 --no-run-if-empty mypy --strict --cache-dir build/mypy || status=1
+
+# clang cannot read GCC's precompiled headers, so it gets a database without them.
+cmake --preset release -B build/lint -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON >/dev/null
+run-clang-tidy-16 -p build/lint -quiet -j "${JOBS:-$(nproc)}" "^$PWD/(src|tools|tests)/" >build/lint/clang-tidy.log 2>&1 || {
+  grep --after-context=2 --extended-regexp 'error: ' build/lint/clang-tidy.log
+  status=1
+}
+exit "$status"

@@ -1,0 +1,1 @@
+add_component_test(config tracksplit_config)

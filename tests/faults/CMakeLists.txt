@@ -1,0 +1,2 @@
+add_component_test(faults tracksplit_faults)
+add_dependencies(faults_test probe_node)
