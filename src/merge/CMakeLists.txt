@@ -1,0 +1,1 @@
+add_component(merge tracksplit_protocol)

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "merge/output_merger.h"
+
+namespace tracksplit {
+
+/// The latest grant of a track.
+struct TrackLease {
+  /// Zero once a fallback or a new term has ended the lease.
+  Epoch epoch;
+  NodeId processor = NodeId::none;
+};
+
+/// The state in a CheckpointRecord. Units and decisions are not part of it: a replay reloads them from the
+/// entries before the checkpoint. Its layout is part of the stored format.
+struct ChannelSnapshot {
+  PerSource<Position> first_positions;
+  InputState input;
+  OutputProgress outputs;
+  std::vector<TrackLease> leases;
+};
+
+/// The deterministic state machine of a channel log: entries in, bundles out. Every replica that applies the
+/// same entries, from the start or from any checkpoint, releases the same bundles at the same entries.
+class ChannelState {
+ public:
+  /// Starts at the first entry of the log.
+  explicit ChannelState(const ChannelConfig& config);
+  /// Starts at checkpoint.replay_from.
+  ChannelState(const ChannelConfig& config, LogIndex checkpoint_index, const CheckpointRecord& checkpoint);
+
+  /// Applies the entry at get_next_index() and appends what it releases to `releases`.
+  void apply(const Record& record, std::vector<Release>& releases);
+
+  LogIndex get_next_index() const { return next_index_; }
+  const ChannelConfig& get_config() const { return config_; }
+  const InputState& get_input() const { return input_; }
+  const TrackBuffers& get_buffers() const { return buffers_; }
+  const OutputProgress& get_outputs() const { return outputs_.get_progress(); }
+  const TrackLease& get_lease(TrackIndex track) const { return leases_[track]; }
+
+  bool is_checkpoint_due() const;
+  /// Returns the record to append as the next entry.
+  CheckpointRecord create_checkpoint() const;
+
+ private:
+  ChannelState(const ChannelConfig& config, LogIndex first_index, LogIndex checkpoint_index, ChannelSnapshot snapshot);
+
+  void apply_decision(const DecisionRecord& record);
+  void drop_released_units();
+
+  const ChannelConfig& config_;
+  InputState input_;
+  TrackBuffers buffers_;
+  OutputMerger outputs_;
+  std::vector<TrackLease> leases_;
+  LogIndex next_index_;
+  LogIndex checkpoint_index_;
+  BundleIndex checkpoint_bundle_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "protocol/log_records.h"
+
+namespace tracksplit {
+
+struct SourceState {
+  /// The publisher's next sequence number in the current session.
+  uint64_t next_sequence = 0;
+  /// The current session has logged a unit of this source.
+  bool has_session_unit = false;
+  std::optional<SourceTime> last_timestamp;
+  Duration last_duration{};
+  /// No further unit has a timestamp below this.
+  SourceTime gap_until = SourceTime::min();
+
+  /// The time up to which the source is accounted for, by units or by a gap.
+  SourceTime get_end_time() const {
+    return last_timestamp ? std::max(*last_timestamp + last_duration, gap_until) : gap_until;
+  }
+};
+
+/// What the log says about the publisher and its two sources.
+struct InputState {
+  uint64_t session_id = 0;
+  bool has_session_offset = false;
+  Duration timestamp_offset{};
+  PerSource<SourceState> sources;
+  /// The current session's latest rejections, which a publisher that reconnects may not have heard of.
+  std::vector<RejectedRange> rejected;
+  /// Frames and bytes since the last keyframe; no frames if the next one must be a keyframe.
+  uint32_t gop_frame_count = 0;
+  uint64_t gop_size = 0;
+  bool is_ended = false;
+
+  void apply(const SessionRecord& record);
+  void apply(const TimestampOffsetRecord& record);
+  void apply(const UnitRecord& record);
+  void apply(const RejectionRecord& record);
+  void apply(const GapRecord& record);
+  void apply(const EndRecord& record);
+
+  /// True if the units so far are too old to be a decoder's history for the next one.
+  bool is_history_obsolete(Source source) const;
+};
+
+}  // namespace tracksplit

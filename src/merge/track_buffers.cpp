@@ -1,0 +1,88 @@
+#include "merge/track_buffers.h"
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+/// Primes an audio decoder, filter and encoder, so that a new lease continues the signal.
+constexpr Position audio_warm_up_count = 4;
+
+}  // namespace
+
+TrackBuffers::TrackBuffers(const ChannelConfig& config, PerSource<Position> first_positions)
+    : config_(config),
+      units_{SlidingWindow<LoggedUnit>(first_positions.video), SlidingWindow<LoggedUnit>(first_positions.audio)} {
+  for (const TrackConfig& track : config.tracks) decisions_.emplace_back(first_positions[track.source]);
+}
+
+void TrackBuffers::add_unit(LogIndex index, const UnitRecord& record) {
+  auto& units = units_[record.unit.source];
+  if (record.position < units.get_first()) return;
+  TRACKSPLIT_CHECK(record.position == units.get_end());
+  units.push_back({record.unit, index});
+}
+
+void TrackBuffers::add_decision(const DecisionRecord& record) {
+  auto& decisions = decisions_[record.track];
+  if (record.position < decisions.get_first()) return;
+  TRACKSPLIT_CHECK(record.position == decisions.get_end() && record.position < get_input_end(record.track));
+  decisions.push_back(record);
+}
+
+void TrackBuffers::drop_before(Source source, Position position) {
+  if (position <= units_[source].get_first()) return;
+  units_[source].drop_before(position);
+  for (size_t track = 0; track < decisions_.size(); ++track) {
+    if (config_.tracks[track].source == source) decisions_[track].drop_before(position);
+  }
+}
+
+Position TrackBuffers::get_min_watermark(Source source) const {
+  Position watermark = units_[source].get_end();
+  for (size_t track = 0; track < decisions_.size(); ++track) {
+    if (config_.tracks[track].source == source) watermark = std::min(watermark, decisions_[track].get_end());
+  }
+  return watermark;
+}
+
+Position TrackBuffers::get_input_end(TrackIndex track) const {
+  const TrackConfig& config = config_.tracks[track];
+  return config.input ? get_watermark(*config.input) : units_[config.source].get_end();
+}
+
+Position TrackBuffers::find_decode_start(Source source, Position position) const {
+  const auto& units = units_[source];
+  if (source == Source::audio) return position - std::min(position - units.get_first(), audio_warm_up_count);
+  while (position > units.get_first() &&
+         !(units.contains(position) && units[position].unit.has_flag(unit_flags::keyframe))) {
+    --position;
+  }
+  return position;
+}
+
+Unit TrackBuffers::get_input(TrackIndex track, Position position) const {
+  const TrackConfig& config = config_.tracks[track];
+  return config.input ? get_output(*config.input, position).unit : units_[config.source][position].unit;
+}
+
+OutputUnit TrackBuffers::get_output(TrackIndex track, Position position) const {
+  const TrackConfig& config = config_.tracks[track];
+  OutputUnit output =
+      config.input ? get_output(*config.input, position) : OutputUnit{.unit = units_[config.source][position].unit};
+  const DecisionRecord& decision = decisions_[track][position];
+  output.epochs.push_back(decision.epoch);
+  if (decision.fallback_reason != FallbackReason::none) {
+    output.unit.flags |= unit_flags::fallback;
+    if (output.fallback_reason == FallbackReason::none) output.fallback_reason = decision.fallback_reason;
+    return output;
+  }
+  const uint8_t inherited_flags = output.unit.flags & (unit_flags::fallback | unit_flags::untranslated);
+  output.unit.flags = inherited_flags | decision.flags;
+  output.unit.presentation_offset_us = 0;
+  output.unit.checksum = decision.checksum;
+  output.unit.payload = decision.payload;
+  return output;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "merge/pairing.h"
+#include "protocol/log_records.h"
+
+namespace tracksplit {
+
+/// The recent source units of a channel and each track's decisions on them.
+///
+/// Decisions are logged in order, so a track's watermark is the position of its first undecided unit. Source
+/// timestamps increase with position, which makes that equivalent to a watermark in source time.
+class TrackBuffers {
+ public:
+  TrackBuffers(const ChannelConfig& config, PerSource<Position> first_positions);
+
+  /// Both ignore a position before the buffers' start, as a replay from a checkpoint delivers some.
+  void add_unit(LogIndex index, const UnitRecord& record);
+  void add_decision(const DecisionRecord& record);
+  void drop_before(Source source, Position position);
+
+  const UnitWindows& get_units() const { return units_; }
+  Position get_watermark(TrackIndex track) const { return decisions_[track].get_end(); }
+  /// The lowest watermark of the tracks that derive from `source`.
+  Position get_min_watermark(Source source) const;
+  /// A downstream track receives only decided input, so a stale result cannot pass through it.
+  Position get_input_end(TrackIndex track) const;
+  /// Where a decoder must start in order to process `position`.
+  Position find_decode_start(Source source, Position position) const;
+
+  Unit get_input(TrackIndex track, Position position) const;
+  OutputUnit get_output(TrackIndex track, Position position) const;
+  const DecisionRecord& get_decision(TrackIndex track, Position position) const {
+    return decisions_[track][position];
+  }
+
+ private:
+  const ChannelConfig& config_;
+  UnitWindows units_;
+  std::vector<SlidingWindow<DecisionRecord>> decisions_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,1 @@
+add_component(replication tracksplit_storage tracksplit_directory)

@@ -1,0 +1,46 @@
+#include "replication/peer_table.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr long catch_up_slot_count = 2;
+constexpr Duration unused_link_timeout = 10s;
+
+}  // namespace
+
+Link* PeerTable::get_link(NodeId node) {
+  auto found = peers_.find(node);
+  if (found == peers_.end()) {
+    const NodeEntry* entry = directory_.find_node(node);
+    if (entry == nullptr || entry->state == NodeState::lost) return nullptr;
+    found = peers_.emplace(node, Peer{.link = &links_.dial(node, entry->peer_address)}).first;
+  }
+  found->second.last_use_time = runtime_.get_observed_time();
+  return found->second.link;
+}
+
+bool PeerTable::is_lost(NodeId node) const {
+  const NodeEntry* entry = directory_.find_node(node);
+  return entry != nullptr && entry->state == NodeState::lost;
+}
+
+std::shared_ptr<void> PeerTable::acquire_catch_up_slot(NodeId node) {
+  const auto found = peers_.find(node);
+  if (found == peers_.end() || found->second.catch_up_slots.use_count() > catch_up_slot_count) return nullptr;
+  return found->second.catch_up_slots;
+}
+
+void PeerTable::update_address(NodeId node) {
+  const NodeEntry* entry = directory_.find_node(node);
+  if (entry != nullptr && peers_.contains(node)) links_.dial(node, entry->peer_address);
+}
+
+void PeerTable::hang_up_unused_links() {
+  std::erase_if(peers_, [&](const auto& item) {
+    if (runtime_.get_observed_time() - item.second.last_use_time < unused_link_timeout) return false;
+    links_.hang_up(item.second.link->get_id());
+    return true;
+  });
+}
+
+}  // namespace tracksplit

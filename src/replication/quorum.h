@@ -1,0 +1,56 @@
+#pragma once
+
+// Quorum arithmetic. During a membership change every decision needs a majority of both voter sets.
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+
+#include "protocol/log_records.h"
+
+namespace tracksplit {
+
+inline bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {
+  return std::ranges::find(nodes, node) != nodes.end();
+}
+
+inline bool is_voter(const Membership& membership, NodeId node) {
+  return contains_node(membership.voters, node) || contains_node(membership.outgoing_voters, node);
+}
+
+inline std::vector<NodeId> merge_nodes(std::vector<NodeId> nodes, const std::vector<NodeId>& more_nodes) {
+  for (const NodeId node : more_nodes) {
+    if (!contains_node(nodes, node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+inline std::vector<NodeId> list_voters(const Membership& membership) {
+  return merge_nodes(membership.voters, membership.outgoing_voters);
+}
+
+template <class Predicate>
+bool is_majority(const std::vector<NodeId>& nodes, Predicate is_counted) {
+  return 2 * static_cast<size_t>(std::ranges::count_if(nodes, is_counted)) > nodes.size();
+}
+
+template <class Predicate>
+bool is_quorum(const Membership& membership, Predicate is_counted) {
+  return is_majority(membership.voters, is_counted) &&
+         (membership.outgoing_voters.empty() || is_majority(membership.outgoing_voters, is_counted));
+}
+
+/// Returns the highest index that a quorum has reached.
+template <class GetIndex>
+LogIndex compute_quorum_index(const Membership& membership, GetIndex get_index) {
+  const auto compute_median = [&](const std::vector<NodeId>& nodes) {
+    boost::container::small_vector<LogIndex, 4> indexes;
+    for (const NodeId node : nodes) indexes.push_back(get_index(node));
+    std::sort(indexes.begin(), indexes.end());
+    return indexes.empty() ? 0 : indexes[(indexes.size() - 1) / 2];
+  };
+  const LogIndex index = compute_median(membership.voters);
+  if (membership.outgoing_voters.empty()) return index;
+  return std::min(index, compute_median(membership.outgoing_voters));
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,119 @@
+#include "replication/recovery.h"
+
+#include "replication/quorum.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration query_interval = 100ms;
+constexpr Duration fetch_timeout = 500ms;
+/// The required entry may be unreachable, because the peer that reported it has crashed before syncing it.
+constexpr Duration stall_timeout = 1s;
+
+}  // namespace
+
+Recovery::Recovery(ReplicaContext& context, ReplicaLog& log) : context_(context), log_(log) { start_round(); }
+
+void Recovery::start_round() {
+  nonce_ = context_.runtime.generate_random();
+  is_round_open_ = true;
+  answers_.clear();
+  next_query_time_ = {};
+}
+
+void Recovery::tick(const std::vector<NodeId>& listed_nodes, bool has_leader) {
+  const Instant now = context_.runtime.get_observed_time();
+  if (has_leader) last_progress_time_ = now;
+  if (!is_round_open_ && now - last_progress_time_ > stall_timeout) start_round();
+
+  if (is_round_open_) {
+    if (now < next_query_time_) return;
+    next_query_time_ = now + query_interval;
+    for (const NodeId peer : merge_nodes(list_voters(get_most_current_membership()), listed_nodes)) {
+      if (peer != context_.self) repeat_query(peer);
+    }
+  } else if (!has_leader && now >= next_fetch_time_) {
+    send_fetch(log_.get_last_entry());
+  }
+}
+
+void Recovery::repeat_query(NodeId peer) {
+  if (!is_round_open_) return;
+  const auto found = answers_.find(peer);
+  if (found == answers_.end()) context_.peers.send(peer, RecoveryQuery{log_.get_channel(), nonce_});
+}
+
+std::optional<Term> Recovery::handle_answer(NodeId peer, const RecoveryAnswer& answer) {
+  if (!is_round_open_ || answer.nonce != nonce_) return std::nullopt;
+  answers_[peer] = answer;
+  return evaluate_answers();
+}
+
+NodeId Recovery::find_most_current_peer() const {
+  const auto get_rank = [](EntryId last_entry, const Membership& membership) {
+    return std::pair(last_entry, !membership.voters.empty());
+  };
+  NodeId best_peer = NodeId::none;
+  auto best_rank = get_rank(log_.get_last_entry(), log_.get_membership());
+  for (const auto& [peer, answer] : answers_) {
+    if (const auto rank = get_rank(answer.last_entry, answer.membership); rank > best_rank) {
+      best_peer = peer;
+      best_rank = rank;
+    }
+  }
+  return best_peer;
+}
+
+const Membership& Recovery::get_most_current_membership() const {
+  const NodeId peer = find_most_current_peer();
+  return peer == NodeId::none ? log_.get_membership() : answers_.at(peer).membership;
+}
+
+std::optional<Term> Recovery::evaluate_answers() {
+  const Membership& membership = get_most_current_membership();
+  if (!is_round_open_ || membership.voters.empty()) return std::nullopt;
+
+  const bool has_all_answers = std::ranges::all_of(list_voters(membership), [&](NodeId node) {
+    return node == context_.self || answers_.contains(node) || context_.peers.is_lost(node);
+  });
+  // Fewer answers suffice if every possible quorum includes a peer whose answer is known to be current.
+  const auto is_unknown = [&](NodeId node) { return !answers_.contains(node) || !answers_.at(node).is_recovered; };
+  if (!has_all_answers &&
+      (is_majority(membership.voters, is_unknown) || is_majority(membership.outgoing_voters, is_unknown))) {
+    // A peer that has finished its own recovery since it answered may settle the question, so ask it again.
+    if (context_.runtime.get_observed_time() - last_progress_time_ > stall_timeout) {
+      last_progress_time_ = context_.runtime.get_observed_time();
+      for (const auto& [peer, answer] : answers_) {
+        if (!answer.is_recovered) context_.peers.send(peer, RecoveryQuery{log_.get_channel(), nonce_});
+      }
+    }
+    return std::nullopt;
+  }
+
+  is_round_open_ = false;
+  last_progress_time_ = context_.runtime.get_observed_time();
+  next_fetch_time_ = {};
+  source_ = find_most_current_peer();
+  required_entry_ = source_ == NodeId::none ? log_.get_last_entry() : answers_.at(source_).last_entry;
+  Term term = log_.get_state().term;
+  for (const auto& [peer, answer] : answers_) term = std::max(term, answer.term);
+  return term;
+}
+
+void Recovery::send_fetch(EntryId position) {
+  next_fetch_time_ = context_.runtime.get_observed_time() + fetch_timeout;
+  context_.peers.send(source_, RecoveryFetch{log_.get_channel(), nonce_, position});
+}
+
+void Recovery::handle_entries(RecoveryEntries message) {
+  // Only a more current log is certain to hold every committed entry that merging it could truncate.
+  if (is_round_open_ || message.nonce != nonce_ || message.last_entry <= log_.get_last_entry()) return;
+  if (message.suffix.entries.empty() || context_.store.is_congested()) return;
+  last_progress_time_ = context_.runtime.get_observed_time();
+  const EntryId previous = message.suffix.previous;
+  const EntryId last_received{message.suffix.entries.back().term, previous.index + message.suffix.entries.size()};
+  const bool is_merged = log_.merge_suffix(std::move(message.suffix));
+  if (!is_complete()) send_fetch(is_merged ? last_received : log_.find_possible_match(previous));
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,189 @@
+#include "replication/replica.h"
+
+#include "core/check.h"
+#include "replication/quorum.h"
+
+namespace tracksplit {
+namespace {
+
+/// Catches a leader that has resigned unnoticed. A failed leader is detected sooner, through its link.
+constexpr Duration leader_timeout = 1s;
+/// Lets the preferred leader campaign first when all replicas start together.
+constexpr Duration non_preferred_campaign_delay = 150ms;
+constexpr Duration survivor_check_interval = 500ms;
+
+}  // namespace
+
+Replica::Replica(ReplicaContext& context, StoredReplica stored)
+    : context_(context), log_(context.store, std::move(stored)), commit_index_(log_.get_base_index()) {
+  recovery_.emplace(context_, log_);
+}
+
+void Replica::set_placement(Placement placement) { placement_ = std::move(placement); }
+
+void Replica::observe_term(Term term) {
+  if (term <= get_term()) return;
+  // A recovering replica may have voted in this term before it restarted.
+  log_.set_term(term, is_recovering() ? context_.self : NodeId::none);
+  unsent_vote_ = NodeId::none;
+  become_follower(non_preferred_campaign_delay);
+}
+
+void Replica::become_follower(Duration campaign_delay) {
+  if (has_live_leader()) leader_change_time_ = context_.runtime.get_observed_time();
+  role_ = ReplicaRole::follower;
+  leader_ = NodeId::none;
+  replicator_.reset();
+  acknowledgement_ = {};
+  delay_campaign(campaign_delay);
+}
+
+void Replica::send_append_reply(NodeId peer, uint32_t round, AppendStatus status, EntryId position) {
+  const bool can_lead = !is_recovering() && !context_.is_draining;
+  context_.peers.send(peer, AppendReply{log_.get_channel(), get_term(), round, status, can_lead, position});
+}
+
+void Replica::handle(NodeId peer, Append message) {
+  if (message.term < get_term() || (recovery_ && !recovery_->has_adopted_term())) {
+    return send_append_reply(peer, message.round, AppendStatus::not_ready, {});
+  }
+  observe_term(message.term);
+  TRACKSPLIT_CHECK(!is_leader());
+  if (leader_ != peer) {
+    become_follower(leader_timeout);
+    leader_ = peer;
+    leader_change_time_ = context_.runtime.get_observed_time();
+  }
+  campaign_time_ = context_.runtime.get_observed_time() + leader_timeout;
+  if (context_.store.is_congested()) return send_append_reply(peer, message.round, AppendStatus::not_ready, {});
+
+  const EntryId previous = message.suffix.previous;
+  const size_t entry_count = message.suffix.entries.size();
+  if (!log_.merge_suffix(std::move(message.suffix))) {
+    return send_append_reply(peer, message.round, AppendStatus::mismatch, log_.find_possible_match(previous));
+  }
+  acknowledgement_.is_requested |= entry_count == 0 || acknowledgement_.round != message.round ||
+                                   previous.index + entry_count <= acknowledgement_.sent_index;
+  acknowledgement_.round = message.round;
+  acknowledgement_.matched_index = std::max(acknowledgement_.matched_index, previous.index + entry_count);
+  commit_index_ = std::max(commit_index_, std::min(message.commit_index, acknowledgement_.matched_index));
+  finish_recovery_if_complete();
+}
+
+void Replica::acknowledge_synced_entries() {
+  const LogIndex index = std::min(acknowledgement_.matched_index, log_.get_synced_index());
+  if (index <= acknowledgement_.sent_index && !acknowledgement_.is_requested) return;
+  acknowledgement_.sent_index = index;
+  acknowledgement_.is_requested = false;
+  send_append_reply(leader_, acknowledgement_.round, AppendStatus::synced, {.index = index});
+}
+
+void Replica::handle(NodeId peer, const RecoveryQuery& message) {
+  context_.peers.send(peer, RecoveryAnswer{log_.get_channel(), message.nonce, get_term(), !is_recovering(),
+                                           log_.get_last_entry(), log_.get_membership()});
+  if (recovery_) recovery_->repeat_query(peer);
+  if (replicator_) replicator_->restart_follower(peer);
+}
+
+void Replica::handle(NodeId peer, const RecoveryAnswer& message) {
+  if (recovery_) adopt_recovered_term(recovery_->handle_answer(peer, message));
+}
+
+void Replica::adopt_recovered_term(std::optional<Term> term) {
+  if (!term) return;
+  observe_term(*term);
+  if (get_term() > 0 && log_.get_state().voted_for != context_.self) log_.set_term(get_term(), context_.self);
+  finish_recovery_if_complete();
+}
+
+void Replica::finish_recovery_if_complete() {
+  if (!recovery_ || !recovery_->is_complete()) return;
+  recovery_.reset();
+  if (has_live_leader()) return;
+  leader_change_time_ = context_.runtime.get_observed_time();
+  if (!placement_.replicas.empty() && placement_.replicas.front() == context_.self && can_campaign()) {
+    start_campaign(ReplicaRole::pre_candidate);
+  } else {
+    delay_campaign(non_preferred_campaign_delay);
+  }
+}
+
+void Replica::handle(NodeId peer, const RecoveryFetch& message) {
+  const LogIndex first_index = std::max(log_.find_possible_match(message.position).index, log_.get_base_index()) + 1;
+  log_.read(first_index, replication_chunk_size, [this, peer, nonce = message.nonce](const LogSuffixView& suffix) {
+    context_.peers.send(peer,
+                        RecoveryEntriesView{log_.get_channel(), nonce, get_term(), log_.get_last_entry(), suffix});
+  });
+}
+
+void Replica::handle(NodeId, RecoveryEntries message) {
+  // While a leader is known, only it may change the log, or an acknowledgement could become untrue.
+  if (!recovery_ || !recovery_->has_adopted_term() || has_live_leader()) return;
+  observe_term(message.term);
+  recovery_->handle_entries(std::move(message));
+  finish_recovery_if_complete();
+}
+
+void Replica::handle_link_up(NodeId peer) {
+  if (recovery_ && (is_voter(log_.get_membership(), peer) || contains_node(placement_.replicas, peer))) {
+    recovery_->repeat_query(peer);
+  }
+}
+
+void Replica::handle_link_down(NodeId peer) {
+  if (leader_ != peer) return;
+  become_follower(0us);
+  if (can_campaign()) start_campaign(ReplicaRole::pre_candidate);
+}
+
+void Replica::update_survivors() {
+  const auto is_lost = [&](NodeId node) { return node != context_.self && context_.peers.is_lost(node); };
+  const Membership& membership = log_.get_membership();
+  if (membership.voters.empty() || is_quorum(membership, [&](NodeId node) { return !is_lost(node); })) {
+    return survivors_.reset();
+  }
+  survivors_ = Membership{.voters = list_voters(membership)};
+  std::erase_if(survivors_->voters, is_lost);
+}
+
+void Replica::tick() {
+  const Instant now = context_.runtime.get_observed_time();
+  if (now >= next_survivor_check_time_) {
+    next_survivor_check_time_ = now + survivor_check_interval;
+    update_survivors();
+    // Keeps the links to the other voters open, so that an election does not wait for a connect.
+    for (const NodeId voter : log_.get_membership().voters) {
+      if (voter != context_.self) context_.peers.get_link(voter);
+    }
+  }
+  log_.trim(commit_index_);
+
+  if (is_leader()) return tick_leader();
+  if (now >= campaign_time_) {
+    if (has_live_leader()) become_follower(0us);
+    if (can_campaign()) start_campaign(ReplicaRole::pre_candidate);
+  }
+  if (recovery_) {
+    recovery_->tick(merge_nodes(placement_.replicas, placement_.retiring), has_live_leader());
+    adopt_recovered_term(recovery_->evaluate_answers());
+  }
+}
+
+WriteTicket Replica::flush() {
+  if (role_ == ReplicaRole::candidate) count_votes();
+  // The leader sends before its own write, so that all three disks sync in parallel.
+  if (replicator_) replicator_->send_new_entries();
+  const WriteTicket ticket = log_.flush();
+  if (is_leader()) {
+    advance_commit_index();
+  } else if (log_.is_state_synced()) {
+    if (unsent_vote_ != NodeId::none) {
+      context_.peers.send(std::exchange(unsent_vote_, NodeId::none),
+                          VoteReply{.channel = log_.get_channel(), .term = get_term(), .is_granted = true});
+    }
+    if (leader_ != NodeId::none) acknowledge_synced_entries();
+  }
+  return ticket;
+}
+
+}  // namespace tracksplit

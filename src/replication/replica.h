@@ -1,0 +1,105 @@
+#pragma once
+
+#include "replication/membership_change.h"
+#include "replication/recovery.h"
+#include "replication/replicator.h"
+
+namespace tracksplit {
+
+enum class ReplicaRole : uint8_t { follower, pre_candidate, candidate, leader };
+
+/// One node's member of a channel's Raft group. It has no callbacks: after any call its owner schedules
+/// flush(), and then reads the role and the commit index.
+class Replica {
+ public:
+  Replica(ReplicaContext& context, StoredReplica stored);
+
+  const ReplicaLog& get_log() const { return log_; }
+  ReplicaRole get_role() const { return role_; }
+  bool is_leader() const { return role_ == ReplicaRole::leader; }
+  bool is_recovering() const { return recovery_.has_value(); }
+  Term get_term() const { return log_.get_state().term; }
+  LogIndex get_commit_index() const { return commit_index_; }
+  /// A majority of the voters' disks is gone for good. The survivors only output what they hold: an entry
+  /// that they commit may be on one disk, so it must not be acknowledged.
+  bool has_lost_majority() const { return survivors_.has_value(); }
+  /// The placement version whose replicas are the committed voters, or zero.
+  uint32_t get_settled_placement_version() const;
+
+  void set_placement(Placement placement);
+  /// Only on the leader.
+  const LogEntry& append(Record record);
+
+  void handle(NodeId peer, Append message);
+  void handle(NodeId peer, const AppendReply& message);
+  void handle(NodeId peer, const VoteRequest& message);
+  void handle(NodeId peer, const VoteReply& message);
+  void handle(NodeId peer, const TakeLeadership& message);
+  void handle(NodeId peer, const RecoveryQuery& message);
+  void handle(NodeId peer, const RecoveryAnswer& message);
+  void handle(NodeId peer, const RecoveryFetch& message);
+  void handle(NodeId peer, RecoveryEntries message);
+  void handle_link_up(NodeId peer);
+  void handle_link_down(NodeId peer);
+  void tick();
+
+  /// Writes and sends what is pending. Call it again when the store has synced the returned ticket.
+  WriteTicket flush();
+
+ private:
+  /// The acknowledgement that a follower owes its leader.
+  struct Acknowledgement {
+    uint32_t round = 0;
+    /// The log equals the leader's up to here.
+    LogIndex matched_index = 0;
+    LogIndex sent_index = 0;
+    bool is_requested = false;
+  };
+
+  // replica.cpp: following and recovering.
+  void observe_term(Term term);
+  void become_follower(Duration campaign_delay);
+  void adopt_recovered_term(std::optional<Term> term);
+  void finish_recovery_if_complete();
+  void send_append_reply(NodeId peer, uint32_t round, AppendStatus status, EntryId position);
+  void acknowledge_synced_entries();
+  void update_survivors();
+  const Membership& get_quorum_membership() const { return survivors_ ? *survivors_ : log_.get_membership(); }
+
+  // replica_election.cpp
+  bool has_live_leader() const { return is_leader() || leader_ != NodeId::none; }
+  bool can_campaign() const;
+  bool should_grant_pre_vote(NodeId peer, const VoteRequest& request) const;
+  void delay_campaign(Duration min_delay);
+  void start_campaign(ReplicaRole role);
+  void count_votes();
+
+  // replica_leadership.cpp
+  void become_leader();
+  void advance_commit_index();
+  void tick_leader();
+  NodeId choose_successor() const;
+
+  ReplicaContext& context_;
+  ReplicaLog log_;
+  Placement placement_;
+  std::optional<Recovery> recovery_;
+  std::optional<Replicator> replicator_;
+  std::optional<Membership> survivors_;
+
+  ReplicaRole role_ = ReplicaRole::follower;
+  NodeId leader_ = NodeId::none;
+  LogIndex commit_index_ = 0;
+  Acknowledgement acknowledgement_;
+  /// The candidate that learns of this replica's vote once the vote is synced.
+  NodeId unsent_vote_ = NodeId::none;
+  std::vector<NodeId> votes_;
+
+  Instant campaign_time_;
+  /// When this replica last gained or lost a leader, itself included.
+  Instant leader_change_time_;
+  Instant last_quorum_time_;
+  Instant next_survivor_check_time_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,91 @@
+#include "core/check.h"
+#include "replication/quorum.h"
+#include "replication/replica.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration quorum_timeout = 1s;
+/// Gives the coordinator time to adopt a newly elected leader as the preferred one, which saves a transfer.
+constexpr Duration min_tenure = 2s;
+constexpr Duration transfer_timeout = 300ms;
+
+}  // namespace
+
+void Replica::become_leader() {
+  role_ = ReplicaRole::leader;
+  last_quorum_time_ = leader_change_time_ = context_.runtime.get_observed_time();
+  replicator_.emplace(context_, log_, commit_index_);
+  append(TermStartRecord{context_.self});
+}
+
+const LogEntry& Replica::append(Record record) {
+  TRACKSPLIT_CHECK(is_leader());
+  return log_.append({get_term(), std::move(record)});
+}
+
+void Replica::handle(NodeId peer, const AppendReply& message) {
+  if (is_recovering()) return;
+  observe_term(message.term);
+  // A node that is not ready may not know the term yet.
+  if (replicator_ && (message.term == get_term() || message.status == AppendStatus::not_ready)) {
+    replicator_->handle_reply(peer, message);
+  }
+}
+
+void Replica::advance_commit_index() {
+  const LogIndex index = compute_quorum_index(get_quorum_membership(), [&](NodeId node) {
+    return node == context_.self ? log_.get_synced_index() : replicator_->get_synced_index(node);
+  });
+  // An entry of an earlier term can be overwritten even after a majority holds it.
+  if (index > commit_index_ && log_.get_entry_term(index) == get_term()) commit_index_ = index;
+}
+
+uint32_t Replica::get_settled_placement_version() const {
+  const bool is_settled =
+      log_.get_membership_index() <= commit_index_ && is_placement_reached(log_.get_membership(), placement_);
+  return is_settled ? placement_.version : 0;
+}
+
+NodeId Replica::choose_successor() const {
+  const Membership& membership = log_.get_membership();
+  const bool is_placement_current = placement_.version >= membership.placement_version && !placement_.replicas.empty();
+  const bool must_leave = context_.is_draining || context_.store.is_congested() ||
+                          !contains_node(membership.voters, context_.self);
+  if (must_leave || (is_placement_current && !contains_node(placement_.replicas, context_.self))) {
+    for (const NodeId node : must_leave ? merge_nodes(placement_.replicas, membership.voters) : placement_.replicas) {
+      if (replicator_->can_take_leadership(node)) return node;
+    }
+  } else if (is_placement_current && context_.runtime.get_observed_time() - leader_change_time_ >= min_tenure &&
+             replicator_->can_take_leadership(placement_.replicas.front())) {
+    return placement_.replicas.front();
+  }
+  return NodeId::none;
+}
+
+void Replica::tick_leader() {
+  const Instant now = context_.runtime.get_observed_time();
+  const auto is_reachable = [&](NodeId node) { return node == context_.self || context_.peers.is_up(node); };
+  if (is_quorum(get_quorum_membership(), is_reachable)) last_quorum_time_ = now;
+  if (now - last_quorum_time_ > quorum_timeout) return become_follower(transfer_timeout);
+
+  replicator_->tick();
+  // One membership change at a time, and none before this term has committed an entry.
+  if (log_.get_entry_term(commit_index_) != get_term() || log_.get_membership_index() > commit_index_) return;
+
+  if (!is_placement_reached(log_.get_membership(), placement_)) {
+    const auto is_caught_up = [&](NodeId node) { return replicator_->is_caught_up(node); };
+    if (auto next = plan_membership_change(log_.get_membership(), placement_, context_.self, is_caught_up)) {
+      append(std::move(*next));
+      replicator_->update_followers();
+      return update_survivors();
+    }
+  }
+  if (const NodeId successor = choose_successor(); successor != NodeId::none) {
+    replicator_->send_new_entries();
+    context_.peers.send(successor, TakeLeadership{log_.get_channel(), get_term()});
+    become_follower(transfer_timeout);
+  }
+}
+
+}  // namespace tracksplit

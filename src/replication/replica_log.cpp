@@ -1,0 +1,239 @@
+#include "replication/replica_log.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/check.h"
+
+namespace tracksplit {
+namespace {
+
+/// Bounds the log when checkpoints accumulate while the output time stands still.
+constexpr size_t max_checkpoints_per_second = 16;
+
+size_t estimate_size(const LogEntry& entry) {
+  constexpr size_t fixed_size = 48;
+  if (const auto* record = std::get_if<UnitRecord>(&entry.record)) return fixed_size + record->unit.payload.size();
+  if (const auto* record = std::get_if<DecisionRecord>(&entry.record)) return fixed_size + record->payload.size();
+  return fixed_size;
+}
+
+}  // namespace
+
+ReplicaLog::ReplicaLog(LogStore& store, StoredReplica stored)
+    : store_(store),
+      channel_(stored.channel),
+      config_(std::move(stored.config)),
+      state_(std::move(stored.state)),
+      first_cached_index_(stored.last_index + 1),
+      written_index_(stored.last_index),
+      synced_index_(stored.last_index) {
+  for (const IndexedEntry& item : stored.structural_entries) index_entry(item.index, item.entry);
+}
+
+StoredReplica ReplicaLog::create(LogStore& store, ChannelId channel, const ChannelConfig& config,
+                                 const ReplicaState& state) {
+  store.reset_replica(channel, config, state);
+  return {.channel = channel, .config = config, .state = state};
+}
+
+Term ReplicaLog::get_entry_term(LogIndex index) const {
+  for (const auto& start : term_starts_ | std::views::reverse) {
+    if (start.index <= index) return start.value;
+  }
+  return state_.base.last_removed.term;
+}
+
+EntryId ReplicaLog::find_possible_match(EntryId limit) const {
+  LogIndex index = std::min(limit.index, get_last_index());
+  for (const auto& start : term_starts_ | std::views::reverse) {
+    if (start.value > limit.term) index = std::min(index, start.index - 1);
+  }
+  if (index < get_base_index() || get_entry_term(index) > limit.term) return {};
+  return {get_entry_term(index), index};
+}
+
+const Membership& ReplicaLog::get_membership_at(LogIndex index) const {
+  for (const auto& membership : memberships_ | std::views::reverse) {
+    if (membership.index <= index) return membership.value;
+  }
+  return state_.base.membership;
+}
+
+LogIndex ReplicaLog::get_membership_index() const {
+  return memberships_.empty() ? get_base_index() : memberships_.back().index;
+}
+
+std::optional<std::pair<LogIndex, LogIndex>> ReplicaLog::find_replay_range(BundleIndex bundle,
+                                                                           LogIndex max_index) const {
+  for (const auto& [index, checkpoint] : checkpoints_ | std::views::reverse) {
+    if (index <= max_index && checkpoint.next_bundle <= bundle && checkpoint.replay_from > get_base_index()) {
+      return std::pair(checkpoint.replay_from, index);
+    }
+  }
+  if (get_base_index() == 0) return std::pair<LogIndex, LogIndex>(1, 0);
+  return std::nullopt;
+}
+
+const CheckpointRecord& ReplicaLog::get_checkpoint(LogIndex index) const {
+  return std::ranges::lower_bound(checkpoints_, index, {}, &Indexed<CheckpointRecord>::index)->value;
+}
+
+LogSuffixView ReplicaLog::get_empty_suffix(LogIndex first_index) const {
+  TRACKSPLIT_CHECK(first_index > get_base_index() && first_index <= get_last_index() + 1);
+  LogSuffixView suffix{.previous = {get_entry_term(first_index - 1), first_index - 1}};
+  if (suffix.previous.index == get_base_index()) suffix.base_membership = state_.base.membership;
+  return suffix;
+}
+
+LogSuffixView ReplicaLog::get_cached_suffix(LogIndex first_index, size_t max_size) const {
+  LogSuffixView suffix = get_empty_suffix(first_index);
+  const auto entries = std::span(cache_).subspan(first_index - first_cached_index_);
+  size_t count = 0;
+  for (size_t size = 0; count < entries.size() && size < max_size; ++count) size += estimate_size(entries[count]);
+  suffix.entries = entries.first(count);
+  return suffix;
+}
+
+void ReplicaLog::read(LogIndex first_index, size_t max_size, SuffixHandler on_read) const {
+  if (is_cached(first_index)) return on_read(get_cached_suffix(first_index, max_size));
+  store_.read(channel_, first_index, max_size,
+              [suffix = get_empty_suffix(first_index), counter = std::weak_ptr(truncation_count_),
+               expected_count = *truncation_count_,
+               on_read = std::move(on_read)](const std::vector<LogEntry>& entries) mutable {
+                const auto truncation_count = counter.lock();
+                if (truncation_count == nullptr) return;
+                if (*truncation_count == expected_count) suffix.entries = entries;
+                on_read(suffix);
+              });
+}
+
+void ReplicaLog::set_term(Term term, NodeId voted_for) {
+  state_.term = term;
+  state_.voted_for = voted_for;
+  write_state();
+}
+
+void ReplicaLog::write_state() { last_ticket_ = state_ticket_ = store_.write_state(channel_, state_); }
+
+const LogEntry& ReplicaLog::append(LogEntry entry) {
+  if (entry.is_structural()) index_entry(get_last_index() + 1, entry);
+  return cache_.emplace_back(std::move(entry));
+}
+
+void ReplicaLog::index_entry(LogIndex index, const LogEntry& entry) {
+  if (std::holds_alternative<TermStartRecord>(entry.record)) {
+    term_starts_.push_back({index, entry.term});
+  } else if (const auto* membership = std::get_if<Membership>(&entry.record)) {
+    memberships_.push_back({index, *membership});
+  } else if (const auto* checkpoint = std::get_if<CheckpointRecord>(&entry.record)) {
+    checkpoints_.push_back({index, *checkpoint});
+    // A slice would pin a whole receive buffer for the retention time.
+    checkpoints_.back().value.snapshot = Bytes::copy_from(checkpoint->snapshot.as_text());
+  }
+}
+
+bool ReplicaLog::merge_suffix(LogSuffix suffix) {
+  const auto [previous_term, previous_index] = suffix.previous;
+  // Entries up to the base are committed, so they match those of any sender that is at least as current.
+  const bool has_previous = previous_index < get_base_index() ||
+                            (previous_index <= get_last_index() && get_entry_term(previous_index) == previous_term);
+  if (!has_previous) {
+    if (!suffix.base_membership) return false;
+    reset({suffix.previous, *suffix.base_membership});
+  } else if (suffix.base_membership && state_.base.membership.voters.empty()) {
+    // A replica that was added to a running channel has not learned the founding membership yet.
+    state_.base.membership = *suffix.base_membership;
+    write_state();
+  }
+
+  LogIndex index = previous_index;
+  for (LogEntry& entry : suffix.entries) {
+    if (++index <= get_last_index()) {
+      if (index <= get_base_index() || get_entry_term(index) == entry.term) continue;
+      truncate_from(index);
+    }
+    append(std::move(entry));
+  }
+  return true;
+}
+
+void ReplicaLog::truncate_from(LogIndex index) {
+  const auto is_removed = [&](const auto& item) { return item.index >= index; };
+  std::erase_if(term_starts_, is_removed);
+  std::erase_if(memberships_, is_removed);
+  std::erase_if(checkpoints_, is_removed);
+  first_cached_index_ = std::min(first_cached_index_, index);
+  cache_.resize(index - first_cached_index_);
+  written_index_ = std::min(written_index_, index - 1);
+  synced_index_ = std::min(synced_index_, index - 1);
+  for (auto& write : pending_writes_) write.index = std::min(write.index, index - 1);
+  ++*truncation_count_;
+}
+
+void ReplicaLog::reset(LogBase base) {
+  truncate_from(1);
+  state_.base = std::move(base);
+  written_index_ = get_base_index();
+  first_cached_index_ = written_index_ + 1;
+  last_ticket_ = state_ticket_ = store_.reset_replica(channel_, config_, state_);
+  pending_writes_.push_back({written_index_, last_ticket_});
+}
+
+void ReplicaLog::trim(LogIndex commit_index) {
+  size_t committed_count = checkpoints_.size();
+  while (committed_count > 0 && checkpoints_[committed_count - 1].index > commit_index) --committed_count;
+  if (committed_count < 2 || checkpoints_[committed_count - 1].index == trimmed_checkpoint_index_) return;
+  const auto& latest = checkpoints_[committed_count - 1];
+  // A base must never be durable before the checkpoint that makes the entries after it usable.
+  if (latest.index > get_synced_index()) return;
+  trimmed_checkpoint_index_ = latest.index;
+
+  // After a failover, edges resume slightly before the latest checkpoint, so the one before it stays cached.
+  const LogIndex first_kept_index = checkpoints_[committed_count - 2].value.replay_from;
+  if (first_kept_index > first_cached_index_) {
+    cache_.erase(cache_.begin(), cache_.begin() + static_cast<ptrdiff_t>(first_kept_index - first_cached_index_));
+    first_cached_index_ = first_kept_index;
+  }
+
+  const size_t max_count = max_checkpoints_per_second * (config_.retention / 1s + 1);
+  for (size_t offset = committed_count - 1; offset-- > 0;) {
+    const CheckpointRecord& checkpoint = checkpoints_[offset].value;
+    if (latest.value.output_time - checkpoint.output_time >= config_.retention ||
+        committed_count - offset > max_count) {
+      if (checkpoint.replay_from > get_base_index() + 1) advance_base(checkpoint.replay_from - 1);
+      return;
+    }
+  }
+}
+
+void ReplicaLog::advance_base(LogIndex last_removed_index) {
+  state_.base = {{get_entry_term(last_removed_index), last_removed_index}, get_membership_at(last_removed_index)};
+  const auto is_removed = [&](const auto& item) { return item.index <= last_removed_index; };
+  std::erase_if(term_starts_, is_removed);
+  std::erase_if(memberships_, is_removed);
+  while (is_removed(checkpoints_.front())) checkpoints_.pop_front();
+  // No reply depends on this write, so it does not move state_ticket_.
+  store_.write_state(channel_, state_);
+}
+
+WriteTicket ReplicaLog::flush() {
+  if (written_index_ < get_last_index()) {
+    const LogIndex first_index = written_index_ + 1;
+    last_ticket_ = store_.append(channel_, first_index, std::span(cache_).subspan(first_index - first_cached_index_));
+    written_index_ = get_last_index();
+    pending_writes_.push_back({written_index_, last_ticket_});
+  }
+  return last_ticket_;
+}
+
+LogIndex ReplicaLog::get_synced_index() {
+  const WriteTicket synced_ticket = store_.get_synced_ticket();
+  while (!pending_writes_.empty() && pending_writes_.front().value <= synced_ticket) {
+    synced_index_ = pending_writes_.front().index;
+    pending_writes_.pop_front();
+  }
+  return synced_index_;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "protocol/replication_messages.h"
+#include "storage/log_store.h"
+
+namespace tracksplit {
+
+/// One replica's entries, term and vote. Recent entries stay in memory; the rest are read from the store.
+class ReplicaLog {
+ public:
+  using SuffixHandler = std::function<void(const LogSuffixView&)>;
+
+  ReplicaLog(LogStore& store, StoredReplica stored);
+
+  /// Writes a new, empty replica to `store`.
+  static StoredReplica create(LogStore& store, ChannelId channel, const ChannelConfig& config,
+                              const ReplicaState& state);
+
+  ChannelId get_channel() const { return channel_; }
+  const ChannelConfig& get_config() const { return config_; }
+  const ReplicaState& get_state() const { return state_; }
+  LogIndex get_base_index() const { return state_.base.last_removed.index; }
+  LogIndex get_last_index() const { return first_cached_index_ + cache_.size() - 1; }
+  EntryId get_last_entry() const { return {get_entry_term(get_last_index()), get_last_index()}; }
+  /// `index` must be from the base to the last entry.
+  Term get_entry_term(LogIndex index) const;
+  /// Returns the last entry with an index and a term no greater than those of `limit`, or zero if retention
+  /// has removed it. No later entry can match a log that ends with `limit`.
+  EntryId find_possible_match(EntryId limit) const;
+
+  const Membership& get_membership() const { return get_membership_at(get_last_index()); }
+  /// The index of the entry that holds get_membership(), or the base.
+  LogIndex get_membership_index() const;
+  /// Returns the index from which a replay reaches `bundle` through a checkpoint at or before `max_index`,
+  /// and that checkpoint's index (zero at the start of the log). Empty if retention has removed it.
+  std::optional<std::pair<LogIndex, LogIndex>> find_replay_range(BundleIndex bundle, LogIndex max_index) const;
+  const CheckpointRecord& get_checkpoint(LogIndex index) const;
+
+  bool is_cached(LogIndex index) const { return index >= first_cached_index_; }
+  /// Passes on about `max_size` bytes of entries from `first_index`, which must follow the base: at once if
+  /// they are cached, otherwise later, with no entry if the log has changed or the disk cannot be read.
+  void read(LogIndex first_index, size_t max_size, SuffixHandler on_read) const;
+  /// Returns cached entries from `first_index`, which may be one past the end.
+  LogSuffixView get_cached_suffix(LogIndex first_index, size_t max_size) const;
+  /// Returns the suffix without entries that starts at `first_index`.
+  LogSuffixView get_empty_suffix(LogIndex first_index) const;
+
+  void set_term(Term term, NodeId voted_for);
+  const LogEntry& append(LogEntry entry);
+  /// Makes the log agree with `suffix`. Returns false, with no change, if it lacks the preceding entry.
+  bool merge_suffix(LogSuffix suffix);
+  /// Drops entries from memory, and those older than the retention time from the log.
+  void trim(LogIndex commit_index);
+
+  /// Hands new entries to the store. Returns the ticket that covers all writes so far.
+  WriteTicket flush();
+  bool is_state_synced() const { return store_.get_synced_ticket() >= state_ticket_; }
+  LogIndex get_synced_index();
+
+ private:
+  template <class Value>
+  struct Indexed {
+    LogIndex index = 0;
+    Value value;
+  };
+
+  const Membership& get_membership_at(LogIndex index) const;
+  void index_entry(LogIndex index, const LogEntry& entry);
+  void truncate_from(LogIndex index);
+  void reset(LogBase base);
+  void advance_base(LogIndex last_removed_index);
+  void write_state();
+
+  LogStore& store_;
+  ChannelId channel_;
+  ChannelConfig config_;
+  ReplicaState state_;
+
+  LogIndex first_cached_index_ = 1;
+  std::vector<LogEntry> cache_;
+  std::vector<Indexed<Term>> term_starts_;
+  std::vector<Indexed<Membership>> memberships_;
+  std::deque<Indexed<CheckpointRecord>> checkpoints_;
+
+  LogIndex written_index_ = 0;
+  LogIndex synced_index_ = 0;
+  LogIndex trimmed_checkpoint_index_ = 0;
+  std::deque<Indexed<WriteTicket>> pending_writes_;
+  WriteTicket state_ticket_ = 0;
+  WriteTicket last_ticket_ = 0;
+  /// Counts truncations, which invalidate reads in progress. Reads also use it to detect destruction.
+  std::shared_ptr<uint64_t> truncation_count_ = std::make_shared<uint64_t>();
+};
+
+}  // namespace tracksplit

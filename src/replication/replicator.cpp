@@ -1,0 +1,155 @@
+#include "replication/replicator.h"
+
+#include "replication/quorum.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration heartbeat_interval = 250ms;
+constexpr Duration probe_interval = 60ms;
+/// A follower that is at most this far behind is streamed to without a catch-up slot.
+constexpr LogIndex max_streaming_lag = 256;
+constexpr LogIndex max_unacknowledged_count = 8192;
+constexpr size_t max_queued_size = 32 * 1024 * 1024;
+
+}  // namespace
+
+Replicator::Replicator(ReplicaContext& context, ReplicaLog& log, const LogIndex& commit_index)
+    : context_(context), log_(log), commit_index_(commit_index) {
+  update_followers();
+}
+
+void Replicator::update_followers() {
+  const Membership& membership = log_.get_membership();
+  const std::vector<NodeId> members = merge_nodes(list_voters(membership), membership.learners);
+  std::erase_if(followers_, [&](const Follower& follower) { return !contains_node(members, follower.node); });
+  for (const NodeId node : members) {
+    if (node == context_.self || find_follower(node) != nullptr) continue;
+    followers_.push_back({.node = node, .round = ++last_round_, .next_index = log_.get_last_index() + 1});
+  }
+}
+
+const Replicator::Follower* Replicator::find_follower(NodeId node) const {
+  const auto found = std::ranges::find(followers_, node, &Follower::node);
+  return found == followers_.end() ? nullptr : &*found;
+}
+
+Replicator::Follower* Replicator::find_follower(NodeId node) {
+  return const_cast<Follower*>(std::as_const(*this).find_follower(node));
+}
+
+LogIndex Replicator::get_synced_index(NodeId peer) const {
+  const Follower* follower = find_follower(peer);
+  return follower == nullptr ? 0 : follower->synced_index;
+}
+
+bool Replicator::is_caught_up(NodeId peer) const {
+  const Follower* follower = find_follower(peer);
+  return follower != nullptr && follower->mode == Mode::streaming && follower->synced_index > 0 &&
+         follower->synced_index + max_streaming_lag >= log_.get_last_index() && context_.peers.is_up(peer);
+}
+
+bool Replicator::can_take_leadership(NodeId peer) const {
+  return is_caught_up(peer) && find_follower(peer)->can_lead && contains_node(log_.get_membership().voters, peer);
+}
+
+void Replicator::rewind(Follower& follower, Mode mode, LogIndex next_index) {
+  follower.mode = mode;
+  follower.round = ++last_round_;
+  follower.next_index = std::max(next_index, log_.get_base_index() + 1);
+  follower.is_reading = false;
+  follower.has_chunk_in_flight = false;
+  if (mode == Mode::probing) follower.catch_up_slot = nullptr;
+}
+
+void Replicator::restart_follower(NodeId peer) {
+  Follower* follower = find_follower(peer);
+  if (follower == nullptr) return;
+  follower->synced_index = 0;
+  rewind(*follower, Mode::probing, log_.get_last_index() + 1);
+}
+
+void Replicator::send_suffix(Follower& follower, const LogSuffixView& suffix) {
+  context_.peers.send(follower.node,
+                      AppendView{log_.get_channel(), log_.get_state().term, follower.round, commit_index_, suffix});
+  follower.next_index = suffix.previous.index + suffix.entries.size() + 1;
+  follower.last_send_time = context_.runtime.now();
+}
+
+void Replicator::send_new_entries() {
+  for (Follower& follower : followers_) {
+    if (follower.mode == Mode::streaming) stream_entries(follower);
+  }
+}
+
+void Replicator::stream_entries(Follower& follower) {
+  while (follower.next_index <= log_.get_last_index()) {
+    const Link* link = context_.peers.get_link(follower.node);
+    const bool is_stalled = follower.synced_index > 0 &&
+                            follower.next_index > follower.synced_index + max_unacknowledged_count;
+    if (link == nullptr || !link->is_up() || link->get_queued_size() > max_queued_size || is_stalled ||
+        !log_.is_cached(follower.next_index)) {
+      return rewind(follower, Mode::probing, follower.next_index);
+    }
+    send_suffix(follower, log_.get_cached_suffix(follower.next_index, replication_chunk_size));
+  }
+}
+
+void Replicator::continue_catch_up(Follower& follower) {
+  if (follower.is_reading || follower.has_chunk_in_flight) return;
+  follower.next_index = std::max(follower.next_index, log_.get_base_index() + 1);
+  if (log_.is_cached(follower.next_index) && follower.next_index + max_streaming_lag > log_.get_last_index()) {
+    follower.mode = Mode::streaming;
+    follower.catch_up_slot = nullptr;
+    return stream_entries(follower);
+  }
+  if (follower.catch_up_slot == nullptr) follower.catch_up_slot = context_.peers.acquire_catch_up_slot(follower.node);
+  if (follower.catch_up_slot == nullptr) return;
+
+  follower.is_reading = true;
+  log_.read(follower.next_index, replication_chunk_size,
+            [this, lifetime = std::weak_ptr(lifetime_), node = follower.node,
+             round = follower.round](const LogSuffixView& suffix) {
+              Follower* reader = lifetime.expired() ? nullptr : find_follower(node);
+              if (reader == nullptr || reader->round != round) return;
+              if (suffix.entries.empty()) return rewind(*reader, Mode::probing, reader->next_index);
+              reader->is_reading = false;
+              reader->has_chunk_in_flight = true;
+              send_suffix(*reader, suffix);
+            });
+}
+
+void Replicator::tick() {
+  for (Follower& follower : followers_) {
+    if (follower.mode == Mode::catching_up) {
+      if (!context_.peers.is_up(follower.node)) rewind(follower, Mode::probing, follower.next_index);
+      if (follower.mode == Mode::catching_up) continue_catch_up(follower);
+    }
+    const Duration interval = follower.mode == Mode::probing ? probe_interval : heartbeat_interval;
+    if (context_.runtime.now() - follower.last_send_time >= interval) {
+      send_suffix(follower, log_.get_empty_suffix(std::max(follower.next_index, log_.get_base_index() + 1)));
+    }
+  }
+}
+
+void Replicator::handle_reply(NodeId peer, const AppendReply& reply) {
+  Follower* follower = find_follower(peer);
+  if (follower == nullptr || reply.round != follower->round) return;
+  follower->can_lead = reply.can_lead;
+  if (reply.status == AppendStatus::not_ready) {
+    if (follower->mode != Mode::probing) rewind(*follower, Mode::probing, follower->next_index);
+    return;
+  }
+  if (reply.status == AppendStatus::mismatch) {
+    follower->synced_index = std::min(follower->synced_index, reply.position.index);
+    rewind(*follower, Mode::catching_up, log_.find_possible_match(reply.position).index + 1);
+  } else {
+    follower->synced_index = std::max(follower->synced_index, reply.position.index);
+    if (follower->synced_index + 1 < follower->next_index) return;
+    follower->has_chunk_in_flight = false;
+    if (follower->mode == Mode::probing) follower->mode = Mode::catching_up;
+  }
+  if (follower->mode == Mode::catching_up) continue_catch_up(*follower);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/replica_context.h"
+#include "replication/replica_log.h"
+
+namespace tracksplit {
+
+/// Bytes of entries per message.
+inline constexpr size_t replication_chunk_size = 512 * 1024;
+
+/// The leader's side of replication for one term: what each follower has, and what to send it next.
+class Replicator {
+ public:
+  /// Construct it before the term's first entry is appended.
+  Replicator(ReplicaContext& context, ReplicaLog& log, const LogIndex& commit_index);
+
+  /// Follows the log's current membership.
+  void update_followers();
+  void send_new_entries();
+  void tick();
+  void handle_reply(NodeId peer, const AppendReply& reply);
+  /// `peer` may have lost messages or entries, so its position must be found again.
+  void restart_follower(NodeId peer);
+
+  LogIndex get_synced_index(NodeId peer) const;
+  /// `peer` receives each entry as it is appended, and has synced nearly all of them.
+  bool is_caught_up(NodeId peer) const;
+  bool can_take_leadership(NodeId peer) const;
+
+ private:
+  enum class Mode : uint8_t {
+    /// Only empty appends are sent, until the follower reports its position.
+    probing,
+    /// One chunk of old entries at a time.
+    catching_up,
+    streaming,
+  };
+  struct Follower {
+    NodeId node = NodeId::none;
+    Mode mode = Mode::streaming;
+    uint32_t round = 0;
+    LogIndex next_index = 0;
+    LogIndex synced_index = 0;
+    bool can_lead = false;
+    bool is_reading = false;
+    Instant last_send_time;
+    std::shared_ptr<void> catch_up_slot;
+    /// Set while the last chunk awaits its acknowledgement.
+    bool has_chunk_in_flight = false;
+  };
+
+  const Follower* find_follower(NodeId node) const;
+  Follower* find_follower(NodeId node);
+  void rewind(Follower& follower, Mode mode, LogIndex next_index);
+  void send_suffix(Follower& follower, const LogSuffixView& suffix);
+  void stream_entries(Follower& follower);
+  void continue_catch_up(Follower& follower);
+
+  ReplicaContext& context_;
+  ReplicaLog& log_;
+  const LogIndex& commit_index_;
+  std::vector<Follower> followers_;
+  uint32_t last_round_ = 0;
+  std::shared_ptr<void> lifetime_ = std::make_shared<char>();
+};
+
+}  // namespace tracksplit
