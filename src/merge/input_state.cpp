@@ -1,10 +1,12 @@
 #include "merge/input_state.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace tracksplit {
 namespace {
 
+constexpr size_t max_replaced_session_count = 16;
 constexpr size_t max_rejected_range_count = 1024;
 /// After a gap this long, the units before it stop holding the log back from retention.
 constexpr Duration max_bridged_gap = 10s;
@@ -12,6 +14,8 @@ constexpr Duration max_bridged_gap = 10s;
 }  // namespace
 
 void InputState::apply(const SessionRecord& record) {
+  if (replaced_session_ids.size() == max_replaced_session_count) replaced_session_ids.erase(replaced_session_ids.begin());
+  if (session_id != 0) replaced_session_ids.push_back(session_id);
   session_id = record.session_id;
   has_session_offset = false;
   rejected.clear();
@@ -65,6 +69,10 @@ void InputState::apply(const GapRecord& record) {
 void InputState::apply(const EndRecord&) {
   is_ended = true;
   for (const Source source : all_sources) sources[source].gap_until = SourceTime::max();
+}
+
+bool InputState::has_replaced_session(uint64_t id) const {
+  return std::ranges::find(replaced_session_ids, id) != replaced_session_ids.end();
 }
 
 bool InputState::is_history_obsolete(Source source) const {

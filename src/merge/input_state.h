@@ -23,6 +23,8 @@ struct SourceState {
 /// What the log says about the publisher and its two sources.
 struct InputState {
   uint64_t session_id = 0;
+  /// The latest sessions that were taken over. One that returned would have its units logged twice.
+  std::vector<uint64_t> replaced_session_ids;
   bool has_session_offset = false;
   Duration timestamp_offset{};
   PerSource<SourceState> sources;
@@ -40,6 +42,7 @@ struct InputState {
   void apply(const GapRecord& record);
   void apply(const EndRecord& record);
 
+  bool has_replaced_session(uint64_t id) const;
   /// True if the units so far are too old to be a decoder's history for the next one.
   bool is_history_obsolete(Source source) const;
 };

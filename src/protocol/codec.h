@@ -58,6 +58,8 @@ void encode(Sink& sink, const Value& value) {
     sink.append(&value, sizeof value);
   } else if constexpr (std::is_same_v<Value, EncodedTail>) {
     sink.append(value.bytes);
+  } else if constexpr (std::is_pointer_v<Value>) {
+    encode(sink, *value);
   } else if constexpr (codec_detail::Sequence<Value>) {
     encode(sink, static_cast<uint32_t>(value.size()));
     if constexpr (std::is_same_v<Value, Bytes>) {

@@ -170,7 +170,6 @@ void Replica::tick() {
 }
 
 WriteTicket Replica::flush() {
-  if (role_ == ReplicaRole::candidate) count_votes();
   // The leader sends before its own write, so that all three disks sync in parallel.
   if (replicator_) replicator_->send_new_entries();
   const WriteTicket ticket = log_.flush();

@@ -28,7 +28,9 @@ class Replica {
 
   void set_placement(Placement placement);
   /// Only on the leader.
-  const LogEntry& append(Record record);
+  void append(Record record);
+  /// Gives up the leadership and lets the other replicas campaign first.
+  void resign() { become_follower(3s); }
 
   void handle(NodeId peer, Append message);
   void handle(NodeId peer, const AppendReply& message);
@@ -43,6 +45,10 @@ class Replica {
   void handle_link_down(NodeId peer);
   void tick();
 
+  /// A candidate's own vote counts once it is synced, so call this before flush().
+  void count_own_vote() {
+    if (role_ == ReplicaRole::candidate) count_votes();
+  }
   /// Writes and sends what is pending. Call it again when the store has synced the returned ticket.
   WriteTicket flush();
 

@@ -19,9 +19,9 @@ void Replica::become_leader() {
   append(TermStartRecord{context_.self});
 }
 
-const LogEntry& Replica::append(Record record) {
+void Replica::append(Record record) {
   TRACKSPLIT_CHECK(is_leader());
-  return log_.append({get_term(), std::move(record)});
+  log_.append({get_term(), std::move(record)});
 }
 
 void Replica::handle(NodeId peer, const AppendReply& message) {

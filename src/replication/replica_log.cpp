@@ -64,14 +64,13 @@ LogIndex ReplicaLog::get_membership_index() const {
   return memberships_.empty() ? get_base_index() : memberships_.back().index;
 }
 
-std::optional<std::pair<LogIndex, LogIndex>> ReplicaLog::find_replay_range(BundleIndex bundle,
-                                                                           LogIndex max_index) const {
+std::optional<LogIndex> ReplicaLog::find_checkpoint(BundleIndex bundle, LogIndex max_index) const {
   for (const auto& [index, checkpoint] : checkpoints_ | std::views::reverse) {
     if (index <= max_index && checkpoint.next_bundle <= bundle && checkpoint.replay_from > get_base_index()) {
-      return std::pair(checkpoint.replay_from, index);
+      return index;
     }
   }
-  if (get_base_index() == 0) return std::pair<LogIndex, LogIndex>(1, 0);
+  if (get_base_index() == 0) return 0;
   return std::nullopt;
 }
 
@@ -116,9 +115,9 @@ void ReplicaLog::set_term(Term term, NodeId voted_for) {
 
 void ReplicaLog::write_state() { last_ticket_ = state_ticket_ = store_.write_state(channel_, state_); }
 
-const LogEntry& ReplicaLog::append(LogEntry entry) {
+void ReplicaLog::append(LogEntry entry) {
   if (entry.is_structural()) index_entry(get_last_index() + 1, entry);
-  return cache_.emplace_back(std::move(entry));
+  cache_.push_back(std::move(entry));
 }
 
 void ReplicaLog::index_entry(LogIndex index, const LogEntry& entry) {

@@ -34,12 +34,13 @@ class ReplicaLog {
   const Membership& get_membership() const { return get_membership_at(get_last_index()); }
   /// The index of the entry that holds get_membership(), or the base.
   LogIndex get_membership_index() const;
-  /// Returns the index from which a replay reaches `bundle` through a checkpoint at or before `max_index`,
-  /// and that checkpoint's index (zero at the start of the log). Empty if retention has removed it.
-  std::optional<std::pair<LogIndex, LogIndex>> find_replay_range(BundleIndex bundle, LogIndex max_index) const;
+  /// Returns the latest checkpoint up to `max_index` from which a replay releases `bundle`, zero for the start
+  /// of the log, or nothing if retention has removed that bundle.
+  std::optional<LogIndex> find_checkpoint(BundleIndex bundle, LogIndex max_index) const;
   const CheckpointRecord& get_checkpoint(LogIndex index) const;
 
   bool is_cached(LogIndex index) const { return index >= first_cached_index_; }
+  const LogEntry& get_cached_entry(LogIndex index) const { return cache_[index - first_cached_index_]; }
   /// Passes on about `max_size` bytes of entries from `first_index`, which must follow the base: at once if
   /// they are cached, otherwise later, with no entry if the log has changed or the disk cannot be read.
   void read(LogIndex first_index, size_t max_size, SuffixHandler on_read) const;
@@ -49,7 +50,7 @@ class ReplicaLog {
   LogSuffixView get_empty_suffix(LogIndex first_index) const;
 
   void set_term(Term term, NodeId voted_for);
-  const LogEntry& append(LogEntry entry);
+  void append(LogEntry entry);
   /// Makes the log agree with `suffix`. Returns false, with no change, if it lacks the preceding entry.
   bool merge_suffix(LogSuffix suffix);
   /// Drops entries from memory, and those older than the retention time from the log.

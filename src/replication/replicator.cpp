@@ -145,7 +145,8 @@ void Replicator::handle_reply(NodeId peer, const AppendReply& reply) {
     rewind(*follower, Mode::catching_up, log_.find_possible_match(reply.position).index + 1);
   } else {
     follower->synced_index = std::max(follower->synced_index, reply.position.index);
-    if (follower->synced_index + 1 < follower->next_index) return;
+    if (follower->synced_index + 1 < follower->next_index || follower->is_reading) return;
+    follower->next_index = follower->synced_index + 1;
     follower->has_chunk_in_flight = false;
     if (follower->mode == Mode::probing) follower->mode = Mode::catching_up;
   }

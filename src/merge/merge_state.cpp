@@ -1,4 +1,4 @@
-#include "merge/channel_state.h"
+#include "merge/merge_state.h"
 
 #include <algorithm>
 
@@ -19,12 +19,12 @@ ChannelSnapshot create_initial_snapshot(const ChannelConfig& config) {
 
 }  // namespace
 
-ChannelState::ChannelState(const ChannelConfig& config) : ChannelState(config, 1, 0, create_initial_snapshot(config)) {}
+MergeState::MergeState(const ChannelConfig& config) : MergeState(config, 1, 0, create_initial_snapshot(config)) {}
 
-ChannelState::ChannelState(const ChannelConfig& config, LogIndex checkpoint_index, const CheckpointRecord& checkpoint)
-    : ChannelState(config, checkpoint.replay_from, checkpoint_index, decode<ChannelSnapshot>(checkpoint.snapshot)) {}
+MergeState::MergeState(const ChannelConfig& config, LogIndex checkpoint_index, const CheckpointRecord& checkpoint)
+    : MergeState(config, checkpoint.replay_from, checkpoint_index, decode<ChannelSnapshot>(checkpoint.snapshot)) {}
 
-ChannelState::ChannelState(const ChannelConfig& config, LogIndex first_index, LogIndex checkpoint_index,
+MergeState::MergeState(const ChannelConfig& config, LogIndex first_index, LogIndex checkpoint_index,
                            ChannelSnapshot snapshot)
     : config_(config),
       input_(std::move(snapshot.input)),
@@ -35,7 +35,7 @@ ChannelState::ChannelState(const ChannelConfig& config, LogIndex first_index, Lo
       checkpoint_index_(checkpoint_index),
       checkpoint_bundle_(outputs_.get_slowest_bundle()) {}
 
-void ChannelState::apply(const Record& record, std::vector<Release>& releases) {
+void MergeState::apply(const Record& record, std::vector<Release>& releases) {
   const LogIndex index = next_index_++;
   const auto* decision = std::get_if<DecisionRecord>(&record);
   if (decision != nullptr) buffers_.add_decision(*decision);
@@ -68,7 +68,7 @@ void ChannelState::apply(const Record& record, std::vector<Release>& releases) {
   if (outputs_.get_slowest_bundle() != slowest_bundle) drop_released_units();
 }
 
-void ChannelState::apply_decision(const DecisionRecord& record) {
+void MergeState::apply_decision(const DecisionRecord& record) {
   Epoch& current_epoch = leases_[record.track].epoch;
   if (record.fallback_reason != FallbackReason::none) {
     current_epoch = {};
@@ -77,7 +77,7 @@ void ChannelState::apply_decision(const DecisionRecord& record) {
   }
 }
 
-void ChannelState::drop_released_units() {
+void MergeState::drop_released_units() {
   for (const Source source : all_sources) {
     const Position needed = std::min(outputs_.get_first_needed_position(source), buffers_.get_min_watermark(source));
     const bool is_history_needed = needed < buffers_.get_units()[source].get_end() || !input_.is_history_obsolete(source);
@@ -85,12 +85,12 @@ void ChannelState::drop_released_units() {
   }
 }
 
-bool ChannelState::is_checkpoint_due() const {
+bool MergeState::is_checkpoint_due() const {
   return outputs_.get_slowest_bundle() >= checkpoint_bundle_ + checkpoint_bundle_interval ||
          next_index_ >= checkpoint_index_ + max_checkpoint_entry_interval;
 }
 
-CheckpointRecord ChannelState::create_checkpoint() const {
+CheckpointRecord MergeState::create_checkpoint() const {
   CheckpointRecord checkpoint{.replay_from = next_index_,
                               .next_bundle = outputs_.get_fastest_bundle(),
                               .output_time = get_outputs().slowest_time};

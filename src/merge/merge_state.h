@@ -22,12 +22,12 @@ struct ChannelSnapshot {
 
 /// The deterministic state machine of a channel log: entries in, bundles out. Every replica that applies the
 /// same entries, from the start or from any checkpoint, releases the same bundles at the same entries.
-class ChannelState {
+class MergeState {
  public:
   /// Starts at the first entry of the log.
-  explicit ChannelState(const ChannelConfig& config);
+  explicit MergeState(const ChannelConfig& config);
   /// Starts at checkpoint.replay_from.
-  ChannelState(const ChannelConfig& config, LogIndex checkpoint_index, const CheckpointRecord& checkpoint);
+  MergeState(const ChannelConfig& config, LogIndex checkpoint_index, const CheckpointRecord& checkpoint);
 
   /// Applies the entry at get_next_index() and appends what it releases to `releases`.
   void apply(const Record& record, std::vector<Release>& releases);
@@ -44,7 +44,7 @@ class ChannelState {
   CheckpointRecord create_checkpoint() const;
 
  private:
-  ChannelState(const ChannelConfig& config, LogIndex first_index, LogIndex checkpoint_index, ChannelSnapshot snapshot);
+  MergeState(const ChannelConfig& config, LogIndex first_index, LogIndex checkpoint_index, ChannelSnapshot snapshot);
 
   void apply_decision(const DecisionRecord& record);
   void drop_released_units();

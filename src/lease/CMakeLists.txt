@@ -1,0 +1,1 @@
+add_component(lease tracksplit_merge tracksplit_directory)

@@ -1,0 +1,83 @@
+#include "lease/assignment.h"
+
+namespace tracksplit {
+namespace {
+
+/// A lease with more unsent units than this is replaying, and waits while the link has a backlog.
+constexpr Position max_live_backlog = 4;
+constexpr size_t max_queued_size_for_replay = 512 * 1024;
+constexpr size_t max_queued_size = 32 * 1024 * 1024;
+/// Beyond the stage's latency: the time without any result, and the age of a unit despite results.
+constexpr Duration progress_timeout = 250ms;
+constexpr Duration lag_timeout = 500ms;
+
+}  // namespace
+
+Assignment::Assignment(ProcessorHandle processor, const OfferLease& offer, Position decode_start)
+    : processor_(std::move(processor)), lease_(offer.lease), next_position_(decode_start) {
+  processor_->link->send(offer);
+}
+
+Assignment::~Assignment() {
+  if (is_warming_) --processor_->warming_count;
+  if (processor_->is_connected) processor_->link->send(ReleaseLease{lease_});
+}
+
+void Assignment::start_warming() {
+  is_warming_ = true;
+  ++processor_->warming_count;
+}
+
+void Assignment::start_processing(Position position) {
+  TRACKSPLIT_CHECK(position >= next_position_);
+  if (std::exchange(is_warming_, false)) --processor_->warming_count;
+  first_position_ = position;
+  outstanding_ = SlidingWindow<Slot>(position);
+}
+
+bool Assignment::send_input(const TrackBuffers& buffers, Position end, Instant now) {
+  Link& link = *processor_->link;
+  for (; next_position_ < end; ++next_position_) {
+    const bool is_replay = end - next_position_ > max_live_backlog;
+    if (link.get_queued_size() > (is_replay ? max_queued_size_for_replay : max_queued_size)) return false;
+    Work work{lease_, next_position_, buffers.get_input(lease_.track, next_position_)};
+    if (first_position_ && next_position_ >= *first_position_) {
+      outstanding_.push_back({.send_time = now});
+    } else {
+      work.unit.flags |= unit_flags::decode_only;
+    }
+    link.send(work);
+  }
+  return true;
+}
+
+void Assignment::send_probe() {
+  if (!std::exchange(is_probe_sent_, true)) processor_->link->send(ProbeLease{lease_});
+}
+
+void Assignment::send_flush() {
+  if (!std::exchange(is_flush_sent_, true)) processor_->link->send(FlushLease{lease_});
+}
+
+void Assignment::store_result(WorkResult result, Instant now) {
+  if (!outstanding_.contains(result.position)) return;
+  last_result_time_ = now;
+  std::optional<WorkResult>& slot = outstanding_[result.position].result;
+  if (!slot) slot = std::move(result);
+}
+
+std::optional<WorkResult> Assignment::take_next_result() {
+  if (outstanding_.empty() || !outstanding_.front().result) return std::nullopt;
+  std::optional<WorkResult> result = std::move(outstanding_.front().result);
+  outstanding_.pop_front();
+  return result;
+}
+
+bool Assignment::is_stalled(Duration max_latency, Instant now) const {
+  if (outstanding_.empty()) return false;
+  const Instant send_time = outstanding_.front().send_time;
+  return now - std::max(send_time, last_result_time_) > max_latency + progress_timeout ||
+         now - send_time > max_latency + lag_timeout;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "lease/processor_pool.h"
+#include "merge/track_buffers.h"
+
+namespace tracksplit {
+
+/// One epoch of a track on one processor, from the offer to the release: sends its input in order and holds
+/// its results until they can be decided in order. Destroying it releases the lease.
+class Assignment {
+ public:
+  /// Sends the offer. Input starts at `decode_start` and is decode-only until start_processing.
+  Assignment(ProcessorHandle processor, const OfferLease& offer, Position decode_start);
+  ~Assignment();
+  Assignment(const Assignment&) = delete;
+  Assignment& operator=(const Assignment&) = delete;
+
+  ProcessorView& get_processor() const { return *processor_; }
+  NodeId get_node() const { return processor_->entry.id; }
+  Epoch get_epoch() const { return lease_.epoch; }
+  Position get_next_position() const { return next_position_; }
+  std::optional<Position> get_first_position() const { return first_position_; }
+
+  /// Counts this lease among its processor's planned moves until start_processing.
+  void start_warming();
+  /// `position` must not have been sent yet.
+  void start_processing(Position position);
+
+  /// Sends the input below `end`. Returns false if it stopped early to let live tracks use the link.
+  bool send_input(const TrackBuffers& buffers, Position end, Instant now);
+  /// Each is sent at most once.
+  void send_probe();
+  void send_flush();
+
+  void store_result(WorkResult result, Instant now);
+  /// Removes and returns the result of the first undecided position, if it has arrived.
+  std::optional<WorkResult> take_next_result();
+  /// True if the oldest outstanding unit is later than a healthy processor would be.
+  bool is_stalled(Duration max_latency, Instant now) const;
+
+ private:
+  struct Slot {
+    Instant send_time;
+    std::optional<WorkResult> result;
+  };
+
+  ProcessorHandle processor_;
+  LeaseKey lease_;
+  Position next_position_;
+  std::optional<Position> first_position_;
+  SlidingWindow<Slot> outstanding_;
+  Instant last_result_time_;
+  bool is_warming_ = false;
+  bool is_probe_sent_ = false;
+  bool is_flush_sent_ = false;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,364 @@
+#include "lease/lease_table.h"
+
+#include <algorithm>
+
+#include "core/checksum.h"
+
+namespace tracksplit {
+namespace {
+
+/// Time for one failover: detection, a new grant, the replay and the repeated work.
+constexpr Duration failover_budget = 800ms;
+/// Lets a stage process a unit that its upstream stage passed through at the last moment.
+constexpr Duration downstream_margin = 100ms;
+constexpr Duration offer_retry_delay = 100ms;
+/// Each failed attempt holds the output for a failover budget, so attempts become rarer.
+constexpr Duration min_failure_retry_delay = 500ms;
+constexpr Duration max_failure_retry_delay = 8s;
+constexpr Duration warm_up_timeout = 3s;
+constexpr size_t max_recent_move_count = 16;
+
+}  // namespace
+
+LeaseTable::LeaseTable(LeaseContext& context, ChannelId channel, Term term, const MergeState& state,
+                       std::function<void(Record)> append)
+    : context_(context),
+      channel_(channel),
+      last_epoch_{.term = term},
+      state_(state),
+      buffers_(state.get_buffers()),
+      append_(std::move(append)),
+      tracks_(state.get_config().tracks.size()) {
+  for (const Source source : all_sources) {
+    admission_times_[source] = SlidingWindow<Instant>(buffers_.get_min_watermark(source));
+  }
+  for (size_t index = 0; index < tracks_.size(); ++index) {
+    const TrackConfig& config = get_config(index);
+    const Duration upstream = config.input ? tracks_[*config.input].deadline_delay + downstream_margin : failover_budget;
+    tracks_[index].deadline_delay = upstream + config.stage.max_latency;
+  }
+}
+
+bool LeaseTable::needs_processor(TrackIndex index) const {
+  const Source source = get_config(index).source;
+  return state_.get_config().request.rates[source].is_present() &&
+         !(state_.get_input().is_ended && buffers_.get_watermark(index) == buffers_.get_units()[source].get_end());
+}
+
+bool LeaseTable::is_new_track(TrackIndex index) const {
+  return !tracks_[index].has_accepted_lease && buffers_.get_units()[get_config(index).source].get_end() == 0;
+}
+
+bool LeaseTable::is_started() const {
+  for (size_t index = 0; index < tracks_.size(); ++index) {
+    if (needs_processor(index) && is_new_track(index)) return false;
+  }
+  return true;
+}
+
+std::optional<Source> LeaseTable::find_exhausted_pool() const {
+  for (size_t index = 0; index < tracks_.size(); ++index) {
+    if (is_new_track(index) && tracks_[index].passthrough_reason == FallbackReason::no_processor) {
+      return get_config(index).source;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<NodeId> LeaseTable::list_sibling_processors(TrackIndex index) const {
+  const std::vector<OutputConfig>& outputs = state_.get_config().outputs;
+  std::vector<NodeId> nodes;
+  if (std::ranges::find(outputs, index, &OutputConfig::audio_track) == outputs.end()) return nodes;
+  for (const OutputConfig& output : outputs) {
+    const Track& sibling = tracks_[output.audio_track];
+    const Assignment* assignment = sibling.successor ? sibling.successor.get() : sibling.current.get();
+    if (output.audio_track != index && assignment != nullptr) nodes.push_back(assignment->get_node());
+  }
+  return nodes;
+}
+
+std::unique_ptr<Assignment> LeaseTable::offer_lease(TrackIndex index, ProcessorHandle processor, bool is_failover) {
+  ++last_epoch_.counter;
+  const ChannelRequest& request = state_.get_config().request;
+  const OfferLease offer{{channel_, index, last_epoch_}, is_failover, request.name, request.format, get_config(index)};
+  const Position decode_start = buffers_.find_decode_start(offer.track.source, buffers_.get_watermark(index));
+  return std::make_unique<Assignment>(std::move(processor), offer, decode_start);
+}
+
+void LeaseTable::grant_lease(TrackIndex index, std::unique_ptr<Assignment> assignment) {
+  Track& track = tracks_[index];
+  const NodeId previous_holder = state_.get_lease(index).processor;
+  if (previous_holder != NodeId::none && previous_holder != assignment->get_node()) {
+    if (recent_moves_.size() == max_recent_move_count) recent_moves_.pop_front();
+    recent_moves_.push_back({index, previous_holder, assignment->get_node(), track.last_failure, get_time()});
+  }
+  append_(GrantRecord{index, assignment->get_epoch(), assignment->get_node(), *assignment->get_first_position()});
+  // The results that the old epoch still holds go with it, and so does any move that was being prepared.
+  track.current = std::move(assignment);
+  track.successor = nullptr;
+}
+
+bool LeaseTable::replace_lease(TrackIndex index, bool allows_suspect) {
+  Track& track = tracks_[index];
+  std::vector<NodeId> excluded = track.excluded;
+  if (track.current) excluded.push_back(track.current->get_node());
+  const std::vector<NodeId> siblings = list_sibling_processors(index);
+  const bool is_inherited = !track.has_accepted_lease && track.passthrough_reason == FallbackReason::none;
+  const PlacementRequest request{.cost_microcores = get_config(index).cost_microcores,
+                                 .is_failover = !is_new_track(index),
+                                 .allows_suspect = allows_suspect,
+                                 .previous_holder = is_inherited ? state_.get_lease(index).processor : NodeId::none,
+                                 .excluded = excluded,
+                                 .avoided = siblings};
+  ProcessorHandle processor = get_pool(index).choose_processor(request);
+  if (processor == nullptr) return false;
+
+  if (track.has_accepted_lease) ++context_.counters.failover_count;
+  auto assignment = offer_lease(index, std::move(processor), request.is_failover);
+  assignment->start_processing(buffers_.get_watermark(index));
+  grant_lease(index, std::move(assignment));
+  return true;
+}
+
+void LeaseTable::handle_lease_end(TrackIndex index, std::string cause) {
+  Track& track = tracks_[index];
+  track.current = nullptr;
+  track.successor = nullptr;
+  track.last_failure = std::move(cause);
+  if (!needs_processor(index) || replace_lease(index, true)) return;
+  track.excluded.clear();
+  track.next_offer_time = get_time() + (track.has_accepted_lease ? offer_retry_delay : 0us);
+  if (get_pool(index).is_exhaustion_certain() && track.passthrough_reason == FallbackReason::none) {
+    track.passthrough_reason = FallbackReason::no_processor;
+  }
+}
+
+void LeaseTable::start_passthrough(TrackIndex index, FallbackReason reason) {
+  Track& track = tracks_[index];
+  track.passthrough_reason = reason;
+  track.excluded.clear();
+  if (track.current) {
+    get_pool(index).mark_suspect(track.current->get_processor());
+    track.next_offer_time = get_time() + track.retry_delay;
+    track.retry_delay = std::clamp(2 * track.retry_delay, min_failure_retry_delay, max_failure_retry_delay);
+  }
+  track.current = nullptr;
+  track.successor = nullptr;
+  // All waiting units go together, so that the next lease starts with fresh ones and a full budget.
+  decide_fallbacks(index);
+}
+
+void LeaseTable::decide_fallbacks(TrackIndex index) {
+  Track& track = tracks_[index];
+  while (buffers_.get_watermark(index) < buffers_.get_input_end(index)) {
+    track.last_fallback_reason = track.passthrough_reason;
+    ++track.fallback_count;
+    ++context_.counters.fallback_count;
+    append_(DecisionRecord{
+        .track = index, .fallback_reason = track.passthrough_reason, .position = buffers_.get_watermark(index)});
+  }
+}
+
+Assignment* LeaseTable::find_assignment(NodeId processor, const LeaseKey& lease) {
+  if (lease.track >= tracks_.size()) return nullptr;
+  for (Assignment* assignment : {tracks_[lease.track].current.get(), tracks_[lease.track].successor.get()}) {
+    if (assignment != nullptr && assignment->get_epoch() == lease.epoch && assignment->get_node() == processor) {
+      return assignment;
+    }
+  }
+  return nullptr;
+}
+
+void LeaseTable::handle(NodeId processor, WorkResult message) {
+  Assignment* assignment = find_assignment(processor, message.lease);
+  if (assignment == nullptr) {
+    ++context_.counters.fenced_result_count;
+    return;
+  }
+  const TrackIndex index = message.lease.track;
+  const bool lacks_keyframe = index == video_track && message.position == assignment->get_first_position() &&
+                              (message.flags & unit_flags::keyframe) == 0;
+  if (lacks_keyframe || message.payload.size() > max_payload_size ||
+      compute_checksum(message.payload) != message.checksum) {
+    return handle(processor, LeaseRefused{message.lease, true, "the stage returned an invalid result"});
+  }
+  assignment->store_result(std::move(message), get_time());
+  decide_results(index);
+}
+
+void LeaseTable::decide_results(TrackIndex index) {
+  Track& track = tracks_[index];
+  while (true) {
+    if (track.successor && track.successor->get_first_position() == buffers_.get_watermark(index)) {
+      ++context_.counters.planned_move_count;
+      track.last_failure = track.current->get_processor().is_draining() ? "drain" : "imbalance";
+      grant_lease(index, std::move(track.successor));
+    }
+    std::optional<WorkResult> result = track.current->take_next_result();
+    if (!result) return;
+    track.passthrough_reason = FallbackReason::none;
+    // A lease must work for a while before the next failure counts as a first one again.
+    track.retry_delay -= std::min<Duration>(track.retry_delay, 10ms);
+    append_(DecisionRecord{.track = index,
+                           .flags = static_cast<uint8_t>(result->flags & (unit_flags::keyframe | unit_flags::untranslated)),
+                           .checksum = result->checksum,
+                           .position = result->position,
+                           .epoch = result->lease.epoch,
+                           .payload = std::move(result->payload)});
+  }
+}
+
+void LeaseTable::handle(NodeId processor, const LeaseAccepted& message) {
+  if (find_assignment(processor, message.lease) == nullptr) return;
+  Track& track = tracks_[message.lease.track];
+  if (is_new_track(message.lease.track)) track.passthrough_reason = FallbackReason::none;
+  track.has_accepted_lease = true;
+  track.excluded.clear();
+}
+
+void LeaseTable::handle(NodeId processor, const LeaseRefused& message) {
+  const Assignment* assignment = find_assignment(processor, message.lease);
+  if (assignment == nullptr) return;
+  const TrackIndex index = message.lease.track;
+  Track& track = tracks_[index];
+  if (assignment == track.successor.get()) {
+    // After the cutover the current lease has been told that no more work follows.
+    if (!assignment->get_first_position()) return track.successor.reset();
+  } else if (message.is_stage_error && track.retry_delay > 0us) {
+    // The stage has failed before, so the cause is probably the input and not the node.
+    track.last_failure = message.reason;
+    return start_passthrough(index, FallbackReason::stage_error);
+  }
+  if (message.is_stage_error) track.retry_delay = std::max(track.retry_delay, min_failure_retry_delay);
+  track.excluded.push_back(processor);
+  handle_lease_end(index, message.reason);
+}
+
+void LeaseTable::handle(NodeId processor, const LeaseWarm& message) {
+  Assignment* assignment = find_assignment(processor, message.lease);
+  if (assignment == nullptr || assignment->get_first_position()) return;
+  const TrackIndex index = message.lease.track;
+  assignment->start_processing(buffers_.get_input_end(index));
+  decide_results(index);
+}
+
+void LeaseTable::handle_link_down(NodeId processor, LinkLoss loss) {
+  for (size_t index = 0; index < tracks_.size(); ++index) {
+    Track& track = tracks_[index];
+    if (track.successor && track.successor->get_node() == processor) {
+      if (track.successor->get_first_position()) {
+        handle_lease_end(index, "the target of a planned move failed");
+      } else {
+        track.successor = nullptr;
+      }
+    }
+    if (!track.current || track.current->get_node() != processor) continue;
+    if (loss == LinkLoss::closed) {
+      handle_lease_end(index, "connection closed");
+    } else {
+      tick_track(index);
+    }
+  }
+}
+
+bool LeaseTable::scatter() {
+  for (const Source source : all_sources) {
+    auto& times = admission_times_[source];
+    while (times.get_end() < buffers_.get_units()[source].get_end()) times.push_back(get_time());
+  }
+  // Upstream tracks come first, so a fallback reaches the downstream tracks within this pass.
+  bool is_complete = true;
+  for (size_t index = 0; index < tracks_.size(); ++index) is_complete &= scatter_track(index);
+  return is_complete;
+}
+
+bool LeaseTable::scatter_track(TrackIndex index) {
+  Track& track = tracks_[index];
+  if (!track.current) {
+    if (track.passthrough_reason != FallbackReason::none) decide_fallbacks(index);
+    return true;
+  }
+  const Source source = get_config(index).source;
+  const auto& units = buffers_.get_units()[source];
+  const Position input_end = buffers_.get_input_end(index);
+  bool is_complete = true;
+
+  // A warming successor does not hold the buffers back; one that falls behind them is abandoned.
+  if (track.successor && track.successor->get_next_position() < units.get_first()) {
+    if (track.successor->get_first_position()) return handle_lease_end(index, "slow planned move"), false;
+    track.successor = nullptr;
+  }
+  if (track.successor) {
+    is_complete = track.successor->send_input(buffers_, input_end, get_time());
+    if (is_complete) track.successor->send_probe();
+  }
+  if (track.current->get_next_position() < units.get_first()) return handle_lease_end(index, "slow replay"), false;
+
+  const std::optional<Position> cutover = track.successor ? track.successor->get_first_position() : std::nullopt;
+  if (!track.current->send_input(buffers_, cutover.value_or(input_end), get_time())) return false;
+  if (cutover || (state_.get_input().is_ended && input_end == units.get_end())) track.current->send_flush();
+  return is_complete;
+}
+
+void LeaseTable::tick() {
+  scatter();
+  for (size_t index = 0; index < tracks_.size(); ++index) tick_track(index);
+  for (const Source source : all_sources) {
+    auto& times = admission_times_[source];
+    times.drop_before(buffers_.get_min_watermark(source));
+  }
+}
+
+void LeaseTable::tick_track(TrackIndex index) {
+  Track& track = tracks_[index];
+  const Instant now = get_time();
+  if (!needs_processor(index)) {
+    track.current = nullptr;
+    track.successor = nullptr;
+    return;
+  }
+
+  const Position watermark = buffers_.get_watermark(index);
+  const auto& times = admission_times_[get_config(index).source];
+  if (watermark < buffers_.get_input_end(index) && times.contains(watermark) &&
+      now > times[watermark] + track.deadline_delay) {
+    if (track.current) track.last_failure = "deadline missed";
+    start_passthrough(index, track.current ? FallbackReason::deadline : FallbackReason::no_processor);
+  }
+  if (!track.current) {
+    if (now >= track.next_offer_time) handle_lease_end(index, track.last_failure);
+    return;
+  }
+
+  // Without a better processor, a silent or slow one keeps the lease: it may recover before the deadline.
+  ProcessorView& processor = track.current->get_processor();
+  if (!processor.is_up()) {
+    track.last_failure = "processor silent";
+    replace_lease(index, true);
+  } else if (track.current->is_stalled(get_config(index).stage.max_latency, now)) {
+    get_pool(index).mark_suspect(processor);
+    track.last_failure = "processor slow";
+    if (replace_lease(index, false)) ++context_.counters.stall_count;
+  } else if (track.successor) {
+    if (!track.successor->get_first_position() && now - track.move_start_time > warm_up_timeout) {
+      get_pool(index).mark_suspect(track.successor->get_processor());
+      track.successor = nullptr;
+    }
+  } else if (get_pool(index).should_shed(processor) && now - track.move_start_time > offer_retry_delay) {
+    start_planned_move(index);
+  }
+}
+
+void LeaseTable::start_planned_move(TrackIndex index) {
+  Track& track = tracks_[index];
+  const ProcessorView& holder = track.current->get_processor();
+  const std::vector<NodeId> siblings = list_sibling_processors(index);
+  ProcessorHandle target = get_pool(index).choose_move_target(
+      holder, {.cost_microcores = get_config(index).cost_microcores, .avoided = siblings});
+  if (target == nullptr) return;
+  track.move_start_time = get_time();
+  track.successor = offer_lease(index, std::move(target), holder.is_draining());
+  track.successor->start_warming();
+}
+
+}  // namespace tracksplit

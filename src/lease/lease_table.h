@@ -1,0 +1,115 @@
+#pragma once
+
+#include <deque>
+
+#include "lease/assignment.h"
+#include "merge/merge_state.h"
+
+namespace tracksplit {
+
+/// Monotonic totals over all channels that a merger has led.
+struct LeaseCounters {
+  uint64_t fenced_result_count = 0;
+  uint64_t fallback_count = 0;
+  uint64_t failover_count = 0;
+  uint64_t stall_count = 0;
+  uint64_t planned_move_count = 0;
+};
+
+struct LeaseContext {
+  Runtime& runtime;
+  PerSource<ProcessorPool*> pools;
+  LeaseCounters counters;
+};
+
+/// A change of a track's processor, kept for operators.
+struct LeaseMove {
+  TrackIndex track = 0;
+  NodeId from = NodeId::none;
+  NodeId to = NodeId::none;
+  std::string reason;
+  Instant time;
+};
+
+/// The leases of one channel during one term: scatters input, gathers results, replaces failed processors and
+/// enforces deadlines. Granting and checking an epoch in this one place leaves no window for a stale result.
+class LeaseTable {
+ public:
+  struct Track {
+    std::unique_ptr<Assignment> current;
+    /// The target of a planned move. It takes over at its first position.
+    std::unique_ptr<Assignment> successor;
+    /// Processors that refused or failed since the last accepted offer.
+    std::vector<NodeId> excluded;
+    Instant next_offer_time;
+    /// Set after a lease has missed a deadline or failed in its stage; the next such failure waits longer.
+    Duration retry_delay{};
+    Instant move_start_time;
+    bool has_accepted_lease = false;
+    /// Units fall back at once for this reason while the track has no lease.
+    FallbackReason passthrough_reason = FallbackReason::none;
+    FallbackReason last_fallback_reason = FallbackReason::none;
+    uint64_t fallback_count = 0;
+    /// From admission at the leader to the deadline.
+    Duration deadline_delay{};
+    std::string last_failure = "start of term";
+  };
+
+  /// `append` logs a record and applies it to `state` before it returns.
+  LeaseTable(LeaseContext& context, ChannelId channel, Term term, const MergeState& state,
+             std::function<void(Record)> append);
+
+  /// Starts the deadlines of newly logged units and sends all available input. Returns false if a replay is
+  /// waiting for its link.
+  bool scatter();
+  void tick();
+
+  void handle(NodeId processor, WorkResult message);
+  void handle(NodeId processor, const LeaseAccepted& message);
+  void handle(NodeId processor, const LeaseRefused& message);
+  void handle(NodeId processor, const LeaseWarm& message);
+  void handle_link_down(NodeId processor, LinkLoss loss);
+
+  const std::vector<Track>& get_tracks() const { return tracks_; }
+  const std::deque<LeaseMove>& get_recent_moves() const { return recent_moves_; }
+  /// Every track has had a lease accepted.
+  bool is_started() const;
+  /// The pool in which a track that has never had a lease finds no processor.
+  std::optional<Source> find_exhausted_pool() const;
+
+ private:
+  const TrackConfig& get_config(TrackIndex index) const { return state_.get_config().tracks[index]; }
+  ProcessorPool& get_pool(TrackIndex index) const { return *context_.pools[get_config(index).source]; }
+  Instant get_time() const { return context_.runtime.get_observed_time(); }
+  Assignment* find_assignment(NodeId processor, const LeaseKey& lease);
+  /// True until the stream has ended and the track has decided every unit.
+  bool needs_processor(TrackIndex index) const;
+  bool is_new_track(TrackIndex index) const;
+  /// The processors of the channel's other languages, so that one failure touches one output.
+  std::vector<NodeId> list_sibling_processors(TrackIndex index) const;
+
+  std::unique_ptr<Assignment> offer_lease(TrackIndex index, ProcessorHandle processor, bool is_failover);
+  void grant_lease(TrackIndex index, std::unique_ptr<Assignment> assignment);
+  /// Replaces the track's lease, if any. Returns false, with no change, if no other processor can take it.
+  bool replace_lease(TrackIndex index, bool allows_suspect);
+  void handle_lease_end(TrackIndex index, std::string cause);
+  void start_planned_move(TrackIndex index);
+  void decide_results(TrackIndex index);
+  void start_passthrough(TrackIndex index, FallbackReason reason);
+  void decide_fallbacks(TrackIndex index);
+  bool scatter_track(TrackIndex index);
+  void tick_track(TrackIndex index);
+
+  LeaseContext& context_;
+  ChannelId channel_;
+  Epoch last_epoch_;
+  const MergeState& state_;
+  const TrackBuffers& buffers_;
+  std::function<void(Record)> append_;
+  std::vector<Track> tracks_;
+  /// When each undecided unit was admitted, or when this term began for the units that it inherited.
+  PerSource<SlidingWindow<Instant>> admission_times_;
+  std::deque<LeaseMove> recent_moves_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,61 @@
+#include "merger/channel_leader.h"
+
+namespace tracksplit {
+
+ChannelLeader::ChannelLeader(LeaseContext& context, Replica& replica, PlayoutClock& clock, MergeState state,
+                             std::function<void()> request_flush)
+    : runtime_(context.runtime),
+      replica_(replica),
+      clock_(clock),
+      state_(std::move(state)),
+      inherited_index_(replica.get_log().get_last_index()),
+      outputs_(runtime_, replica.get_log(), clock, std::move(request_flush)),
+      leases_(context, replica.get_log().get_channel(), replica.get_term(), state_,
+              [this](Record record) { append(std::move(record)); }),
+      input_(runtime_, replica.get_log().get_channel(), state_, [this](Record record) { append(std::move(record)); }) {
+  if (state_.get_outputs().is_finished) finish_index_ = inherited_index_;
+  leases_.tick();
+}
+
+void ChannelLeader::append(Record record) {
+  clock_.observe_record(state_.get_config(), record, runtime_.now());
+  replica_.append(std::move(record));
+  apply_new_entries();
+}
+
+void ChannelLeader::apply_new_entries() {
+  // The replica appends membership changes by itself, so there may be more than one.
+  const ReplicaLog& log = replica_.get_log();
+  for (LogIndex index = state_.get_next_index(); index <= log.get_last_index(); ++index) {
+    state_.apply(log.get_cached_entry(index).record, releases_);
+    for (Release& release : releases_) {
+      if (std::holds_alternative<EndRelease>(release)) finish_index_ = index;
+      outputs_.enqueue(index, std::move(release));
+    }
+    releases_.clear();
+  }
+}
+
+bool ChannelLeader::process_input(bool can_admit) {
+  apply_new_entries();
+  if (replica_.has_lost_majority()) {
+    input_.end_stream();
+  } else if (can_admit) {
+    input_.admit_units();
+  }
+  const bool is_complete = leases_.scatter();
+  if (state_.is_checkpoint_due()) append(state_.create_checkpoint());
+  return is_complete;
+}
+
+void ChannelLeader::publish_committed() {
+  const LogIndex commit_index = replica_.get_commit_index();
+  if (commit_index < inherited_index_) return;
+  if (replica_.has_lost_majority()) {
+    input_.disconnect(ErrorCode::incarnation_lost, "a majority of the channel's replicas is lost");
+  }
+  input_.acknowledge(commit_index);
+  outputs_.publish(commit_index);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "lease/lease_table.h"
+#include "merger/input_stream.h"
+#include "merger/output_streams.h"
+#include "replication/replica.h"
+
+namespace tracksplit {
+
+/// A channel's work during one term at its leader. The state runs ahead of the commit index, so that
+/// processing overlaps replication; acknowledgements and output wait for the commit.
+class ChannelLeader {
+ public:
+  /// `state` has applied the whole log of `replica`.
+  ChannelLeader(LeaseContext& context, Replica& replica, PlayoutClock& clock, MergeState state,
+                std::function<void()> request_flush);
+
+  const MergeState& get_state() const { return state_; }
+  LeaseTable& get_leases() { return leases_; }
+  const LeaseTable& get_leases() const { return leases_; }
+  InputStream& get_input() { return input_; }
+  const InputStream& get_input() const { return input_; }
+  OutputStreams& get_outputs() { return outputs_; }
+  const OutputStreams& get_outputs() const { return outputs_; }
+  /// The last bundle of every output is committed.
+  bool is_finished() const { return finish_index_ && *finish_index_ <= replica_.get_commit_index(); }
+
+  /// Logs and scatters what has arrived. Returns false if a replay is waiting for its link.
+  bool process_input(bool can_admit);
+  /// Sends the acknowledgements and bundles that the commit index allows.
+  void publish_committed();
+
+ private:
+  void append(Record record);
+  void apply_new_entries();
+
+  Runtime& runtime_;
+  Replica& replica_;
+  PlayoutClock& clock_;
+  MergeState state_;
+  /// The last entry that was applied before this object existed.
+  LogIndex inherited_index_;
+  std::optional<LogIndex> finish_index_;
+  std::vector<Release> releases_;
+  OutputStreams outputs_;
+  LeaseTable leases_;
+  InputStream input_;
+};
+
+}  // namespace tracksplit

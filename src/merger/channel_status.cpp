@@ -1,0 +1,97 @@
+#include "merger/channel_status.h"
+
+#include <nlohmann/json.hpp>
+
+namespace tracksplit {
+namespace {
+
+using nlohmann::json;
+
+json get_node_name(const Directory& directory, NodeId node) {
+  const NodeEntry* entry = directory.find_node(node);
+  return entry == nullptr ? json() : json(entry->name);
+}
+
+const char* get_role_name(const Replica& replica) {
+  if (replica.is_recovering()) return "recovering";
+  if (replica.get_role() == ReplicaRole::follower) return "follower";
+  return replica.is_leader() ? "leader" : "candidate";
+}
+
+json get_reason_name(FallbackReason reason) {
+  constexpr std::array names{"deadline", "no_processor", "stage_error"};
+  return reason == FallbackReason::none ? json() : json(names.at(to_integer(reason) - 1));
+}
+
+/// Returns the track's watermark and the end of its source, in source time.
+std::pair<SourceTime, SourceTime> get_track_times(const MergeState& state, TrackIndex track) {
+  const Source source = state.get_config().tracks[track].source;
+  const SourceState& input = state.get_input().sources[source];
+  const SourceTime end = input.last_timestamp.value_or(SourceTime()) + input.last_duration;
+  const auto& units = state.get_buffers().get_units()[source];
+  const Position watermark = state.get_buffers().get_watermark(track);
+  return {units.contains(watermark) ? units[watermark].unit.timestamp : end, end};
+}
+
+json describe_track(const ChannelLeader& leader, TrackIndex index, const Directory& directory) {
+  const MergeState& state = leader.get_state();
+  const TrackConfig& config = state.get_config().tracks[index];
+  const LeaseTable::Track& track = leader.get_leases().get_tracks()[index];
+  const Epoch epoch = state.get_lease(index).epoch;
+  const auto [watermark, end] = get_track_times(state, index);
+  return {{"name", config.name},
+          {"processor", track.current ? json(track.current->get_processor().entry.name) : json()},
+          {"successor", track.successor ? get_node_name(directory, track.successor->get_node()) : json()},
+          {"epoch", {epoch.term, epoch.counter}},
+          {"watermark_us", watermark.time_since_epoch().count()},
+          {"lag_us", (end - watermark).count()},
+          {"pending_count", state.get_buffers().get_units()[config.source].get_end() - state.get_buffers().get_watermark(index)},
+          {"is_in_fallback", track.passthrough_reason != FallbackReason::none},
+          {"fallback_count", track.fallback_count},
+          {"last_fallback_reason", get_reason_name(track.last_fallback_reason)},
+          {"last_lease_end", track.last_failure}};
+}
+
+}  // namespace
+
+Duration compute_watermark_lag(const ChannelLeader& leader) {
+  Duration lag{};
+  for (size_t track = 0; track < leader.get_state().get_config().tracks.size(); ++track) {
+    const auto [watermark, end] = get_track_times(leader.get_state(), track);
+    lag = std::max(lag, end - watermark);
+  }
+  return lag;
+}
+
+json describe_channel(const HostedChannel& channel, const Directory& directory, Instant now) {
+  const Replica& replica = channel.get_replica();
+  const ReplicaLog& log = replica.get_log();
+  json status{{"name", log.get_config().request.name},
+              {"incarnation", to_integer(channel.get_id())},
+              {"state", get_role_name(replica)},
+              {"term", replica.get_term()},
+              {"base_index", log.get_base_index()},
+              {"commit_index", replica.get_commit_index()},
+              {"last_index", log.get_last_index()},
+              {"voters", json::array()}};
+  for (const NodeId voter : log.get_membership().voters) status["voters"].push_back(get_node_name(directory, voter));
+
+  const ChannelLeader* leader = channel.get_leader();
+  if (leader == nullptr) return status;
+  status["has_publisher"] = leader->get_input().has_publisher();
+  status["subscriber_count"] = leader->get_outputs().size();
+  for (size_t track = 0; track < log.get_config().tracks.size(); ++track) {
+    status["tracks"].push_back(describe_track(*leader, track, directory));
+  }
+  status["recent_moves"] = json::array();
+  for (const LeaseMove& move : leader->get_leases().get_recent_moves()) {
+    status["recent_moves"].push_back({{"track", log.get_config().tracks[move.track].name},
+                                      {"from", get_node_name(directory, move.from)},
+                                      {"to", get_node_name(directory, move.to)},
+                                      {"reason", move.reason},
+                                      {"age_ms", (now - move.time) / 1ms}});
+  }
+  return status;
+}
+
+}  // namespace tracksplit

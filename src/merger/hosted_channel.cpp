@@ -1,0 +1,108 @@
+#include "merger/hosted_channel.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tracksplit {
+
+HostedChannel::HostedChannel(ReplicaContext& replica_context, LeaseContext& lease_context, Directory& directory,
+                             StoredReplica stored, Handlers handlers)
+    : replica_context_(replica_context),
+      lease_context_(lease_context),
+      directory_(directory),
+      handlers_(std::move(handlers)),
+      replica_(replica_context, std::move(stored)) {}
+
+HostedChannel::~HostedChannel() {
+  if (report_) directory_.withdraw_report(get_id());
+}
+
+void HostedChannel::update_entry(const ChannelEntry& entry) {
+  replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring});
+  is_stopping_ = entry.state == ChannelState::stopping;
+}
+
+void HostedChannel::observe_arrivals(const Append& message) {
+  const ChannelConfig& config = replica_.get_log().get_config();
+  if (config.request.playout_delay == 0us) return;
+  for (const LogEntry& entry : message.suffix.entries) {
+    clock_.observe_record(config, entry.record, replica_context_.runtime.now());
+  }
+}
+
+void HostedChannel::handle_peer_down(NodeId peer) { replica_.handle_link_down(peer); }
+
+void HostedChannel::follow_role() {
+  if (led_term_ == 0 || (replica_.is_leader() && replica_.get_term() == led_term_)) return;
+  spdlog::debug("channel_id={} is no longer led here in term={}", to_integer(get_id()), led_term_);
+  led_term_ = 0;
+  rebuild_ = nullptr;
+  leader_ = nullptr;
+  if (std::exchange(report_, std::nullopt)) directory_.withdraw_report(get_id());
+}
+
+void HostedChannel::continue_rebuild() {
+  const ReplicaLog& log = replica_.get_log();
+  if (led_term_ == 0) {
+    led_term_ = replica_.get_term();
+    rebuild_ = LogReplay::create(log, std::numeric_limits<BundleIndex>::max(), log.get_last_index(), handlers_.request_flush);
+  }
+  auto status = LogReplay::Status::failed;
+  if (rebuild_ != nullptr) {
+    std::vector<Release> releases;
+    do {
+      status = rebuild_->advance(log.get_last_index(), releases);
+      releases.clear();
+    } while (status == LogReplay::Status::in_progress && !rebuild_->is_reading());
+  }
+
+  if (status == LogReplay::Status::failed) {
+    spdlog::error("cannot read the log of channel_id={}; resigning term={}", to_integer(get_id()), led_term_);
+    replica_.resign();
+    follow_role();
+  } else if (status == LogReplay::Status::complete) {
+    spdlog::debug("leading channel_id={} in term={}", to_integer(get_id()), led_term_);
+    leader_ = std::make_unique<ChannelLeader>(lease_context_, replica_, clock_, std::move(rebuild_->get_state()),
+                                              handlers_.request_flush);
+    rebuild_ = nullptr;
+    handlers_.on_leadership();
+  }
+}
+
+void HostedChannel::tick() {
+  replica_.tick();
+  follow_role();
+  if (leader_ == nullptr) return;
+  leader_->get_leases().tick();
+  leader_->get_input().tick();
+  if (is_stopping_) leader_->get_input().end_stream();
+  report_to_coordinator();
+}
+
+HostedChannel::FlushResult HostedChannel::flush() {
+  FlushResult result;
+  replica_.count_own_vote();
+  if (leader_ == nullptr && replica_.is_leader()) continue_rebuild();
+  if (leader_ != nullptr) result.is_throttled = !leader_->process_input(!replica_context_.store.is_congested());
+  result.ticket = replica_.flush();
+  if (leader_ != nullptr) {
+    leader_->publish_committed();
+    if (!report_ || !report_->is_started) report_to_coordinator();
+  }
+  return result;
+}
+
+void HostedChannel::report_to_coordinator() {
+  // A leader that has committed nothing may already be deposed.
+  if (replica_.get_log().get_entry_term(replica_.get_commit_index()) != led_term_) return;
+  const ChannelReport report{.channel = get_id(),
+                             .term = led_term_,
+                             .settled_placement_version = replica_.get_settled_placement_version(),
+                             .is_started = leader_->get_leases().is_started(),
+                             .exhausted_pool = leader_->get_leases().find_exhausted_pool(),
+                             .is_ended = leader_->is_finished()};
+  if (report == report_) return;
+  report_ = report;
+  directory_.report_channel(report);
+}
+
+}  // namespace tracksplit

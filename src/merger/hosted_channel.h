@@ -1,0 +1,71 @@
+#pragma once
+
+#include "merger/channel_leader.h"
+
+namespace tracksplit {
+
+/// A channel on one merger: its replica and, while that leads, the leader's work.
+class HostedChannel {
+ public:
+  struct Handlers {
+    std::function<void()> request_flush;
+    /// This node has started to serve the channel as its leader.
+    std::function<void()> on_leadership;
+  };
+
+  HostedChannel(ReplicaContext& replica_context, LeaseContext& lease_context, Directory& directory,
+                StoredReplica stored, Handlers handlers);
+  ~HostedChannel();
+
+  ChannelId get_id() const { return replica_.get_log().get_channel(); }
+  const Replica& get_replica() const { return replica_; }
+  /// Null unless this node serves the channel.
+  ChannelLeader* get_leader() { return leader_.get(); }
+  const ChannelLeader* get_leader() const { return leader_.get(); }
+
+  void update_entry(const ChannelEntry& entry);
+  /// `entry` does not list this node. Returns false if it may predate the placement that did.
+  bool is_removed_by(const ChannelEntry& entry) const {
+    return entry.placement_version > replica_.get_log().get_state().created_placement_version &&
+           entry.placement_version >= replica_.get_log().get_membership().placement_version;
+  }
+  template <class Message>
+  void handle_replication(NodeId peer, Message&& message) {
+    if constexpr (std::is_same_v<Message, Append>) observe_arrivals(message);
+    replica_.handle(peer, std::forward<Message>(message));
+    follow_role();
+  }
+  void handle_peer_up(NodeId peer) { replica_.handle_link_up(peer); }
+  void handle_peer_down(NodeId peer);
+  void tick();
+
+  struct FlushResult {
+    /// Flush again when the store has synced it.
+    WriteTicket ticket = 0;
+    /// Flush again soon: a replay is waiting for its link.
+    bool is_throttled = false;
+  };
+  FlushResult flush();
+
+ private:
+  void observe_arrivals(const Append& message);
+  /// Stops the leader's work as soon as the replica no longer leads its term, before it can append again.
+  void follow_role();
+  void continue_rebuild();
+  void report_to_coordinator();
+
+  ReplicaContext& replica_context_;
+  LeaseContext& lease_context_;
+  Directory& directory_;
+  Handlers handlers_;
+  Replica replica_;
+  PlayoutClock clock_;
+  bool is_stopping_ = false;
+
+  Term led_term_ = 0;
+  std::unique_ptr<LogReplay> rebuild_;
+  std::unique_ptr<ChannelLeader> leader_;
+  std::optional<ChannelReport> report_;
+};
+
+}  // namespace tracksplit

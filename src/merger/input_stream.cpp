@@ -1,0 +1,191 @@
+#include "merger/input_stream.h"
+
+#include <fmt/format.h>
+
+#include "merger/unit_rules.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration publisher_timeout = 60s;
+/// A source counts as silent after the other has run alone for this long; for longer if it has not started.
+constexpr Duration silence_timeout = 1s;
+constexpr Duration start_timeout = 3s;
+/// A pause of both sources adds at most this much to the silence of one.
+constexpr Duration max_silence_step = 100ms;
+/// How far a gap stays behind the running source, so that the silent one can resume with a little lag.
+constexpr Duration gap_margin = 200ms;
+/// A source that keeps arriving may lag this far, which bounds the buffered units of the other.
+constexpr Duration max_source_lag = 10s;
+
+Source get_other_source(Source source) { return source == Source::video ? Source::audio : Source::video; }
+
+}  // namespace
+
+InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& state, std::function<void(Record)> append)
+    : runtime_(runtime),
+      channel_(channel),
+      state_(state),
+      input_(state.get_input()),
+      append_(std::move(append)),
+      last_unit_time_(runtime.now()),
+      last_publisher_time_(runtime.get_observed_time()) {
+  for (const Source source : all_sources) activity_[source].pacer = BacklogPacer(state.get_config(), source);
+}
+
+InputStream::~InputStream() { disconnect(ErrorCode::unavailable, "the channel leader has changed"); }
+
+void InputStream::disconnect(ErrorCode code, std::string message) {
+  if (!publisher_) return;
+  publisher_->link->send(CloseStream{publisher_->stream, {code, std::move(message)}});
+  publisher_.reset();
+}
+
+void InputStream::handle(Link& link, const OpenInput& message) {
+  const PublisherSession& session = message.session;
+  const auto refuse = [&](ErrorCode code, const char* text) { link.send(CloseStream{message.stream, {code, text}}); };
+  if (session.id == input_.session_id) {
+    if (session.attempt < highest_attempt_) return refuse(ErrorCode::replaced, "the session has a newer connection");
+  } else if (input_.is_ended) {
+    return refuse(ErrorCode::channel_ended, "the stream has ended");
+  } else if (session.resumed_incarnation == channel_ || input_.has_replaced_session(session.id)) {
+    return refuse(ErrorCode::replaced, "another publisher has taken the channel over");
+  } else {
+    append_(SessionRecord{session.id, session.first_sequence});
+    for (const Source source : all_sources) activity_[source].silence = 0us;
+  }
+
+  disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
+  highest_attempt_ = session.attempt;
+  publisher_.emplace(Publisher{
+      .link = &link,
+      .stream = message.stream,
+      .requested_offset = std::clamp(session.timestamp_offset, -max_timestamp_magnitude, max_timestamp_magnitude),
+      .next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence}});
+  queue_progress();
+}
+
+void InputStream::handle(Link& link, InputUnit message) {
+  if (!is_current(link, message.stream) || publisher_->is_ending || input_.is_ended) return;
+  const Unit& unit = message.unit;
+  if (unit.source > Source::audio || !state_.get_config().request.rates[unit.source].is_present()) {
+    return disconnect(ErrorCode::invalid_request, fmt::format("the channel has no source {}", to_integer(unit.source)));
+  }
+  uint64_t& next_sequence = publisher_->next_sequence[unit.source];
+  if (unit.sequence < next_sequence) return;
+  if (unit.sequence > next_sequence) {
+    return disconnect(ErrorCode::sequence_gap, fmt::format("sequence={} skips expected sequence={}", unit.sequence, next_sequence));
+  }
+  if (publisher_->waiting_units.size() > input_window_unit_count) {
+    return disconnect(ErrorCode::unavailable, "the ingest exceeded its input window");
+  }
+  ++next_sequence;
+  publisher_->waiting_units.push_back(std::move(message.unit));
+}
+
+void InputStream::handle(Link& link, const EndInput& message) {
+  if (is_current(link, message.stream)) publisher_->is_ending = true;
+}
+
+void InputStream::close(const Link& link, const StreamKey& stream) {
+  if (is_current(link, stream)) publisher_.reset();
+}
+
+void InputStream::close_all(const Link& link) {
+  if (publisher_ && publisher_->link == &link) publisher_.reset();
+}
+
+void InputStream::admit_units() {
+  if (!publisher_ || input_.is_ended) return;
+  const LogIndex next_index = state_.get_next_index();
+  auto& units = publisher_->waiting_units;
+  for (; !units.empty() && activity_[units.front().source].pacer.try_admit(runtime_.now()); units.pop_front()) {
+    if (!admit_unit(std::move(units.front()))) return;
+  }
+  if (units.empty() && publisher_->is_ending) append_(EndRecord{});
+  if (state_.get_next_index() != next_index) queue_progress();
+}
+
+bool InputStream::admit_unit(Unit unit) {
+  if (!input_.has_session_offset) {
+    append_(TimestampOffsetRecord{choose_timestamp_offset(input_, unit, publisher_->requested_offset)});
+  }
+  unit.timestamp += input_.timestamp_offset;
+  const Source source = unit.source;
+  const SourceTime timestamp = unit.timestamp;
+  if (const SourceState& state = input_.sources[source]; state.has_session_unit && timestamp <= state.last_timestamp) {
+    const auto to_published = [&](SourceTime time) { return (time - input_.timestamp_offset).time_since_epoch().count(); };
+    disconnect(ErrorCode::timestamp_regression,
+               fmt::format("timestamp_us={} of sequence={} is not after the previous timestamp_us={}",
+                           to_published(timestamp), unit.sequence, to_published(*state.last_timestamp)));
+    return false;
+  }
+
+  // A second unit that continues from a rejected jump shows that the source's timeline really has moved.
+  SourceActivity& activity = activity_[source];
+  const auto jump = std::exchange(activity.jump_timestamp, std::nullopt);
+  const bool confirms_jump = jump && timestamp > *jump && timestamp - *jump <= max_timestamp_step;
+  const Instant now = runtime_.now();
+  const Duration tolerated_step = confirms_jump ? Duration::max() : max_timestamp_step + (now - last_unit_time_);
+  const Duration elapsed = now - std::exchange(activity.last_arrival_time, now);
+  activity.silence = 0us;
+
+  if (const auto reason = find_reject_reason(input_, unit, tolerated_step)) {
+    if (reason == RejectReason::timestamp_jump) activity.jump_timestamp = timestamp;
+    append_(RejectionRecord{source, *reason});
+    return true;
+  }
+  last_unit_time_ = now;
+  append_(UnitRecord{state_.get_buffers().get_units()[source].get_end(), std::move(unit)});
+  log_gap_of_other_source(source, timestamp, elapsed);
+  return true;
+}
+
+void InputStream::log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed) {
+  const Source other = get_other_source(source);
+  const SourceState& other_state = input_.sources[other];
+  Duration& silence = activity_[other].silence;
+  silence += std::min(elapsed, std::max(max_silence_step, state_.get_config().request.rates[source].unit_interval));
+  const bool is_silent = silence > (other_state.has_session_unit ? silence_timeout : start_timeout);
+  if (!is_silent && !other_state.last_timestamp) return;
+  const SourceTime until = timestamp - (is_silent ? gap_margin : max_source_lag);
+  if (until > other_state.get_end_time()) append_(GapRecord{other, until});
+}
+
+void InputStream::queue_progress() {
+  PublishProgress progress{.next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence},
+                           .timestamp_offset = input_.timestamp_offset,
+                           .is_ended = input_.is_ended};
+  for (const RejectedRange& range : input_.rejected) {
+    if (range.end_sequence > publisher_->reported_sequence[range.source]) progress.rejected.push_back(range);
+  }
+  publisher_->reported_sequence = progress.next_sequence;
+  publisher_->uncommitted.push_back({state_.get_next_index() - 1, std::move(progress)});
+}
+
+void InputStream::acknowledge(LogIndex commit_index) {
+  if (!publisher_) return;
+  auto& uncommitted = publisher_->uncommitted;
+  while (!uncommitted.empty() && uncommitted.front().first <= commit_index) {
+    PublishProgress progress = std::move(uncommitted.front().second);
+    uncommitted.pop_front();
+    const bool is_superseded = !uncommitted.empty() && uncommitted.front().first <= commit_index;
+    if (!is_superseded || !progress.rejected.empty()) {
+      publisher_->link->send(InputProgress{publisher_->stream, std::move(progress)});
+    }
+  }
+}
+
+void InputStream::tick() {
+  const Instant now = runtime_.get_observed_time();
+  if (publisher_) last_publisher_time_ = now;
+  if (now - last_publisher_time_ > publisher_timeout) end_stream();
+}
+
+void InputStream::end_stream() {
+  if (input_.is_ended) return;
+  append_(EndRecord{});
+  if (publisher_) queue_progress();
+}
+
+}  // namespace tracksplit

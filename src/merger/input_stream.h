@@ -1,0 +1,76 @@
+#pragma once
+
+#include "merge/merge_state.h"
+#include "merger/backlog_pacer.h"
+#include "net/link_pool.h"
+#include "protocol/stream_messages.h"
+
+namespace tracksplit {
+
+/// The publisher's stream at a channel's leader: fences publishers, drops duplicates, logs units and gaps, and
+/// acknowledges what is committed.
+class InputStream {
+ public:
+  /// `append` logs a record and applies it to `state` before it returns.
+  InputStream(Runtime& runtime, ChannelId channel, const MergeState& state, std::function<void(Record)> append);
+  /// Tells the ingest to find the next leader.
+  ~InputStream();
+
+  void handle(Link& link, const OpenInput& message);
+  void handle(Link& link, InputUnit message);
+  void handle(Link& link, const EndInput& message);
+  void close(const Link& link, const StreamKey& stream);
+  void close_all(const Link& link);
+  void disconnect(ErrorCode code, std::string message);
+
+  /// Logs the waiting units that the pacers allow.
+  void admit_units();
+  void acknowledge(LogIndex commit_index);
+  /// Ends the stream if its publisher has been away for too long.
+  void tick();
+  /// Ends the stream now. Units that are still waiting are not acknowledged.
+  void end_stream();
+  bool has_publisher() const { return publisher_.has_value(); }
+
+ private:
+  struct Publisher {
+    Link* link = nullptr;
+    StreamKey stream;
+    Duration requested_offset{};
+    PerSource<uint64_t> next_sequence;
+    SlidingWindow<Unit> waiting_units;
+    bool is_ending = false;
+    /// Progress to report once its log index is committed, and how far that reaches.
+    SlidingWindow<std::pair<LogIndex, PublishProgress>> uncommitted;
+    PerSource<uint64_t> reported_sequence;
+  };
+  struct SourceActivity {
+    BacklogPacer pacer;
+    /// How long the other source has been running without this one.
+    Duration silence{};
+    Instant last_arrival_time;
+    /// The timestamp of the previous unit, if that was rejected as a jump.
+    std::optional<SourceTime> jump_timestamp;
+  };
+
+  bool is_current(const Link& link, const StreamKey& stream) const {
+    return publisher_ && publisher_->link == &link && publisher_->stream == stream;
+  }
+  /// Returns false if the unit ends the connection.
+  bool admit_unit(Unit unit);
+  void log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed);
+  void queue_progress();
+
+  Runtime& runtime_;
+  ChannelId channel_;
+  const MergeState& state_;
+  const InputState& input_;
+  std::function<void(Record)> append_;
+  std::optional<Publisher> publisher_;
+  uint32_t highest_attempt_ = 0;
+  PerSource<SourceActivity> activity_;
+  Instant last_unit_time_;
+  Instant last_publisher_time_;
+};
+
+}  // namespace tracksplit

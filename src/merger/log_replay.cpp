@@ -1,0 +1,48 @@
+#include "merger/log_replay.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t chunk_size = 512 * 1024;
+
+}  // namespace
+
+std::unique_ptr<LogReplay> LogReplay::create(const ReplicaLog& log, BundleIndex first_bundle, LogIndex max_index,
+                                             std::function<void()> on_readable) {
+  const std::optional<LogIndex> index = log.find_checkpoint(first_bundle, max_index);
+  if (!index) return nullptr;
+  const ChannelConfig& config = log.get_config();
+  return std::make_unique<LogReplay>(
+      log, *index == 0 ? MergeState(config) : MergeState(config, *index, log.get_checkpoint(*index)),
+      std::move(on_readable));
+}
+
+LogReplay::Status LogReplay::advance(LogIndex last_index, std::vector<Release>& releases) {
+  const LogIndex first_index = state_.get_next_index();
+  if (first_index > last_index) return Status::complete;
+  if (is_reading_) return Status::in_progress;
+  if (has_failed_ || (chunk_.empty() && first_index <= log_.get_base_index())) return Status::failed;
+
+  if (chunk_.empty() && !log_.is_cached(first_index)) {
+    is_reading_ = true;
+    log_.read(first_index, chunk_size, [this, lifetime = std::weak_ptr(lifetime_)](const LogSuffixView& suffix) {
+      if (lifetime.expired()) return;
+      is_reading_ = false;
+      has_failed_ = suffix.entries.empty();
+      chunk_.assign(suffix.entries.begin(), suffix.entries.end());
+      on_readable_();
+    });
+    return Status::in_progress;
+  }
+
+  const std::span<const LogEntry> entries =
+      chunk_.empty() ? log_.get_cached_suffix(first_index, chunk_size).entries : std::span(std::as_const(chunk_));
+  for (const LogEntry& entry : entries) {
+    if (state_.get_next_index() > last_index) break;
+    state_.apply(entry.record, releases);
+  }
+  chunk_.clear();
+  return state_.get_next_index() > last_index ? Status::complete : Status::in_progress;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,389 @@
+#include "merger/merger.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "merger/channel_status.h"
+#include "replication/quorum.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration tick_interval = 20ms;
+constexpr Duration throttle_retry_delay = 1ms;
+/// A draining merger leaves after this long even if its replicas have found no other node.
+constexpr Duration drain_timeout = 20s;
+
+}  // namespace
+
+/// Routes messages to channels and batches their work: a channel that had any input is flushed once per loop
+/// iteration, so its entries share one append, one write and one acknowledgement.
+class Merger::Impl {
+ public:
+  Impl(Runtime& runtime, Directory& directory, LogStore& store, const MergerOptions& options)
+      : runtime_(runtime),
+        directory_(directory),
+        store_(store),
+        name_(options.node.name),
+        links_(runtime, {directory.get_self_id(), Role::merger},
+               {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
+                .on_up = [this](Link& link) { handle_link_up(link); },
+                .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
+                .on_status = [this](const StatusRequest& request) { return get_status(request); }},
+               options.links),
+        peers_(runtime, links_, directory),
+        video_pool_(runtime, links_, directory, Role::video_processor),
+        audio_pool_(runtime, links_, directory, Role::audio_processor),
+        replica_context_{runtime, store, peers_, directory.get_self_id()},
+        lease_context_{runtime, {&video_pool_, &audio_pool_}},
+        flush_timer_(runtime.create_timer([this] { flush_channels(); })),
+        throttle_timer_(runtime.create_timer([this] { retry_throttled_channels(); })),
+        tick_timer_(runtime, tick_interval, [this] { tick(); }) {
+    for (StoredReplica& stored : store.take_stored_replicas()) add_channel(std::move(stored));
+    store.set_sync_handler([this] { handle_sync(); });
+    const std::string address = links_.listen(options.node.listen_address);
+    directory.start({.id = directory.get_self_id(),
+                     .role = Role::merger,
+                     .name = name_,
+                     .zone = options.node.zone,
+                     .peer_address = options.node.get_advertised_address(address),
+                     .max_item_count = options.max_replica_count,
+                     .max_kbps = options.max_kbps,
+                     .max_disk_bytes = options.max_disk_bytes},
+                    {.on_node_change = [this](NodeId node) { handle_node_change(node); },
+                     .on_channel_change = [this](ChannelId channel) { follow_directory(channel); },
+                     .get_load = [this] { return get_load(); }});
+  }
+  ~Impl() { store_.set_sync_handler([] {}); }
+
+  void drain(std::function<void()> on_drained) {
+    replica_context_.is_draining = true;
+    drain_deadline_ = runtime_.now() + drain_timeout;
+    on_drained_ = std::move(on_drained);
+    directory_.announce_drain();
+  }
+
+ private:
+  struct Slot {
+    std::unique_ptr<HostedChannel> channel;
+    bool is_flush_pending = false;
+    WriteTicket awaited_ticket = 0;
+  };
+
+  Slot* find_slot(ChannelId id) {
+    const auto found = slot_index_.find(id);
+    return found == slot_index_.end() ? nullptr : found->second;
+  }
+
+  /// Returns the channel, or null, and schedules its flush.
+  HostedChannel* touch_channel(ChannelId id) {
+    Slot* slot = find_slot(id);
+    if (slot == nullptr) return nullptr;
+    schedule_flush(*slot);
+    return slot->channel.get();
+  }
+
+  ChannelLeader* touch_leader(ChannelId id) {
+    HostedChannel* channel = touch_channel(id);
+    return channel == nullptr ? nullptr : channel->get_leader();
+  }
+
+  void schedule_flush(Slot& slot) {
+    if (std::exchange(slot.is_flush_pending, true)) return;
+    if (flush_queue_.empty()) flush_timer_->start_at(runtime_.now());
+    flush_queue_.push_back(&slot);
+  }
+
+  void flush_channels() {
+    // A flush may schedule another, so the queue can grow during the loop.
+    for (size_t index = 0; index < flush_queue_.size(); ++index) {
+      Slot& slot = *flush_queue_[index];
+      slot.is_flush_pending = false;
+      const auto [ticket, is_throttled] = slot.channel->flush();
+      if (ticket > slot.awaited_ticket) {
+        slot.awaited_ticket = ticket;
+        sync_waiters_.push_back({ticket, slot.channel->get_id()});
+      }
+      if (is_throttled) throttled_channels_.push_back(slot.channel->get_id());
+    }
+    flush_queue_.clear();
+    if (!throttled_channels_.empty() && !throttle_timer_->is_running()) {
+      throttle_timer_->start_at(runtime_.now() + throttle_retry_delay);
+    }
+  }
+
+  void retry_throttled_channels() {
+    for (const ChannelId id : std::exchange(throttled_channels_, {})) touch_channel(id);
+  }
+
+  void handle_sync() {
+    const WriteTicket synced_ticket = store_.get_synced_ticket();
+    std::erase_if(sync_waiters_, [&](const auto& waiter) {
+      if (waiter.first > synced_ticket) return false;
+      touch_channel(waiter.second);
+      return true;
+    });
+  }
+
+  void tick() {
+    video_pool_.tick();
+    audio_pool_.tick();
+    peers_.hang_up_unused_links();
+    for (auto& [id, slot] : slots_) {
+      slot.channel->tick();
+      schedule_flush(slot);
+    }
+    if (on_drained_ && (runtime_.now() >= drain_deadline_ || is_drained())) std::exchange(on_drained_, nullptr)();
+  }
+
+  /// Without a spare merger the replicas cannot move, and giving up the leaderships is all that can be done.
+  bool is_drained() const {
+    const auto is_spare = [&](const auto& item) {
+      return item.second.role == Role::merger && item.second.state == NodeState::up && item.first != replica_context_.self;
+    };
+    const bool has_spare = directory_.is_coordinator_reachable() && std::ranges::count_if(directory_.get_nodes(), is_spare) >= 3;
+    return std::ranges::none_of(slots_, [&](const auto& item) {
+      return item.second.channel->get_replica().is_leader() || has_spare;
+    });
+  }
+
+  HostedChannel& add_channel(StoredReplica stored) {
+    const ChannelId id = stored.channel;
+    Slot& slot = slots_[id];
+    slot.channel = std::make_unique<HostedChannel>(
+        replica_context_, lease_context_, directory_, std::move(stored),
+        HostedChannel::Handlers{.request_flush = [this, &slot] { schedule_flush(slot); },
+                                .on_leadership = [this, id] { announce_leadership(id); }});
+    slot_index_[id] = &slot;
+    return *slot.channel;
+  }
+
+  void remove_channel(ChannelId id) {
+    std::erase(flush_queue_, find_slot(id));
+    slot_index_.erase(id);
+    slots_.erase(id);
+    store_.remove_replica(id);
+  }
+
+  /// Creates, updates or deletes the replica of `id` to match the directory.
+  void follow_directory(ChannelId id) {
+    const NodeId self = replica_context_.self;
+    const ChannelEntry* entry = directory_.find_channel(id);
+    HostedChannel* channel = touch_channel(id);
+    if (entry == nullptr) {
+      if (channel != nullptr && directory_.is_channel_removed(id)) remove_channel(id);
+      return;
+    }
+    const bool is_listed = contains_node(entry->replicas, self) || contains_node(entry->retiring, self);
+    if (channel == nullptr) {
+      if (!is_listed || !entry->config) return;
+      ReplicaState state{.created_placement_version = entry->placement_version};
+      // A replica that joins later, or that a rolled-back disk has forgotten, learns the members from its peers.
+      if (entry->state == ChannelState::starting) {
+        state.base.membership = {.voters = entry->replicas, .placement_version = entry->placement_version};
+      }
+      channel = &add_channel(ReplicaLog::create(store_, id, *entry->config, state));
+      channel->update_entry(*entry);
+      channel->tick();
+    } else if (is_listed) {
+      channel->update_entry(*entry);
+    } else if (channel->is_removed_by(*entry)) {
+      remove_channel(id);
+    }
+  }
+
+  void handle_node_change(NodeId node) {
+    video_pool_.handle_directory_change();
+    audio_pool_.handle_directory_change();
+    peers_.update_address(node);
+    // Stored replicas of channels that were removed while this node was down get no event of their own.
+    if (node != replica_context_.self) return;
+    std::vector<ChannelId> ids;
+    for (const auto& [id, slot] : slots_) ids.push_back(id);
+    for (const ChannelId id : ids) follow_directory(id);
+  }
+
+  ProcessorPool* find_pool(const Link& link) {
+    if (link.get_peer_role() == Role::video_processor) return &video_pool_;
+    return link.get_peer_role() == Role::audio_processor ? &audio_pool_ : nullptr;
+  }
+
+  void handle_link_up(Link& link) {
+    if (ProcessorPool* pool = find_pool(link)) pool->handle_link_up(link.get_peer());
+    if (link.get_peer_role() != Role::merger || !link.is_dialed()) return;
+    for (auto& [id, slot] : slots_) slot.channel->handle_peer_up(link.get_peer());
+  }
+
+  void handle_link_down(Link& link, LinkLoss loss) {
+    ProcessorPool* pool = find_pool(link);
+    if (pool != nullptr) pool->handle_link_down(link.get_peer(), loss);
+    if (loss == LinkLoss::closed) {
+      std::erase_if(leader_watches_, [&](const auto& watch) { return watch.second == link.get_id(); });
+    }
+    for (auto& [id, slot] : slots_) {
+      schedule_flush(slot);
+      ChannelLeader* leader = slot.channel->get_leader();
+      if (link.get_peer_role() == Role::merger) {
+        slot.channel->handle_peer_down(link.get_peer());
+      } else if (leader != nullptr && pool != nullptr) {
+        leader->get_leases().handle_link_down(link.get_peer(), loss);
+      } else if (leader != nullptr && loss == LinkLoss::closed) {
+        leader->get_input().close_all(link);
+        leader->get_outputs().close_all(link);
+      }
+    }
+  }
+
+  void handle_frame(Link& link, const Frame& frame) {
+    bool is_known = false;
+    if (link.get_peer_role() == Role::merger) {
+      is_known = dispatch_frame<Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery,
+                                RecoveryAnswer, RecoveryFetch, RecoveryEntries>(
+          frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); });
+    } else if (ProcessorPool* pool = find_pool(link)) {
+      is_known = dispatch_frame<WorkResult, LeaseAccepted, LeaseRefused, LeaseWarm>(
+                     frame, [&](auto message) { handle_lease(link.get_peer(), std::move(message)); }) ||
+                 dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
+    } else {
+      is_known = dispatch_frame<InputUnit, OpenInput, EndInput, Subscribe, CloseStream, WatchLeader, UnwatchLeader>(
+          frame, [&](auto message) { handle_stream(link, std::move(message)); });
+    }
+    if (!is_known && !directory_.serve_cached_view(link, frame)) {
+      throw ProtocolError(fmt::format("a merger does not accept message type={} on this link", frame.type));
+    }
+  }
+
+  template <class Message>
+  void handle_replication(NodeId peer, Message message) {
+    if (HostedChannel* channel = touch_channel(message.channel)) {
+      channel->handle_replication(peer, std::move(message));
+    } else if constexpr (std::is_same_v<Message, Append>) {
+      peers_.send(peer, AppendReply{.channel = message.channel, .round = message.round});
+    }
+  }
+
+  template <class Message>
+  void handle_lease(NodeId processor, Message message) {
+    if (ChannelLeader* leader = touch_leader(message.lease.channel)) {
+      leader->get_leases().handle(processor, std::move(message));
+    } else if constexpr (std::is_same_v<Message, WorkResult>) {
+      ++lease_context_.counters.fenced_result_count;
+    }
+  }
+
+  template <class Message>
+  void handle_stream(Link& link, Message message) {
+    ChannelLeader* leader = touch_leader(message.stream.channel);
+    if (leader == nullptr) {
+      if constexpr (std::is_same_v<Message, OpenInput> || std::is_same_v<Message, Subscribe>) {
+        link.send(CloseStream{message.stream, {ErrorCode::unavailable, "this merger does not lead the channel"}});
+      }
+    } else if constexpr (std::is_same_v<Message, Subscribe>) {
+      leader->get_outputs().open(link, message, leader->get_state().get_outputs().last_join_bundle);
+    } else if constexpr (std::is_same_v<Message, CloseStream>) {
+      leader->get_input().close(link, message.stream);
+      leader->get_outputs().close(link, message.stream);
+    } else {
+      leader->get_input().handle(link, std::move(message));
+    }
+  }
+
+  void handle_stream(Link& link, WatchLeader message) {
+    leader_watches_.emplace(message.channel, link.get_id());
+    if (touch_leader(message.channel) != nullptr) send_leader_notice(link, message.channel);
+  }
+
+  void handle_stream(Link& link, UnwatchLeader message) { leader_watches_.erase({message.channel, link.get_id()}); }
+
+  void announce_leadership(ChannelId id) {
+    ++leadership_count_;
+    for (auto watch = leader_watches_.lower_bound({id, LinkId::none});
+         watch != leader_watches_.end() && watch->first == id; ++watch) {
+      send_leader_notice(*links_.find(watch->second), id);
+    }
+  }
+
+  void send_leader_notice(Link& link, ChannelId id) {
+    link.send(LeaderNotice{id, find_slot(id)->channel->get_replica().get_term(), replica_context_.self});
+  }
+
+  NodeLoad get_load() const {
+    const auto is_led = [](const auto& item) { return item.second.channel->get_leader() != nullptr; };
+    return {static_cast<uint32_t>(std::ranges::count_if(slots_, is_led)),
+            store_.is_congested() ? 1.0F : runtime_.get_utilization()};
+  }
+
+  std::string get_status(const StatusRequest& request) const {
+    const LeaseCounters& counters = lease_context_.counters;
+    nlohmann::json channels = nlohmann::json::array();
+    size_t recovering_count = 0;
+    Duration max_lag{};
+    for (const auto& [id, slot] : slots_) {
+      const HostedChannel& channel = *slot.channel;
+      if (channel.get_replica().is_recovering()) ++recovering_count;
+      if (channel.get_leader() != nullptr) max_lag = std::max(max_lag, compute_watermark_lag(*channel.get_leader()));
+      if (request.channel == "*" || request.channel == channel.get_replica().get_log().get_config().request.name) {
+        channels.push_back(describe_channel(channel, directory_, runtime_.get_observed_time()));
+      }
+    }
+    const nlohmann::json status{
+        {"name", name_},
+        {"role", "merger"},
+        {"node_id", to_integer(replica_context_.self)},
+        {"is_ready", directory_.find_node(replica_context_.self) != nullptr && !replica_context_.is_draining},
+        {"item_count", get_load().item_count},
+        {"counters",
+         {{"fenced_result_count", counters.fenced_result_count},
+          {"fallback_count", counters.fallback_count},
+          {"failover_count", counters.failover_count},
+          {"stall_count", counters.stall_count},
+          {"planned_move_count", counters.planned_move_count},
+          {"leadership_count", leadership_count_}}},
+        {"gauges",
+         {{"replica_count", slots_.size()},
+          {"recovering_replica_count", recovering_count},
+          {"max_watermark_lag_us", max_lag.count()},
+          {"is_store_congested", store_.is_congested() ? 1 : 0},
+          {"loop_utilization", runtime_.get_utilization()}}},
+        {"channels", std::move(channels)}};
+    return status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  }
+
+  Runtime& runtime_;
+  Directory& directory_;
+  LogStore& store_;
+  std::string name_;
+  LinkPool links_;
+  PeerTable peers_;
+  ProcessorPool video_pool_;
+  ProcessorPool audio_pool_;
+  ReplicaContext replica_context_;
+  LeaseContext lease_context_;
+
+  /// Ordered, so that iteration is deterministic; slot_index_ serves the lookups of the data path.
+  std::map<ChannelId, Slot> slots_;
+  absl::flat_hash_map<ChannelId, Slot*> slot_index_;
+  std::set<std::pair<ChannelId, LinkId>> leader_watches_;
+  std::vector<Slot*> flush_queue_;
+  std::vector<std::pair<WriteTicket, ChannelId>> sync_waiters_;
+  std::vector<ChannelId> throttled_channels_;
+  uint64_t leadership_count_ = 0;
+
+  std::function<void()> on_drained_;
+  Instant drain_deadline_;
+  std::unique_ptr<Timer> flush_timer_;
+  std::unique_ptr<Timer> throttle_timer_;
+  PeriodicTimer tick_timer_;
+};
+
+Merger::Merger(Runtime& runtime, Directory& directory, LogStore& store, const MergerOptions& options)
+    : impl_(std::make_unique<Impl>(runtime, directory, store, options)) {}
+
+Merger::~Merger() = default;
+
+void Merger::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+
+}  // namespace tracksplit

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "directory/directory.h"
+#include "directory/service.h"
+#include "net/link_pool.h"
+#include "storage/log_store.h"
+
+namespace tracksplit {
+
+struct MergerOptions {
+  NodeOptions node;
+  /// Limits for admission; zero is unlimited.
+  uint32_t max_replica_count = 0;
+  uint64_t max_kbps = 0;
+  uint64_t max_disk_bytes = 0;
+  LinkOptions links;
+};
+
+/// Holds replicas of channel logs, and for the channels that it leads, leases the tracks and merges the outputs.
+class Merger : public Service {
+ public:
+  Merger(Runtime& runtime, Directory& directory, LogStore& store, const MergerOptions& options);
+  ~Merger() override;
+
+  void drain(std::function<void()> on_drained) override;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit
