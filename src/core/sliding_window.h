@@ -12,7 +12,8 @@ namespace tracksplit {
 template <class Value>
 class SlidingWindow {
  public:
-  explicit SlidingWindow(uint64_t first = 0) : first_(first), end_(first) {}
+  SlidingWindow() = default;
+  explicit SlidingWindow(uint64_t first) : first_(first), end_(first) {}
 
   uint64_t get_first() const { return first_; }
   uint64_t get_end() const { return end_; }
@@ -50,8 +51,8 @@ class SlidingWindow {
 
   std::vector<Value> slots_;
   uint64_t mask_ = 0;
-  uint64_t first_;
-  uint64_t end_;
+  uint64_t first_ = 0;
+  uint64_t end_ = 0;
 };
 
 }  // namespace tracksplit

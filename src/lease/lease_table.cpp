@@ -34,7 +34,8 @@ LeaseTable::LeaseTable(LeaseContext& context, ChannelId channel, Term term, cons
   }
   for (size_t index = 0; index < tracks_.size(); ++index) {
     const TrackConfig& config = get_config(index);
-    const Duration upstream = config.input ? tracks_[*config.input].deadline_delay + downstream_margin : failover_budget;
+    const Duration upstream =
+        config.input ? tracks_[*config.input].deadline_delay + downstream_margin : failover_budget;
     tracks_[index].deadline_delay = upstream + config.stage.max_latency;
   }
 }
@@ -42,7 +43,8 @@ LeaseTable::LeaseTable(LeaseContext& context, ChannelId channel, Term term, cons
 bool LeaseTable::needs_processor(TrackIndex index) const {
   const Source source = get_config(index).source;
   return state_.get_config().request.rates[source].is_present() &&
-         !(state_.get_input().is_ended && buffers_.get_watermark(index) == buffers_.get_units()[source].get_end());
+         !(state_.get_input().is_ended &&
+           buffers_.get_watermark(index) == buffers_.get_units()[source].get_end());
 }
 
 bool LeaseTable::is_new_track(TrackIndex index) const {
@@ -77,10 +79,12 @@ std::vector<NodeId> LeaseTable::list_sibling_processors(TrackIndex index) const 
   return nodes;
 }
 
-std::unique_ptr<Assignment> LeaseTable::offer_lease(TrackIndex index, ProcessorHandle processor, bool is_failover) {
+std::unique_ptr<Assignment> LeaseTable::offer_lease(TrackIndex index, ProcessorHandle processor,
+                                                    bool is_failover) {
   ++last_epoch_.counter;
   const ChannelRequest& request = state_.get_config().request;
-  const OfferLease offer{{channel_, index, last_epoch_}, is_failover, request.name, request.format, get_config(index)};
+  const OfferLease offer{
+      {channel_, index, last_epoch_}, is_failover, request.name, request.format, get_config(index)};
   const Position decode_start = buffers_.find_decode_start(offer.track.source, buffers_.get_watermark(index));
   return std::make_unique<Assignment>(std::move(processor), offer, decode_start);
 }
@@ -92,7 +96,8 @@ void LeaseTable::grant_lease(TrackIndex index, std::unique_ptr<Assignment> assig
     if (recent_moves_.size() == max_recent_move_count) recent_moves_.pop_front();
     recent_moves_.push_back({index, previous_holder, assignment->get_node(), track.last_failure, get_time()});
   }
-  append_(GrantRecord{index, assignment->get_epoch(), assignment->get_node(), *assignment->get_first_position()});
+  append_(
+      GrantRecord{index, assignment->get_epoch(), assignment->get_node(), *assignment->get_first_position()});
   // The results that the old epoch still holds go with it, and so does any move that was being prepared.
   track.current = std::move(assignment);
   track.successor = nullptr;
@@ -104,12 +109,13 @@ bool LeaseTable::replace_lease(TrackIndex index, bool allows_suspect) {
   if (track.current) excluded.push_back(track.current->get_node());
   const std::vector<NodeId> siblings = list_sibling_processors(index);
   const bool is_inherited = !track.has_accepted_lease && track.passthrough_reason == FallbackReason::none;
-  const PlacementRequest request{.cost_microcores = get_config(index).cost_microcores,
-                                 .is_failover = !is_new_track(index),
-                                 .allows_suspect = allows_suspect,
-                                 .previous_holder = is_inherited ? state_.get_lease(index).processor : NodeId::none,
-                                 .excluded = excluded,
-                                 .avoided = siblings};
+  const PlacementRequest request{
+      .cost_microcores = get_config(index).cost_microcores,
+      .is_failover = !is_new_track(index),
+      .allows_suspect = allows_suspect,
+      .previous_holder = is_inherited ? state_.get_lease(index).processor : NodeId::none,
+      .excluded = excluded,
+      .avoided = siblings};
   ProcessorHandle processor = get_pool(index).choose_processor(request);
   if (processor == nullptr) return false;
 
@@ -154,15 +160,17 @@ void LeaseTable::decide_fallbacks(TrackIndex index) {
     track.last_fallback_reason = track.passthrough_reason;
     ++track.fallback_count;
     ++context_.counters.fallback_count;
-    append_(DecisionRecord{
-        .track = index, .fallback_reason = track.passthrough_reason, .position = buffers_.get_watermark(index)});
+    append_(DecisionRecord{.track = index,
+                           .fallback_reason = track.passthrough_reason,
+                           .position = buffers_.get_watermark(index)});
   }
 }
 
 Assignment* LeaseTable::find_assignment(NodeId processor, const LeaseKey& lease) {
   if (lease.track >= tracks_.size()) return nullptr;
   for (Assignment* assignment : {tracks_[lease.track].current.get(), tracks_[lease.track].successor.get()}) {
-    if (assignment != nullptr && assignment->get_epoch() == lease.epoch && assignment->get_node() == processor) {
+    if (assignment != nullptr && assignment->get_epoch() == lease.epoch &&
+        assignment->get_node() == processor) {
       return assignment;
     }
   }
@@ -199,12 +207,13 @@ void LeaseTable::decide_results(TrackIndex index) {
     track.passthrough_reason = FallbackReason::none;
     // A lease must work for a while before the next failure counts as a first one again.
     track.retry_delay -= std::min<Duration>(track.retry_delay, 10ms);
-    append_(DecisionRecord{.track = index,
-                           .flags = static_cast<uint8_t>(result->flags & (unit_flags::keyframe | unit_flags::untranslated)),
-                           .checksum = result->checksum,
-                           .position = result->position,
-                           .epoch = result->lease.epoch,
-                           .payload = std::move(result->payload)});
+    append_(DecisionRecord{
+        .track = index,
+        .flags = static_cast<uint8_t>(result->flags & (unit_flags::keyframe | unit_flags::untranslated)),
+        .checksum = result->checksum,
+        .position = result->position,
+        .epoch = result->lease.epoch,
+        .payload = std::move(result->payload)});
   }
 }
 
@@ -292,9 +301,11 @@ bool LeaseTable::scatter_track(TrackIndex index) {
     is_complete = track.successor->send_input(buffers_, input_end, get_time());
     if (is_complete) track.successor->send_probe();
   }
-  if (track.current->get_next_position() < units.get_first()) return handle_lease_end(index, "slow replay"), false;
+  if (track.current->get_next_position() < units.get_first())
+    return handle_lease_end(index, "slow replay"), false;
 
-  const std::optional<Position> cutover = track.successor ? track.successor->get_first_position() : std::nullopt;
+  const std::optional<Position> cutover =
+      track.successor ? track.successor->get_first_position() : std::nullopt;
   if (!track.current->send_input(buffers_, cutover.value_or(input_end), get_time())) return false;
   if (cutover || (state_.get_input().is_ended && input_end == units.get_end())) track.current->send_flush();
   return is_complete;

@@ -18,11 +18,13 @@ constexpr double imbalance_threshold = 0.2;
 constexpr uint32_t max_warming_count_per_processor = 8;
 
 double compute_utilization(const ProcessorView& processor, uint64_t added_microcores, uint32_t added_count) {
-  const uint64_t microcores = processor.load.reserved_microcores + processor.offered_microcores + added_microcores;
+  const uint64_t microcores =
+      processor.load.reserved_microcores + processor.offered_microcores + added_microcores;
   const uint32_t count = processor.load.track_count + processor.offered_count + added_count;
   const NodeEntry& entry = processor.entry;
-  return std::max(static_cast<double>(microcores) / static_cast<double>(std::max<uint64_t>(entry.capacity_microcores, 1)),
-                  entry.max_item_count == 0 ? 0.0 : static_cast<double>(count) / entry.max_item_count);
+  return std::max(
+      static_cast<double>(microcores) / static_cast<double>(std::max<uint64_t>(entry.capacity_microcores, 1)),
+      entry.max_item_count == 0 ? 0.0 : static_cast<double>(count) / entry.max_item_count);
 }
 
 /// Judges by the reported load alone; the processor itself has the last word.
@@ -38,7 +40,9 @@ bool is_usable(const ProcessorView& processor) {
   return processor.is_up() && processor.has_load && !processor.is_draining();
 }
 
-bool contains(std::span<const NodeId> nodes, NodeId node) { return std::ranges::find(nodes, node) != nodes.end(); }
+bool contains(std::span<const NodeId> nodes, NodeId node) {
+  return std::ranges::find(nodes, node) != nodes.end();
+}
 
 ProcessorHandle count_offer(ProcessorHandle processor, const PlacementRequest& request) {
   processor->offered_microcores += request.cost_microcores;
@@ -130,13 +134,15 @@ void ProcessorPool::update_window() {
     if (entry.state == NodeState::up) ++up_count;
     ProcessorHandle& processor = processors_[entry.id];
     if (processor == nullptr) {
-      processor = std::make_shared<ProcessorView>(ProcessorView{.entry = entry, .dial_time = runtime_.get_observed_time()});
+      processor = std::make_shared<ProcessorView>(
+          ProcessorView{.entry = entry, .dial_time = runtime_.get_observed_time()});
     }
     processor->link = &links_.dial(entry.id, entry.peer_address);
     processor->is_candidate = true;
   }
   covers_pool_ = offset == pool.size() && directory_.find_node(directory_.get_self_id()) != nullptr;
-  sharing_merger_count_ = std::max(1.0, static_cast<double>(merger_count * offset) / static_cast<double>(pool.size() + 1));
+  sharing_merger_count_ =
+      std::max(1.0, static_cast<double>(merger_count * offset) / static_cast<double>(pool.size() + 1));
 }
 
 void ProcessorPool::update_move_budget() {
@@ -148,7 +154,8 @@ void ProcessorPool::update_move_budget() {
   double highest = 0;
   size_t count = 0;
   for (const auto& [id, processor] : processors_) {
-    if (!is_usable(*processor) || now < processor->suspect_until || now - processor->up_time < min_uptime_for_moves) {
+    if (!is_usable(*processor) || now < processor->suspect_until ||
+        now - processor->up_time < min_uptime_for_moves) {
       continue;
     }
     const double utilization = compute_utilization(*processor, 0, 0);
@@ -162,7 +169,8 @@ void ProcessorPool::update_move_budget() {
   }
   if (most_loaded_ == nullptr) return;
   const double mean = sum / static_cast<double>(count);
-  if (highest <= mean || (lowest >= mean * (1 - imbalance_threshold) && highest <= mean * (1 + imbalance_threshold))) {
+  if (highest <= mean ||
+      (lowest >= mean * (1 - imbalance_threshold) && highest <= mean * (1 + imbalance_threshold))) {
     return;
   }
   // Every merger sees the same imbalance, so each corrects a fraction of its share and rounds at random.
@@ -193,7 +201,8 @@ ProcessorHandle ProcessorPool::find_best(const PlacementRequest& request, uint32
 }
 
 ProcessorHandle ProcessorPool::choose_processor(const PlacementRequest& request) {
-  if (ProcessorHandle best = find_best(request, std::numeric_limits<uint32_t>::max())) return count_offer(best, request);
+  if (ProcessorHandle best = find_best(request, std::numeric_limits<uint32_t>::max()))
+    return count_offer(best, request);
   needs_wider_window_ = true;
   return nullptr;
 }

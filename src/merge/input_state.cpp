@@ -14,7 +14,8 @@ constexpr Duration max_bridged_gap = 10s;
 }  // namespace
 
 void InputState::apply(const SessionRecord& record) {
-  if (replaced_session_ids.size() == max_replaced_session_count) replaced_session_ids.erase(replaced_session_ids.begin());
+  if (replaced_session_ids.size() == max_replaced_session_count)
+    replaced_session_ids.erase(replaced_session_ids.begin());
   if (session_id != 0) replaced_session_ids.push_back(session_id);
   session_id = record.session_id;
   has_session_offset = false;

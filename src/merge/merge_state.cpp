@@ -12,20 +12,24 @@ constexpr LogIndex max_checkpoint_entry_interval = 4096;
 ChannelSnapshot create_initial_snapshot(const ChannelConfig& config) {
   ChannelSnapshot snapshot{.leases = std::vector<TrackLease>(config.tracks.size())};
   for (const Source source : all_sources) {
-    if (!config.request.rates[source].is_present()) snapshot.input.sources[source].gap_until = SourceTime::max();
+    if (!config.request.rates[source].is_present())
+      snapshot.input.sources[source].gap_until = SourceTime::max();
   }
   return snapshot;
 }
 
 }  // namespace
 
-MergeState::MergeState(const ChannelConfig& config) : MergeState(config, 1, 0, create_initial_snapshot(config)) {}
+MergeState::MergeState(const ChannelConfig& config)
+    : MergeState(config, 1, 0, create_initial_snapshot(config)) {}
 
-MergeState::MergeState(const ChannelConfig& config, LogIndex checkpoint_index, const CheckpointRecord& checkpoint)
-    : MergeState(config, checkpoint.replay_from, checkpoint_index, decode<ChannelSnapshot>(checkpoint.snapshot)) {}
+MergeState::MergeState(const ChannelConfig& config, LogIndex checkpoint_index,
+                       const CheckpointRecord& checkpoint)
+    : MergeState(config, checkpoint.replay_from, checkpoint_index,
+                 decode<ChannelSnapshot>(checkpoint.snapshot)) {}
 
 MergeState::MergeState(const ChannelConfig& config, LogIndex first_index, LogIndex checkpoint_index,
-                           ChannelSnapshot snapshot)
+                       ChannelSnapshot snapshot)
     : config_(config),
       input_(std::move(snapshot.input)),
       buffers_(config, snapshot.first_positions),
@@ -79,8 +83,10 @@ void MergeState::apply_decision(const DecisionRecord& record) {
 
 void MergeState::drop_released_units() {
   for (const Source source : all_sources) {
-    const Position needed = std::min(outputs_.get_first_needed_position(source), buffers_.get_min_watermark(source));
-    const bool is_history_needed = needed < buffers_.get_units()[source].get_end() || !input_.is_history_obsolete(source);
+    const Position needed =
+        std::min(outputs_.get_first_needed_position(source), buffers_.get_min_watermark(source));
+    const bool is_history_needed =
+        needed < buffers_.get_units()[source].get_end() || !input_.is_history_obsolete(source);
     buffers_.drop_before(source, is_history_needed ? buffers_.find_decode_start(source, needed) : needed);
   }
 }

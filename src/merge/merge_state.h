@@ -44,7 +44,8 @@ class MergeState {
   CheckpointRecord create_checkpoint() const;
 
  private:
-  MergeState(const ChannelConfig& config, LogIndex first_index, LogIndex checkpoint_index, ChannelSnapshot snapshot);
+  MergeState(const ChannelConfig& config, LogIndex first_index, LogIndex checkpoint_index,
+             ChannelSnapshot snapshot);
 
   void apply_decision(const DecisionRecord& record);
   void drop_released_units();

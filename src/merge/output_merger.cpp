@@ -11,9 +11,11 @@ void remove_payload(Unit& unit) {
 }
 
 /// True if a privacy stage between the source and `track` passed the unit through.
-bool is_private(const ChannelConfig& config, const TrackBuffers& buffers, TrackIndex track, Position position) {
+bool is_private(const ChannelConfig& config, const TrackBuffers& buffers, TrackIndex track,
+                Position position) {
   const TrackConfig& track_config = config.tracks[track];
-  if (track_config.stage.privacy && buffers.get_decision(track, position).fallback_reason != FallbackReason::none) {
+  if (track_config.stage.privacy &&
+      buffers.get_decision(track, position).fallback_reason != FallbackReason::none) {
     return true;
   }
   return track_config.input && is_private(config, buffers, *track_config.input, position);
@@ -54,7 +56,8 @@ PerSource<Position> OutputMerger::get_bundle_start(BundleIndex bundle) const {
 void OutputMerger::plan_bundles(const TrackBuffers& buffers, const InputState& input) {
   if (final_bundle_ || progress_.is_finished) return;
   const PerSource<SourceTime> gap_until{input.sources.video.gap_until, input.sources.audio.gap_until};
-  while (const auto end = find_bundle_end(buffers.get_units(), get_bundle_start(bundle_ends_.get_end()), gap_until)) {
+  while (const auto end =
+             find_bundle_end(buffers.get_units(), get_bundle_start(bundle_ends_.get_end()), gap_until)) {
     bundle_ends_.push_back(*end);
   }
   if (input.is_ended) {
@@ -68,10 +71,12 @@ bool OutputMerger::is_releasable(const TrackBuffers& buffers, size_t output_inde
   if (!bundle_ends_.contains(bundle)) return false;
   const OutputConfig& output = config_.outputs[output_index];
   const PerSource<Position> end = bundle_ends_[bundle];
-  if (buffers.get_watermark(video_track) < end.video || buffers.get_watermark(output.audio_track) < end.audio) {
+  if (buffers.get_watermark(video_track) < end.video ||
+      buffers.get_watermark(output.audio_track) < end.audio) {
     return false;
   }
-  return bundle != final_bundle_ || !output.caption_track || buffers.get_watermark(*output.caption_track) >= end.audio;
+  return bundle != final_bundle_ || !output.caption_track ||
+         buffers.get_watermark(*output.caption_track) >= end.audio;
 }
 
 void OutputMerger::release_bundles(const TrackBuffers& buffers, std::vector<Release>& releases) {
@@ -103,7 +108,8 @@ void OutputMerger::release_bundles(const TrackBuffers& buffers, std::vector<Rele
 SourceTime OutputMerger::get_bundle_time(const TrackBuffers& buffers, BundleIndex bundle) const {
   const PerSource<Position> start = get_bundle_start(bundle);
   for (const Source source : all_sources) {
-    if (start[source] < bundle_ends_[bundle][source]) return buffers.get_units()[source][start[source]].unit.timestamp;
+    if (start[source] < bundle_ends_[bundle][source])
+      return buffers.get_units()[source][start[source]].unit.timestamp;
   }
   return progress_.slowest_time;
 }
@@ -124,7 +130,8 @@ VideoRelease OutputMerger::build_video(const TrackBuffers& buffers, BundleIndex 
     // A raw delta frame cannot reference processed frames, so the viewer first gets its raw references.
     if (!frame.unit.has_flag(unit_flags::keyframe) &&
         buffers.get_decision(video_track, position - 1).fallback_reason == FallbackReason::none) {
-      for (Position earlier = buffers.find_decode_start(Source::video, position); earlier < position; ++earlier) {
+      for (Position earlier = buffers.find_decode_start(Source::video, position); earlier < position;
+           ++earlier) {
         OutputUnit& reference = release.video.frames.emplace_back(frame);
         reference.unit = frames[earlier].unit;
         reference.unit.flags |= unit_flags::decode_only | unit_flags::fallback;

@@ -8,7 +8,8 @@ std::optional<PerSource<Position>> find_bundle_end(const UnitWindows& units, Per
                                                    PerSource<SourceTime> gap_until) {
   const bool has_frame = units.video.contains(start.video);
   if (units.audio.contains(start.audio)) {
-    const SourceTime earliest_frame_time = has_frame ? units.video[start.video].unit.timestamp : gap_until.video;
+    const SourceTime earliest_frame_time =
+        has_frame ? units.video[start.video].unit.timestamp : gap_until.video;
     if (units.audio[start.audio].unit.timestamp + max_skew < earliest_frame_time) {
       return PerSource<Position>{start.video, start.audio + 1};
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "core/identifiers.h"
 #include "core/sliding_window.h"
 #include "core/unit.h"

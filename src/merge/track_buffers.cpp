@@ -12,7 +12,8 @@ constexpr Position audio_warm_up_count = 4;
 
 TrackBuffers::TrackBuffers(const ChannelConfig& config, PerSource<Position> first_positions)
     : config_(config),
-      units_{SlidingWindow<LoggedUnit>(first_positions.video), SlidingWindow<LoggedUnit>(first_positions.audio)} {
+      units_{SlidingWindow<LoggedUnit>(first_positions.video),
+             SlidingWindow<LoggedUnit>(first_positions.audio)} {
   for (const TrackConfig& track : config.tracks) decisions_.emplace_back(first_positions[track.source]);
 }
 
@@ -68,8 +69,8 @@ Unit TrackBuffers::get_input(TrackIndex track, Position position) const {
 
 OutputUnit TrackBuffers::get_output(TrackIndex track, Position position) const {
   const TrackConfig& config = config_.tracks[track];
-  OutputUnit output =
-      config.input ? get_output(*config.input, position) : OutputUnit{.unit = units_[config.source][position].unit};
+  OutputUnit output = config.input ? get_output(*config.input, position)
+                                   : OutputUnit{.unit = units_[config.source][position].unit};
   const DecisionRecord& decision = decisions_[track][position];
   output.epochs.push_back(decision.epoch);
   if (decision.fallback_reason != FallbackReason::none) {

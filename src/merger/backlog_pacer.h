@@ -11,7 +11,8 @@ namespace tracksplit {
 class BacklogPacer {
  public:
   BacklogPacer() = default;
-  BacklogPacer(const ChannelConfig& config, Source source) : unit_interval_(config.request.rates[source].unit_interval) {
+  BacklogPacer(const ChannelConfig& config, Source source)
+      : unit_interval_(config.request.rates[source].unit_interval) {
     double cores = 0.001;
     for (const TrackConfig& track : config.tracks) {
       if (track.source == source) cores = std::max(cores, static_cast<double>(track.cost_microcores) / 1e6);

@@ -12,7 +12,8 @@ ChannelLeader::ChannelLeader(LeaseContext& context, Replica& replica, PlayoutClo
       outputs_(runtime_, replica.get_log(), clock, std::move(request_flush)),
       leases_(context, replica.get_log().get_channel(), replica.get_term(), state_,
               [this](Record record) { append(std::move(record)); }),
-      input_(runtime_, replica.get_log().get_channel(), state_, [this](Record record) { append(std::move(record)); }) {
+      input_(runtime_, replica.get_log().get_channel(), state_,
+             [this](Record record) { append(std::move(record)); }) {
   if (state_.get_outputs().is_finished) finish_index_ = inherited_index_;
   leases_.tick();
 }

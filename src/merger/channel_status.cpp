@@ -45,7 +45,8 @@ json describe_track(const ChannelLeader& leader, TrackIndex index, const Directo
           {"epoch", {epoch.term, epoch.counter}},
           {"watermark_us", watermark.time_since_epoch().count()},
           {"lag_us", (end - watermark).count()},
-          {"pending_count", state.get_buffers().get_units()[config.source].get_end() - state.get_buffers().get_watermark(index)},
+          {"pending_count", state.get_buffers().get_units()[config.source].get_end() -
+                                state.get_buffers().get_watermark(index)},
           {"is_in_fallback", track.passthrough_reason != FallbackReason::none},
           {"fallback_count", track.fallback_count},
           {"last_fallback_reason", get_reason_name(track.last_fallback_reason)},
@@ -66,15 +67,12 @@ Duration compute_watermark_lag(const ChannelLeader& leader) {
 json describe_channel(const HostedChannel& channel, const Directory& directory, Instant now) {
   const Replica& replica = channel.get_replica();
   const ReplicaLog& log = replica.get_log();
-  json status{{"name", log.get_config().request.name},
-              {"incarnation", to_integer(channel.get_id())},
-              {"state", get_role_name(replica)},
-              {"term", replica.get_term()},
-              {"base_index", log.get_base_index()},
-              {"commit_index", replica.get_commit_index()},
-              {"last_index", log.get_last_index()},
-              {"voters", json::array()}};
-  for (const NodeId voter : log.get_membership().voters) status["voters"].push_back(get_node_name(directory, voter));
+  json status{{"name", log.get_config().request.name}, {"incarnation", to_integer(channel.get_id())},
+              {"state", get_role_name(replica)},       {"term", replica.get_term()},
+              {"base_index", log.get_base_index()},    {"commit_index", replica.get_commit_index()},
+              {"last_index", log.get_last_index()},    {"voters", json::array()}};
+  for (const NodeId voter : log.get_membership().voters)
+    status["voters"].push_back(get_node_name(directory, voter));
 
   const ChannelLeader* leader = channel.get_leader();
   if (leader == nullptr) return status;

@@ -4,8 +4,8 @@
 
 namespace tracksplit {
 
-HostedChannel::HostedChannel(ReplicaContext& replica_context, LeaseContext& lease_context, Directory& directory,
-                             StoredReplica stored, Handlers handlers)
+HostedChannel::HostedChannel(ReplicaContext& replica_context, LeaseContext& lease_context,
+                             Directory& directory, StoredReplica stored, Handlers handlers)
     : replica_context_(replica_context),
       lease_context_(lease_context),
       directory_(directory),
@@ -44,7 +44,8 @@ void HostedChannel::continue_rebuild() {
   const ReplicaLog& log = replica_.get_log();
   if (led_term_ == 0) {
     led_term_ = replica_.get_term();
-    rebuild_ = LogReplay::create(log, std::numeric_limits<BundleIndex>::max(), log.get_last_index(), handlers_.request_flush);
+    rebuild_ = LogReplay::create(log, std::numeric_limits<BundleIndex>::max(), log.get_last_index(),
+                                 handlers_.request_flush);
   }
   auto status = LogReplay::Status::failed;
   if (rebuild_ != nullptr) {
@@ -61,8 +62,8 @@ void HostedChannel::continue_rebuild() {
     follow_role();
   } else if (status == LogReplay::Status::complete) {
     spdlog::debug("leading channel_id={} in term={}", to_integer(get_id()), led_term_);
-    leader_ = std::make_unique<ChannelLeader>(lease_context_, replica_, clock_, std::move(rebuild_->get_state()),
-                                              handlers_.request_flush);
+    leader_ = std::make_unique<ChannelLeader>(lease_context_, replica_, clock_,
+                                              std::move(rebuild_->get_state()), handlers_.request_flush);
     rebuild_ = nullptr;
     handlers_.on_leadership();
   }
@@ -82,7 +83,8 @@ HostedChannel::FlushResult HostedChannel::flush() {
   FlushResult result;
   replica_.count_own_vote();
   if (leader_ == nullptr && replica_.is_leader()) continue_rebuild();
-  if (leader_ != nullptr) result.is_throttled = !leader_->process_input(!replica_context_.store.is_congested());
+  if (leader_ != nullptr)
+    result.is_throttled = !leader_->process_input(!replica_context_.store.is_congested());
   result.ticket = replica_.flush();
   if (leader_ != nullptr) {
     leader_->publish_committed();

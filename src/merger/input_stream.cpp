@@ -22,7 +22,8 @@ Source get_other_source(Source source) { return source == Source::video ? Source
 
 }  // namespace
 
-InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& state, std::function<void(Record)> append)
+InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& state,
+                         std::function<void(Record)> append)
     : runtime_(runtime),
       channel_(channel),
       state_(state),
@@ -43,9 +44,12 @@ void InputStream::disconnect(ErrorCode code, std::string message) {
 
 void InputStream::handle(Link& link, const OpenInput& message) {
   const PublisherSession& session = message.session;
-  const auto refuse = [&](ErrorCode code, const char* text) { link.send(CloseStream{message.stream, {code, text}}); };
+  const auto refuse = [&](ErrorCode code, const char* text) {
+    link.send(CloseStream{message.stream, {code, text}});
+  };
   if (session.id == input_.session_id) {
-    if (session.attempt < highest_attempt_) return refuse(ErrorCode::replaced, "the session has a newer connection");
+    if (session.attempt < highest_attempt_)
+      return refuse(ErrorCode::replaced, "the session has a newer connection");
   } else if (input_.is_ended) {
     return refuse(ErrorCode::channel_ended, "the stream has ended");
   } else if (session.resumed_incarnation == channel_ || input_.has_replaced_session(session.id)) {
@@ -57,11 +61,12 @@ void InputStream::handle(Link& link, const OpenInput& message) {
 
   disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
   highest_attempt_ = session.attempt;
-  publisher_.emplace(Publisher{
-      .link = &link,
-      .stream = message.stream,
-      .requested_offset = std::clamp(session.timestamp_offset, -max_timestamp_magnitude, max_timestamp_magnitude),
-      .next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence}});
+  publisher_.emplace(
+      Publisher{.link = &link,
+                .stream = message.stream,
+                .requested_offset =
+                    std::clamp(session.timestamp_offset, -max_timestamp_magnitude, max_timestamp_magnitude),
+                .next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence}});
   queue_progress();
 }
 
@@ -69,12 +74,14 @@ void InputStream::handle(Link& link, InputUnit message) {
   if (!is_current(link, message.stream) || publisher_->is_ending || input_.is_ended) return;
   const Unit& unit = message.unit;
   if (unit.source > Source::audio || !state_.get_config().request.rates[unit.source].is_present()) {
-    return disconnect(ErrorCode::invalid_request, fmt::format("the channel has no source {}", to_integer(unit.source)));
+    return disconnect(ErrorCode::invalid_request,
+                      fmt::format("the channel has no source {}", to_integer(unit.source)));
   }
   uint64_t& next_sequence = publisher_->next_sequence[unit.source];
   if (unit.sequence < next_sequence) return;
   if (unit.sequence > next_sequence) {
-    return disconnect(ErrorCode::sequence_gap, fmt::format("sequence={} skips expected sequence={}", unit.sequence, next_sequence));
+    return disconnect(ErrorCode::sequence_gap,
+                      fmt::format("sequence={} skips expected sequence={}", unit.sequence, next_sequence));
   }
   if (publisher_->waiting_units.size() > input_window_unit_count) {
     return disconnect(ErrorCode::unavailable, "the ingest exceeded its input window");
@@ -99,7 +106,8 @@ void InputStream::admit_units() {
   if (!publisher_ || input_.is_ended) return;
   const LogIndex next_index = state_.get_next_index();
   auto& units = publisher_->waiting_units;
-  for (; !units.empty() && activity_[units.front().source].pacer.try_admit(runtime_.now()); units.pop_front()) {
+  for (; !units.empty() && activity_[units.front().source].pacer.try_admit(runtime_.now());
+       units.pop_front()) {
     if (!admit_unit(std::move(units.front()))) return;
   }
   if (units.empty() && publisher_->is_ending) append_(EndRecord{});
@@ -113,8 +121,11 @@ bool InputStream::admit_unit(Unit unit) {
   unit.timestamp += input_.timestamp_offset;
   const Source source = unit.source;
   const SourceTime timestamp = unit.timestamp;
-  if (const SourceState& state = input_.sources[source]; state.has_session_unit && timestamp <= state.last_timestamp) {
-    const auto to_published = [&](SourceTime time) { return (time - input_.timestamp_offset).time_since_epoch().count(); };
+  if (const SourceState& state = input_.sources[source];
+      state.has_session_unit && timestamp <= state.last_timestamp) {
+    const auto to_published = [&](SourceTime time) {
+      return (time - input_.timestamp_offset).time_since_epoch().count();
+    };
     disconnect(ErrorCode::timestamp_regression,
                fmt::format("timestamp_us={} of sequence={} is not after the previous timestamp_us={}",
                            to_published(timestamp), unit.sequence, to_published(*state.last_timestamp)));
@@ -126,7 +137,8 @@ bool InputStream::admit_unit(Unit unit) {
   const auto jump = std::exchange(activity.jump_timestamp, std::nullopt);
   const bool confirms_jump = jump && timestamp > *jump && timestamp - *jump <= max_timestamp_step;
   const Instant now = runtime_.now();
-  const Duration tolerated_step = confirms_jump ? Duration::max() : max_timestamp_step + (now - last_unit_time_);
+  const Duration tolerated_step =
+      confirms_jump ? Duration::max() : max_timestamp_step + (now - last_unit_time_);
   const Duration elapsed = now - std::exchange(activity.last_arrival_time, now);
   activity.silence = 0us;
 
@@ -145,7 +157,8 @@ void InputStream::log_gap_of_other_source(Source source, SourceTime timestamp, D
   const Source other = get_other_source(source);
   const SourceState& other_state = input_.sources[other];
   Duration& silence = activity_[other].silence;
-  silence += std::min(elapsed, std::max(max_silence_step, state_.get_config().request.rates[source].unit_interval));
+  silence +=
+      std::min(elapsed, std::max(max_silence_step, state_.get_config().request.rates[source].unit_interval));
   const bool is_silent = silence > (other_state.has_session_unit ? silence_timeout : start_timeout);
   if (!is_silent && !other_state.last_timestamp) return;
   const SourceTime until = timestamp - (is_silent ? gap_margin : max_source_lag);
@@ -153,9 +166,10 @@ void InputStream::log_gap_of_other_source(Source source, SourceTime timestamp, D
 }
 
 void InputStream::queue_progress() {
-  PublishProgress progress{.next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence},
-                           .timestamp_offset = input_.timestamp_offset,
-                           .is_ended = input_.is_ended};
+  PublishProgress progress{
+      .next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence},
+      .timestamp_offset = input_.timestamp_offset,
+      .is_ended = input_.is_ended};
   for (const RejectedRange& range : input_.rejected) {
     if (range.end_sequence > publisher_->reported_sequence[range.source]) progress.rejected.push_back(range);
   }

@@ -7,12 +7,13 @@
 
 namespace tracksplit {
 
-/// The publisher's stream at a channel's leader: fences publishers, drops duplicates, logs units and gaps, and
-/// acknowledges what is committed.
+/// The publisher's stream at a channel's leader: fences publishers, drops duplicates, logs units and gaps,
+/// and acknowledges what is committed.
 class InputStream {
  public:
   /// `append` logs a record and applies it to `state` before it returns.
-  InputStream(Runtime& runtime, ChannelId channel, const MergeState& state, std::function<void(Record)> append);
+  InputStream(Runtime& runtime, ChannelId channel, const MergeState& state,
+              std::function<void(Record)> append);
   /// Tells the ingest to find the next leader.
   ~InputStream();
 

@@ -7,8 +7,8 @@ constexpr size_t chunk_size = 512 * 1024;
 
 }  // namespace
 
-std::unique_ptr<LogReplay> LogReplay::create(const ReplicaLog& log, BundleIndex first_bundle, LogIndex max_index,
-                                             std::function<void()> on_readable) {
+std::unique_ptr<LogReplay> LogReplay::create(const ReplicaLog& log, BundleIndex first_bundle,
+                                             LogIndex max_index, std::function<void()> on_readable) {
   const std::optional<LogIndex> index = log.find_checkpoint(first_bundle, max_index);
   if (!index) return nullptr;
   const ChannelConfig& config = log.get_config();
@@ -25,18 +25,20 @@ LogReplay::Status LogReplay::advance(LogIndex last_index, std::vector<Release>& 
 
   if (chunk_.empty() && !log_.is_cached(first_index)) {
     is_reading_ = true;
-    log_.read(first_index, chunk_size, [this, lifetime = std::weak_ptr(lifetime_)](const LogSuffixView& suffix) {
-      if (lifetime.expired()) return;
-      is_reading_ = false;
-      has_failed_ = suffix.entries.empty();
-      chunk_.assign(suffix.entries.begin(), suffix.entries.end());
-      on_readable_();
-    });
+    log_.read(first_index, chunk_size,
+              [this, lifetime = std::weak_ptr(lifetime_)](const LogSuffixView& suffix) {
+                if (lifetime.expired()) return;
+                is_reading_ = false;
+                has_failed_ = suffix.entries.empty();
+                chunk_.assign(suffix.entries.begin(), suffix.entries.end());
+                on_readable_();
+              });
     return Status::in_progress;
   }
 
-  const std::span<const LogEntry> entries =
-      chunk_.empty() ? log_.get_cached_suffix(first_index, chunk_size).entries : std::span(std::as_const(chunk_));
+  const std::span<const LogEntry> entries = chunk_.empty()
+                                                ? log_.get_cached_suffix(first_index, chunk_size).entries
+                                                : std::span(std::as_const(chunk_));
   for (const LogEntry& entry : entries) {
     if (state_.get_next_index() > last_index) break;
     state_.apply(entry.record, releases);

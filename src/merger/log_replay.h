@@ -12,8 +12,8 @@ class LogReplay {
 
   /// Starts early enough to release `first_bundle`, through a checkpoint at or before `max_index`.
   /// `on_readable` runs when a disk read has finished. Returns null if retention has removed that bundle.
-  static std::unique_ptr<LogReplay> create(const ReplicaLog& log, BundleIndex first_bundle, LogIndex max_index,
-                                           std::function<void()> on_readable);
+  static std::unique_ptr<LogReplay> create(const ReplicaLog& log, BundleIndex first_bundle,
+                                           LogIndex max_index, std::function<void()> on_readable);
 
   LogReplay(const ReplicaLog& log, MergeState state, std::function<void()> on_readable)
       : log_(log), state_(std::move(state)), on_readable_(std::move(on_readable)) {}

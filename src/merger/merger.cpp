@@ -57,7 +57,9 @@ class Merger::Impl {
                      .on_channel_change = [this](ChannelId channel) { follow_directory(channel); },
                      .get_load = [this] { return get_load(); }});
   }
-  ~Impl() { store_.set_sync_handler([] {}); }
+  ~Impl() {
+    store_.set_sync_handler([] {});
+  }
 
   void drain(std::function<void()> on_drained) {
     replica_context_.is_draining = true;
@@ -136,15 +138,18 @@ class Merger::Impl {
       slot.channel->tick();
       schedule_flush(slot);
     }
-    if (on_drained_ && (runtime_.now() >= drain_deadline_ || is_drained())) std::exchange(on_drained_, nullptr)();
+    if (on_drained_ && (runtime_.now() >= drain_deadline_ || is_drained()))
+      std::exchange(on_drained_, nullptr)();
   }
 
   /// Without a spare merger the replicas cannot move, and giving up the leaderships is all that can be done.
   bool is_drained() const {
     const auto is_spare = [&](const auto& item) {
-      return item.second.role == Role::merger && item.second.state == NodeState::up && item.first != replica_context_.self;
+      return item.second.role == Role::merger && item.second.state == NodeState::up &&
+             item.first != replica_context_.self;
     };
-    const bool has_spare = directory_.is_coordinator_reachable() && std::ranges::count_if(directory_.get_nodes(), is_spare) >= 3;
+    const bool has_spare =
+        directory_.is_coordinator_reachable() && std::ranges::count_if(directory_.get_nodes(), is_spare) >= 3;
     return std::ranges::none_of(slots_, [&](const auto& item) {
       return item.second.channel->get_replica().is_leader() || has_spare;
     });
@@ -181,7 +186,8 @@ class Merger::Impl {
     if (channel == nullptr) {
       if (!is_listed || !entry->config) return;
       ReplicaState state{.created_placement_version = entry->placement_version};
-      // A replica that joins later, or that a rolled-back disk has forgotten, learns the members from its peers.
+      // A replica that joins later, or that a rolled-back disk has forgotten, learns the members from its
+      // peers.
       if (entry->state == ChannelState::starting) {
         state.base.membership = {.voters = entry->replicas, .placement_version = entry->placement_version};
       }
@@ -244,12 +250,14 @@ class Merger::Impl {
                                 RecoveryAnswer, RecoveryFetch, RecoveryEntries>(
           frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); });
     } else if (ProcessorPool* pool = find_pool(link)) {
-      is_known = dispatch_frame<WorkResult, LeaseAccepted, LeaseRefused, LeaseWarm>(
-                     frame, [&](auto message) { handle_lease(link.get_peer(), std::move(message)); }) ||
-                 dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
+      is_known =
+          dispatch_frame<WorkResult, LeaseAccepted, LeaseRefused, LeaseWarm>(
+              frame, [&](auto message) { handle_lease(link.get_peer(), std::move(message)); }) ||
+          dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
     } else {
-      is_known = dispatch_frame<InputUnit, OpenInput, EndInput, Subscribe, CloseStream, WatchLeader, UnwatchLeader>(
-          frame, [&](auto message) { handle_stream(link, std::move(message)); });
+      is_known =
+          dispatch_frame<InputUnit, OpenInput, EndInput, Subscribe, CloseStream, WatchLeader, UnwatchLeader>(
+              frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
     if (!is_known && !directory_.serve_cached_view(link, frame)) {
       throw ProtocolError(fmt::format("a merger does not accept message type={} on this link", frame.type));
@@ -279,7 +287,8 @@ class Merger::Impl {
     ChannelLeader* leader = touch_leader(message.stream.channel);
     if (leader == nullptr) {
       if constexpr (std::is_same_v<Message, OpenInput> || std::is_same_v<Message, Subscribe>) {
-        link.send(CloseStream{message.stream, {ErrorCode::unavailable, "this merger does not lead the channel"}});
+        link.send(
+            CloseStream{message.stream, {ErrorCode::unavailable, "this merger does not lead the channel"}});
       }
     } else if constexpr (std::is_same_v<Message, Subscribe>) {
       leader->get_outputs().open(link, message, leader->get_state().get_outputs().last_join_bundle);
@@ -296,7 +305,9 @@ class Merger::Impl {
     if (touch_leader(message.channel) != nullptr) send_leader_notice(link, message.channel);
   }
 
-  void handle_stream(Link& link, UnwatchLeader message) { leader_watches_.erase({message.channel, link.get_id()}); }
+  void handle_stream(Link& link, UnwatchLeader message) {
+    leader_watches_.erase({message.channel, link.get_id()});
+  }
 
   void announce_leadership(ChannelId id) {
     ++leadership_count_;
@@ -324,8 +335,10 @@ class Merger::Impl {
     for (const auto& [id, slot] : slots_) {
       const HostedChannel& channel = *slot.channel;
       if (channel.get_replica().is_recovering()) ++recovering_count;
-      if (channel.get_leader() != nullptr) max_lag = std::max(max_lag, compute_watermark_lag(*channel.get_leader()));
-      if (request.channel == "*" || request.channel == channel.get_replica().get_log().get_config().request.name) {
+      if (channel.get_leader() != nullptr)
+        max_lag = std::max(max_lag, compute_watermark_lag(*channel.get_leader()));
+      if (request.channel == "*" ||
+          request.channel == channel.get_replica().get_log().get_config().request.name) {
         channels.push_back(describe_channel(channel, directory_, runtime_.get_observed_time()));
       }
     }

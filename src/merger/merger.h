@@ -16,7 +16,8 @@ struct MergerOptions {
   LinkOptions links;
 };
 
-/// Holds replicas of channel logs, and for the channels that it leads, leases the tracks and merges the outputs.
+/// Holds replicas of channel logs, and for the channels that it leads, leases the tracks and merges the
+/// outputs.
 class Merger : public Service {
  public:
   Merger(Runtime& runtime, Directory& directory, LogStore& store, const MergerOptions& options);

@@ -18,22 +18,25 @@ OutputStreams::OutputStreams(Runtime& runtime, const ReplicaLog& log, const Play
 
 OutputStreams::~OutputStreams() {
   for (const Subscription& subscription : subscriptions_) {
-    subscription.link->send(CloseStream{subscription.stream, {ErrorCode::unavailable, "the channel leader has changed"}});
+    subscription.link->send(
+        CloseStream{subscription.stream, {ErrorCode::unavailable, "the channel leader has changed"}});
   }
 }
 
 void OutputStreams::open(Link& link, const Subscribe& request, BundleIndex last_join_bundle) {
   const BundleIndex first_bundle = request.first_bundle.value_or(last_join_bundle);
-  subscriptions_.push_back({.link = &link,
-                            .stream = request.stream,
-                            .end_bundle = request.end_bundle.value_or(std::numeric_limits<BundleIndex>::max()),
-                            .next_video = first_bundle,
-                            .next_audio = std::vector(log_.get_config().outputs.size(), first_bundle),
-                            .is_start_optional = !request.first_bundle});
+  subscriptions_.push_back(
+      {.link = &link,
+       .stream = request.stream,
+       .end_bundle = request.end_bundle.value_or(std::numeric_limits<BundleIndex>::max()),
+       .next_video = first_bundle,
+       .next_audio = std::vector(log_.get_config().outputs.size(), first_bundle),
+       .is_start_optional = !request.first_bundle});
 }
 
 void OutputStreams::close(const Link& link, const StreamKey& stream) {
-  std::erase_if(subscriptions_, [&](const Subscription& item) { return item.link == &link && item.stream == stream; });
+  std::erase_if(subscriptions_,
+                [&](const Subscription& item) { return item.link == &link && item.stream == stream; });
 }
 
 void OutputStreams::close_all(const Link& link) {
@@ -65,13 +68,14 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
   Link& link = *subscription.link;
   if (const auto* audio = std::get_if<AudioRelease>(&release)) {
     if (!take_turn(audio->bundle, subscription.next_audio[audio->output_index])) return;
-    link.send(AudioPartOf<const BundleAudio*>{subscription.stream, audio->bundle, audio->output_index, &audio->audio});
+    link.send(AudioPartOf<const BundleAudio*>{subscription.stream, audio->bundle, audio->output_index,
+                                              &audio->audio});
   } else if (const auto* video = std::get_if<VideoRelease>(&release)) {
     if (!take_turn(video->bundle, subscription.next_video)) return;
     const Duration delay = log_.get_config().request.playout_delay;
-    link.send(VideoPartOf<const BundleVideo*>{subscription.stream, video->bundle, video->is_join_point, video->is_private,
-                                              clock_.compute_hold_time(video->timestamp, delay, runtime_.now()),
-                                              &video->video});
+    link.send(VideoPartOf<const BundleVideo*>{
+        subscription.stream, video->bundle, video->is_join_point, video->is_private,
+        clock_.compute_hold_time(video->timestamp, delay, runtime_.now()), &video->video});
   } else {
     // A range that stops before the end of the stream is closed by its subscriber.
     if (subscription.next_video < subscription.end_bundle) link.send(OutputEnded{subscription.stream});
@@ -80,7 +84,8 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
 }
 
 bool OutputStreams::start_replay(Subscription& subscription, LogIndex commit_index) {
-  subscription.replay = LogReplay::create(log_, std::ranges::min(subscription.next_audio), commit_index, request_flush_);
+  subscription.replay =
+      LogReplay::create(log_, std::ranges::min(subscription.next_audio), commit_index, request_flush_);
   if (subscription.replay == nullptr && subscription.is_start_optional && !subscription.is_accepted) {
     const auto index = log_.find_checkpoint(std::numeric_limits<BundleIndex>::max(), commit_index);
     if (!index) return false;
@@ -89,8 +94,10 @@ bool OutputStreams::start_replay(Subscription& subscription, LogIndex commit_ind
     return start_replay(subscription, commit_index);
   }
   if (subscription.replay != nullptr && !std::exchange(subscription.is_accepted, true)) {
-    SubscribeAccepted accepted{subscription.stream, subscription.next_video, log_.get_config().request.format};
-    for (const OutputConfig& output : log_.get_config().outputs) accepted.languages.push_back(output.language);
+    SubscribeAccepted accepted{subscription.stream, subscription.next_video,
+                               log_.get_config().request.format};
+    for (const OutputConfig& output : log_.get_config().outputs)
+      accepted.languages.push_back(output.language);
     subscription.link->send(accepted);
   }
   return subscription.replay != nullptr;
@@ -100,7 +107,8 @@ void OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) 
   std::vector<Release> releases;
   while (!subscription.is_closed && subscription.link->get_queued_size() <= max_queued_size_for_replay) {
     const bool has_replay = subscription.replay != nullptr || start_replay(subscription, commit_index);
-    const auto status = has_replay ? subscription.replay->advance(commit_index, releases) : LogReplay::Status::failed;
+    const auto status =
+        has_replay ? subscription.replay->advance(commit_index, releases) : LogReplay::Status::failed;
     for (const Release& release : releases) send(subscription, release);
     releases.clear();
 
@@ -108,7 +116,8 @@ void OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) 
       subscription.is_closed = true;
       subscription.link->send(CloseStream{
           subscription.stream,
-          {ErrorCode::cursor_expired, fmt::format("bundle {} is no longer retained", std::ranges::min(subscription.next_audio))}});
+          {ErrorCode::cursor_expired,
+           fmt::format("bundle {} is no longer retained", std::ranges::min(subscription.next_audio))}});
     } else if (std::ranges::min(subscription.next_audio) >= subscription.end_bundle) {
       subscription.is_closed = true;
     } else if (status == LogReplay::Status::complete) {

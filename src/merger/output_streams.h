@@ -7,12 +7,13 @@
 
 namespace tracksplit {
 
-/// The subscriptions to a channel at its leader. Only committed entries reach them, so a deposed leader cannot
-/// publish anything. A subscription replays the log by itself until it is level with the live output, and
-/// returns to that whenever its link falls behind, so nothing is buffered per subscriber.
+/// The subscriptions to a channel at its leader. Only committed entries reach them, so a deposed leader
+/// cannot publish anything. A subscription replays the log by itself until it is level with the live output,
+/// and returns to that whenever its link falls behind, so nothing is buffered per subscriber.
 class OutputStreams {
  public:
-  OutputStreams(Runtime& runtime, const ReplicaLog& log, const PlayoutClock& clock, std::function<void()> request_flush);
+  OutputStreams(Runtime& runtime, const ReplicaLog& log, const PlayoutClock& clock,
+                std::function<void()> request_flush);
   /// Tells the subscribers to find the next leader.
   ~OutputStreams();
 

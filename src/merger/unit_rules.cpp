@@ -9,7 +9,8 @@ constexpr Duration session_spacing = 100ms;
 std::optional<SourceTime> find_timeline_end(const InputState& input) {
   std::optional<SourceTime> end;
   for (const Source source : all_sources) {
-    if (input.sources[source].last_timestamp) end = std::max(end, std::optional(input.sources[source].get_end_time()));
+    if (input.sources[source].last_timestamp)
+      end = std::max(end, std::optional(input.sources[source].get_end_time()));
   }
   return end;
 }
@@ -31,7 +32,8 @@ Duration choose_timestamp_offset(const InputState& input, const Unit& first_unit
   return *end + session_spacing - first_unit.timestamp;
 }
 
-std::optional<RejectReason> find_reject_reason(const InputState& input, const Unit& unit, Duration tolerated_step) {
+std::optional<RejectReason> find_reject_reason(const InputState& input, const Unit& unit,
+                                               Duration tolerated_step) {
   if (is_late(input.sources[unit.source], unit.timestamp)) return RejectReason::late;
   const std::optional<SourceTime> end = find_timeline_end(input);
   if ((end && unit.timestamp - *end > tolerated_step) ||

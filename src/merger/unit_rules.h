@@ -17,6 +17,7 @@ inline constexpr Duration max_timestamp_step = 10s;
 Duration choose_timestamp_offset(const InputState& input, const Unit& first_unit, Duration requested_offset);
 
 /// `unit` has the session's offset applied. `tolerated_step` is how far it may be ahead of the channel.
-std::optional<RejectReason> find_reject_reason(const InputState& input, const Unit& unit, Duration tolerated_step);
+std::optional<RejectReason> find_reject_reason(const InputState& input, const Unit& unit,
+                                               Duration tolerated_step);
 
 }  // namespace tracksplit

@@ -5,7 +5,8 @@
 namespace tracksplit {
 
 std::optional<Membership> plan_membership_change(const Membership& current, const Placement& placement,
-                                                 NodeId leader, const std::function<bool(NodeId)>& is_caught_up) {
+                                                 NodeId leader,
+                                                 const std::function<bool(NodeId)>& is_caught_up) {
   Membership next = current;
   if (!current.outgoing_voters.empty()) {
     next.outgoing_voters.clear();

@@ -17,7 +17,8 @@ struct Placement {
 /// A new member first catches up as a learner, then replaces one voter through a joint membership, so the
 /// number of voters, and of disks behind each acknowledgement, never drops. `leader` is never removed.
 std::optional<Membership> plan_membership_change(const Membership& current, const Placement& placement,
-                                                 NodeId leader, const std::function<bool(NodeId)>& is_caught_up);
+                                                 NodeId leader,
+                                                 const std::function<bool(NodeId)>& is_caught_up);
 
 bool is_placement_reached(const Membership& membership, const Placement& placement);
 

@@ -77,7 +77,9 @@ std::optional<Term> Recovery::evaluate_answers() {
     return node == context_.self || answers_.contains(node) || context_.peers.is_lost(node);
   });
   // Fewer answers suffice if every possible quorum includes a peer whose answer is known to be current.
-  const auto is_unknown = [&](NodeId node) { return !answers_.contains(node) || !answers_.at(node).is_recovered; };
+  const auto is_unknown = [&](NodeId node) {
+    return !answers_.contains(node) || !answers_.at(node).is_recovered;
+  };
   if (!has_all_answers &&
       (is_majority(membership.voters, is_unknown) || is_majority(membership.outgoing_voters, is_unknown))) {
     // A peer that has finished its own recovery since it answered may settle the question, so ask it again.
@@ -111,7 +113,8 @@ void Recovery::handle_entries(RecoveryEntries message) {
   if (message.suffix.entries.empty() || context_.store.is_congested()) return;
   last_progress_time_ = context_.runtime.get_observed_time();
   const EntryId previous = message.suffix.previous;
-  const EntryId last_received{message.suffix.entries.back().term, previous.index + message.suffix.entries.size()};
+  const EntryId last_received{message.suffix.entries.back().term,
+                              previous.index + message.suffix.entries.size()};
   const bool is_merged = log_.merge_suffix(std::move(message.suffix));
   if (!is_complete()) send_fetch(is_merged ? last_received : log_.find_possible_match(previous));
 }

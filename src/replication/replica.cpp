@@ -55,7 +55,8 @@ void Replica::handle(NodeId peer, Append message) {
     leader_change_time_ = context_.runtime.get_observed_time();
   }
   campaign_time_ = context_.runtime.get_observed_time() + leader_timeout;
-  if (context_.store.is_congested()) return send_append_reply(peer, message.round, AppendStatus::not_ready, {});
+  if (context_.store.is_congested())
+    return send_append_reply(peer, message.round, AppendStatus::not_ready, {});
 
   const EntryId previous = message.suffix.previous;
   const size_t entry_count = message.suffix.entries.size();
@@ -109,11 +110,13 @@ void Replica::finish_recovery_if_complete() {
 }
 
 void Replica::handle(NodeId peer, const RecoveryFetch& message) {
-  const LogIndex first_index = std::max(log_.find_possible_match(message.position).index, log_.get_base_index()) + 1;
-  log_.read(first_index, replication_chunk_size, [this, peer, nonce = message.nonce](const LogSuffixView& suffix) {
-    context_.peers.send(peer,
-                        RecoveryEntriesView{log_.get_channel(), nonce, get_term(), log_.get_last_entry(), suffix});
-  });
+  const LogIndex first_index =
+      std::max(log_.find_possible_match(message.position).index, log_.get_base_index()) + 1;
+  log_.read(
+      first_index, replication_chunk_size, [this, peer, nonce = message.nonce](const LogSuffixView& suffix) {
+        context_.peers.send(
+            peer, RecoveryEntriesView{log_.get_channel(), nonce, get_term(), log_.get_last_entry(), suffix});
+      });
 }
 
 void Replica::handle(NodeId, RecoveryEntries message) {

@@ -8,7 +8,8 @@ namespace {
 constexpr Duration fast_retry_delay = 20ms;
 constexpr Duration slow_retry_delay = 150ms;
 constexpr Duration fast_retry_period = 500ms;
-/// Covers the two disk syncs of an election. It grows while elections fail, so that slow disks can finish one.
+/// Covers the two disk syncs of an election. It grows while elections fail, so that slow disks can finish
+/// one.
 constexpr Duration min_election_timeout = 200ms;
 constexpr Duration max_election_timeout = 4s;
 
@@ -24,10 +25,13 @@ Duration compute_election_timeout(Duration leaderless_time) {
 
 }  // namespace
 
-bool Replica::can_campaign() const { return !is_recovering() && is_voter(log_.get_membership(), context_.self); }
+bool Replica::can_campaign() const {
+  return !is_recovering() && is_voter(log_.get_membership(), context_.self);
+}
 
 void Replica::delay_campaign(Duration min_delay) {
-  const Duration jitter(context_.runtime.generate_random() % static_cast<uint64_t>(min_delay.count() / 2 + 1));
+  const Duration jitter(context_.runtime.generate_random() %
+                        static_cast<uint64_t>(min_delay.count() / 2 + 1));
   campaign_time_ = context_.runtime.get_observed_time() + min_delay + jitter;
 }
 
@@ -53,7 +57,9 @@ void Replica::start_campaign(ReplicaRole role) {
 
 void Replica::count_votes() {
   const bool has_own_vote = role_ == ReplicaRole::pre_candidate || log_.is_state_synced();
-  const auto has_voted = [&](NodeId node) { return node == context_.self ? has_own_vote : contains_node(votes_, node); };
+  const auto has_voted = [&](NodeId node) {
+    return node == context_.self ? has_own_vote : contains_node(votes_, node);
+  };
   if (!is_quorum(get_quorum_membership(), has_voted)) return;
   if (role_ == ReplicaRole::pre_candidate) {
     start_campaign(ReplicaRole::candidate);
@@ -63,7 +69,8 @@ void Replica::count_votes() {
 }
 
 bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) const {
-  if (has_live_leader() || request.term <= get_term() || request.last_entry < log_.get_last_entry()) return false;
+  if (has_live_leader() || request.term <= get_term() || request.last_entry < log_.get_last_entry())
+    return false;
   // Two followers that campaign together would split the vote, so at first the lower-ranked one yields.
   const bool is_tie = role_ != ReplicaRole::follower && request.last_entry == log_.get_last_entry() &&
                       context_.runtime.get_observed_time() - leader_change_time_ < fast_retry_period;
@@ -100,8 +107,9 @@ void Replica::handle(NodeId peer, const VoteRequest& message) {
 void Replica::handle(NodeId peer, const VoteReply& message) {
   if (is_recovering()) return;
   if (!message.is_granted) return observe_term(message.term);
-  const bool is_expected = message.is_pre_vote ? role_ == ReplicaRole::pre_candidate && message.term == get_term() + 1
-                                               : role_ == ReplicaRole::candidate && message.term == get_term();
+  const bool is_expected = message.is_pre_vote
+                               ? role_ == ReplicaRole::pre_candidate && message.term == get_term() + 1
+                               : role_ == ReplicaRole::candidate && message.term == get_term();
   if (!is_expected) return;
   votes_.push_back(peer);
   count_votes();

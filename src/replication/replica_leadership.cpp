@@ -49,14 +49,17 @@ uint32_t Replica::get_settled_placement_version() const {
 
 NodeId Replica::choose_successor() const {
   const Membership& membership = log_.get_membership();
-  const bool is_placement_current = placement_.version >= membership.placement_version && !placement_.replicas.empty();
+  const bool is_placement_current =
+      placement_.version >= membership.placement_version && !placement_.replicas.empty();
   const bool must_leave = context_.is_draining || context_.store.is_congested() ||
                           !contains_node(membership.voters, context_.self);
   if (must_leave || (is_placement_current && !contains_node(placement_.replicas, context_.self))) {
-    for (const NodeId node : must_leave ? merge_nodes(placement_.replicas, membership.voters) : placement_.replicas) {
+    for (const NodeId node :
+         must_leave ? merge_nodes(placement_.replicas, membership.voters) : placement_.replicas) {
       if (replicator_->can_take_leadership(node)) return node;
     }
-  } else if (is_placement_current && context_.runtime.get_observed_time() - leader_change_time_ >= min_tenure &&
+  } else if (is_placement_current &&
+             context_.runtime.get_observed_time() - leader_change_time_ >= min_tenure &&
              replicator_->can_take_leadership(placement_.replicas.front())) {
     return placement_.replicas.front();
   }

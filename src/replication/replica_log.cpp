@@ -13,8 +13,10 @@ constexpr size_t max_checkpoints_per_second = 16;
 
 size_t estimate_size(const LogEntry& entry) {
   constexpr size_t fixed_size = 48;
-  if (const auto* record = std::get_if<UnitRecord>(&entry.record)) return fixed_size + record->unit.payload.size();
-  if (const auto* record = std::get_if<DecisionRecord>(&entry.record)) return fixed_size + record->payload.size();
+  if (const auto* record = std::get_if<UnitRecord>(&entry.record))
+    return fixed_size + record->unit.payload.size();
+  if (const auto* record = std::get_if<DecisionRecord>(&entry.record))
+    return fixed_size + record->payload.size();
   return fixed_size;
 }
 
@@ -89,7 +91,8 @@ LogSuffixView ReplicaLog::get_cached_suffix(LogIndex first_index, size_t max_siz
   LogSuffixView suffix = get_empty_suffix(first_index);
   const auto entries = std::span(cache_).subspan(first_index - first_cached_index_);
   size_t count = 0;
-  for (size_t size = 0; count < entries.size() && size < max_size; ++count) size += estimate_size(entries[count]);
+  for (size_t size = 0; count < entries.size() && size < max_size; ++count)
+    size += estimate_size(entries[count]);
   suffix.entries = entries.first(count);
   return suffix;
 }
@@ -135,8 +138,9 @@ void ReplicaLog::index_entry(LogIndex index, const LogEntry& entry) {
 bool ReplicaLog::merge_suffix(LogSuffix suffix) {
   const auto [previous_term, previous_index] = suffix.previous;
   // Entries up to the base are committed, so they match those of any sender that is at least as current.
-  const bool has_previous = previous_index < get_base_index() ||
-                            (previous_index <= get_last_index() && get_entry_term(previous_index) == previous_term);
+  const bool has_previous =
+      previous_index < get_base_index() ||
+      (previous_index <= get_last_index() && get_entry_term(previous_index) == previous_term);
   if (!has_previous) {
     if (!suffix.base_membership) return false;
     reset({suffix.previous, *suffix.base_membership});
@@ -191,7 +195,8 @@ void ReplicaLog::trim(LogIndex commit_index) {
   // After a failover, edges resume slightly before the latest checkpoint, so the one before it stays cached.
   const LogIndex first_kept_index = checkpoints_[committed_count - 2].value.replay_from;
   if (first_kept_index > first_cached_index_) {
-    cache_.erase(cache_.begin(), cache_.begin() + static_cast<ptrdiff_t>(first_kept_index - first_cached_index_));
+    cache_.erase(cache_.begin(),
+                 cache_.begin() + static_cast<ptrdiff_t>(first_kept_index - first_cached_index_));
     first_cached_index_ = first_kept_index;
   }
 
@@ -207,7 +212,8 @@ void ReplicaLog::trim(LogIndex commit_index) {
 }
 
 void ReplicaLog::advance_base(LogIndex last_removed_index) {
-  state_.base = {{get_entry_term(last_removed_index), last_removed_index}, get_membership_at(last_removed_index)};
+  state_.base = {{get_entry_term(last_removed_index), last_removed_index},
+                 get_membership_at(last_removed_index)};
   const auto is_removed = [&](const auto& item) { return item.index <= last_removed_index; };
   std::erase_if(term_starts_, is_removed);
   std::erase_if(memberships_, is_removed);
@@ -219,7 +225,8 @@ void ReplicaLog::advance_base(LogIndex last_removed_index) {
 WriteTicket ReplicaLog::flush() {
   if (written_index_ < get_last_index()) {
     const LogIndex first_index = written_index_ + 1;
-    last_ticket_ = store_.append(channel_, first_index, std::span(cache_).subspan(first_index - first_cached_index_));
+    last_ticket_ =
+        store_.append(channel_, first_index, std::span(cache_).subspan(first_index - first_cached_index_));
     written_index_ = get_last_index();
     pending_writes_.push_back({written_index_, last_ticket_});
   }

@@ -34,8 +34,8 @@ class ReplicaLog {
   const Membership& get_membership() const { return get_membership_at(get_last_index()); }
   /// The index of the entry that holds get_membership(), or the base.
   LogIndex get_membership_index() const;
-  /// Returns the latest checkpoint up to `max_index` from which a replay releases `bundle`, zero for the start
-  /// of the log, or nothing if retention has removed that bundle.
+  /// Returns the latest checkpoint up to `max_index` from which a replay releases `bundle`, zero for the
+  /// start of the log, or nothing if retention has removed that bundle.
   std::optional<LogIndex> find_checkpoint(BundleIndex bundle, LogIndex max_index) const;
   const CheckpointRecord& get_checkpoint(LogIndex index) const;
 

@@ -50,7 +50,8 @@ bool Replicator::is_caught_up(NodeId peer) const {
 }
 
 bool Replicator::can_take_leadership(NodeId peer) const {
-  return is_caught_up(peer) && find_follower(peer)->can_lead && contains_node(log_.get_membership().voters, peer);
+  return is_caught_up(peer) && find_follower(peer)->can_lead &&
+         contains_node(log_.get_membership().voters, peer);
 }
 
 void Replicator::rewind(Follower& follower, Mode mode, LogIndex next_index) {
@@ -70,8 +71,8 @@ void Replicator::restart_follower(NodeId peer) {
 }
 
 void Replicator::send_suffix(Follower& follower, const LogSuffixView& suffix) {
-  context_.peers.send(follower.node,
-                      AppendView{log_.get_channel(), log_.get_state().term, follower.round, commit_index_, suffix});
+  context_.peers.send(follower.node, AppendView{log_.get_channel(), log_.get_state().term, follower.round,
+                                                commit_index_, suffix});
   follower.next_index = suffix.previous.index + suffix.entries.size() + 1;
   follower.last_send_time = context_.runtime.now();
 }
@@ -85,8 +86,8 @@ void Replicator::send_new_entries() {
 void Replicator::stream_entries(Follower& follower) {
   while (follower.next_index <= log_.get_last_index()) {
     const Link* link = context_.peers.get_link(follower.node);
-    const bool is_stalled = follower.synced_index > 0 &&
-                            follower.next_index > follower.synced_index + max_unacknowledged_count;
+    const bool is_stalled =
+        follower.synced_index > 0 && follower.next_index > follower.synced_index + max_unacknowledged_count;
     if (link == nullptr || !link->is_up() || link->get_queued_size() > max_queued_size || is_stalled ||
         !log_.is_cached(follower.next_index)) {
       return rewind(follower, Mode::probing, follower.next_index);
@@ -98,12 +99,14 @@ void Replicator::stream_entries(Follower& follower) {
 void Replicator::continue_catch_up(Follower& follower) {
   if (follower.is_reading || follower.has_chunk_in_flight) return;
   follower.next_index = std::max(follower.next_index, log_.get_base_index() + 1);
-  if (log_.is_cached(follower.next_index) && follower.next_index + max_streaming_lag > log_.get_last_index()) {
+  if (log_.is_cached(follower.next_index) &&
+      follower.next_index + max_streaming_lag > log_.get_last_index()) {
     follower.mode = Mode::streaming;
     follower.catch_up_slot = nullptr;
     return stream_entries(follower);
   }
-  if (follower.catch_up_slot == nullptr) follower.catch_up_slot = context_.peers.acquire_catch_up_slot(follower.node);
+  if (follower.catch_up_slot == nullptr)
+    follower.catch_up_slot = context_.peers.acquire_catch_up_slot(follower.node);
   if (follower.catch_up_slot == nullptr) return;
 
   follower.is_reading = true;
