@@ -10,6 +10,8 @@ namespace tracksplit {
 #define TRACKSPLIT_COMMANDS(COMMAND) \
   COMMAND(edge) \
   COMMAND(local) \
+  COMMAND(credentials) \
+  COMMAND(token) \
   /* end of list */
 // clang-format on
 

@@ -1,24 +1,20 @@
 #include "cli/node_runner.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
 
 #include "cli/data_directory.h"
+#include "cli/node_security.h"
+#include "core/logging.h"
 #include "directory/directory_client.h"
 #include "net/event_loop.h"
+#include "security/credentials.h"
 
 namespace tracksplit {
 namespace {
 
 constexpr const char* directory_cache_file_name = "directory_cache";
-
-void configure_logging(const NodeFlags& flags) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(flags.node.name));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
-  spdlog::set_level(spdlog::level::from_str(flags.log_level));
-}
 
 std::string validate_identifier(const std::string& value) {
   const auto is_allowed = [](unsigned char character) {
@@ -49,9 +45,28 @@ void add_node_flags(CLI::App& command, NodeFlags& flags) {
       ->required()
       ->delimiter(',');
   command.add_option("--config", flags.config_path, "TOML configuration file");
+  CLI::Option* credentials =
+      command
+          .add_option("--credentials", flags.credentials_directory,
+                      "Directory from 'tracksplit credentials'; enables TLS and tokens")
+          ->envname("TRACKSPLIT_CREDENTIALS");
+  command
+      .add_flag("--insecure", flags.is_insecure,
+                "Listen beyond loopback without authentication or encryption")
+      ->excludes(credentials);
+  command.add_option("--log-format", flags.log_format, "Format of the log on standard error")
+      ->capture_default_str()
+      ->check(CLI::IsMember({"text", "json"}));
   command.add_option("--log-level", flags.log_level, "Least severe level to log")
       ->capture_default_str()
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  command.parse_complete_callback([&command, &flags] {
+    for (const CLI::Option* option : command.get_options()) {
+      if (option->get_name().ends_with("listen") && !option->empty() && !option->as<std::string>().empty()) {
+        flags.listen_addresses[option->get_name()] = option->as<std::string>();
+      }
+    }
+  });
 }
 
 class NodeRunner::Impl {
@@ -61,9 +76,11 @@ class NodeRunner::Impl {
         config(flags.config_path.empty() ? read_config(ConfigTable::parse_text("", ""))
                                          : read_config(ConfigTable::parse_file(flags.config_path))),
         data_directory(flags.data_directory, flags.node.name, role),
-        loop(config.event_loops.at(role)) {}
+        loop(make_loop_options(flags, config, role)) {
+    flags.node.check_token = make_token_check(flags, config, role);
+  }
 
-  const NodeFlags flags;
+  NodeFlags flags;
   const Config config;
   DataDirectory data_directory;
   EventLoop loop;
@@ -71,7 +88,9 @@ class NodeRunner::Impl {
 };
 
 NodeRunner::NodeRunner(const NodeFlags& flags, Role role) {
-  configure_logging(flags);
+  configure_logging(flags.node.name, flags.log_level,
+                    flags.log_format == "json" ? LogFormat::json : LogFormat::text);
+  require_secure_listeners(flags);
   impl_ = std::make_unique<Impl>(flags, role);
   spdlog::info("starting: version={} name={} node_id={}", TRACKSPLIT_VERSION, flags.node.name,
                to_integer(get_node_id()));
@@ -86,6 +105,11 @@ const std::filesystem::path& NodeRunner::get_data_directory() const {
   return impl_->data_directory.get_path();
 }
 EventLoop& NodeRunner::get_loop() { return impl_->loop; }
+
+std::optional<TlsFiles> NodeRunner::get_tls_files() const {
+  if (impl_->flags.credentials_directory.empty()) return std::nullopt;
+  return Credentials(impl_->flags.credentials_directory).get_tls_files();
+}
 
 Directory& NodeRunner::get_directory() {
   if (impl_->directory) return *impl_->directory;

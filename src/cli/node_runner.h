@@ -7,6 +7,7 @@
 #include "config/config.h"
 #include "directory/directory.h"
 #include "directory/service.h"
+#include "net/tls.h"
 
 namespace tracksplit {
 
@@ -19,7 +20,12 @@ struct NodeFlags {
   /// The peer addresses of the coordinators.
   std::vector<std::string> coordinators;
   std::string config_path;
+  std::string credentials_directory;
+  bool is_insecure = false;
+  /// The value of each given flag whose name ends in "listen", the role's own flags included.
+  std::map<std::string, std::string> listen_addresses;
   std::string log_level = "info";
+  std::string log_format = "text";
 };
 
 /// `flags` must outlive the parsing of `command`.
@@ -35,6 +41,8 @@ class NodeRunner {
 
   const Config& get_config() const;
   const NodeOptions& get_node_options() const;
+  /// Empty without --credentials.
+  std::optional<TlsFiles> get_tls_files() const;
   NodeId get_node_id() const;
   /// Absolute. Roles keep their files in subdirectories.
   const std::filesystem::path& get_data_directory() const;

@@ -52,6 +52,15 @@ void read_edge(const ConfigTable& table, EdgeOptions& options) {
   table.read("drain_duration_s", options.drain_duration, 0us, 600s);
 }
 
+void read_security(const ConfigTable& table, SecurityConfig& security) {
+  table.read("client_tls", security.is_client_tls_enabled);
+  if (table.read("client_certificate", security.client_certificate) !=
+      table.read("client_key", security.client_key)) {
+    table.reject("", "client_certificate and client_key must be given together");
+  }
+  table.read("require_playback_tokens", security.requires_playback_tokens);
+}
+
 void read_links(const ConfigTable& table, LinkOptions& options) {
   table.read("heartbeat_interval_ms", options.heartbeat_interval, 1ms, 10s);
   table.read("silence_timeout_ms", options.silence_timeout, 2ms, 60s);
@@ -73,6 +82,7 @@ Config read_config(const ConfigTable& root) {
   read_storage(root.get_table("storage"), config.storage);
   read_event_loops(root, config.event_loops);
   read_edge(root.get_table("edge"), config.edge);
+  read_security(root.get_table("security"), config.security);
   read_links(root.get_table("links"), config.links);
   root.reject_unknown_keys();
   return config;

@@ -11,11 +11,20 @@
 
 namespace tracksplit {
 
+struct SecurityConfig {
+  /// Client ports use TLS if they have a certificate: this one, or else that of the node's credentials.
+  bool is_client_tls_enabled = true;
+  std::string client_certificate;
+  std::string client_key;
+  bool requires_playback_tokens = false;
+};
+
 /// The cluster configuration; docs/configuration.md describes its keys. All nodes can share one file, and
 /// each validates all of it. What differs between nodes of a role is on the command line.
 struct Config {
   ClusterPolicy policy;
   EdgeOptions edge;
+  SecurityConfig security;
   LinkOptions links;
   std::map<Role, EventLoopOptions> event_loops;
   WriteAheadLogOptions storage;

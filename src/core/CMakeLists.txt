@@ -1,2 +1,3 @@
 add_component(core Boost::headers spdlog::spdlog PkgConfig::isal absl::flat_hash_map absl::flat_hash_set Threads::Threads)
 target_include_directories(tracksplit_core PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+target_link_libraries(tracksplit_core PRIVATE nlohmann_json::nlohmann_json)

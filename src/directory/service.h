@@ -1,9 +1,14 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 namespace tracksplit {
+
+/// Returns the reason for refusing `token` on `channel`, or nothing to allow the request.
+using TokenCheck =
+    std::function<std::optional<std::string>(std::string_view channel, std::string_view token)>;
 
 /// What every role needs to know about its own node.
 struct NodeOptions {
@@ -13,7 +18,13 @@ struct NodeOptions {
   std::string listen_address = "127.0.0.1:0";
   /// The host that other nodes and clients dial; empty uses the bound host.
   std::string advertised_host;
+  /// For an ingest's publishers, an edge's viewers, or a coordinator's admin requests, whose channel is
+  /// empty. Null allows everyone.
+  TokenCheck check_token;
 
+  std::optional<std::string> find_token_refusal(std::string_view channel, std::string_view token) const {
+    return check_token ? check_token(channel, token) : std::nullopt;
+  }
   std::string get_advertised_address(const std::string& bound_address) const {
     if (advertised_host.empty()) return bound_address;
     return advertised_host + bound_address.substr(bound_address.rfind(':'));

@@ -32,8 +32,9 @@ class Edge::Impl {
         admission_(runtime, feeds_, topology_, options_),
         context_{runtime, directory,  options_,
                  feeds_,  admission_, [this](uint64_t id) { sessions_.erase(id); }},
-        listener_(runtime.listen(options_.client_listen_address,
-                                 [this](auto connection) { accept_viewer(std::move(connection)); })) {
+        listener_(runtime.listen_for_clients(options_.client_listen_address, [this](auto connection) {
+          accept_viewer(std::move(connection));
+        })) {
     const NodeOptions& node = options_.node;
     directory.start({.id = directory.get_self_id(),
                      .role = Role::edge,

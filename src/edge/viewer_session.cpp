@@ -57,6 +57,9 @@ void ViewerSession::handle_frame(const Frame& frame) {
          .message = fmt::format("unexpected message type={}: an edge accepts one WatchRequest", frame.type)});
   }
   request_ = decode<WatchRequest>(frame.body);
+  if (const auto refusal = context_.options.node.find_token_refusal(request_.channel, request_.token)) {
+    return close({.code = ErrorCode::unauthorized, .message = *refusal});
+  }
   state_ = State::awaiting_channel;
   transition_time_ = context_.runtime.get_observed_time();
   resolve_channel();

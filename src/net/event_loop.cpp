@@ -61,6 +61,14 @@ struct EventLoop::Impl {
     tcp.flush_connections();
   }
 
+  std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept,
+                                   const TlsContext* tls) {
+    return std::make_unique<TcpListener>(
+        tcp.runtime, poller, address, [this, tls, on_accept = std::move(on_accept)](UniqueDescriptor socket) {
+          on_accept(std::make_unique<TcpConnection>(tcp, std::move(socket), tls));
+        });
+  }
+
   void advance_clocks(Duration planned_wait) {
     const Instant previous = std::exchange(now, read_clock());
     observed_time += std::min(now - previous, planned_wait + stall_threshold);
@@ -142,14 +150,15 @@ std::string EventLoop::get_process_status() const {
 }
 
 std::unique_ptr<Connection> EventLoop::connect(const std::string& address) {
-  return std::make_unique<TcpConnection>(impl_->tcp, address);
+  return std::make_unique<TcpConnection>(impl_->tcp, address, impl_->options.tls.get());
 }
 
 std::unique_ptr<Listener> EventLoop::listen(const std::string& address, AcceptHandler on_accept) {
-  return std::make_unique<TcpListener>(
-      *this, impl_->poller, address, [this, on_accept = std::move(on_accept)](UniqueDescriptor socket) {
-        on_accept(std::make_unique<TcpConnection>(impl_->tcp, std::move(socket)));
-      });
+  return impl_->listen(address, std::move(on_accept), impl_->options.tls.get());
+}
+
+std::unique_ptr<Listener> EventLoop::listen_for_clients(const std::string& address, AcceptHandler on_accept) {
+  return impl_->listen(address, std::move(on_accept), impl_->options.client_port_tls.get());
 }
 
 std::unique_ptr<Timer> EventLoop::create_timer(std::function<void()> on_expiry) {

@@ -5,6 +5,7 @@
 namespace tracksplit {
 
 class Poller;
+class TlsContext;
 
 struct EventLoopOptions {
   /// While utilization is at least `min_batch_utilization`, iterations start at most this often, so that
@@ -14,6 +15,10 @@ struct EventLoopOptions {
   float min_batch_utilization = 0.1F;
   /// How long a closed connection may take to deliver its remaining output.
   Duration linger_timeout = 5s;
+  /// For connect and listen; null is plaintext.
+  std::shared_ptr<const TlsContext> tls;
+  /// For listen_for_clients; null is plaintext.
+  std::shared_ptr<const TlsContext> client_port_tls;
 };
 
 /// The Runtime of a real process: epoll, TCP and the monotonic clock. Each iteration reads input and runs
@@ -41,6 +46,7 @@ class EventLoop final : public Runtime {
   std::string get_process_status() const override;
   std::unique_ptr<Connection> connect(const std::string& address) override;
   std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept) override;
+  std::unique_ptr<Listener> listen_for_clients(const std::string& address, AcceptHandler on_accept) override;
   std::unique_ptr<Timer> create_timer(std::function<void()> on_expiry) override;
   void post(std::function<void()> task) override;
 

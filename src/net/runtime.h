@@ -98,6 +98,10 @@ class Runtime {
   virtual std::unique_ptr<Connection> connect(const std::string& address) = 0;
   /// Throws std::system_error if `address` cannot be bound.
   virtual std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept) = 0;
+  /// Like listen, for publishers and viewers, who have no node credentials.
+  virtual std::unique_ptr<Listener> listen_for_clients(const std::string& address, AcceptHandler on_accept) {
+    return listen(address, std::move(on_accept));
+  }
 
   /// A timer whose deadline is not after now() runs in this iteration, after input and before output is
   /// flushed; roles batch their work with that.

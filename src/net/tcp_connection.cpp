@@ -10,6 +10,8 @@ constexpr size_t read_block_size = 256 * 1024;
 constexpr size_t min_read_size = 32 * 1024;
 /// Keeps one busy connection from delaying the others.
 constexpr size_t max_read_size_per_iteration = 1024 * 1024;
+/// Bounds the ciphertext in flight, so that a backlog stays in output_, where get_queued_size counts it.
+constexpr size_t max_ciphertext_size = 128 * 1024;
 
 }  // namespace
 
@@ -23,13 +25,15 @@ void TcpContext::flush_connections() {
   dirty_connections.clear();
 }
 
-TcpConnection::TcpConnection(TcpContext& context, UniqueDescriptor accepted_socket)
+TcpConnection::TcpConnection(TcpContext& context, UniqueDescriptor accepted_socket, const TlsContext* tls)
     : context_(context), state_(State::open), last_receive_time_(context.runtime.now()) {
+  if (tls != nullptr) tls_ = std::make_unique<TlsSession>(*tls, "");
   attach_socket(std::move(accepted_socket));
 }
 
-TcpConnection::TcpConnection(TcpContext& context, const std::string& address)
+TcpConnection::TcpConnection(TcpContext& context, const std::string& address, const TlsContext* tls)
     : context_(context), last_receive_time_(context.runtime.now()) {
+  if (tls != nullptr) tls_ = std::make_unique<TlsSession>(*tls, address);
   try {
     if (const auto numeric_address = parse_numeric_address(address)) {
       attach_socket(start_connect(*numeric_address));
@@ -67,6 +71,10 @@ void TcpConnection::close_transport() {
   on_resolved_.reset();
   if (socket_.is_open()) {
     context_.poller.remove(socket_.get());
+    if (tls_ != nullptr) {
+      tls_->encrypt(output_, SIZE_MAX);
+      output_ = std::exchange(tls_->get_output(), {});
+    }
     if (previous_state == State::open || !output_.empty()) {
       context_.lingering_sockets.add(std::move(socket_), std::exchange(output_, {}));
     }
@@ -123,14 +131,21 @@ void TcpConnection::read_input() {
       context_.has_unread_input = true;
       return;
     }
-    const ssize_t size = receive_into_splitter(is_full);
+    ssize_t size = 0;
+    try {
+      size = receive_into_splitter(is_full);
+    } catch (const TlsError& error) {
+      output_.consume(output_.size());
+      return close_and_notify(error.what());
+    }
     if (size == 0) return close_and_notify("connection closed by the peer");
     if (size < 0) {
       if (errno != EAGAIN && errno != EINTR) fail("receive", errno);
       return;
     }
     total_size += size;
-    last_receive_time_ = context_.runtime.now();
+    // An unfinished handshake counts as silence, so that the owner's idle timeout also bounds it.
+    if (tls_ == nullptr || tls_->is_established()) last_receive_time_ = context_.runtime.now();
     if (!deliver_frames()) return;
   }
 }
@@ -143,6 +158,14 @@ ssize_t TcpConnection::receive_into_splitter(bool& is_full) {
   if (block.size() - used_size < min_read_size) {
     block = Bytes::allocate(read_block_size);
     used_size = 0;
+  }
+  if (tls_ != nullptr) {
+    size_t size = 0;
+    const ssize_t result =
+        receive_encrypted({block.get_writable_data() + used_size, block.size() - used_size}, size, is_full);
+    splitter_.feed(block.slice(used_size, size));
+    used_size += size;
+    return result;
   }
   const std::span<uint8_t> body = splitter_.get_missing_body();
   std::array<iovec, 2> vectors{
@@ -161,13 +184,37 @@ ssize_t TcpConnection::receive_into_splitter(bool& is_full) {
   return result;
 }
 
+ssize_t TcpConnection::receive_encrypted(std::span<uint8_t> free_space, size_t& plaintext_size,
+                                         bool& is_full) {
+  // Everything that is read is decrypted at once, so no input hides from epoll inside the session.
+  std::array<uint8_t, max_ciphertext_size> ciphertext;
+  const size_t max_size = std::min(ciphertext.size(), free_space.size() - TlsSession::max_record_size);
+  const ssize_t result = recv(socket_.get(), ciphertext.data(), max_size, 0);
+  if (result <= 0) return result;
+  is_full = static_cast<size_t>(result) == max_size;
+  plaintext_size = tls_->decrypt(std::span(ciphertext).first(result), free_space);
+  if (!tls_->get_output().empty() || !output_.empty()) schedule_flush();
+  return result;
+}
+
+int TcpConnection::send_encrypted() {
+  ByteQueue& ciphertext = tls_->get_output();
+  for (;;) {
+    tls_->encrypt(output_, max_ciphertext_size);
+    if (ciphertext.empty()) return 0;
+    const int error = send_queue(socket_.get(), ciphertext);
+    if (error != 0) ciphertext.consume(ciphertext.size());
+    if (error != 0 || !ciphertext.empty()) return error;
+  }
+}
+
 void TcpConnection::flush() {
-  if (send_queue(socket_.get(), output_) != 0) {
+  if ((tls_ == nullptr ? send_queue(socket_.get(), output_) : send_encrypted()) != 0) {
     // The read path reports the failure, after any input that explains it.
     output_.consume(output_.size());
     shutdown(socket_.get(), SHUT_RDWR);
   }
-  is_write_blocked_ = !output_.empty();
+  is_write_blocked_ = !(tls_ == nullptr ? output_ : tls_->get_output()).empty();
   update_events();
 }
 

@@ -3,6 +3,7 @@
 #include "net/framed_connection.h"
 #include "net/lingering_sockets.h"
 #include "net/resolver.h"
+#include "net/tls.h"
 
 namespace tracksplit {
 
@@ -28,8 +29,9 @@ struct TcpContext {
 
 class TcpConnection final : public FramedConnection {
  public:
-  TcpConnection(TcpContext& context, UniqueDescriptor accepted_socket);
-  TcpConnection(TcpContext& context, const std::string& address);
+  /// A null `tls` is plaintext.
+  TcpConnection(TcpContext& context, UniqueDescriptor accepted_socket, const TlsContext* tls);
+  TcpConnection(TcpContext& context, const std::string& address, const TlsContext* tls);
   ~TcpConnection() override;
 
   void set_reading_paused(bool is_paused) override;
@@ -51,12 +53,17 @@ class TcpConnection final : public FramedConnection {
   void read_input();
   /// Returns like recv, and sets `is_full` if the socket may hold more.
   ssize_t receive_into_splitter(bool& is_full);
+  /// Returns like recv, for ciphertext. Throws TlsError.
+  ssize_t receive_encrypted(std::span<uint8_t> free_space, size_t& plaintext_size, bool& is_full);
   void flush();
+  /// Returns like send_queue.
+  int send_encrypted();
   void update_events();
   void fail(const char* operation, int error);
 
   TcpContext& context_;
   UniqueDescriptor socket_;
+  std::unique_ptr<TlsSession> tls_;
   State state_ = State::connecting;
   bool is_write_blocked_ = false;
   size_t dirty_index_ = not_dirty;

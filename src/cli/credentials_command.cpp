@@ -1,0 +1,36 @@
+#include <iostream>
+
+#include "cli/commands.h"
+#include "security/credentials.h"
+
+namespace tracksplit {
+
+void add_credentials_command(CLI::App& app) {
+  const auto request = std::make_shared<CredentialsRequest>();
+  CLI::App* command =
+      app.add_subcommand("credentials", "Create the certificates and keys that nodes need beyond loopback.");
+  command
+      ->add_option("--authority", request->authority_directory,
+                   "Directory of the cluster's authority; created on first use. Keep it off the nodes")
+      ->required();
+  command
+      ->add_option("--output", request->output_directory, "New directory to give to nodes as --credentials")
+      ->required();
+  command
+      ->add_option("--hosts", request->hosts,
+                   "Host names and IP addresses of the coordinators, ingests and edges that will use it")
+      ->delimiter(',');
+  command
+      ->add_option_function<int>(
+          "--days", [request](int day_count) { request->validity = std::chrono::days(day_count); },
+          "Validity of the certificate")
+      ->default_str(std::to_string(request->validity.count()))
+      ->check(CLI::Range(1, 3650));
+  command->callback([request] {
+    create_credentials(*request);
+    std::cout << "Copy " << request->output_directory.string()
+              << " to the nodes and pass it as --credentials.\n";
+  });
+}
+
+}  // namespace tracksplit

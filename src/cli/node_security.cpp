@@ -1,0 +1,61 @@
+#include "cli/node_security.h"
+
+#include <spdlog/spdlog.h>
+
+#include "net/socket.h"
+#include "security/credentials.h"
+
+namespace tracksplit {
+
+void require_secure_listeners(const NodeFlags& flags) {
+  if (!flags.credentials_directory.empty()) return;
+  for (const auto& [flag, address] : flags.listen_addresses) {
+    const std::string resolved = format_address(resolve_address(address));
+    if (resolved.starts_with("127.") || resolved.starts_with("[::1]")) continue;
+    if (!flags.is_insecure) {
+      throw std::runtime_error(fmt::format(
+          "{} {} is beyond loopback, which needs --credentials (see 'tracksplit credentials') or, on a "
+          "network where everyone is trusted, --insecure",
+          flag, address));
+    }
+    spdlog::warn("anyone who can reach this address is trusted: flag={} address={}", flag, address);
+  }
+}
+
+EventLoopOptions make_loop_options(const NodeFlags& flags, const Config& config, Role role) {
+  EventLoopOptions options = config.event_loops.at(role);
+  TlsFiles node_files;
+  if (!flags.credentials_directory.empty()) {
+    node_files = Credentials(flags.credentials_directory).get_tls_files();
+    options.tls = std::make_shared<TlsContext>(TlsUsage::peer, node_files);
+  }
+  if (role != Role::ingest && role != Role::edge) return options;
+  const SecurityConfig& security = config.security;
+  const TlsFiles server_files =
+      security.client_certificate.empty()
+          ? node_files
+          : TlsFiles{.certificate = security.client_certificate, .key = security.client_key};
+  if (security.is_client_tls_enabled && !server_files.certificate.empty()) {
+    options.client_port_tls = std::make_shared<TlsContext>(TlsUsage::server, server_files);
+  }
+  return options;
+}
+
+TokenCheck make_token_check(const NodeFlags& flags, const Config& config, Role role) {
+  const bool is_protected_edge = role == Role::edge && config.security.requires_playback_tokens;
+  if (flags.credentials_directory.empty()) {
+    if (is_protected_edge) throw std::runtime_error("security.require_playback_tokens needs --credentials");
+    return nullptr;
+  }
+  if (role != Role::ingest && role != Role::coordinator && !is_protected_edge) return nullptr;
+  const TokenScope scope = role == Role::ingest ? TokenScope::publish
+                           : is_protected_edge  ? TokenScope::playback
+                                                : TokenScope::admin;
+  return [scope, signer = Credentials(flags.credentials_directory).load_token_signer()](
+             std::string_view channel, std::string_view token) {
+    return signer.check_token(scope, channel, token,
+                              std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+  };
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,36 @@
+#pragma once
+
+// TLS for the commands that are not nodes.
+
+#include <CLI/CLI.hpp>
+
+#include "net/event_loop.h"
+#include "security/credentials.h"
+
+namespace tracksplit {
+
+/// For a command that connects to client ports. `options` must outlive the parsing of `command`.
+inline void add_client_tls_flags(CLI::App& command, EventLoopOptions& options) {
+  const auto enable_tls = [&options](const std::string& authority_path) {
+    options.tls = std::make_shared<TlsContext>(TlsUsage::client, TlsFiles{.authority = authority_path});
+  };
+  command.add_flag_callback(
+      "--tls", [=] { enable_tls(""); }, "Use TLS, and trust the system's certificate authorities");
+  command
+      .add_option_function<std::string>("--ca-file", enable_tls,
+                                        "Use TLS, and trust this certificate authority")
+      ->envname("TRACKSPLIT_CA_FILE");
+}
+
+/// For a command that connects to peer ports.
+inline void add_peer_tls_flags(CLI::App& command, EventLoopOptions& options) {
+  const auto enable_tls = [&options](const std::string& directory) {
+    options.tls = std::make_shared<TlsContext>(TlsUsage::peer, Credentials(directory).get_tls_files());
+  };
+  command
+      .add_option_function<std::string>("--credentials", enable_tls,
+                                        "A node's credentials, for a cluster that uses them")
+      ->envname("TRACKSPLIT_CREDENTIALS");
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,1 @@
+add_component(security tracksplit_net OpenSSL::Crypto)
