@@ -12,6 +12,7 @@ namespace tracksplit {
   COMMAND(local) \
   COMMAND(credentials) \
   COMMAND(token) \
+  COMMAND(processor) \
   /* end of list */
 // clang-format on
 

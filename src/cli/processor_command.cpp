@@ -1,0 +1,71 @@
+#include <sched.h>
+
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/node_runner.h"
+#include "net/event_loop.h"
+#include "processor/processor.h"
+#include "processor/thread_pool.h"
+#include "stage/program_launcher.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr uint32_t max_core_count = 1024;
+
+uint32_t count_available_cores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
+  return std::clamp(std::thread::hardware_concurrency(), 1U, max_core_count);
+}
+
+struct ProcessorFlags {
+  NodeFlags node;
+  std::string pool;
+  uint32_t core_count = count_available_cores();
+  uint32_t max_track_count = 0;
+  std::vector<std::string> stage_directories;
+};
+
+void run_processor(const ProcessorFlags& flags) {
+  const Source pool = flags.pool == "video" ? Source::video : Source::audio;
+  NodeRunner runner(flags.node, pool == Source::video ? Role::video_processor : Role::audio_processor);
+  EventLoop& loop = runner.get_loop();
+  std::vector<std::filesystem::path> stage_directories(flags.stage_directories.begin(),
+                                                       flags.stage_directories.end());
+  stage_directories.push_back(std::filesystem::read_symlink("/proc/self/exe").parent_path());
+  ProgramLauncher launcher(loop, loop.get_poller(), std::move(stage_directories));
+  ThreadPool thread_pool(loop, {.thread_count = flags.core_count});
+  Processor processor(loop, runner.get_directory(), thread_pool,
+                      {.node = runner.get_node_options(),
+                       .pool = pool,
+                       .max_track_count = flags.max_track_count,
+                       .launcher = &launcher});
+  runner.run(processor);
+}
+
+}  // namespace
+
+void add_processor_command(CLI::App& app) {
+  auto flags = std::make_shared<ProcessorFlags>();
+  CLI::App* command =
+      app.add_subcommand("processor", "Run a node that processes leased video or audio tracks");
+  add_node_flags(*command, flags->node);
+  command->add_option("--pool", flags->pool, "The kind of tracks to process")
+      ->required()
+      ->check(CLI::IsMember({"video", "audio"}));
+  command
+      ->add_option("--cores", flags->core_count, "Work threads, and the CPU capacity offered to the cluster")
+      ->capture_default_str()
+      ->check(CLI::Range(1U, max_core_count));
+  command->add_option("--max-tracks", flags->max_track_count, "The most tracks at once; 0 is unlimited")
+      ->capture_default_str();
+  command
+      ->add_option("--stage-directory", flags->stage_directories,
+                   "A directory with tracksplit-stage-KIND programs, searched before that of this program")
+      ->check(CLI::ExistingDirectory);
+  command->callback([flags] { run_processor(*flags); });
+}
+
+}  // namespace tracksplit
