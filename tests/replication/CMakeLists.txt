@@ -1,0 +1,1 @@
+add_component_test(replication tracksplit_replication tracksplit_simulation)

@@ -1,0 +1,76 @@
+#include "replication/replica_log.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/simulated_log_store.h"
+#include "simulation/simulation.h"
+
+namespace tracksplit {
+namespace {
+
+class ReplicaLogTest : public testing::Test {
+ protected:
+  void append_term(Term term, int further_entry_count) {
+    log.append({term, TermStartRecord{}});
+    for (int count = 0; count < further_entry_count; ++count) log.append({term, EndRecord{}});
+  }
+  void sync() {
+    log.flush();
+    simulation.run_for(100ms);
+  }
+
+  Simulation simulation;
+  SimulatedDisk disk;
+  SimulatedLogStore store{simulation.add_host("merger"), disk};
+  ReplicaLog log{store, ReplicaLog::create(store, ChannelId{1}, {.retention = 3s}, {})};
+};
+
+TEST_F(ReplicaLogTest, ConflictingSuffixReplacesEntriesAndIsNotSyncedUntilWritten) {
+  append_term(1, 4);
+  sync();
+  ASSERT_EQ(log.get_synced_index(), 5);
+  ASSERT_TRUE(log.merge_suffix({.previous = {1, 2}, .entries = {{2, TermStartRecord{}}, {2, EndRecord{}}}}));
+  EXPECT_EQ(log.get_last_entry(), (EntryId{2, 4}));
+  EXPECT_EQ(log.get_synced_index(), 2);
+  sync();
+  EXPECT_EQ(log.get_synced_index(), 4);
+}
+
+TEST_F(ReplicaLogTest, RepeatedPrefixKeepsLaterEntries) {
+  append_term(1, 4);
+  ASSERT_TRUE(log.merge_suffix({.previous = {1, 1}, .entries = {{1, EndRecord{}}}}));
+  EXPECT_EQ(log.get_last_index(), 5);
+}
+
+TEST_F(ReplicaLogTest, MismatchPointsBeforeTheConflictingTerm) {
+  append_term(1, 2);
+  append_term(3, 2);
+  EXPECT_FALSE(log.merge_suffix({.previous = {2, 5}}));
+  EXPECT_EQ(log.find_possible_match({2, 5}), (EntryId{1, 3}));
+}
+
+TEST_F(ReplicaLogTest, StartsFromTheSendersBaseWhenItLacksThatEntry) {
+  append_term(1, 2);
+  ASSERT_TRUE(log.merge_suffix({{4, 90}, Membership{.voters = {NodeId{7}}}, {{4, EndRecord{}}}}));
+  EXPECT_EQ(log.get_last_entry(), (EntryId{4, 91}));
+  EXPECT_EQ(log.get_membership().voters, std::vector{NodeId{7}});
+  EXPECT_EQ(log.get_synced_index(), 0);
+}
+
+TEST_F(ReplicaLogTest, RetentionCountsBackFromTheCommittedOutput) {
+  append_term(1, 0);
+  for (LogIndex second = 0; second < 10; ++second) {
+    log.append({1, CheckpointRecord{.replay_from = second + 2,
+                                    .next_bundle = 30 * second,
+                                    .output_time = SourceTime(second * 1s)}});
+  }
+  sync();
+  log.trim(4);
+  EXPECT_EQ(log.find_checkpoint(0, 11), 2);
+  log.trim(11);
+  EXPECT_EQ(log.find_checkpoint(179, 11), std::nullopt);
+  EXPECT_EQ(log.find_checkpoint(180, 11), 8);
+}
+
+}  // namespace
+}  // namespace tracksplit
