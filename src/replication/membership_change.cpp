@@ -9,7 +9,11 @@ std::optional<Membership> plan_membership_change(const Membership& current, cons
                                                  const std::function<bool(NodeId)>& is_caught_up) {
   Membership next = current;
   if (!current.outgoing_voters.empty()) {
-    next.outgoing_voters.clear();
+    // An outgoing voter may be campaigning until this entry commits, so a restarted replica must still ask
+    // it.
+    for (const NodeId node : std::exchange(next.outgoing_voters, {})) {
+      if (!contains_node(next.voters, node)) next.learners.push_back(node);
+    }
     return next;
   }
   // This leader's directory is older than the one that an earlier leader followed.
@@ -37,7 +41,7 @@ std::optional<Membership> plan_membership_change(const Membership& current, cons
 
 bool is_placement_reached(const Membership& membership, const Placement& placement) {
   return membership.placement_version == placement.version && membership.outgoing_voters.empty() &&
-         std::ranges::is_permutation(membership.voters, placement.replicas);
+         membership.learners.empty() && std::ranges::is_permutation(membership.voters, placement.replicas);
 }
 
 }  // namespace tracksplit

@@ -28,6 +28,10 @@ inline std::vector<NodeId> list_voters(const Membership& membership) {
   return merge_nodes(membership.voters, membership.outgoing_voters);
 }
 
+inline std::vector<NodeId> list_members(const Membership& membership) {
+  return merge_nodes(list_voters(membership), membership.learners);
+}
+
 template <class Predicate>
 bool is_majority(const std::vector<NodeId>& nodes, Predicate is_counted) {
   return 2 * static_cast<size_t>(std::ranges::count_if(nodes, is_counted)) > nodes.size();

@@ -6,6 +6,7 @@ namespace tracksplit {
 namespace {
 
 constexpr Duration query_interval = 100ms;
+constexpr Duration requery_interval = 300ms;
 constexpr Duration fetch_timeout = 500ms;
 /// The required entry may be unreachable, because the peer that reported it has crashed before syncing it.
 constexpr Duration stall_timeout = 1s;
@@ -29,7 +30,7 @@ void Recovery::tick(const std::vector<NodeId>& listed_nodes, bool has_leader) {
   if (is_round_open_) {
     if (now < next_query_time_) return;
     next_query_time_ = now + query_interval;
-    for (const NodeId peer : merge_nodes(list_voters(get_most_current_membership()), listed_nodes)) {
+    for (const NodeId peer : merge_nodes(list_members(get_most_current_membership()), listed_nodes)) {
       if (peer != context_.self) repeat_query(peer);
     }
   } else if (!has_leader && now >= next_fetch_time_) {
@@ -73,21 +74,22 @@ std::optional<Term> Recovery::evaluate_answers() {
   const Membership& membership = get_most_current_membership();
   if (!is_round_open_ || membership.voters.empty()) return std::nullopt;
 
-  const bool has_all_answers = std::ranges::all_of(list_voters(membership), [&](NodeId node) {
+  const bool has_all_answers = std::ranges::all_of(list_members(membership), [&](NodeId node) {
     return node == context_.self || answers_.contains(node) || context_.peers.is_lost(node);
   });
-  // Fewer answers suffice if every possible quorum includes a peer whose answer is known to be current.
+  // A voter needs every member: its forgotten vote may be known only to a candidate, which can be a learner
+  // in the other logs. A learner needs a peer with a current answer in every possible quorum.
   const auto is_unknown = [&](NodeId node) {
     return !answers_.contains(node) || !answers_.at(node).is_recovered;
   };
   if (!has_all_answers &&
-      (is_majority(membership.voters, is_unknown) || is_majority(membership.outgoing_voters, is_unknown))) {
-    // A peer that has finished its own recovery since it answered may settle the question, so ask it again.
-    if (context_.runtime.get_observed_time() - last_progress_time_ > stall_timeout) {
+      (is_voter(membership, context_.self) || is_majority(membership.voters, is_unknown) ||
+       is_majority(membership.outgoing_voters, is_unknown))) {
+    // A newer answer may settle it: the peer has recovered, or its membership has dropped the silent node.
+    if (context_.runtime.get_observed_time() - last_progress_time_ > requery_interval) {
       last_progress_time_ = context_.runtime.get_observed_time();
-      for (const auto& [peer, answer] : answers_) {
-        if (!answer.is_recovered) context_.peers.send(peer, RecoveryQuery{log_.get_channel(), nonce_});
-      }
+      for (const auto& [peer, answer] : answers_)
+        context_.peers.send(peer, RecoveryQuery{log_.get_channel(), nonce_});
     }
     return std::nullopt;
   }

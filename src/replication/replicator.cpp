@@ -20,8 +20,7 @@ Replicator::Replicator(ReplicaContext& context, ReplicaLog& log, const LogIndex&
 }
 
 void Replicator::update_followers() {
-  const Membership& membership = log_.get_membership();
-  const std::vector<NodeId> members = merge_nodes(list_voters(membership), membership.learners);
+  const std::vector<NodeId> members = list_members(log_.get_membership());
   std::erase_if(followers_, [&](const Follower& follower) { return !contains_node(members, follower.node); });
   for (const NodeId node : members) {
     if (node == context_.self || find_follower(node) != nullptr) continue;

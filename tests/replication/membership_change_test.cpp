@@ -23,7 +23,10 @@ TEST(MembershipChange, ReplacesAVoterThroughALearnerAndAJointMembership) {
   const auto joint = plan_membership_change(*learning, placement, a, is_always);
   ASSERT_EQ(joint, (Membership{{a, b, d}, {a, b, c}, {}, 2}));
   EXPECT_FALSE(is_placement_reached(*joint, placement));
-  EXPECT_TRUE(is_placement_reached(*plan_membership_change(*joint, placement, a, is_always), placement));
+  const auto leaving = plan_membership_change(*joint, placement, a, is_always);
+  ASSERT_EQ(leaving, (Membership{{a, b, d}, {}, {c}, 2}));
+  EXPECT_FALSE(is_placement_reached(*leaving, placement));
+  EXPECT_TRUE(is_placement_reached(*plan_membership_change(*leaving, placement, a, is_always), placement));
 }
 
 TEST(MembershipChange, NeverRemovesTheLeader) {
