@@ -13,6 +13,7 @@ namespace tracksplit {
   COMMAND(credentials) \
   COMMAND(token) \
   COMMAND(processor) \
+  COMMAND(merger) \
   /* end of list */
 // clang-format on
 

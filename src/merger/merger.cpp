@@ -28,6 +28,7 @@ class Merger::Impl {
         directory_(directory),
         store_(store),
         name_(options.node.name),
+        get_store_metrics_(options.get_store_metrics),
         links_(runtime, {directory.get_self_id(), Role::merger},
                {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
                 .on_up = [this](Link& link) { handle_link_up(link); },
@@ -342,7 +343,7 @@ class Merger::Impl {
         channels.push_back(describe_channel(channel, directory_, runtime_.get_observed_time()));
       }
     }
-    const nlohmann::json status{
+    nlohmann::json status{
         {"name", name_},
         {"role", "merger"},
         {"node_id", to_integer(replica_context_.self)},
@@ -362,6 +363,11 @@ class Merger::Impl {
           {"is_store_congested", store_.is_congested() ? 1 : 0},
           {"loop_utilization", runtime_.get_utilization()}}},
         {"channels", std::move(channels)}};
+    if (get_store_metrics_) {
+      const StoreMetrics metrics = get_store_metrics_();
+      status["counters"].update(metrics.counters);
+      status["gauges"].update(metrics.gauges);
+    }
     return status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }
 
@@ -369,6 +375,7 @@ class Merger::Impl {
   Directory& directory_;
   LogStore& store_;
   std::string name_;
+  std::function<StoreMetrics()> get_store_metrics_;
   LinkPool links_;
   PeerTable peers_;
   ProcessorPool video_pool_;

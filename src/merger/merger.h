@@ -7,6 +7,11 @@
 
 namespace tracksplit {
 
+struct StoreMetrics {
+  std::map<std::string, uint64_t> counters;
+  std::map<std::string, uint64_t> gauges;
+};
+
 struct MergerOptions {
   NodeOptions node;
   /// Limits for admission; zero is unlimited.
@@ -14,6 +19,8 @@ struct MergerOptions {
   uint64_t max_kbps = 0;
   uint64_t max_disk_bytes = 0;
   LinkOptions links;
+  /// Optional; its figures are added to the status.
+  std::function<StoreMetrics()> get_store_metrics;
 };
 
 /// Holds replicas of channel logs, and for the channels that it leads, leases the tracks and merges the

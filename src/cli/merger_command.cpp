@@ -1,0 +1,59 @@
+#include "cli/commands.h"
+#include "cli/node_runner.h"
+#include "merger/merger.h"
+#include "net/event_loop.h"
+#include "storage/write_ahead_log.h"
+
+namespace tracksplit {
+namespace {
+
+struct MergerFlags {
+  NodeFlags node;
+  MergerOptions merger;
+  uint64_t max_disk_mib = 0;
+};
+
+StoreMetrics get_store_metrics(const WriteAheadLogStatistics& statistics) {
+  return {.counters = {{"log_sync_count", statistics.sync_count},
+                       {"log_synced_bytes", statistics.synced_size},
+                       {"log_commit_time_us", statistics.commit_time.count()},
+                       {"log_relocated_bytes", statistics.relocated_size},
+                       {"log_damaged_range_count", statistics.damaged_range_count}},
+          .gauges = {{"log_unsynced_bytes", statistics.unsynced_size},
+                     {"log_live_bytes", statistics.live_size},
+                     {"log_disk_bytes", statistics.disk_size}}};
+}
+
+void run_merger(const MergerFlags& flags) {
+  NodeRunner runner(flags.node, Role::merger);
+  WriteAheadLogOptions log_options = runner.get_config().storage;
+  log_options.directory = runner.get_data_directory() / "log";
+  WriteAheadLog log(runner.get_loop(), log_options);
+
+  MergerOptions options = flags.merger;
+  options.node = runner.get_node_options();
+  options.links = runner.get_config().links;
+  options.max_disk_bytes = flags.max_disk_mib << 20;
+  options.get_store_metrics = [&log] { return get_store_metrics(log.get_statistics()); };
+  Merger merger(runner.get_loop(), runner.get_directory(), log, options);
+  runner.run(merger);
+}
+
+}  // namespace
+
+void add_merger_command(CLI::App& app) {
+  const auto flags = std::make_shared<MergerFlags>();
+  CLI::App* command =
+      app.add_subcommand("merger", "Run a merger node, which holds channel logs and merges outputs.");
+  add_node_flags(*command, flags->node);
+  command->add_option("--max-replicas", flags->merger.max_replica_count,
+                      "Admission limit on channel replicas; 0 is unlimited");
+  command->add_option("--max-kbps", flags->merger.max_kbps,
+                      "Admission limit on the logged bandwidth; 0 is unlimited");
+  command
+      ->add_option("--max-disk-mib", flags->max_disk_mib, "Admission limit on the log's size; 0 is unlimited")
+      ->check(CLI::Range(0, 1 << 30));
+  command->callback([flags] { run_merger(*flags); });
+}
+
+}  // namespace tracksplit
