@@ -8,6 +8,7 @@ namespace tracksplit {
 // the exit status by throwing CLI::RuntimeError; any other exception is printed and gives status 1.
 // clang-format off
 #define TRACKSPLIT_COMMANDS(COMMAND) \
+  COMMAND(bench) \
   COMMAND(edge) \
   COMMAND(local) \
   COMMAND(credentials) \

@@ -1,0 +1,254 @@
+// Each violation kind is reported for a history with that defect. log_audit_test.cpp covers
+// under_replicated_ack.
+
+#include "bench/verified_run.h"
+
+namespace tracksplit::bench {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Key;
+using testing::Pair;
+
+/// Every stage is processed, then falls back for ten units, then is processed under a new epoch.
+Epoch get_failover_epoch(Stage stage, uint64_t sequence) {
+  const uint64_t first_fallback = 70 + 5 * to_integer(stage);
+  if (sequence < first_fallback) return {1, 1};
+  return sequence < first_fallback + 10 ? Epoch{} : Epoch{2, 1};
+}
+
+Epoch get_handover_epoch(Stage, uint64_t sequence) { return {1, sequence < 70 ? 1U : 2U}; }
+
+void renumber_bundles(std::vector<Bundle>& bundles) {
+  for (size_t index = 0; index < bundles.size(); ++index) bundles[index].index = index;
+}
+
+void move_last_packet(Bundle& from, Bundle& to) {
+  to.audio.packets.insert(to.audio.packets.begin(), from.audio.packets.back());
+  from.audio.packets.pop_back();
+}
+
+TEST(Checker, PassesCorrectHistories) {
+  for (const char* settings :
+       {"", "frame_rate = '60/1'", "frame_rate = '30000/1001'\nfirst_timestamp_us = -1500000",
+        "frame_rate = '5/1'", "frame_rate = '15'\naudio_packet_ms = 64",
+        "audio_packet_ms = 2.5\nkeyframes_aligned = true\nstart_s = 0.7"}) {
+    for (const auto get_epoch : {get_constant_epoch, get_failover_epoch, get_handover_epoch}) {
+      VerifiedRun run(settings);
+      EXPECT_THAT(run.check(run.make_bundles(get_epoch)), IsEmpty()) << settings;
+    }
+  }
+}
+
+TEST(Checker, ReportsSkew) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles();
+  auto& packets = bundles[10].audio.packets;
+  for (const size_t index : {11, 12})
+    std::ranges::copy(std::exchange(bundles[index].audio.packets, {}), std::back_inserter(packets));
+  const Measurements measured = run.measure(bundles);
+  EXPECT_THAT(count_violations(measured.violations), Contains(Pair("skew", 1)));
+  EXPECT_EQ(measured.skew, 400ms - 333'333us);
+}
+
+TEST(Checker, ReportsTimestampRegression) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles();
+  ASSERT_EQ(bundles[3].audio.packets.size(), 1);
+  ASSERT_EQ(bundles[4].audio.packets.size(), 2);
+  std::swap(bundles[4].audio.packets[0], bundles[4].audio.packets[1]);
+  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("timestamp_regression", 1)));
+}
+
+TEST(Checker, ReportsEpochThatDecreases) {
+  VerifiedRun run;
+  const auto get_epoch = [](Stage stage, uint64_t sequence) {
+    return Epoch{1, stage == Stage::translate && sequence == 50 ? 1U : 2U};
+  };
+  EXPECT_THAT(run.check(run.make_bundles(get_epoch)), ElementsAre(Pair("stale_epoch", 1)));
+}
+
+TEST(Checker, ReportsStaleContentUnderCurrentEpoch) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles(get_handover_epoch);
+  set_payload(bundles[80].video.frames[0].unit, run.make_bundles()[80].video.frames[0].unit.payload);
+  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("stale_epoch", 1)));
+}
+
+TEST(Checker, ReportsTranslationOfStaleUpstreamResult) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles(get_handover_epoch);
+  const auto stale_bundles = run.make_bundles([](Stage stage, uint64_t) {
+    return Epoch{1, stage == Stage::denoise ? 1U : 2U};
+  });
+  set_payload(bundles[80].audio.packets[0].unit, stale_bundles[80].audio.packets[0].unit.payload);
+  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("stale_epoch", 1)));
+}
+
+TEST(Checker, ReportsPacketPairedWithNextFrameWithinSkewLimit) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles();
+  move_last_packet(bundles[4], bundles[5]);
+  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("wrong_pairing", 1)));
+}
+
+TEST(Checker, ReportsPacketReleasedWithoutItsFrame) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles();
+  bundles.insert(bundles.begin() + 3, Bundle{});
+  move_last_packet(bundles[4], bundles[3]);
+  renumber_bundles(bundles);
+  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("wrong_pairing", 1)));
+}
+
+TEST(Checker, ReportsRewrittenTimestamp) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles();
+  bundles[3].audio.packets[0].unit.timestamp += 1ms;
+  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("wrong_pairing", 1)));
+}
+
+TEST(Checker, ReportsMissingPacketAndCaption) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles();
+  bundles[3].audio.packets.clear();
+  bundles[40].audio.captions.pop_back();
+  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("missing_unit", 2)));
+}
+
+TEST(Checker, ReportsTruncatedOutput) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles();
+  bundles.resize(150);
+  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("missing_unit", 30 + 50)));
+}
+
+TEST(Checker, ReportsDuplicateUnit) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles();
+  bundles[3].audio.packets.push_back(bundles[3].audio.packets.back());
+  EXPECT_THAT(run.check(bundles), ElementsAre(Key("duplicate_unit")));
+}
+
+TEST(Checker, ReportsUnitsWithoutAnswer) {
+  VerifiedRun run;
+  run.deliver(run.make_bundles());
+  EXPECT_THAT(count_violations(run.finish().violations), ElementsAre(Pair("unacked_unit", 180 + 300)));
+}
+
+TEST(Checker, ExcusesRejectionOnlyForUnitsThatTheScenarioSendsLate) {
+  for (const bool is_sent_late : {false, true}) {
+    VerifiedRun run(is_sent_late ? "audio_send_lag_ms = 900" : "");
+    run.answer_units([](Source source, uint64_t sequence) {
+      return source == Source::audio && sequence == 5 ? std::optional(RejectReason::late) : std::nullopt;
+    });
+    auto bundles = run.make_bundles();
+    bundles[3].audio = {};
+    run.deliver(bundles);
+    EXPECT_EQ(count_violations(run.finish().violations),
+              (is_sent_late ? ViolationCounts{} : ViolationCounts{{"unacked_unit", 1}}));
+  }
+}
+
+TEST(Checker, ReportsOutputsWithDifferentVersionsOfOneFrame) {
+  VerifiedRun run("", "['es', 'fr']");
+  run.answer_units();
+  run.deliver(run.make_bundles());
+  run.deliver(run.make_bundles(
+                  [](Stage stage, uint64_t sequence) {
+                    return Epoch{1, stage == Stage::video && sequence == 179 ? 2U : 1U};
+                  },
+                  1),
+              1);
+  EXPECT_THAT(count_violations(run.finish().violations), ElementsAre(Key("divergent_history")));
+}
+
+TEST(Checker, ReportsViewerWithAnotherHistory) {
+  VerifiedRun run;
+  ASSERT_THAT(run.check(run.make_bundles()), IsEmpty());
+  ViolationLog violations;
+  HistoryChecker viewer(run.histories, {0, 0, VerifiedRun::incarnation}, 180, "viewer", violations);
+  const auto bundles = run.make_bundles(get_handover_epoch);
+  viewer.check_bundle(bundles[20]);
+  EXPECT_THAT(count_violations(violations), IsEmpty());
+  viewer.check_bundle(bundles[100]);
+  viewer.check_end(101);
+  EXPECT_THAT(count_violations(violations),
+              ElementsAre(Pair("divergent_history", 1), Pair("missing_unit", 1)));
+}
+
+TEST(Checker, ReportsWrongChecksumAndWrongContent) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles();
+  bundles[3].video.frames[0].unit.checksum ^= 1;
+  Unit& packet = bundles[9].audio.packets[0].unit;
+  set_payload(packet, generate_payload(1, packet.payload.size()));
+  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("bad_checksum", 2)));
+}
+
+TEST(Checker, ReportsFramesWithoutReference) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles(get_failover_epoch);
+  auto& fallback_start = bundles[70].video.frames;
+  fallback_start.erase(fallback_start.begin(), fallback_start.end() - 1);
+  bundles[80].video.frames[0].unit.flags &= ~unit_flags::keyframe;
+  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("undecodable_frame", 2)));
+}
+
+TEST(Checker, ReportsResultOfDecoderThatSkippedTheReplay) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles(get_handover_epoch);
+  const Unit source = ReferenceOutput(run.channel, 0).make_source_unit(Source::video, 70).unit;
+  const uint64_t key = derive_result_key(run.channel.get_track_key(Stage::video, 0), {1, 2},
+                                         advance_decoder_state(0, false, source.checksum));
+  set_payload(bundles[70].video.frames[0].unit, generate_payload(key, source.payload.size()));
+  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("undecodable_frame", 1)));
+}
+
+TEST(Checker, ReportsUnmarkedFallback) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles(get_failover_epoch);
+  bundles[72].video.frames[0].unit.flags &= ~unit_flags::fallback;
+  set_payload(bundles[5].video.frames[0].unit, run.channel.make_unit(Source::video, 5).payload);
+  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("unmarked_fallback", 2)));
+}
+
+TEST(Checker, ReportsSilenceAfterProcessorFaultUnlessLogLostQuorum) {
+  for (const int failed_merger_count : {0, 1, 2}) {
+    VerifiedRun run;
+    run.cluster.add_node_change({.name = "video-processor-0", .role = Role::video_processor, .start = 1s});
+    for (int index = 0; index < failed_merger_count; ++index) {
+      run.cluster.add_node_change(
+          {.name = std::to_string(index), .role = Role::merger, .start = 1s, .end = 3s});
+    }
+    run.stall = {1s, 3100ms};
+    EXPECT_EQ(run.check(run.make_bundles()),
+              (failed_merger_count == 2 ? ViolationCounts{} : ViolationCounts{{"late_resume", 1}}));
+  }
+}
+
+TEST(Checker, ReportsTrackThatStaysRawOnlyIfCapacityExists) {
+  for (const int processor_count : {1, 2}) {
+    VerifiedRun run(fmt::format("[cluster]\nvideo_processors = {}", processor_count));
+    run.cluster.add_node_change({.name = "video-processor-0", .role = Role::video_processor, .start = 1s});
+    const auto bundles = run.make_bundles([](Stage stage, uint64_t sequence) {
+      return stage == Stage::video && sequence >= 30 ? Epoch{} : Epoch{1, 1};
+    });
+    EXPECT_EQ(run.check(bundles),
+              (processor_count == 1 ? ViolationCounts{} : ViolationCounts{{"late_resume", 1}}));
+  }
+}
+
+TEST(Checker, ReportsRefusalUnlessScenarioAllowsIt) {
+  for (const bool may_be_refused : {false, true}) {
+    VerifiedRun run(fmt::format("may_be_refused = {}", may_be_refused));
+    run.ledger.record_refusal("video processors are full");
+    EXPECT_EQ(count_violations(run.recorder.measurements.violations),
+              (may_be_refused ? ViolationCounts{} : ViolationCounts{{"unexpected_refusal", 1}}));
+  }
+}
+
+}  // namespace
+}  // namespace tracksplit::bench

@@ -1,0 +1,107 @@
+#include "bench/channel_ledger.h"
+
+#include <algorithm>
+
+namespace tracksplit::bench {
+namespace {
+
+/// A unit is sent in time if the scenario holds it back for no longer than this.
+constexpr Duration max_timely_send_lag = 500ms;
+
+}  // namespace
+
+ChannelLedger::ChannelLedger(const ChannelModel& channel, ViolationLog& violations)
+    : channel_(channel), violations_(violations) {
+  for (const std::string& language : channel.get_group().languages) {
+    outputs_.push_back({.subject = channel.get_name() + "/" + language});
+  }
+}
+
+bool ChannelLedger::is_sent_late(Source source, uint64_t sequence) const {
+  Duration send_time = channel_.get_due_time(source, sequence);
+  for (const PublisherOutage& outage : channel_.get_outages()) {
+    if (outage.start <= send_time && send_time < outage.end) send_time = outage.end;
+  }
+  return send_time - channel_.get_nominal_time(source, sequence) > max_timely_send_lag;
+}
+
+void ChannelLedger::record_outcome(Source source, uint64_t sequence, UnitOutcome outcome,
+                                   std::optional<RejectReason> reason) {
+  ++outcome_counts_[source];
+  bool& is_excused = is_loss_excused_[source];
+  if (outcome == UnitOutcome::acknowledged) {
+    acknowledged_[source].insert(sequence);
+    is_excused = false;
+    return;
+  }
+  if (outcome == UnitOutcome::rejected) rejected_[source].insert(sequence);
+  // Without a reason, the unit belongs to the outage of an incarnation that lost its quorum.
+  is_excused = !reason || (reason == RejectReason::late && is_sent_late(source, sequence)) ||
+               (reason == RejectReason::missing_keyframe && is_excused);
+  if (!is_excused) {
+    violations_.add(Violation::unacked_unit, channel_.get_name(),
+                    "{} sequence={} was rejected with reason={}", get_source_name(source), sequence,
+                    to_integer(*reason));
+  }
+}
+
+void ChannelLedger::record_delivery(size_t language_index, const Bundle& bundle) {
+  Output& output = outputs_[language_index];
+  const auto record = [&](SequenceSet& delivered, std::string_view track, const OutputUnit& unit) {
+    if (delivered.insert(unit.unit.sequence)) return;
+    violations_.add(Violation::duplicate_unit, output.subject, "{} sequence={} appeared again in bundle={}",
+                    track, unit.unit.sequence, bundle.index);
+  };
+  if (!bundle.video.frames.empty()) record(output.units.video, "video", bundle.video.frames.back());
+  for (const OutputUnit& packet : bundle.audio.packets) record(output.units.audio, "audio", packet);
+  for (const OutputUnit& caption : bundle.audio.captions) record(output.captions, "caption", caption);
+}
+
+void ChannelLedger::record_refusal(std::string_view cause) {
+  if (channel_.get_group().may_be_refused) return;
+  violations_.add(Violation::unexpected_refusal, channel_.get_name(), "{}", cause);
+}
+
+void ChannelLedger::record_eviction(std::string_view cause) {
+  violations_.add(Violation::unexpected_refusal, channel_.get_name(), "refused after admission: {}", cause);
+}
+
+bool ChannelLedger::is_delivered() const {
+  return std::ranges::all_of(outputs_, [this](const Output& output) {
+    return acknowledged_.video.subtract(output.units.video).empty() &&
+           acknowledged_.audio.subtract(output.units.audio).empty() &&
+           output.units.audio.subtract(output.captions).empty();
+  });
+}
+
+void ChannelLedger::report_units(Violation kind, std::string_view subject, std::string_view track,
+                                 const SequenceSet& units, std::string_view problem) {
+  if (units.empty()) return;
+  const auto& range = units.get_ranges().front();
+  violations_.add_many(kind, units.size(), subject, "{} {} units {}, the first at sequence={}..{}",
+                       units.size(), track, problem, range.first, range.end - 1);
+}
+
+void ChannelLedger::check_completeness(const PerSource<uint64_t>& sent_counts) {
+  for (const Source source : all_sources) {
+    const std::string_view track = get_source_name(source);
+    if (!channel_.is_abandoned()) {
+      violations_.add_many(Violation::unacked_unit, sent_counts[source] - outcome_counts_[source],
+                           channel_.get_name(), "{} sequence={}..{} got no answer", track,
+                           outcome_counts_[source], sent_counts[source] - 1);
+    }
+    for (const Output& output : outputs_) {
+      report_units(Violation::missing_unit, output.subject, track,
+                   acknowledged_[source].subtract(output.units[source]),
+                   "were acknowledged but not delivered");
+      report_units(Violation::divergent_history, output.subject, track,
+                   rejected_[source].intersect(output.units[source]), "were rejected but delivered");
+    }
+  }
+  for (const Output& output : outputs_) {
+    report_units(Violation::missing_unit, output.subject, "caption",
+                 output.units.audio.subtract(output.captions), "did not follow their audio");
+  }
+}
+
+}  // namespace tracksplit::bench

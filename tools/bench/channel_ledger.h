@@ -1,0 +1,53 @@
+#pragma once
+
+#include "bench/channel_model.h"
+#include "bench/sequence_set.h"
+#include "bench/violations.h"
+#include "client/publisher.h"
+
+namespace tracksplit::bench {
+
+/// Compares what a channel's publisher was told with what its outputs delivered, over all incarnations.
+class ChannelLedger {
+ public:
+  ChannelLedger(const ChannelModel& channel, ViolationLog& violations);
+
+  void record_outcome(Source source, uint64_t sequence, UnitOutcome outcome,
+                      std::optional<RejectReason> reason);
+  void record_delivery(size_t language_index, const Bundle& bundle);
+  /// The cluster refused the channel or never answered.
+  void record_refusal(std::string_view cause);
+  /// The cluster turned the publisher away after admitting it, which no scenario allows.
+  void record_eviction(std::string_view cause);
+
+  /// Whether every output has delivered every acknowledged unit.
+  bool is_delivered() const;
+  /// Reports the units that are missing or unacknowledged. `sent_counts` were passed to the publisher.
+  void check_completeness(const PerSource<uint64_t>& sent_counts);
+
+ private:
+  struct Output {
+    std::string subject;
+    PerSource<SequenceSet> units;
+    SequenceSet captions;
+  };
+
+  /// Whether the scenario itself delayed the unit so much that the cluster may refuse it as late.
+  bool is_sent_late(Source source, uint64_t sequence) const;
+  void report_units(Violation kind, std::string_view subject, std::string_view track,
+                    const SequenceSet& units, std::string_view problem);
+
+  const ChannelModel& channel_;
+  ViolationLog& violations_;
+  PerSource<SequenceSet> acknowledged_;
+  PerSource<SequenceSet> rejected_;
+  PerSource<uint64_t> outcome_counts_;
+  /// Whether the last unit was lost through no fault of the cluster, and with it the frames that depend on
+  /// it.
+  PerSource<bool> is_loss_excused_;
+  std::vector<Output> outputs_;
+};
+
+inline std::string_view get_source_name(Source source) { return source == Source::video ? "video" : "audio"; }
+
+}  // namespace tracksplit::bench

@@ -1,0 +1,191 @@
+#include "bench/channel_load.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tracksplit::bench {
+namespace {
+
+constexpr Duration full_buffer_retry_interval = 10ms;
+
+}  // namespace
+
+ChannelLoad::ChannelLoad(LoadContext& context, const ChannelModel& channel)
+    : context_(context),
+      channel_(channel),
+      measurements_(context.recorder.measurements),
+      ledger_(channel, measurements_.violations),
+      timer_(context.runtime.create_timer([this] { send_due_units(); })),
+      next_due_times_{channel.get_due_time(Source::video, 0), channel.get_due_time(Source::audio, 0)} {
+  if (channel.get_unit_count(Source::video) != 0)
+    timer_->start_at(context.clock.origin + channel.get_start_time());
+}
+
+void ChannelLoad::start_publisher() {
+  is_started_ = true;
+  publisher_ = std::make_unique<Publisher>(
+      context_.runtime,
+      PublisherOptions{.addresses = rotate_addresses(context_.endpoints.ingests, channel_.get_index()),
+                       .channel = channel_.make_request(),
+                       .token = context_.publish_token},
+      Publisher::Handlers{.on_accepted = std::bind_front(&ChannelLoad::handle_accepted, this),
+                          .on_outcome = std::bind_front(&ChannelLoad::handle_outcome, this),
+                          .on_finished = std::bind_front(&ChannelLoad::handle_publisher_finished, this)});
+}
+
+void ChannelLoad::send_due_units() {
+  if (!is_started_) start_publisher();
+  const Duration now = context_.clock.now();
+  std::optional<Duration> wake_time = apply_outages(now);
+  while (!wake_time) {
+    const Source source = next_due_times_.video <= next_due_times_.audio ? Source::video : Source::audio;
+    if (next_due_times_[source] == unbounded_time) return publisher_->finish();
+    if (next_due_times_[source] > now) {
+      wake_time = next_due_times_[source];
+    } else if (!send_unit(source, now)) {
+      wake_time = held_until_ = now + full_buffer_retry_interval;
+    }
+  }
+  const auto& outages = channel_.get_outages();
+  if (started_outage_count_ < outages.size())
+    wake_time = std::min(*wake_time, outages[started_outage_count_].start);
+  if (!is_abandoned_) timer_->start_at(context_.clock.origin + *wake_time);
+}
+
+std::optional<Duration> ChannelLoad::apply_outages(Duration now) {
+  const auto& outages = channel_.get_outages();
+  for (; started_outage_count_ < outages.size() && outages[started_outage_count_].start <= now;
+       ++started_outage_count_) {
+    const PublisherOutage& outage = outages[started_outage_count_];
+    held_until_ = outage.end;
+    is_abandoned_ = outage.end == unbounded_time;
+    if (is_abandoned_) context_.recorder.cluster.set_phase(channel_.get_index(), ChannelPhase::ended);
+    if (!outage.drops_connection) continue;
+    if (is_abandoned_) {
+      publisher_.reset();
+    } else {
+      publisher_->reconnect_after(outage.end - now);
+    }
+  }
+  return now < held_until_ ? std::optional(held_until_) : std::nullopt;
+}
+
+bool ChannelLoad::send_unit(Source source, Duration now) {
+  if (!publisher_->publish(channel_.make_unit(source, sent_counts_[source]))) return false;
+  if (now >= context_.recorder.plan.scenario.warmup) {
+    measurements_.generator_lag.add(now - std::max(next_due_times_[source], held_until_));
+  }
+  const uint64_t next_sequence = ++sent_counts_[source];
+  next_due_times_[source] = next_sequence < channel_.get_unit_count(source)
+                                ? channel_.get_due_time(source, next_sequence)
+                                : unbounded_time;
+  return true;
+}
+
+void ChannelLoad::handle_accepted(ChannelId incarnation, const std::string& address) {
+  Recorder& recorder = context_.recorder;
+  recorder.cluster.set_ingest_address(channel_.get_index(), address);
+  if (!admission_time_) {
+    admission_time_ = context_.clock.now();
+    ++measurements_.admitted_channel_count;
+    recorder.cluster.set_phase(channel_.get_index(), ChannelPhase::live);
+    for (size_t language = 0; language < channel_.get_group().languages.size(); ++language) {
+      verifiers_.emplace_back(recorder, ledger_, channel_, language, *admission_time_);
+    }
+  }
+  if (std::exchange(incarnation_, incarnation) == incarnation) return;
+  for (size_t language = 0; language < verifiers_.size(); ++language) start_viewer(language);
+}
+
+void ChannelLoad::start_viewer(size_t language_index) {
+  OutputVerifier& verifier = verifiers_[language_index];
+  const size_t index = verifier.add_incarnation(incarnation_);
+  Viewer::Handlers handlers{
+      .on_accepted =
+          [&verifier, index](const WatchAccepted& accepted, const std::string& address) {
+            verifier.handle_accepted(index, accepted.cursor, address);
+          },
+      .on_bundle = [this, &verifier, index](
+                       const Bundle& bundle) { verifier.handle_bundle(index, bundle, context_.clock.now()); },
+      .on_interrupted = [&verifier,
+                         index](const Error& cause) { verifier.handle_error(index, cause, false); },
+      .on_finished =
+          [this, &verifier, index](const std::optional<Error>& error) {
+            if (error) {
+              verifier.handle_error(index, *error, true);
+              spdlog::warn("a verifying viewer of {} was refused: {}", channel_.get_name(), error->message);
+            } else {
+              verifier.handle_end(index);
+            }
+            if (--open_viewer_count_ == 0 && publisher_ == nullptr) close();
+          }};
+  ++open_viewer_count_;
+  viewers_.push_back(std::make_unique<Viewer>(
+      context_.runtime,
+      ViewerOptions{.addresses = rotate_addresses(context_.endpoints.edges, channel_.get_index()),
+                    .channel = channel_.get_name(),
+                    .language = channel_.get_group().languages[language_index],
+                    .cursor = Cursor{incarnation_, 0},
+                    .pin_incarnation = true,
+                    .wait_for_channel = true},
+      std::move(handlers)));
+}
+
+void ChannelLoad::handle_outcome(const Unit& unit, UnitOutcome outcome, std::optional<RejectReason> reason) {
+  ledger_.record_outcome(unit.source, unit.sequence, outcome, reason);
+  if (outcome != UnitOutcome::acknowledged) return;
+  ++measurements_.acked_unit_count;
+  const Duration now = context_.clock.now();
+  if (context_.on_acknowledgement) {
+    context_.on_acknowledgement({incarnation_, unit.source, unit.sequence, context_.clock.origin + now});
+  }
+  if (now < context_.recorder.plan.scenario.warmup) return;
+  const Duration send_time =
+      std::max(channel_.get_due_time(unit.source, unit.sequence), admission_time_.value_or(now));
+  measurements_.ack_delay.add(now - send_time - channel_.get_downtime(send_time, now));
+}
+
+void ChannelLoad::handle_publisher_finished(const std::optional<Error>& error) {
+  if (error && admission_time_) {
+    ledger_.record_eviction(error->message);
+  } else if (error) {
+    ++measurements_.refused_channel_count;
+    ledger_.record_refusal(error->message);
+  }
+  context_.recorder.cluster.set_phase(channel_.get_index(), ChannelPhase::ended);
+  timer_->cancel();
+  publisher_.reset();
+  if (open_viewer_count_ == 0) close();
+}
+
+void ChannelLoad::handle_fault(const std::shared_ptr<const FaultNotice>& notice) {
+  if (is_closed_) return;
+  for (OutputVerifier& verifier : verifiers_) verifier.handle_fault(notice);
+}
+
+void ChannelLoad::update_addresses() {
+  if (publisher_ != nullptr)
+    publisher_->set_addresses(rotate_addresses(context_.endpoints.ingests, channel_.get_index()));
+  for (const auto& viewer : viewers_)
+    viewer->set_addresses(rotate_addresses(context_.endpoints.edges, channel_.get_index()));
+}
+
+bool ChannelLoad::is_drained() const {
+  return is_closed_ || channel_.get_unit_count(Source::video) == 0 ||
+         (is_abandoned_ && ledger_.is_delivered());
+}
+
+void ChannelLoad::close() {
+  if (std::exchange(is_closed_, true)) return;
+  if (admission_time_) {
+    ledger_.check_completeness(sent_counts_);
+  } else if (publisher_ != nullptr) {
+    ++measurements_.refused_channel_count;
+    ledger_.record_refusal("neither admitted nor refused by the end of the run");
+  }
+  for (OutputVerifier& verifier : verifiers_) verifier.close(context_.clock.now());
+  timer_->cancel();
+  publisher_.reset();
+  viewers_.clear();
+}
+
+}  // namespace tracksplit::bench

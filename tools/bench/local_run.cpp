@@ -1,0 +1,215 @@
+#include "bench/local_run.h"
+
+#include <sys/stat.h>
+
+#include <nlohmann/json.hpp>
+
+#include "bench/fault_observer.h"
+#include "bench/log_audit.h"
+#include "bench/report.h"
+
+namespace tracksplit::bench {
+namespace {
+
+constexpr Duration startup_timeout = 120s;
+constexpr Duration status_timeout = 500ms;
+
+ClusterOptions make_cluster_options(const ClusterSpec& spec, const LocalRunOptions& options,
+                                    FaultInjector& injector) {
+  ClusterOptions cluster{.directory = options.directory,
+                         .config_text = options.node_config,
+                         .zone_count = static_cast<int>(spec.zones),
+                         .processor_cores = spec.processor_cores,
+                         .video_tracks_per_node = spec.tracks_per_node.video,
+                         .audio_tracks_per_node = spec.tracks_per_node.audio};
+  for (auto& [role, count] : cluster.node_counts) count = static_cast<int>(spec.get_node_count(role));
+  injector.configure(cluster);
+  return cluster;
+}
+
+/// Files come and go while the node runs, so errors are skipped.
+uint64_t measure_disk_usage(const std::filesystem::path& directory) {
+  constexpr uint64_t stat_block_size = 512;
+  uint64_t size = 0;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (struct stat status{}; lstat(entry->path().c_str(), &status) == 0)
+      size += status.st_blocks * stat_block_size;
+  }
+  return size;
+}
+
+class LocalRun {
+ public:
+  LocalRun(const RunPlan& plan, const LocalRunOptions& options)
+      : plan_(plan),
+        options_(options.run),
+        injector_(get_node_faults(plan.scenario), plan.scenario.seed),
+        cluster_(make_cluster_options(plan.scenario.cluster, options, injector_)),
+        audit_([this](const std::string& name) { return injector_.take_sync_records(name); }),
+        state_(plan, true),
+        observer_(plan, state_, [this](const auto& notice) { load_->notify_fault(notice); }) {}
+  ~LocalRun() { injector_.stop(); }
+
+  RunRecord run() {
+    add_mergers_to_audit();
+    if (!cluster_.wait_until_ready(startup_timeout, options_.is_cancelled)) throw RunCancelled();
+    options_.print_line(fmt::format("{} nodes are ready in {}", cluster_.get_nodes().size(),
+                                    cluster_.get_directory().string()));
+    poll_cluster();
+    clock_.origin = ScenarioClock::read_monotonic_clock() + load_setup_time;
+    load_.emplace(
+        plan_, state_,
+        LoadOptions{
+            .clock = clock_,
+            .endpoints = get_endpoints(),
+            .on_acknowledgement =
+                [this](const Acknowledgement& ack) {
+                  audit_.record_ack({ack.incarnation, ack.source, ack.sequence, ack.sequence + 1, ack.time});
+                },
+            .timeline = options_.timeline});
+    injector_.start(cluster_, clock_.origin, plan_.scenario.duration,
+                    {std::bind_front(&LocalRun::handle_before_event, this),
+                     std::bind_front(&LocalRun::handle_event, this)});
+    record_.usage = drive_load(plan_, *load_, clock_, options_,
+                               {.poll_cluster = [this] { poll_cluster(); },
+                                .sample_usage = [this](UsageSample& sample) { sample_usage(sample); },
+                                .on_stopping = [this] { count_moved_tracks(); },
+                                .has_active_faults = [this] { return !injector_.is_finished(); }});
+    injector_.stop();
+    record_.measurements = load_->finish();
+    record_.faults = observer_.get_outcomes();
+    finish_audit();
+    return std::move(record_);
+  }
+
+ private:
+  /// Keeps the construction of the clients off the scenario clock.
+  static constexpr Duration load_setup_time = 100ms;
+
+  /// A paused node would only delay the query until its timeout.
+  std::vector<nlohmann::json> query_nodes(std::optional<Role> role, const std::string& channel) {
+    std::vector<NodeInfo> nodes = cluster_.get_nodes(role);
+    std::erase_if(nodes, [](const NodeInfo& node) {
+      const bool has_counters = node.role == Role::merger || get_processor_pool(node.role);
+      return !has_counters || node.state == ProcessState::stopped || node.state == ProcessState::paused;
+    });
+    std::vector<nlohmann::json> statuses = query_statuses(nodes, channel, status_timeout);
+    counters_.update(statuses);
+    return statuses;
+  }
+
+  LeaseSnapshot read_leases() { return read_lease_snapshot(query_nodes(Role::merger, "*")); }
+
+  void count_moved_tracks() {
+    if (plan_.faults.empty()) return;
+    const LeaseSnapshot leases = read_leases();
+    const std::lock_guard lock(observer_mutex_);
+    observer_.count_moved_tracks(leases, clock_.now());
+  }
+
+  void poll_cluster() {
+    query_nodes(std::nullopt, "");
+    for (const std::string& description : cluster_.take_unexpected_exits()) {
+      options_.print_line("node failure: " + description.substr(0, description.find('\n')));
+      record_.failures.push_back(description);
+    }
+  }
+
+  void sample_usage(UsageSample& sample) {
+    const auto usage_by_role = cluster_.get_resource_usage();
+    poll_cluster();
+    counters_.fill_sample(sample);
+    std::map<Role, uint64_t> disk_sizes;
+    for (const NodeInfo& node : cluster_.get_nodes()) {
+      if (node.state != ProcessState::stopped)
+        disk_sizes[node.role] += measure_disk_usage(node.data_directory);
+    }
+    for (const auto& [role, usage] : usage_by_role) {
+      sample.roles[std::string(role_names[to_integer(role)])] = {
+          usage.cpu_time, usage.peak_rss_bytes, usage.rss_bytes, usage.descriptor_count, disk_sizes[role]};
+    }
+  }
+
+  /// Like a deployment's service discovery, this knows which nodes were removed on purpose, but not which
+  /// failed.
+  Endpoints get_endpoints() const {
+    const auto get_addresses = [this](Role role) {
+      std::vector<std::string> addresses;
+      for (const NodeInfo& node : cluster_.get_nodes(role)) {
+        if (!drained_names_.contains(node.name)) addresses.push_back(node.client_address);
+      }
+      return addresses.empty() ? cluster_.get_client_addresses(role) : addresses;
+    };
+    return {get_addresses(Role::ingest), get_addresses(Role::edge)};
+  }
+
+  void add_mergers_to_audit() {
+    for (const NodeInfo& node : cluster_.get_nodes(Role::merger)) {
+      if (audited_names_.insert(node.name).second) audit_.add_merger(node.name, node.data_directory / "log");
+    }
+  }
+
+  void handle_before_event(const FaultEvent& event) {
+    const LeaseSnapshot leases = read_leases();
+    audit_.catch_up();
+    const std::lock_guard lock(observer_mutex_);
+    observer_.handle_before_event(event, leases, clock_.now());
+  }
+
+  void handle_event(const FaultEvent& event) {
+    const std::lock_guard lock(observer_mutex_);
+    const Duration time = event.time - clock_.origin;
+    const FaultAction action = plan_.faults[observer_.handle_event(event, time, clock_.now())].spec->action;
+    const bool is_start = event.phase == FaultPhase::start;
+    std::vector<std::string> names;
+    for (const NodeInfo& node : event.nodes) names.push_back(node.name);
+    if (action == FaultAction::drain && is_start) drained_names_.insert(names.begin(), names.end());
+    if (action == FaultAction::add || action == FaultAction::drain) {
+      add_mergers_to_audit();
+      load_->set_endpoints(get_endpoints());
+    }
+    options_.print_line(fmt::format(
+        "{:7.1f} s  {}{} {}", to_seconds(time), is_start ? "" : "end of ", action_names[to_integer(action)],
+        event.error.empty() ? fmt::to_string(fmt::join(names, " ")) : "had no effect: " + event.error));
+  }
+
+  void finish_audit() {
+    try {
+      const LogAuditResult result = audit_.finish();
+      record_.measurements.violations.merge(result.violations);
+      record_.audited_unit_count = result.checked_unit_count;
+      if (result.unreadable_sync_count != 0) {
+        options_.print_line(
+            fmt::format("the log audit could not read {} syncs", result.unreadable_sync_count));
+      }
+    } catch (const std::exception& error) {
+      record_.failures.push_back(fmt::format("the log audit failed: {}", error.what()));
+    }
+  }
+
+  const RunPlan& plan_;
+  const RunOptions& options_;
+  FaultInjector injector_;
+  Cluster cluster_;
+  LogAudit audit_;
+  ClusterState state_;
+  StatusCounters counters_;
+  std::mutex observer_mutex_;
+  FaultObserver observer_;
+  std::set<std::string> audited_names_;
+  std::set<std::string> drained_names_;
+  ScenarioClock clock_;
+  std::optional<LoadGenerator> load_;
+  RunRecord record_{.clock_error = 0us};
+};
+
+}  // namespace
+
+RunRecord run_local_scenario(const RunPlan& plan, const LocalRunOptions& options) {
+  check_descriptor_limit(plan, {});
+  return LocalRun(plan, options).run();
+}
+
+}  // namespace tracksplit::bench

@@ -1,0 +1,34 @@
+#include "bench/measurements.h"
+
+namespace tracksplit::bench {
+
+void Measurements::merge(const Measurements& other) {
+  using Self = Measurements;
+  violations.merge(other.violations);
+  for (const auto counter :
+       {&Self::acked_unit_count, &Self::delivered_unit_count, &Self::admitted_channel_count,
+        &Self::refused_channel_count, &Self::viewer_disconnect_count, &Self::viewer_refusal_count,
+        &Self::verified_unit_count, &Self::fallback_count, &Self::bystander_fallback_count}) {
+    this->*counter += other.*counter;
+  }
+  for (const auto maximum : {&Self::skew, &Self::output_gap, &Self::worst_channel_added_delay}) {
+    raise_maximum(this->*maximum, other.*maximum);
+  }
+  raise_maximum(worst_track_fallback_ratio, other.worst_track_fallback_ratio);
+  for (const auto histogram :
+       {&Self::delay, &Self::added_delay, &Self::bystander_delay, &Self::bystander_added_delay,
+        &Self::ack_delay, &Self::join_delay, &Self::warmup_join_delay, &Self::generator_lag}) {
+    (this->*histogram).merge(other.*histogram);
+  }
+  faults.resize(std::max(faults.size(), other.faults.size()));
+  for (size_t index = 0; index < other.faults.size(); ++index) {
+    raise_maximum(faults[index].output_gap, other.faults[index].output_gap);
+    raise_maximum(faults[index].recovery, other.faults[index].recovery);
+    faults[index].fallback_count += other.faults[index].fallback_count;
+  }
+  viewer_counts.resize(std::max(viewer_counts.size(), other.viewer_counts.size()));
+  for (size_t index = 0; index < other.viewer_counts.size(); ++index)
+    viewer_counts[index] += other.viewer_counts[index];
+}
+
+}  // namespace tracksplit::bench

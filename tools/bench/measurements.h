@@ -1,0 +1,58 @@
+#pragma once
+
+#include "bench/histogram.h"
+#include "bench/violations.h"
+
+namespace tracksplit::bench {
+
+/// What viewers observed of one planned fault.
+struct FaultMeasurements {
+  std::optional<Duration> output_gap;
+  std::optional<Duration> recovery;
+  uint64_t fallback_count = 0;
+};
+
+/// What the clients of one thread, one process or one whole run observed.
+struct Measurements {
+  void merge(const Measurements& other);
+
+  ViolationLog violations;
+
+  uint64_t acked_unit_count = 0;
+  uint64_t delivered_unit_count = 0;
+  uint64_t admitted_channel_count = 0;
+  uint64_t refused_channel_count = 0;
+  uint64_t viewer_disconnect_count = 0;
+  uint64_t viewer_refusal_count = 0;
+  /// Units that the verifying viewers received, and the fallbacks among them.
+  uint64_t verified_unit_count = 0;
+  uint64_t fallback_count = 0;
+  uint64_t bystander_fallback_count = 0;
+
+  std::optional<Duration> skew;
+  std::optional<Duration> output_gap;
+  std::optional<Duration> worst_channel_added_delay;
+  std::optional<double> worst_track_fallback_ratio;
+
+  Histogram delay;
+  Histogram added_delay;
+  Histogram bystander_delay;
+  Histogram bystander_added_delay;
+  Histogram ack_delay;
+  Histogram join_delay;
+  Histogram warmup_join_delay;
+  Histogram generator_lag;
+
+  /// Indexed like RunPlan::faults.
+  std::vector<FaultMeasurements> faults;
+  /// Connected viewers at each multiple of RunPlan::get_sample_interval().
+  std::vector<uint64_t> viewer_counts;
+};
+
+/// Raises `maximum` to `value`; an empty optional is below every value.
+template <class Value, class Other>
+void raise_maximum(std::optional<Value>& maximum, const Other& value) {
+  if (maximum < value) maximum = value;
+}
+
+}  // namespace tracksplit::bench

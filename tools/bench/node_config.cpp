@@ -1,0 +1,54 @@
+#include "bench/node_config.h"
+
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "bench/report.h"
+#include "config/config.h"
+
+namespace tracksplit::bench {
+namespace {
+
+toml::table make_work_table(const SyntheticWork& work, Source source) {
+  toml::table table{{"seed", static_cast<int64_t>(work.seed)},
+                    {"cpu_us", work.cpu.count()},
+                    {"delay_ms", to_milliseconds(work.delay)},
+                    {"jitter_ms", to_milliseconds(work.jitter)},
+                    {"burst_delay_ms", to_milliseconds(work.burst_delay)},
+                    {"burst_duration_ms", to_milliseconds(work.burst_duration)},
+                    {"burst_mean_interval_s", to_seconds(work.burst_mean_interval)}};
+  if (source == Source::video) table.insert("decode_cpu_us", work.decode_cpu.count());
+  return table;
+}
+
+toml::table& get_section(toml::table& config, std::string_view name) {
+  return *config.emplace<toml::table>(name).first->second.as_table();
+}
+
+}  // namespace
+
+std::string make_node_config(const Scenario& scenario, const std::string& base_path) {
+  toml::table config;
+  if (!base_path.empty()) {
+    // This reports a mistake with its line in the user's file.
+    read_config(ConfigTable::parse_file(base_path));
+    config = toml::parse_file(base_path);
+  }
+  get_section(config, "cluster").insert_or_assign("retention_s", to_seconds(scenario.cluster.retention));
+  if (scenario.cluster.edge_write_interval > 0us) {
+    get_section(config, "edge")
+        .insert_or_assign("write_interval_ms", to_milliseconds(scenario.cluster.edge_write_interval));
+  }
+  config.insert_or_assign(
+      "work", toml::table{{"video", make_work_table(scenario.work.video, Source::video)},
+                          {"denoise", make_work_table(scenario.work.denoise, Source::audio)},
+                          {"captions", make_work_table(scenario.work.captions, Source::audio)},
+                          {"translate", make_work_table(scenario.work.translate, Source::audio)}});
+  std::ostringstream text;
+  text << toml::toml_formatter(config, toml::format_flags::none) << '\n';
+  read_config(ConfigTable::parse_text(text.str(), "node configuration of the scenario"));
+  return text.str();
+}
+
+}  // namespace tracksplit::bench

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "bench/channel_ledger.h"
+#include "bench/source_checker.h"
+#include "bench/track_monitor.h"
+
+namespace tracksplit::bench {
+
+/// All checks and measurements of one output's verifying viewer. It reads each incarnation from its first
+/// bundle to its end; only the newest one counts as the live stream.
+class OutputVerifier {
+ public:
+  OutputVerifier(Recorder& recorder, ChannelLedger& ledger, const ChannelModel& channel,
+                 size_t language_index, Duration now);
+
+  /// Returns the index by which the other methods refer to the incarnation.
+  size_t add_incarnation(ChannelId incarnation);
+  void handle_accepted(size_t incarnation_index, const Cursor& cursor, const std::string& address);
+  void handle_bundle(size_t incarnation_index, const Bundle& bundle, Duration now);
+  void handle_error(size_t incarnation_index, const Error& cause, bool is_final);
+  void handle_end(size_t incarnation_index);
+  void handle_fault(const std::shared_ptr<const FaultNotice>& notice);
+  void close(Duration now);
+
+ private:
+  struct Incarnation {
+    StreamChecker stream;
+    SourceChecker source;
+    HistoryChecker output_history;
+    HistoryChecker channel_history;
+  };
+
+  bool is_newest(size_t incarnation_index) const { return incarnation_index + 1 == incarnations_.size(); }
+
+  Recorder& recorder_;
+  ChannelLedger& ledger_;
+  const ChannelModel& channel_;
+  uint32_t language_index_;
+  ViewerMeter meter_;
+  TrackMonitor tracks_;
+  std::vector<Incarnation> incarnations_;
+};
+
+}  // namespace tracksplit::bench

@@ -1,0 +1,65 @@
+#pragma once
+
+// What a local run and a shard have in common: waiting for the load, progress lines and resource samples.
+
+#include <iosfwd>
+
+#include "bench/run_record.h"
+
+namespace tracksplit::bench {
+
+/// Thrown when RunOptions::is_cancelled ends a run.
+class RunCancelled : public std::runtime_error {
+ public:
+  RunCancelled() : std::runtime_error("the run was interrupted") {}
+};
+
+struct RunOptions {
+  /// Must be thread-safe.
+  std::function<void(const std::string&)> print_line;
+  std::function<bool()> is_cancelled;
+  /// Optional.
+  Timeline* timeline = nullptr;
+};
+
+/// Sums the increases of one counter over nodes that come, go and restart.
+class CounterSum {
+ public:
+  void update(const std::string& node_name, uint64_t value);
+  uint64_t get_sum() const { return sum_; }
+
+ private:
+  std::map<std::string, uint64_t> last_values_;
+  uint64_t sum_ = 0;
+};
+
+/// The counters that the report takes from node status. Thread-safe.
+class StatusCounters {
+ public:
+  /// Skips the null status of a node that did not answer.
+  void update(const std::vector<nlohmann::json>& statuses);
+  void fill_sample(UsageSample& sample) const;
+
+ private:
+  mutable std::mutex mutex_;
+  CounterSum stage_cpu_us_;
+  CounterSum fenced_result_count_;
+};
+
+struct DriverHooks {
+  /// Runs about once a second.
+  std::function<void()> poll_cluster;
+  /// Fills in the cluster's part of `sample`.
+  std::function<void(UsageSample& sample)> sample_usage;
+  /// Runs once, shortly before the publishers stop.
+  std::function<void()> on_stopping;
+  /// Whether a fault has yet to end, after which a stalled drain may continue.
+  std::function<bool()> has_active_faults;
+};
+
+/// Blocks until the scenario's duration has passed and the load has drained or stalled. Each hook is
+/// optional.
+UsageFigures drive_load(const RunPlan& plan, const LoadGenerator& load, ScenarioClock clock,
+                        const RunOptions& options, const DriverHooks& hooks);
+
+}  // namespace tracksplit::bench

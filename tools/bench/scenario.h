@@ -1,0 +1,122 @@
+#pragma once
+
+// A benchmark scenario as specified in docs/benchmarking.md. Times count from the moment that the cluster is
+// ready; tools/bench calls that clock "scenario time" and represents it as a Duration.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/config_table.h"
+#include "faults/fault.h"
+#include "stage/synthetic_work.h"
+
+namespace tracksplit::bench {
+
+struct ClusterSpec {
+  /// Indexed by Role.
+  std::array<uint32_t, 6> node_counts{3, 2, 4, 4, 4, 2};
+  uint32_t zones = 3;
+  Duration retention = 60s;
+  std::optional<uint32_t> processor_cores;
+  PerSource<std::optional<uint32_t>> tracks_per_node;
+  Duration edge_write_interval{};
+
+  uint32_t get_node_count(Role role) const { return node_counts[to_integer(role)]; }
+};
+
+struct FrameRate {
+  int64_t numerator = 30;
+  int64_t denominator = 1;
+};
+
+struct ChannelGroup {
+  uint32_t count = 10;
+  Duration start{};
+  Duration ramp = 2s;
+  std::optional<Duration> stop;
+  bool may_be_refused = false;
+  std::vector<std::string> languages{"es", "fr", "de", "ja"};
+  FrameRate frame_rate;
+  PerSource<double> kbps{2500, 64};
+  Duration keyframe_interval = 2s;
+  double keyframe_size_ratio = 8;
+  bool keyframes_aligned = false;
+  Duration audio_packet_duration = 20ms;
+  Duration first_timestamp{};
+  double clock_drift_ppm = 0;
+  Duration send_jitter{};
+  Duration playout_delay{};
+  Duration audio_send_lag{};
+};
+
+struct WorkSpec {
+  SyntheticWork video = default_video_work;
+  SyntheticWork denoise = default_audio_work;
+  SyntheticWork captions = default_audio_work;
+  SyntheticWork translate = default_audio_work;
+};
+
+struct ViewerGroup {
+  uint32_t count = 100;
+  Duration start{};
+  Duration ramp = 2s;
+  double zipf_exponent = 1;
+  std::optional<uint32_t> channel;
+  std::vector<double> language_weights;
+  std::optional<Duration> mean_session;
+  std::optional<double> read_kbps;
+  std::optional<Duration> stop;
+};
+
+/// Indexed by FaultAction.
+inline constexpr std::array<std::string_view, 9> action_names{
+    "kill", "power_loss", "wipe", "rollback", "pause", "partition", "slow", "drain", "add"};
+/// Indexed by Role.
+inline constexpr std::array<std::string_view, 6> role_names{"coordinator",     "ingest",          "merger",
+                                                            "video_processor", "audio_processor", "edge"};
+
+struct ScenarioFault : FaultSpec {
+  /// If set, `role` is empty and the load generator applies the fault.
+  bool targets_publishers = false;
+};
+
+/// A bound on one number of the report.
+struct Expectation {
+  /// As written in the scenario, such as "max_peak_rss_mb.merger".
+  std::string key;
+  /// A JSON pointer into the report.
+  std::string pointer;
+  bool is_maximum = true;
+  double limit = 0;
+};
+
+struct Scenario {
+  std::string name;
+  uint64_t seed = 1;
+  Duration duration = 60s;
+  Duration warmup = 5s;
+  ClusterSpec cluster;
+  std::vector<ChannelGroup> channels;
+  WorkSpec work;
+  std::vector<ViewerGroup> viewers;
+  std::vector<ScenarioFault> faults;
+  std::vector<Expectation> expectations;
+
+  uint32_t get_channel_count() const;
+  /// Sets the seed of the scenario and of its stages.
+  void set_seed(uint64_t new_seed);
+};
+
+inline std::string get_channel_name(uint32_t index) { return "channel-" + std::to_string(index); }
+
+/// Returns the source that processors of `role` work on, or nothing for another role.
+inline std::optional<Source> get_processor_pool(std::optional<Role> role) {
+  if (role == Role::video_processor) return Source::video;
+  return role == Role::audio_processor ? std::optional(Source::audio) : std::nullopt;
+}
+
+/// Throws ConfigError, which names the offending key.
+Scenario read_scenario(const ConfigTable& root);
+
+}  // namespace tracksplit::bench

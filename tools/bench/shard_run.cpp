@@ -1,0 +1,198 @@
+#include "bench/shard_run.h"
+
+#include <nlohmann/json.hpp>
+
+#include "bench/report.h"
+#include "net/event_loop.h"
+#include "net/status_query.h"
+
+namespace tracksplit::bench {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration status_timeout = 2s;
+constexpr int clock_probe_count = 8;
+/// Polls slow down with the size of the run, so that they cost the cluster a constant rate of status
+/// requests.
+constexpr Duration poll_interval_per_node = 10ms;
+constexpr Duration poll_interval_per_shard = 200ms;
+
+/// Returns the status of each node, in order, or null for one that does not answer.
+std::vector<json> query_addresses(const std::vector<std::string>& addresses) {
+  std::vector<json> statuses(addresses.size());
+  size_t pending_count = addresses.size();
+  EventLoop loop;
+  std::vector<std::unique_ptr<StatusQuery>> queries;
+  queries.reserve(addresses.size());
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    queries.push_back(
+        query_status(loop, addresses[index], {}, status_timeout, [&, index](const StatusResult& result) {
+          if (json status = json::parse(result.json.value_or(""), nullptr, false); status.is_object())
+            statuses[index] = std::move(status);
+          if (--pending_count == 0) loop.stop();
+        }));
+  }
+  if (pending_count != 0) loop.run();
+  return statuses;
+}
+
+class ShardRun {
+ public:
+  ShardRun(const RunPlan& plan, const ShardRunOptions& options)
+      : plan_(plan), options_(options), state_(plan, false) {}
+
+  RunRecord run() {
+    RunRecord record{
+        .scenario_name = plan_.scenario.name, .seed = plan_.scenario.seed, .shard = options_.shard};
+    if (!refresh_nodes()) {
+      throw std::runtime_error(
+          fmt::format("no leading coordinator answers at {}", fmt::join(options_.coordinators, ", ")));
+    }
+    if (endpoints_.ingests.empty() || endpoints_.edges.empty())
+      throw std::runtime_error("the cluster has no ingest or no edge");
+    const ClockEstimate initial = estimate_clock().value_or(ClockEstimate{});
+    if (initial.error == unbounded_time)
+      throw std::runtime_error("the leading coordinator does not report its clock");
+    const std::string reference_address = leader_address_;
+    clock_ = initial.clock;
+    if (clock_.now() > 0us) {
+      throw std::runtime_error(fmt::format("the start time passed {} ms ago", clock_.now() / 1ms));
+    }
+    options_.run.print_line(
+        fmt::format("shard {} of {} starts in {:.1f} s; its clock is within {} ms of the coordinator's",
+                    options_.shard.index, options_.shard.count, -to_seconds(clock_.now()),
+                    to_milliseconds(initial.error)));
+    load_.emplace(plan_, state_,
+                  LoadOptions{.shard = options_.shard,
+                              .clock = clock_,
+                              .endpoints = endpoints_,
+                              .publish_token = options_.publish_token,
+                              .timeline = options_.run.timeline});
+    DriverHooks hooks{.poll_cluster = [this] { poll_cluster(); }};
+    if (is_monitor()) hooks.sample_usage = [this](UsageSample& sample) { sample_usage(sample); };
+    record.usage = drive_load(plan_, *load_, clock_, options_.run, hooks);
+    record.measurements = load_->finish();
+    record.histories = load_->get_history_summaries();
+
+    // The clocks drift apart during the run; if the reference is gone, the initial error is all that is
+    // known.
+    record.clock_error = initial.error;
+    leader_address_ = reference_address;
+    if (const auto last = estimate_clock()) {
+      raise_maximum(record.clock_error, std::chrono::abs(last->clock.origin - clock_.origin) + last->error);
+    }
+    return record;
+  }
+
+ private:
+  struct ClockEstimate {
+    ScenarioClock clock;
+    Duration error = unbounded_time;
+  };
+
+  bool is_monitor() const { return options_.shard.index == 0; }
+
+  /// Cristian's algorithm: the coordinator read its clock at some time during the fastest round trip.
+  std::optional<ClockEstimate> estimate_clock() const {
+    std::optional<ClockEstimate> best;
+    for (int probe = 0; probe < clock_probe_count; ++probe) {
+      const Instant send_time = ScenarioClock::read_monotonic_clock();
+      const json status = query_addresses({leader_address_}).front();
+      const Duration error = (ScenarioClock::read_monotonic_clock() - send_time) / 2;
+      if (!status.contains("process")) break;
+      const Duration remote_time(status["process"].at("unix_time_us").get<int64_t>());
+      if (!best || error < best->error)
+        best = {{send_time + error + (options_.start_time - remote_time)}, error};
+    }
+    return best;
+  }
+
+  /// Returns false if no leader answers.
+  bool refresh_nodes() {
+    const std::vector<json> statuses = query_addresses(options_.coordinators);
+    const auto leader = std::ranges::find_if(statuses, [](const json& status) {
+      return status.contains("nodes") && status.value("is_leader", false);
+    });
+    if (leader == statuses.end()) return false;
+    leader_address_ = options_.coordinators[leader - statuses.begin()];
+    Endpoints listed;
+    node_roles_.clear();
+    for (const std::string& address : options_.coordinators)
+      node_roles_[address] = role_names[to_integer(Role::coordinator)];
+    for (const json& node : leader->at("nodes")) {
+      const std::string role = node.at("role");
+      if (node.at("state") == "down" || node.at("state") == "lost" || role == "coordinator") continue;
+      node_roles_[node.at("peer_address")] = role;
+      if (node.at("state") != "up") continue;
+      if (role == "ingest") listed.ingests.push_back(node.at("client_address"));
+      if (role == "edge") listed.edges.push_back(node.at("client_address"));
+    }
+    for (const auto list : {&Endpoints::ingests, &Endpoints::edges}) {
+      const auto& addresses = (options_.endpoints.*list).empty() ? listed.*list : options_.endpoints.*list;
+      if (!addresses.empty()) endpoints_.*list = addresses;
+    }
+    return true;
+  }
+
+  void poll_cluster() {
+    const Duration now = clock_.now();
+    if (now >= next_refresh_time_) {
+      next_refresh_time_ = now + poll_interval_per_shard * options_.shard.count;
+      const Endpoints previous = endpoints_;
+      if (refresh_nodes() && endpoints_ != previous) load_->set_endpoints(endpoints_);
+    }
+    if (is_monitor() && now >= next_usage_time_) query_usage();
+  }
+
+  void query_usage() {
+    std::vector<std::string> addresses;
+    addresses.reserve(node_roles_.size());
+    for (const auto& [address, role] : node_roles_) addresses.push_back(address);
+    const std::vector<json> statuses = query_addresses(addresses);
+    counters_.update(statuses);
+    for (auto& [role, usage] : role_usage_) usage.rss_bytes = usage.descriptor_count = 0;
+    for (size_t index = 0; index < addresses.size(); ++index) {
+      if (!statuses[index].contains("process")) continue;
+      const json& process = statuses[index]["process"];
+      const std::string& role = node_roles_[addresses[index]];
+      cpu_sums_[role].update(addresses[index], process.at("cpu_us"));
+      RoleUsage& usage = role_usage_[role];
+      usage.cpu_time = Duration(cpu_sums_[role].get_sum());
+      usage.peak_rss_bytes = std::max<uint64_t>(usage.peak_rss_bytes, process.at("peak_rss_bytes"));
+      usage.rss_bytes += process.at("rss_bytes").get<uint64_t>();
+      usage.descriptor_count += process.at("descriptor_count").get<uint64_t>();
+    }
+    next_usage_time_ = clock_.now() + poll_interval_per_node * std::ssize(addresses);
+  }
+
+  void sample_usage(UsageSample& sample) {
+    query_usage();
+    sample.roles = role_usage_;
+    counters_.fill_sample(sample);
+  }
+
+  const RunPlan& plan_;
+  const ShardRunOptions& options_;
+  ClusterState state_;
+  ScenarioClock clock_;
+  std::string leader_address_;
+  Endpoints endpoints_;
+  /// By peer address.
+  std::map<std::string, std::string> node_roles_;
+  Duration next_refresh_time_{};
+  Duration next_usage_time_{};
+  StatusCounters counters_;
+  std::map<std::string, CounterSum> cpu_sums_;
+  std::map<std::string, RoleUsage, std::less<>> role_usage_;
+  std::optional<LoadGenerator> load_;
+};
+
+}  // namespace
+
+RunRecord run_shard(const RunPlan& plan, const ShardRunOptions& options) {
+  check_descriptor_limit(plan, options.shard);
+  return ShardRun(plan, options).run();
+}
+
+}  // namespace tracksplit::bench

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "bench/run_driver.h"
+
+namespace tracksplit::bench {
+
+struct ShardRunOptions {
+  RunOptions run;
+  Shard shard;
+  /// Peer addresses.
+  std::vector<std::string> coordinators;
+  /// A list that is empty is filled, and kept current, from the coordinators.
+  Endpoints endpoints;
+  std::string publish_token;
+  /// Scenario time zero, since the Unix epoch on the leading coordinator's clock.
+  Duration start_time{};
+};
+
+/// Runs one shard of the plan's load against a cluster that is already running. It applies publisher faults
+/// but no node faults. Shard 0 also collects the nodes' resource use.
+RunRecord run_shard(const RunPlan& plan, const ShardRunOptions& options);
+
+}  // namespace tracksplit::bench

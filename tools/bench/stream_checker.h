@@ -1,0 +1,51 @@
+#pragma once
+
+#include "bench/violations.h"
+#include "protocol/client_messages.h"
+
+namespace tracksplit::bench {
+
+/// Returns the epoch of the stage at `depth`; zero if that stage fell back or is not listed.
+inline Epoch get_stage_epoch(const OutputUnit& unit, size_t depth) {
+  return depth < unit.epochs.size() ? unit.epochs[depth] : Epoch{};
+}
+
+/// Checks what any viewer can check without the source: continuity, order, skew, checksums, epoch order and
+/// decodability. It follows one viewer across reconnects and incarnations.
+class StreamChecker {
+ public:
+  /// `subject` names the viewer in violations.
+  StreamChecker(std::string subject, ViolationLog& violations)
+      : subject_(std::move(subject)), violations_(violations) {}
+
+  /// Starts a stream or an incarnation at `cursor`. A reconnect within an incarnation changes nothing.
+  void handle_accepted(const Cursor& cursor);
+  /// Returns the largest distance between the bundle's frame and its packets, if it has both.
+  std::optional<Duration> check_bundle(const Bundle& bundle);
+
+  const Cursor& get_cursor() const { return cursor_; }
+
+ private:
+  struct TrackState {
+    std::optional<SourceTime> last_timestamp;
+    std::array<Epoch, max_stage_depth> last_epochs{};
+  };
+  struct ReferenceFrame {
+    uint64_t sequence = 0;
+    Epoch epoch;
+  };
+
+  void check_checksum(const Unit& unit, std::string_view kind);
+  void check_unit(const OutputUnit& output, std::string_view kind, TrackState& state);
+  void check_decodability(const std::vector<OutputUnit>& frames);
+
+  std::string subject_;
+  ViolationLog& violations_;
+  Cursor cursor_;
+  TrackState video_;
+  TrackState audio_;
+  TrackState captions_;
+  std::optional<ReferenceFrame> reference_;
+};
+
+}  // namespace tracksplit::bench

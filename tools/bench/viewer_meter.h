@@ -1,0 +1,49 @@
+#pragma once
+
+#include "bench/recorder.h"
+
+namespace tracksplit::bench {
+
+enum class ViewerKind : uint8_t { verifying, audience, slow_reader };
+
+/// Measures the delay, gaps, join time and connections of one viewer of one output.
+class ViewerMeter {
+ public:
+  ViewerMeter(Recorder& recorder, const ChannelModel& channel, size_t language_index, ViewerKind kind,
+              Duration connect_time);
+
+  /// Such as "channel-3/es".
+  const std::string& get_subject() const { return subject_; }
+
+  void handle_accepted(const std::string& address);
+  /// The cluster ended the connection or refused a request; `is_final` if the viewer has given up.
+  void handle_error(const Error& cause, bool is_final);
+  /// Returns the added delay of the bundle's frame, unless it has none or is replayed to a joining viewer.
+  std::optional<Duration> handle_bundle(const Bundle& bundle, Duration now);
+  void handle_fault(const FaultNotice& notice);
+  /// The viewer leaves; a silence that is still open counts until now.
+  void close(Duration now);
+
+  bool is_bystander(Duration now, Stage stage = Stage::video) const;
+  /// Returns the time from `start` to `end` during which the publisher was sending.
+  Duration get_sending_time(Duration start, Duration end) const;
+
+ private:
+  void record_arrival(Source source, Duration now);
+  void set_connected(bool is_connected);
+
+  Recorder& recorder_;
+  const ChannelModel& channel_;
+  Recorder::ChannelState& channel_state_;
+  size_t language_index_;
+  ViewerKind kind_;
+  std::string subject_;
+  Duration connect_time_;
+  std::optional<Duration> first_frame_time_;
+  PerSource<std::optional<Duration>> last_arrival_times_;
+  bool is_connected_ = false;
+  std::string edge_address_;
+  Duration edge_affected_until_{};
+};
+
+}  // namespace tracksplit::bench
