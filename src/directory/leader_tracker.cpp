@@ -63,11 +63,18 @@ Duration LeaderTracker::get_leaderless_time(ChannelId channel) const {
 
 size_t LeaderTracker::count_reachable_members(ChannelId channel) const {
   const auto found = channels_.find(channel);
-  if (found == channels_.end()) return 0;
-  return std::ranges::count_if(found->second.members, [this](NodeId node) {
+  return found == channels_.end() ? 0 : found->second.members.size() - get_unreachable_members(channel).size();
+}
+
+std::vector<NodeId> LeaderTracker::get_unreachable_members(ChannelId channel) const {
+  std::vector<NodeId> nodes;
+  const auto found = channels_.find(channel);
+  if (found == channels_.end()) return nodes;
+  for (const NodeId node : found->second.members) {
     const Link* link = members_.at(node).link;
-    return link != nullptr && link->is_up();
-  });
+    if (link == nullptr || !link->is_up()) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 NodeId LeaderTracker::get_announced_leader(ChannelId channel) const {

@@ -41,6 +41,7 @@ class LeaderTracker {
   Duration get_leaderless_time(ChannelId channel) const;
   /// How many of the channel's members have a link that is up.
   size_t count_reachable_members(ChannelId channel) const;
+  std::vector<NodeId> get_unreachable_members(ChannelId channel) const;
   /// The leader of the highest term heard of, reachable or not; none before the first notice.
   NodeId get_announced_leader(ChannelId channel) const;
 

@@ -1,0 +1,164 @@
+#include "ingest/ingest.h"
+
+#include <absl/container/btree_map.h>
+#include <fmt/format.h>
+
+
+#include <nlohmann/json.hpp>
+
+#include "ingest/publisher_connection.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration tick_interval = 50ms;
+/// Lets the redirects and the drain announcement leave before the process exits.
+constexpr Duration drain_delay = 200ms;
+
+}  // namespace
+
+class Ingest::Impl {
+ public:
+  Impl(Runtime& runtime, Directory& directory, IngestOptions options)
+      : options_(std::move(options)),
+        links_(runtime, Hello{directory.get_self_id(), Role::ingest},
+               {.on_frame = [this](Link& link, const Frame& frame) { handle_link_frame(link, frame); },
+                .on_up = [this](Link& link) { leaders_.handle_link_up(link); },
+                .on_down = [this](Link& link, LinkLoss loss) { leaders_.handle_link_down(link, loss); },
+                .on_status = [this](const StatusRequest&) { return format_status(); }},
+               options_.links),
+        leaders_(runtime, directory, links_,
+                 {.on_leader =
+                      [this](ChannelId channel, Link& link) {
+                        visit_channel(channel, [&](auto& publisher) { publisher.handle_leader(link); });
+                      },
+                  .on_leader_lost =
+                      [this](ChannelId channel, Link* link) {
+                        visit_channel(channel,
+                                      [&](auto& publisher) { publisher.handle_leader_loss(link != nullptr); });
+                      }}),
+        context_{runtime, directory, leaders_, options_},
+        listener_(runtime.listen(options_.client_listen_address,
+                                 [this](auto connection) { accept_connection(std::move(connection)); })),
+        client_address_(options_.node.get_advertised_address(listener_->get_address())),
+        tick_timer_(runtime, tick_interval, [this] { handle_tick(); }) {
+    const NodeOptions& node = options_.node;
+    directory.start({.id = directory.get_self_id(),
+                     .role = Role::ingest,
+                     .name = node.name,
+                     .zone = node.zone,
+                     .peer_address = node.get_advertised_address(links_.listen(node.listen_address)),
+                     .client_address = client_address_,
+                     .max_item_count = options_.max_connection_count},
+                    {.on_node_change = [this](NodeId id) { handle_node_change(id); },
+                     .on_channel_change = [this](ChannelId id) { leaders_.handle_channel_change(id); },
+                     .get_load = [this] { return NodeLoad{count_publishers(), context_.runtime.get_utilization()}; }});
+  }
+
+  void drain(std::function<void()> on_drained) {
+    context_.directory.announce_drain();
+    redirect_all_publishers();
+    drain_timer_ = context_.runtime.create_timer(std::move(on_drained));
+    drain_timer_->start_at(context_.runtime.now() + drain_delay);
+  }
+
+  const std::string& get_client_address() const { return client_address_; }
+
+ private:
+  void accept_connection(std::unique_ptr<Connection> connection) {
+    const ConnectionId id{++context_.counters.connection_count};
+    auto publisher = std::make_shared<PublisherConnection>(context_, id, std::move(connection));
+    if (is_draining()) return publisher->redirect("this ingest is draining");
+    if (publishers_.size() >= options_.max_connection_count) {
+      return publisher->redirect(
+          fmt::format("this ingest is at max_connection_count={}", options_.max_connection_count));
+    }
+    publishers_.emplace(id, std::move(publisher));
+  }
+
+  bool is_draining() const {
+    const NodeEntry* self = context_.directory.find_node(context_.directory.get_self_id());
+    return drain_timer_ != nullptr || (self != nullptr && self->state == NodeState::draining);
+  }
+
+  void redirect_all_publishers() {
+    for (const auto& [id, publisher] : publishers_) publisher->redirect("this ingest is draining");
+  }
+
+  void handle_node_change(NodeId id) {
+    leaders_.handle_node_change(id);
+    if (context_.directory.find_node(id) == nullptr) context_.last_progress_times.erase(id);
+    // An operator can also drain this node through the coordinator.
+    if (id == context_.directory.get_self_id() && is_draining()) redirect_all_publishers();
+  }
+
+  void handle_link_frame(Link& link, const Frame& frame) {
+    if (!link.is_dialed()) return;
+    if (frame.type == InputProgress::type) {
+      context_.last_progress_times[link.get_peer()] = context_.runtime.get_observed_time();
+    }
+    const bool is_handled = dispatch_frame<InputProgress, CloseStream>(frame, [this](const auto& message) {
+      const auto found = publishers_.find(PublisherConnection::get_stream_owner(message.stream));
+      if (found != publishers_.end()) found->second->handle_message(message);
+    });
+    if (!is_handled) leaders_.handle_frame(link, frame);
+  }
+
+  template <class Visitor>
+  void visit_channel(ChannelId channel, Visitor visit) {
+    const auto& index = context_.connections_by_channel;
+    for (auto item = index.lower_bound({channel, {}}); item != index.end() && item->first == channel; ++item) {
+      visit(*publishers_.at(item->second));
+    }
+  }
+
+  void handle_tick() {
+    for (const auto& [id, publisher] : publishers_) publisher->handle_tick();
+    absl::erase_if(publishers_, [](const auto& item) { return item.second->is_closed(); });
+  }
+
+  uint32_t count_publishers() const { return context_.connections_by_channel.size(); }
+
+  std::string format_status() const {
+    const IngestCounters& counters = context_.counters;
+    const NodeId id = context_.directory.get_self_id();
+    return nlohmann::json{
+        {"name", options_.node.name},
+        {"role", "ingest"},
+        {"node_id", to_integer(id)},
+        {"is_ready", context_.directory.find_node(id) != nullptr && !is_draining()},
+        {"item_count", count_publishers()},
+        {"client_address", client_address_},
+        {"counters",
+         {{"connection_count", counters.connection_count},
+          {"unit_count", counters.unit_count},
+          {"payload_byte_count", counters.payload_byte_count},
+          {"duplicate_unit_count", counters.duplicate_unit_count},
+          {"stream_open_count", counters.stream_open_count},
+          {"error_count", counters.error_count},
+          {"redirect_count", counters.redirect_count},
+          {"lost_incarnation_count", counters.lost_incarnation_count}}},
+        {"gauges",
+         {{"open_connection_count", publishers_.size()}, {"utilization", context_.runtime.get_utilization()}}}}
+        .dump();
+  }
+
+  IngestOptions options_;
+  LinkPool links_;
+  LeaderTracker leaders_;
+  IngestContext context_;
+  absl::btree_map<ConnectionId, std::shared_ptr<PublisherConnection>> publishers_;
+  std::unique_ptr<Listener> listener_;
+  std::string client_address_;
+  PeriodicTimer tick_timer_;
+  std::unique_ptr<Timer> drain_timer_;
+};
+
+Ingest::Ingest(Runtime& runtime, Directory& directory, IngestOptions options)
+    : impl_(std::make_unique<Impl>(runtime, directory, std::move(options))) {}
+Ingest::~Ingest() = default;
+
+void Ingest::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+const std::string& Ingest::get_client_address() const { return impl_->get_client_address(); }
+
+}  // namespace tracksplit

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "directory/directory.h"
+#include "directory/service.h"
+#include "net/link_pool.h"
+
+namespace tracksplit {
+
+struct IngestOptions {
+  NodeOptions node;
+  /// "host:port" for publishers; port 0 picks a free one.
+  std::string client_listen_address = "127.0.0.1:0";
+  /// Further connections are refused with `unavailable`.
+  uint32_t max_connection_count = 4096;
+  /// How long a channel's log may be without quorum before its publisher moves to a new incarnation.
+  Duration quorum_loss_timeout = 5s;
+  LinkOptions links;
+};
+
+/// Validates the units of publishers and forwards them to their channels' leaders, across leader changes.
+/// It holds nothing that a publisher cannot resend.
+class Ingest final : public Service {
+ public:
+  Ingest(Runtime& runtime, Directory& directory, IngestOptions options);
+  ~Ingest() override;
+
+  /// Sends every publisher to another ingest.
+  void drain(std::function<void()> on_drained) override;
+
+  /// The advertised "host:port" for publishers.
+  const std::string& get_client_address() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "directory/leader_tracker.h"
+#include "ingest/ingest.h"
+#include "ingest/outage_policy.h"
+
+namespace tracksplit {
+
+/// Never reused within a process.
+enum class ConnectionId : uint64_t {};
+
+struct IngestCounters {
+  uint64_t connection_count = 0;
+  uint64_t unit_count = 0;
+  uint64_t payload_byte_count = 0;
+  uint64_t duplicate_unit_count = 0;
+  uint64_t stream_open_count = 0;
+  uint64_t error_count = 0;
+  uint64_t redirect_count = 0;
+  uint64_t lost_incarnation_count = 0;
+};
+
+/// What the publisher connections of one ingest share.
+struct IngestContext {
+  Runtime& runtime;
+  Directory& directory;
+  LeaderTracker& leaders;
+  const IngestOptions& options;
+  IngestCounters counters;
+  std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
+  /// The observed time of the last InputProgress of any stream, by merger.
+  std::map<NodeId, Instant> last_progress_times;
+
+  /// Returns the client address of a random other ingest that is up, or an empty string.
+  std::string choose_other_ingest();
+  OutageView describe_outage(ChannelId channel) const;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "client/unit_window.h"
+#include "net/link_pool.h"
+#include "protocol/stream_messages.h"
+
+namespace tracksplit {
+
+/// The merger side of one publisher connection: its unacknowledged units, resent to each new leader.
+class InputStream {
+ public:
+  InputStream(ChannelId channel, const PublisherSession& session) : key_{channel}, session_(session) {}
+
+  /// Opens the stream on `link` and resends the window.
+  void open(Link& link, uint64_t serial);
+  /// Forgets the link, and tells the merger if `should_notify`.
+  void close(bool should_notify);
+
+  void send_unit(Unit unit);
+  void send_end();
+  void apply_progress(const PublishProgress& progress);
+
+  const StreamKey& get_key() const { return key_; }
+  /// Null while the stream is closed.
+  Link* get_link() const { return link_; }
+  /// The current leader has accepted the stream.
+  bool is_answered() const { return is_answered_; }
+  bool is_end_sent() const { return is_end_sent_; }
+  bool has_unacknowledged_units() const { return !window_.empty(); }
+  bool is_window_full() const {
+    return window_.size() >= input_window_unit_count || window_.get_payload_size() >= input_window_size;
+  }
+  /// The leader owes an InputProgress.
+  bool is_awaiting_progress() const { return link_ != nullptr && (!is_answered_ || !window_.empty()); }
+
+ private:
+  StreamKey key_;
+  PublisherSession session_;
+  Link* link_ = nullptr;
+  UnitWindow window_;
+  bool is_answered_ = false;
+  bool is_end_sent_ = false;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,317 @@
+#include "ingest/publisher_connection.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t max_request_size = 16 * 1024;
+/// The fields of a PublishUnit before its payload.
+constexpr size_t unit_header_size = 34;
+/// Acknowledgements that the publisher has not read.
+constexpr size_t max_output_size = 1024 * 1024;
+constexpr int stream_counter_bit_count = 24;
+
+/// With the owner's 50 ms tick, heartbeats are 100 ms apart.
+constexpr Duration heartbeat_threshold = 75ms;
+constexpr Duration request_timeout = 5s;
+constexpr Duration idle_timeout = 30s;
+constexpr Duration directory_timeout = 1s;
+/// How long an error waits for the acknowledgement of the valid units before it.
+constexpr Duration pending_error_timeout = 2s;
+/// A merger that sends heartbeats but acknowledges nothing on any stream may not be hearing this ingest.
+constexpr Duration progress_timeout = 550ms;
+constexpr Duration ending_channel_retry_delay = 100ms;
+
+}  // namespace
+
+PublisherConnection::PublisherConnection(IngestContext& context, ConnectionId id,
+                                         std::unique_ptr<Connection> connection)
+    : context_(context),
+      id_(id),
+      connection_(std::move(connection)),
+      outage_policy_(context.options.quorum_loss_timeout),
+      state_start_time_(context.runtime.get_observed_time()),
+      last_send_time_(state_start_time_) {
+  connection_->set_max_body_size(max_request_size);
+  connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
+                             .on_close = [this](const std::string&) { close(); }});
+}
+
+ConnectionId PublisherConnection::get_stream_owner(const StreamKey& key) {
+  return ConnectionId{key.serial >> stream_counter_bit_count};
+}
+
+template <class Message>
+void PublisherConnection::send(const Message& message) {
+  connection_->send(message);
+  last_send_time_ = context_.runtime.get_observed_time();
+}
+
+void PublisherConnection::handle_frame(const Frame& frame) {
+  last_frame_time_ = context_.runtime.get_observed_time();
+  try {
+    const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat>(
+        frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
+    if (!is_known) throw ProtocolError("an ingest accepts only the types 2, 10, 12 and 14");
+  } catch (const ProtocolError& error) {
+    reject_input({.code = ErrorCode::malformed_message,
+                  .message = fmt::format("invalid message of type={}: {}", frame.type, error.what())});
+  }
+}
+
+void PublisherConnection::handle_message(PublishRequest&& request) {
+  if (state_ != State::awaiting_request) throw ProtocolError("a connection carries only one PublishRequest");
+  if (const auto error = validate_request(request)) return close_with_error(*error);
+  request_ = std::move(request);
+  validator_ = UnitValidator(request_.channel.rates);
+  connection_->set_max_body_size(unit_header_size + max_payload_size);
+  if (!is_resuming()) return resolve_channel();
+  set_state(State::awaiting_directory);
+  resume_channel();
+}
+
+void PublisherConnection::handle_message(PublishUnit&& message) {
+  if (state_ != State::accepted) throw ProtocolError("received PublishUnit before PublishAccepted was sent");
+  if (stream_->is_end_sent()) throw ProtocolError("received PublishUnit after PublishEnd");
+  if (auto error = validator_.validate_fields(message.unit)) return reject_input(std::move(*error));
+  if (validator_.is_duplicate(message.unit)) {
+    ++context_.counters.duplicate_unit_count;
+    return;
+  }
+  if (auto error = validator_.append(message.unit)) return reject_input(std::move(*error));
+  ++context_.counters.unit_count;
+  context_.counters.payload_byte_count += message.unit.payload.size();
+  if (!stream_->is_awaiting_progress()) last_progress_time_ = last_frame_time_;
+  stream_->send_unit(std::move(message.unit));
+  update_reading();
+}
+
+void PublisherConnection::handle_message(PublishEnd&&) {
+  if (state_ != State::accepted) throw ProtocolError("received PublishEnd before PublishAccepted was sent");
+  if (!stream_->is_end_sent()) stream_->send_end();
+}
+
+void PublisherConnection::resolve_channel() {
+  // A live channel needs no admission, so its publisher can be replaced while no coordinator is reachable.
+  const ChannelEntry* entry = context_.directory.find_channel_by_name(request_.channel.name);
+  if (entry != nullptr && entry->state == ChannelState::live && entry->id > request_.lost_incarnation &&
+      entry->config && entry->config->request == request_.channel) {
+    return attach_channel(entry->id);
+  }
+  set_state(State::awaiting_admission);
+  context_.directory.open_channel(
+      request_.channel, request_.lost_incarnation,
+      [weak_self = weak_from_this()](const std::variant<ChannelId, Error>& result) {
+        const auto self = weak_self.lock();
+        if (self == nullptr || self->is_closed()) return;
+        if (const auto* error = std::get_if<Error>(&result)) return self->close_with_error(*error);
+        self->attach_channel(std::get<ChannelId>(result));
+      });
+}
+
+// A session resumes its own incarnation or none: another one could output its resent units a second time.
+void PublisherConnection::resume_channel() {
+  const ChannelId channel = request_.session.resumed_incarnation;
+  if (const ChannelEntry* entry = context_.directory.find_channel(channel)) {
+    if (entry->name == request_.channel.name) return attach_channel(channel);
+    close_with_error({.code = ErrorCode::invalid_request,
+                      .message = fmt::format("session.resumed_incarnation={} belongs to another channel",
+                                             to_integer(channel))});
+  } else if (context_.directory.is_channel_removed(channel)) {
+    close_with_error({.code = ErrorCode::channel_ended,
+                      .message = fmt::format("incarnation={} has ended and expired", to_integer(channel))});
+  }
+}
+
+void PublisherConnection::attach_channel(ChannelId channel) {
+  set_state(State::awaiting_leader);
+  stream_.emplace(channel, request_.session);
+  outage_policy_.reset();
+  context_.connections_by_channel.emplace(channel, id_);
+  context_.leaders.track(channel);
+  if (Link* link = context_.leaders.find_leader_link(channel)) handle_leader(*link);
+}
+
+void PublisherConnection::detach_channel() {
+  if (!stream_) return;
+  stream_->close(true);
+  context_.connections_by_channel.erase({stream_->get_key().channel, id_});
+  context_.leaders.untrack(stream_->get_key().channel);
+  stream_.reset();
+}
+
+void PublisherConnection::handle_leader(Link& link) {
+  ++context_.counters.stream_open_count;
+  const uint64_t counter = ++stream_open_count_ % (uint64_t{1} << stream_counter_bit_count);
+  stream_->open(link, to_integer(id_) << stream_counter_bit_count | counter);
+  last_progress_time_ = context_.runtime.get_observed_time();
+}
+
+void PublisherConnection::handle_leader_loss(bool is_link_open) { stream_->close(is_link_open); }
+
+bool PublisherConnection::is_current_stream(const StreamKey& key) const {
+  return stream_ && stream_->get_link() != nullptr && stream_->get_key() == key;
+}
+
+void PublisherConnection::handle_message(const InputProgress& message) {
+  if (!is_current_stream(message.stream)) return;
+  const PublishProgress& progress = message.progress;
+  if (!stream_->is_answered()) context_.leaders.confirm_leader(message.stream.channel);
+  last_progress_time_ = context_.runtime.get_observed_time();
+  stream_->apply_progress(progress);
+  validator_.advance_to(progress.next_sequence);
+
+  if (state_ == State::accepted) {
+    send(PublishAck{progress});
+  } else if (progress.is_ended && !is_resuming()) {
+    return handle_channel_end({});
+  } else {
+    set_state(State::accepted);
+    send(PublishAccepted{message.stream.channel, progress});
+  }
+  if (pending_error_ && !stream_->has_unacknowledged_units()) return close_with_error(*pending_error_);
+  if (progress.is_ended) return close();
+  update_reading();
+}
+
+void PublisherConnection::handle_message(const CloseStream& message) {
+  if (!is_current_stream(message.stream)) return;
+  stream_->close(false);
+  if (message.error.code == ErrorCode::unavailable) {
+    return context_.leaders.report_unavailable(message.stream.channel);
+  }
+  if (message.error.code == ErrorCode::channel_ended) return handle_channel_end(message.error);
+  close_with_error(message.error);
+}
+
+void PublisherConnection::handle_channel_end(const Error& error) {
+  if (state_ == State::accepted || is_resuming()) return close_with_error(error);
+  // The directory still lists the previous stream as live; a new publisher gets a new incarnation after it.
+  close_with_error({.code = ErrorCode::unavailable,
+                    .message = "the previous stream of this channel is still ending",
+                    .retry_after = ending_channel_retry_delay});
+}
+
+void PublisherConnection::handle_tick() {
+  if (state_ == State::awaiting_directory && !is_closed()) resume_channel();
+  if (stream_) check_leader();
+  if (!is_closed()) check_state_timeout();
+  if (is_closed()) return;
+  if (connection_->get_queued_size() > max_output_size) {
+    close_with_error({.code = ErrorCode::too_slow,
+                      .message = fmt::format("over {} bytes of acknowledgements are unread", max_output_size)});
+  } else if (state_ != State::awaiting_request &&
+             context_.runtime.get_observed_time() - last_send_time_ >= heartbeat_threshold) {
+    send(Heartbeat{});
+  }
+}
+
+void PublisherConnection::check_state_timeout() {
+  const Instant now = context_.runtime.get_observed_time();
+  const Duration state_age = now - state_start_time_;
+  if (pending_error_) {
+    if (now - last_frame_time_ >= pending_error_timeout) close_with_error(*pending_error_);
+  } else if (state_ == State::awaiting_request && state_age >= request_timeout) {
+    close_with_error({.code = ErrorCode::invalid_request,
+                      .message = fmt::format("no PublishRequest within {} s", request_timeout / 1s)});
+  } else if (state_ == State::awaiting_directory && state_age >= directory_timeout) {
+    redirect(fmt::format("this ingest does not know incarnation={}",
+                         to_integer(request_.session.resumed_incarnation)));
+  } else if (state_ != State::accepted || is_reading_paused_) {
+    last_frame_time_ = now;
+  } else if (now - last_frame_time_ >= idle_timeout) {
+    close_with_error({.code = ErrorCode::unavailable,
+                      .message = fmt::format("no message for {} s", idle_timeout / 1s)});
+  }
+}
+
+void PublisherConnection::check_leader() {
+  const ChannelId channel = stream_->get_key().channel;
+  if (context_.directory.find_channel(channel) == nullptr && context_.directory.is_channel_removed(channel)) {
+    return handle_channel_end({.code = ErrorCode::channel_ended,
+                               .message = fmt::format("incarnation={} was removed", to_integer(channel))});
+  }
+  const Instant now = context_.runtime.get_observed_time();
+  const Link* link = stream_->get_link();
+  if (!stream_->is_awaiting_progress() || !link->is_up()) {
+    last_progress_time_ = now;
+  } else if (now - last_progress_time_ >= progress_timeout &&
+             now - context_.last_progress_times[link->get_peer()] >= progress_timeout &&
+             context_.leaders.count_reachable_members(channel) > 1 && !context_.choose_other_ingest().empty()) {
+    return redirect(fmt::format("the channel's leader acknowledged nothing for {} ms", progress_timeout / 1ms));
+  }
+
+  if (context_.leaders.get_leaderless_time(channel) == 0us) return outage_policy_.reset();
+  switch (outage_policy_.decide_action(context_.describe_outage(channel))) {
+    case OutageAction::wait:
+      return;
+    case OutageAction::redirect_publisher:
+      return redirect("this ingest cannot reach the channel's leader");
+    case OutageAction::abandon_incarnation:
+      return abandon_incarnation();
+  }
+}
+
+void PublisherConnection::abandon_incarnation() {
+  const ChannelId channel = stream_->get_key().channel;
+  ++context_.counters.lost_incarnation_count;
+  if (state_ != State::accepted && !is_resuming()) {
+    // The publisher has sent no unit, so it need not know.
+    detach_channel();
+    request_.lost_incarnation = channel;
+    return resolve_channel();
+  }
+  const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel.name);
+  if (latest != nullptr && latest->id > channel) {
+    return close_with_error({.code = ErrorCode::replaced,
+                             .message = fmt::format("another publisher continues on incarnation={}",
+                                                    to_integer(latest->id))});
+  }
+  close_with_error({.code = ErrorCode::incarnation_lost,
+                    .message = fmt::format("incarnation={} has had no quorum for {} ms", to_integer(channel),
+                                           context_.leaders.get_leaderless_time(channel) / 1ms)});
+}
+
+void PublisherConnection::redirect(std::string reason) {
+  if (is_closed()) return;
+  ++context_.counters.redirect_count;
+  close_with_error({.code = ErrorCode::unavailable,
+                    .message = std::move(reason),
+                    .redirect = context_.choose_other_ingest()});
+}
+
+void PublisherConnection::set_state(State state) {
+  state_ = state;
+  state_start_time_ = context_.runtime.get_observed_time();
+}
+
+void PublisherConnection::update_reading() {
+  const bool should_pause = pending_error_ || stream_->is_window_full();
+  if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
+    connection_->set_reading_paused(should_pause);
+  }
+}
+
+void PublisherConnection::reject_input(Error error) {
+  if (!stream_ || !stream_->has_unacknowledged_units()) return close_with_error(error);
+  pending_error_ = std::move(error);
+  update_reading();
+}
+
+void PublisherConnection::close_with_error(const Error& error) {
+  // The publisher's own mistake takes precedence: resending the same input elsewhere would not help.
+  const Error& cause = pending_error_ ? *pending_error_ : error;
+  ++context_.counters.error_count;
+  spdlog::info("closed publisher connection: channel={:?} code={} cause={:?}", request_.channel.name,
+               to_integer(cause.code), cause.message);
+  connection_->send(cause);
+  close();
+}
+
+void PublisherConnection::close() {
+  detach_channel();
+  connection_.reset();
+}
+
+}  // namespace tracksplit

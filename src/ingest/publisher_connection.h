@@ -1,0 +1,86 @@
+#pragma once
+
+#include "ingest/ingest_context.h"
+#include "ingest/input_stream.h"
+#include "ingest/validation.h"
+
+namespace tracksplit {
+
+/// Serves one connection of a publisher: finds its channel, validates and forwards its units, and returns
+/// the acknowledgements. Its owner destroys it some time after is_closed().
+class PublisherConnection : public std::enable_shared_from_this<PublisherConnection> {
+ public:
+  PublisherConnection(IngestContext& context, ConnectionId id, std::unique_ptr<Connection> connection);
+
+  /// The connection that opened the stream with this serial.
+  static ConnectionId get_stream_owner(const StreamKey& key);
+
+  void handle_leader(Link& link);
+  void handle_leader_loss(bool is_link_open);
+  void handle_message(const InputProgress& message);
+  void handle_message(const CloseStream& message);
+  /// Sends heartbeats and applies the timeouts.
+  void handle_tick();
+  /// Closes the connection with `unavailable` and the address of another ingest.
+  void redirect(std::string reason);
+
+  bool is_closed() const { return connection_ == nullptr; }
+
+ private:
+  enum class State : uint8_t {
+    awaiting_request,
+    /// The directory view lacks the incarnation that the session resumes.
+    awaiting_directory,
+    awaiting_admission,
+    awaiting_leader,
+    accepted,
+  };
+
+  void handle_frame(const Frame& frame);
+  void handle_message(PublishRequest&& request);
+  void handle_message(PublishUnit&& message);
+  void handle_message(PublishEnd&&);
+  void handle_message(Heartbeat&&) {}
+
+  void resolve_channel();
+  void resume_channel();
+  void attach_channel(ChannelId channel);
+  void detach_channel();
+  bool is_current_stream(const StreamKey& key) const;
+  bool is_resuming() const { return request_.session.resumed_incarnation != ChannelId::none; }
+  void handle_channel_end(const Error& error);
+
+  void check_state_timeout();
+  void check_leader();
+  void abandon_incarnation();
+
+  void set_state(State state);
+  void update_reading();
+  template <class Message>
+  void send(const Message& message);
+  /// Stops reading, and sends `error` once the earlier units are acknowledged.
+  void reject_input(Error error);
+  void close_with_error(const Error& error);
+  void close();
+
+  IngestContext& context_;
+  ConnectionId id_;
+  std::unique_ptr<Connection> connection_;
+  State state_ = State::awaiting_request;
+  PublishRequest request_;
+  UnitValidator validator_;
+  std::optional<InputStream> stream_;
+  uint32_t stream_open_count_ = 0;
+  OutagePolicy outage_policy_;
+  std::optional<Error> pending_error_;
+  bool is_reading_paused_ = false;
+
+  // All in observed time.
+  Instant state_start_time_;
+  Instant last_send_time_;
+  Instant last_frame_time_;
+  /// The last moment at which the leader owed nothing or made progress.
+  Instant last_progress_time_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/client_messages.h"
+
+namespace tracksplit {
+
+/// Checks what the ingest itself relies on; the coordinator checks the channel's rates and languages.
+std::optional<Error> validate_request(const PublishRequest& request);
+
+/// Checks the units of one connection.
+class UnitValidator {
+ public:
+  explicit UnitValidator(const PerSource<SourceRate>& rates = {}) : rates_(rates) {}
+
+  /// The cluster has every unit below `next_sequence`, so the publisher may continue from there.
+  void advance_to(const PerSource<uint64_t>& next_sequence);
+  /// Checks everything that does not depend on earlier units.
+  std::optional<Error> validate_fields(const Unit& unit) const;
+  /// Requires valid fields.
+  bool is_duplicate(const Unit& unit) const { return unit.sequence < next_sequence_[unit.source]; }
+  /// Checks that `unit` follows the previous one of its source, and records it if so.
+  std::optional<Error> append(const Unit& unit);
+
+ private:
+  PerSource<SourceRate> rates_;
+  PerSource<uint64_t> next_sequence_;
+  PerSource<std::optional<SourceTime>> last_timestamp_;
+};
+
+}  // namespace tracksplit
