@@ -52,6 +52,7 @@ class Publisher::Impl {
     connection_.reconnect_after(delay);
   }
 
+  void set_addresses(std::vector<std::string> addresses) { connection_.set_addresses(std::move(addresses)); }
   size_t get_buffered_size() const { return window_.get_payload_size(); }
 
  private:
@@ -231,6 +232,7 @@ Publisher::Publisher(Runtime& runtime, PublisherOptions options, Handlers handle
     : impl_(std::make_unique<Impl>(runtime, std::move(options), std::move(handlers))) {}
 Publisher::~Publisher() = default;
 
+void Publisher::set_addresses(std::vector<std::string> addresses) { impl_->set_addresses(std::move(addresses)); }
 bool Publisher::publish(Unit unit) { return impl_->publish(std::move(unit)); }
 void Publisher::finish() { impl_->request_end(); }
 void Publisher::reconnect_after(Duration delay) { impl_->reconnect_after(delay); }

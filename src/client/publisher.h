@@ -48,6 +48,8 @@ class Publisher {
   void finish();
   /// Drops the connection and reconnects after `delay`.
   void reconnect_after(Duration delay);
+  /// Replaces the addresses for later reconnects.
+  void set_addresses(std::vector<std::string> addresses);
   /// Payload bytes of the units that have no outcome yet.
   size_t get_buffered_size() const;
 

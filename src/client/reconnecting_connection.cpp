@@ -27,12 +27,16 @@ constexpr uint8_t no_redirect = std::numeric_limits<uint8_t>::max();
 ReconnectingConnection::ReconnectingConnection(Runtime& runtime, std::vector<std::string> addresses,
                                                Handlers handlers)
     : runtime_(runtime),
-      addresses_(std::move(addresses)),
       handlers_(std::move(handlers)),
       timer_(runtime.create_timer([this] { connection_ == nullptr ? open() : check_idle_timeout(); })) {
-  if (addresses_.empty()) throw std::invalid_argument("addresses is empty: expected at least one host:port");
+  set_addresses(std::move(addresses));
   address_ = addresses_.front();
   timer_->start_at(runtime_.now());
+}
+
+void ReconnectingConnection::set_addresses(std::vector<std::string> addresses) {
+  if (addresses.empty()) throw std::invalid_argument("addresses is empty: expected at least one host:port");
+  addresses_ = std::move(addresses);
 }
 
 void ReconnectingConnection::mark_accepted() {

@@ -29,6 +29,8 @@ class ReconnectingConnection {
   void send(const Message& message) {
     if (connection_ != nullptr) connection_->send(message);
   }
+  /// Takes effect at the next retry. Throws std::invalid_argument if `addresses` is empty.
+  void set_addresses(std::vector<std::string> addresses);
   /// The server has accepted the request.
   void mark_accepted();
   /// Follows the redirect of `cause`, or moves to the next address: at once the first time, then with backoff.

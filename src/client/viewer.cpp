@@ -24,6 +24,7 @@ class Viewer::Impl {
                                        bool is_from_server) { handle_loss(cause, is_from_server); }}) {}
 
   void set_reading_paused(bool is_paused) { connection_.set_reading_paused(is_paused); }
+  void set_addresses(std::vector<std::string> addresses) { connection_.set_addresses(std::move(addresses)); }
   std::optional<Cursor> get_cursor() const { return options_.cursor; }
 
  private:
@@ -107,6 +108,7 @@ Viewer::Viewer(Runtime& runtime, ViewerOptions options, Handlers handlers)
     : impl_(std::make_unique<Impl>(runtime, std::move(options), std::move(handlers))) {}
 Viewer::~Viewer() = default;
 
+void Viewer::set_addresses(std::vector<std::string> addresses) { impl_->set_addresses(std::move(addresses)); }
 void Viewer::set_reading_paused(bool is_paused) { impl_->set_reading_paused(is_paused); }
 std::optional<Cursor> Viewer::get_cursor() const { return impl_->get_cursor(); }
 

@@ -40,6 +40,8 @@ class Viewer {
 
   /// Applies backpressure to the edge, which disconnects a viewer that falls too far behind.
   void set_reading_paused(bool is_paused);
+  /// Replaces the addresses for later reconnects.
+  void set_addresses(std::vector<std::string> addresses);
   std::optional<Cursor> get_cursor() const;
 
  private:

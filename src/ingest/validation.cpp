@@ -11,6 +11,8 @@ namespace {
 
 /// Leaves room to count on without overflow.
 constexpr uint64_t max_first_sequence = uint64_t{1} << 62;
+/// Less than the merger's threshold for a jump, so that the merger decides the borderline cases.
+constexpr Duration min_outlier_distance = 5s;
 
 bool is_within(Duration value, Duration magnitude) { return -magnitude <= value && value <= magnitude; }
 
@@ -96,12 +98,15 @@ std::optional<Error> UnitValidator::append(const Unit& unit) {
     return make_unit_error(unit, ErrorCode::sequence_gap, "expected sequence={}", next_sequence_[unit.source]);
   }
   std::optional<SourceTime>& last_timestamp = last_timestamp_[unit.source];
-  if (last_timestamp && unit.timestamp <= *last_timestamp) {
+  // The merger rejects a single timestamp far in the future, and the stream continues from before it.
+  const bool follows_outlier = last_timestamp && *last_timestamp - unit.timestamp >= min_outlier_distance &&
+                               unit.timestamp > second_last_timestamp_[unit.source];
+  if (last_timestamp && unit.timestamp <= *last_timestamp && !follows_outlier) {
     return make_unit_error(unit, ErrorCode::timestamp_regression,
                            "timestamp={} us is not after the previous timestamp={} us",
                            unit.timestamp.time_since_epoch().count(), last_timestamp->time_since_epoch().count());
   }
-  last_timestamp = unit.timestamp;
+  second_last_timestamp_[unit.source] = std::exchange(last_timestamp, unit.timestamp);
   ++next_sequence_[unit.source];
   return std::nullopt;
 }

@@ -27,6 +27,7 @@ class UnitValidator {
   PerSource<SourceRate> rates_;
   PerSource<uint64_t> next_sequence_;
   PerSource<std::optional<SourceTime>> last_timestamp_;
+  PerSource<std::optional<SourceTime>> second_last_timestamp_;
 };
 
 }  // namespace tracksplit
