@@ -1,0 +1,1 @@
+add_component_test(client tracksplit_client tracksplit_simulation)

@@ -1,0 +1,165 @@
+#include "client/viewer.h"
+
+#include <gmock/gmock.h>
+
+#include "simulation/simulation.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+/// Records requests and answers each with `on_request`.
+struct ScriptedEdge {
+  ScriptedEdge(Simulation& simulation, const std::string& name)
+      : host(simulation.add_host(name)),
+        listener(host.listen(name + ":1", [this](auto accepted) { accept_connection(std::move(accepted)); })),
+        heartbeat_timer(host, 100ms, [this] {
+          if (connection != nullptr) connection->send(Heartbeat{});
+        }) {}
+
+  void accept_connection(std::unique_ptr<Connection> accepted) {
+    connection = std::move(accepted);
+    connection->set_handlers({.on_frame =
+                                  [this](const Frame& frame) {
+                                    requests.push_back(decode<WatchRequest>(frame.body));
+                                    on_request(requests.back());
+                                  },
+                              .on_close = [this](const std::string&) { connection.reset(); }});
+  }
+  void send_bundles(const WatchRequest& request) {
+    const Cursor cursor = request.cursor.value_or(Cursor{ChannelId{5}, 10});
+    connection->send(WatchAccepted{cursor});
+    for (const BundleIndex offset : {0, 1}) connection->send(Bundle{.index = cursor.next_bundle + offset});
+  }
+  void refuse_with(const Error& error) {
+    on_request = [this, error](const WatchRequest&) { connection->send(error); };
+  }
+
+  SimulatedRuntime& host;
+  std::unique_ptr<Listener> listener;
+  std::unique_ptr<Connection> connection;
+  PeriodicTimer heartbeat_timer;
+  std::vector<WatchRequest> requests;
+  std::function<void(const WatchRequest&)> on_request = [this](const auto& request) { send_bundles(request); };
+};
+
+class ViewerTest : public testing::Test {
+ protected:
+  void start_viewer(ViewerOptions options = {.addresses = {"first:1", "second:1"}}) {
+    viewer.emplace(host, std::move(options),
+                   Viewer::Handlers{.on_bundle = [this](const Bundle& bundle) { indexes.push_back(bundle.index); },
+                                    .on_interrupted = [this](const Error& cause) { causes.push_back(cause.message); },
+                                    .on_finished =
+                                        [this](std::optional<Error> error) {
+                                          final_error = std::move(error);
+                                          viewer.reset();
+                                        }});
+    simulation.run_for(3s);
+  }
+
+  Simulation simulation;
+  SimulatedRuntime& host = simulation.add_host("viewer");
+  ScriptedEdge first{simulation, "first"};
+  ScriptedEdge second{simulation, "second"};
+  std::optional<Viewer> viewer;
+  std::vector<BundleIndex> indexes;
+  std::vector<std::string> causes;
+  std::optional<Error> final_error;
+};
+
+TEST_F(ViewerTest, ResumesAtCursorOnNextAddressAtOnce) {
+  start_viewer();
+  first.connection.reset();
+  simulation.run_for(5ms);
+  EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
+  second.connection->send(WatchEnded{});
+  simulation.run_for(5ms);
+  EXPECT_FALSE(viewer);
+  EXPECT_FALSE(final_error);
+}
+
+TEST_F(ViewerTest, LeavesSilentEdgeAndDeclinesRedirectBackToIt) {
+  start_viewer();
+  second.on_request = [&](const WatchRequest& request) {
+    if (request.redirect_count == 255) return second.send_bundles(request);
+    second.connection->send(Error{.code = ErrorCode::unavailable, .redirect = "first:1"});
+  };
+  first.host.pause();
+  simulation.run_for(290ms);
+  EXPECT_TRUE(second.requests.empty());
+  simulation.run_for(170ms);
+  EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
+}
+
+TEST_F(ViewerTest, OwnPauseIsNoTimeout) {
+  start_viewer();
+  viewer->set_reading_paused(true);
+  simulation.run_for(2s);
+  viewer->set_reading_paused(false);
+  simulation.run_for(1s);
+  host.pause();
+  first.host.pause();
+  simulation.run_for(2s);
+  host.resume();
+  simulation.run_for(100ms);
+  first.host.resume();
+  simulation.run_for(1s);
+  EXPECT_TRUE(causes.empty());
+}
+
+TEST_F(ViewerTest, FollowsRedirectToUnlistedAddress) {
+  first.refuse_with({.code = ErrorCode::unavailable, .redirect = "second:1"});
+  start_viewer({.addresses = {"first:1"}});
+  ASSERT_EQ(second.requests.size(), 1);
+  EXPECT_EQ(second.requests[0].redirect_count, 1);
+  EXPECT_THAT(indexes, ElementsAre(10, 11));
+}
+
+TEST_F(ViewerTest, RedirectLoopBacksOff) {
+  first.refuse_with({.code = ErrorCode::unavailable, .redirect = "second:1"});
+  second.refuse_with({.code = ErrorCode::unavailable, .redirect = "first:1"});
+  start_viewer();
+  EXPECT_GT(first.requests.size(), 4);
+  EXPECT_LT(first.requests.size() + second.requests.size(), 25);
+}
+
+TEST_F(ViewerTest, WaitsForRetryAfterOnceEveryAddressRefused) {
+  for (auto* edge : {&first, &second}) edge->refuse_with({.code = ErrorCode::capacity_exhausted, .retry_after = 4s});
+  start_viewer();
+  EXPECT_EQ(first.requests.size(), 1);
+  EXPECT_EQ(second.requests.size(), 1);
+  simulation.run_for(2100ms);
+  EXPECT_EQ(first.requests.size(), 2);
+}
+
+TEST_F(ViewerTest, UnknownChannelIsFinalUnlessWaiting) {
+  first.refuse_with({.code = ErrorCode::unknown_channel});
+  start_viewer();
+  ASSERT_TRUE(final_error);
+  EXPECT_EQ(final_error->code, ErrorCode::unknown_channel);
+  start_viewer({.addresses = {"first:1", "second:1"}, .wait_for_channel = true});
+  EXPECT_THAT(indexes, ElementsAre(10, 11));
+}
+
+TEST_F(ViewerTest, NeverDeliversBundleOutOfOrder) {
+  start_viewer();
+  first.connection->send(Bundle{.index = 11});
+  simulation.run_for(5ms);
+  EXPECT_THAT(causes, ElementsAre(HasSubstr("index=11, expected 12")));
+  EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
+}
+
+TEST_F(ViewerTest, FollowsNewerIncarnationButNotOlder) {
+  start_viewer();
+  first.connection->send(WatchAccepted{{ChannelId{6}, 0}});
+  first.connection->send(Bundle{.index = 0});
+  first.connection->send(WatchAccepted{{ChannelId{5}, 12}});
+  simulation.run_for(5ms);
+  EXPECT_THAT(indexes, ElementsAre(10, 11, 0, 1, 2));
+  EXPECT_EQ(viewer->get_cursor(), (Cursor{ChannelId{6}, 3}));
+}
+
+}  // namespace
+}  // namespace tracksplit

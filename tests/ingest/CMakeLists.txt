@@ -1,0 +1,1 @@
+add_component_test(ingest tracksplit_ingest tracksplit_simulation)
