@@ -15,6 +15,9 @@ namespace tracksplit {
   COMMAND(token) \
   COMMAND(processor) \
   COMMAND(merger) \
+  COMMAND(ingest) \
+  COMMAND(publish) \
+  COMMAND(watch) \
   /* end of list */
 // clang-format on
 

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "cli/commands.h"
+#include "cli/tls_flags.h"
 #include "client/publisher.h"
 #include "config/default_addresses.h"
 #include "net/event_loop.h"
@@ -24,6 +25,7 @@ struct PublishFlags {
   std::vector<std::string> languages;
   std::string pipeline;
   std::string token;
+  EventLoopOptions loop;
   double duration_s = 0;
   double frame_rate = 30;
   uint32_t video_kbps = 2500;
@@ -68,7 +70,8 @@ class SyntheticChannel {
             .on_finished = [this](const std::optional<Error>& error) { handle_finished(error); },
             .on_interrupted =
                 [this](const Error& cause) {
-                  if (!std::exchange(is_interrupted_, true)) spdlog::warn("{}: {}; retrying", name_, cause.message);
+                  if (!std::exchange(is_interrupted_, true))
+                    spdlog::warn("{}: {}; retrying", name_, cause.message);
                 }};
   }
 
@@ -146,7 +149,7 @@ class SyntheticChannel {
 };
 
 void run_publish(const PublishFlags& flags) {
-  EventLoop loop;
+  EventLoop loop(flags.loop);
   size_t finished_count = 0;
   size_t success_count = 0;
   std::list<SyntheticChannel> channels;
@@ -202,6 +205,7 @@ void add_publish_command(CLI::App& app) {
       ->check(CLI::Range(1, 10'000));
   command->add_option("--playout-delay-ms", flags->playout_delay_ms, "Constant delay; 0 releases at once");
   command->add_option("--seed", flags->seed, "Seed of the payloads");
+  add_client_tls_flags(*command, flags->loop);
   command->callback([flags] { run_publish(*flags); });
 }
 

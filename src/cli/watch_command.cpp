@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/tls_flags.h"
 #include "client/viewer.h"
 #include "config/default_addresses.h"
 #include "core/checksum.h"
@@ -22,6 +23,7 @@ struct WatchFlags {
                                  get_loopback_address(default_ports::edge + 1)};
   std::vector<std::string> languages{"es", "fr", "de", "ja"};
   std::string token;
+  EventLoopOptions loop;
   double duration_s = 0;
   bool should_wait = false;
   bool is_json = false;
@@ -97,7 +99,8 @@ class OutputMonitor {
   }
 
   void record_gap() {
-    if (last_bundle_time_) interval_.max_gap = std::max(interval_.max_gap, runtime_.now() - *last_bundle_time_);
+    if (last_bundle_time_)
+      interval_.max_gap = std::max(interval_.max_gap, runtime_.now() - *last_bundle_time_);
   }
 
   void record_bundle(const Bundle& bundle) {
@@ -126,7 +129,8 @@ class OutputMonitor {
     interval_.fallback_count += unit.has_flag(unit_flags::fallback) ? 1 : 0;
     if (compute_checksum(unit.payload) != unit.checksum) {
       has_failed_ = true;
-      spdlog::error("{}: bad checksum: source={} sequence={}", language_, to_integer(unit.source), unit.sequence);
+      spdlog::error("{}: bad checksum: source={} sequence={}", language_, to_integer(unit.source),
+                    unit.sequence);
     }
   }
 
@@ -138,8 +142,9 @@ class OutputMonitor {
         "{}/{} {:8.2f} s  frames {:2}  audio {:2}  captions {:2}  skew {:2} ms  gap {:4} ms  raw {:2}  "
         "epochs video {} audio {}",
         flags_.channel, language_, timestamp_.time_since_epoch() / 1.0s, interval_.frame_count,
-        interval_.audio_packet_count, interval_.caption_count, interval_.max_skew / 1ms, interval_.max_gap / 1ms,
-        interval_.fallback_count, format_epoch(epochs_.video), format_epoch(epochs_.audio));
+        interval_.audio_packet_count, interval_.caption_count, interval_.max_skew / 1ms,
+        interval_.max_gap / 1ms, interval_.fallback_count, format_epoch(epochs_.video),
+        format_epoch(epochs_.audio));
   }
 
   std::string format_json() const {
@@ -176,7 +181,7 @@ class OutputMonitor {
 void run_watch(const WatchFlags& flags) {
   // Standard output carries only the reports.
   spdlog::set_default_logger(spdlog::stderr_color_mt("watch"));
-  EventLoop loop;
+  EventLoop loop(flags.loop);
   std::list<OutputMonitor> monitors;
   for (const std::string& language : flags.languages) {
     monitors.emplace_back(loop, flags, language, [&] {
@@ -197,7 +202,8 @@ void run_watch(const WatchFlags& flags) {
 
 void add_watch_command(CLI::App& app) {
   const auto flags = std::make_shared<WatchFlags>();
-  CLI::App* command = app.add_subcommand("watch", "Watch a channel and print one line per second and language.");
+  CLI::App* command =
+      app.add_subcommand("watch", "Watch a channel and print one line per second and language.");
   command->option_defaults()->always_capture_default();
   command->add_option("channel", flags->channel, "Channel name")->required();
   command->add_option("--edges", flags->edges, "HOST:PORT of edges, comma-separated")
@@ -211,6 +217,7 @@ void add_watch_command(CLI::App& app) {
       ->check(CLI::Range(0.0, 1e9));
   command->add_flag("--wait", flags->should_wait, "Wait for the channel if it does not exist yet");
   command->add_flag("--json", flags->is_json, "Print one JSON object per line");
+  add_client_tls_flags(*command, flags->loop);
   command->callback([flags] { run_watch(*flags); });
 }
 

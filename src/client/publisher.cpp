@@ -156,7 +156,8 @@ class Publisher::Impl {
   bool is_retryable(ErrorCode code) const {
     // A channel that has been live waits for capacity; a new one takes the refusal as its answer.
     if (code == ErrorCode::capacity_exhausted) return has_been_accepted_;
-    return code == ErrorCode::unavailable || code == ErrorCode::incarnation_lost || code == ErrorCode::too_slow;
+    return code == ErrorCode::unavailable || code == ErrorCode::incarnation_lost ||
+           code == ErrorCode::too_slow;
   }
 
   void leave_incarnation() {
@@ -201,7 +202,8 @@ class Publisher::Impl {
     if (events.accepted_address) {
       call(handlers->on_accepted, ChannelId(session_.resumed_incarnation), *events.accepted_address);
     }
-    for (const auto& [unit, outcome, reason] : events.outcomes) call(handlers->on_outcome, unit, outcome, reason);
+    for (const auto& [unit, outcome, reason] : events.outcomes)
+      call(handlers->on_outcome, unit, outcome, reason);
     if (events.interruption) call(handlers->on_interrupted, *events.interruption);
     if (events.is_finished) call(handlers->on_finished, events.final_error);
   }
@@ -232,7 +234,9 @@ Publisher::Publisher(Runtime& runtime, PublisherOptions options, Handlers handle
     : impl_(std::make_unique<Impl>(runtime, std::move(options), std::move(handlers))) {}
 Publisher::~Publisher() = default;
 
-void Publisher::set_addresses(std::vector<std::string> addresses) { impl_->set_addresses(std::move(addresses)); }
+void Publisher::set_addresses(std::vector<std::string> addresses) {
+  impl_->set_addresses(std::move(addresses));
+}
 bool Publisher::publish(Unit unit) { return impl_->publish(std::move(unit)); }
 void Publisher::finish() { impl_->request_end(); }
 void Publisher::reconnect_after(Duration delay) { impl_->reconnect_after(delay); }

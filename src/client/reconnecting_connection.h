@@ -33,7 +33,8 @@ class ReconnectingConnection {
   void set_addresses(std::vector<std::string> addresses);
   /// The server has accepted the request.
   void mark_accepted();
-  /// Follows the redirect of `cause`, or moves to the next address: at once the first time, then with backoff.
+  /// Follows the redirect of `cause`, or moves to the next address: at once the first time, then with
+  /// backoff.
   void retry(const Error& cause);
   /// Drops the connection and connects to the same address after `delay`.
   void reconnect_after(Duration delay);

@@ -39,7 +39,8 @@ class Viewer::Impl {
 
   // Each path calls the application last, because a handler may destroy the viewer.
   void handle_frame(const Frame& frame) {
-    dispatch_frame<Bundle, WatchAccepted, WatchEnded>(frame, [this](const auto& message) { handle(message); });
+    dispatch_frame<Bundle, WatchAccepted, WatchEnded>(frame,
+                                                      [this](const auto& message) { handle(message); });
   }
 
   void handle(const Bundle& bundle) {
@@ -55,9 +56,10 @@ class Viewer::Impl {
   void handle(const WatchAccepted& accepted) {
     if (has_been_accepted_ && accepted.cursor != options_.cursor &&
         accepted.cursor.incarnation <= options_.cursor->incarnation) {
-      return reject_server(fmt::format("accepted at incarnation={} bundle={}, expected incarnation={} bundle={}",
-                                       to_integer(accepted.cursor.incarnation), accepted.cursor.next_bundle,
-                                       to_integer(options_.cursor->incarnation), options_.cursor->next_bundle));
+      return reject_server(
+          fmt::format("accepted at incarnation={} bundle={}, expected incarnation={} bundle={}",
+                      to_integer(accepted.cursor.incarnation), accepted.cursor.next_bundle,
+                      to_integer(options_.cursor->incarnation), options_.cursor->next_bundle));
     }
     has_been_accepted_ = true;
     options_.cursor = accepted.cursor;

@@ -61,6 +61,11 @@ void read_security(const ConfigTable& table, SecurityConfig& security) {
   table.read("require_playback_tokens", security.requires_playback_tokens);
 }
 
+void read_ingest(const ConfigTable& table, IngestOptions& options) {
+  table.read("max_connection_count", options.max_connection_count, 1);
+  table.read("quorum_loss_timeout_s", options.quorum_loss_timeout, 1s);
+}
+
 void read_links(const ConfigTable& table, LinkOptions& options) {
   table.read("heartbeat_interval_ms", options.heartbeat_interval, 1ms, 10s);
   table.read("silence_timeout_ms", options.silence_timeout, 2ms, 60s);
@@ -83,6 +88,7 @@ Config read_config(const ConfigTable& root) {
   read_event_loops(root, config.event_loops);
   read_edge(root.get_table("edge"), config.edge);
   read_security(root.get_table("security"), config.security);
+  read_ingest(root.get_table("ingest"), config.ingest);
   read_links(root.get_table("links"), config.links);
   root.reject_unknown_keys();
   return config;

@@ -5,6 +5,7 @@
 #include "config/config_table.h"
 #include "coordinator/cluster_policy.h"
 #include "edge/edge_options.h"
+#include "ingest/ingest.h"
 #include "net/event_loop.h"
 #include "net/link_pool.h"
 #include "storage/write_ahead_log_options.h"
@@ -25,6 +26,7 @@ struct Config {
   ClusterPolicy policy;
   EdgeOptions edge;
   SecurityConfig security;
+  IngestOptions ingest;
   LinkOptions links;
   std::map<Role, EventLoopOptions> event_loops;
   WriteAheadLogOptions storage;

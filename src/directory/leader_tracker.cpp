@@ -63,7 +63,8 @@ Duration LeaderTracker::get_leaderless_time(ChannelId channel) const {
 
 size_t LeaderTracker::count_reachable_members(ChannelId channel) const {
   const auto found = channels_.find(channel);
-  return found == channels_.end() ? 0 : found->second.members.size() - get_unreachable_members(channel).size();
+  return found == channels_.end() ? 0
+                                  : found->second.members.size() - get_unreachable_members(channel).size();
 }
 
 std::vector<NodeId> LeaderTracker::get_unreachable_members(ChannelId channel) const {

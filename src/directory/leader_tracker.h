@@ -33,8 +33,8 @@ class LeaderTracker {
   Link* find_leader_link(ChannelId channel) const;
   /// Call when the leader accepts a stream. Only that, not a notice, proves that the channel has a leader.
   void confirm_leader(ChannelId channel);
-  /// Call on CloseStream with `unavailable` for a current stream. Runs on_leader_lost now, and on_leader after
-  /// the next notice or a short backoff.
+  /// Call on CloseStream with `unavailable` for a current stream. Runs on_leader_lost now, and on_leader
+  /// after the next notice or a short backoff.
   void report_unavailable(ChannelId channel);
 
   /// Observed time since the channel last had a confirmed leader on a link that is up; zero while it has one.

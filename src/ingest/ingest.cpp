@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 #include <fmt/format.h>
 
-
 #include <nlohmann/json.hpp>
 
 #include "ingest/publisher_connection.h"
@@ -34,12 +33,13 @@ class Ingest::Impl {
                       },
                   .on_leader_lost =
                       [this](ChannelId channel, Link* link) {
-                        visit_channel(channel,
-                                      [&](auto& publisher) { publisher.handle_leader_loss(link != nullptr); });
+                        visit_channel(
+                            channel, [&](auto& publisher) { publisher.handle_leader_loss(link != nullptr); });
                       }}),
         context_{runtime, directory, leaders_, options_},
-        listener_(runtime.listen(options_.client_listen_address,
-                                 [this](auto connection) { accept_connection(std::move(connection)); })),
+        listener_(runtime.listen_for_clients(
+            options_.client_listen_address,
+            [this](auto connection) { accept_connection(std::move(connection)); })),
         client_address_(options_.node.get_advertised_address(listener_->get_address())),
         tick_timer_(runtime, tick_interval, [this] { handle_tick(); }) {
     const NodeOptions& node = options_.node;
@@ -52,7 +52,10 @@ class Ingest::Impl {
                      .max_item_count = options_.max_connection_count},
                     {.on_node_change = [this](NodeId id) { handle_node_change(id); },
                      .on_channel_change = [this](ChannelId id) { leaders_.handle_channel_change(id); },
-                     .get_load = [this] { return NodeLoad{count_publishers(), context_.runtime.get_utilization()}; }});
+                     .get_load =
+                         [this] {
+                           return NodeLoad{count_publishers(), context_.runtime.get_utilization()};
+                         }});
   }
 
   void drain(std::function<void()> on_drained) {
@@ -107,7 +110,8 @@ class Ingest::Impl {
   template <class Visitor>
   void visit_channel(ChannelId channel, Visitor visit) {
     const auto& index = context_.connections_by_channel;
-    for (auto item = index.lower_bound({channel, {}}); item != index.end() && item->first == channel; ++item) {
+    for (auto item = index.lower_bound({channel, {}}); item != index.end() && item->first == channel;
+         ++item) {
       visit(*publishers_.at(item->second));
     }
   }
@@ -122,24 +126,24 @@ class Ingest::Impl {
   std::string format_status() const {
     const IngestCounters& counters = context_.counters;
     const NodeId id = context_.directory.get_self_id();
-    return nlohmann::json{
-        {"name", options_.node.name},
-        {"role", "ingest"},
-        {"node_id", to_integer(id)},
-        {"is_ready", context_.directory.find_node(id) != nullptr && !is_draining()},
-        {"item_count", count_publishers()},
-        {"client_address", client_address_},
-        {"counters",
-         {{"connection_count", counters.connection_count},
-          {"unit_count", counters.unit_count},
-          {"payload_byte_count", counters.payload_byte_count},
-          {"duplicate_unit_count", counters.duplicate_unit_count},
-          {"stream_open_count", counters.stream_open_count},
-          {"error_count", counters.error_count},
-          {"redirect_count", counters.redirect_count},
-          {"lost_incarnation_count", counters.lost_incarnation_count}}},
-        {"gauges",
-         {{"open_connection_count", publishers_.size()}, {"utilization", context_.runtime.get_utilization()}}}}
+    return nlohmann::json{{"name", options_.node.name},
+                          {"role", "ingest"},
+                          {"node_id", to_integer(id)},
+                          {"is_ready", context_.directory.find_node(id) != nullptr && !is_draining()},
+                          {"item_count", count_publishers()},
+                          {"client_address", client_address_},
+                          {"counters",
+                           {{"connection_count", counters.connection_count},
+                            {"unit_count", counters.unit_count},
+                            {"payload_byte_count", counters.payload_byte_count},
+                            {"duplicate_unit_count", counters.duplicate_unit_count},
+                            {"stream_open_count", counters.stream_open_count},
+                            {"error_count", counters.error_count},
+                            {"redirect_count", counters.redirect_count},
+                            {"lost_incarnation_count", counters.lost_incarnation_count}}},
+                          {"gauges",
+                           {{"open_connection_count", publishers_.size()},
+                            {"utilization", context_.runtime.get_utilization()}}}}
         .dump();
   }
 

@@ -23,7 +23,8 @@ OutageAction OutagePolicy::decide_action(const OutageView& view) {
     excused_time_ = view.leaderless_time;
   }
   if (view.leaderless_time - excused_time_ < quorum_loss_timeout_) return OutageAction::wait;
-  return view.disputed_replica_count == 0 ? OutageAction::abandon_incarnation : OutageAction::redirect_publisher;
+  return view.disputed_replica_count == 0 ? OutageAction::abandon_incarnation
+                                          : OutageAction::redirect_publisher;
 }
 
 }  // namespace tracksplit

@@ -63,6 +63,9 @@ void PublisherConnection::handle_frame(const Frame& frame) {
 void PublisherConnection::handle_message(PublishRequest&& request) {
   if (state_ != State::awaiting_request) throw ProtocolError("a connection carries only one PublishRequest");
   if (const auto error = validate_request(request)) return close_with_error(*error);
+  if (const auto refusal = context_.options.node.find_token_refusal(request.channel.name, request.token)) {
+    return close_with_error({.code = ErrorCode::unauthorized, .message = *refusal});
+  }
   request_ = std::move(request);
   validator_ = UnitValidator(request_.channel.rates);
   connection_->set_max_body_size(unit_header_size + max_payload_size);
@@ -199,8 +202,9 @@ void PublisherConnection::handle_tick() {
   if (!is_closed()) check_state_timeout();
   if (is_closed()) return;
   if (connection_->get_queued_size() > max_output_size) {
-    close_with_error({.code = ErrorCode::too_slow,
-                      .message = fmt::format("over {} bytes of acknowledgements are unread", max_output_size)});
+    close_with_error(
+        {.code = ErrorCode::too_slow,
+         .message = fmt::format("over {} bytes of acknowledgements are unread", max_output_size)});
   } else if (state_ != State::awaiting_request &&
              context_.runtime.get_observed_time() - last_send_time_ >= heartbeat_threshold) {
     send(Heartbeat{});
@@ -221,8 +225,8 @@ void PublisherConnection::check_state_timeout() {
   } else if (state_ != State::accepted || is_reading_paused_) {
     last_frame_time_ = now;
   } else if (now - last_frame_time_ >= idle_timeout) {
-    close_with_error({.code = ErrorCode::unavailable,
-                      .message = fmt::format("no message for {} s", idle_timeout / 1s)});
+    close_with_error(
+        {.code = ErrorCode::unavailable, .message = fmt::format("no message for {} s", idle_timeout / 1s)});
   }
 }
 
@@ -238,8 +242,10 @@ void PublisherConnection::check_leader() {
     last_progress_time_ = now;
   } else if (now - last_progress_time_ >= progress_timeout &&
              now - context_.last_progress_times[link->get_peer()] >= progress_timeout &&
-             context_.leaders.count_reachable_members(channel) > 1 && !context_.choose_other_ingest().empty()) {
-    return redirect(fmt::format("the channel's leader acknowledged nothing for {} ms", progress_timeout / 1ms));
+             context_.leaders.count_reachable_members(channel) > 1 &&
+             !context_.choose_other_ingest().empty()) {
+    return redirect(
+        fmt::format("the channel's leader acknowledged nothing for {} ms", progress_timeout / 1ms));
   }
 
   if (context_.leaders.get_leaderless_time(channel) == 0us) return outage_policy_.reset();
@@ -264,9 +270,9 @@ void PublisherConnection::abandon_incarnation() {
   }
   const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel.name);
   if (latest != nullptr && latest->id > channel) {
-    return close_with_error({.code = ErrorCode::replaced,
-                             .message = fmt::format("another publisher continues on incarnation={}",
-                                                    to_integer(latest->id))});
+    return close_with_error(
+        {.code = ErrorCode::replaced,
+         .message = fmt::format("another publisher continues on incarnation={}", to_integer(latest->id))});
   }
   close_with_error({.code = ErrorCode::incarnation_lost,
                     .message = fmt::format("incarnation={} has had no quorum for {} ms", to_integer(channel),

@@ -24,8 +24,9 @@ Error make_error(ErrorCode code, fmt::format_string<Arguments...> format, Argume
 template <class... Arguments>
 Error make_unit_error(const Unit& unit, ErrorCode code, fmt::format_string<Arguments...> format,
                       Arguments&&... arguments) {
-  return make_error(code, "rejected {} unit sequence={}: {}", unit.source == Source::video ? "video" : "audio",
-                    unit.sequence, fmt::format(format, std::forward<Arguments>(arguments)...));
+  return make_error(code, "rejected {} unit sequence={}: {}",
+                    unit.source == Source::video ? "video" : "audio", unit.sequence,
+                    fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
 }  // namespace
@@ -87,24 +88,26 @@ std::optional<Error> UnitValidator::validate_fields(const Unit& unit) const {
                            unit.payload.size(), max_payload_size);
   }
   if (const uint32_t checksum = compute_checksum(unit.payload); checksum != unit.checksum) {
-    return make_unit_error(unit, ErrorCode::bad_checksum, "checksum={:#010x}, but the payload has CRC-32C {:#010x}",
-                           unit.checksum, checksum);
+    return make_unit_error(unit, ErrorCode::bad_checksum,
+                           "checksum={:#010x}, but the payload has CRC-32C {:#010x}", unit.checksum,
+                           checksum);
   }
   return std::nullopt;
 }
 
 std::optional<Error> UnitValidator::append(const Unit& unit) {
   if (unit.sequence != next_sequence_[unit.source]) {
-    return make_unit_error(unit, ErrorCode::sequence_gap, "expected sequence={}", next_sequence_[unit.source]);
+    return make_unit_error(unit, ErrorCode::sequence_gap, "expected sequence={}",
+                           next_sequence_[unit.source]);
   }
   std::optional<SourceTime>& last_timestamp = last_timestamp_[unit.source];
   // The merger rejects a single timestamp far in the future, and the stream continues from before it.
   const bool follows_outlier = last_timestamp && *last_timestamp - unit.timestamp >= min_outlier_distance &&
                                unit.timestamp > second_last_timestamp_[unit.source];
   if (last_timestamp && unit.timestamp <= *last_timestamp && !follows_outlier) {
-    return make_unit_error(unit, ErrorCode::timestamp_regression,
-                           "timestamp={} us is not after the previous timestamp={} us",
-                           unit.timestamp.time_since_epoch().count(), last_timestamp->time_since_epoch().count());
+    return make_unit_error(
+        unit, ErrorCode::timestamp_regression, "timestamp={} us is not after the previous timestamp={} us",
+        unit.timestamp.time_since_epoch().count(), last_timestamp->time_since_epoch().count());
   }
   second_last_timestamp_[unit.source] = std::exchange(last_timestamp, unit.timestamp);
   ++next_sequence_[unit.source];

@@ -42,20 +42,23 @@ struct ScriptedEdge {
   std::unique_ptr<Connection> connection;
   PeriodicTimer heartbeat_timer;
   std::vector<WatchRequest> requests;
-  std::function<void(const WatchRequest&)> on_request = [this](const auto& request) { send_bundles(request); };
+  std::function<void(const WatchRequest&)> on_request = [this](const auto& request) {
+    send_bundles(request);
+  };
 };
 
 class ViewerTest : public testing::Test {
  protected:
   void start_viewer(ViewerOptions options = {.addresses = {"first:1", "second:1"}}) {
-    viewer.emplace(host, std::move(options),
-                   Viewer::Handlers{.on_bundle = [this](const Bundle& bundle) { indexes.push_back(bundle.index); },
-                                    .on_interrupted = [this](const Error& cause) { causes.push_back(cause.message); },
-                                    .on_finished =
-                                        [this](std::optional<Error> error) {
-                                          final_error = std::move(error);
-                                          viewer.reset();
-                                        }});
+    viewer.emplace(
+        host, std::move(options),
+        Viewer::Handlers{.on_bundle = [this](const Bundle& bundle) { indexes.push_back(bundle.index); },
+                         .on_interrupted = [this](const Error& cause) { causes.push_back(cause.message); },
+                         .on_finished =
+                             [this](std::optional<Error> error) {
+                               final_error = std::move(error);
+                               viewer.reset();
+                             }});
     simulation.run_for(3s);
   }
 
@@ -126,7 +129,8 @@ TEST_F(ViewerTest, RedirectLoopBacksOff) {
 }
 
 TEST_F(ViewerTest, WaitsForRetryAfterOnceEveryAddressRefused) {
-  for (auto* edge : {&first, &second}) edge->refuse_with({.code = ErrorCode::capacity_exhausted, .retry_after = 4s});
+  for (auto* edge : {&first, &second})
+    edge->refuse_with({.code = ErrorCode::capacity_exhausted, .retry_after = 4s});
   start_viewer();
   EXPECT_EQ(first.requests.size(), 1);
   EXPECT_EQ(second.requests.size(), 1);

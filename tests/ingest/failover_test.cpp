@@ -10,17 +10,19 @@ using testing::ElementsAre;
 class IngestFailoverTest : public FakeClusterTest {
  protected:
   void start_publisher(const std::vector<std::string>& ingest_addresses) {
-    publisher.emplace(
-        client_host, PublisherOptions{.addresses = ingest_addresses, .channel = make_request()},
-        Publisher::Handlers{
-            .on_accepted = [this](ChannelId, const std::string& address) { accepted_addresses.push_back(address); },
-            .on_outcome = [this](const Unit& unit, UnitOutcome outcome, auto) { record_outcome(unit, outcome); },
-            .on_finished =
-                [this](std::optional<Error> error) {
-                  source_timer.reset();
-                  final_error = std::move(error);
-                  is_finished = true;
-                }});
+    publisher.emplace(client_host, PublisherOptions{.addresses = ingest_addresses, .channel = make_request()},
+                      Publisher::Handlers{.on_accepted =
+                                              [this](ChannelId, const std::string& address) {
+                                                accepted_addresses.push_back(address);
+                                              },
+                                          .on_outcome = [this](const Unit& unit, UnitOutcome outcome,
+                                                               auto) { record_outcome(unit, outcome); },
+                                          .on_finished =
+                                              [this](std::optional<Error> error) {
+                                                source_timer.reset();
+                                                final_error = std::move(error);
+                                                is_finished = true;
+                                              }});
     source_timer.emplace(client_host, 20ms, [this] {
       const uint64_t sequence = published.size() / 2;
       for (const Source source : all_sources) {
@@ -70,7 +72,8 @@ class IngestFailoverTest : public FakeClusterTest {
     }
     EXPECT_EQ(outcomes[UnitOutcome::acknowledged].size(),
               state.logs[ChannelId{1}].units.size() + resumed_units.size());
-    EXPECT_EQ(outcomes[UnitOutcome::acknowledged].size() + outcomes[UnitOutcome::unknown].size(), published.size());
+    EXPECT_EQ(outcomes[UnitOutcome::acknowledged].size() + outcomes[UnitOutcome::unknown].size(),
+              published.size());
   }
 
   std::optional<Publisher> publisher;
@@ -219,10 +222,11 @@ TEST_F(IngestFailoverTest, TakeoverWithoutCoordinatorReplacesPublisher) {
   start_publisher(addresses);
   state.is_coordinator_reachable = false;
   std::vector<std::pair<UnitOutcome, std::optional<RejectReason>>> successor_outcomes;
-  Publisher successor(client_host, {.addresses = {addresses[1]}, .channel = make_request()},
-                      {.on_outcome = [&](const Unit&, UnitOutcome outcome, std::optional<RejectReason> reason) {
-                        successor_outcomes.emplace_back(outcome, reason);
-                      }});
+  Publisher successor(
+      client_host, {.addresses = {addresses[1]}, .channel = make_request()},
+      {.on_outcome = [&](const Unit&, UnitOutcome outcome, std::optional<RejectReason> reason) {
+        successor_outcomes.emplace_back(outcome, reason);
+      }});
   // The fake merger rejects an empty payload as late.
   for (const uint64_t index : {0, 1, 2}) {
     ASSERT_TRUE(successor.publish(make_unit(Source::audio, index, index == 1 ? 0 : 10)));

@@ -93,6 +93,10 @@ FakeLog* FakeMerger::find_log(Link& link, const StreamKey& stream) {
 }
 
 FakeClusterTest::FakeClusterTest() {
+  const auto check_token = [](std::string_view channel, std::string_view token) {
+    return channel == "protected" && token != "secret" ? std::optional<std::string>("wrong token")
+                                                       : std::nullopt;
+  };
   for (size_t index = 0; index < merger_count; ++index) {
     merger_hosts.push_back(&simulation.add_host("merger" + std::to_string(index)));
     mergers.push_back(std::make_unique<FakeMerger>(*merger_hosts.back(), state, get_merger_id(index)));
@@ -102,9 +106,10 @@ FakeClusterTest::FakeClusterTest() {
   for (size_t index = 0; index < ingest_count; ++index) {
     const std::string name = "ingest" + std::to_string(index);
     SimulatedRuntime& host = *ingest_hosts.emplace_back(&simulation.add_host(name));
-    ingests.push_back(std::make_unique<Ingest>(
-        host, directories.emplace_back(host, state, NodeId{100 + index}),
-        IngestOptions{.node = {.name = name}, .max_connection_count = max_connection_count}));
+    ingests.push_back(
+        std::make_unique<Ingest>(host, directories.emplace_back(host, state, NodeId{100 + index}),
+                                 IngestOptions{.node = {.name = name, .check_token = check_token},
+                                               .max_connection_count = max_connection_count}));
     addresses.push_back(ingests.back()->get_client_address());
   }
 }

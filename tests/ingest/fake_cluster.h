@@ -65,7 +65,9 @@ class FakeMerger {
   void announce_leadership();
 
  private:
-  bool is_leading(ChannelId channel) const { return state_.leader == id_ && channel > state_.last_lost_channel; }
+  bool is_leading(ChannelId channel) const {
+    return state_.leader == id_ && channel > state_.last_lost_channel;
+  }
   void handle(Link& link, const WatchLeader& message);
   void handle(Link& link, const OpenInput& message);
   void handle(Link& link, const InputUnit& message);

@@ -13,7 +13,8 @@ struct RawClient {
   }
   void record_frame(const Frame& frame) {
     if (frame.type == Error::type) error = decode<Error>(frame.body);
-    dispatch_frame<PublishAccepted, PublishAck>(frame, [this](const auto& message) { progress = message.progress; });
+    dispatch_frame<PublishAccepted, PublishAck>(frame,
+                                                [this](const auto& message) { progress = message.progress; });
   }
 
   std::unique_ptr<Connection> connection;
@@ -28,7 +29,8 @@ class IngestValidationTest : public FakeClusterTest {
 
   RawClient& open_channel(const std::string& name) {
     RawClient& client = connect_client();
-    client.connection->send(PublishRequest{.channel = make_request(name), .session = {.id = 7, .attempt = 1}});
+    client.connection->send(
+        PublishRequest{.channel = make_request(name), .session = {.id = 7, .attempt = 1}});
     EXPECT_TRUE(simulation.run_until([&] { return client.progress.has_value(); }, 1s));
     return client;
   }
@@ -121,9 +123,20 @@ TEST_F(IngestValidationTest, MessagesOutOfOrderAreRefused) {
 TEST_F(IngestValidationTest, SessionCannotResumeAnotherChannel) {
   open_channel("news");
   const RawClient& client = connect_client();
-  client.connection->send(
-      PublishRequest{.channel = make_request("sport"), .session = {.id = 7, .resumed_incarnation = ChannelId{1}}});
+  client.connection->send(PublishRequest{.channel = make_request("sport"),
+                                         .session = {.id = 7, .resumed_incarnation = ChannelId{1}}});
   expect_error(client, ErrorCode::invalid_request, "another channel");
+}
+
+TEST_F(IngestValidationTest, ProtectedChannelNeedsItsToken) {
+  const RawClient& refused = connect_client();
+  refused.connection->send(PublishRequest{.channel = make_request("protected"), .session = {.id = 7}});
+  expect_error(refused, ErrorCode::unauthorized, "wrong token");
+  EXPECT_TRUE(state.channels.empty());
+
+  const RawClient& accepted = connect_client();
+  accepted.connection->send(PublishRequest{make_request("protected"), "secret", {.id = 7}});
+  EXPECT_TRUE(simulation.run_until([&] { return accepted.progress.has_value(); }, 1s));
 }
 
 TEST_F(IngestValidationTest, SilentConnectionsTimeOut) {
