@@ -1,0 +1,1 @@
+add_component_test(processor tracksplit_processor tracksplit_simulation)
