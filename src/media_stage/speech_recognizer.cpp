@@ -1,0 +1,102 @@
+#include "media_stage/speech_recognizer.h"
+
+#include <pocketsphinx.h>
+#include <sphinxbase/err.h>
+
+namespace tracksplit {
+namespace {
+
+constexpr int model_sample_rate = 16000;
+constexpr size_t chunk_sample_count = model_sample_rate / 10;
+constexpr size_t max_queued_sample_count = 5 * model_sample_rate;
+constexpr int chunks_per_partial_text = 10;
+/// Speech without a pause is cut here, which bounds the lag of a translation and the size of the search.
+constexpr int max_chunks_per_utterance = 80;
+
+using Decoder = std::unique_ptr<ps_decoder_t, decltype(&ps_free)>;
+
+Decoder load_decoder(const std::string& model_directory) {
+  err_set_logfp(nullptr);
+  const std::string acoustic_model = model_directory + "/en-us";
+  const std::string language_model = model_directory + "/en-us.lm.bin";
+  const std::string dictionary = model_directory + "/cmudict-en-us.dict";
+  // One pass with a bounded search, so that the cost per second of audio is bounded too.
+  const std::unique_ptr<cmd_ln_t, decltype(&cmd_ln_free_r)> config(
+      cmd_ln_init(nullptr, ps_args(), TRUE, "-hmm", acoustic_model.c_str(), "-lm", language_model.c_str(),
+                  "-dict", dictionary.c_str(), "-fwdflat", "no", "-bestpath", "no", "-maxhmmpf", "3000",
+                  nullptr),
+      cmd_ln_free_r);
+  Decoder decoder(config == nullptr ? nullptr : ps_init(config.get()), ps_free);
+  if (decoder == nullptr)
+    throw std::runtime_error("cannot load the speech model from model_directory=" + model_directory);
+  return decoder;
+}
+
+}  // namespace
+
+SpeechRecognizer::SpeechRecognizer(StageParameters& parameters, TextHandler on_text)
+    : model_directory_(parameters.take_text("model_directory", "/usr/share/pocketsphinx/model/en-us")),
+      on_text_(std::move(on_text)),
+      thread_([this](const std::stop_token& stop) {
+        try {
+          recognize_until_stopped(stop);
+        } catch (const std::exception&) {
+          const std::lock_guard lock(mutex_);
+          error_ = std::current_exception();
+          change_signal_.notify_all();
+        }
+      }) {}
+
+void SpeechRecognizer::add_audio(const AudioBlock& block) {
+  std::vector<const uint8_t*> planes;
+  planes.reserve(block.channels.size());
+  for (const auto& channel : block.channels)
+    planes.push_back(reinterpret_cast<const uint8_t*>(channel.data()));
+  // Room for the lowest AAC sample rate, 7,350 Hz.
+  std::array<int16_t, 3 * samples_per_packet> samples;
+  auto* output = reinterpret_cast<uint8_t*>(samples.data());
+  const int sample_count = resampler_.convert_samples(
+      {AV_SAMPLE_FMT_FLTP, block.sample_rate, static_cast<int>(planes.size())}, planes.data(),
+      samples_per_packet, {AV_SAMPLE_FMT_S16, model_sample_rate, 1}, &output, samples.size());
+
+  std::unique_lock lock(mutex_);
+  change_signal_.wait(lock, [this] { return error_ || queued_samples_.size() < max_queued_sample_count; });
+  if (error_) std::rethrow_exception(error_);
+  queued_samples_.insert(queued_samples_.end(), samples.begin(), samples.begin() + sample_count);
+  if (queued_samples_.size() >= chunk_sample_count) change_signal_.notify_all();
+}
+
+bool SpeechRecognizer::take_samples(const std::stop_token& stop, std::span<int16_t> samples) {
+  std::unique_lock lock(mutex_);
+  change_signal_.wait(lock, stop, [&] { return queued_samples_.size() >= samples.size(); });
+  if (stop.stop_requested()) return false;
+  std::copy_n(queued_samples_.begin(), samples.size(), samples.begin());
+  queued_samples_.erase(queued_samples_.begin(), queued_samples_.begin() + std::ssize(samples));
+  change_signal_.notify_all();
+  return true;
+}
+
+void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
+  const Decoder decoder = load_decoder(model_directory_);
+  const auto report_text = [&](bool is_final) {
+    const char* const text = ps_get_hyp(decoder.get(), nullptr);
+    if (text != nullptr && *text != '\0') on_text_(text, is_final);
+  };
+  ps_start_utt(decoder.get());
+  int utterance_chunk_count = 0;
+  for (std::array<int16_t, chunk_sample_count> chunk; take_samples(stop, chunk);) {
+    ps_process_raw(decoder.get(), chunk.data(), chunk.size(), FALSE, FALSE);
+    const bool is_speech = ps_get_in_speech(decoder.get()) != 0;
+    if (!is_speech && utterance_chunk_count == 0) continue;
+    if (!is_speech || ++utterance_chunk_count == max_chunks_per_utterance) {
+      ps_end_utt(decoder.get());
+      report_text(true);
+      ps_start_utt(decoder.get());
+      utterance_chunk_count = 0;
+    } else if (utterance_chunk_count % chunks_per_partial_text == 0) {
+      report_text(false);
+    }
+  }
+}
+
+}  // namespace tracksplit

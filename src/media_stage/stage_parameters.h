@@ -1,0 +1,26 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+namespace tracksplit {
+
+/// The parameters of a stage. Each method throws std::invalid_argument that names an invalid key.
+class StageParameters {
+ public:
+  explicit StageParameters(nlohmann::json object) : unused_(std::move(object)) {}
+
+  int take_integer(const std::string& key, int default_value, int min_value, int max_value);
+  std::string take_text(const std::string& key, const std::string& default_value);
+  /// Returns the JSON object at `key`.
+  nlohmann::json take_object(const std::string& key, const nlohmann::json& default_value);
+  /// Throws if a key has not been taken, so that a misspelled one is not ignored.
+  void reject_unused_keys() const;
+
+ private:
+  nlohmann::json take_value(const std::string& key, const nlohmann::json& default_value);
+
+  nlohmann::json unused_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,154 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "media_stage/clip.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr size_t packet_sample_count = 1024;
+
+/// A rising tone in bursts: it has one best alignment with a copy of itself.
+std::vector<Unit> generate_chirps(const ClipDirectory& clips, int sample_rate, int channel_count) {
+  return clips.generate_units(fmt::format(
+      "-f lavfi -i 'aevalsrc=0.5*sin(2*PI*(300+300*t)*t)*gt(mod(t\\,0.25)\\,0.15):s={}:d=3' -ac {} -c:a aac",
+      sample_rate, channel_count));
+}
+
+/// One sentence, then enough silence for the recognizer's queue to force its text out before the last unit.
+std::vector<Unit> generate_speech(const ClipDirectory& clips) {
+  return clips.generate_units(
+      "-f lavfi -i \"flite=text='good morning and welcome to the show':voice=slt\" "
+      "-af adelay=1000,apad=whole_dur=20 -ar 48000 -c:a aac");
+}
+
+double get_rms(std::span<const float> samples) {
+  return std::sqrt(std::inner_product(samples.begin(), samples.end(), samples.begin(), 0.0) / samples.size());
+}
+
+/// Returns by how many samples `actual` lags `expected` in the 12 packets from `first_packet`.
+int measure_lag(const std::vector<float>& expected, const std::vector<float>& actual, size_t first_packet) {
+  const auto window = expected.begin() + first_packet * packet_sample_count;
+  std::pair<double, int> best{0, INT_MAX};
+  for (int lag = -2200; lag <= 2200; ++lag) {
+    const auto shifted = actual.begin() + first_packet * packet_sample_count + lag;
+    best = std::max(best, {std::inner_product(window, window + 12 * packet_sample_count, shifted, 0.0), lag});
+  }
+  return best.second;
+}
+
+class AudioAlignment : public testing::TestWithParam<std::tuple<std::string, int, int>> {};
+
+TEST_P(AudioAlignment, ResultsSpliceWithRawPacketsAndOtherLeasesWithoutAShift) {
+  const auto [kind, sample_rate, channel_count] = GetParam();
+  const ClipDirectory clips;
+  const std::vector<Unit> input = generate_chirps(clips, sample_rate, channel_count);
+  const OfferLease offer = make_stage_offer(kind, Source::audio);
+  std::vector<Unit> output = input;
+  process_units(offer, input, {0, 0, 40}, output);
+  process_units(offer, input, {36, 40, 70}, output);
+  process_units(offer, input, {86, 90, input.size()}, output);
+
+  const std::vector<float> expected = clips.decode_audio(input);
+  const std::vector<float> actual = clips.decode_audio(output);
+  ASSERT_EQ(actual.size(), expected.size());
+  for (const size_t first_packet : {15, 42, 72, 92}) {
+    EXPECT_EQ(measure_lag(expected, actual, first_packet), 0) << "first_packet=" << first_packet;
+  }
+  EXPECT_NE(output[105].payload, input[105].payload);
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, AudioAlignment,
+                         testing::Values(std::tuple{"denoise", 48000, 2}, std::tuple{"denoise", 44100, 1},
+                                         std::tuple{"denoise", 48000, 6}, std::tuple{"translate", 44100, 2}));
+
+TEST(Denoise, SuppressesStationaryNoiseAndKeepsABeep) {
+  const ClipDirectory clips;
+  const std::vector<Unit> input = clips.generate_units(
+      "-f lavfi -i 'aevalsrc=0.05*(random(0)-0.5)+0.5*sin(2*PI*1000*t)*between(t\\,4\\,4.1):s=48000:d=5' "
+      "-c:a aac");
+  const std::vector<float> before = clips.decode_audio(input);
+  const std::vector<float> after =
+      clips.decode_audio(process_units(make_stage_offer("denoise", Source::audio), input));
+  EXPECT_LT(get_rms(std::span(after).subspan(3 * 48000, 24000)),
+            get_rms(std::span(before).subspan(3 * 48000, 24000)) / 4);
+  EXPECT_GT(get_rms(std::span(after).subspan(4 * 48000, 6000)),
+            get_rms(std::span(before).subspan(4 * 48000, 6000)) * 0.8);
+}
+
+TEST(Denoise, AnswersEveryUnitWhenThePublisherStallsAndStaysAligned) {
+  const ClipDirectory clips;
+  const std::vector<Unit> input = generate_chirps(clips, 48000, 1);
+  StageHarness harness(STAGE_PROGRAM_DIRECTORY, make_stage_offer("denoise", Source::audio));
+  std::vector<Unit> output = input;
+  for (size_t position = 0; position < input.size(); ++position) {
+    harness.stage->submit(position, input[position]);
+    if (position == 30 || position + 1 == input.size()) {
+      ASSERT_TRUE(harness.wait_for_results(position + 1));
+    }
+  }
+  for (const StageResult& result : harness.results) output[result.position].payload = result.payload;
+  EXPECT_EQ(measure_lag(clips.decode_audio(input), clips.decode_audio(output), 40), 0);
+}
+
+TEST(Denoise, SurvivesDamagedPacketsAndAFormatChange) {
+  const ClipDirectory clips;
+  std::vector<Unit> input = generate_chirps(clips, 48000, 2);
+  input[10].payload = Bytes::copy_from(std::string_view("not audio"));
+  input[11].payload = input[11].payload.slice(0, 9);
+  input[12].payload = {};
+  const size_t first_count = input.size();
+  for (const Unit& unit : generate_chirps(clips, 44100, 1)) input.push_back(unit);
+  const std::vector<Unit> output = process_units(make_stage_offer("denoise", Source::audio), input);
+  EXPECT_EQ(clips.decode_audio({output.begin(), output.begin() + first_count}).size(),
+            first_count * packet_sample_count);
+  const std::vector<float> expected = clips.decode_audio({input.begin() + first_count, input.end()});
+  EXPECT_EQ(measure_lag(expected, clips.decode_audio({output.begin() + first_count, output.end()}), 40), 0);
+}
+
+TEST(Captions, TranscribesSpeechAndIsEmptyInSilence) {
+  const ClipDirectory clips;
+  std::vector<std::string> lines;
+  for (const Unit& unit :
+       process_units(make_stage_offer("captions", Source::audio), generate_speech(clips))) {
+    if (!unit.payload.empty()) lines.emplace_back(unit.payload.as_text());
+  }
+  ASSERT_THAT(lines, testing::SizeIs(testing::AllOf(testing::Ge(1), testing::Le(4))));
+  EXPECT_THAT(lines.back(), HasSubstr("welcome"));
+}
+
+TEST(Translate, SpeaksAfterTheUtterance) {
+  const ClipDirectory clips;
+  const std::vector<Unit> input = generate_speech(clips);
+  const std::vector<Unit> output = process_units(make_stage_offer("translate", Source::audio), input);
+  EXPECT_LT(get_rms(std::span<const float>(clips.decode_audio(input)).subspan(4 * 48000)), 0.0001);
+  EXPECT_GT(get_rms(std::span<const float>(clips.decode_audio(output)).subspan(4 * 48000)), 0.005);
+}
+
+TEST(AudioStages, NameTheCauseOfAFailure) {
+  const ClipDirectory clips;
+  const std::vector<Unit> input = generate_speech(clips);
+  const auto get_reason = [&](const std::string& kind, const std::string& parameters) {
+    return get_failure_reason(make_stage_offer(kind, Source::audio, nlohmann::json::parse(parameters)),
+                              input);
+  };
+  EXPECT_THAT(get_reason("denoise", R"({"strength": 1})"), HasSubstr("unknown parameter strength"));
+  EXPECT_THAT(get_reason("denoise", R"({"suppression_db": 0})"),
+              HasSubstr("suppression_db=0 is not an integer from 1"));
+  EXPECT_THAT(get_reason("face_blur", "{}"), HasSubstr("needs h264_aac video"));
+  EXPECT_THAT(get_reason("captions", R"({"model_directory": "/absent"})"),
+              HasSubstr("model_directory=/absent"));
+  EXPECT_THAT(get_reason("translate", R"({"translators": {}})"), HasSubstr("no entry for language=es"));
+  EXPECT_THAT(get_reason("translate", R"({"translators": {"es": {"mode": "absent"}}})"),
+              HasSubstr("apertium"));
+  EXPECT_THAT(get_failure_reason(make_stage_offer("denoise", Source::audio), {Unit{}}),
+              HasSubstr("not ADTS"));
+}
+
+}  // namespace
+}  // namespace tracksplit
