@@ -161,6 +161,7 @@ void AudienceViewer::handle_fault(const std::shared_ptr<const FaultNotice>& noti
 
 void AudienceViewer::update_addresses() {
   if (!session_ || session_->viewer == nullptr) return;
+  session_->viewer->set_addresses(rotate_addresses(context_.endpoints.edges, viewer_index_));
 }
 
 bool AudienceViewer::is_drained() const {

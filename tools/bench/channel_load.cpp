@@ -163,6 +163,10 @@ void ChannelLoad::handle_fault(const std::shared_ptr<const FaultNotice>& notice)
 }
 
 void ChannelLoad::update_addresses() {
+  if (publisher_ != nullptr)
+    publisher_->set_addresses(rotate_addresses(context_.endpoints.ingests, channel_.get_index()));
+  for (const auto& viewer : viewers_)
+    viewer->set_addresses(rotate_addresses(context_.endpoints.edges, channel_.get_index()));
 }
 
 bool ChannelLoad::is_drained() const {
