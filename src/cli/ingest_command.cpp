@@ -2,6 +2,7 @@
 #include "cli/node_runner.h"
 #include "config/default_addresses.h"
 #include "ingest/ingest.h"
+#include "media_ingest/media_gateway.h"
 #include "net/event_loop.h"
 
 namespace tracksplit {
@@ -10,6 +11,39 @@ namespace {
 struct IngestFlags {
   NodeFlags node;
   std::string client_listen_address = get_loopback_address(default_ports::ingest);
+  MediaGatewayOptions gateway;
+};
+
+/// Returns what a publisher needs to reach the client ports of this cluster, or null for plaintext.
+std::shared_ptr<const TlsContext> make_client_tls_context(const NodeRunner& runner) {
+  const SecurityConfig& security = runner.get_config().security;
+  if (!security.is_client_tls_enabled) return nullptr;
+  if (!security.client_certificate.empty()) return std::make_shared<TlsContext>(TlsUsage::client, TlsFiles{});
+  const std::optional<TlsFiles> node_files = runner.get_tls_files();
+  if (!node_files) return nullptr;
+  return std::make_shared<TlsContext>(TlsUsage::client, TlsFiles{.authority = node_files->authority});
+}
+
+/// An ingest, and the gateway through which encoders reach it.
+class IngestNode final : public Service {
+ public:
+  IngestNode(NodeRunner& runner, const IngestOptions& options, MediaGatewayOptions gateway_options)
+      : ingest_(runner.get_loop(), runner.get_directory(), options) {
+    if (gateway_options.rtmp_listen_address.empty() && gateway_options.srt_listen_address.empty()) return;
+    gateway_options.loop.tls = make_client_tls_context(runner);
+    gateway_options.ingest_address = ingest_.get_client_address();
+    gateway_options.max_connection_count = options.max_connection_count;
+    gateway_.emplace(std::move(gateway_options));
+  }
+
+  void drain(std::function<void()> on_drained) override {
+    if (gateway_) gateway_->drain();
+    ingest_.drain(std::move(on_drained));
+  }
+
+ private:
+  Ingest ingest_;
+  std::optional<MediaGateway> gateway_;
 };
 
 void run_ingest(const IngestFlags& flags) {
@@ -18,8 +52,8 @@ void run_ingest(const IngestFlags& flags) {
   options.node = runner.get_node_options();
   options.links = runner.get_config().links;
   options.client_listen_address = flags.client_listen_address;
-  Ingest ingest(runner.get_loop(), runner.get_directory(), options);
-  runner.run(ingest);
+  IngestNode node(runner, options, flags.gateway);
+  runner.run(node);
 }
 
 }  // namespace
@@ -30,6 +64,8 @@ void add_ingest_command(CLI::App& app) {
   add_node_flags(*command, flags->node);
   command->add_option("--client-listen", flags->client_listen_address, "HOST:PORT for publishers")
       ->capture_default_str();
+  command->add_option("--rtmp-listen", flags->gateway.rtmp_listen_address, "HOST:PORT for RTMP encoders");
+  command->add_option("--srt-listen", flags->gateway.srt_listen_address, "HOST:PORT (UDP) for SRT encoders");
   command->callback([flags] { run_ingest(*flags); });
 }
 

@@ -20,6 +20,8 @@ struct ExtraListener {
 constexpr ExtraListener extra_listeners[] = {
     {Role::coordinator, "--etcd-client-listen", false, std::nullopt},
     {Role::coordinator, "--etcd-peer-listen", false, std::nullopt},
+    {Role::ingest, "--rtmp-listen", true, default_ports::rtmp},
+    {Role::ingest, "--srt-listen", true, default_ports::srt},
 };
 
 bool is_processor(Role role) { return role == Role::video_processor || role == Role::audio_processor; }

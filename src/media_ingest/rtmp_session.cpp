@@ -1,0 +1,155 @@
+#include "media_ingest/rtmp_session.h"
+
+#include "media_ingest/amf.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr uint8_t rtmp_version = 3;
+constexpr size_t handshake_packet_size = 1536;
+constexpr uint32_t window_size = 5'000'000;
+/// Smaller than any window that an encoder waits for in practice.
+constexpr uint32_t acknowledgement_interval = 1'000'000;
+constexpr uint8_t dynamic_bandwidth_limit = 2;
+constexpr uint32_t media_stream_id = 1;
+constexpr uint64_t ping_request_event = 6;
+constexpr uint64_t ping_response_event = 7;
+/// A largest frame, and audio interleaved with it.
+constexpr size_t max_buffered_size = max_payload_size + 64 * 1024;
+
+std::string encode_result(double transaction_id) {
+  return amf::encode_string("_result") + amf::encode_number(transaction_id);
+}
+
+std::string encode_status(std::string_view level, std::string_view code, std::string_view description) {
+  return amf::encode_object({{"level", amf::encode_string(level)},
+                             {"code", amf::encode_string(code)},
+                             {"description", amf::encode_string(description)}});
+}
+
+}  // namespace
+
+void RtmpSession::feed(ByteSpan input) {
+  if (state_ == State::ended) return;
+  received_size_ += input.size();
+  if (!pending_input_.empty()) input = as_bytes(pending_input_.append(as_text(input)));
+  while (state_ != State::ended && read_handshake(input)) {
+    const std::optional<RtmpMessage> message = chunks_.read_message(input);
+    if (!message) break;
+    handle_message(*message);
+  }
+  pending_input_ = std::string(as_text(input));
+  if (received_size_ - acknowledged_size_ >= acknowledgement_interval) {
+    acknowledged_size_ = received_size_;
+    send_control(RtmpMessageType::acknowledgement, received_size_, 4);
+  }
+}
+
+void RtmpSession::refuse(std::string_view reason) {
+  if (std::exchange(state_, State::ended) >= State::connected) {
+    send_status("error", "NetStream.Publish.Rejected", reason);
+  }
+}
+
+bool RtmpSession::read_handshake(ByteSpan& input) {
+  if (state_ == State::awaiting_hello) {
+    if (!input.empty() && input[0] != rtmp_version) {
+      throw MediaError(fmt::format("unsupported RTMP version {}: expected {}", input[0], rtmp_version));
+    }
+    if (input.size() < 1 + handshake_packet_size) return false;
+    // Zeros in the server's packet select the plain handshake, which has no digest.
+    output_.push_back(rtmp_version);
+    output_.append(handshake_packet_size, '\0').append(as_text(input.subspan(1, handshake_packet_size)));
+    input = input.subspan(1 + handshake_packet_size);
+    state_ = State::awaiting_hello_echo;
+  }
+  if (state_ == State::awaiting_hello_echo) {
+    if (input.size() < handshake_packet_size) return false;
+    input = input.subspan(handshake_packet_size);
+    state_ = State::connected;
+  }
+  return true;
+}
+
+void RtmpSession::handle_message(const RtmpMessage& message) {
+  BigEndianReader reader(as_bytes(message.body), "RTMP message");
+  switch (message.type) {
+    case RtmpMessageType::audio:
+    case RtmpMessageType::video:
+      if (state_ != State::publishing) throw MediaError("received media before the publish command");
+      if (auto frame = message.type == RtmpMessageType::video ? flv_.parse_video_tag(reader.get_rest())
+                                                              : flv_.parse_audio_tag(reader.get_rest())) {
+        frame->decode_time = std::chrono::milliseconds(timestamps_.unwrap(message.timestamp_ms));
+        handlers_.on_frame(std::move(*frame));
+      }
+      return;
+    case RtmpMessageType::amf3_command:
+      reader.read_bytes(1);  // A format selector; AMF0 values follow.
+      [[fallthrough]];
+    case RtmpMessageType::amf0_command:
+      return handle_command(reader.get_rest());
+    case RtmpMessageType::user_control:
+      if (reader.read_integer(2) == ping_request_event) {
+        send_control(RtmpMessageType::user_control, ping_response_event << 32 | reader.read_integer(4), 6);
+      }
+      return;
+    case RtmpMessageType::aggregate:
+      throw MediaError("RTMP aggregate messages are not supported");
+    default:
+      return;
+  }
+}
+
+void RtmpSession::handle_command(ByteSpan body) {
+  BigEndianReader reader(body, "RTMP command");
+  const std::string_view name = amf::read_string(reader);
+  if (name == "connect") {
+    send_connect_result(amf::read_number(reader));
+  } else if (name == "createStream") {
+    send_message(RtmpMessageType::amf0_command, encode_result(amf::read_number(reader)) + amf::encode_null() +
+                                                    amf::encode_number(media_stream_id));
+  } else if (name == "publish") {
+    if (state_ == State::publishing) throw MediaError("a connection can publish only one stream");
+    amf::read_number(reader);
+    reader.read_bytes(1);  // The command object: null or undefined.
+    handlers_.on_publish(amf::read_string(reader));
+    state_ = State::publishing;
+    chunks_.set_max_buffered_size(max_buffered_size);
+    send_status("status", "NetStream.Publish.Start", "Publishing.");
+  } else if (name == "play") {
+    throw MediaError("this port accepts only publishers; viewers use HLS on an edge");
+  } else if (state_ == State::publishing &&
+             (name == "FCUnpublish" || name == "deleteStream" || name == "closeStream")) {
+    state_ = State::ended;
+    handlers_.on_end();
+  }
+}
+
+void RtmpSession::send_connect_result(double transaction_id) {
+  send_control(RtmpMessageType::window_size, window_size, 4);
+  send_control(RtmpMessageType::set_peer_bandwidth, uint64_t{window_size} << 8 | dynamic_bandwidth_limit, 5);
+  send_message(RtmpMessageType::amf0_command,
+               encode_result(transaction_id) +
+                   amf::encode_object({{"fmsVer", amf::encode_string("FMS/3,0,1,123")},
+                                       {"capabilities", amf::encode_number(31)}}) +
+                   encode_status("status", "NetConnection.Connect.Success", "Connected."));
+}
+
+void RtmpSession::send_status(std::string_view level, std::string_view code, std::string_view description) {
+  send_message(RtmpMessageType::amf0_command,
+               amf::encode_string("onStatus") + amf::encode_number(0) + amf::encode_null() +
+                   encode_status(level, code, description),
+               media_stream_id);
+}
+
+void RtmpSession::send_message(RtmpMessageType type, std::string body, uint32_t stream_id) {
+  write_rtmp_message(output_, {.type = type, .stream_id = stream_id, .body = std::move(body)});
+}
+
+void RtmpSession::send_control(RtmpMessageType type, uint64_t value, size_t size) {
+  std::string body;
+  append_big_endian(body, value, size);
+  send_message(type, std::move(body));
+}
+
+}  // namespace tracksplit

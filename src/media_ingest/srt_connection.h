@@ -1,0 +1,48 @@
+#pragma once
+
+#include "media_ingest/big_endian.h"
+#include "media_ingest/encoder_connection.h"
+#include "media_ingest/srt_server.h"
+#include "media_ingest/transport_stream_parser.h"
+
+namespace tracksplit {
+
+/// Publishes the transport stream of one SRT caller. SRT cannot carry the reason for a refusal, nor tell a
+/// deliberate end from a lost connection.
+class SrtConnection final : public EncoderConnection {
+ public:
+  SrtConnection(Runtime& runtime, SrtServer& server, int socket, std::string ingest_address)
+      : EncoderConnection(runtime, std::move(ingest_address)),
+        server_(server),
+        socket_(socket),
+        parser_([this](MediaFrame frame) { add_frame(std::move(frame)); }) {}
+
+  void handle_connect(const std::string& stream_id) {
+    run_or_refuse([&] { start_stream(stream_id); });
+  }
+  void handle_data(const std::string& data) {
+    run_or_refuse([&] { parser_.feed(as_bytes(data)); });
+  }
+  void handle_close() {
+    run_or_refuse([&] { parser_.finish(); });
+    interrupt_stream();
+  }
+
+ private:
+  void disconnect(const std::string&) override { server_.close_socket(socket_); }
+
+  template <class Action>
+  void run_or_refuse(Action action) {
+    try {
+      if (!is_stream_closed()) action();
+    } catch (const MediaError& error) {
+      refuse(error.what());
+    }
+  }
+
+  SrtServer& server_;
+  int socket_;
+  TransportStreamParser parser_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,2 @@
+add_component_test(media_ingest tracksplit_media_ingest)
+target_compile_definitions(media_ingest_test PRIVATE BOOST_PROCESS_USE_STD_FS)

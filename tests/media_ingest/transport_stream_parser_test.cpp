@@ -1,0 +1,66 @@
+#include "media_ingest/transport_stream_parser.h"
+
+#include <gmock/gmock.h>
+
+#include "media_ingest/big_endian.h"
+#include "media_ingest/ffmpeg_process.h"
+#include "media_ingest/flash_and_beep.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr size_t packet_size = 188;
+
+std::string encode_clip(const std::string& extra_arguments) {
+  return FfmpegProcess(
+             format_clip_arguments({.is_real_time = false, .extra_arguments = extra_arguments}, "-"))
+      .get_output();
+}
+
+PerSource<std::vector<MediaFrame>> parse_stream(std::string_view stream) {
+  PerSource<std::vector<MediaFrame>> frames;
+  TransportStreamParser parser([&](MediaFrame frame) { frames[frame.source].push_back(std::move(frame)); });
+  // Not a multiple of the packet size.
+  for (size_t offset = 0; offset < stream.size(); offset += 1000)
+    parser.feed(as_bytes(stream.substr(offset, 1000)));
+  parser.finish();
+  return frames;
+}
+
+TEST(TransportStreamParserTest, LostPacketDropsVideoUntilNextKeyframe) {
+  std::string stream = encode_clip("-an");
+  const std::vector<MediaFrame> complete = parse_stream(stream).video;
+  ASSERT_EQ(complete.size(), 120);
+  // ffmpeg's video has the PID 0x100. Each frame starts with the unit start flag.
+  size_t offset = 0;
+  for (int start_count = 0; start_count < 40; offset += packet_size) {
+    if (stream.compare(offset, 3, "\x47\x41\0", 3) == 0) ++start_count;
+  }
+  stream.erase(offset - packet_size, packet_size);
+
+  const std::vector<MediaFrame> frames = parse_stream(stream).video;
+  // Frame 39 is lost, and frame 38 cannot be known to be complete.
+  ASSERT_EQ(frames.size(), 38 + 60);
+  EXPECT_TRUE(frames[38].is_keyframe);
+  EXPECT_EQ(frames[38].payload, complete[60].payload);
+}
+
+TEST(TransportStreamParserTest, UnsupportedCodecIsNamed) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"-c:v mpeg2video -sc_threshold 1000000000", "MPEG-2 video"},
+      {"-c:a ac3", "AC-3"},
+      {"-c:a libopus", "Opus"},
+      {"-ac 6", "channel configuration 6"}};
+  for (const auto& item : cases) {
+    EXPECT_THAT([&] { parse_stream(encode_clip(item.first)); },
+                ThrowsMessage<MediaError>(HasSubstr(item.second)));
+  }
+  EXPECT_THAT([] { parse_stream(std::string(200, 'F')); },
+              ThrowsMessage<MediaError>(HasSubstr("sync byte 0x46")));
+}
+
+}  // namespace
+}  // namespace tracksplit

@@ -1,0 +1,75 @@
+#include "media_ingest/unit_builder.h"
+
+#include <gmock/gmock.h>
+
+namespace tracksplit {
+namespace {
+
+using testing::ElementsAre;
+
+class UnitBuilderTest : public testing::Test {
+ protected:
+  void add_video(int64_t decode_ms, int64_t presentation_ms, bool is_keyframe = true) {
+    builder.add_frame({.is_keyframe = is_keyframe,
+                       .decode_time = decode_ms * 1ms,
+                       .composition_offset = (presentation_ms - decode_ms) * 1ms});
+  }
+  /// At 44.1 kHz: 23,219.95 us per frame.
+  void add_audio(int64_t time_ms) {
+    builder.add_frame(
+        {.source = Source::audio, .decode_time = time_ms * 1ms, .payload = build_adts_frame({4, 2}, raw)});
+  }
+
+  std::array<uint8_t, 4> raw{};
+  PerSource<std::vector<int64_t>> times_us;
+  std::vector<int32_t> offsets_ms;
+  UnitBuilder builder{40ms, [this](const Unit& unit) {
+                        times_us[unit.source].push_back(unit.timestamp.time_since_epoch().count());
+                        offsets_ms.push_back(unit.presentation_offset_us / 1000);
+                      }};
+};
+
+TEST_F(UnitBuilderTest, BFramesCarryRankedPresentationTimes) {
+  add_video(0, 80);
+  add_video(40, 240);
+  EXPECT_TRUE(times_us.video.empty());
+  add_video(80, 160);
+  add_video(120, 120);
+  add_video(160, 200);
+  builder.flush();
+  EXPECT_THAT(times_us.video, ElementsAre(80'000, 120'000, 160'000, 200'000, 240'000));
+  EXPECT_THAT(offsets_ms, ElementsAre(0, 120, 0, -80, -40));
+}
+
+TEST_F(UnitBuilderTest, VideoStartsAtKeyframeAndNeverRepeatsTimestamp) {
+  add_video(0, 0, false);
+  for (const int64_t time : {40, 40, 80}) add_video(time, time);
+  EXPECT_THAT(times_us.video, ElementsAre(40'000, 41'000, 80'000));
+}
+
+TEST_F(UnitBuilderTest, AudioFollowsSampleCountUntilPacketsAreLost) {
+  for (const int64_t time : {0, 23, 46, 70, 23, 200, 223}) add_audio(time);
+  EXPECT_THAT(times_us.audio, ElementsAre(0, 23'219, 46'439, 69'659, 200'000, 223'219));
+}
+
+TEST_F(UnitBuilderTest, RestartAtZeroKeepsSourcesInSync) {
+  add_video(16'777'200, 16'777'200);
+  add_audio(16'777'210);
+  add_video(24, 24);
+  add_audio(54);
+  EXPECT_THAT(times_us.video, ElementsAre(16'777'200'000, 16'777'250'000));
+  EXPECT_THAT(times_us.audio, ElementsAre(16'777'210'000, 16'777'280'000));
+}
+
+TEST_F(UnitBuilderTest, OutlierDoesNotShiftItsSource) {
+  for (const int64_t time : {0, 9'000'000, 80, 120}) add_video(time, time);
+  EXPECT_THAT(times_us.video, ElementsAre(0, 40'000, 80'000, 120'000));
+}
+
+TEST_F(UnitBuilderTest, StreamWithoutIdrFramesIsRefused) {
+  for (int64_t time = 0; time <= 20'000; time += 40) add_video(time, time, false);
+  EXPECT_THROW(add_video(20'040, 20'040, false), MediaError);
+}
+
+}  // namespace
+}  // namespace tracksplit
