@@ -14,7 +14,8 @@ constexpr double region_margin = 0.3;
 constexpr int blur_cell_count = 5;
 constexpr double same_face_overlap = 0.85;
 constexpr double cascade_scale_step = 1.2;
-constexpr int cascade_neighbor_count = 2;
+/// Low, because a missed face costs more than a needless blur.
+constexpr int cascade_neighbor_count = 1;
 constexpr int thumbnail_size = 32;
 /// A mean luma difference above this is a cut, after which new faces must not wait for the next interval.
 constexpr double cut_threshold = 12;
@@ -38,8 +39,8 @@ FaceBlur::FaceBlur(StageParameters& parameters)
       detection_interval_(parameters.take_integer("detection_interval_ms", 90, 0, 500) * 1ms) {
   // The node's cores are shared out by reservation, so OpenCV must not start a thread for each.
   cv::setNumThreads(0);
-  const std::string path = parameters.take_text(
-      "cascade_file", "/usr/share/opencv4/haarcascades/haarcascade_frontalface_alt2.xml");
+  const std::string path =
+      parameters.take_text("cascade_file", "/usr/share/opencv4/lbpcascades/lbpcascade_frontalface.xml");
   if (!cascade_.load(path)) throw std::runtime_error("cannot load cascade_file=" + path);
 }
 

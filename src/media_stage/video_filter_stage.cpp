@@ -51,6 +51,7 @@ void VideoFilterStage::finish() {
                 [this](FfmpegPointer<AVFrame> picture) { handle_decoded_picture(std::move(picture)); });
   if (last_picture_ == nullptr && !pending_units_.empty()) throw std::runtime_error("no picture was decoded");
   while (!pending_units_.empty()) write_picture(*last_picture_);
+  wait_for_encoder();
 }
 
 void VideoFilterStage::handle_decoded_picture(FfmpegPointer<AVFrame> picture) {
@@ -77,16 +78,26 @@ void VideoFilterStage::write_picture(const AVFrame& source) {
   const PendingUnit unit = pending_units_.front();
   pending_units_.pop_front();
   // A copy, because the decoder predicts later pictures from `source`.
-  const auto picture = convert_picture(source, AV_PIX_FMT_YUV420P);
+  auto picture = convert_picture(source, AV_PIX_FMT_YUV420P);
   filter_picture(*picture, unit.timestamp);
 
+  wait_for_encoder();
   if (encoder_ == nullptr || encoder_->width != source.width || encoder_->height != source.height) {
     open_h264_encoder(source, picture->color_range, unit.duration);
   }
-  picture->pts = unit.timestamp.time_since_epoch().count();
-  picture->pict_type = unit.is_keyframe ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
+  encoding_ = std::async(std::launch::async,
+                         [this, unit, picture = std::move(picture)] { encode_picture(*picture, unit); });
+}
+
+void VideoFilterStage::wait_for_encoder() {
+  if (encoding_.valid()) encoding_.get();
+}
+
+void VideoFilterStage::encode_picture(AVFrame& picture, const PendingUnit& unit) {
+  picture.pts = unit.timestamp.time_since_epoch().count();
+  picture.pict_type = unit.is_keyframe ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
   int packet_count = 0;
-  encode_frame(*encoder_, *picture, [&](const AVPacket& packet) {
+  encode_frame(*encoder_, picture, [&](const AVPacket& packet) {
     ++packet_count;
     write_result_({packet.data, static_cast<size_t>(packet.size)},
                   (packet.flags & AV_PKT_FLAG_KEY) != 0 ? unit_flags::keyframe : 0);

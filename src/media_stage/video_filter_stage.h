@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <future>
 
 #include "media_stage/ffmpeg.h"
 #include "media_stage/stage_main.h"
@@ -31,6 +32,8 @@ class VideoFilterStage : public MediaStage {
   void handle_decoded_picture(FfmpegPointer<AVFrame> picture);
   /// Writes `source`, filtered, as the result of the oldest pending unit.
   void write_picture(const AVFrame& source);
+  void encode_picture(AVFrame& picture, const PendingUnit& unit);
+  void wait_for_encoder();
   void open_h264_encoder(const AVFrame& source, AVColorRange color_range, Duration frame_duration);
 
   const ResultWriter write_result_;
@@ -42,6 +45,8 @@ class VideoFilterStage : public MediaStage {
   std::deque<PendingUnit> pending_units_;
   /// Repeated for a unit whose own picture is damaged or missing.
   FfmpegPointer<AVFrame> last_picture_;
+  /// One picture is encoded while the next is decoded and filtered.
+  std::future<void> encoding_;
 };
 
 }  // namespace tracksplit

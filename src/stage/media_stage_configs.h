@@ -15,11 +15,11 @@ inline constexpr Duration media_stage_max_latency = media_stage_idle_timeout + 1
 
 /// Reserves for 720p; larger pictures need a larger `cpu_per_unit`.
 inline StageConfig get_face_blur_config() {
-  return {.kind = "face_blur", .cpu_per_unit = 14ms, .max_latency = media_stage_max_latency, .privacy = true};
+  return {.kind = "face_blur", .cpu_per_unit = 26ms, .max_latency = media_stage_max_latency, .privacy = true};
 }
 
 inline StageConfig get_denoise_config() {
-  return {.kind = "denoise", .cpu_per_unit = 800us, .max_latency = media_stage_max_latency};
+  return {.kind = "denoise", .cpu_per_unit = 900us, .max_latency = media_stage_max_latency};
 }
 
 inline StageConfig get_captions_config() {
@@ -28,7 +28,7 @@ inline StageConfig get_captions_config() {
 
 /// Translates English into Spanish.
 inline StageConfig get_translate_config() {
-  return {.kind = "translate", .cpu_per_unit = 6ms, .max_latency = media_stage_max_latency};
+  return {.kind = "translate", .cpu_per_unit = 7500us, .max_latency = media_stage_max_latency};
 }
 
 /// For a language that has no translator.
