@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <system_error>
@@ -46,6 +47,14 @@ std::span<uint8_t> File::read_at(size_t offset, std::span<uint8_t> buffer) const
   const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_, buffer.data(), buffer.size(), offset));
   if (count < 0) throw_error("pread", errno);
   return buffer.first(count);
+}
+
+bool File::read_cached_at(size_t offset, std::span<uint8_t> buffer) const {
+  const iovec vector{buffer.data(), buffer.size()};
+  const ssize_t count = ::preadv2(descriptor_, &vector, 1, offset, RWF_NOWAIT);
+  // A file system that cannot tell, such as tmpfs, counts as cached.
+  if (count < 0 && errno == EOPNOTSUPP) return read_at(offset, buffer).size() == buffer.size();
+  return count == std::ssize(buffer);
 }
 
 void File::write_at(size_t offset, std::span<const uint8_t> bytes) const {

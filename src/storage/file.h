@@ -46,6 +46,8 @@ class File {
   size_t get_size() const;
   /// Returns the filled prefix of `buffer`, which is shorter only at the end of the file.
   std::span<uint8_t> read_at(size_t offset, std::span<uint8_t> buffer) const;
+  /// Fills `buffer` and returns true if that needs no disk access.
+  bool read_cached_at(size_t offset, std::span<uint8_t> buffer) const;
   void write_at(size_t offset, std::span<const uint8_t> bytes) const;
   void allocate(size_t size) const;
   /// `advice` is that of posix_fadvise(2), for the whole file.

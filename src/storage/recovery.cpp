@@ -6,7 +6,7 @@
 #include <future>
 #include <map>
 
-#include "storage/segment_reader.h"
+#include "storage/segment_scanner.h"
 
 namespace tracksplit::storage {
 namespace {

@@ -7,7 +7,6 @@
 #include <random>
 
 #include "core/check.h"
-#include "storage/segment_reader.h"
 
 namespace tracksplit {
 
@@ -108,7 +107,7 @@ void WriteAheadLog::read(ChannelId channel, LogIndex first_index, size_t max_siz
   auto task = [this, extents = std::move(extents), on_read = std::move(on_read)]() mutable {
     std::vector<LogEntry> entries;
     for (const auto& [segment, extent] : extents) {
-      auto extent_entries = read_extent(options_.directory, segment, extent);
+      auto extent_entries = extent_reader_.read_extent(segment, extent);
       if (extent_entries.empty()) {
         ++damaged_range_count_;
         break;
@@ -246,7 +245,7 @@ void WriteAheadLog::start_relocation() {
   }
   is_relocating_ = true;
   post_read_task_after_sync([this, reads = std::move(reads)]() mutable {
-    for (ExtentRead& read : reads) read.entries = read_extent(options_.directory, read.segment, read.extent);
+    for (ExtentRead& read : reads) read.entries = extent_reader_.read_extent(read.segment, read.extent);
     post_to_runtime([this, reads = std::move(reads)] { finish_relocation(reads); });
   });
 }

@@ -4,6 +4,7 @@
 
 #include "net/runtime.h"
 #include "storage/batch_writer.h"
+#include "storage/extent_reader.h"
 #include "storage/recovery.h"
 
 namespace tracksplit {
@@ -90,6 +91,9 @@ class WriteAheadLog : public LogStore {
   std::atomic<uint64_t> damaged_range_count_;
   std::unique_ptr<Timer> commit_timer_;
   PeriodicTimer reclaim_timer_;
+
+  /// Used only by read_tasks_.
+  storage::ExtentReader extent_reader_{options_.directory};
 
   // These own threads that use the members above, and each uses those before it.
   storage::SegmentPool pool_;

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <random>
 
+#include "launcher/temporary_directory.h"
 #include "net/event_loop.h"
 #include "storage/write_ahead_log.h"
 
@@ -39,24 +40,6 @@ template <class Value>
 bool is_same_encoding(const Value& left, const Value& right) {
   return encode_to_bytes(left) == encode_to_bytes(right);
 }
-
-class TemporaryDirectory {
- public:
-  TemporaryDirectory() {
-    std::string pattern = std::filesystem::temp_directory_path() / "tracksplit-storage-XXXXXX";
-    if (::mkdtemp(pattern.data()) == nullptr)
-      throw std::system_error(errno, std::generic_category(), pattern);
-    path_ = pattern;
-  }
-  TemporaryDirectory(const TemporaryDirectory&) = delete;
-  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
-  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
-
-  const std::filesystem::path& get_path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
-};
 
 /// A log with small segments on a real event loop and a real directory.
 class LogFixture : public testing::Test {

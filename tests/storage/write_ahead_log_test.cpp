@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "storage/log_fixture.h"
-#include "storage/segment_reader.h"
+#include "storage/segment_scanner.h"
 
 namespace tracksplit::storage {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "storage/segment_reader.h"
+#include "storage/segment_scanner.h"
 
 namespace tracksplit::bench {
 namespace {

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <functional>
-
 #include "storage/file.h"
-#include "storage/replica_index.h"
+#include "storage/segment_format.h"
 
 namespace tracksplit::storage {
 
@@ -31,9 +29,5 @@ class SegmentScanner {
   size_t offset_ = 0;
   size_t damaged_range_count_ = 0;
 };
-
-/// Reads the entries of `extent`. Logs the cause and returns none if any of them is unreadable.
-std::vector<LogEntry> read_extent(const std::filesystem::path& directory, SegmentId segment,
-                                  const Extent& extent);
 
 }  // namespace tracksplit::storage
