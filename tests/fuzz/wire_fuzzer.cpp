@@ -1,0 +1,71 @@
+// Arbitrary bytes as a stream and as a message body. Anything that is accepted must encode to the same bytes,
+// and how the stream is divided into reads must not matter.
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "core/check.h"
+#include "net/frame_splitter.h"
+#include "protocol/control_messages.h"
+#include "protocol/lease_messages.h"
+#include "protocol/link_messages.h"
+#include "protocol/replication_messages.h"
+#include "protocol/stream_messages.h"
+
+namespace tracksplit {
+namespace {
+
+template <class Message>
+void check_round_trip(const Bytes& body) {
+  try {
+    TRACKSPLIT_CHECK(encode_to_bytes(decode<Message>(body)) == body);
+  } catch (const ProtocolError&) {
+    // Refusal is the correct answer to malformed input.
+  }
+}
+
+template <class... Messages>
+constexpr std::array message_checks{&check_round_trip<Messages>...};
+
+constexpr auto all_message_checks =
+    message_checks<Error, Heartbeat, PublishRequest, PublishAccepted, PublishUnit, PublishAck, PublishEnd,
+                   WatchRequest, WatchAccepted, Bundle, WatchEnded, RegisterNode, RedirectNode,
+                   DirectoryUpdate, ChannelConfigNotice, FetchView, OpenChannel, OpenChannelReply,
+                   ReportChannel, ReportLoad, OfferLease, LeaseAccepted, LeaseRefused, ReleaseLease, Work,
+                   WorkResult, ProbeLease, LeaseWarm, FlushLease, ProcessorLoad, Hello, StatusRequest,
+                   StatusReply, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery,
+                   RecoveryAnswer, RecoveryFetch, RecoveryEntries, WatchLeader, UnwatchLeader, LeaderNotice,
+                   CloseStream, OpenInput, InputUnit, EndInput, InputProgress, Subscribe, SubscribeAccepted,
+                   VideoPart, AudioPart, OutputEnded, LogEntry>;
+
+/// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
+std::string split_stream(const Bytes& stream, size_t read_size) {
+  constexpr size_t max_body_size = 1024;
+  FrameSplitter splitter;
+  std::string result;
+  try {
+    for (size_t offset = 0; offset < stream.size(); offset += read_size) {
+      splitter.feed(stream.slice(offset, std::min(read_size, stream.size() - offset)));
+      while (const auto frame = splitter.take_frame(max_body_size)) {
+        TRACKSPLIT_CHECK(frame->body.size() <= max_body_size);
+        result += encode_to_bytes(*frame).as_text();
+      }
+    }
+  } catch (const ProtocolError& error) {
+    result += error.what();
+  }
+  return result;
+}
+
+}  // namespace
+}  // namespace tracksplit
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace tracksplit;
+  FuzzedDataProvider provider(data, size);
+  const auto check_message = provider.PickValueInArray(all_message_checks);
+  const auto read_size = provider.ConsumeIntegralInRange<size_t>(1, 64);
+  const Bytes input = Bytes::copy_from(provider.ConsumeRemainingBytesAsString());
+  check_message(input);
+  TRACKSPLIT_CHECK(split_stream(input, read_size) == split_stream(input, input.size()));
+  return 0;
+}
