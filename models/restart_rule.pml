@@ -1,0 +1,375 @@
+/* The restart rule of src/replication, together with a membership change. See README.md.
+ *
+ * Nodes 0, 1 and 2 are the voters, and node 3 replaces node 2. A request and its reply are one step. What
+ * the sender learned (a vote, an acknowledgement, an answer) stays valid for it however the peer changes
+ * afterwards, which is what a delayed reply amounts to. */
+
+/* At most 3. */
+#ifndef MAX_TERM
+#define MAX_TERM 3
+#endif
+/* Restarts that lose synced state. The next one waits until the previous node has recovered. */
+#ifndef MAX_ROLLBACK_COUNT
+#define MAX_ROLLBACK_COUNT 1
+#endif
+/* Restarts that keep synced state, at any time. */
+#ifndef MAX_RESTART_COUNT
+#define MAX_RESTART_COUNT 0
+#endif
+
+#define NODE_COUNT 4
+#define OLD_VOTERS 7
+#define NEW_VOTERS 11
+#define JOINING_NODE 3
+#define get_bit(node) (1 << (node))
+#define is_majority(nodes, voters) (((nodes) & (voters) & (((nodes) & (voters)) - 1)) != 0)
+
+/* The steps of the change, in order. The first four are log entries. */
+#define ADDING_LEARNER 0   /* The old voters, and node 3 as a learner. */
+#define JOINT 1
+#define REMOVING_LEARNER 2 /* The new voters, and node 2 as a learner. */
+#define CHANGED 3
+#define UNCHANGED 4        /* The founding membership, in force in an empty log. */
+#define NO_MEMBERSHIP 5    /* The empty log of node 3. */
+#define uses_old_voters(membership) ((membership) <= JOINT || (membership) == UNCHANGED)
+#define uses_new_voters(membership) ((membership) >= JOINT && (membership) <= CHANGED)
+#define get_voters(membership) (uses_old_voters(membership) * OLD_VOTERS | uses_new_voters(membership) * NEW_VOTERS)
+#define get_members(membership) (get_voters(membership) | ((membership) < CHANGED) * (OLD_VOTERS | NEW_VOTERS))
+#define is_quorum(nodes, membership) \
+  ((!uses_old_voters(membership) || is_majority(nodes, OLD_VOTERS)) && \
+   (!uses_new_voters(membership) || is_majority(nodes, NEW_VOTERS)))
+#define has_any_majority(nodes, membership) \
+  ((uses_old_voters(membership) && is_majority(nodes, OLD_VOTERS)) || \
+   (uses_new_voters(membership) && is_majority(nodes, NEW_VOTERS)))
+
+/* A log is an integer with four bits per entry: the term, and the membership in force from that entry on.
+ * Term starts and membership entries stand for all data. */
+#define make_entry(term, membership) ((term) << 2 | (membership))
+#define get_prefix(entries, count) ((entries) & ((1 << 4 * (count)) - 1))
+#define get_entry(node, index) ((log[node] << 4 >> 4 * (index)) & 15)
+#define get_membership(node) \
+  ((get_entry(node, length[node]) & 3) + (length[node] == 0) * (UNCHANGED + ((node) == JOINING_NODE)))
+/* Orders logs as EntryId does: by the last term, then by the last index. */
+#define get_last_entry(node) ((get_entry(node, length[node]) >> 2) * 8 + length[node])
+
+mtype = {follower, candidate, leader, querying, catching_up};
+#define is_recovering(node) (role[node] == querying || role[node] == catching_up)
+
+/* Durable state. */
+int log[NODE_COUNT];
+byte length[NODE_COUNT];
+byte term[NODE_COUNT];
+bool has_voted[NODE_COUNT];
+
+/* Volatile state. */
+mtype role[NODE_COUNT];
+byte votes[NODE_COUNT];
+byte matched_index[NODE_COUNT * NODE_COUNT];
+byte commit_index[NODE_COUNT];
+
+/* The answers of the current recovery round, as sets of nodes and as maxima. */
+byte answered[NODE_COUNT];
+byte answered_as_recovered[NODE_COUNT];
+byte highest_term[NODE_COUNT];
+byte required_entry[NODE_COUNT];
+byte best_membership[NODE_COUNT];
+
+/* History, for the assertions and the bounds. */
+int committed_log;
+byte committed_length;
+byte committed_term;
+byte terms_with_leader;
+byte rollback_count;
+byte restart_count;
+byte rolled_back_nodes;
+
+hidden byte log_index;
+hidden byte nodes;
+hidden byte membership;
+
+inline clear_leadership(node) {
+  votes[node] = 0;
+  commit_index[node] = 0;
+  for (log_index : 0 .. NODE_COUNT - 1) { matched_index[node * NODE_COUNT + log_index] = 0 }
+}
+
+inline clear_answers(node) {
+  answered[node] = 0;
+  answered_as_recovered[node] = 0;
+  highest_term[node] = 0;
+  best_membership[node] = NO_MEMBERSHIP
+}
+
+inline observe_term(node, new_term) {
+  if
+  :: new_term > term[node] ->
+    term[node] = new_term;
+    has_voted[node] = is_recovering(node);
+    role[node] = (is_recovering(node) -> role[node] : follower);
+    clear_leadership(node)
+  :: else
+  fi
+}
+
+inline append_entry(node, new_membership) {
+  printf("node %d appends term=%d membership=%d\n", node, term[node], new_membership);
+  log[node] = log[node] | make_entry(term[node], new_membership) << 4 * length[node];
+  length[node]++
+}
+
+/* Copies the first entry that `target` lacks, if any. `log_index` is then the length of the common prefix. */
+inline copy_entry(source, target) {
+  log_index = 0;
+  do
+  :: log_index < length[source] && get_prefix(log[source], log_index + 1) == get_prefix(log[target], log_index + 1) -> log_index++
+  :: else -> break
+  od;
+  if
+  :: log_index < length[source] ->
+    log_index++;
+    log[target] = get_prefix(log[source], log_index);
+    length[target] = log_index
+  :: else
+  fi
+}
+
+/* Recovery */
+
+inline start_round(node) {
+  role[node] = querying;
+  clear_answers(node);
+  required_entry[node] = get_last_entry(node);
+  best_membership[node] = get_membership(node)
+}
+
+inline finish_recovery_if_complete(node) {
+  if
+#ifdef WITHOUT_CATCH_UP
+  :: role[node] == catching_up ->
+#else
+  :: role[node] == catching_up && get_last_entry(node) >= required_entry[node] ->
+#endif
+    printf("node %d has recovered\n", node);
+    role[node] = follower;
+    required_entry[node] = 0;
+    rolled_back_nodes = rolled_back_nodes & ~get_bit(node)
+  :: else
+  fi
+}
+
+/* A voter may have voted for, or acknowledged to, a node that is alone in knowing that. Any member can be that
+ * node, because a learner's own log may make it a voter. */
+#ifdef WITHOUT_LEARNER_ANSWERS
+#define get_required_nodes(membership) get_voters(membership)
+#else
+#define get_required_nodes(membership) get_members(membership)
+#endif
+#ifdef WITH_VOTER_SKIPPING_ANSWERS
+#define may_skip_answers(node) true
+#else
+#define may_skip_answers(node) ((get_voters(membership) & get_bit(node)) == 0)
+#endif
+
+inline evaluate_answers(node) {
+  membership = best_membership[node];
+  if
+  :: membership != NO_MEMBERSHIP &&
+     ((get_required_nodes(membership) & ~(answered[node] | get_bit(node))) == 0 ||
+      (may_skip_answers(node) && !has_any_majority(~answered_as_recovered[node], membership))) ->
+    observe_term(node, highest_term[node]);
+#ifdef WITHOUT_CAST_VOTE
+    has_voted[node] = false;
+#else
+    has_voted[node] = true;
+#endif
+    role[node] = catching_up;
+    clear_answers(node);
+    finish_recovery_if_complete(node)
+  :: else
+  fi
+}
+
+inline query_peer(node, peer) {
+  printf("node %d queries node %d\n", node, peer);
+  answered[node] = answered[node] | get_bit(peer);
+  answered_as_recovered[node] = answered_as_recovered[node] | (!is_recovering(peer)) << peer;
+  highest_term[node] = (term[peer] > highest_term[node] -> term[peer] : highest_term[node]);
+  if
+  :: get_last_entry(peer) > required_entry[node] || best_membership[node] == NO_MEMBERSHIP ->
+    required_entry[node] = get_last_entry(peer);
+    best_membership[node] = get_membership(peer)
+  :: else
+  fi;
+  evaluate_answers(node)
+}
+
+inline fetch_entry(node, peer) {
+  printf("node %d fetches an entry from node %d\n", node, peer);
+  observe_term(node, term[peer]);
+  copy_entry(peer, node);
+  finish_recovery_if_complete(node)
+}
+
+inline restart_node(node, kept_length) {
+  printf("node %d restarts with term=%d length=%d\n", node, term[node], kept_length);
+  length[node] = kept_length;
+  log[node] = get_prefix(log[node], length[node]);
+  clear_leadership(node);
+#ifdef WITHOUT_RESTART_RULE
+  role[node] = follower
+#else
+  start_round(node)
+#endif
+}
+
+/* Election and replication */
+
+inline request_vote(node, peer) {
+  printf("node %d requests the vote of node %d for term=%d\n", node, peer, term[node]);
+  observe_term(peer, term[node]);
+  if
+  :: !has_voted[peer] && get_last_entry(node) >= get_last_entry(peer) ->
+    has_voted[peer] = true;
+    votes[node] = votes[node] | get_bit(peer)
+  :: else
+  fi
+}
+
+inline become_leader(node) {
+  printf("node %d leads term=%d\n", node, term[node]);
+  /* Election safety. */
+  assert((terms_with_leader & get_bit(term[node])) == 0);
+  /* Leader completeness. */
+  assert(term[node] < committed_term || get_prefix(log[node], committed_length) == committed_log);
+  terms_with_leader = terms_with_leader | get_bit(term[node]);
+  role[node] = leader;
+  votes[node] = 0;
+  append_entry(node, get_membership(node) % UNCHANGED)
+}
+
+#define has_matched(node, peer) ((matched_index[node * NODE_COUNT + peer] >= log_index) << peer)
+
+inline advance_commit_index(node) {
+  for (log_index : commit_index[node] + 1 .. length[node]) {
+    nodes = get_bit(node) | has_matched(node, 0) | has_matched(node, 1) | has_matched(node, 2) |
+            has_matched(node, 3);
+    if
+    :: get_entry(node, log_index) >> 2 == term[node] && is_quorum(nodes, get_membership(node)) ->
+      commit_index[node] = log_index
+    :: else
+    fi
+  }
+  log_index = commit_index[node];
+  /* No two different entries are ever committed at one index. */
+  assert(get_prefix(log[node], log_index) == get_prefix(committed_log, log_index) ||
+         (log_index > committed_length && get_prefix(log[node], committed_length) == committed_log));
+  if
+  :: log_index > committed_length ->
+    printf("node %d commits index=%d\n", node, log_index);
+    committed_log = get_prefix(log[node], log_index);
+    committed_length = log_index;
+    committed_term = term[node]
+  :: else
+  fi
+}
+
+inline replicate_entry(node, peer) {
+  printf("node %d replicates to node %d\n", node, peer);
+  observe_term(peer, term[node]);
+  role[peer] = (role[peer] == candidate -> follower : role[peer]);
+  votes[peer] = 0;
+  copy_entry(node, peer);
+  matched_index[node * NODE_COUNT + peer] = log_index;
+  finish_recovery_if_complete(peer);
+  advance_commit_index(node)
+}
+
+#define PEER_ACTIONS(peer) \
+  :: d_step { role[self] == querying && (answered[self] & get_bit(peer)) == 0 -> query_peer(self, peer) } \
+  :: d_step { role[self] == catching_up && get_last_entry(peer) > get_last_entry(self) -> \
+              fetch_entry(self, peer) } \
+  :: d_step { role[self] == candidate && (get_voters(get_membership(self)) & get_bit(peer)) != 0 && \
+              !is_recovering(peer) && term[peer] <= term[self] -> request_vote(self, peer) } \
+  :: d_step { role[self] == leader && role[peer] != querying && term[peer] <= term[self] && \
+              (get_members(get_membership(self)) & get_bit(peer)) != 0 -> replicate_entry(self, peer) }
+
+/* The disk returns to a prefix of its log, and forgets every later term and its vote. */
+#define ROLLBACK_ACTION(kept_length) \
+  :: d_step { rollback_count < MAX_ROLLBACK_COUNT && (rolled_back_nodes & ~get_bit(self)) == 0 && \
+              kept_length <= length[self] -> \
+              rollback_count++; \
+              rolled_back_nodes = get_bit(self); \
+              term[self] = get_entry(self, kept_length) >> 2; \
+              has_voted[self] = false; \
+              restart_node(self, kept_length) }
+
+proctype run_replica(byte self) {
+end:
+  do
+  PEER_ACTIONS((self + 1) % NODE_COUNT)
+  PEER_ACTIONS((self + 2) % NODE_COUNT)
+  PEER_ACTIONS((self + 3) % NODE_COUNT)
+  :: d_step {
+    !is_recovering(self) && (get_voters(get_membership(self)) & get_bit(self)) != 0 && term[self] < MAX_TERM ->
+    clear_leadership(self);
+    term[self]++;
+    has_voted[self] = true;
+    role[self] = candidate;
+    votes[self] = get_bit(self)
+  }
+  :: d_step { role[self] == candidate && is_quorum(votes[self], get_membership(self)) -> become_leader(self) }
+  :: d_step {
+    /* The next step of the change. A leader never starts its own removal. */
+    role[self] == leader && commit_index[self] == length[self] && get_membership(self) != CHANGED &&
+    (self != 2 || get_membership(self) != ADDING_LEARNER) ->
+#ifdef WITHOUT_REMOVING_LEARNER
+    append_entry(self, get_membership(self) + 1 + (get_membership(self) == JOINT));
+#else
+    append_entry(self, get_membership(self) + 1);
+#endif
+    advance_commit_index(self)
+  }
+  :: d_step {
+    restart_count < MAX_RESTART_COUNT ->
+    restart_count++;
+    restart_node(self, length[self])
+  }
+  :: d_step {
+    /* A leader sends entries before it has synced them. */
+    restart_count < MAX_RESTART_COUNT && role[self] == leader && commit_index[self] < length[self] ->
+    restart_count++;
+    restart_node(self, length[self] - 1)
+  }
+  ROLLBACK_ACTION(0)
+  ROLLBACK_ACTION(1)
+  ROLLBACK_ACTION(2)
+  ROLLBACK_ACTION(3)
+  ROLLBACK_ACTION(4)
+  ROLLBACK_ACTION(5)
+  ROLLBACK_ACTION(6)
+  od
+}
+
+/* Node 0 leads term 1 and has committed the addition of the learner, which has just been created. */
+init {
+  atomic {
+    d_step {
+      for (log_index : 0 .. JOINING_NODE - 1) {
+        role[log_index] = follower;
+        term[log_index] = 1;
+        has_voted[log_index] = true
+      }
+      append_entry(0, ADDING_LEARNER);
+      append_entry(1, ADDING_LEARNER);
+      role[0] = leader;
+      terms_with_leader = get_bit(1);
+      matched_index[1] = 1;
+      advance_commit_index(0);
+      restart_node(JOINING_NODE, 0)
+    }
+    run run_replica(0);
+    run run_replica(1);
+    run run_replica(2);
+    run run_replica(3)
+  }
+}
