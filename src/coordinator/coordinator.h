@@ -12,6 +12,10 @@ namespace tracksplit {
 struct CoordinatorOptions {
   NodeOptions node;
   ClusterPolicy policy;
+  /// The identity of the data directory, for the status.
+  NodeId node_id = NodeId::none;
+  /// Returns the JSON of the status field `store`; optional.
+  std::function<std::string()> get_store_status;
 };
 
 /// One of the coordinators. The one that holds the store's leader record admits channels, places replicas and

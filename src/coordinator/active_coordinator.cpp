@@ -1,0 +1,225 @@
+#include "coordinator/active_coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/admission.h"
+#include "coordinator/stored_directory.h"
+#include "directory/control_link.h"
+
+namespace tracksplit {
+namespace {
+
+/// Keeps a transaction at about a megabyte.
+constexpr size_t max_batch_entry_count = 512;
+static_assert(max_batch_entry_count < max_transaction_write_count);
+/// A longer time between two commits is an outage of this coordinator.
+constexpr Duration max_commit_gap = 700ms;
+/// A node that falls this far behind the directory reconnects, and gets a snapshot.
+constexpr size_t max_queued_size = 256 * 1024 * 1024;
+
+}  // namespace
+
+ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const ClusterPolicy& policy,
+                                     CoordinatorCounters& counters, const DirectoryUpdate& stored_snapshot)
+    : runtime_(runtime),
+      links_(links),
+      counters_(counters),
+      state_(policy, stored_snapshot),
+      registry_(state_),
+      lifecycle_(std::in_place, state_, counters),
+      mover_(state_, counters),
+      publisher_(links, stored_snapshot),
+      is_serving_(stored_snapshot.version.cluster_id != 0),
+      base_version_(stored_snapshot.version),
+      last_commit_time_(runtime.now()) {
+  if (!is_serving_) base_version_.cluster_id = generate_nonzero_random(runtime);
+}
+
+ActiveCoordinator::~ActiveCoordinator() { disconnect_all(); }
+
+void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& registration) {
+  const auto subscriber = publisher_.get_subscribers().find(link.get_id());
+  const bool is_subscribed = subscriber != publisher_.get_subscribers().end();
+  if (is_subscribed && subscriber->second.node != registration.node.id) {
+    throw ProtocolError("a link cannot register a second node id");
+  }
+  if (!check_version(link, registration)) return;
+  if (!is_serving_ || recovery_) return reject(link, "");
+
+  // The node has restarted or reconnected before its old link timed out.
+  const auto old_link = node_links_.find(registration.node.id);
+  if (!is_subscribed && old_link != node_links_.end()) disconnect(old_link->second);
+  if (auto rejection = registry_.register_node(registration.node)) return reject(link, std::move(*rejection));
+  if (is_subscribed) return;
+  node_links_[registration.node.id] = link.get_id();
+  publisher_.subscribe(link, registration);
+}
+
+bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registration) {
+  const ViewVersion seen = registration.version;
+  const ViewVersion committed = get_committed_view().get_version();
+  const bool is_same_cluster = seen.cluster_id == committed.cluster_id;
+  if (seen.cluster_id == 0 || (is_same_cluster && seen.number <= committed.number)) return true;
+
+  const bool is_store_unused = state_.get_view().get_nodes().empty() && !state_.has_changes() &&
+                               get_committed_view().get_next_channel_id() == ChannelId{1};
+  const bool can_contribute = registration.has_view && !is_processor(registration.node.role);
+  if (!recovery_ && is_serving_ && can_contribute && (is_same_cluster || is_store_unused)) {
+    // A deposed coordinator also gets here, but its time stands still, so it never completes the recovery.
+    recovery_.emplace(seen.cluster_id, state_.now());
+  }
+  if (recovery_ && recovery_->get_cluster_id() == seen.cluster_id) {
+    if (!can_contribute || recovery_->has_view_from(registration.node.id)) {
+      reject(link, "");
+    } else {
+      view_requests_[link.get_id()] = registration.node.id;
+      link.send(FetchView{seen});
+    }
+  } else if (!is_serving_) {
+    reject(link, "");
+  } else if (is_same_cluster) {
+    reject(link, fmt::format("the node has seen directory version={}, but the metadata store has version={}",
+                             seen.number, committed.number));
+  } else {
+    reject(link, fmt::format("the node belongs to cluster_id={:x}, but the metadata store has cluster_id={:x}; "
+                             "to join this cluster, restart the node with an empty data directory",
+                             seen.cluster_id, committed.cluster_id));
+  }
+  return false;
+}
+
+void ActiveCoordinator::reject(Link& link, std::string rejection) {
+  if (!rejection.empty()) ++counters_.rejected_registration_count;
+  link.send(RedirectNode{.rejection = std::move(rejection)});
+  disconnect(link.get_id());
+}
+
+void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
+  const LinkId link_id = link.get_id();
+  if (const auto request = view_requests_.extract(link_id)) {
+    if (recovery_ && frame.type == DirectoryUpdate::type) {
+      recovery_->add_view(request.mapped(), decode<DirectoryUpdate>(frame.body));
+    }
+    return reject(link, "");
+  }
+  const auto subscriber = publisher_.get_subscribers().find(link_id);
+  if (subscriber == publisher_.get_subscribers().end()) return;
+  const NodeId node = subscriber->second.node;
+  dispatch_frame<OpenChannel, ReportChannel, ReportLoad>(
+      frame, [&](const auto& message) { handle_message(link_id, node, message); });
+}
+
+void ActiveCoordinator::handle_link_down(LinkId link) {
+  view_requests_.erase(link);
+  const auto subscriber = publisher_.get_subscribers().find(link);
+  if (subscriber == publisher_.get_subscribers().end()) return;
+  registry_.handle_disconnect(subscriber->second.node);
+  node_links_.erase(subscriber->second.node);
+  publisher_.unsubscribe(link);
+}
+
+void ActiveCoordinator::disconnect(LinkId link) {
+  handle_link_down(link);
+  links_.hang_up(link);
+}
+
+void ActiveCoordinator::disconnect_all() {
+  while (!node_links_.empty()) disconnect(node_links_.begin()->second);
+  while (!view_requests_.empty()) disconnect(view_requests_.begin()->first);
+}
+
+void ActiveCoordinator::handle_message(LinkId link, NodeId, const OpenChannel& message) {
+  lifecycle_->open_channel(message.request, message.lost_incarnation,
+                           [this, link, serial = message.serial](const ChannelLifecycle::OpenResult& result) {
+                             OpenChannelReply reply{serial, result};
+                             if (!try_send_reply(link, reply)) waiting_replies_.emplace_back(link, reply);
+                           });
+}
+
+void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel& message) {
+  const ChannelReport& report = message.report;
+  const ChannelEntry* channel = state_.get_view().find_channel(report.channel);
+  if (channel == nullptr || !(contains_node(channel->replicas, node) || contains_node(channel->retiring, node))) {
+    return;
+  }
+  ChannelStatus& status = state_.get_status(report.channel);
+  if (report.term < status.term) return;
+  status.term = report.term;
+  status.leader = node;
+  lifecycle_->handle_report(report);
+  if (state_.get_view().find_channel(report.channel) != nullptr) mover_.handle_report(node, report);
+}
+
+void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportLoad& message) {
+  registry_.handle_load(node, message.load);
+}
+
+bool ActiveCoordinator::try_send_reply(LinkId link_id, OpenChannelReply& reply) {
+  if (const ChannelId* id = std::get_if<ChannelId>(&reply.result)) {
+    const ChannelEntry* committed = get_committed_view().find_channel(*id);
+    if (committed == nullptr || committed->state == ChannelState::starting) {
+      if (state_.get_view().find_channel(*id) != nullptr) return false;
+      reply.result = make_unavailable_error("the channel was removed while it started");
+    }
+  }
+  if (Link* link = links_.find(link_id)) link->send(reply);
+  return true;
+}
+
+std::vector<StoreWrite> ActiveCoordinator::take_writes() {
+  if (!has_changes()) return {};
+  DirectoryUpdate& update = update_in_flight_.emplace(state_.take_changes(max_batch_entry_count));
+  is_complete_update_in_flight_ = !state_.has_changes();
+  // A restored directory reaches its nodes' version only with its last batch, so a crash repeats the recovery.
+  const uint64_t min_number = is_complete_update_in_flight_ ? base_version_.number : 0;
+  update.version = {base_version_.cluster_id, std::max(get_committed_view().get_version().number, min_number) + 1};
+  return encode_store_writes(update);
+}
+
+void ActiveCoordinator::handle_commit() {
+  ++counters_.commit_count;
+  if (update_in_flight_) {
+    publisher_.publish(*std::exchange(update_in_flight_, std::nullopt));
+    is_serving_ = is_serving_ || is_complete_update_in_flight_;
+    std::erase_if(waiting_replies_, [this](auto& waiting) { return try_send_reply(waiting.first, waiting.second); });
+  }
+  advance_time();
+}
+
+void ActiveCoordinator::advance_time() {
+  const Duration gap = runtime_.now() - last_commit_time_;
+  // Bursts of commits share one pass over the nodes and channels.
+  if (gap < 100ms) return;
+  last_commit_time_ = runtime_.now();
+  gap > max_commit_gap ? registry_.start_grace_period() : state_.advance_time(gap);
+
+  if (recovery_ && recovery_->is_complete(state_.now())) complete_recovery();
+  if (recovery_ || !is_serving_) return;
+  std::vector<LinkId> dropped_links;
+  for (const auto& [node, link_id] : node_links_) {
+    const Link* link = links_.find(link_id);
+    if (link == nullptr || link->get_queued_size() > max_queued_size) dropped_links.push_back(link_id);
+  }
+  for (const LinkId link : dropped_links) disconnect(link);
+  registry_.check_timeouts();
+  lifecycle_->check_timeouts(!registry_.is_in_grace_period());
+  mover_.plan_moves();
+}
+
+void ActiveCoordinator::complete_recovery() {
+  const std::optional<DirectoryUpdate> snapshot = recovery_->take_snapshot();
+  recovery_.reset();
+  registry_.start_grace_period();
+  if (!snapshot) return;
+  disconnect_all();
+  waiting_replies_.clear();
+  state_.restore(*snapshot);
+  lifecycle_.emplace(state_, counters_);
+  base_version_ = snapshot->version;
+  is_serving_ = false;
+  ++counters_.restore_count;
+  state_.record_event(fmt::format("the metadata store was behind the nodes; restored version={} with channel_count={}",
+                                  snapshot->version.number, snapshot->channels.size()));
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "coordinator/cluster_state.h"
+
+namespace tracksplit {
+
+/// What admission may reserve in a processor pool, after the failover headroom.
+struct PoolCapacity {
+  size_t node_count = 0;
+  int64_t microcores = 0;
+  /// Empty if some node has no track limit.
+  std::optional<int64_t> track_count;
+};
+
+PoolCapacity compute_pool_capacity(const ClusterState& state, Source pool);
+
+/// Returns the refusal, unless both processor pools can take all tracks of `config`.
+std::optional<Error> check_processor_capacity(const ClusterState& state, const ChannelConfig& config);
+
+/// `resource` names what is exhausted, and `detail` gives the figures.
+Error make_capacity_refusal(std::string_view resource, std::string_view detail);
+/// For a condition that is expected to pass within seconds.
+Error make_unavailable_error(std::string message);
+
+inline const char* get_pool_name(Source pool) { return pool == Source::video ? "video" : "audio"; }
+
+}  // namespace tracksplit

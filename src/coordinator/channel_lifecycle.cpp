@@ -1,0 +1,169 @@
+#include "coordinator/channel_lifecycle.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/admission.h"
+#include "coordinator/placement.h"
+
+namespace tracksplit {
+namespace {
+
+/// Further starts queue, so that a burst cannot push every start past its timeout.
+constexpr size_t max_concurrent_start_count = 256;
+constexpr size_t max_queued_start_count = 20'000;
+constexpr size_t max_handler_count = 64;
+constexpr size_t max_channel_count = 100'000;
+constexpr Duration start_timeout = 2s;
+constexpr int max_attempt_count = 2;
+
+}  // namespace
+
+ChannelLifecycle::ChannelLifecycle(ClusterState& state, CoordinatorCounters& counters)
+    : state_(state), counters_(counters) {
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    if (channel.state == ChannelState::starting && channel.config) {
+      starts_[channel.name] = {.config = *channel.config, .attempt_count = 1};
+    }
+  }
+}
+
+void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId lost_incarnation,
+                                    OpenHandler on_open) {
+  if (const auto start = starts_.find(request.name); start != starts_.end()) {
+    if (start->second.handlers.size() >= max_handler_count) {
+      return on_open(make_unavailable_error(
+          fmt::format("max_waiting_request_count={} requests wait for this channel", max_handler_count)));
+    }
+    return start->second.handlers.push_back(std::move(on_open));
+  }
+  const ChannelEntry* latest = state_.get_view().find_channel_by_name(request.name);
+  const bool is_live = latest != nullptr && latest->state == ChannelState::live;
+  if (is_live && latest->id != lost_incarnation) return on_open(latest->id);
+  if (queued_names_.size() >= max_queued_start_count) {
+    return on_open(make_unavailable_error(fmt::format("max_queued_start_count={} reached", max_queued_start_count)));
+  }
+
+  Start start{.lost_incarnation = is_live ? lost_incarnation : ChannelId::none};
+  try {
+    start.config = expand_request(request, state_.get_policy().pipelines, state_.get_policy().retention);
+  } catch (const std::invalid_argument& error) {
+    return on_open(Error{.code = ErrorCode::invalid_request, .message = error.what()});
+  }
+  start.handlers.push_back(std::move(on_open));
+  starts_.emplace(request.name, std::move(start));
+  queued_names_.push_back(request.name);
+  admit_queued_starts();
+}
+
+void ChannelLifecycle::handle_report(const ChannelReport& report) {
+  const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
+  const std::string name = channel.name;
+  if (channel.state != ChannelState::starting) {
+    if (report.is_ended && channel.state != ChannelState::ended) {
+      state_.set_channel_state(channel.id, ChannelState::ended);
+    }
+    return;
+  }
+  if (report.is_started) {
+    state_.set_channel_state(report.channel, ChannelState::live);
+    ++counters_.admitted_channel_count;
+    finish_start(name, report.channel);
+  } else if (report.exhausted_pool) {
+    withdraw(report.channel, "no processor accepts one of its tracks");
+    finish_start(name, make_capacity_refusal(fmt::format("{} processor pool", get_pool_name(*report.exhausted_pool)),
+                                             "no processor accepts a track of the channel"));
+  }
+  admit_queued_starts();
+}
+
+void ChannelLifecycle::stop_channel(ChannelId id, std::string_view reason) {
+  const ChannelEntry* channel = state_.get_view().find_channel(id);
+  if (channel == nullptr || channel->state != ChannelState::live) return;
+  state_.record_event(fmt::format("channel {:?} incarnation={} is stopping: {}", channel->name, to_integer(id), reason));
+  state_.set_channel_state(id, ChannelState::stopping);
+}
+
+void ChannelLifecycle::check_timeouts(bool may_judge_links) {
+  const auto is_lost = [&](NodeId merger) { return state_.get_node_state(merger) == NodeState::lost; };
+  const auto is_disconnected = [&](NodeId merger) {
+    return is_lost(merger) || !state_.get_status(merger).is_connected;
+  };
+  std::vector<std::pair<ChannelId, std::string_view>> failed_starts;
+  std::vector<ChannelId> expired;
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    const Duration age = state_.now() - state_.get_status(id).state_time;
+    if (channel.state == ChannelState::starting) {
+      if (may_judge_links && std::ranges::any_of(channel.replicas, is_disconnected)) {
+        failed_starts.emplace_back(id, "one of its mergers is unreachable");
+      } else if (age >= start_timeout) {
+        failed_starts.emplace_back(id, "its leader reported no start in time");
+      }
+    } else if (channel.state == ChannelState::ended) {
+      if (age >= (channel.config ? channel.config->retention : state_.get_policy().retention)) expired.push_back(id);
+    } else if (std::ranges::all_of(channel.replicas, is_lost) && std::ranges::all_of(channel.retiring, is_lost)) {
+      state_.record_event(fmt::format("channel {:?} incarnation={} is removed: all of its mergers are lost",
+                                      channel.name, to_integer(id)));
+      expired.push_back(id);
+    }
+  }
+  for (const ChannelId id : expired) state_.remove_channel(id);
+  for (const auto& [id, reason] : failed_starts) retry_start(id, reason);
+  admit_queued_starts();
+}
+
+void ChannelLifecycle::admit_queued_starts() {
+  while (!queued_names_.empty() && starts_.size() - queued_names_.size() < max_concurrent_start_count) {
+    const std::string name = std::move(queued_names_.front());
+    queued_names_.pop_front();
+    if (const auto refusal = admit(starts_.at(name))) finish_start(name, *refusal);
+  }
+}
+
+std::optional<Error> ChannelLifecycle::admit(Start& start) {
+  if (state_.get_view().get_channels().size() >= max_channel_count) {
+    return make_capacity_refusal("directory", fmt::format("max_channel_count={}", max_channel_count));
+  }
+  // A channel that continues on a new incarnation keeps its processor reservation.
+  const ChannelEntry* lost = state_.get_view().find_channel(start.lost_incarnation);
+  const bool has_reservation = lost != nullptr && lost->config && lost->config->tracks == start.config.tracks;
+  if (!has_reservation) {
+    if (auto refusal = check_processor_capacity(state_, start.config)) return refusal;
+  }
+  auto placement = choose_replicas(state_, compute_replica_demand(start.config));
+  if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
+  if (lost != nullptr && lost->state == ChannelState::live) {
+    ++counters_.superseded_channel_count;
+    stop_channel(lost->id, "its publisher continues on a new incarnation");
+  }
+  state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
+  ++start.attempt_count;
+  return std::nullopt;
+}
+
+void ChannelLifecycle::withdraw(ChannelId id, std::string_view reason) {
+  spdlog::warn("withdrew the start of channel {:?} incarnation={}: {}", state_.get_view().find_channel(id)->name,
+               to_integer(id), reason);
+  ++counters_.withdrawn_start_count;
+  state_.remove_channel(id);
+}
+
+void ChannelLifecycle::retry_start(ChannelId id, std::string_view reason) {
+  const std::string name = state_.get_view().find_channel(id)->name;
+  withdraw(id, reason);
+  const auto start = starts_.find(name);
+  if (start == starts_.end()) return;
+  if (start->second.handlers.empty() || start->second.attempt_count >= max_attempt_count) {
+    return finish_start(name, make_unavailable_error(fmt::format("the channel did not start: {}", reason)));
+  }
+  queued_names_.push_front(name);
+}
+
+void ChannelLifecycle::finish_start(const std::string& name, const OpenResult& result) {
+  const auto start = starts_.extract(name);
+  if (start.empty()) return;
+  const Error* error = std::get_if<Error>(&result);
+  if (error != nullptr && error->code == ErrorCode::capacity_exhausted) ++counters_.refused_channel_count;
+  for (const OpenHandler& handler : start.mapped().handlers) handler(result);
+}
+
+}  // namespace tracksplit

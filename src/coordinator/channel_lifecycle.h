@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+
+#include "coordinator/cluster_state.h"
+#include "coordinator/coordinator_counters.h"
+
+namespace tracksplit {
+
+/// Takes channels from admission through starting, live, stopping and ended to removal.
+class ChannelLifecycle {
+ public:
+  using OpenResult = std::variant<ChannelId, Error>;
+  /// Runs once, possibly inside open_channel. The result is not committed yet.
+  using OpenHandler = std::function<void(const OpenResult&)>;
+
+  ChannelLifecycle(ClusterState& state, CoordinatorCounters& counters);
+
+  void open_channel(const ChannelRequest& request, ChannelId lost_incarnation, OpenHandler on_open);
+  /// `report` must name a channel of the view.
+  void handle_report(const ChannelReport& report);
+  /// Makes the leader of a live channel end it.
+  void stop_channel(ChannelId id, std::string_view reason);
+  /// Withdraws overdue starts and removes expired channels. `may_judge_links` is false while nodes are still
+  /// reconnecting to this coordinator.
+  void check_timeouts(bool may_judge_links);
+
+ private:
+  struct Start {
+    ChannelConfig config;
+    ChannelId lost_incarnation = ChannelId::none;
+    int attempt_count = 0;
+    std::vector<OpenHandler> handlers;
+  };
+
+  void admit_queued_starts();
+  std::optional<Error> admit(Start& start);
+  /// Removes a starting channel. Nothing has been published to it, because no ingest has received its id.
+  void withdraw(ChannelId id, std::string_view reason);
+  void retry_start(ChannelId id, std::string_view reason);
+  void finish_start(const std::string& name, const OpenResult& result);
+
+  ClusterState& state_;
+  CoordinatorCounters& counters_;
+  std::map<std::string, Start> starts_;
+  std::deque<std::string> queued_names_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <deque>
+
+#include "coordinator/cluster_policy.h"
+#include "directory/directory_view.h"
+
+namespace tracksplit {
+
+inline constexpr size_t replication_factor = 3;
+
+/// What one replica of a channel needs of its merger.
+struct ReplicaDemand {
+  int64_t kbps = 0;
+  int64_t disk_bytes = 0;
+  /// Bandwidth and record rate in one figure, for balancing.
+  int64_t weight = 0;
+};
+
+ReplicaDemand compute_replica_demand(const ChannelConfig& config);
+
+struct MergerUsage {
+  /// Retiring replicas count for capacity, but not for `demand.weight`.
+  int64_t replica_count = 0;
+  ReplicaDemand demand;
+  int64_t leader_count = 0;
+  int64_t leader_weight = 0;
+  /// Replicas that are being copied to this merger.
+  int64_t incoming_count = 0;
+  /// The number of channels that it shares with each other merger.
+  std::map<NodeId, int64_t> partners;
+};
+
+struct PoolUsage {
+  int64_t microcores = 0;
+  int64_t track_count = 0;
+  std::map<uint64_t, int64_t> track_counts_by_cost;
+};
+
+/// What the active coordinator knows of a node beyond its entry. It is not stored.
+struct NodeStatus {
+  bool is_connected = false;
+  Instant disconnect_time;
+  NodeLoad load;
+  /// Since when each load report has shown high pressure.
+  std::optional<Instant> high_pressure_since;
+  MergerUsage usage;
+};
+
+/// What the active coordinator knows of a channel beyond its entry. It is not stored.
+struct ChannelStatus {
+  /// The sender and the term of the latest report.
+  NodeId leader = NodeId::none;
+  Term term = 0;
+  Instant state_time;
+  Instant placement_time;
+  /// Until then, a leader other than the preferred one is expected to hand over.
+  Instant handover_deadline;
+};
+
+struct ClusterEvent {
+  Instant time;
+  std::string text;
+};
+
+/// The directory as the active coordinator intends it, including changes that are not committed yet, and the
+/// reservations that follow from it. Every change goes through here, so the two cannot diverge.
+class ClusterState {
+ public:
+  ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snapshot);
+
+  /// Time as the active coordinator's decisions see it: it starts at zero with the election, and stands still
+  /// while the coordinator cannot commit, so that its own outage never counts against a node or a channel.
+  Instant now() const { return now_; }
+  void advance_time(Duration duration) { now_ += duration; }
+
+  const ClusterPolicy& get_policy() const { return policy_; }
+  const DirectoryView& get_view() const { return view_; }
+  const PoolUsage& get_pool_usage(Source pool) const { return pools_[pool]; }
+  /// The node or channel must be in the view.
+  NodeStatus& get_status(NodeId node) { return node_statuses_.at(node); }
+  const NodeStatus& get_status(NodeId node) const { return node_statuses_.at(node); }
+  ChannelStatus& get_status(ChannelId channel) { return channel_statuses_.at(channel); }
+  const ChannelStatus& get_status(ChannelId channel) const { return channel_statuses_.at(channel); }
+
+  /// The node is connected, and neither draining nor lost.
+  bool is_available(NodeId node) const;
+  bool is_under_pressure(NodeId node) const;
+  /// Returns the state of `node`, which counts as lost if it has no entry.
+  NodeState get_node_state(NodeId node) const;
+
+  void put_node(const NodeEntry& node);
+  void set_node_state(NodeId id, NodeState state);
+  /// A merger must hold no replica.
+  void remove_node(NodeId id);
+
+  ChannelId add_channel(const ChannelConfig& config, std::vector<NodeId> replicas);
+  void set_channel_state(ChannelId id, ChannelState state);
+  /// Also increases the placement version.
+  void set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring);
+  void remove_channel(ChannelId id);
+
+  /// Replaces the whole directory by `snapshot`, as uncommitted changes.
+  void restore(const DirectoryUpdate& snapshot);
+
+  bool has_changes() const { return !changed_nodes_.empty() || !changed_channels_.empty(); }
+  /// Returns a delta, without a version, of at most `max_entry_count` changed entries. Any prefix of these
+  /// deltas gives a valid directory.
+  DirectoryUpdate take_changes(size_t max_entry_count);
+
+  /// Logs `text` and keeps it for the status.
+  void record_event(std::string text);
+  const std::deque<ClusterEvent>& get_events() const { return events_; }
+
+ private:
+  void put_channel(ChannelEntry channel);
+  /// Adds (`sign` 1) or releases (`sign` -1) the reservations of `channel`.
+  void update_usage(const ChannelEntry& channel, int sign);
+
+  ClusterPolicy policy_;
+  Instant now_;
+  DirectoryView view_;
+  ChannelId next_channel_id_;
+  ChannelId taken_next_channel_id_;
+  std::set<NodeId> changed_nodes_;
+  std::set<ChannelId> changed_channels_;
+  std::map<NodeId, NodeStatus> node_statuses_;
+  std::map<ChannelId, ChannelStatus> channel_statuses_;
+  PerSource<PoolUsage> pools_;
+  std::deque<ClusterEvent> events_;
+};
+
+inline bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {
+  return std::find(nodes.begin(), nodes.end(), node) != nodes.end();
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "coordinator/cluster_state.h"
+
+namespace tracksplit {
+
+/// Keeps the node entries in step with registrations, disconnections and load reports.
+class NodeRegistry {
+ public:
+  explicit NodeRegistry(ClusterState& state);
+
+  /// Returns the reason if `node` is rejected.
+  std::optional<std::string> register_node(NodeEntry node);
+  void handle_disconnect(NodeId id);
+  void handle_load(NodeId id, NodeLoad load);
+  /// Declares for good that the disk of the merger `id` is gone.
+  void declare_lost(NodeId id, std::string_view reason);
+
+  /// Gives every node time to reconnect, after an election or an outage of this coordinator.
+  void start_grace_period();
+  bool is_in_grace_period() const { return state_.now() < grace_end_time_; }
+  /// Marks, declares lost or removes the nodes that have been disconnected for long enough.
+  void check_timeouts();
+
+ private:
+  void remove_node(NodeId id, std::string_view reason);
+
+  ClusterState& state_;
+  Instant grace_end_time_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,139 @@
+#include "coordinator/placement.h"
+
+#include <fmt/format.h>
+
+#include "coordinator/admission.h"
+
+namespace tracksplit {
+namespace {
+
+/// A merger shares its channels with about this many others: enough to spread its leaderships when it fails,
+/// and few enough for replication messages to batch.
+constexpr size_t preferred_partner_count = 6;
+/// Locality wins over balance until a merger exceeds the lightest by this share plus this many channels.
+constexpr int64_t balance_slack_percent = 15;
+constexpr int64_t balance_slack_channel_count = 4;
+
+struct Candidate {
+  const NodeEntry* node;
+  const MergerUsage* usage;
+};
+
+/// Keeps the candidates for which `get_key` is smallest.
+template <class GetKey>
+void keep_minimal(std::vector<Candidate>& candidates, GetKey get_key) {
+  auto min_key = get_key(candidates.front());
+  for (const Candidate& candidate : candidates) min_key = std::min(min_key, get_key(candidate));
+  std::erase_if(candidates, [&](const Candidate& candidate) { return min_key < get_key(candidate); });
+}
+
+/// Returns the price of the partnerships that `candidate` would form with `members`: negative while the mergers
+/// have too few partners, positive once they have enough.
+int compute_partnership_cost(const ClusterState& state, const Candidate& candidate,
+                             const std::vector<NodeId>& members) {
+  int cost = 0;
+  for (const NodeId member : members) {
+    if (candidate.usage->partners.contains(member)) continue;
+    const size_t partner_count =
+        std::max(candidate.usage->partners.size(), state.get_status(member).usage.partners.size());
+    cost += partner_count < preferred_partner_count ? -1 : 2;
+  }
+  return cost;
+}
+
+/// Chooses the candidate that joins `members`: by zone, then pacing, then balance within a slack, then locality.
+const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>& candidates,
+                               const std::vector<NodeId>& members, int64_t weight, int64_t max_incoming_count) {
+  keep_minimal(candidates, [&](const Candidate& candidate) {
+    return std::pair(count_members_in_zone(state, members, NodeId::none, candidate.node->zone),
+                     candidate.usage->incoming_count >= max_incoming_count);
+  });
+  int64_t min_weight = std::numeric_limits<int64_t>::max();
+  for (const Candidate& candidate : candidates) min_weight = std::min(min_weight, candidate.usage->demand.weight);
+  const int64_t max_weight =
+      min_weight + min_weight * balance_slack_percent / 100 + weight * balance_slack_channel_count;
+  keep_minimal(candidates, [&](const Candidate& candidate) {
+    return std::tuple(candidate.usage->demand.weight > max_weight,
+                      compute_partnership_cost(state, candidate, members), candidate.usage->demand.weight);
+  });
+  return candidates.front();
+}
+
+}  // namespace
+
+const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& merger, const ReplicaDemand& demand) {
+  const MergerUsage& usage = state.get_status(merger.id).usage;
+  const auto exceeds = [](int64_t amount, uint64_t limit) { return limit != 0 && std::cmp_greater(amount, limit); };
+  if (exceeds(usage.replica_count + 1, merger.max_item_count)) return "merger replicas";
+  if (exceeds(usage.demand.kbps + demand.kbps, merger.max_kbps)) return "merger bandwidth";
+  if (exceeds(usage.demand.disk_bytes + demand.disk_bytes, merger.max_disk_bytes)) return "merger disk";
+  if (state.is_under_pressure(merger.id)) return "merger CPU (sustained measured pressure)";
+  return nullptr;
+}
+
+size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                             const std::string& zone) {
+  return std::ranges::count_if(members, [&](NodeId member) {
+    const NodeEntry* node = state.get_view().find_node(member);
+    return member != excluded && node != nullptr && node->zone == zone;
+  });
+}
+
+std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state, const ReplicaDemand& demand) {
+  std::vector<Candidate> eligible;
+  size_t available_count = 0;
+  const char* exhausted_resource = nullptr;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role != Role::merger || !state.is_available(id)) continue;
+    ++available_count;
+    if (const char* resource = find_exhausted_resource(state, node, demand)) {
+      exhausted_resource = resource;
+    } else {
+      eligible.push_back({&node, &state.get_status(id).usage});
+    }
+  }
+  if (available_count < replication_factor) {
+    return make_unavailable_error(fmt::format("a new channel needs {} mergers, and available_merger_count={}",
+                                              replication_factor, available_count));
+  }
+  if (eligible.size() < replication_factor) {
+    return make_capacity_refusal(
+        exhausted_resource,
+        fmt::format("{} of {} mergers can take a replica of kbps={} disk_bytes={}, and {} are needed",
+                    eligible.size(), available_count, demand.kbps, demand.disk_bytes, replication_factor));
+  }
+
+  std::vector<NodeId> replicas{std::ranges::min(eligible, {}, [](const Candidate& candidate) {
+                                 return std::pair(candidate.usage->leader_weight, candidate.usage->demand.weight);
+                               }).node->id};
+  while (replicas.size() < replication_factor) {
+    std::erase_if(eligible, [&](const Candidate& candidate) { return candidate.node->id == replicas.back(); });
+    std::vector<Candidate> candidates = eligible;
+    replicas.push_back(
+        choose_member(state, candidates, replicas, demand.weight, std::numeric_limits<int64_t>::max()).node->id);
+  }
+  return replicas;
+}
+
+NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel, NodeId leaving,
+                          int64_t max_incoming_count) {
+  // A retiring merger still has the data, so restoring it copies nothing.
+  for (const NodeId merger : channel.retiring) {
+    if (state.is_available(merger)) return merger;
+  }
+  const ReplicaDemand demand = compute_replica_demand(*channel.config);
+  std::vector<Candidate> candidates;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role == Role::merger && state.is_available(id) && !contains_node(channel.replicas, id) &&
+        find_exhausted_resource(state, node, demand) == nullptr) {
+      candidates.push_back({&node, &state.get_status(id).usage});
+    }
+  }
+  if (candidates.empty()) return NodeId::none;
+  std::vector<NodeId> members = channel.replicas;
+  std::erase(members, leaving);
+  const Candidate& chosen = choose_member(state, candidates, members, demand.weight, max_incoming_count);
+  return chosen.usage->incoming_count < max_incoming_count ? chosen.node->id : NodeId::none;
+}
+
+}  // namespace tracksplit

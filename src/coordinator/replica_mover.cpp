@@ -1,0 +1,237 @@
+#include "coordinator/replica_mover.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/placement.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration evacuation_interval = 150ms;
+/// Per draining merger and evacuation interval.
+constexpr int max_leader_move_count = 32;
+/// Copies compete with live traffic, so a merger receives this many replicas at a time.
+constexpr int64_t max_repair_count = 8;
+constexpr Duration handover_timeout = 5s;
+/// An unsettled placement that is this old no longer blocks the repair of another member.
+constexpr Duration settle_timeout = 30s;
+
+/// Rebalancing waits until the set of available mergers has been constant for this long.
+constexpr Duration stability_delay = 10s;
+constexpr Duration rebalance_interval = 500ms;
+/// A leadership move costs the channel's viewers a short gap, so it needs a merger this far above the mean.
+constexpr int64_t leader_imbalance_percent = 20;
+/// A replica moves to a merger that is lighter by this share.
+constexpr int64_t replica_imbalance_percent = 25;
+
+bool is_movable(const ChannelEntry& channel) {
+  return (channel.state == ChannelState::live || channel.state == ChannelState::stopping) && channel.config;
+}
+
+int64_t get_weight(const ChannelEntry& channel) { return compute_replica_demand(*channel.config).weight; }
+
+}  // namespace
+
+void ReplicaMover::handle_report(NodeId leader, const ChannelReport& report) {
+  const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
+  if (channel.state == ChannelState::starting) return;
+  if (!channel.retiring.empty() && report.settled_placement_version == channel.placement_version) {
+    state_.set_placement(channel.id, channel.replicas, {});
+  }
+  if (leader == channel.replicas.front()) state_.get_status(channel.id).handover_deadline = {};
+  adopt_leader(channel);
+}
+
+void ReplicaMover::plan_moves() {
+  if (state_.now() < next_evacuation_time_) return;
+  next_evacuation_time_ = state_.now() + evacuation_interval;
+  MoveCounts move_counts;
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    if (!is_movable(channel)) continue;
+    adopt_leader(channel);
+    evacuate_leader(channel, move_counts);
+    evacuate_replica(channel);
+  }
+  if (!check_stability()) return;
+  next_rebalance_time_ = state_.now() + rebalance_interval;
+  rebalance_leaders(available_mergers_);
+  rebalance_replicas(available_mergers_);
+}
+
+bool ReplicaMover::must_leave(NodeId merger) const {
+  const NodeState node_state = state_.get_node_state(merger);
+  if (node_state != NodeState::down) return node_state != NodeState::up;
+  return state_.now() - state_.get_status(merger).disconnect_time >= state_.get_policy().repair_delay;
+}
+
+bool ReplicaMover::is_running(NodeId merger) const {
+  return state_.get_node_state(merger) != NodeState::lost && state_.get_status(merger).is_connected;
+}
+
+void ReplicaMover::adopt_leader(const ChannelEntry& channel) {
+  // The replicas elected this leader after a failure. Moving it again would cost a second gap.
+  const ChannelStatus& status = state_.get_status(channel.id);
+  if (status.leader == channel.replicas.front() || !contains_node(channel.replicas, status.leader)) return;
+  const bool is_handover_pending = state_.now() < status.handover_deadline && is_running(channel.replicas.front());
+  if (!is_handover_pending && state_.is_available(status.leader)) set_preferred_leader(channel, status.leader);
+}
+
+void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move_counts) {
+  const NodeId preferred = channel.replicas.front();
+  const bool is_draining = state_.get_node_state(preferred) == NodeState::draining;
+  // A draining leader must also stop waiting for a successor that has failed.
+  const bool is_blocked = !is_running(preferred) &&
+                          state_.get_node_state(state_.get_status(channel.id).leader) == NodeState::draining;
+  if (!is_draining && !is_blocked) return;
+  const NodeId successor = find_least_leading_follower(channel);
+  if (successor != NodeId::none && move_counts[preferred]++ < max_leader_move_count) move_leader(channel, successor);
+}
+
+void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
+  NodeId leaving = NodeId::none;
+  for (const NodeId merger : channel.replicas) {
+    // A failed member goes before a draining one, which still votes.
+    if (must_leave(merger) && (leaving == NodeId::none || !is_running(merger))) leaving = merger;
+  }
+  if (leaving == NodeId::none) return;
+  const ChannelStatus& status = state_.get_status(channel.id);
+  if (is_running(leaving) && (status.leader == leaving || channel.replicas.front() == leaving)) return;
+
+  const auto count_running = [this](const std::vector<NodeId>& mergers) {
+    return std::ranges::count_if(mergers, [this](NodeId merger) { return is_running(merger); });
+  };
+  // Without a quorum no change can commit, and the members that return must find their placement unchanged.
+  if (count_running(channel.replicas) + count_running(channel.retiring) < 2) return;
+  const bool is_failed_target = leaving == channel.replicas.back() && !is_running(leaving);
+  if (!channel.retiring.empty() && !is_failed_target && state_.now() - status.placement_time < settle_timeout) return;
+
+  const NodeId target = choose_replacement(state_, channel, leaving, max_repair_count);
+  if (target != NodeId::none) move_replica(channel, leaving, target);
+}
+
+bool ReplicaMover::check_stability() {
+  std::vector<NodeId> mergers;
+  for (const auto& [id, node] : state_.get_view().get_nodes()) {
+    if (node.role == Role::merger && state_.is_available(id)) mergers.push_back(id);
+  }
+  if (mergers != available_mergers_) {
+    available_mergers_ = std::move(mergers);
+    next_rebalance_time_ = state_.now() + stability_delay;
+  }
+  return !available_mergers_.empty() && state_.now() >= next_rebalance_time_;
+}
+
+bool ReplicaMover::is_balanceable(const ChannelEntry& channel) const {
+  return channel.state == ChannelState::live && channel.config && channel.retiring.empty() &&
+         state_.get_status(channel.id).leader == channel.replicas.front() &&
+         state_.now() - state_.get_status(channel.id).placement_time >= stability_delay &&
+         std::ranges::all_of(channel.replicas, [this](NodeId merger) { return state_.is_available(merger); });
+}
+
+void ReplicaMover::rebalance_leaders(const std::vector<NodeId>& mergers) {
+  const auto get_leader_weight = [this](NodeId merger) { return state_.get_status(merger).usage.leader_weight; };
+  int64_t total_weight = 0;
+  for (const NodeId merger : mergers) total_weight += get_leader_weight(merger);
+  const int64_t mean_weight = total_weight / std::ssize(mergers);
+  const int64_t max_weight = mean_weight + mean_weight * leader_imbalance_percent / 100;
+
+  std::set<NodeId> involved;
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    const NodeId source = channel.replicas.front();
+    if (involved.contains(source) || !is_balanceable(channel) || get_leader_weight(source) <= max_weight) continue;
+    const int64_t weight = get_weight(channel);
+    const NodeId target = find_least_leading_follower(channel);
+    if (get_leader_weight(source) - weight < max_weight || get_leader_weight(target) + weight > mean_weight ||
+        involved.contains(target)) {
+      continue;
+    }
+    involved.insert({source, target});
+    move_leader(channel, target);
+  }
+}
+
+void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
+  // The lightest merger of each zone receives at most one replica per pass.
+  std::map<std::string, const NodeEntry*> targets;
+  for (const NodeId merger : mergers) {
+    const NodeEntry* node = state_.get_view().find_node(merger);
+    const MergerUsage& usage = state_.get_status(merger).usage;
+    if (usage.incoming_count != 0) continue;
+    const NodeEntry*& lightest = targets.try_emplace(node->zone, node).first->second;
+    if (usage.demand.weight < state_.get_status(lightest->id).usage.demand.weight) lightest = node;
+  }
+  for (const auto& [zone, target] : targets) {
+    // Of the possible moves, take the one that shares most partners with the target, from the heaviest source.
+    const ChannelEntry* best_channel = nullptr;
+    NodeId best_source = NodeId::none;
+    std::pair<int64_t, int64_t> best_rank;
+    const MergerUsage& target_usage = state_.get_status(target->id).usage;
+    for (const auto& [id, channel] : state_.get_view().get_channels()) {
+      if (contains_node(channel.replicas, target->id) || !is_balanceable(channel)) continue;
+      for (const NodeId source : std::span(channel.replicas).subspan(1)) {
+        const int64_t partner_count = std::ranges::count_if(channel.replicas, [&](NodeId member) {
+          return member != source && target_usage.partners.contains(member);
+        });
+        const std::pair rank(partner_count, state_.get_status(source).usage.demand.weight);
+        if ((best_channel == nullptr || rank > best_rank) && is_worth_moving(channel, source, *target)) {
+          std::tie(best_channel, best_source, best_rank) = std::tuple(&channel, source, rank);
+        }
+      }
+    }
+    if (best_channel != nullptr) move_replica(*best_channel, best_source, target->id);
+  }
+}
+
+bool ReplicaMover::is_worth_moving(const ChannelEntry& channel, NodeId source, const NodeEntry& target) const {
+  const std::string& source_zone = state_.get_view().find_node(source)->zone;
+  const size_t source_conflict_count = count_members_in_zone(state_, channel.replicas, source, source_zone);
+  const size_t target_conflict_count = count_members_in_zone(state_, channel.replicas, source, target.zone);
+  if (target_conflict_count > source_conflict_count) return false;
+  const ReplicaDemand demand = compute_replica_demand(*channel.config);
+  if (find_exhausted_resource(state_, target, demand) != nullptr) return false;
+  if (target_conflict_count < source_conflict_count) return true;
+  const int64_t source_weight = state_.get_status(source).usage.demand.weight;
+  const int64_t excess = source_weight - state_.get_status(target.id).usage.demand.weight;
+  return excess > source_weight * replica_imbalance_percent / 100 + 4 * demand.weight;
+}
+
+NodeId ReplicaMover::find_least_leading_follower(const ChannelEntry& channel) const {
+  NodeId best = NodeId::none;
+  for (const NodeId merger : std::span(channel.replicas).subspan(1)) {
+    const bool is_catching_up = !channel.retiring.empty() && merger == channel.replicas.back();
+    if (is_catching_up || !state_.is_available(merger)) continue;
+    if (best == NodeId::none ||
+        state_.get_status(merger).usage.leader_weight < state_.get_status(best).usage.leader_weight) {
+      best = merger;
+    }
+  }
+  return best;
+}
+
+void ReplicaMover::set_preferred_leader(const ChannelEntry& channel, NodeId leader) {
+  std::vector<NodeId> replicas = channel.replicas;
+  const auto position = std::ranges::find(replicas, leader);
+  std::rotate(replicas.begin(), position, position + 1);
+  state_.set_placement(channel.id, std::move(replicas), channel.retiring);
+}
+
+void ReplicaMover::move_leader(const ChannelEntry& channel, NodeId leader) {
+  ++counters_.leader_move_count;
+  state_.get_status(channel.id).handover_deadline = state_.now() + handover_timeout;
+  set_preferred_leader(channel, leader);
+}
+
+void ReplicaMover::move_replica(const ChannelEntry& channel, NodeId source, NodeId target) {
+  spdlog::debug("moving a replica: channel={:?} source={:x} target={:x}", channel.name, to_integer(source),
+                to_integer(target));
+  ++counters_.replica_move_count;
+  std::vector<NodeId> replicas = channel.replicas;
+  std::vector<NodeId> retiring = channel.retiring;
+  std::erase(replicas, source);
+  replicas.push_back(target);
+  std::erase(retiring, target);
+  retiring.push_back(source);
+  state_.set_placement(channel.id, std::move(replicas), std::move(retiring));
+}
+
+}  // namespace tracksplit
