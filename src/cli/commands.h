@@ -18,6 +18,7 @@ namespace tracksplit {
   COMMAND(ingest) \
   COMMAND(publish) \
   COMMAND(watch) \
+  COMMAND(coordinator) \
   /* end of list */
 // clang-format on
 

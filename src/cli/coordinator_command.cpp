@@ -1,0 +1,49 @@
+#include "cli/commands.h"
+#include "cli/node_runner.h"
+#include "coordinator/coordinator.h"
+#include "etcd/etcd_member.h"
+#include "etcd/etcd_store.h"
+#include "net/event_loop.h"
+
+namespace tracksplit {
+namespace {
+
+struct CoordinatorFlags {
+  NodeFlags node;
+  EtcdMemberOptions etcd;
+};
+
+void run_coordinator(const CoordinatorFlags& flags) {
+  NodeRunner runner(flags.node, Role::coordinator);
+  std::optional<EtcdMember> member;
+  EtcdStore store(runner.get_loop(), flags.etcd.client_listen_address);
+  // The peer port is bound first, so that a second process on the same ports fails before it touches etcd.
+  Coordinator coordinator(runner.get_loop(), store,
+                          {.node = runner.get_node_options(),
+                           .policy = runner.get_config().policy,
+                           .node_id = runner.get_node_id(),
+                           .get_store_status = [&member] { return member->get_status(); }});
+  EtcdMemberOptions member_options = flags.etcd;
+  member_options.node = runner.get_node_options();
+  member_options.directory = runner.get_data_directory();
+  member_options.coordinator_addresses = flags.node.coordinators;
+  member.emplace(std::move(member_options));
+  runner.run(coordinator);
+}
+
+}  // namespace
+
+void add_coordinator_command(CLI::App& app) {
+  const auto flags = std::make_shared<CoordinatorFlags>();
+  CLI::App& command = *app.add_subcommand("coordinator", "Run a coordinator and its etcd member");
+  add_node_flags(command, flags->node);
+  command.get_option("--listen")->required();
+  command.add_option("--etcd-client-listen", flags->etcd.client_listen_address, "IP:PORT of etcd for coordinators")
+      ->required();
+  command.add_option("--etcd-peer-listen", flags->etcd.peer_listen_address, "IP:PORT of etcd for its other members")
+      ->required();
+  command.add_option("--etcd-program", flags->etcd.program, "The etcd 3.4 server")->capture_default_str();
+  command.callback([flags] { run_coordinator(*flags); });
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace tracksplit {
+
+/// A process in the caller's process group that dies with the thread that created it.
+class ChildProcess {
+ public:
+  /// Appends the output of `arguments` to `log_path`. Throws std::system_error if the process cannot be created.
+  ChildProcess(const std::vector<std::string>& arguments, const std::filesystem::path& log_path);
+  /// Sends SIGTERM, and SIGKILL if the process does not exit promptly.
+  ~ChildProcess();
+  ChildProcess(const ChildProcess&) = delete;
+  ChildProcess& operator=(const ChildProcess&) = delete;
+
+  bool is_running();
+
+ private:
+  /// Zero once the process has been reaped.
+  pid_t pid_ = 0;
+};
+
+/// Resolves `program` as the shell does. Throws std::runtime_error if it is not an executable file.
+std::string find_program(const std::string& program);
+
+}  // namespace tracksplit

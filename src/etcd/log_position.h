@@ -1,0 +1,21 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+
+namespace tracksplit {
+
+/// The term and index of the last entry of a Raft log, ordered as Raft compares logs in an election.
+struct LogPosition {
+  uint64_t term = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+/// Reads the position of a stopped etcd member from its write-ahead log, up to the first torn or damaged
+/// record. Returns the zero position if there is no log.
+LogPosition read_log_position(const std::filesystem::path& data_directory);
+
+}  // namespace tracksplit
