@@ -31,7 +31,7 @@ class Edge::Impl {
         relay_(runtime, directory, feeds_),
         admission_(runtime, feeds_, topology_, options_),
         context_{runtime, directory,  options_,
-                 feeds_,  admission_, [this](uint64_t id) { sessions_.erase(id); }},
+                 feeds_,  admission_, [this](uint64_t id) { sessions_.erase(id); }, options_.write_interval},
         listener_(runtime.listen_for_clients(options_.client_listen_address, [this](auto connection) {
           accept_viewer(std::move(connection));
         })) {

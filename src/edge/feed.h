@@ -67,6 +67,8 @@ class Feed {
   const BundleCache* get_cache() const { return cache_ ? &*cache_ : nullptr; }
   MediaFormat get_format() const { return format_; }
   const std::vector<std::string>& get_languages() const { return languages_; }
+  /// The duration of the last join point's frame; very long before the first.
+  Duration get_frame_interval() const { return frame_interval_; }
   /// The cache holds the last bundle of the stream.
   bool is_ended() const { return is_ended_; }
   /// The feed needs a subscription.
@@ -90,6 +92,7 @@ class Feed {
   std::optional<BundleCache> cache_;
   MediaFormat format_ = MediaFormat::synthetic;
   std::vector<std::string> languages_;
+  Duration frame_interval_ = max_unit_duration;
   bool is_ended_ = false;
   std::optional<Error> error_;
   FeedStatus status_;

@@ -10,6 +10,8 @@ constexpr size_t max_request_size = 16 * 1024;
 constexpr size_t max_queued_size = 256 * 1024;
 constexpr Duration handshake_timeout = 5s;
 constexpr Duration heartbeat_interval = 100ms;
+/// Below the 400 ms after which a viewer leaves.
+constexpr Duration max_silence = max_write_interval + 40ms;
 /// Session timers expire on multiples of this, so that thousands of them share few wake-ups.
 constexpr Duration timer_resolution = 10ms;
 /// A channel that its publisher has just opened may not be in this edge's directory view yet.
@@ -39,7 +41,9 @@ ViewerSession::~ViewerSession() {
 }
 
 void ViewerSession::handle_feed_change() {
-  if (context_.options.write_interval == 0us || !is_accepted_) advance();
+  const auto previous_wait = std::pair(is_blocked_, hold_deadline_);
+  advance();
+  if (previous_wait != std::pair(is_blocked_, hold_deadline_)) schedule_timer();
 }
 
 void ViewerSession::close(const Error& error) {
@@ -87,7 +91,8 @@ void ViewerSession::handle_timer() {
       if (connection_->get_queued_size() == 0 || state_age >= closing_timeout)
         return context_.on_finished(id_);
   }
-  const bool is_waiting = state_ == State::awaiting_channel || (state_ == State::watching && !is_blocked_);
+  const bool is_waiting = state_ == State::awaiting_channel ||
+                          (state_ == State::watching && !is_blocked_ && hold_deadline_ == not_holding);
   if (is_waiting && now - last_send_time_ >= heartbeat_interval) {
     if (connection_->get_queued_size() == 0) connection_->send(Heartbeat{});
     last_send_time_ = now;
@@ -97,18 +102,12 @@ void ViewerSession::handle_timer() {
 
 void ViewerSession::schedule_timer() {
   const Instant now = context_.runtime.now();
-  const Duration write_interval = context_.options.write_interval;
   Instant deadline = now + timer_resolution;
   if (state_ == State::awaiting_request) {
     deadline = now + heartbeat_interval;
   } else if (state_ == State::watching && !is_blocked_) {
+    if (hold_deadline_ != not_holding) return timer_->start_at(hold_deadline_);
     deadline = last_send_time_ + heartbeat_interval;
-    if (write_interval != 0us && is_accepted_) {
-      // Each viewer has its own phase, which spreads the writes evenly over the interval.
-      const Duration phase = id_ * timer_resolution;
-      timer_->start_at(now + write_interval - (now.time_since_epoch() + phase) % write_interval);
-      return;
-    }
   }
   timer_->start_at(deadline +
                    (timer_resolution - deadline.time_since_epoch() % timer_resolution) % timer_resolution);
@@ -159,10 +158,8 @@ void ViewerSession::start_incarnation(ChannelId channel, std::optional<BundleInd
 }
 
 void ViewerSession::advance() {
-  const bool was_blocked = is_blocked_;
   while (read_feed()) {
   }
-  if (is_blocked_ && !was_blocked) schedule_timer();
 }
 
 bool ViewerSession::read_feed() {
@@ -181,7 +178,9 @@ bool ViewerSession::read_feed() {
     if (!is_accepted_ && !accept_request()) {
       return state_ == State::watching && status.is_abandoned && move_to_successor();
     }
-    send_bundles(cache->get_released_end(output_index_));
+    const BundleIndex released_end = cache->get_released_end(output_index_);
+    if (hold_bundles(released_end)) return false;
+    send_bundles(released_end);
     if (is_blocked_) return false;
     if (feed_->get_range() && *next_bundle_ >= feed_->get_range()->end) return true;
     if (*next_bundle_ < cache->get_received_end(output_index_)) return false;
@@ -261,11 +260,28 @@ bool ViewerSession::accept_request() {
   if (!next_bundle_) return false;
   is_accepted_ = true;
   attach_to(*feed_);
+  // The first write is not held.
+  hold_deadline_ = context_.runtime.now();
   connection_->send(WatchAccepted{.cursor = {channel_, *next_bundle_}, .format = feed_->get_format()});
   return true;
 }
 
+bool ViewerSession::hold_bundles(BundleIndex end) {
+  const Duration write_interval = context_.write_interval;
+  if (write_interval == 0us || *next_bundle_ >= end || is_blocked_ || feed_->get_range()) return false;
+  // A write leaves with the last bundle of a group, so it never waits for a timer. The id shifts the groups,
+  // so that each bundle causes an equal share of the writes.
+  const BundleIndex group_size = 1 + write_interval / feed_->get_frame_interval();
+  if ((*next_bundle_ + id_) / group_size != (end + id_) / group_size) return false;
+  const Instant now = context_.runtime.now();
+  if (hold_deadline_ == not_holding) {
+    hold_deadline_ = std::min(now + write_interval, last_send_time_ + max_silence);
+  }
+  return now < hold_deadline_;
+}
+
 void ViewerSession::send_bundles(BundleIndex end) {
+  hold_deadline_ = not_holding;
   const BundleCache& cache = *feed_->get_cache();
   BundleIndex& index = *next_bundle_;
   for (; index < end && connection_->get_queued_size() < max_queued_size; ++index) {
@@ -281,6 +297,7 @@ void ViewerSession::send_bundles(BundleIndex end) {
 void ViewerSession::attach_to(Feed& feed) {
   feed_ = &feed;
   is_blocked_ = false;
+  hold_deadline_ = not_holding;
   transition_time_ = context_.runtime.get_observed_time();
   is_accepted_ ? feed.attach_to_output(*this, output_index_) : feed.attach(*this);
 }

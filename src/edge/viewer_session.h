@@ -21,6 +21,8 @@ struct ViewerContext {
   ViewerAdmission& admission;
   /// Must destroy the session with this id.
   std::function<void(uint64_t id)> on_finished;
+  /// The longest time for which a bundle now waits to share a write with later ones.
+  Duration write_interval{};
   ViewerCounters counters;
 };
 
@@ -37,6 +39,7 @@ class ViewerSession final : public FeedReader {
 
  private:
   enum class State : uint8_t { awaiting_request, awaiting_channel, watching, closing };
+  static constexpr Instant not_holding = Instant::max();
 
   void handle_frame(const Frame& frame);
   void handle_timer();
@@ -52,6 +55,8 @@ class ViewerSession final : public FeedReader {
   bool move_to_successor();
 
   bool accept_request();
+  /// Returns true if the unsent bundles below `end` should wait to share a write with the next one.
+  bool hold_bundles(BundleIndex end);
   void send_bundles(BundleIndex end);
   void attach_to(Feed& feed);
   void start_closing();
@@ -64,6 +69,8 @@ class ViewerSession final : public FeedReader {
   /// Empty until the join point is known.
   std::optional<BundleIndex> next_bundle_;
   Instant last_send_time_;
+  Instant hold_deadline_ = not_holding;
+  uint64_t id_;
   size_t output_index_ = 0;
   State state_ = State::awaiting_request;
   /// WatchAccepted has been sent for the current incarnation.
@@ -73,7 +80,6 @@ class ViewerSession final : public FeedReader {
   bool is_admitted_ = false;
   bool has_changed_incarnation_ = false;
 
-  uint64_t id_;
   WatchRequest request_;
   ChannelId channel_ = ChannelId::none;
   /// When the state or the feed last changed, in observed time.
