@@ -1,0 +1,1 @@
+add_component(http tracksplit_net)
