@@ -1,5 +1,8 @@
 #include "config/config.h"
 
+#include <algorithm>
+#include <thread>
+
 #include "config/pipeline_config.h"
 
 namespace tracksplit {
@@ -39,11 +42,15 @@ void read_event_loops(const ConfigTable& root, std::map<Role, EventLoopOptions>&
   for (const auto& [role, name] : tables) {
     root.get_table(name).read("batch_interval_ms", loops[role].batch_interval, 0us, 20ms);
   }
+  size_t& write_thread_count = loops[Role::edge].write_thread_count;
+  write_thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  root.get_table("edge").read("write_thread_count", write_thread_count, 1, 64);
 }
 
 void read_edge(const ConfigTable& table, EdgeOptions& options) {
   table.read("max_viewer_count", options.max_viewer_count, 1);
   table.read("write_interval_ms", options.write_interval, 0us, max_write_interval);
+  table.read("congestion_control", options.transport.congestion_control);
   table.read("cache_duration_s", options.cache_duration, 1s, 60s);
   table.read("max_replay_count", options.max_replay_count, 1, 4096);
   table.read("max_direct_edge_count", options.max_direct_edge_count, 1);

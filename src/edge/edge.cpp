@@ -30,8 +30,13 @@ class Edge::Impl {
         feeds_(runtime, directory, links_, topology_, options_),
         relay_(runtime, directory, feeds_),
         admission_(runtime, feeds_, topology_, options_),
-        context_{runtime, directory,  options_,
-                 feeds_,  admission_, [this](uint64_t id) { sessions_.erase(id); }, options_.write_interval},
+        context_{runtime,
+                 directory,
+                 options_,
+                 feeds_,
+                 admission_,
+                 [this](uint64_t id) { sessions_.erase(id); },
+                 options_.write_interval},
         listener_(runtime.listen_for_clients(options_.client_listen_address, [this](auto connection) {
           accept_viewer(std::move(connection));
         })) {
@@ -120,6 +125,7 @@ class Edge::Impl {
       ++context_.counters.refused_viewer_count;
       return connection->send(admission_.make_redirect("this edge has too many connections"));
     }
+    connection->set_transport_options(options_.transport);
     const uint64_t id = next_session_id_++;
     sessions_[id] = std::make_unique<ViewerSession>(context_, id, std::move(connection));
   }

@@ -19,6 +19,8 @@ struct EdgeOptions {
   /// viewers per core, but adds up to this much delay, so it is off by default. Set it to 250 ms where
   /// processor time costs more than delay (journal/edge-send-path.md).
   Duration write_interval{};
+  /// For viewers' sockets. BBR costs a sixth more processor time per write than CUBIC.
+  TransportOptions transport{.max_unsent_size = 128 * 1024, .congestion_control = "cubic"};
   /// How long bundles stay cached after their release, and so how far a viewer may fall behind.
   Duration cache_duration = 4s;
   /// The limit on concurrent subscriptions for cursors that are older than the cache.

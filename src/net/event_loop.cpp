@@ -35,7 +35,8 @@ std::mt19937_64 create_random_generator() {
 struct EventLoop::Impl {
   Impl(EventLoop& loop, const EventLoopOptions& loop_options)
       : options(loop_options),
-        tcp{loop, poller, Resolver(tasks), LingeringSockets(loop, poller, options.linger_timeout)} {
+        tcp{loop, poller, Resolver(tasks), LingeringSockets(loop, poller, options.linger_timeout),
+            ForkJoinPool(options.write_thread_count)} {
     poller.add(tasks->get_descriptor(), EPOLLIN, [this](uint32_t) { tasks->run_tasks(); });
   }
 

@@ -13,6 +13,8 @@ struct EventLoopOptions {
   /// it is off by default; set it where processor time or packet rate is the limit.
   Duration batch_interval{};
   float min_batch_utilization = 0.1F;
+  /// The threads, this loop's included, that share an iteration's writes when there are hundreds of them.
+  size_t write_thread_count = 1;
   /// How long a closed connection may take to deliver its remaining output.
   Duration linger_timeout = 5s;
   /// For connect and listen; null is plaintext.

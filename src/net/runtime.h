@@ -9,6 +9,7 @@
 #include <memory>
 #include <string>
 
+#include "net/transport_options.h"
 #include "protocol/frame.h"
 
 namespace tracksplit {
@@ -47,6 +48,8 @@ class Connection {
 
   /// While paused, no frame is delivered and the peer eventually blocks.
   virtual void set_reading_paused(bool is_paused) = 0;
+  /// For accepted connections; only TCP has such options.
+  virtual void set_transport_options(const TransportOptions& /*options*/) {}
   /// When the last byte arrived, even of an incomplete frame; the creation time before that.
   virtual Instant get_last_receive_time() const = 0;
 

@@ -112,6 +112,13 @@ std::string get_local_address(int socket) {
   return format_address(address);
 }
 
+void apply_transport_options(int socket, const TransportOptions& options) {
+  setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &options.max_unsent_size,
+             sizeof options.max_unsent_size);
+  const std::string& algorithm = options.congestion_control;
+  if (!algorithm.empty()) setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
+}
+
 int send_queue(int socket, ByteQueue& output) {
   while (!output.empty()) {
     std::array<iovec, IOV_MAX> vectors;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "core/byte_queue.h"
+#include "net/transport_options.h"
 
 namespace tracksplit {
 
@@ -49,6 +50,8 @@ int check_system_call(int result, const std::string& operation);
 UniqueDescriptor start_connect(const SocketAddress& address);
 UniqueDescriptor create_listening_socket(const std::string& address);
 std::string get_local_address(int socket);
+/// An option that the kernel refuses keeps the system's default.
+void apply_transport_options(int socket, const TransportOptions& options);
 
 /// Sends and consumes as much of `output` as `socket` accepts. Returns zero or the errno of a failure.
 int send_queue(int socket, ByteQueue& output);

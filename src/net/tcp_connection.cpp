@@ -16,12 +16,14 @@ constexpr size_t max_ciphertext_size = 128 * 1024;
 }  // namespace
 
 void TcpContext::flush_connections() {
-  // Flushing runs no handler, so the list does not change meanwhile.
-  for (TcpConnection* connection : dirty_connections) {
-    if (connection == nullptr) continue;
+  // Flushing runs no handler and touches only its own connection, so the list does not change meanwhile and
+  // several threads can share it.
+  write_threads.run_tasks(dirty_connections.size(), [this](size_t index) {
+    TcpConnection* connection = dirty_connections[index];
+    if (connection == nullptr) return;
     connection->dirty_index_ = TcpConnection::not_dirty;
     connection->flush();
-  }
+  });
   dirty_connections.clear();
 }
 
@@ -55,6 +57,10 @@ void TcpConnection::set_reading_paused(bool is_paused) {
   if (std::exchange(is_paused_, is_paused) == is_paused || state_ != State::open) return;
   update_events();
   if (!is_paused) defer([this] { deliver_frames(); });
+}
+
+void TcpConnection::set_transport_options(const TransportOptions& options) {
+  apply_transport_options(socket_.get(), options);
 }
 
 void TcpConnection::schedule_flush() {

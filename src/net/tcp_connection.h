@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/fork_join_pool.h"
 #include "net/framed_connection.h"
 #include "net/lingering_sockets.h"
 #include "net/resolver.h"
@@ -15,6 +16,7 @@ struct TcpContext {
   Poller& poller;
   Resolver resolver;
   LingeringSockets lingering_sockets;
+  ForkJoinPool write_threads;
   /// Connections with new output; null where one has been closed since.
   std::vector<TcpConnection*> dirty_connections;
   /// All connections read into one block, one after another, so that retained frames pack it densely and an
@@ -35,6 +37,7 @@ class TcpConnection final : public FramedConnection {
   ~TcpConnection() override;
 
   void set_reading_paused(bool is_paused) override;
+  void set_transport_options(const TransportOptions& options) override;
   Instant get_last_receive_time() const override { return last_receive_time_; }
 
  private:

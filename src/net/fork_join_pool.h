@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace tracksplit {
+
+/// Spreads the iterations of a loop over several threads, the caller included. Threads take small batches in
+/// index order, so one that starts late or is preempted delays little.
+class ForkJoinPool {
+ public:
+  /// `thread_count` includes the caller. The other threads start on first use.
+  explicit ForkJoinPool(size_t thread_count) : thread_count_(thread_count) {}
+
+  /// Calls `task` once for each index below `count`, and returns when all calls have. `task` must not throw.
+  void run_tasks(size_t count, const std::function<void(size_t)>& task);
+
+ private:
+  void run_worker(const std::stop_token& stop);
+  void run_batches();
+
+  const size_t thread_count_;
+  const std::function<void(size_t)>* task_ = nullptr;
+  size_t task_count_ = 0;
+  std::atomic<size_t> next_index_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable_any work_available_;
+  std::condition_variable workers_finished_;
+  /// How many more workers may join the current run.
+  size_t vacancy_count_ = 0;
+  size_t active_worker_count_ = 0;
+  std::vector<std::jthread> workers_;
+};
+
+}  // namespace tracksplit
