@@ -61,7 +61,7 @@ void visit_viewers(const Scenario& scenario, const Shard& shard, Visitor visit) 
 class LoadGenerator::Worker {
  public:
   Worker(const RunPlan& plan, ClusterState& cluster, HistoryTable& histories, const LoadOptions& options,
-         EventLoopOptions loop_options)
+         const EventLoopOptions& loop_options)
       : loop_(loop_options),
         recorder_(plan, cluster, histories, options.timeline),
         context_{loop_,
@@ -197,7 +197,7 @@ LoadGenerator::LoadGenerator(const RunPlan& plan, ClusterState& cluster, const L
   for (const ViewerGroup& group : plan.scenario.viewers) impl_->pickers.emplace_back(plan, group);
 
   // Returns a function that hands out new workers in turn.
-  const auto add_workers = [&](double core_count, EventLoopOptions loop_options) {
+  const auto add_workers = [&](double core_count, const EventLoopOptions& loop_options) {
     const size_t first_index = impl_->workers.size();
     const size_t count = choose_thread_count(core_count);
     for (size_t index = 0; index < count; ++index) {

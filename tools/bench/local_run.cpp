@@ -164,6 +164,7 @@ class LocalRun {
     const FaultAction action = plan_.faults[observer_.handle_event(event, time, clock_.now())].spec->action;
     const bool is_start = event.phase == FaultPhase::start;
     std::vector<std::string> names;
+    names.reserve(event.nodes.size());
     for (const NodeInfo& node : event.nodes) names.push_back(node.name);
     if (action == FaultAction::drain && is_start) drained_names_.insert(names.begin(), names.end());
     if (action == FaultAction::add || action == FaultAction::drain) {
