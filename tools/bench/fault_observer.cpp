@@ -64,6 +64,9 @@ void FaultObserver::handle_before_event(const FaultEvent& event, const LeaseSnap
       for (const auto& [track_name, lease] : entry->second.tracks) {
         if (names.contains(lease.processor)) impact.held_tracks[track_name] = lease.epoch;
       }
+    } else if (cluster_.get_phase(channel.get_index()) == ChannelPhase::live) {
+      // A live channel without a leader has none on another node either.
+      impact.affects_all_outputs = true;
     }
     if (impact.affects_all_outputs || !impact.held_tracks.empty())
       notice->channels[channel.get_index()] = std::move(impact);
