@@ -16,7 +16,7 @@ struct CoordinatorFlags {
 void run_coordinator(const CoordinatorFlags& flags) {
   NodeRunner runner(flags.node, Role::coordinator);
   std::optional<EtcdMember> member;
-  EtcdStore store(runner.get_loop(), flags.etcd.client_listen_address);
+  EtcdStore store(runner.get_loop(), flags.etcd.client_listen_address, runner.get_tls_files());
   // The peer port is bound first, so that a second process on the same ports fails before it touches etcd.
   Coordinator coordinator(runner.get_loop(), store,
                           {.node = runner.get_node_options(),
@@ -27,6 +27,7 @@ void run_coordinator(const CoordinatorFlags& flags) {
   member_options.node = runner.get_node_options();
   member_options.directory = runner.get_data_directory();
   member_options.coordinator_addresses = flags.node.coordinators;
+  member_options.tls = runner.get_tls_files();
   member.emplace(std::move(member_options));
   runner.run(coordinator);
 }

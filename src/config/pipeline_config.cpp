@@ -30,6 +30,7 @@ PipelineStage read_stage(const ConfigTable& table) {
   read_enum(table, "source", stage.source, {"video", "audio"});
   table.read("input", stage.input);
   table.read("per_language", stage.is_per_language);
+  table.read("supported_languages", stage.supported_languages);
   if (!table.read("kind", stage.config.kind)) table.reject("kind", "is required");
   if (stage.config.kind == synthetic_stage_kind) {
     stage.config = read_synthetic_stage(table.get_table("work"), stage.source);
@@ -96,6 +97,7 @@ std::vector<PipelineConfig> read_pipelines(const ConfigTable& root) {
     if (!add_pipeline(read_pipeline(table))) table.reject("name", "an earlier pipeline has this name");
   }
   add_pipeline(read_synthetic_pipeline(root.get_table("work")));
+  add_pipeline(make_media_pipeline());
   return pipelines;
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 #include <stdexcept>
 
+#include "stage/media_stage_configs.h"
 #include "stage/synthetic_work.h"
 
 namespace tracksplit {
@@ -96,6 +97,8 @@ void validate_stages(const PipelineConfig& pipeline) {
             stage.config.cpu_per_unit.count(), stage.config.max_latency.count(), max_stage_latency.count());
     require(stage.source == Source::audio || (stage.input.empty() && !stage.is_per_language),
             "video stage \"{}\" can neither have an input nor run per language", stage.name);
+    require(stage.is_per_language || stage.supported_languages.empty(),
+            "stage \"{}\" has supported_languages but does not run per language", stage.name);
     size_t depth = 1;
     if (!stage.input.empty()) {
       const PipelineStage* input = find_stage(pipeline, stage.input);
@@ -157,6 +160,14 @@ PipelineConfig make_synthetic_pipeline() {
                                {make_synthetic_stage_config(default_video_work), audio, audio, audio});
 }
 
+PipelineConfig make_media_pipeline() {
+  PipelineConfig pipeline = make_default_pipeline(
+      "media", MediaFormat::h264_aac,
+      {get_face_blur_config(), get_denoise_config(), get_captions_config(), get_translate_config()});
+  pipeline.stages.back().supported_languages = {"es"};
+  return pipeline;
+}
+
 void validate_pipeline(const PipelineConfig& pipeline) {
   validate_name("pipeline name", pipeline.name, max_identifier_size, "-_");
   try {
@@ -197,8 +208,10 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
         track.name = stage.is_per_language ? stage.name + "." + languages[index] : stage.name;
         track.source = source;
         if (!stage.input.empty()) track.input = get_track(stage.input, index);
-        track.stage = stage.config;
-        track.cost_microcores = compute_cost_microcores(stage.config, request.rates[source]);
+        const bool is_supported = stage.supported_languages.empty() ||
+                                  std::ranges::count(stage.supported_languages, languages[index]) != 0;
+        track.stage = is_supported ? stage.config : get_untranslated_config();
+        track.cost_microcores = compute_cost_microcores(track.stage, request.rates[source]);
       }
     }
   }

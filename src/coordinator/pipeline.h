@@ -14,6 +14,8 @@ struct PipelineStage {
   /// One track per language of the channel. Required if `input` runs per language.
   bool is_per_language = false;
   StageConfig config;
+  /// Empty allows all. The track of any other language passes its input on, marked as untranslated.
+  std::vector<std::string> supported_languages;
 };
 
 struct PipelineConfig {
@@ -42,6 +44,9 @@ PipelineConfig make_default_pipeline(std::string name, MediaFormat format, const
 
 /// The default graph with the default synthetic work, named "synthetic".
 PipelineConfig make_synthetic_pipeline();
+
+/// The default graph with the bundled stages for H.264 and AAC, named "media".
+PipelineConfig make_media_pipeline();
 
 /// Throws std::invalid_argument that names the defective stage or field.
 void validate_pipeline(const PipelineConfig& pipeline);

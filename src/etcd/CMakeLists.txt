@@ -1,1 +1,1 @@
-add_component(etcd tracksplit_net nlohmann_json::nlohmann_json absl::strings)
+add_component(etcd tracksplit_net nlohmann_json::nlohmann_json absl::strings OpenSSL::SSL)

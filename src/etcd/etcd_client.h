@@ -4,14 +4,16 @@
 #include <nlohmann/json.hpp>
 
 #include "core/time.h"
+#include "net/tls.h"
 
 namespace tracksplit {
 
 /// A blocking client of one etcd member's JSON gateway. It keeps its connection between calls.
 class EtcdClient {
  public:
-  /// `address` is the "host:port" of the member's client port.
-  explicit EtcdClient(const std::string& address);
+  /// `address` is the "host:port" of the member's client port. With `tls`, the client presents that
+  /// certificate, and the member must present one of the same authority.
+  EtcdClient(const std::string& address, const std::optional<TlsFiles>& tls);
   ~EtcdClient();
 
   /// Posts `request` to `path`, such as "/v3/kv/range". Returns no value on a timeout or an error.

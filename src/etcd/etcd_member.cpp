@@ -52,7 +52,9 @@ void sync_path(const std::filesystem::path& path, int flags) {
   if (!is_synced) throw std::system_error(error, std::generic_category(), "cannot sync " + path.string());
 }
 
-std::string make_url(const std::string& address) { return "http://" + address; }
+EventLoopOptions make_loop_options(const std::optional<TlsFiles>& tls) {
+  return {.tls = tls ? std::make_shared<TlsContext>(TlsUsage::peer, *tls) : nullptr};
+}
 
 }  // namespace
 
@@ -66,7 +68,8 @@ class EtcdMember::Supervisor {
         peer_url_(make_url(options_.node.get_advertised_address(options_.peer_listen_address))),
         status_{.name = options_.node.name,
                 .client_address = options_.node.get_advertised_address(options_.client_listen_address)},
-        local_client_(options_.client_listen_address) {
+        loop_(make_loop_options(options_.tls)),
+        local_client_(options_.client_listen_address, options_.tls) {
     for (const std::string* address : {&options_.client_listen_address, &options_.peer_listen_address}) {
       if (address->ends_with(":0")) throw std::invalid_argument("an etcd address needs a fixed port: " + *address);
     }
@@ -80,6 +83,8 @@ class EtcdMember::Supervisor {
   }
 
  private:
+  std::string make_url(const std::string& address) const { return (options_.tls ? "https://" : "http://") + address; }
+
   void run(const std::stop_token& stop_token) {
     stop_token_ = stop_token;
     auto warning_time = Clock::now() + waiting_warning_interval;
@@ -133,8 +138,10 @@ class EtcdMember::Supervisor {
   bool start_member(const PeerSurvey& survey) {
     for (const MemberStatus& peer : survey.peers) {
       if (peer.phase != MemberPhase::voting) continue;
-      EtcdClient client(peer.client_address);
-      if (client.check_quorum(query_timeout)) return join_cluster(client);
+      EtcdClient client(peer.client_address, options_.tls);
+      if (!client.check_quorum(query_timeout)) continue;
+      if (!blocked_since_) blocked_since_ = Clock::now();
+      return is_next_to_join(survey) && join_cluster(client);
     }
     blocked_since_.reset();
     if (!survey.unreachable_addresses.empty()) return false;
@@ -167,19 +174,42 @@ class EtcdMember::Supervisor {
     return false;
   }
 
+  /// etcd drops a membership change while another is pending, so the members take turns.
+  bool is_next_to_join(const PeerSurvey& survey) const {
+    return Clock::now() - *blocked_since_ >= membership_timeout ||
+           std::ranges::none_of(survey.peers, [this](const MemberStatus& peer) {
+             return peer.phase == MemberPhase::joining ||
+                    (peer.phase == MemberPhase::waiting && peer.name < options_.node.name);
+           });
+  }
+
+  bool is_own_member(const json& member) const {
+    return member.value("name", "") == options_.node.name || member.at("peerURLs").at(0) == peer_url_;
+  }
+
+  bool is_responding(const json& member) const {
+    if (!member.contains("clientURLs")) return true;
+    const auto url = member["clientURLs"].at(0).get<std::string>();
+    return EtcdClient(url.substr(url.rfind('/') + 1), options_.tls).check_quorum(membership_timeout);
+  }
+
   /// Replaces this coordinator's member by a new learner, and promotes that once it has caught up.
   bool join_cluster(EtcdClient& cluster) {
-    if (!blocked_since_) blocked_since_ = Clock::now();
     const bool may_remove_learners = Clock::now() - *blocked_since_ >= 2 * promotion_timeout;
     const auto listed = cluster.call("/v3/cluster/member/list", json::object(), query_timeout);
     if (!listed) return false;
-    for (const json& member : listed->at("members")) {
-      const bool is_own = member.value("name", "") == options_.node.name || member.at("peerURLs").at(0) == peer_url_;
-      if (!is_own && !(may_remove_learners && member.value("isLearner", false))) continue;
-      if (is_own) erase_data();
+    const json& current = listed->at("members");
+    // A coordinator with a new name replaces one that is gone, which would otherwise raise the quorum.
+    const bool is_replacement =
+        current.size() >= 3 && std::none_of(current.begin(), current.end(),
+                                            [this](const json& member) { return is_own_member(member); });
+    erase_data();
+    for (const json& member : current) {
+      const bool is_obsolete = member.value("isLearner", false) ? may_remove_learners
+                                                            : is_replacement && !is_responding(member);
+      if (!is_own_member(member) && !is_obsolete) continue;
       if (!cluster.call("/v3/cluster/member/remove", {{"ID", member.at("ID")}}, membership_timeout)) return false;
     }
-    erase_data();
     const auto added = cluster.call("/v3/cluster/member/add",
                                     {{"peerURLs", json::array({peer_url_})}, {"isLearner", true}}, membership_timeout);
     if (!added) return false;
@@ -261,10 +291,18 @@ class EtcdMember::Supervisor {
                                        "--auto-compaction-retention=1000",
                                        "--snapshot-count=5000",
                                        "--max-txn-ops=1024",
-                                       "--max-request-bytes=33554432",
+                                       "--max-request-bytes=10485760",
                                        "--logger=zap",
                                        "--log-level=warn"};
     arguments.insert(arguments.end(), cluster_arguments.begin(), cluster_arguments.end());
+    if (options_.tls) {
+      for (const std::string prefix : {"--", "--peer-"}) {
+        arguments.insert(arguments.end(), {prefix + "client-cert-auth",
+                                           prefix + "trusted-ca-file=" + options_.tls->authority.string(),
+                                           prefix + "cert-file=" + options_.tls->certificate.string(),
+                                           prefix + "key-file=" + options_.tls->key.string()});
+      }
+    }
     process_.emplace(arguments, log_path_);
     publish_phase(phase);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "directory/service.h"
+#include "net/tls.h"
 
 namespace tracksplit {
 
@@ -21,6 +22,8 @@ struct EtcdMemberOptions {
   /// The peer ports of all coordinators, this one included. Each must report its member's get_status() in the
   /// field `store` of its status.
   std::vector<std::string> coordinator_addresses;
+  /// Secures both etcd ports and the status queries.
+  std::optional<TlsFiles> tls;
 };
 
 /// Runs one etcd member as a child process, from a thread of its own. It forms the cluster with the members of

@@ -74,7 +74,7 @@ json encode_transaction(const StoreTransaction& transaction) {
 
 class EtcdStore::Worker {
  public:
-  Worker(Runtime& runtime, const std::string& address) : runtime_(runtime), client_(address) {}
+  Worker(Runtime& runtime, const std::string& address, const std::optional<TlsFiles>& tls) : runtime_(runtime), client_(address, tls) {}
 
   /// Runs `operation` on the worker thread, and `on_done` with its result on the runtime's.
   template <class Result, class Operation>
@@ -109,8 +109,8 @@ class EtcdStore::Worker {
   boost::asio::thread_pool thread_{1};
 };
 
-EtcdStore::EtcdStore(Runtime& runtime, const std::string& address)
-    : worker_(std::make_unique<Worker>(runtime, address)) {}
+EtcdStore::EtcdStore(Runtime& runtime, const std::string& address, const std::optional<TlsFiles>& tls)
+    : worker_(std::make_unique<Worker>(runtime, address, tls)) {}
 
 EtcdStore::~EtcdStore() = default;
 

@@ -4,6 +4,7 @@
 
 #include "coordinator/metadata_store.h"
 #include "net/runtime.h"
+#include "net/tls.h"
 
 namespace tracksplit {
 
@@ -11,7 +12,7 @@ namespace tracksplit {
 class EtcdStore final : public MetadataStore {
  public:
   /// `address` is the "host:port" of one member's client port. `runtime` must outlive the store.
-  EtcdStore(Runtime& runtime, const std::string& address);
+  EtcdStore(Runtime& runtime, const std::string& address, const std::optional<TlsFiles>& tls);
   ~EtcdStore() override;
 
   void read_leader(LeaderHandler on_done) override;
