@@ -1,5 +1,4 @@
-# One compiler for each core, and for each 1.5 GB of memory.
-JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { jobs = int($$2 / 1500000); print jobs < 1 ? 1 : jobs < cores ? jobs : cores }' /proc/meminfo)
+JOBS ?= $(shell scripts/count_jobs.sh)
 
 .PHONY: build run test lint configure packages clean
 

@@ -10,11 +10,14 @@ function(add_component name)
   endif()
 endfunction()
 
-# Builds every source file of the current directory as the GoogleTest program <name>_test.
+# Builds every source file of the current directory as the GoogleTest program <name>_test. Further arguments
+# are its dependencies, then optionally PROPERTIES and CTest properties.
 function(add_component_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" "" PROPERTIES)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
+  target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                       PROPERTIES TIMEOUT 600 ${test_PROPERTIES})
 endfunction()

@@ -13,7 +13,7 @@ list_files '*.py' | xargs -0 --no-run-if-empty mypy --strict --cache-dir build/m
 
 # clang cannot read GCC's precompiled headers, so it gets a database without them.
 cmake --preset release -B build/lint -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON >/dev/null
-run-clang-tidy-16 -p build/lint -quiet -j "${JOBS:-$(nproc)}" "^$PWD/(src|tools|tests)/" >build/lint/clang-tidy.log 2>&1 || {
+run-clang-tidy-16 -p build/lint -quiet -j "$(scripts/count_jobs.sh)" "^$PWD/(src|tools|tests)/" >build/lint/clang-tidy.log 2>&1 || {
   grep --after-context=2 --extended-regexp 'error: ' build/lint/clang-tidy.log
   status=1
 }

@@ -133,6 +133,7 @@ void NodeRunner::run(Service& service) {
     spdlog::info("draining; a second SIGTERM stops at once");
     service.drain([&loop] { loop.stop(); });
   });
+  spdlog::info("running");
   loop.run();
   spdlog::info("stopping");
 }

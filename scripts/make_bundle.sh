@@ -1,0 +1,31 @@
+#!/usr/bin/env bash
+# Usage: make_bundle.sh [--media] [OUTPUT_DIRECTORY]
+# Makes a relocatable directory (default: dist/bundle) with the release build, etcd and their shared libraries,
+# for Debian 12 machines without the packages. Run OUTPUT_DIRECTORY/bin/tracksplit.
+# --media adds the real media stages and their libraries, but not their models.
+set -euo pipefail
+repository=$(realpath "$(dirname "$0")/..")
+build=$repository/build/release
+
+programs=("$build/tracksplit" "$build/libtracksplit_fault_shim.so" "$(command -v etcd)")
+if [[ ${1:-} == --media ]]; then
+  programs+=("$build"/tracksplit-*)
+  shift
+fi
+output=${1:-$repository/dist/bundle}
+mkdir -p "$output"/{bin,libexec,lib}
+cp --remove-destination "${programs[@]}" "$output/libexec"
+
+# The C library stays the machine's own, because it must match the machine's dynamic loader.
+ldd "${programs[@]}" 2>/dev/null | awk '$2 == "=>" { print $3 }' | sort --unique |
+  grep --invert-match --extended-regexp '/lib(c|m|dl|pthread|rt|resolv)\.so' |
+  xargs cp --dereference --remove-destination --target-directory "$output/lib"
+
+cat >"$output/bin/tracksplit" <<'WRAPPER'
+#!/bin/sh
+root=$(dirname "$(dirname "$(readlink -f "$0")")")
+export LD_LIBRARY_PATH="$root/lib" PATH="$root/libexec:$PATH"
+exec "$root/libexec/tracksplit" "$@"
+WRAPPER
+chmod +x "$output/bin/tracksplit"
+echo "$output/bin/tracksplit ($(du --summarize --human-readable "$output" | cut -f1))"

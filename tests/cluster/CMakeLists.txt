@@ -1,0 +1,23 @@
+add_component_test(cluster tracksplit_launcher PROPERTIES PROCESSORS 4 LABELS cluster)
+add_dependencies(cluster_test tracksplit)
+
+# `core_count` is both the least that the scenario needs and what CTest reserves for it.
+function(add_scenario_test name core_count label)
+  add_test(NAME scenario.${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_scenario.sh $<TARGET_FILE:tracksplit>
+                   ${PROJECT_SOURCE_DIR}/scenarios/${name}.toml ${core_count})
+  set_tests_properties(scenario.${name} PROPERTIES LABELS ${label} PROCESSORS ${core_count} SKIP_RETURN_CODE 77
+                                                   TIMEOUT 400)
+endfunction()
+
+add_scenario_test(smoke 2 cluster)
+add_scenario_test(constant_delay 8 fault_scenario)
+add_scenario_test(control_plane_loss 8 fault_scenario)
+add_scenario_test(cpu_bound 16 fault_scenario)
+add_scenario_test(overload 16 fault_scenario)
+add_scenario_test(planned_moves 12 fault_scenario)
+add_scenario_test(rebalance 24 fault_scenario)
+add_scenario_test(stale_worker 12 fault_scenario)
+add_scenario_test(storage_faults 8 fault_scenario)
+add_scenario_test(total_power_loss 8 fault_scenario)
+add_scenario_test(translation_failure 12 fault_scenario)

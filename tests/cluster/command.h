@@ -1,0 +1,70 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+
+#include "launcher/probe_cluster.h"
+#include "launcher/process_group.h"
+#include "launcher/temporary_directory.h"
+
+namespace tracksplit {
+
+/// One run of the tracksplit program.
+class Command {
+ public:
+  explicit Command(std::vector<std::string> arguments, std::vector<std::string> environment = {}) {
+    arguments.insert(arguments.begin(), get_built_program("tracksplit"));
+    processes_.emplace(ProcessOptions{std::move(arguments), std::move(environment), directory_.get_path() / "output"});
+  }
+
+  ProcessGroup& get_processes() { return *processes_; }
+  /// Standard output and standard error.
+  std::string get_output() const { return read_text_file(directory_.get_path() / "output"); }
+
+  /// Returns the exit status, or -1 after a signal or a timeout.
+  int wait_for_exit() {
+    if (!wait_until([&] { return processes_->poll_exit().has_value(); }, 120s)) return -1;
+    const int status = *processes_->poll_exit();
+    return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+  }
+
+  testing::AssertionResult wait_for_output(const std::string& text) {
+    const auto has_text = [&] { return get_output().find(text) != std::string::npos; };
+    wait_until([&] { return has_text() || processes_->poll_exit(); }, 120s);
+    if (has_text()) return testing::AssertionSuccess();
+    return testing::AssertionFailure() << "expected \"" << text << "\" in:\n" << get_output();
+  }
+
+ private:
+  TemporaryDirectory directory_;
+  std::optional<ProcessGroup> processes_;
+};
+
+inline void expect_failure(const std::vector<std::string>& arguments, int expected_status, const std::string& expected_text,
+                           const std::vector<std::string>& environment = {}) {
+  Command command(arguments, environment);
+  EXPECT_EQ(command.wait_for_exit(), expected_status) << command.get_output();
+  EXPECT_THAT(command.get_output(), testing::HasSubstr(expected_text));
+}
+
+/// Returns the output.
+inline std::string expect_success(const std::vector<std::string>& arguments, const std::vector<std::string>& environment = {}) {
+  Command command(arguments, environment);
+  EXPECT_EQ(command.wait_for_exit(), 0) << command.get_output();
+  return command.get_output();
+}
+
+/// Expects all four languages in the output of `watch --json`, in sync.
+inline void expect_four_outputs(const std::string& watch_output) {
+  std::map<std::string, int> frame_counts;
+  std::istringstream lines(watch_output);
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with('{')) continue;
+    const auto report = nlohmann::json::parse(line);
+    frame_counts[report.at("language")] += report.at("frame_count").get<int>();
+    EXPECT_LE(report.at("skew_ms"), 40);
+  }
+  for (const char* language : {"es", "fr", "de", "ja"}) EXPECT_GT(frame_counts[language], 0) << watch_output;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,76 @@
+#include "cluster/command.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::HasSubstr;
+
+/// `tracksplit local` and the table that it prints.
+class LocalCluster : public Command {
+ public:
+  explicit LocalCluster(const std::filesystem::path& directory) : Command({"local", "--free-ports", "--data-directory", directory}) {}
+
+  testing::AssertionResult wait_until_ready() { return wait_for_output("The cluster is ready"); }
+
+  /// The columns are the name, the process id, the peer address and the client address.
+  std::string get_cell(const std::string& node_name, int column_index) const {
+    const std::string output = get_output();
+    std::istringstream row(output.substr(output.find('\n' + node_name)));
+    std::string cell;
+    for (int index = 0; index <= column_index; ++index) row >> cell;
+    return cell;
+  }
+};
+
+/// Finds nodes and etcd members by the directory in their command lines.
+size_t count_processes_in(const std::filesystem::path& directory) {
+  return std::ranges::count_if(std::filesystem::directory_iterator("/proc"), [&](const auto& entry) {
+    return std::isdigit(entry.path().filename().c_str()[0]) != 0 &&
+           read_text_file(entry.path() / "cmdline").find(directory.string() + '/') != std::string::npos;
+  });
+}
+
+void publish_and_watch(const LocalCluster& cluster, const std::string& channel) {
+  Command viewer({"watch", channel, "--wait", "--json", "--edges", cluster.get_cell("edge-0", 3)});
+  Command publisher({"publish", channel, "--ingests", cluster.get_cell("ingest-0", 3)});
+  for (const std::string language : {"es", "fr", "de", "ja"}) ASSERT_TRUE(viewer.wait_for_output("\"language\":\"" + language));
+  publisher.get_processes().signal_leader(SIGINT);
+  EXPECT_EQ(publisher.wait_for_exit(), 0) << publisher.get_output();
+  EXPECT_EQ(viewer.wait_for_exit(), 0) << viewer.get_output();
+  expect_four_outputs(viewer.get_output());
+}
+
+TEST(LocalTest, CarriesAChannelBeforeAndAfterARestartAndLeavesNoProcess) {
+  const TemporaryDirectory directory;
+  std::set<std::string> ingest_addresses;
+  for (const int signal : {SIGKILL, SIGINT}) {
+    LocalCluster cluster(directory.get_path());
+    ASSERT_TRUE(cluster.wait_until_ready());
+    ingest_addresses.insert(cluster.get_cell("ingest-0", 3));
+    publish_and_watch(cluster, "news-" + std::to_string(signal));
+    EXPECT_GE(count_processes_in(directory.get_path()), 15);
+
+    kill(-std::stoi(cluster.get_cell("coordinator-0", 1)), SIGSTOP);
+    cluster.get_processes().signal_leader(signal);
+    EXPECT_EQ(cluster.wait_for_exit(), signal == SIGINT ? 0 : -1);
+    ASSERT_TRUE(wait_until([&] { return count_processes_in(directory.get_path()) == 0; }));
+  }
+  EXPECT_EQ(ingest_addresses.size(), 1);
+}
+
+TEST(LocalTest, RefusesBadRequestsAndKeepsServing) {
+  const TemporaryDirectory directory;
+  LocalCluster cluster(directory.get_path());
+  ASSERT_TRUE(cluster.wait_until_ready());
+  const std::string ingest = cluster.get_cell("ingest-0", 3);
+  expect_failure({"local", "--free-ports", "--data-directory", directory.get_path()}, 1, "in use by another cluster");
+  expect_failure({"merger", "--name", "merger-0", "--coordinators", cluster.get_cell("coordinator-0", 2), "--data-directory", directory.get_path() / "merger-0"},
+                 1, "in use by another process");
+  expect_failure({"publish", "news", "--pipeline", "missing", "--ingests", ingest}, 1, "missing");
+  expect_failure({"watch", "absent", "--edges", cluster.get_cell("edge-0", 3)}, 1, "absent");
+  publish_and_watch(cluster, "news");
+  EXPECT_THAT(expect_success({"status", "--coordinators", cluster.get_cell("coordinator-0", 2)}), HasSubstr("merger-2"));
+}
+
+}  // namespace
+}  // namespace tracksplit
