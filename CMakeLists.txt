@@ -21,3 +21,5 @@ foreach(list_file IN LISTS component_lists test_lists)
   cmake_path(GET list_file PARENT_PATH directory)
   add_subdirectory(${directory})
 endforeach()
+
+include(cmake/install.cmake)

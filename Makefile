@@ -1,9 +1,9 @@
 JOBS ?= $(shell scripts/count_jobs.sh)
 
-.PHONY: build run test lint configure packages clean
+.PHONY: build run test lint package configure install_packages clean
 
 build: configure
-	cmake --build --preset release --parallel $(JOBS) --target tracksplit
+	cmake --build --preset release --parallel $(JOBS) --target programs
 
 run: build
 	scripts/demo.sh
@@ -16,10 +16,13 @@ lint:
 	scripts/install_packages.sh packages.txt packages-development.txt
 	JOBS=$(JOBS) scripts/lint.sh
 
-configure: packages
+package: build
+	cpack --config build/release/CPackConfig.cmake -B dist
+
+configure: install_packages
 	cmake --preset release
 
-packages:
+install_packages:
 	scripts/install_packages.sh packages.txt
 
 clean:

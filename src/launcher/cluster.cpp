@@ -15,6 +15,7 @@
 #include "launcher/open_file.h"
 #include "launcher/process_group.h"
 #include "launcher/temporary_directory.h"
+#include "security/credentials.h"
 
 namespace tracksplit {
 namespace {
@@ -55,6 +56,9 @@ class Cluster::Impl {
     if (!(std::ofstream(get_config_path(options)) << options.config_text << std::flush)) {
       throw std::runtime_error("cannot write " + get_config_path(options).string());
     }
+    if (!options.credentials_directory.empty()) {
+      tls = std::make_shared<TlsContext>(TlsUsage::peer, Credentials(options.credentials_directory).get_tls_files());
+    }
     ports.emplace(options.directory / "ports");
     for (const auto& [role, count] : options.node_counts) {
       for (int index = 0; index < count; ++index) create_node(role, std::nullopt);
@@ -70,8 +74,9 @@ class Cluster::Impl {
   Node& create_node(Role role, std::optional<int> zone_index) {
     const auto index =
         static_cast<int>(std::ranges::count(nodes, role, [](const Node& node) { return node.info.role; }));
-    return nodes.emplace_back(
-        Node{plan_node(options, role, index, zone_index.value_or(index % options.zone_count), *ports)});
+    NodeInfo info = plan_node(options, role, index, zone_index.value_or(index % options.zone_count), *ports);
+    info.tls = tls;
+    return nodes.emplace_back(Node{std::move(info)});
   }
 
   /// Returns the node with an up-to-date state.
@@ -93,11 +98,14 @@ class Cluster::Impl {
   void start(Node& node) {
     if (node.processes) return;
     std::filesystem::create_directories(node.info.data_directory);
+    std::vector<std::string> environment;
+    if (options.get_environment) environment = options.get_environment(node.info);
+    // Also when empty, so that the nodes never inherit the credentials of another cluster.
+    environment.push_back("TRACKSPLIT_CREDENTIALS=" + options.credentials_directory.string());
     node.processes = std::make_unique<ProcessGroup>(ProcessOptions{
         .arguments =
             make_node_command(options, node.info, get_addresses(Role::coordinator, &NodeInfo::peer_address)),
-        .environment =
-            options.get_environment ? options.get_environment(node.info) : std::vector<std::string>{},
+        .environment = std::move(environment),
         .log_path = node.info.log_path});
     node.info.state = ProcessState::running;
   }
@@ -129,6 +137,7 @@ class Cluster::Impl {
   ClusterOptions options;
   std::optional<TemporaryDirectory> temporary_directory;
   UniqueDescriptor directory_lock;
+  std::shared_ptr<const TlsContext> tls;
   std::optional<PortAllocator> ports;
   std::deque<Node> nodes;
   std::map<Role, ResourceUsage> exited_usage;

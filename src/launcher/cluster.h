@@ -12,6 +12,8 @@
 
 namespace tracksplit {
 
+class TlsContext;
+
 enum class ProcessState : uint8_t { running, paused, draining, stopped };
 
 struct NodeInfo {
@@ -28,7 +30,11 @@ struct NodeInfo {
   std::map<std::string, std::string> other_addresses;
   std::filesystem::path data_directory;
   std::filesystem::path log_path;
+  /// For connections to the peer port; null without credentials.
+  std::shared_ptr<const TlsContext> tls;
   ProcessState state = ProcessState::stopped;
+
+  uint16_t get_peer_port() const { return std::stoi(peer_address.substr(peer_address.rfind(':') + 1)); }
 };
 
 struct ClusterOptions {
@@ -44,6 +50,8 @@ struct ClusterOptions {
   std::optional<int> processor_cores;
   std::optional<int> video_tracks_per_node;
   std::optional<int> audio_tracks_per_node;
+  /// The --credentials of all nodes; empty runs without TLS and tokens.
+  std::filesystem::path credentials_directory;
   /// Appended to the command line of each node of a role.
   std::map<Role, std::vector<std::string>> extra_arguments;
   /// Listen on config/default_addresses.h instead of free ports.

@@ -1,4 +1,4 @@
-add_component_test(cluster tracksplit_launcher PROPERTIES PROCESSORS 4 LABELS cluster)
+add_component_test(cluster tracksplit_launcher tracksplit_client PROPERTIES PROCESSORS 4 LABELS cluster)
 add_dependencies(cluster_test tracksplit)
 
 # `core_count` is both the least that the scenario needs and what CTest reserves for it.

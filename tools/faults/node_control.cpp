@@ -32,7 +32,7 @@ NodeControl::NodeControl(const NodeInfo& node, NodeControlOptions options)
     erase_directory_content(get_slot_directory(unsynced_undo_slot));
     shim_->active_undo_slots = 1U << unsynced_undo_slot;
   }
-  shim_->peer_port = std::stoi(node.peer_address.substr(node.peer_address.rfind(':') + 1));
+  shim_->peer_port = node.get_peer_port();
   shim_->exempt_source_address = inet_addr(status_query_source_host);
 }
 

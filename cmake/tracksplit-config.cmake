@@ -1,0 +1,11 @@
+include(CMakeFindDependencyMacro)
+find_dependency(absl)
+find_dependency(Boost 1.81)
+find_dependency(nlohmann_json)
+find_dependency(OpenSSL 3)
+find_dependency(PkgConfig)
+find_dependency(spdlog)
+find_dependency(Threads)
+pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+
+include(${CMAKE_CURRENT_LIST_DIR}/tracksplit-targets.cmake)

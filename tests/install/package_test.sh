@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Usage: package_test.sh BUILD_DIRECTORY
+# Unpacks the Debian package outside the checkout, runs a cluster from it, and watches a channel with a program
+# that is built against the packaged client library.
+set -euo pipefail
+source_directory=$(realpath "$(dirname "$0")")
+# shellcheck source=scripts/local_cluster.sh
+source "$source_directory/../../scripts/local_cluster.sh"
+
+cpack --config "$1/CPackConfig.cmake" -B "$work_directory" -D CPACK_DEBIAN_COMPRESSION_TYPE=zstd
+cd "$work_directory"
+dpkg-deb --extract tracksplit_*.deb root
+cmake -S "$source_directory/consumer" -B consumer -G Ninja -D CMAKE_PREFIX_PATH="$PWD/root/usr"
+cmake --build consumer
+
+start_local_cluster root/usr/bin/tracksplit --config root/usr/share/tracksplit/examples/tracksplit.toml
+timeout 120 consumer/count_bundles "$(get_client_address edge-0)" news fr &
+viewer_id=$!
+root/usr/bin/tracksplit publish news --duration-s 4 --ingests "$(get_client_address ingest-0)"
+wait "$viewer_id"
