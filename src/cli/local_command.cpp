@@ -82,7 +82,8 @@ void add_local_command(CLI::App& app) {
   command->add_option("--data-directory", flags->cluster.directory,
                       "Keep data and logs here, and restart from them (default: temporary)");
   command->add_option("--config", flags->config_path, "TOML configuration file");
-  command->add_option("--credentials", flags->cluster.credentials_directory, "Directory from 'tracksplit credentials'; enables TLS and tokens");
+  command->add_option("--credentials", flags->cluster.credentials_directory,
+                      "Directory from 'tracksplit credentials'; enables TLS and tokens");
   command->add_flag("--free-ports", flags->use_free_ports,
                     "Use free ports instead of the defaults, to run several clusters");
   const auto add_count_option = [&](const std::string& flag, Role role, int min_count) {

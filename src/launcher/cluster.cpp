@@ -57,7 +57,8 @@ class Cluster::Impl {
       throw std::runtime_error("cannot write " + get_config_path(options).string());
     }
     if (!options.credentials_directory.empty()) {
-      tls = std::make_shared<TlsContext>(TlsUsage::peer, Credentials(options.credentials_directory).get_tls_files());
+      tls = std::make_shared<TlsContext>(TlsUsage::peer,
+                                         Credentials(options.credentials_directory).get_tls_files());
     }
     ports.emplace(options.directory / "ports");
     for (const auto& [role, count] : options.node_counts) {

@@ -30,7 +30,9 @@ class BlockingQuery {
   }
 
   /// The descriptor is negative once the query has finished.
-  pollfd get_poll_entry() { return {socket_.get(), static_cast<short>(get_output().empty() ? POLLIN : POLLOUT)}; }
+  pollfd get_poll_entry() {
+    return {socket_.get(), static_cast<short>(get_output().empty() ? POLLIN : POLLOUT)};
+  }
 
   void advance(nlohmann::json& status) {
     if (!get_output().empty()) {

@@ -14,7 +14,8 @@ class Command {
  public:
   explicit Command(std::vector<std::string> arguments, std::vector<std::string> environment = {}) {
     arguments.insert(arguments.begin(), get_built_program("tracksplit"));
-    processes_.emplace(ProcessOptions{std::move(arguments), std::move(environment), directory_.get_path() / "output"});
+    processes_.emplace(
+        ProcessOptions{std::move(arguments), std::move(environment), directory_.get_path() / "output"});
   }
 
   ProcessGroup& get_processes() { return *processes_; }
@@ -40,7 +41,8 @@ class Command {
   std::optional<ProcessGroup> processes_;
 };
 
-inline void expect_failure(const std::vector<std::string>& arguments, int expected_status, const std::string& expected_text,
+inline void expect_failure(const std::vector<std::string>& arguments, int expected_status,
+                           const std::string& expected_text,
                            const std::vector<std::string>& environment = {}) {
   Command command(arguments, environment);
   EXPECT_EQ(command.wait_for_exit(), expected_status) << command.get_output();
@@ -48,7 +50,8 @@ inline void expect_failure(const std::vector<std::string>& arguments, int expect
 }
 
 /// Returns the output.
-inline std::string expect_success(const std::vector<std::string>& arguments, const std::vector<std::string>& environment = {}) {
+inline std::string expect_success(const std::vector<std::string>& arguments,
+                                  const std::vector<std::string>& environment = {}) {
   Command command(arguments, environment);
   EXPECT_EQ(command.wait_for_exit(), 0) << command.get_output();
   return command.get_output();

@@ -8,7 +8,8 @@ using testing::HasSubstr;
 /// `tracksplit local` and the table that it prints.
 class LocalCluster : public Command {
  public:
-  explicit LocalCluster(const std::filesystem::path& directory) : Command({"local", "--free-ports", "--data-directory", directory}) {}
+  explicit LocalCluster(const std::filesystem::path& directory)
+      : Command({"local", "--free-ports", "--data-directory", directory}) {}
 
   testing::AssertionResult wait_until_ready() { return wait_for_output("The cluster is ready"); }
 
@@ -33,7 +34,8 @@ size_t count_processes_in(const std::filesystem::path& directory) {
 void publish_and_watch(const LocalCluster& cluster, const std::string& channel) {
   Command viewer({"watch", channel, "--wait", "--json", "--edges", cluster.get_cell("edge-0", 3)});
   Command publisher({"publish", channel, "--ingests", cluster.get_cell("ingest-0", 3)});
-  for (const std::string language : {"es", "fr", "de", "ja"}) ASSERT_TRUE(viewer.wait_for_output("\"language\":\"" + language));
+  for (const std::string language : {"es", "fr", "de", "ja"})
+    ASSERT_TRUE(viewer.wait_for_output("\"language\":\"" + language));
   publisher.get_processes().signal_leader(SIGINT);
   EXPECT_EQ(publisher.wait_for_exit(), 0) << publisher.get_output();
   EXPECT_EQ(viewer.wait_for_exit(), 0) << viewer.get_output();
@@ -63,13 +65,16 @@ TEST(LocalTest, RefusesBadRequestsAndKeepsServing) {
   LocalCluster cluster(directory.get_path());
   ASSERT_TRUE(cluster.wait_until_ready());
   const std::string ingest = cluster.get_cell("ingest-0", 3);
-  expect_failure({"local", "--free-ports", "--data-directory", directory.get_path()}, 1, "in use by another cluster");
-  expect_failure({"merger", "--name", "merger-0", "--coordinators", cluster.get_cell("coordinator-0", 2), "--data-directory", directory.get_path() / "merger-0"},
+  expect_failure({"local", "--free-ports", "--data-directory", directory.get_path()}, 1,
+                 "in use by another cluster");
+  expect_failure({"merger", "--name", "merger-0", "--coordinators", cluster.get_cell("coordinator-0", 2),
+                  "--data-directory", directory.get_path() / "merger-0"},
                  1, "in use by another process");
   expect_failure({"publish", "news", "--pipeline", "missing", "--ingests", ingest}, 1, "missing");
   expect_failure({"watch", "absent", "--edges", cluster.get_cell("edge-0", 3)}, 1, "absent");
   publish_and_watch(cluster, "news");
-  EXPECT_THAT(expect_success({"status", "--coordinators", cluster.get_cell("coordinator-0", 2)}), HasSubstr("merger-2"));
+  EXPECT_THAT(expect_success({"status", "--coordinators", cluster.get_cell("coordinator-0", 2)}),
+              HasSubstr("merger-2"));
 }
 
 }  // namespace

@@ -8,9 +8,15 @@ namespace {
 class NodeCommandTest : public testing::Test {
  protected:
   /// The coordinator's port is reserved, and nothing listens on it.
-  std::vector<std::string> make_arguments(const std::string& role, const std::string& name, const std::vector<std::string>& extra = {}) {
-    std::vector<std::string> arguments{role, "--name", name, "--data-directory", directory_.get_path() / "data",
-                                       "--coordinators", get_loopback_address(ports_.get_port("coordinator"))};
+  std::vector<std::string> make_arguments(const std::string& role, const std::string& name,
+                                          const std::vector<std::string>& extra = {}) {
+    std::vector<std::string> arguments{role,
+                                       "--name",
+                                       name,
+                                       "--data-directory",
+                                       directory_.get_path() / "data",
+                                       "--coordinators",
+                                       get_loopback_address(ports_.get_port("coordinator"))};
     arguments.insert(arguments.end(), extra.begin(), extra.end());
     return arguments;
   }
@@ -26,7 +32,8 @@ TEST_F(NodeCommandTest, BadArgumentsNameTheirCause) {
   expect_failure(make_arguments("merger", "m", {"--listen", "127.0.0.1"}), 1, "127.0.0.1");
   const std::string config_path = directory_.get_path() / "site.toml";
   std::ofstream(config_path) << "[cluster]\nretension_s = 5\n";
-  expect_failure(make_arguments("merger", "m", {"--config", config_path}), 1, "site.toml:2: cluster.retension_s: unknown key");
+  expect_failure(make_arguments("merger", "m", {"--config", config_path}), 1,
+                 "site.toml:2: cluster.retension_s: unknown key");
   expect_failure({"local", "--config", config_path}, 1, "site.toml:2: cluster.retension_s: unknown key");
 }
 
@@ -45,8 +52,10 @@ TEST_F(NodeCommandTest, ADataDirectoryKeepsItsIdentityAndRefusesOtherNodes) {
 }
 
 TEST_F(NodeCommandTest, AListenerBeyondLoopbackNeedsCredentials) {
-  expect_failure(make_arguments("merger", "m", {"--listen", "0.0.0.0:0"}), 1, "--listen 0.0.0.0:0 is beyond loopback");
-  expect_failure(make_arguments("edge", "e", {"--client-listen", "[::]:0"}), 1, "--client-listen [::]:0 is beyond loopback");
+  expect_failure(make_arguments("merger", "m", {"--listen", "0.0.0.0:0"}), 1,
+                 "--listen 0.0.0.0:0 is beyond loopback");
+  expect_failure(make_arguments("edge", "e", {"--client-listen", "[::]:0"}), 1,
+                 "--client-listen [::]:0 is beyond loopback");
 }
 
 }  // namespace

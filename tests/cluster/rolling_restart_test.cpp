@@ -13,12 +13,18 @@ class CheckedChannel {
  public:
   CheckedChannel(const Cluster& cluster, const std::string& name)
       : publisher_(loop_,
-                   {.addresses = cluster.get_client_addresses(Role::ingest), .channel = {.name = name, .rates = {{interval, 100}, {interval, 100}}}},
+                   {.addresses = cluster.get_client_addresses(Role::ingest),
+                    .channel = {.name = name, .rates = {{interval, 100}, {interval, 100}}}},
                    {.on_accepted = [this](ChannelId, const std::string&) { is_accepted_ = true; },
-                    .on_outcome = [](const Unit&, UnitOutcome outcome, auto) { EXPECT_EQ(outcome, UnitOutcome::acknowledged); },
+                    .on_outcome = [](const Unit&, UnitOutcome outcome,
+                                     auto) { EXPECT_EQ(outcome, UnitOutcome::acknowledged); },
                     .on_finished = [this](const std::optional<Error>& error) { handle_finished(error); }}),
         viewer_(loop_,
-                {.addresses = cluster.get_client_addresses(Role::edge), .channel = name, .language = "de", .cursor = Cursor{}, .wait_for_channel = true},
+                {.addresses = cluster.get_client_addresses(Role::edge),
+                 .channel = name,
+                 .language = "de",
+                 .cursor = Cursor{},
+                 .wait_for_channel = true},
                 {.on_bundle = [this](const Bundle& bundle) { check_bundle(bundle); },
                  .on_finished = [this](const std::optional<Error>& error) { handle_finished(error); }}),
         thread_([this] { loop_.run(); }) {}
@@ -86,11 +92,16 @@ class CheckedChannel {
 
 TEST(RollingRestartTest, CausesNoLossAndNoFallback) {
   Cluster cluster({.executable = get_built_program("tracksplit"),
-                   .node_counts = {{Role::coordinator, 3}, {Role::ingest, 2}, {Role::merger, 3},
-                                   {Role::video_processor, 2}, {Role::audio_processor, 2}, {Role::edge, 2}}});
+                   .node_counts = {{Role::coordinator, 3},
+                                   {Role::ingest, 2},
+                                   {Role::merger, 3},
+                                   {Role::video_processor, 2},
+                                   {Role::audio_processor, 2},
+                                   {Role::edge, 2}}});
   ASSERT_TRUE(cluster.wait_until_ready());
   std::list<CheckedChannel> channels;
-  for (const char* name : {"first", "second", "third"}) ASSERT_TRUE(channels.emplace_back(cluster, name).wait_for_new_frame());
+  for (const char* name : {"first", "second", "third"})
+    ASSERT_TRUE(channels.emplace_back(cluster, name).wait_for_new_frame());
 
   for (const NodeInfo& node : cluster.get_nodes()) {
     SCOPED_TRACE(node.name);
