@@ -23,18 +23,18 @@ extern ShimControl* control;
 /// While one exists on a thread, that thread's libc calls pass through. It also preserves errno.
 class PassThroughScope {
  public:
-  PassThroughScope() { ++depth_; }
+  PassThroughScope() { ++depth; }
   PassThroughScope(const PassThroughScope&) = delete;
   PassThroughScope& operator=(const PassThroughScope&) = delete;
   ~PassThroughScope() {
-    --depth_;
+    --depth;
     errno = saved_errno_;
   }
 
-  static bool is_active() { return control == nullptr || depth_ != 0; }
+  static bool is_active() { return control == nullptr || depth != 0; }
 
  private:
-  static inline thread_local int depth_ = 0;
+  static inline thread_local int depth = 0;
   int saved_errno_ = errno;
 };
 
