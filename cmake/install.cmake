@@ -1,9 +1,9 @@
 include(CMakePackageConfigHelpers)
 
-# Everything that is installed. Stage programs are found next to the main program.
-get_property(stage_programs GLOBAL PROPERTY TRACKSPLIT_STAGE_PROGRAMS)
-add_custom_target(programs DEPENDS tracksplit tracksplit_fault_shim ${stage_programs})
-install(TARGETS tracksplit ${stage_programs} DESTINATION bin)
+# Everything that is installed.
+add_custom_target(programs)
+add_dependencies(programs tracksplit tracksplit_fault_shim stage_programs)
+install(TARGETS tracksplit)
 install(TARGETS tracksplit_fault_shim DESTINATION lib/tracksplit)
 install(FILES deploy/systemd/tracksplit@.service DESTINATION lib/systemd/system)
 install(FILES deploy/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME tracksplit.conf)
