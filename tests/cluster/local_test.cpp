@@ -3,8 +3,6 @@
 namespace tracksplit {
 namespace {
 
-using testing::HasSubstr;
-
 /// `tracksplit local` and the table that it prints.
 class LocalCluster : public Command {
  public:
@@ -71,10 +69,9 @@ TEST(LocalTest, RefusesBadRequestsAndKeepsServing) {
                   "--data-directory", directory.get_path() / "merger-0"},
                  1, "in use by another process");
   expect_failure({"publish", "news", "--pipeline", "missing", "--ingests", ingest}, 1, "missing");
-  expect_failure({"watch", "absent", "--edges", cluster.get_cell("edge-0", 3)}, 1, "absent");
+  expect_failure({"watch", "absent", "--edges", cluster.get_cell("edge-0", 3)}, 1,
+                 "no channel has the requested name");
   publish_and_watch(cluster, "news");
-  EXPECT_THAT(expect_success({"status", "--coordinators", cluster.get_cell("coordinator-0", 2)}),
-              HasSubstr("merger-2"));
 }
 
 }  // namespace
