@@ -4,3 +4,6 @@ target_include_directories(tracksplit_simulation PUBLIC ${PROJECT_SOURCE_DIR}/te
 target_link_libraries(tracksplit_simulation PUBLIC tracksplit_net)
 
 add_subdirectory(runtime)
+add_subdirectory(cluster)
+add_subdirectory(checks)
+add_subdirectory(runner)

@@ -1,0 +1,1 @@
+add_component_test(simulation tracksplit_simulated_cluster)

@@ -1,0 +1,115 @@
+#include "simulation/cluster/cluster_run.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "net/status_query.h"
+#include "protocol/lease_messages.h"
+
+namespace tracksplit {
+namespace {
+
+class ClusterRunTest : public testing::Test {
+ protected:
+  ClusterRunTest() { spdlog::set_level(spdlog::level::off); }
+
+  /// One channel on the default cluster, with no random fault.
+  static RunPlan create_plain_plan() {
+    RunPlan plan{.seed = 1, .profile = FaultProfile::mixed};
+    plan.workloads.push_back({.request = {.name = "news", .rates = {{33'333us, 100}, {20ms, 16}}}});
+    return plan;
+  }
+};
+
+uint64_t count_fenced_results(ClusterRun& run) {
+  SimulatedRuntime& host = run.get_simulation().add_host("status");
+  uint64_t count = 0;
+  for (const SimulatedNode* merger : run.get_cluster().list_nodes(Role::merger)) {
+    const auto query =
+        query_status(host, merger->get_peer_address(), {}, 1s, [&](const StatusResult& result) {
+          count += nlohmann::json::parse(result.json.value())
+                       .at("counters")
+                       .at("fenced_result_count")
+                       .get<uint64_t>();
+        });
+    run.get_simulation().run_for(10ms);
+  }
+  return count;
+}
+
+TEST_F(ClusterRunTest, SeedReplaysExactly) {
+  const auto compute_trace_hash = [](uint64_t seed) {
+    ClusterRun run(create_run_plan(seed));
+    run.run();
+    return run.get_simulation().get_network().get_trace_hash();
+  };
+  std::set<uint64_t> hashes;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    const uint64_t hash = compute_trace_hash(seed);
+    EXPECT_EQ(compute_trace_hash(seed), hash) << "seed=" << seed;
+    EXPECT_TRUE(hashes.insert(hash).second) << "seed=" << seed;
+  }
+}
+
+TEST_F(ClusterRunTest, StaleResultReachesTheMergerAndIsRejected) {
+  ClusterRun run(create_plain_plan());
+  Simulation& simulation = run.get_simulation();
+  GrantRecord video_grant;
+  run.get_cluster().add_entry_observer([&](NodeId, ChannelId, LogIndex, const LogEntry& entry) {
+    const auto* grant = std::get_if<GrantRecord>(&entry.record);
+    if (grant != nullptr && grant->track == video_track) video_grant = *grant;
+  });
+  uint64_t stale_result_count = 0;
+  simulation.get_network().set_frame_observer(
+      [&](const SimulatedRuntime&, const SimulatedRuntime&, const Frame& frame) {
+        dispatch_frame<WorkResult>(frame, [&](const WorkResult& result) {
+          if (result.lease.track == video_track && result.lease.epoch < video_grant.epoch)
+            ++stale_result_count;
+        });
+      });
+  run.start_channels();
+  simulation.run_for(2s);
+
+  // The worker's results are held in the network while its lease moves, and arrive afterwards.
+  const GrantRecord old_grant = video_grant;
+  const SimulatedRuntime& old_worker = run.get_cluster().find_node(old_grant.processor)->host;
+  for (const SimulatedNode* merger : run.get_cluster().list_nodes(Role::merger))
+    simulation.get_network().block(old_worker, merger->host);
+  simulation.run_for(1s);
+  ASSERT_GT(video_grant.epoch, old_grant.epoch);
+  ASSERT_EQ(stale_result_count, 0);
+  simulation.get_network().heal();
+  simulation.run_for(1s);
+
+  EXPECT_GT(stale_result_count, 0);
+  EXPECT_EQ(count_fenced_results(run), stale_result_count);
+  run.finish_channels();
+  EXPECT_TRUE(run.get_violations().empty()) << run.get_violations().front().detail;
+  EXPECT_EQ(run.get_statistics().at("raw_bundles"), 0);
+}
+
+TEST_F(ClusterRunTest, DetectsADiskThatReportsSyncsEarly) {
+  RunPlan plan = create_plain_plan();
+  plan.cluster.disk = {.min_sync_latency = 5ms, .max_sync_latency = 10ms, .reports_sync_early = true};
+  ClusterRun run(plan);
+  run.start_channels();
+  run.finish_channels();
+  ASSERT_FALSE(run.get_violations().empty());
+  EXPECT_EQ(run.get_violations().front().kind, "under_replicated_ack");
+}
+
+TEST_F(ClusterRunTest, DetectsAnOutputThatStaysRaw) {
+  ClusterRun run(create_plain_plan());
+  run.start_channels();
+  run.get_simulation().run_for(1s);
+  for (SimulatedNode* node : run.get_cluster().list_nodes(Role::video_processor))
+    SimulatedCluster::kill_node(*node);
+  run.get_simulation().run_for(2s);
+  run.finish_channels();
+  ASSERT_FALSE(run.get_violations().empty());
+  EXPECT_EQ(run.get_violations().front().kind, "stalled_recovery");
+}
+
+}  // namespace
+}  // namespace tracksplit

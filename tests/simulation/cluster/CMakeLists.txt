@@ -1,0 +1,2 @@
+add_component(simulated_cluster tracksplit_simulation tracksplit_client tracksplit_coordinator tracksplit_directory
+              tracksplit_edge tracksplit_ingest tracksplit_merger tracksplit_processor)

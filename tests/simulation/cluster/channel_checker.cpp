@@ -1,0 +1,184 @@
+#include "simulation/cluster/channel_checker.h"
+
+#include "core/checksum.h"
+#include "stage/synthetic_payload.h"
+#include "stage/synthetic_work.h"
+
+namespace tracksplit {
+
+std::vector<TrackIndex> list_output_tracks(const OutputConfig& output) {
+  std::vector<TrackIndex> tracks{video_track, output.audio_track};
+  if (output.caption_track) tracks.push_back(*output.caption_track);
+  return tracks;
+}
+
+std::vector<TrackIndex> list_track_chain(const ChannelConfig& config, TrackIndex track) {
+  std::vector<TrackIndex> chain{track};
+  while (const auto input = config.tracks[chain.front()].input) chain.insert(chain.begin(), *input);
+  return chain;
+}
+
+void ViewerHistory::enter_incarnation(ChannelId new_incarnation) {
+  if (std::exchange(incarnation, new_incarnation) == new_incarnation) return;
+  highest_epochs.clear();
+  decoder_epoch.reset();
+}
+
+ChannelChecker::ChannelChecker(ChannelConfig config, const LogChecker& log, Violations& violations)
+    : config_(std::move(config)), log_(log), violations_(violations) {
+  for (const TrackConfig& track : config_.tracks) {
+    chains_.push_back(list_track_chain(config_, chains_.size()));
+    track_keys_.push_back(derive_track_key(parse_synthetic_work(track.stage.parameters).seed,
+                                           config_.request.name, track.name));
+  }
+}
+
+void ChannelChecker::record_published_unit(const Unit& unit) {
+  std::vector<SourceUnit>& units = source_units_[unit.source];
+  SourceUnit source{.unit = unit, .digest = compute_checksum(unit.payload)};
+  if (unit.source == Source::video) {
+    source.digest = advance_decoder_state(units.empty() ? 0 : units.back().digest,
+                                          unit.has_flag(unit_flags::keyframe), source.digest);
+  }
+  units.push_back(std::move(source));
+}
+
+void ChannelChecker::record_outcome(ChannelId incarnation, const Unit& unit, UnitOutcome outcome) {
+  source_units_[unit.source].at(unit.sequence).outcome = outcome;
+  if (outcome == UnitOutcome::acknowledged &&
+      !log_.is_unit_replicated(incarnation, unit.source, unit.sequence)) {
+    violations_.add("under_replicated_ack", "channel={} source={} sequence={} is not synced on two disks",
+                    to_integer(incarnation), to_integer(unit.source), unit.sequence);
+  }
+}
+
+void ChannelChecker::record_bundle(ViewerHistory& viewer, const Bundle& bundle) {
+  const auto [known, is_first_delivery] =
+      bundles_.try_emplace({viewer.incarnation, viewer.output_index, bundle.index}, bundle);
+  const auto known_video = videos_.try_emplace({viewer.incarnation, bundle.index}, bundle.video).first;
+  if (known->second != bundle || known_video->second != bundle.video) {
+    violations_.add("divergent_history", "channel={} output={} bundle={} differs between viewers",
+                    to_integer(viewer.incarnation), viewer.output_index, bundle.index);
+  }
+  const OutputConfig& output = config_.outputs[viewer.output_index];
+  if (!bundle.video.frames.empty()) check_video(viewer, bundle, is_first_delivery);
+  for (const OutputUnit& packet : bundle.audio.packets)
+    check_unit(viewer, output.audio_track, packet, is_first_delivery);
+  for (const OutputUnit& caption : bundle.audio.captions)
+    check_unit(viewer, output.caption_track.value(), caption, is_first_delivery);
+}
+
+void ChannelChecker::check_video(ViewerHistory& viewer, const Bundle& bundle, bool is_first_delivery) {
+  const OutputUnit& frame = bundle.video.frames.back();
+  check_unit(viewer, video_track, frame, is_first_delivery);
+  for (const OutputUnit& packet : bundle.audio.packets) {
+    const Duration skew = std::chrono::abs(packet.unit.timestamp - frame.unit.timestamp);
+    if (skew > max_skew) {
+      violations_.add("skew", "{} is paired with audio {} us away",
+                      describe_unit(video_track, frame.unit.sequence), skew.count());
+    }
+  }
+
+  const Epoch epoch = frame.epochs.empty() ? Epoch{} : frame.epochs.back();
+  const bool starts_with_keyframe = bundle.video.frames.front().unit.has_flag(unit_flags::keyframe);
+  bool is_decodable = std::exchange(viewer.decoder_epoch, epoch) == epoch || starts_with_keyframe;
+  uint64_t sequence = frame.unit.sequence + 1 - bundle.video.frames.size();
+  for (const OutputUnit& reference : std::span(bundle.video.frames).first(bundle.video.frames.size() - 1)) {
+    is_decodable = is_decodable && epoch == Epoch{} && reference.unit.has_flag(unit_flags::decode_only) &&
+                   sequence < source_units_.video.size() &&
+                   reference.unit.payload == source_units_.video[sequence++].unit.payload;
+  }
+  if (!is_decodable) {
+    violations_.add("undecodable_frame", "{} in bundle={} lacks its references",
+                    describe_unit(video_track, frame.unit.sequence), bundle.index);
+  }
+}
+
+void ChannelChecker::check_unit(ViewerHistory& viewer, TrackIndex track, const OutputUnit& output,
+                                bool is_first_delivery) {
+  const Unit& unit = output.unit;
+  const std::vector<SourceUnit>& sources = source_units_[config_.tracks[track].source];
+  const std::vector<TrackIndex>& chain = chains_[track];
+  if (unit.sequence >= sources.size() || output.epochs.size() != chain.size()) {
+    return violations_.add("wrong_content", "{} was never published or has epoch_count={}",
+                           describe_unit(track, unit.sequence), output.epochs.size());
+  }
+
+  const auto [last_timestamp, is_first_unit] = viewer.last_timestamps.try_emplace(track, unit.timestamp);
+  if (!is_first_unit && std::exchange(last_timestamp->second, unit.timestamp) >= unit.timestamp) {
+    violations_.add("timestamp_regression", "{} is not later than the unit before it",
+                    describe_unit(track, unit.sequence));
+  }
+  for (size_t depth = 0; depth < chain.size(); ++depth) {
+    const Epoch epoch = output.epochs[depth];
+    // Captions may lag, so they are not compared with the audio of the same upstream track.
+    const bool is_comparable =
+        epoch != Epoch{} &&
+        (track != config_.outputs[viewer.output_index].caption_track || chain[depth] == track);
+    if (is_comparable && std::exchange(viewer.highest_epochs[chain[depth]], epoch) > epoch) {
+      violations_.add("stale_epoch", "{} goes back to epoch {}.{}",
+                      describe_unit(chain[depth], unit.sequence), epoch.term, epoch.counter);
+    }
+    if (is_first_delivery && !log_.is_decision_replicated(viewer.incarnation, chain[depth], unit, epoch)) {
+      violations_.add("uncommitted_output", "{} was released before its decision reached two disks",
+                      describe_unit(chain[depth], unit.sequence));
+    }
+  }
+  if (!is_first_delivery) return;
+  check_content(track, output, sources[unit.sequence]);
+  if (!deliveries_[{viewer.output_index, track}].insert(unit.sequence).second) {
+    violations_.add("duplicate_unit", "{} is in two bundles of output={}",
+                    describe_unit(track, unit.sequence), viewer.output_index);
+  }
+}
+
+void ChannelChecker::check_content(TrackIndex track, const OutputUnit& output, const SourceUnit& source) {
+  Bytes expected_payload = source.unit.payload;
+  uint64_t digest = source.digest;
+  bool has_fallback = false;
+  for (size_t depth = 0; depth < output.epochs.size(); ++depth) {
+    const Epoch epoch = output.epochs[depth];
+    has_fallback |= epoch == Epoch{};
+    if (epoch == Epoch{}) continue;
+    expected_payload = generate_payload(derive_result_key(track_keys_[chains_[track][depth]], epoch, digest),
+                                        expected_payload.size());
+    digest = compute_checksum(expected_payload);
+  }
+  if (track == config_.outputs[0].caption_track && output.epochs.back() == Epoch{}) expected_payload = {};
+
+  const Unit& unit = output.unit;
+  if (unit.payload != expected_payload || unit.checksum != compute_checksum(expected_payload) ||
+      unit.timestamp != source.unit.timestamp || unit.duration_us != source.unit.duration_us) {
+    violations_.add("wrong_content", "{} is not what its source and epochs produce",
+                    describe_unit(track, unit.sequence));
+  }
+  if (unit.has_flag(unit_flags::fallback) != has_fallback ||
+      (output.fallback_reason != FallbackReason::none) != has_fallback) {
+    violations_.add("unmarked_fallback", "{} has a fallback mark that contradicts its epochs",
+                    describe_unit(track, unit.sequence));
+  }
+}
+
+void ChannelChecker::check_output_completeness(size_t output_index) const {
+  for (const TrackIndex track : list_output_tracks(config_.outputs[output_index])) {
+    const auto deliveries = deliveries_.find({output_index, track});
+    const std::vector<SourceUnit>& sources = source_units_[config_.tracks[track].source];
+    for (uint64_t sequence = 0; sequence < sources.size(); ++sequence) {
+      const bool is_delivered = deliveries != deliveries_.end() && deliveries->second.contains(sequence);
+      if (sources[sequence].outcome == UnitOutcome::acknowledged && !is_delivered) {
+        violations_.add("missing_unit", "{} is acknowledged but not in output={}",
+                        describe_unit(track, sequence), output_index);
+      } else if (sources[sequence].outcome == UnitOutcome::rejected && is_delivered) {
+        violations_.add("rejected_unit_delivered", "{} is rejected but in output={}",
+                        describe_unit(track, sequence), output_index);
+      }
+    }
+  }
+}
+
+std::string ChannelChecker::describe_unit(TrackIndex track, uint64_t sequence) const {
+  return fmt::format("name={} track={} sequence={}", config_.request.name, config_.tracks[track].name,
+                     sequence);
+}
+
+}  // namespace tracksplit

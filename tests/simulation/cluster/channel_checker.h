@@ -1,0 +1,70 @@
+#pragma once
+
+#include "client/publisher.h"
+#include "simulation/cluster/log_checker.h"
+
+namespace tracksplit {
+
+/// What one viewer has seen so far.
+struct ViewerHistory {
+  size_t output_index = 0;
+  ChannelId incarnation = ChannelId::none;
+  /// By track.
+  std::map<TrackIndex, SourceTime> last_timestamps;
+  std::map<TrackIndex, Epoch> highest_epochs;
+  /// The epoch of the frames that the viewer's decoder can reference; zero for raw frames.
+  std::optional<Epoch> decoder_epoch;
+
+  /// A new incarnation is a discontinuity for everything except timestamps.
+  void enter_incarnation(ChannelId new_incarnation);
+};
+
+/// Compares what the viewers of one channel receive with what its publisher sent and was told. It recomputes
+/// each payload from the source and the epochs that the unit claims.
+class ChannelChecker {
+ public:
+  ChannelChecker(ChannelConfig config, const LogChecker& log, Violations& violations);
+
+  const ChannelConfig& get_config() const { return config_; }
+  /// Units must be recorded in sequence order per source.
+  void record_published_unit(const Unit& unit);
+  void record_outcome(ChannelId incarnation, const Unit& unit, UnitOutcome outcome);
+  void record_bundle(ViewerHistory& viewer, const Bundle& bundle);
+  /// Call it once every incarnation of the output has been read to its end.
+  void check_output_completeness(size_t output_index) const;
+
+ private:
+  struct SourceUnit {
+    Unit unit;
+    /// What a stage that reads the source derives its result from.
+    uint64_t digest = 0;
+    std::optional<UnitOutcome> outcome;
+  };
+  /// A track's units in one output, by sequence.
+  using Deliveries = std::set<uint64_t>;
+
+  void check_unit(ViewerHistory& viewer, TrackIndex track, const OutputUnit& output, bool is_first_delivery);
+  void check_content(TrackIndex track, const OutputUnit& output, const SourceUnit& source);
+  void check_video(ViewerHistory& viewer, const Bundle& bundle, bool is_first_delivery);
+  std::string describe_unit(TrackIndex track, uint64_t sequence) const;
+
+  const ChannelConfig config_;
+  const LogChecker& log_;
+  Violations& violations_;
+  /// By track: the tracks from the source to it.
+  std::vector<std::vector<TrackIndex>> chains_;
+  /// By track.
+  std::vector<uint64_t> track_keys_;
+  PerSource<std::vector<SourceUnit>> source_units_;
+  std::map<std::tuple<ChannelId, size_t, BundleIndex>, Bundle> bundles_;
+  std::map<std::pair<ChannelId, BundleIndex>, BundleVideo> videos_;
+  /// By output index and track.
+  std::map<std::pair<size_t, TrackIndex>, Deliveries> deliveries_;
+};
+
+/// The tracks whose units an output carries.
+std::vector<TrackIndex> list_output_tracks(const OutputConfig& output);
+/// The tracks from the source to `track`, in that order.
+std::vector<TrackIndex> list_track_chain(const ChannelConfig& config, TrackIndex track);
+
+}  // namespace tracksplit

@@ -1,0 +1,179 @@
+#include "simulation/cluster/channel_workload.h"
+
+namespace tracksplit {
+namespace {
+
+/// A viewer that has received nothing for this long is not following the live stream.
+constexpr Duration max_healthy_gap = 200ms;
+
+}  // namespace
+
+ChannelWorkload::ChannelWorkload(Simulation& simulation, SimulatedCluster& cluster, WorkloadOptions options,
+                                 const LogChecker& log, Violations& violations)
+    : simulation_(simulation),
+      cluster_(cluster),
+      options_(std::move(options)),
+      violations_(violations),
+      checker_(expand_request(options_.request, cluster.get_options().policy.pipelines,
+                              cluster.get_options().policy.retention),
+               log, violations),
+      publisher_host_(simulation.add_host(options_.request.name + ".publisher")),
+      viewer_host_(simulation.add_host(options_.request.name + ".viewers")),
+      admission_retry_timer_(publisher_host_.create_timer([this] { start_publisher(); })) {
+  start_publisher();
+}
+
+void ChannelWorkload::add_live_viewer() {
+  if (!incarnations_.empty())
+    add_viewer(simulation_.get_random().draw_index(get_config().outputs.size()), std::nullopt);
+}
+
+bool ChannelWorkload::is_healthy() const {
+  return !incarnations_.empty() && std::ranges::all_of(viewers_, [this](const ViewerRecord& record) {
+    if (!record.is_pinned || record.history.incarnation != incarnations_.back() || record.has_expired)
+      return true;
+    return record.last_bundle_time && simulation_.get_time() - *record.last_bundle_time < max_healthy_gap &&
+           !record.is_last_bundle_raw;
+  });
+}
+
+void ChannelWorkload::end_stream() {
+  generator_.reset();
+  publisher_->finish();
+}
+
+bool ChannelWorkload::is_finished() const {
+  return is_publisher_finished_ && std::ranges::all_of(viewers_, &ViewerRecord::is_finished);
+}
+
+void ChannelWorkload::check_end_state() {
+  if (!is_publisher_finished_) {
+    violations_.add("stalled_publisher", "name={} has not finished: buffered_size={}", options_.request.name,
+                    publisher_->get_buffered_size());
+  }
+  std::set<size_t> incomplete_outputs;
+  for (const ViewerRecord& record : viewers_) {
+    if (record.is_pinned && (record.has_expired || !record.is_finished))
+      incomplete_outputs.insert(record.history.output_index);
+    if (record.is_finished) continue;
+    violations_.add(
+        "stalled_viewer", "name={} channel={} output={} is_pinned={} has not finished: next_bundle={}",
+        options_.request.name, to_integer(record.history.incarnation), record.history.output_index,
+        record.is_pinned, record.viewer->get_cursor().value_or(Cursor{}).next_bundle);
+  }
+  for (size_t output_index = 0; output_index < get_config().outputs.size(); ++output_index) {
+    if (!incomplete_outputs.contains(output_index)) checker_.check_output_completeness(output_index);
+  }
+}
+
+void ChannelWorkload::start_publisher() {
+  publisher_ = std::make_unique<Publisher>(
+      publisher_host_,
+      PublisherOptions{.addresses = cluster_.list_client_addresses(Role::ingest),
+                       .channel = options_.request},
+      Publisher::Handlers{
+          .on_accepted =
+              [this](ChannelId incarnation, const std::string& address) {
+                spdlog::debug("publisher accepted: channel={} address={}", to_integer(incarnation), address);
+                handle_accepted(incarnation);
+              },
+          .on_outcome =
+              [this](const Unit& unit, UnitOutcome outcome, std::optional<RejectReason>) {
+                ++outcome_counts_[to_integer(outcome)];
+                checker_.record_outcome(incarnations_.back(), unit, outcome);
+              },
+          .on_finished = [this](const std::optional<Error>& error) { handle_publisher_end(error); },
+          .on_interrupted =
+              [](const Error& cause) { spdlog::debug("publisher interrupted: {}", cause.message); },
+      });
+}
+
+void ChannelWorkload::handle_accepted(ChannelId incarnation) {
+  if (incarnations_.empty()) {
+    generator_.emplace(publisher_host_, options_.request.rates, options_.source, [this](const Unit& unit) {
+      if (publisher_->publish(unit)) checker_.record_published_unit(unit);
+    });
+  } else if (incarnations_.back() == incarnation) {
+    return;
+  }
+  incarnations_.push_back(incarnation);
+  for (size_t output_index = 0; output_index < get_config().outputs.size(); ++output_index) {
+    add_viewer(output_index, Cursor{incarnation, 0});
+  }
+}
+
+void ChannelWorkload::handle_publisher_end(const std::optional<Error>& error) {
+  // Admission may refuse a new channel while nodes are down.
+  if (error && error->code == ErrorCode::capacity_exhausted && incarnations_.empty()) {
+    spdlog::debug("publisher refused: {}", error->message);
+    return admission_retry_timer_->start_at(publisher_host_.now() + 200ms);
+  }
+  is_publisher_finished_ = true;
+  // With all units settled, the publisher may miss the end of its stream, and come back after its removal.
+  if (error && !(may_have_expired() && is_stream_ended() && error->code == ErrorCode::channel_ended)) {
+    violations_.add("publisher_failed", "name={} code={} message={}", options_.request.name,
+                    to_integer(error->code), error->message);
+  }
+}
+
+void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> cursor) {
+  ViewerRecord& record = viewers_.emplace_back();
+  record.history.output_index = output_index;
+  record.is_pinned = cursor.has_value();
+  if (cursor) record.history.enter_incarnation(cursor->incarnation);
+  const size_t number = viewers_.size() - 1;
+  record.viewer = std::make_unique<Viewer>(
+      viewer_host_,
+      ViewerOptions{.addresses = cluster_.list_client_addresses(Role::edge),
+                    .channel = options_.request.name,
+                    .language = get_config().outputs[output_index].language,
+                    .cursor = cursor,
+                    .pin_incarnation = record.is_pinned,
+                    .wait_for_channel = !may_have_expired()},
+      Viewer::Handlers{
+          .on_accepted =
+              [&record, number](const WatchAccepted& accepted, const std::string& address) {
+                spdlog::debug("viewer {} accepted: channel={} next_bundle={} address={}", number,
+                              to_integer(accepted.cursor.incarnation), accepted.cursor.next_bundle, address);
+                record.history.enter_incarnation(accepted.cursor.incarnation);
+              },
+          .on_bundle = [this, &record](const Bundle& bundle) { handle_bundle(record, bundle); },
+          .on_interrupted =
+              [this, number](const Error& cause) {
+                spdlog::debug("viewer {} interrupted: {}", number, cause.message);
+                if (cause.code != ErrorCode::malformed_message) return;
+                violations_.add("protocol_error", "name={} viewer={}: {}", options_.request.name, number,
+                                cause.message);
+              },
+          .on_finished = [this,
+                          &record](const std::optional<Error>& error) { handle_viewer_end(record, error); },
+      });
+}
+
+void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) {
+  checker_.record_bundle(record.history, bundle);
+  const Duration time = simulation_.get_time();
+  record.longest_gap = std::max(record.longest_gap, time - record.last_bundle_time.value_or(time));
+  record.last_bundle_time = time;
+  const auto is_raw = [](const OutputUnit& output) { return output.unit.has_flag(unit_flags::fallback); };
+  record.is_last_bundle_raw = std::ranges::any_of(bundle.video.frames, is_raw) ||
+                              std::ranges::any_of(bundle.audio.packets, is_raw) ||
+                              std::ranges::any_of(bundle.audio.captions, is_raw);
+  ++record.bundle_count;
+  record.raw_bundle_count += record.is_last_bundle_raw ? 1 : 0;
+}
+
+void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error) {
+  record.is_finished = true;
+  if (!error) return;
+  record.has_expired = may_have_expired() && (error->code == ErrorCode::cursor_expired ||
+                                              error->code == ErrorCode::unknown_channel);
+  if (record.has_expired) return;
+  violations_.add("viewer_failed", "name={} channel={} is_pinned={} code={} message={}",
+                  options_.request.name, to_integer(record.history.incarnation), record.is_pinned,
+                  to_integer(error->code), error->message);
+}
+
+bool ChannelWorkload::may_have_expired() const { return get_config().retention < simulation_.get_time(); }
+
+}  // namespace tracksplit

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "client/viewer.h"
+#include "simulation/cluster/channel_checker.h"
+#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/cluster/source_generator.h"
+
+namespace tracksplit {
+
+struct WorkloadOptions {
+  ChannelRequest request;
+  SourceOptions source;
+};
+
+/// The publisher and viewers of one channel. Every incarnation gets one viewer per output that reads it from
+/// its first bundle to its end; further viewers join the live stream.
+class ChannelWorkload {
+ public:
+  struct ViewerRecord {
+    ViewerHistory history;
+    bool is_pinned = false;
+    bool is_finished = false;
+    /// Retention removed bundles before the viewer read them.
+    bool has_expired = false;
+    bool is_last_bundle_raw = false;
+    std::optional<Duration> last_bundle_time;
+    Duration longest_gap{};
+    uint64_t bundle_count = 0;
+    uint64_t raw_bundle_count = 0;
+    std::unique_ptr<Viewer> viewer;
+  };
+
+  ChannelWorkload(Simulation& simulation, SimulatedCluster& cluster, WorkloadOptions options,
+                  const LogChecker& log, Violations& violations);
+
+  SimulatedRuntime& get_publisher_host() { return publisher_host_; }
+  SimulatedRuntime& get_viewer_host() { return viewer_host_; }
+  Publisher& get_publisher() { return *publisher_; }
+  const ChannelConfig& get_config() const { return checker_.get_config(); }
+  const std::vector<ChannelId>& get_incarnations() const { return incarnations_; }
+  const std::deque<ViewerRecord>& get_viewers() const { return viewers_; }
+  uint64_t get_outcome_count(UnitOutcome outcome) const { return outcome_counts_[to_integer(outcome)]; }
+
+  void add_live_viewer();
+  /// True if every output of the latest incarnation delivers processed bundles now.
+  bool is_healthy() const;
+  void end_stream();
+  bool is_stream_ended() const { return !incarnations_.empty() && !generator_; }
+  bool is_finished() const;
+  /// Reports the clients that have not finished, or else the units that are missing from an output.
+  void check_end_state();
+
+ private:
+  void start_publisher();
+  void handle_accepted(ChannelId incarnation);
+  void handle_publisher_end(const std::optional<Error>& error);
+  void add_viewer(size_t output_index, std::optional<Cursor> cursor);
+  void handle_bundle(ViewerRecord& record, const Bundle& bundle);
+  void handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error);
+  bool may_have_expired() const;
+
+  Simulation& simulation_;
+  SimulatedCluster& cluster_;
+  const WorkloadOptions options_;
+  Violations& violations_;
+  ChannelChecker checker_;
+  SimulatedRuntime& publisher_host_;
+  SimulatedRuntime& viewer_host_;
+
+  std::unique_ptr<Publisher> publisher_;
+  std::unique_ptr<Timer> admission_retry_timer_;
+  std::optional<SourceGenerator> generator_;
+  std::vector<ChannelId> incarnations_;
+  std::array<uint64_t, 3> outcome_counts_{};
+  bool is_publisher_finished_ = false;
+  std::deque<ViewerRecord> viewers_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,127 @@
+#include "simulation/cluster/cluster_run.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration poll_interval = 50ms;
+/// Liveness limits, counted from a moment when no fault is active.
+constexpr Duration start_timeout = 10s;
+constexpr Duration recovery_timeout = 20s;
+constexpr Duration end_timeout = 20s;
+/// Promise 4.
+constexpr Duration max_resume_time = 2s;
+/// Above the longest frame interval plus the largest jitter of a plan, and below any failure timeout.
+constexpr Duration max_bystander_gap = 200ms;
+
+}  // namespace
+
+ClusterRun::ClusterRun(RunPlan plan)
+    : plan_(std::move(plan)),
+      simulation_(plan_.seed, plan_.network),
+      cluster_(simulation_, plan_.cluster),
+      faults_(simulation_, cluster_, workloads_, plan_.faults) {
+  cluster_.add_entry_observer(std::bind_front(&LogChecker::record_synced_entry, &log_checker_));
+}
+
+void ClusterRun::run() {
+  start_channels();
+  if (violations_.empty()) run_faults();
+  if (violations_.empty()) finish_channels();
+}
+
+void ClusterRun::start_channels() {
+  if (!wait_until([this] { return cluster_.is_ready(); }, start_timeout)) {
+    violations_.add("stalled_start", "some nodes have not registered within {} s", start_timeout / 1s);
+  }
+  for (const SimulatedNode& node : cluster_.get_nodes())
+    spdlog::debug("{} has id {:x}", node.host.get_name(), to_integer(node.data.id));
+  for (const WorkloadOptions& options : plan_.workloads) {
+    workloads_.emplace_back(simulation_, cluster_, options, log_checker_, violations_);
+  }
+}
+
+void ClusterRun::run_faults() {
+  Random& random = simulation_.get_random();
+  for (ChannelWorkload& workload : workloads_) {
+    for (int count = random.draw_integer(1, 2); count > 0; --count) {
+      simulation_.schedule(random.draw_duration(0s, plan_.fault_end_time),
+                           [&workload] { workload.add_live_viewer(); });
+    }
+  }
+  simulation_.run_for(plan_.fault_start_time);
+  faults_.start();
+  wait_until([] { return false; }, plan_.fault_end_time - plan_.fault_start_time);
+  faults_.stop();
+  // Some streams end in the middle of the faults.
+  const bool ends_early = plan_.profile != FaultProfile::processors && random.draw_boolean(0.25);
+  if (ends_early && !workloads_.front().get_incarnations().empty()) workloads_.front().end_stream();
+  wait_until([this] { return !faults_.has_active_fault(); }, 1min);
+  spdlog::info("all faults have ended");
+}
+
+void ClusterRun::finish_channels() {
+  for (ChannelWorkload& workload : workloads_) {
+    if (workload.is_stream_ended()) continue;
+    if (!wait_until([&] { return workload.is_healthy(); }, recovery_timeout)) {
+      violations_.add("stalled_recovery", "name={} has no processed live output {} s after the last fault",
+                      workload.get_config().request.name, recovery_timeout / 1s);
+    }
+    if (!violations_.empty()) return;
+    if (plan_.profile == FaultProfile::processors) check_processor_isolation(workload);
+    spdlog::info("ending the stream: name={}", workload.get_config().request.name);
+    workload.end_stream();
+  }
+  wait_until([this] { return std::ranges::all_of(workloads_, &ChannelWorkload::is_finished); }, end_timeout);
+  if (!violations_.empty()) return;
+  for (ChannelWorkload& workload : workloads_) workload.check_end_state();
+}
+
+RunStatistics ClusterRun::get_statistics() const {
+  RunStatistics statistics{{"simulated_ms", simulation_.get_time() / 1ms},
+                           {"faults", faults_.get_fault_count()},
+                           {"terms", log_checker_.get_term_count()}};
+  for (const ChannelWorkload& workload : workloads_) {
+    statistics["channels"] += 1;
+    statistics["incarnations"] += workload.get_incarnations().size();
+    statistics["acknowledged_units"] += workload.get_outcome_count(UnitOutcome::acknowledged);
+    statistics["rejected_units"] += workload.get_outcome_count(UnitOutcome::rejected);
+    statistics["unknown_units"] += workload.get_outcome_count(UnitOutcome::unknown);
+    for (const auto& viewer : workload.get_viewers()) {
+      statistics["viewers"] += 1;
+      statistics["expired_viewers"] += viewer.has_expired ? 1 : 0;
+      statistics["bundles"] += viewer.bundle_count;
+      statistics["raw_bundles"] += viewer.raw_bundle_count;
+    }
+  }
+  return statistics;
+}
+
+bool ClusterRun::wait_until(const std::function<bool()>& condition, Duration timeout) {
+  const Duration deadline = simulation_.get_time() + timeout;
+  while (violations_.empty() && !condition()) {
+    if (simulation_.get_time() >= deadline) return false;
+    simulation_.run_for(std::min(poll_interval, deadline - simulation_.get_time()));
+  }
+  return true;
+}
+
+void ClusterRun::check_processor_isolation(const ChannelWorkload& workload) {
+  const ChannelConfig& config = workload.get_config();
+  for (const auto& viewer : workload.get_viewers()) {
+    const size_t output_index = viewer.history.output_index;
+    // Captions are left out: their failure must not delay an output either.
+    std::vector<TrackIndex> tracks = list_track_chain(config, config.outputs[output_index].audio_track);
+    tracks.push_back(video_track);
+    const bool is_affected = std::ranges::any_of(tracks, [&](TrackIndex track) {
+      return std::ranges::any_of(log_checker_.list_lease_holders(viewer.history.incarnation, track),
+                                 [this](NodeId node) { return faults_.get_affected_nodes().contains(node); });
+    });
+    if (viewer.longest_gap > (is_affected ? max_resume_time : max_bystander_gap)) {
+      violations_.add(is_affected ? "late_resume" : "delayed_bystander",
+                      "name={} output={} was silent for {} ms", config.request.name, output_index,
+                      viewer.longest_gap / 1ms);
+    }
+  }
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "simulation/cluster/run_plan.h"
+
+namespace tracksplit {
+
+/// Named totals that show what a run exercised.
+using RunStatistics = std::map<std::string, uint64_t>;
+
+/// One simulated run: start the cluster, publish under faults, let the faults end, require healthy outputs,
+/// end the streams, and check that every acknowledged unit was delivered.
+class ClusterRun {
+ public:
+  explicit ClusterRun(RunPlan plan);
+
+  /// Performs all steps, up to the first that finds a violation.
+  void run();
+
+  /// The steps, for tests that inject their own faults.
+  void start_channels();
+  void run_faults();
+  void finish_channels();
+
+  Simulation& get_simulation() { return simulation_; }
+  SimulatedCluster& get_cluster() { return cluster_; }
+  const std::deque<ChannelWorkload>& get_workloads() const { return workloads_; }
+  const LogChecker& get_log_checker() const { return log_checker_; }
+  const std::vector<Violation>& get_violations() const { return violations_.get_all(); }
+  RunStatistics get_statistics() const;
+
+ private:
+  /// Also returns, with true, once there is a violation.
+  bool wait_until(const std::function<bool()>& condition, Duration timeout);
+  void check_processor_isolation(const ChannelWorkload& workload);
+
+  const RunPlan plan_;
+  Simulation simulation_;
+  Violations violations_;
+  LogChecker log_checker_{violations_};
+  SimulatedCluster cluster_;
+  std::deque<ChannelWorkload> workloads_;
+  FaultSchedule faults_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "simulation/cluster/channel_workload.h"
+
+namespace tracksplit {
+
+enum class FaultKind : uint8_t {
+  kill,
+  power_loss,
+  pause,
+  isolate,
+  /// Blocks one or both directions between two nodes.
+  block_link,
+  reset_connections,
+  drain,
+  add_node,
+  /// These apply to mergers.
+  slow_disk,
+  full_disk,
+  wipe,
+  rollback,
+  /// These ignore the drawn role.
+  cluster_power_loss,
+  metadata_outage,
+  client_fault,
+};
+
+struct FaultOptions {
+  /// Drawn uniformly; repeat an element to give it more weight.
+  std::vector<FaultKind> kinds;
+  std::vector<Role> roles;
+  Duration mean_interval = 500ms;
+  Duration max_duration = 2s;
+  /// The chance that a new term or membership on a disk triggers a further fault within milliseconds.
+  double trigger_probability = 0;
+};
+
+/// Injects random, overlapping faults, each of which ends by itself. It stays inside the durability promise:
+/// only one merger of a run ever loses its disk or has it rolled back, however often.
+class FaultSchedule {
+ public:
+  FaultSchedule(Simulation& simulation, SimulatedCluster& cluster, std::deque<ChannelWorkload>& workloads,
+                FaultOptions options);
+
+  void start();
+  void stop() { is_running_ = false; }
+  bool has_active_fault() const { return active_fault_count_ > 0; }
+  size_t get_fault_count() const { return fault_count_; }
+  /// Every identity that a fault has touched.
+  const std::set<NodeId>& get_affected_nodes() const { return affected_nodes_; }
+
+ private:
+  void schedule_next_fault();
+  void inject_fault(Role role);
+  SimulatedNode* choose_node(Role role);
+  Duration draw_fault_duration();
+  /// Logs the fault, and calls `undo` after a random time. No other fault touches `node` meanwhile.
+  void hold_fault(const char* name, SimulatedNode* node, std::function<void()> undo);
+  void release_node(SimulatedNode* node);
+
+  void inject_node_fault(FaultKind kind, SimulatedNode& node);
+  void inject_disk_loss(FaultKind kind);
+  void inject_cluster_power_loss();
+  void inject_client_fault();
+  void block_links(const char* name, SimulatedRuntime& host, const std::vector<SimulatedRuntime*>& peers);
+  void drain_node(SimulatedNode& node);
+  void save_disk_copy();
+
+  Simulation& simulation_;
+  SimulatedCluster& cluster_;
+  std::deque<ChannelWorkload>& workloads_;
+  const FaultOptions options_;
+  Random random_;
+
+  bool is_running_ = false;
+  size_t fault_count_ = 0;
+  size_t active_fault_count_ = 0;
+  std::set<std::string> busy_hosts_;
+  std::set<NodeId> affected_nodes_;
+  NodeId latest_leader_ = NodeId::none;
+  SimulatedNode& unreliable_merger_;
+  /// Earlier states of the unreliable merger's data directory.
+  std::deque<SimulatedData> disk_copies_;
+};
+
+}  // namespace tracksplit

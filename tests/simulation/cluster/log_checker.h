@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/log_records.h"
+#include "simulation/cluster/violations.h"
+
+namespace tracksplit {
+
+/// Watches every entry that becomes durable on any disk. It checks that each term has one log and that each
+/// decision carries its track's current epoch, and it knows what has reached two disks.
+class LogChecker {
+ public:
+  explicit LogChecker(Violations& violations) : violations_(violations) {}
+
+  void record_synced_entry(NodeId node, ChannelId channel, LogIndex index, const LogEntry& entry);
+
+  bool is_unit_replicated(ChannelId channel, Source source, uint64_t sequence) const;
+  bool is_decision_replicated(ChannelId channel, TrackIndex track, const Unit& unit, Epoch epoch) const;
+  /// Every processor that has ever been granted `track`.
+  std::set<NodeId> list_lease_holders(ChannelId channel, TrackIndex track) const;
+  /// The number of terms with a logged entry, over all channels.
+  size_t get_term_count() const;
+
+ private:
+  struct EntryRecord {
+    uint32_t checksum = 0;
+    NodeId first_node = NodeId::none;
+    bool is_replicated = false;
+  };
+  struct TermRecord {
+    std::map<LogIndex, EntryRecord> entries;
+    std::map<TrackIndex, Epoch> granted_epochs;
+    std::map<TrackIndex, Epoch> valid_epochs;
+  };
+  struct ChannelRecord {
+    std::map<Term, TermRecord> terms;
+    /// A unit has several positions if a term that logged it did not commit it.
+    std::multimap<std::pair<Source, uint64_t>, Position> replicated_units;
+    std::set<std::tuple<TrackIndex, Position, Epoch>> replicated_decisions;
+    std::map<TrackIndex, std::set<NodeId>> lease_holders;
+  };
+
+  void check_epochs(ChannelId channel, LogIndex index, const LogEntry& entry);
+
+  Violations& violations_;
+  std::map<ChannelId, ChannelRecord> channels_;
+};
+
+}  // namespace tracksplit

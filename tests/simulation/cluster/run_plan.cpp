@@ -1,0 +1,119 @@
+#include "simulation/cluster/run_plan.h"
+
+#include "stage/synthetic_work.h"
+
+namespace tracksplit {
+namespace {
+
+template <class Value>
+Value draw_one_of(Random& random, std::initializer_list<Value> values) {
+  return *(values.begin() + random.draw_index(values.size()));
+}
+
+PipelineConfig draw_pipeline(Random& random, bool has_jitter) {
+  const auto draw_stage = [&](Duration delay) {
+    return make_synthetic_stage_config(
+        {.seed = random.generate() >> 32, .delay = delay, .jitter = has_jitter ? delay / 2 : 0us});
+  };
+  return make_default_pipeline(
+      "synthetic", MediaFormat::synthetic,
+      {draw_stage(draw_one_of(random, {10ms, 150ms})), draw_stage(20ms), draw_stage(20ms), draw_stage(20ms)});
+}
+
+WorkloadOptions draw_workload(Random& random, size_t index, bool is_calm) {
+  WorkloadOptions workload;
+  workload.request.name = fmt::format("channel{}", index);
+  workload.request.languages = {"es", "fr", "de", "ja"};
+  workload.request.languages.resize(draw_one_of(random, {1, 1, 2, 2, 4}));
+  workload.request.rates.video = {draw_one_of(random, {33'333us, 66'667us, 66'667us}), 100};
+  workload.request.rates.audio = {draw_one_of(random, {20ms, 40ms, 60ms, 60ms}), 16};
+  workload.source.keyframe_interval = draw_one_of(random, {300ms, 1000ms, 2000ms});
+  workload.source.first_timestamp =
+      SourceTime(random.draw_boolean(0.5) ? 0us : random.draw_duration(0h, 1000h));
+  if (is_calm) return workload;
+  if (random.draw_boolean(0.15)) workload.request.playout_delay = 1s;
+  if (random.draw_boolean(0.2)) workload.source.dropout_probability = 0.01;
+  if (random.draw_boolean(0.2))
+    workload.source.send_lag[random.draw_element(all_sources)] = random.draw_duration(0ms, 300ms);
+  return workload;
+}
+
+/// Each run leaves out some kinds, so that the others occur often enough to combine.
+std::vector<FaultKind> draw_subset(Random& random, std::vector<FaultKind> kinds) {
+  random.shuffle(kinds);
+  kinds.resize(random.draw_integer<size_t>(2, kinds.size()));
+  return kinds;
+}
+
+FaultOptions draw_faults(Random& random, FaultProfile profile) {
+  using enum FaultKind;
+  std::vector kinds{kill, power_loss, pause, isolate, block_link, reset_connections, drain, add_node};
+  if (profile == FaultProfile::processors) {
+    return {.kinds = draw_subset(random, kinds),
+            .roles = {Role::video_processor, Role::audio_processor},
+            .mean_interval = draw_one_of(random, {400ms, 1500ms}),
+            .max_duration = 3s};
+  }
+  kinds.insert(kinds.end(), {kill, isolate, block_link, slow_disk, full_disk, wipe, rollback, rollback});
+  FaultOptions options{.roles = {Role::merger},
+                       .mean_interval = draw_one_of(random, {150ms, 400ms, 1000ms}),
+                       .max_duration = draw_one_of(random, {1s, 1s, 3s, 8s}),
+                       .trigger_probability = draw_one_of(random, {0.0, 0.05, 0.2})};
+  if (profile == FaultProfile::mixed) {
+    kinds.insert(kinds.end(), {cluster_power_loss, metadata_outage, client_fault, client_fault});
+    options.roles = {Role::coordinator,     Role::ingest,          Role::merger, Role::merger,
+                     Role::video_processor, Role::audio_processor, Role::edge};
+  }
+  options.kinds = draw_subset(random, kinds);
+  return options;
+}
+
+void draw_environment(Random& random, RunPlan& plan) {
+  plan.network.max_delay = draw_one_of(random, {300us, 2000us, 20'000us});
+  plan.network.spike_probability = draw_one_of(random, {0.0, 0.0, 0.002});
+  plan.network.max_spike_delay = 400ms;
+  plan.network.window_size = draw_one_of(random, {8 << 10, 1 << 20, 1 << 20});
+  plan.cluster.disk.max_sync_latency = draw_one_of(random, {1ms, 5ms, 30ms});
+  plan.cluster.disk.max_read_latency = draw_one_of(random, {1ms, 20ms});
+  plan.cluster.host.clock_drift_ppm = draw_one_of(random, {0, 100, 50'000});
+  plan.cluster.policy.repair_delay = draw_one_of(random, {500ms, 3000ms});
+  // The short retention makes logs truncate and replicas start from a checkpoint.
+  plan.cluster.policy.retention = draw_one_of(random, {2s, 600s, 600s});
+}
+
+}  // namespace
+
+RunPlan create_run_plan(uint64_t seed) {
+  Random random(~seed);
+  using enum FaultProfile;
+  RunPlan plan{.seed = seed, .profile = draw_one_of(random, {processors, mergers, mergers, mixed, mixed})};
+  const bool is_calm = plan.profile == processors;
+  plan.cluster.node_counts = {
+      {Role::coordinator, plan.profile == mixed ? draw_one_of<size_t>(random, {1, 3}) : 1},
+      {Role::ingest, plan.profile == mixed ? 2 : 1},
+      {Role::merger, is_calm ? 3 : random.draw_integer<size_t>(3, 5)},
+      {Role::video_processor, is_calm ? random.draw_integer<size_t>(2, 3) : 2},
+      {Role::audio_processor, is_calm ? random.draw_integer<size_t>(2, 6) : 2},
+      {Role::edge, plan.profile == mixed ? random.draw_integer<size_t>(2, 3) : 1}};
+  plan.cluster.host.max_wake_delay = draw_one_of(random, {0us, 500us, 2000us});
+  plan.cluster.policy.pipelines = {draw_pipeline(random, random.draw_boolean(0.5))};
+  if (!is_calm) draw_environment(random, plan);
+  const size_t channel_count = draw_one_of(random, {1, 1, 2, 3});
+  for (size_t index = 0; index < channel_count; ++index)
+    plan.workloads.push_back(draw_workload(random, index, is_calm));
+  plan.faults = draw_faults(random, plan.profile);
+  plan.fault_start_time = !is_calm && random.draw_boolean(0.3) ? 0ms : 500ms;
+  plan.fault_end_time = random.draw_duration(2s, 8s);
+  return plan;
+}
+
+std::string describe_run_plan(const RunPlan& plan) {
+  constexpr std::array profile_names{"processors", "mergers", "mixed"};
+  return fmt::format(
+      "profile={} mergers={} channels={} retention_s={} max_delay_us={} max_sync_us={} fault_end_ms={}",
+      profile_names.at(to_integer(plan.profile)), plan.cluster.node_counts.at(Role::merger),
+      plan.workloads.size(), plan.cluster.policy.retention / 1s, plan.network.max_delay.count(),
+      plan.cluster.disk.max_sync_latency.count(), plan.fault_end_time / 1ms);
+}
+
+}  // namespace tracksplit

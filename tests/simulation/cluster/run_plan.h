@@ -1,0 +1,32 @@
+#pragma once
+
+#include "simulation/cluster/fault_schedule.h"
+
+namespace tracksplit {
+
+enum class FaultProfile : uint8_t {
+  /// Only processors fail, on a calm network, so the limits on resume time and isolation are checked too.
+  processors,
+  /// Frequent faults of mergers, their disks and their links.
+  mergers,
+  /// Every fault on every role.
+  mixed,
+};
+
+/// Everything about a run that its seed decides in advance.
+struct RunPlan {
+  uint64_t seed = 0;
+  FaultProfile profile = FaultProfile::mixed;
+  NetworkOptions network;
+  SimulatedClusterOptions cluster;
+  std::vector<WorkloadOptions> workloads;
+  FaultOptions faults;
+  /// From the start of the publishers to the first and the last possible fault.
+  Duration fault_start_time{};
+  Duration fault_end_time{};
+};
+
+RunPlan create_run_plan(uint64_t seed);
+std::string describe_run_plan(const RunPlan& plan);
+
+}  // namespace tracksplit

@@ -1,0 +1,143 @@
+#include "simulation/cluster/simulated_cluster.h"
+
+#include <fmt/format.h>
+
+#include "coordinator/coordinator.h"
+#include "edge/edge.h"
+#include "ingest/ingest.h"
+#include "merger/merger.h"
+#include "processor/processor.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr std::array host_name_prefixes{"coordinator", "ingest", "merger", "video", "audio", "edge"};
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(Simulation& simulation, SimulatedClusterOptions options)
+    : simulation_(simulation), options_(std::move(options)) {
+  for (const auto& [role, count] : options_.node_counts) {
+    for (size_t index = 0; index < count; ++index) create_node(role);
+  }
+  for (SimulatedNode& node : nodes_) start_node(node);
+}
+
+std::vector<SimulatedNode*> SimulatedCluster::list_nodes(Role role) {
+  std::vector<SimulatedNode*> result;
+  for (SimulatedNode& node : nodes_) {
+    if (node.role == role) result.push_back(&node);
+  }
+  return result;
+}
+
+SimulatedNode* SimulatedCluster::find_node(NodeId id) {
+  const auto found =
+      std::ranges::find_if(nodes_, [id](const SimulatedNode& node) { return node.data.id == id; });
+  return found == nodes_.end() ? nullptr : &*found;
+}
+
+std::vector<std::string> SimulatedCluster::list_client_addresses(Role role) {
+  std::vector<std::string> addresses;
+  for (const SimulatedNode* node : list_nodes(role)) addresses.push_back(node->get_client_address());
+  simulation_.get_random().shuffle(addresses);
+  return addresses;
+}
+
+bool SimulatedCluster::is_ready() const {
+  return std::ranges::all_of(nodes_, [](const SimulatedNode& node) {
+    return node.process == nullptr || !node.process->directory ||
+           node.process->directory->find_node(node.data.id) != nullptr;
+  });
+}
+
+SimulatedNode& SimulatedCluster::add_node(Role role) {
+  SimulatedNode& node = create_node(role);
+  start_node(node);
+  return node;
+}
+
+void SimulatedCluster::start_node(SimulatedNode& node) {
+  if (!node.host.has_power()) node.host.restore_power();
+  node.process = std::make_unique<SimulatedProcess>();
+  if (node.role != Role::coordinator) {
+    DirectoryClientOptions options{
+        .self_id = node.data.id,
+        .cache = node.data.directory_cache,
+        .store_cache = [&node](const Bytes& cache) { node.data.directory_cache = cache; }};
+    for (const SimulatedNode* coordinator : list_nodes(Role::coordinator)) {
+      options.coordinator_addresses.push_back(coordinator->get_peer_address());
+    }
+    node.process->directory.emplace(node.host, std::move(options));
+  }
+  node.process->service = create_service(node, *node.process);
+}
+
+void SimulatedCluster::kill_node(SimulatedNode& node) {
+  node.host.crash();
+  stop_node(node);
+}
+
+void SimulatedCluster::cut_power(SimulatedNode& node) {
+  node.host.cut_power();
+  stop_node(node);
+}
+
+void SimulatedCluster::stop_node(SimulatedNode& node) {
+  if (node.process != nullptr && node.process->log_store) node.process->log_store->persist_random_prefix();
+  node.process.reset();
+  node.host.crash();
+}
+
+void SimulatedCluster::wipe_node(SimulatedNode& node) {
+  node.data = {.id = NodeId{simulation_.get_random().generate() | 1}};
+}
+
+SimulatedNode& SimulatedCluster::create_node(Role role) {
+  const size_t index = list_nodes(role).size();
+  HostOptions host_options = options_.host;
+  host_options.clock_drift_ppm =
+      simulation_.get_random().draw_integer(-options_.host.clock_drift_ppm, options_.host.clock_drift_ppm);
+  SimulatedRuntime& host =
+      simulation_.add_host(fmt::format("{}{}", host_name_prefixes.at(to_integer(role)), index), host_options);
+  SimulatedNode& node =
+      nodes_.emplace_back(SimulatedNode{role, fmt::format("zone{}", index % options_.zone_count), host});
+  wipe_node(node);
+  return node;
+}
+
+std::unique_ptr<Service> SimulatedCluster::create_service(SimulatedNode& node, SimulatedProcess& process) {
+  SimulatedRuntime& host = node.host;
+  const NodeOptions options{
+      .name = host.get_name(), .zone = node.zone, .listen_address = node.get_peer_address()};
+  switch (node.role) {
+    case Role::coordinator:
+      return std::make_unique<Coordinator>(host, process.metadata_store.emplace(host, metadata_),
+                                           CoordinatorOptions{.node = options, .policy = options_.policy});
+    case Role::ingest:
+      return std::make_unique<Ingest>(
+          host, *process.directory,
+          IngestOptions{.node = options, .client_listen_address = node.get_client_address()});
+    case Role::merger:
+      process.log_store.emplace(host, node.data.disk, options_.disk);
+      process.log_store->set_entry_observer(
+          [this, id = node.data.id](ChannelId channel, LogIndex index, const LogEntry& entry) {
+            for (const EntryObserver& observer : entry_observers_) observer(id, channel, index, entry);
+          });
+      return std::make_unique<Merger>(host, *process.directory, *process.log_store,
+                                      MergerOptions{.node = options});
+    case Role::video_processor:
+    case Role::audio_processor:
+      return std::make_unique<Processor>(
+          host, *process.directory, process.executor.emplace(host, options_.processor_core_count),
+          ProcessorOptions{.node = options,
+                           .pool = node.role == Role::video_processor ? Source::video : Source::audio});
+    case Role::edge:
+      break;
+  }
+  return std::make_unique<Edge>(
+      host, *process.directory,
+      EdgeOptions{.node = options, .client_listen_address = node.get_client_address()});
+}
+
+}  // namespace tracksplit

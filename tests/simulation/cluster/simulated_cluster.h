@@ -1,0 +1,93 @@
+#pragma once
+
+#include "coordinator/cluster_policy.h"
+#include "coordinator/memory_store.h"
+#include "directory/directory_client.h"
+#include "directory/service.h"
+#include "processor/simulated_executor.h"
+#include "simulation/simulated_log_store.h"
+#include "simulation/simulation.h"
+
+namespace tracksplit {
+
+struct SimulatedClusterOptions {
+  std::map<Role, size_t> node_counts{{Role::coordinator, 1},     {Role::ingest, 2},
+                                     {Role::merger, 3},          {Role::video_processor, 2},
+                                     {Role::audio_processor, 3}, {Role::edge, 2}};
+  size_t zone_count = 3;
+  uint32_t processor_core_count = 2;
+  ClusterPolicy policy;
+  DiskOptions disk;
+  /// Each host draws its drift between plus and minus `host.clock_drift_ppm`.
+  HostOptions host;
+};
+
+/// A node's data directory.
+struct SimulatedData {
+  NodeId id = NodeId::none;
+  Bytes directory_cache;
+  SimulatedDisk disk;
+};
+
+/// The production objects of one running node. The service comes last, so it is destroyed first.
+struct SimulatedProcess {
+  std::optional<MemoryStore> metadata_store;
+  std::optional<DirectoryClient> directory;
+  std::optional<SimulatedLogStore> log_store;
+  std::optional<SimulatedExecutor> executor;
+  std::unique_ptr<Service> service;
+};
+
+struct SimulatedNode {
+  Role role;
+  std::string zone;
+  SimulatedRuntime& host;
+  SimulatedData data;
+  /// Null while the node is down.
+  std::unique_ptr<SimulatedProcess> process;
+
+  std::string get_peer_address() const { return host.get_name() + ":7000"; }
+  std::string get_client_address() const { return host.get_name() + ":7001"; }
+};
+
+/// The production roles on simulated hosts, disks and metadata store. Nodes start at construction.
+class SimulatedCluster {
+ public:
+  /// Sees each log entry when it becomes durable on the disk of `node`.
+  using EntryObserver = std::function<void(NodeId node, ChannelId, LogIndex, const LogEntry&)>;
+
+  SimulatedCluster(Simulation& simulation, SimulatedClusterOptions options);
+
+  const SimulatedClusterOptions& get_options() const { return options_; }
+  std::deque<SimulatedNode>& get_nodes() { return nodes_; }
+  std::vector<SimulatedNode*> list_nodes(Role role);
+  SimulatedNode* find_node(NodeId id);
+  std::vector<std::string> list_client_addresses(Role role);
+  MemoryStoreState& get_metadata() { return metadata_; }
+  /// True once every running node has found itself in the directory.
+  bool is_ready() const;
+  void add_entry_observer(EntryObserver observer) { entry_observers_.push_back(std::move(observer)); }
+
+  /// Creates and starts a node.
+  SimulatedNode& add_node(Role role);
+  void start_node(SimulatedNode& node);
+  /// Each of these ends the process, and keeps a random prefix of its unsynced writes.
+  static void kill_node(SimulatedNode& node);
+  static void cut_power(SimulatedNode& node);
+  /// Like a normal exit: connections close gracefully.
+  static void stop_node(SimulatedNode& node);
+  /// Gives a node that is down an empty data directory, and so a new identity.
+  void wipe_node(SimulatedNode& node);
+
+ private:
+  SimulatedNode& create_node(Role role);
+  std::unique_ptr<Service> create_service(SimulatedNode& node, SimulatedProcess& process);
+
+  Simulation& simulation_;
+  const SimulatedClusterOptions options_;
+  MemoryStoreState metadata_;
+  std::vector<EntryObserver> entry_observers_;
+  std::deque<SimulatedNode> nodes_;
+};
+
+}  // namespace tracksplit

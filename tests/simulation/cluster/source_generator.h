@@ -1,0 +1,44 @@
+#pragma once
+
+#include "core/channel_config.h"
+#include "net/runtime.h"
+#include "simulation/random.h"
+
+namespace tracksplit {
+
+struct SourceOptions {
+  Duration keyframe_interval = 1s;
+  SourceTime first_timestamp;
+  /// How much later than its timestamp each source is sent.
+  PerSource<Duration> send_lag;
+  /// The chance per unit that its source skips up to `max_dropout` of media.
+  double dropout_probability = 0;
+  Duration max_dropout = 1500ms;
+};
+
+/// Emits the units of both sources in real time, with small random payloads. After a pause of its runtime it
+/// emits the backlog at once.
+class SourceGenerator {
+ public:
+  SourceGenerator(Runtime& runtime, const PerSource<SourceRate>& rates, SourceOptions options,
+                  std::function<void(Unit)> on_unit);
+
+ private:
+  Instant get_due_time(Source source) const {
+    return start_time_ + next_offsets_[source] + options_.send_lag[source];
+  }
+  void emit_due_units();
+
+  Runtime& runtime_;
+  const PerSource<SourceRate> rates_;
+  const SourceOptions options_;
+  const std::function<void(Unit)> on_unit_;
+  const Instant start_time_;
+  Random random_;
+  /// From the first timestamp.
+  PerSource<Duration> next_offsets_;
+  Duration next_keyframe_offset_{};
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace tracksplit

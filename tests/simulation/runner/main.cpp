@@ -1,0 +1,140 @@
+// Runs a range of simulation seeds in parallel, or replays one with logs. See docs/simulation.md.
+
+#include <fmt/ranges.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <thread>
+
+#include "net/socket.h"
+#include "simulation/runner/replay_log.h"
+
+namespace tracksplit {
+namespace {
+
+/// A seed that takes this much real time is in an endless loop.
+constexpr unsigned seed_timeout_s = 300;
+
+struct Arguments {
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 100;
+  unsigned job_count = std::clamp(std::thread::hardware_concurrency(), 1U, 4U);
+  uint64_t max_failure_count = 20;
+  std::optional<uint64_t> replayed_seed;
+  bool logs_frames = false;
+};
+
+struct SeedResult {
+  std::vector<Violation> violations;
+  std::vector<std::string> statistic_names;
+  std::vector<uint64_t> statistic_values;
+};
+
+/// One seed in its own process, so that a failed assertion is reported like any other violation.
+struct Job {
+  uint64_t seed = 0;
+  UniqueDescriptor result_pipe;
+};
+
+[[noreturn]] void run_seed_and_exit(uint64_t seed, int result_descriptor) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  alarm(seed_timeout_s);
+  ClusterRun run(create_run_plan(seed));
+  run.run();
+  SeedResult result{run.get_violations()};
+  for (const auto& [name, value] : run.get_statistics()) {
+    result.statistic_names.push_back(name);
+    result.statistic_values.push_back(value);
+  }
+  // The result is far smaller than a pipe's capacity, so this does not wait for the parent.
+  const Bytes bytes = encode_to_bytes(result);
+  _exit(write(result_descriptor, bytes.data(), bytes.size()) == static_cast<ssize_t>(bytes.size()) ? 0 : 1);
+}
+
+std::pair<pid_t, Job> start_job(uint64_t seed) {
+  std::array<int, 2> ends{};
+  check_system_call(pipe(ends.data()), "pipe");
+  const UniqueDescriptor write_end(ends[1]);
+  const pid_t process = check_system_call(fork(), "fork");
+  if (process == 0) run_seed_and_exit(seed, write_end.get());
+  return {process, Job{seed, UniqueDescriptor(ends[0])}};
+}
+
+SeedResult read_result(const Job& job, int wait_status) {
+  if (wait_status != 0) return {{{"abnormal_exit", fmt::format("wait_status={}", wait_status)}}};
+  Bytes buffer = Bytes::allocate(64 * 1024);
+  const int size =
+      check_system_call(read(job.result_pipe.get(), buffer.get_writable_data(), buffer.size()), "read");
+  return decode<SeedResult>(buffer.slice(0, size));
+}
+
+int run_seeds(const Arguments& arguments) {
+  spdlog::set_level(spdlog::level::off);
+  std::map<pid_t, Job> jobs;
+  RunStatistics totals;
+  std::map<std::string, uint64_t> failure_counts;
+  uint64_t started_count = 0;
+  uint64_t failure_count = 0;
+  while (true) {
+    while (jobs.size() < arguments.job_count && started_count < arguments.seed_count &&
+           failure_count < arguments.max_failure_count) {
+      jobs.insert(start_job(arguments.first_seed + started_count++));
+    }
+    if (jobs.empty()) break;
+    int wait_status = 0;
+    const auto job = jobs.extract(check_system_call(wait(&wait_status), "wait"));
+    const SeedResult result = read_result(job.mapped(), wait_status);
+    for (size_t index = 0; index < result.statistic_names.size(); ++index)
+      totals[result.statistic_names[index]] += result.statistic_values[index];
+    if (result.violations.empty()) continue;
+    ++failure_count;
+    const Violation& violation = result.violations.front();
+    ++failure_counts[violation.kind];
+    fmt::print("seed {} failed: {}: {} [{}]\n", job.mapped().seed, violation.kind, violation.detail,
+               describe_run_plan(create_run_plan(job.mapped().seed)));
+    std::fflush(stdout);
+  }
+  fmt::print("totals: {}\n{} seeds, {} failed {}\n", totals, started_count, failure_count, failure_counts);
+  return failure_count == 0 ? 0 : 1;
+}
+
+int replay_seed(uint64_t seed, bool logs_frames) {
+  const RunPlan plan = create_run_plan(seed);
+  ClusterRun run(plan);
+  const ReplayLog log(run, logs_frames);
+  spdlog::info("seed {}: {}", seed, describe_run_plan(plan));
+  run.run();
+  const std::vector<Violation> violations = run.get_violations();
+  spdlog::info("trace_hash={:x} statistics: {}", run.get_simulation().get_network().get_trace_hash(),
+               run.get_statistics());
+  if (violations.empty()) return 0;
+  log_node_statuses(run);
+  for (const Violation& violation : violations) fmt::print("{}: {}\n", violation.kind, violation.detail);
+  return 1;
+}
+
+}  // namespace
+}  // namespace tracksplit
+
+int main(int argument_count, char** argument_values) {
+  tracksplit::Arguments arguments;
+  CLI::App app(
+      "Runs the cluster in a deterministic simulation with seeded faults, and checks its invariants.");
+  app.add_option("--first-seed", arguments.first_seed, "The first seed of the range")->capture_default_str();
+  app.add_option("--seed-count", arguments.seed_count, "The length of the range")->capture_default_str();
+  app.add_option("--jobs", arguments.job_count, "Seeds that run at once")
+      ->check(CLI::Range(1, 512))
+      ->capture_default_str();
+  app.add_option("--max-failures", arguments.max_failure_count, "Start no seed after this many failures")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  auto* replay =
+      app.add_option("--replay", arguments.replayed_seed, "Run only this seed, with the logs of all nodes");
+  app.add_flag("--frames", arguments.logs_frames, "Also log every message")->needs(replay);
+  CLI11_PARSE(app, argument_count, argument_values);
+  return arguments.replayed_seed ? tracksplit::replay_seed(*arguments.replayed_seed, arguments.logs_frames)
+                                 : tracksplit::run_seeds(arguments);
+}
