@@ -1,0 +1,263 @@
+// Measures the control plane of a large simulated cluster under churn. See docs/simulation.md.
+
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "client/publisher.h"
+#include "coordinator/coordinator.h"
+#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/cluster/source_generator.h"
+#include "simulation/scale/placement_meter.h"
+
+namespace tracksplit {
+namespace {
+
+struct Arguments {
+  size_t node_count = 1000;
+  size_t channel_count = 10'000;
+  int unit_interval_ms = 500;
+  int step_duration_s = 8;
+  uint64_t seed = 1;
+};
+
+constexpr size_t channels_per_client_host = 100;
+
+SimulatedClusterOptions create_cluster_options(size_t node_count) {
+  SimulatedClusterOptions options;
+  const auto take_percent = [&](size_t percent, size_t min_count) {
+    return std::max(node_count * percent / 100, min_count);
+  };
+  options.node_counts = {{Role::coordinator, 3},
+                         {Role::ingest, take_percent(3, 2)},
+                         {Role::merger, take_percent(20, 6)},
+                         {Role::video_processor, take_percent(20, 3)},
+                         {Role::edge, take_percent(12, 2)}};
+  size_t audio_processor_count = node_count;
+  for (const auto& [role, count] : options.node_counts) audio_processor_count -= count;
+  options.node_counts[Role::audio_processor] = audio_processor_count;
+  options.policy.retention = 5s;
+  options.host = {.max_wake_delay = 1ms, .measures_cpu_time = true};
+  return options;
+}
+
+class ScaleRun {
+ public:
+  explicit ScaleRun(const Arguments& arguments)
+      : arguments_(arguments),
+        simulation_(arguments.seed),
+        cluster_(simulation_, create_cluster_options(arguments.node_count)) {
+    for (const SimulatedNode* node : cluster_.list_nodes(Role::coordinator))
+      coordinator_hosts_.push_back(&node->host);
+    simulation_.get_network().set_frame_observer(std::bind_front(&ScaleRun::count_frame, this));
+    cluster_.add_entry_observer([this](NodeId, ChannelId channel, LogIndex index, const LogEntry& entry) {
+      meter_.record_synced_entry(channel, index, entry);
+    });
+  }
+
+  /// Returns true if every channel was admitted and no publisher failed.
+  bool run() {
+    fmt::print(
+        "| step | seconds | held tracks / replicas / leaders | moved tracks / replicas / leaders | fallbacks "
+        "| control messages / node / s | control bytes / node / s | heartbeats / node / s | coordinator "
+        "cores |\n"
+        "| --- | --- | --- | --- | --- | --- | --- | --- | --- |\n");
+    measure_step("start all nodes", {}, [this] { return cluster_.is_ready(); });
+    start_channels();
+    measure_step("start all channels", {},
+                 [this] { return accepted_count_ + failed_count_ >= channels_.size(); });
+    measure_step("settle", {});
+    measure_step("no fault", {});
+    for (const auto& [role, name] : {std::pair(Role::video_processor, "video processor"),
+                                     {Role::audio_processor, "audio processor"},
+                                     {Role::merger, "merger"}}) {
+      measure_failure(fmt::format("kill {}", name), {&choose_node(role)});
+      measure_join(fmt::format("add {}", name), role);
+    }
+    measure_drain("drain audio processor", choose_node(Role::audio_processor));
+    measure_drain("drain merger", choose_node(Role::merger));
+    measure_failure("kill ingest", {&choose_node(Role::ingest)});
+    measure_failure("kill active coordinator", {&find_active_coordinator()});
+    measure_failure("kill 5% of the nodes, in one zone", choose_zone_nodes(arguments_.node_count / 20));
+    fmt::print("\nchannels={} accepted={} failed={} acknowledged_units={} other_units={}\n", channels_.size(),
+               accepted_count_, failed_count_, acknowledged_unit_count_, other_unit_count_);
+    return accepted_count_ == channels_.size() && failed_count_ == 0 && other_unit_count_ == 0;
+  }
+
+ private:
+  struct Channel {
+    std::optional<Publisher> publisher;
+    std::optional<SourceGenerator> generator;
+  };
+  struct Traffic {
+    uint64_t control_message_count = 0;
+    uint64_t control_size = 0;
+    uint64_t heartbeat_count = 0;
+  };
+
+  /// Control traffic is everything to or from a coordinator. Heartbeats are counted on all links.
+  void count_frame(const SimulatedRuntime& sender, const SimulatedRuntime& receiver, const Frame& frame) {
+    if (frame.type == Heartbeat::type) ++traffic_.heartbeat_count;
+    if (std::ranges::none_of(coordinator_hosts_,
+                             [&](const auto* host) { return host == &sender || host == &receiver; }))
+      return;
+    ++traffic_.control_message_count;
+    traffic_.control_size += frame_header_size + frame.body.size();
+  }
+
+  void start_channels() {
+    const SourceRate rate{std::chrono::milliseconds(arguments_.unit_interval_ms), 16};
+    SimulatedRuntime* host = nullptr;
+    for (size_t index = 0; index < arguments_.channel_count; ++index) {
+      if (index % channels_per_client_host == 0) host = &simulation_.add_host(fmt::format("client{}", index));
+      Channel& channel = channels_.emplace_back();
+      const auto start_sources = [this, &channel, host, rate](ChannelId, const std::string&) {
+        if (channel.generator) return;
+        ++accepted_count_;
+        const Duration phase = simulation_.get_random().draw_duration(0us, rate.unit_interval);
+        channel.generator.emplace(*host, PerSource<SourceRate>{rate, rate},
+                                  SourceOptions{.keyframe_interval = 2s, .send_lag = {phase, phase}},
+                                  [this, &channel](Unit unit) {
+                                    other_unit_count_ += channel.publisher->publish(std::move(unit)) ? 0 : 1;
+                                  });
+      };
+      channel.publisher.emplace(
+          *host,
+          PublisherOptions{.addresses = cluster_.list_client_addresses(Role::ingest),
+                           .channel = {.name = fmt::format("channel{}", index), .rates = {rate, rate}}},
+          Publisher::Handlers{.on_accepted = start_sources,
+                              .on_outcome =
+                                  [this](const Unit&, UnitOutcome outcome, std::optional<RejectReason>) {
+                                    ++(outcome == UnitOutcome::acknowledged ? acknowledged_unit_count_
+                                                                            : other_unit_count_);
+                                  },
+                              .on_finished =
+                                  [this](const std::optional<Error>& error) {
+                                    if (failed_count_++ == 0)
+                                      fmt::print("a publisher failed: {}\n", error.value_or(Error{}).message);
+                                  }});
+    }
+  }
+
+  std::vector<SimulatedNode*> list_running_nodes(Role role) {
+    std::vector<SimulatedNode*> nodes = cluster_.list_nodes(role);
+    std::erase_if(nodes, [](const SimulatedNode* node) { return node->process == nullptr; });
+    return nodes;
+  }
+
+  SimulatedNode& choose_node(Role role) {
+    const std::vector<SimulatedNode*> nodes = list_running_nodes(role);
+    return *simulation_.get_random().draw_element(nodes);
+  }
+
+  SimulatedNode& find_active_coordinator() {
+    return *std::ranges::max(list_running_nodes(Role::coordinator), {}, [](const SimulatedNode* node) {
+      return dynamic_cast<const Coordinator&>(*node->process->service).is_leader();
+    });
+  }
+
+  std::vector<SimulatedNode*> choose_zone_nodes(size_t count) {
+    std::vector<SimulatedNode*> nodes;
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      if (node.process != nullptr && node.role != Role::coordinator && node.zone == "zone0")
+        nodes.push_back(&node);
+    }
+    simulation_.get_random().shuffle(nodes);
+    nodes.resize(std::min(count, nodes.size()));
+    return nodes;
+  }
+
+  PlacementMeter::Counts count_holdings(const std::vector<SimulatedNode*>& nodes) const {
+    PlacementMeter::Counts total;
+    for (const SimulatedNode* node : nodes) {
+      const PlacementMeter::Counts counts = meter_.count_holdings(node->data.id);
+      total.track_count += counts.track_count;
+      total.leader_count += counts.leader_count;
+      total.replica_count += node->data.disk.replicas.size();
+    }
+    return total;
+  }
+
+  void measure_failure(const std::string& name, const std::vector<SimulatedNode*>& nodes) {
+    for (SimulatedNode* node : nodes) SimulatedCluster::kill_node(*node);
+    measure_step(name, count_holdings(nodes));
+  }
+
+  void measure_drain(const std::string& name, SimulatedNode& node) {
+    const PlacementMeter::Counts held = count_holdings({&node});
+    node.process->service->drain(
+        [this, &node] { simulation_.schedule({}, [&node] { SimulatedCluster::stop_node(node); }); });
+    measure_step(name, held, [&node] { return node.process == nullptr; });
+  }
+
+  /// The new node's fair share is the least that must move to balance the role.
+  void measure_join(const std::string& name, Role role) {
+    cluster_.add_node(role);
+    const std::vector<SimulatedNode*> nodes = list_running_nodes(role);
+    const PlacementMeter::Counts total = count_holdings(nodes);
+    measure_step(name, {total.track_count / nodes.size(), total.replica_count / nodes.size(),
+                        total.leader_count / nodes.size()});
+  }
+
+  /// Runs for the step duration, or else until `is_done` but at most a minute, and prints one table row.
+  void measure_step(const std::string& name, const PlacementMeter::Counts& held,
+                    const std::function<bool()>& is_done = nullptr) {
+    const Duration start_time = simulation_.get_time();
+    const Duration end_time = start_time + (is_done ? 60s : std::chrono::seconds(arguments_.step_duration_s));
+    const std::chrono::nanoseconds start_cpu_time = sum_coordinator_cpu_time();
+    do {
+      simulation_.run_for(100ms);
+    } while (simulation_.get_time() < end_time && !(is_done && is_done()));
+
+    const double seconds = std::chrono::duration<double>(simulation_.get_time() - start_time).count();
+    const double node_seconds = seconds * static_cast<double>(arguments_.node_count);
+    const Traffic traffic = std::exchange(traffic_, {});
+    const PlacementMeter::Counts moved = meter_.take_moves();
+    fmt::print("| {} | {:.1f} | {} / {} / {} | {} / {} / {} | {} | {:.1f} | {:.0f} | {:.0f} | {:.3f} |\n",
+               name, seconds, held.track_count, held.replica_count, held.leader_count, moved.track_count,
+               moved.replica_count, moved.leader_count, moved.fallback_count,
+               traffic.control_message_count / node_seconds, traffic.control_size / node_seconds,
+               traffic.heartbeat_count / node_seconds,
+               std::chrono::duration<double>(sum_coordinator_cpu_time() - start_cpu_time).count() / seconds);
+    std::fflush(stdout);
+  }
+
+  std::chrono::nanoseconds sum_coordinator_cpu_time() const {
+    std::chrono::nanoseconds total{};
+    for (const SimulatedRuntime* host : coordinator_hosts_) total += host->get_cpu_time();
+    return total;
+  }
+
+  const Arguments arguments_;
+  Simulation simulation_;
+  SimulatedCluster cluster_;
+  std::vector<const SimulatedRuntime*> coordinator_hosts_;
+  std::deque<Channel> channels_;
+  PlacementMeter meter_;
+  Traffic traffic_;
+  size_t accepted_count_ = 0;
+  size_t failed_count_ = 0;
+  uint64_t acknowledged_unit_count_ = 0;
+  uint64_t other_unit_count_ = 0;
+};
+
+}  // namespace
+}  // namespace tracksplit
+
+int main(int argument_count, char** argument_values) {
+  tracksplit::Arguments arguments;
+  CLI::App app(
+      "Measures control traffic, coordinator CPU and placement moves in a simulated cluster under churn.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--nodes", arguments.node_count, "Nodes of all roles")->check(CLI::Range(30, 5000));
+  app.add_option("--channels", arguments.channel_count, "Channels, of seven tracks each")
+      ->check(CLI::Range(1, 50'000));
+  app.add_option("--unit-interval-ms", arguments.unit_interval_ms, "Time between the units of a source")
+      ->check(CLI::Range(20, 1000));
+  app.add_option("--step-duration-s", arguments.step_duration_s, "Simulated time after each event")
+      ->check(CLI::Range(1, 600));
+  app.add_option("--seed", arguments.seed, "Fixes all delays and choices");
+  CLI11_PARSE(app, argument_count, argument_values);
+  spdlog::set_level(spdlog::level::off);
+  return tracksplit::ScaleRun(arguments).run() ? 0 : 1;
+}
