@@ -103,7 +103,7 @@ struct EventLoop::Impl {
   std::atomic<float> utilization = 0;
 };
 
-EventLoop::EventLoop(EventLoopOptions options) : impl_(std::make_unique<Impl>(*this, options)) {}
+EventLoop::EventLoop(const EventLoopOptions& options) : impl_(std::make_unique<Impl>(*this, options)) {}
 
 // Tasks may own connections and timers, which need a complete loop when they are destroyed.
 EventLoop::~EventLoop() { impl_->tasks->discard_tasks(); }

@@ -28,7 +28,7 @@ struct EventLoopOptions {
 /// The loop must outlive its connections, listeners and timers.
 class EventLoop final : public Runtime {
  public:
-  explicit EventLoop(EventLoopOptions options = {});
+  explicit EventLoop(const EventLoopOptions& options = {});
   ~EventLoop() override;
 
   /// Runs until stop(), and may then be called again.
