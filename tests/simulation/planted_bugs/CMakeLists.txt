@@ -1,0 +1,27 @@
+# Each bug is a patch to a copy of one production source file. The copy's symbols take precedence over the
+# library's, so production code has no switch for it. The target check_planted_bugs requires that the ordinary
+# seeds report each bug as one of `expected_kinds`.
+add_custom_target(check_planted_bugs)
+
+function(add_planted_bug name source expected_kinds)
+  set(patch_file ${CMAKE_CURRENT_SOURCE_DIR}/${name}.patch)
+  add_custom_command(
+    OUTPUT ${name}.cpp
+    COMMAND patch --quiet --output=${name}.cpp ${PROJECT_SOURCE_DIR}/src/${source} ${patch_file}
+    DEPENDS ${PROJECT_SOURCE_DIR}/src/${source} ${patch_file})
+  add_executable(simulate_${name} EXCLUDE_FROM_ALL ${name}.cpp)
+  set_target_properties(simulate_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+  target_compile_options(simulate_${name} PRIVATE -Wno-unused)
+  target_link_libraries(simulate_${name} PRIVATE simulation_runner)
+  add_custom_target(
+    check_${name}
+    COMMAND $<TARGET_FILE:simulate_${name}> --seed-count 3000 --max-failures 5 | grep -E "failed: (${expected_kinds}):"
+    DEPENDS simulate_${name}
+    VERBATIM)
+  add_dependencies(check_planted_bugs check_${name})
+endfunction()
+
+add_planted_bug(no_epoch_check lease/lease_table.cpp "stale_epoch")
+add_planted_bug(acknowledgement_before_sync replication/replica.cpp "under_replicated_ack")
+add_planted_bug(release_before_commit merger/channel_leader.cpp "uncommitted_output")
+add_planted_bug(vote_from_rolled_back_disk replication/replica.cpp "divergent_history|divergent_log|missing_unit")
