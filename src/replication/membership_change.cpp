@@ -39,6 +39,10 @@ std::optional<Membership> plan_membership_change(const Membership& current, cons
   return next;
 }
 
+std::vector<NodeId> list_possible_holders(const Membership& membership, const Placement& placement) {
+  return merge_nodes(merge_nodes(list_members(membership), placement.replicas), placement.retiring);
+}
+
 bool is_placement_reached(const Membership& membership, const Placement& placement) {
   return membership.placement_version == placement.version && membership.outgoing_voters.empty() &&
          membership.learners.empty() && std::ranges::is_permutation(membership.voters, placement.replicas);

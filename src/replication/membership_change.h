@@ -20,6 +20,9 @@ std::optional<Membership> plan_membership_change(const Membership& current, cons
                                                  NodeId leader,
                                                  const std::function<bool(NodeId)>& is_caught_up);
 
+/// The members and every node that the directory lists: all that may hold a more current log.
+std::vector<NodeId> list_possible_holders(const Membership& membership, const Placement& placement);
+
 bool is_placement_reached(const Membership& membership, const Placement& placement);
 
 }  // namespace tracksplit

@@ -13,7 +13,10 @@ constexpr Duration stall_timeout = 1s;
 
 }  // namespace
 
-Recovery::Recovery(ReplicaContext& context, ReplicaLog& log) : context_(context), log_(log) { start_round(); }
+Recovery::Recovery(ReplicaContext& context, ReplicaLog& log, const Placement& placement)
+    : context_(context), log_(log), placement_(placement) {
+  start_round();
+}
 
 void Recovery::start_round() {
   nonce_ = context_.runtime.generate_random();
@@ -22,7 +25,7 @@ void Recovery::start_round() {
   next_query_time_ = {};
 }
 
-void Recovery::tick(const std::vector<NodeId>& listed_nodes, bool has_leader) {
+void Recovery::tick(bool has_leader) {
   const Instant now = context_.runtime.get_observed_time();
   if (has_leader) last_progress_time_ = now;
   if (!is_round_open_ && now - last_progress_time_ > stall_timeout) start_round();
@@ -30,7 +33,7 @@ void Recovery::tick(const std::vector<NodeId>& listed_nodes, bool has_leader) {
   if (is_round_open_) {
     if (now < next_query_time_) return;
     next_query_time_ = now + query_interval;
-    for (const NodeId peer : merge_nodes(list_members(get_most_current_membership()), listed_nodes)) {
+    for (const NodeId peer : list_possible_holders(get_most_current_membership(), placement_)) {
       if (peer != context_.self) repeat_query(peer);
     }
   } else if (!has_leader && now >= next_fetch_time_) {
@@ -74,7 +77,11 @@ std::optional<Term> Recovery::evaluate_answers() {
   const Membership& membership = get_most_current_membership();
   if (!is_round_open_ || membership.voters.empty()) return std::nullopt;
 
-  const bool has_all_answers = std::ranges::all_of(list_members(membership), [&](NodeId node) {
+  // If most voters are lost, this membership may be out of date, and only the directory knows its successors.
+  const bool has_majority = is_quorum(membership, [&](NodeId node) { return !context_.peers.is_lost(node); });
+  const std::vector<NodeId> required_nodes =
+      has_majority ? list_members(membership) : list_possible_holders(membership, placement_);
+  const bool has_all_answers = std::ranges::all_of(required_nodes, [&](NodeId node) {
     return node == context_.self || answers_.contains(node) || context_.peers.is_lost(node);
   });
   // A voter needs every member: its forgotten vote may be known only to a candidate, which can be a learner

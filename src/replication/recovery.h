@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "replication/membership_change.h"
 #include "replication/replica_context.h"
 #include "replication/replica_log.h"
 
@@ -13,14 +14,14 @@ namespace tracksplit {
 /// a log as current as theirs before it votes.
 class Recovery {
  public:
-  Recovery(ReplicaContext& context, ReplicaLog& log);
+  /// `placement` follows the directory. Its nodes are asked too, in case the log names no live member.
+  Recovery(ReplicaContext& context, ReplicaLog& log, const Placement& placement);
 
   /// The replica has adopted the highest term, so it may follow a leader.
   bool has_adopted_term() const { return required_entry_.has_value(); }
   bool is_complete() const { return required_entry_ && log_.get_last_entry() >= *required_entry_; }
 
-  /// `listed_nodes` are the directory's replicas, which are asked too in case the log names no live member.
-  void tick(const std::vector<NodeId>& listed_nodes, bool has_leader);
+  void tick(bool has_leader);
   /// `peer` evidently has a replica now, so an unanswered query is worth repeating at once.
   void repeat_query(NodeId peer);
   /// Returns the term to adopt once the answers suffice.
@@ -38,6 +39,7 @@ class Recovery {
 
   ReplicaContext& context_;
   ReplicaLog& log_;
+  const Placement& placement_;
   uint64_t nonce_ = 0;
   bool is_round_open_ = false;
   std::map<NodeId, RecoveryAnswer> answers_;

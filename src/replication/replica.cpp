@@ -16,7 +16,7 @@ constexpr Duration survivor_check_interval = 500ms;
 
 Replica::Replica(ReplicaContext& context, StoredReplica stored)
     : context_(context), log_(context.store, std::move(stored)), commit_index_(log_.get_base_index()) {
-  recovery_.emplace(context_, log_);
+  recovery_.emplace(context_, log_, placement_);
 }
 
 void Replica::set_placement(Placement placement) { placement_ = std::move(placement); }
@@ -145,7 +145,9 @@ void Replica::update_survivors() {
   if (membership.voters.empty() || is_quorum(membership, [&](NodeId node) { return !is_lost(node); })) {
     return survivors_.reset();
   }
-  survivors_ = Membership{.voters = list_voters(membership)};
+  // The voters may have been replaced before they were lost. Only an election can rule that out.
+  if (!survivors_ && is_leader()) become_follower(0us);
+  survivors_ = Membership{.voters = merge_nodes(list_voters(membership), {context_.self})};
   std::erase_if(survivors_->voters, is_lost);
 }
 
@@ -167,7 +169,7 @@ void Replica::tick() {
     if (can_campaign()) start_campaign(ReplicaRole::pre_candidate);
   }
   if (recovery_) {
-    recovery_->tick(merge_nodes(placement_.replicas, placement_.retiring), has_live_leader());
+    recovery_->tick(has_live_leader());
     adopt_recovered_term(recovery_->evaluate_answers());
   }
 }

@@ -78,6 +78,7 @@ class Replica {
   bool should_grant_pre_vote(NodeId peer, const VoteRequest& request) const;
   void delay_campaign(Duration min_delay);
   void start_campaign(ReplicaRole role);
+  std::vector<NodeId> list_electors() const;
   void count_votes();
 
   // replica_leadership.cpp

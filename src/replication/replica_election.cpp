@@ -26,7 +26,8 @@ Duration compute_election_timeout(Duration leaderless_time) {
 }  // namespace
 
 bool Replica::can_campaign() const {
-  return !is_recovering() && is_voter(log_.get_membership(), context_.self);
+  // Among survivors, the most current log may be a learner's.
+  return !is_recovering() && (survivors_ || is_voter(log_.get_membership(), context_.self));
 }
 
 void Replica::delay_campaign(Duration min_delay) {
@@ -39,6 +40,8 @@ void Replica::start_campaign(ReplicaRole role) {
   const bool is_pre_vote = role == ReplicaRole::pre_candidate;
   const Term term = get_term() + 1;
   const Duration leaderless_time = context_.runtime.get_observed_time() - leader_change_time_;
+  update_survivors();
+  if (!can_campaign()) return become_follower(slow_retry_delay);
   role_ = role;
   votes_.clear();
   if (is_pre_vote) {
@@ -48,11 +51,19 @@ void Replica::start_campaign(ReplicaRole role) {
     log_.set_term(term, context_.self);
     delay_campaign(compute_election_timeout(leaderless_time));
   }
-  for (const NodeId voter : list_voters(log_.get_membership())) {
+  for (const NodeId voter : list_electors()) {
     if (voter == context_.self) continue;
     context_.peers.send(voter, VoteRequest{log_.get_channel(), term, is_pre_vote, log_.get_last_entry()});
   }
   count_votes();
+}
+
+std::vector<NodeId> Replica::list_electors() const {
+  if (!survivors_) return list_voters(log_.get_membership());
+  std::vector<NodeId> nodes =
+      merge_nodes(list_possible_holders(log_.get_membership(), placement_), {context_.self});
+  std::erase_if(nodes, [&](NodeId node) { return node != context_.self && context_.peers.is_lost(node); });
+  return nodes;
 }
 
 void Replica::count_votes() {
@@ -60,7 +71,10 @@ void Replica::count_votes() {
   const auto has_voted = [&](NodeId node) {
     return node == context_.self ? has_own_vote : contains_node(votes_, node);
   };
-  if (!is_quorum(get_quorum_membership(), has_voted)) return;
+  // Without a majority no two quorums intersect, so every node that may hold a more current log must agree.
+  if (survivors_ ? !std::ranges::all_of(list_electors(), has_voted)
+                 : !is_quorum(log_.get_membership(), has_voted))
+    return;
   if (role_ == ReplicaRole::pre_candidate) {
     start_campaign(ReplicaRole::candidate);
   } else {
