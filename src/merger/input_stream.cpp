@@ -47,6 +47,7 @@ void InputStream::handle(Link& link, const OpenInput& message) {
   const auto refuse = [&](ErrorCode code, const char* text) {
     link.send(CloseStream{message.stream, {code, text}});
   };
+  const bool is_same_attempt = session.id == input_.session_id && session.attempt == highest_attempt_;
   if (session.id == input_.session_id) {
     if (session.attempt < highest_attempt_)
       return refuse(ErrorCode::replaced, "the session has a newer connection");
@@ -59,6 +60,8 @@ void InputStream::handle(Link& link, const OpenInput& message) {
     for (const Source source : all_sources) activity_[source].silence = 0us;
   }
 
+  // The request may be a delayed one from a closed link, so the stream that it displaces must open again.
+  if (is_same_attempt) disconnect(ErrorCode::unavailable, "the input was opened again");
   disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
   highest_attempt_ = session.attempt;
   publisher_.emplace(
