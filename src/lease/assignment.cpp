@@ -76,8 +76,9 @@ std::optional<WorkResult> Assignment::take_next_result() {
 bool Assignment::is_stalled(Duration max_latency, Instant now) const {
   if (outstanding_.empty()) return false;
   const Instant send_time = outstanding_.front().send_time;
-  return now - std::max(send_time, last_result_time_) > max_latency + progress_timeout ||
-         now - send_time > max_latency + lag_timeout;
+  if (now - send_time > max_latency + lag_timeout) return true;
+  // The first result also waits for the stage to start and for the replay, so only lag_timeout applies to it.
+  return last_result_time_ && now - std::max(send_time, *last_result_time_) > max_latency + progress_timeout;
 }
 
 }  // namespace tracksplit

@@ -49,7 +49,7 @@ class Assignment {
   Position next_position_;
   std::optional<Position> first_position_;
   SlidingWindow<Slot> outstanding_;
-  Instant last_result_time_;
+  std::optional<Instant> last_result_time_;
   bool is_warming_ = false;
   bool is_probe_sent_ = false;
   bool is_flush_sent_ = false;
