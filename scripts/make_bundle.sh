@@ -1,16 +1,18 @@
 #!/usr/bin/env bash
-# Usage: make_bundle.sh [--media] [OUTPUT_DIRECTORY]
+# Usage: make_bundle.sh [--synthetic] [OUTPUT_DIRECTORY]
 # Makes a relocatable directory (default: dist/bundle) with the release build, etcd and their shared libraries,
 # for Debian 12 machines without the packages. Run OUTPUT_DIRECTORY/bin/tracksplit.
-# --media adds the real media stages and their libraries, but not their models.
+# --synthetic leaves out real media (stages, SRT and HLS), which is most of the size; nodes and the benchmark
+# then run, but `tracksplit local` does not. The models of the stages are never included.
 set -euo pipefail
 repository=$(realpath "$(dirname "$0")/..")
 build=$repository/build/release
 
 programs=("$build/tracksplit" "$build/libtracksplit_fault_shim.so" "$(command -v etcd)")
-if [[ ${1:-} == --media ]]; then
-  programs+=("$build"/tracksplit-*)
+if [[ ${1:-} == --synthetic ]]; then
   shift
+else
+  programs=("$build"/tracksplit "$build"/tracksplit-stage-* "$build"/libtracksplit_*.so "$(command -v etcd)")
 fi
 output=${1:-$repository/dist/bundle}
 mkdir -p "$output"/{bin,libexec,lib}
