@@ -171,6 +171,21 @@ TEST_F(WriteAheadLogTest, RemovedReplicaStaysRemovedWhileItsSegmentsAreReclaimed
   }
 }
 
+TEST_F(WriteAheadLogTest, LostReplicaDoesNotReturnWhenTheDamageIsReclaimed) {
+  const ChannelId lost_channel{3};
+  const WriteTicket damaged_ticket = wait_for_sync(log->reset_replica(lost_channel, {}, make_state(1)));
+  write_expiring_segments(2);
+  log->write_state(lost_channel, make_state(2));
+  log->append(second_channel, second_last_index + 1, make_entries(1, 1));
+  log.reset();
+  corrupt_byte(damaged_ticket - 1);
+
+  EXPECT_EQ(reopen_log().size(), 2);
+  wait_until(
+      [&] { return list_segments(options.directory).front().sequence > get_sequence(damaged_ticket); });
+  EXPECT_EQ(reopen_log().size(), 2);
+}
+
 TEST_F(WriteAheadLogTest, OldContentOfARecycledSegmentIsNotData) {
   const auto old_content = directory.get_path() / "old_content";
   wait_for_sync(log->append(first_channel, 1, make_entries(1, 3)));
