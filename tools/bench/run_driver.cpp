@@ -18,6 +18,8 @@ constexpr Duration stopping_lead_time = 400ms;
 /// max_drain_time.
 constexpr Duration drain_idle_timeout = 15s;
 constexpr Duration max_drain_time = 120s;
+/// The cluster holds the last units of an abandoned channel until it stops waiting for the publisher.
+constexpr Duration publisher_timeout = 60s;
 constexpr int64_t max_report_point_count = 60;
 constexpr Duration min_report_interval = 5s;
 
@@ -28,8 +30,9 @@ Duration find_last_due_time(const RunPlan& plan) {
     const ChannelGroup& group = channel.get_group();
     time = std::max(time,
                     channel.get_stop_time() + std::chrono::abs(group.audio_send_lag) + group.playout_delay);
-    if (!channel.get_outages().empty() && !channel.is_abandoned())
-      time = std::max(time, channel.get_outages().back().end);
+    if (channel.get_outages().empty()) continue;
+    const PublisherOutage& outage = channel.get_outages().back();
+    time = std::max(time, channel.is_abandoned() ? outage.start + publisher_timeout : outage.end);
   }
   return time;
 }
