@@ -22,6 +22,7 @@ struct BenchFlags {
   std::string scenario_path;
   std::optional<int64_t> seed;
   std::string node_config_path;
+  std::string credentials_directory;
   std::string report_path;
   std::string timeline_path;
   bool ignores_expectations = false;
@@ -45,7 +46,10 @@ bench::RunOptions make_run_options(const BenchFlags& flags, bench::Timeline& tim
   }
   return {.print_line = [](const std::string& line) { std::osyncstream(std::cout) << line << std::endl; },
           .is_cancelled = [] { return is_interrupted.load(); },
-          .timeline = flags.timeline_path.empty() ? nullptr : &timeline};
+          .timeline = flags.timeline_path.empty() ? nullptr : &timeline,
+          .credentials = flags.credentials_directory.empty()
+                             ? std::nullopt
+                             : std::optional(Credentials(flags.credentials_directory))};
 }
 
 /// An empty `path` writes nothing.
@@ -169,6 +173,11 @@ void add_node_config_option(CLI::App& command, BenchFlags& flags) {
                      "Further node settings (docs/configuration.md)");
 }
 
+void add_credentials_option(CLI::App& command, BenchFlags& flags) {
+  command.add_option("--credentials", flags.credentials_directory,
+                     "Uses TLS on every connection, and publish tokens (docs/security.md)");
+}
+
 void add_timeline_option(CLI::App& command, BenchFlags& flags) {
   command.add_option("--timeline", flags.timeline_path,
                      "Writes delay percentiles per 100 ms to this JSON file");
@@ -209,6 +218,7 @@ void add_bench_command(CLI::App& app) {
       app, "bench", "Run a scenario on a new local cluster and check every promise", flags, run_bench);
   add_report_options(local, *flags);
   add_node_config_option(local, *flags);
+  add_credentials_option(local, *flags);
   add_timeline_option(local, *flags);
   local.add_flag("--keep-data", flags->keeps_data, "Keeps the nodes' data directories and logs");
 
@@ -219,6 +229,7 @@ void add_bench_command(CLI::App& app) {
   CLI::App& shard = add_scenario_command(
       app, "bench-shard", "Run a part of a scenario's load on a running cluster", flags, run_bench_shard);
   add_shard_options(shard, *flags);
+  add_credentials_option(shard, *flags);
   add_timeline_option(shard, *flags);
 
   CLI::App& merge = add_scenario_command(app, "bench-merge", "Merge the records of all shards into a report",

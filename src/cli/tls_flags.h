@@ -25,7 +25,7 @@ inline void add_client_tls_flags(CLI::App& command, EventLoopOptions& options) {
 /// For a command that connects to peer ports.
 inline void add_peer_tls_flags(CLI::App& command, EventLoopOptions& options) {
   const auto enable_tls = [&options](const std::string& directory) {
-    options.tls = std::make_shared<TlsContext>(TlsUsage::peer, Credentials(directory).get_tls_files());
+    options.tls = Credentials(directory).make_tls_context(TlsUsage::peer);
   };
   command
       .add_option_function<std::string>("--credentials", enable_tls,

@@ -57,8 +57,7 @@ class Cluster::Impl {
       throw std::runtime_error("cannot write " + get_config_path(options).string());
     }
     if (!options.credentials_directory.empty()) {
-      tls = std::make_shared<TlsContext>(TlsUsage::peer,
-                                         Credentials(options.credentials_directory).get_tls_files());
+      tls = Credentials(options.credentials_directory).make_tls_context(TlsUsage::peer);
     }
     ports.emplace(options.directory / "ports");
     for (const auto& [role, count] : options.node_counts) {

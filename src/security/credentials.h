@@ -13,10 +13,14 @@ class Credentials {
   explicit Credentials(const std::filesystem::path& directory)
       : directory_(std::filesystem::absolute(directory)) {}
 
+  const std::filesystem::path& get_directory() const { return directory_; }
   TlsFiles get_tls_files() const {
     return {directory_ / "ca.crt", directory_ / "node.crt", directory_ / "node.key"};
   }
   std::filesystem::path get_token_key_path() const { return directory_ / "token.key"; }
+  std::shared_ptr<TlsContext> make_tls_context(TlsUsage usage) const {
+    return std::make_shared<TlsContext>(usage, get_tls_files());
+  }
   /// Throws if the key is missing or too short.
   TokenSigner load_token_signer() const;
 

@@ -26,7 +26,10 @@ void ChannelLoad::start_publisher() {
       context_.runtime,
       PublisherOptions{.addresses = rotate_addresses(context_.endpoints.ingests, channel_.get_index()),
                        .channel = channel_.make_request(),
-                       .token = context_.publish_token},
+                       .token = context_.token_signer
+                                    ? context_.token_signer->issue_token(
+                                          TokenScope::publish, channel_.make_request().name, std::nullopt)
+                                    : ""},
       Publisher::Handlers{.on_accepted = std::bind_front(&ChannelLoad::handle_accepted, this),
                           .on_outcome = std::bind_front(&ChannelLoad::handle_outcome, this),
                           .on_finished = std::bind_front(&ChannelLoad::handle_publisher_finished, this)});

@@ -2,6 +2,7 @@
 
 #include "bench/recorder.h"
 #include "net/runtime.h"
+#include "security/access_token.h"
 
 namespace tracksplit::bench {
 
@@ -43,7 +44,7 @@ struct LoadContext {
   Recorder& recorder;
   ScenarioClock clock;
   Endpoints endpoints;
-  std::string publish_token;
+  std::optional<TokenSigner> token_signer;
   /// Optional; called from every load thread.
   std::function<void(const Acknowledgement&)> on_acknowledgement;
 };

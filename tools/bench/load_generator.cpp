@@ -68,7 +68,7 @@ class LoadGenerator::Worker {
                  recorder_,
                  options.clock,
                  options.endpoints,
-                 options.publish_token,
+                 options.credentials ? std::optional(options.credentials->load_token_signer()) : std::nullopt,
                  options.on_acknowledgement},
         progress_timer_(loop_.create_timer([this] { publish_progress(); })) {
     progress_timer_->start_at(options.clock.origin);
@@ -197,7 +197,8 @@ LoadGenerator::LoadGenerator(const RunPlan& plan, ClusterState& cluster, const L
   for (const ViewerGroup& group : plan.scenario.viewers) impl_->pickers.emplace_back(plan, group);
 
   // Returns a function that hands out new workers in turn.
-  const auto add_workers = [&](double core_count, const EventLoopOptions& loop_options) {
+  const auto add_workers = [&](double core_count, EventLoopOptions loop_options) {
+    if (options.credentials) loop_options.tls = options.credentials->make_tls_context(TlsUsage::client);
     const size_t first_index = impl_->workers.size();
     const size_t count = choose_thread_count(core_count);
     for (size_t index = 0; index < count; ++index) {

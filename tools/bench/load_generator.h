@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bench/load_context.h"
+#include "security/credentials.h"
 
 namespace tracksplit::bench {
 
@@ -24,7 +25,8 @@ struct LoadOptions {
   Shard shard;
   ScenarioClock clock;
   Endpoints endpoints;
-  std::string publish_token;
+  /// For a cluster that requires TLS and publish tokens.
+  std::optional<Credentials> credentials;
   std::function<void(const Acknowledgement&)> on_acknowledgement;
   /// Optional.
   Timeline* timeline = nullptr;

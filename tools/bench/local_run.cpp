@@ -23,6 +23,7 @@ ClusterOptions make_cluster_options(const ClusterSpec& spec, const LocalRunOptio
                          .video_tracks_per_node = spec.tracks_per_node.video,
                          .audio_tracks_per_node = spec.tracks_per_node.audio};
   for (auto& [role, count] : cluster.node_counts) count = static_cast<int>(spec.get_node_count(role));
+  if (options.run.credentials) cluster.credentials_directory = options.run.credentials->get_directory();
   injector.configure(cluster);
   return cluster;
 }
@@ -64,6 +65,7 @@ class LocalRun {
         LoadOptions{
             .clock = clock_,
             .endpoints = get_endpoints(),
+            .credentials = options_.credentials,
             .on_acknowledgement =
                 [this](const Acknowledgement& ack) {
                   audit_.record_ack({ack.incarnation, ack.source, ack.sequence, ack.sequence + 1, ack.time});

@@ -5,6 +5,7 @@
 #include <iosfwd>
 
 #include "bench/run_record.h"
+#include "security/credentials.h"
 
 namespace tracksplit::bench {
 
@@ -20,6 +21,8 @@ struct RunOptions {
   std::function<bool()> is_cancelled;
   /// Optional.
   Timeline* timeline = nullptr;
+  /// For a cluster that requires TLS and tokens.
+  std::optional<Credentials> credentials;
 };
 
 /// Sums the increases of one counter over nodes that come, go and restart.

@@ -19,10 +19,11 @@ constexpr Duration poll_interval_per_node = 10ms;
 constexpr Duration poll_interval_per_shard = 200ms;
 
 /// Returns the status of each node, in order, or null for one that does not answer.
-std::vector<json> query_addresses(const std::vector<std::string>& addresses) {
+std::vector<json> query_addresses(const EventLoopOptions& loop_options,
+                                  const std::vector<std::string>& addresses) {
   std::vector<json> statuses(addresses.size());
   size_t pending_count = addresses.size();
-  EventLoop loop;
+  EventLoop loop(loop_options);
   std::vector<std::unique_ptr<StatusQuery>> queries;
   queries.reserve(addresses.size());
   for (size_t index = 0; index < addresses.size(); ++index) {
@@ -40,7 +41,10 @@ std::vector<json> query_addresses(const std::vector<std::string>& addresses) {
 class ShardRun {
  public:
   ShardRun(const RunPlan& plan, const ShardRunOptions& options)
-      : plan_(plan), options_(options), state_(plan, false) {}
+      : plan_(plan), options_(options), state_(plan, false) {
+    if (options.run.credentials)
+      loop_options_.tls = options.run.credentials->make_tls_context(TlsUsage::peer);
+  }
 
   RunRecord run() {
     RunRecord record{
@@ -67,7 +71,7 @@ class ShardRun {
                   LoadOptions{.shard = options_.shard,
                               .clock = clock_,
                               .endpoints = endpoints_,
-                              .publish_token = options_.publish_token,
+                              .credentials = options_.run.credentials,
                               .timeline = options_.run.timeline});
     DriverHooks hooks{.poll_cluster = [this] { poll_cluster(); }};
     if (is_monitor()) hooks.sample_usage = [this](UsageSample& sample) { sample_usage(sample); };
@@ -98,7 +102,7 @@ class ShardRun {
     std::optional<ClockEstimate> best;
     for (int probe = 0; probe < clock_probe_count; ++probe) {
       const Instant send_time = ScenarioClock::read_monotonic_clock();
-      const json status = query_addresses({leader_address_}).front();
+      const json status = query_addresses(loop_options_, {leader_address_}).front();
       const Duration error = (ScenarioClock::read_monotonic_clock() - send_time) / 2;
       if (!status.contains("process")) break;
       const Duration remote_time(status["process"].at("unix_time_us").get<int64_t>());
@@ -110,7 +114,7 @@ class ShardRun {
 
   /// Returns false if no leader answers.
   bool refresh_nodes() {
-    const std::vector<json> statuses = query_addresses(options_.coordinators);
+    const std::vector<json> statuses = query_addresses(loop_options_, options_.coordinators);
     const auto leader = std::ranges::find_if(statuses, [](const json& status) {
       return status.contains("nodes") && status.value("is_leader", false);
     });
@@ -149,7 +153,7 @@ class ShardRun {
     std::vector<std::string> addresses;
     addresses.reserve(node_roles_.size());
     for (const auto& [address, role] : node_roles_) addresses.push_back(address);
-    const std::vector<json> statuses = query_addresses(addresses);
+    const std::vector<json> statuses = query_addresses(loop_options_, addresses);
     counters_.update(statuses);
     for (auto& [role, usage] : role_usage_) usage.rss_bytes = usage.descriptor_count = 0;
     for (size_t index = 0; index < addresses.size(); ++index) {
@@ -177,6 +181,7 @@ class ShardRun {
   ClusterState state_;
   ScenarioClock clock_;
   std::string leader_address_;
+  EventLoopOptions loop_options_;
   Endpoints endpoints_;
   /// By peer address.
   std::map<std::string, std::string> node_roles_;

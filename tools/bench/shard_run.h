@@ -11,7 +11,6 @@ struct ShardRunOptions {
   std::vector<std::string> coordinators;
   /// A list that is empty is filled, and kept current, from the coordinators.
   Endpoints endpoints;
-  std::string publish_token;
   /// Scenario time zero, since the Unix epoch on the leading coordinator's clock.
   Duration start_time{};
 };
