@@ -19,7 +19,8 @@ constexpr Duration settle_timeout = 30s;
 /// Rebalancing waits until the set of available mergers has been constant for this long.
 constexpr Duration stability_delay = 10s;
 constexpr Duration rebalance_interval = 500ms;
-/// A leadership move costs the channel's viewers a short gap, so it needs a merger this far above the mean.
+/// A leadership move costs the channel's viewers a short gap, so it needs a merger this far above the mean, and
+/// two channels more.
 constexpr int64_t leader_imbalance_percent = 20;
 /// A replica moves to a merger that is lighter by this share.
 constexpr int64_t replica_imbalance_percent = 25;
@@ -141,10 +142,9 @@ void ReplicaMover::rebalance_leaders(const std::vector<NodeId>& mergers) {
     if (involved.contains(source) || !is_balanceable(channel) || get_leader_weight(source) <= max_weight) continue;
     const int64_t weight = get_weight(channel);
     const NodeId target = find_least_leading_follower(channel);
-    if (get_leader_weight(source) - weight < max_weight || get_leader_weight(target) + weight > mean_weight ||
-        involved.contains(target)) {
-      continue;
-    }
+    const bool is_imbalanced = get_leader_weight(source) - 2 * weight >= max_weight &&
+                               get_leader_weight(target) + 2 * weight <= get_leader_weight(source);
+    if (!is_imbalanced || involved.contains(target)) continue;
     involved.insert({source, target});
     move_leader(channel, target);
   }
@@ -161,10 +161,10 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
     if (usage.demand.weight < state_.get_status(lightest->id).usage.demand.weight) lightest = node;
   }
   for (const auto& [zone, target] : targets) {
-    // Of the possible moves, take the one that shares most partners with the target, from the heaviest source.
+    // Of the possible moves, prefer one that separates zones, then locality, then the heaviest source.
     const ChannelEntry* best_channel = nullptr;
     NodeId best_source = NodeId::none;
-    std::pair<int64_t, int64_t> best_rank;
+    std::tuple<size_t, int64_t, int64_t> best_rank;
     const MergerUsage& target_usage = state_.get_status(target->id).usage;
     for (const auto& [id, channel] : state_.get_view().get_channels()) {
       if (contains_node(channel.replicas, target->id) || !is_balanceable(channel)) continue;
@@ -172,7 +172,8 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
         const int64_t partner_count = std::ranges::count_if(channel.replicas, [&](NodeId member) {
           return member != source && target_usage.partners.contains(member);
         });
-        const std::pair rank(partner_count, state_.get_status(source).usage.demand.weight);
+        const std::string& source_zone = state_.get_view().find_node(source)->zone;
+        const std::tuple rank(count_members_in_zone(state_, channel.replicas, source, source_zone), partner_count, state_.get_status(source).usage.demand.weight);
         if ((best_channel == nullptr || rank > best_rank) && is_worth_moving(channel, source, *target)) {
           std::tie(best_channel, best_source, best_rank) = std::tuple(&channel, source, rank);
         }

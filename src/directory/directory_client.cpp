@@ -165,6 +165,10 @@ class DirectoryClient::Impl {
     } else if (frame.type == DirectoryUpdate::type) {
       auto update = decode<DirectoryUpdate>(frame.body);
       hang_up(merger_link_);
+      // The channel may be live by now. Without its configuration, a merger cannot create a second, empty log.
+      for (ChannelEntry& channel : update.channels) {
+        if (channel.state == ChannelState::starting) channel.config.reset();
+      }
       // While registered, the view must stay at the version to which the coordinator's next delta applies.
       if (!is_registered_ && update.is_snapshot && is_acceptable(update.version)) apply_update(std::move(update));
     }

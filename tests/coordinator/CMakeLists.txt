@@ -1,0 +1,1 @@
+add_component_test(coordinator tracksplit_coordinator tracksplit_simulation)

@@ -1,0 +1,162 @@
+#include "coordinator/cluster_state.h"
+#include "coordinator/control_plane_fixture.h"
+
+namespace tracksplit {
+namespace {
+
+class PlacementTest : public ControlPlaneTest {
+ protected:
+  void start_with_channels(int merger_count, int channel_count) {
+    start_cluster(merger_count);
+    ASSERT_TRUE(open_channels(channel_count).empty());
+    simulation_.run_for(4s);
+  }
+
+  void expect_three_zones() {
+    for (const auto& [id, channel] : get_view().get_channels()) {
+      std::set<std::string> zones;
+      for (const NodeId merger : channel.replicas) zones.insert(get_node(merger).entry.zone);
+      ASSERT_EQ(zones.size(), 3) << channel.name;
+    }
+  }
+
+  void block_settling() {
+    edit_report_ = [](ChannelReport& report) { report.settled_placement_version = 0; };
+  }
+  uint64_t get_counter(const char* name) { return get_status()["counters"][name]; }
+};
+
+TEST_F(PlacementTest, LargeClusterIsBalancedAndLocal) {
+  start_with_channels(60, 2000);
+  expect_three_zones();
+  std::map<NodeId, std::set<NodeId>> members;
+  for (const auto& [id, channel] : get_view().get_channels()) {
+    for (const NodeId merger : channel.replicas) members[merger].insert(channel.replicas.begin(), channel.replicas.end());
+  }
+  for (const TestNode* merger : mergers_) {
+    EXPECT_NEAR(count_replicas(*merger), 100, 20);
+    EXPECT_NEAR(count_leaders(*merger), 33, 1);
+    EXPECT_LE(members[merger->entry.id].size() - 1, 12);
+  }
+  simulation_.run_for(30s);
+  EXPECT_EQ(get_counter("replica_move_count") + get_counter("leader_move_count"), 0);
+}
+
+TEST_F(PlacementTest, ShortOutageMovesNoReplicaAndAdoptsTheElectedLeader) {
+  start_with_channels(4, 8);
+  kill_node(*mergers_[1]);
+  simulation_.run_for(2s);
+  EXPECT_EQ(count_leaders(*mergers_[1]), 0);
+  start_node(*mergers_[1]);
+  simulation_.run_for(30s);
+  EXPECT_EQ(get_counter("replica_move_count") + get_counter("leader_move_count"), 0);
+}
+
+TEST_F(PlacementTest, RepairIsPacedAndKeepsRetiringUntilSettled) {
+  start_with_channels(4, 40);
+  block_settling();
+  kill_node(*mergers_[0]);
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_status()["gauges"]["moving_channel_count"], 8);
+  EXPECT_EQ(count_replicas(*mergers_[0]), 20);
+  edit_report_ = nullptr;
+  refresh_reports();
+  simulation_.run_for(2s);
+  EXPECT_EQ(count_replicas(*mergers_[0]), 0);
+  expect_three_zones();
+}
+
+TEST_F(PlacementTest, FailedTargetOfAnUnsettledMoveIsReplaced) {
+  start_with_channels(5, 1);
+  const ChannelId id{1};
+  block_settling();
+  const NodeId first = get_entry(id).replicas.back();
+  kill_node(get_node(first));
+  simulation_.run_for(4s);
+  const NodeId second = get_entry(id).replicas.back();
+  kill_node(get_node(second));
+  simulation_.run_for(4s);
+  EXPECT_EQ(get_entry(id).retiring, (std::vector{first, second}));
+  EXPECT_FALSE(contains_node(get_entry(id).replicas, second));
+}
+
+TEST_F(PlacementTest, ChannelWithoutQuorumKeepsItsMembers) {
+  start_with_channels(6, 1);
+  const ChannelEntry before = get_entry(ChannelId{1});
+  kill_node(get_node(before.replicas[1]));
+  kill_node(get_node(before.replicas[2]));
+  simulation_.run_for(60s);
+  EXPECT_EQ(get_entry(ChannelId{1}), before);
+}
+
+TEST_F(PlacementTest, NewIdUnderTheSameNameMakesTheOldMergerLost) {
+  start_with_channels(3, 6);
+  TestNode& old_merger = *mergers_[0];
+  TestNode& namesake = *mergers_.emplace_back(&add_node(old_merger.entry));
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_view().find_node(namesake.entry.id), nullptr) << "a running node keeps its name";
+  kill_node(old_merger);
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_view().find_node(old_merger.entry.id)->state, NodeState::lost);
+  EXPECT_EQ(count_replicas(namesake), 6);
+  start_node(old_merger);
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_view().find_node(old_merger.entry.id)->state, NodeState::lost);
+}
+
+TEST_F(PlacementTest, LostTimeoutSparesMergersWhileMostAreDown) {
+  policy_.lost_timeout = 20s;
+  start_with_channels(3, 1);
+  kill_node(*mergers_[0]);
+  kill_node(*mergers_[1]);
+  kill_node(nodes_.back());
+  simulation_.run_for(30s);
+  EXPECT_EQ(get_view().find_node(mergers_[0]->entry.id)->state, NodeState::down);
+  EXPECT_EQ(get_view().find_node(nodes_.back().entry.id), nullptr);
+  start_node(*mergers_[1]);
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_view().find_node(mergers_[0]->entry.id)->state, NodeState::lost);
+}
+
+TEST_F(PlacementTest, DrainMovesLeadersWithoutASpareAndReplicasWithOne) {
+  start_with_channels(3, 30);
+  TestNode& draining = *mergers_[0];
+  draining.directory->announce_drain();
+  simulation_.run_for(1s);
+  EXPECT_EQ(count_leaders(draining), 0);
+  EXPECT_EQ(count_leaders(*mergers_[1]), 15);
+  EXPECT_EQ(count_replicas(draining), 30);
+  add_merger(0);
+  simulation_.run_for(3s);
+  EXPECT_EQ(count_replicas(draining), 0);
+  kill_node(draining);
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_view().find_node(draining.entry.id), nullptr);
+}
+
+TEST_F(PlacementTest, JoinIsRebalancedSlowlyAndThenStaysStill) {
+  start_with_channels(3, 120);
+  TestNode& joined = add_merger(0);
+  simulation_.run_for(15s);
+  EXPECT_LT(count_replicas(joined), 15);
+  simulation_.run_for(120s);
+  EXPECT_GE(count_replicas(joined), 45);
+  for (const TestNode* merger : mergers_) EXPECT_LE(count_leaders(*merger), 37);
+  expect_three_zones();
+  const auto before = get_view().get_channels();
+  simulation_.run_for(60s);
+  EXPECT_EQ(get_view().get_channels(), before);
+}
+
+TEST_F(PlacementTest, ReplicasReturnToAZoneAfterItsOutage) {
+  start_with_channels(5, 10);
+  kill_node(*mergers_[2]);
+  simulation_.run_for(10s);
+  EXPECT_EQ(count_replicas(*mergers_[2]), 0);
+  start_node(*mergers_[2]);
+  simulation_.run_for(30s);
+  expect_three_zones();
+}
+
+}  // namespace
+}  // namespace tracksplit

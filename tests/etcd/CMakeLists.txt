@@ -1,0 +1,1 @@
+add_component_test(etcd tracksplit_etcd tracksplit_launcher tracksplit_security)
