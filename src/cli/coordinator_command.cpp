@@ -39,9 +39,13 @@ void add_coordinator_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("coordinator", "Run a coordinator and its etcd member");
   add_node_flags(command, flags->node);
   command.get_option("--listen")->required();
-  command.add_option("--etcd-client-listen", flags->etcd.client_listen_address, "IP:PORT of etcd for coordinators")
+  command
+      .add_option("--etcd-client-listen", flags->etcd.client_listen_address,
+                  "IP:PORT of etcd for coordinators")
       ->required();
-  command.add_option("--etcd-peer-listen", flags->etcd.peer_listen_address, "IP:PORT of etcd for its other members")
+  command
+      .add_option("--etcd-peer-listen", flags->etcd.peer_listen_address,
+                  "IP:PORT of etcd for its other members")
       ->required();
   command.add_option("--etcd-program", flags->etcd.program, "The etcd 3.4 server")->capture_default_str();
   command.callback([flags] { run_coordinator(*flags); });

@@ -81,9 +81,10 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
     reject(link, fmt::format("the node has seen directory version={}, but the metadata store has version={}",
                              seen.number, committed.number));
   } else {
-    reject(link, fmt::format("the node belongs to cluster_id={:x}, but the metadata store has cluster_id={:x}; "
-                             "to join this cluster, restart the node with an empty data directory",
-                             seen.cluster_id, committed.cluster_id));
+    reject(link,
+           fmt::format("the node belongs to cluster_id={:x}, but the metadata store has cluster_id={:x}; "
+                       "to join this cluster, restart the node with an empty data directory",
+                       seen.cluster_id, committed.cluster_id));
   }
   return false;
 }
@@ -139,7 +140,8 @@ void ActiveCoordinator::handle_message(LinkId link, NodeId, const OpenChannel& m
 void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel& message) {
   const ChannelReport& report = message.report;
   const ChannelEntry* channel = state_.get_view().find_channel(report.channel);
-  if (channel == nullptr || !(contains_node(channel->replicas, node) || contains_node(channel->retiring, node))) {
+  if (channel == nullptr ||
+      !(contains_node(channel->replicas, node) || contains_node(channel->retiring, node))) {
     return;
   }
   ChannelStatus& status = state_.get_status(report.channel);
@@ -170,9 +172,11 @@ std::vector<StoreWrite> ActiveCoordinator::take_writes() {
   if (!has_changes()) return {};
   DirectoryUpdate& update = update_in_flight_.emplace(state_.take_changes(max_batch_entry_count));
   is_complete_update_in_flight_ = !state_.has_changes();
-  // A restored directory reaches its nodes' version only with its last batch, so a crash repeats the recovery.
+  // A restored directory reaches its nodes' version only with its last batch, so a crash repeats the
+  // recovery.
   const uint64_t min_number = is_complete_update_in_flight_ ? base_version_.number : 0;
-  update.version = {base_version_.cluster_id, std::max(get_committed_view().get_version().number, min_number) + 1};
+  update.version = {base_version_.cluster_id,
+                    std::max(get_committed_view().get_version().number, min_number) + 1};
   return encode_store_writes(update);
 }
 
@@ -181,7 +185,8 @@ void ActiveCoordinator::handle_commit() {
   if (update_in_flight_) {
     publisher_.publish(*std::exchange(update_in_flight_, std::nullopt));
     is_serving_ = is_serving_ || is_complete_update_in_flight_;
-    std::erase_if(waiting_replies_, [this](auto& waiting) { return try_send_reply(waiting.first, waiting.second); });
+    std::erase_if(waiting_replies_,
+                  [this](auto& waiting) { return try_send_reply(waiting.first, waiting.second); });
   }
   advance_time();
 }
@@ -218,8 +223,9 @@ void ActiveCoordinator::complete_recovery() {
   base_version_ = snapshot->version;
   is_serving_ = false;
   ++counters_.restore_count;
-  state_.record_event(fmt::format("the metadata store was behind the nodes; restored version={} with channel_count={}",
-                                  snapshot->version.number, snapshot->channels.size()));
+  state_.record_event(
+      fmt::format("the metadata store was behind the nodes; restored version={} with channel_count={}",
+                  snapshot->version.number, snapshot->channels.size()));
 }
 
 }  // namespace tracksplit

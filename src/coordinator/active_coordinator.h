@@ -9,12 +9,12 @@
 
 namespace tracksplit {
 
-/// One period of leadership. It turns the nodes' messages into changes of the ClusterState, hands those to the
-/// store in batches, and publishes each batch once it is committed.
+/// One period of leadership. It turns the nodes' messages into changes of the ClusterState, hands those to
+/// the store in batches, and publishes each batch once it is committed.
 class ActiveCoordinator {
  public:
-  ActiveCoordinator(Runtime& runtime, LinkPool& links, const ClusterPolicy& policy, CoordinatorCounters& counters,
-                    const DirectoryUpdate& stored_snapshot);
+  ActiveCoordinator(Runtime& runtime, LinkPool& links, const ClusterPolicy& policy,
+                    CoordinatorCounters& counters, const DirectoryUpdate& stored_snapshot);
   /// Closes the links of all nodes, which then look for the next leader.
   ~ActiveCoordinator();
   ActiveCoordinator(const ActiveCoordinator&) = delete;

@@ -23,8 +23,8 @@ NodeList list_processors(const ClusterState& state, Source pool, NodeState node_
   return nodes;
 }
 
-/// Sums `get_amount` over `nodes`, less the largest node or `headroom_fraction` of the sum, whichever is more.
-/// A single node cannot fail over, so it is not subtracted.
+/// Sums `get_amount` over `nodes`, less the largest node or `headroom_fraction` of the sum, whichever is
+/// more. A single node cannot fail over, so it is not subtracted.
 template <class GetAmount>
 int64_t sum_without_headroom(const NodeList& nodes, double headroom_fraction, GetAmount get_amount) {
   int64_t total = 0;
@@ -48,8 +48,8 @@ PoolCapacity compute_capacity(const NodeList& nodes, double headroom_fraction) {
     return get_usable_microcores(node, planned_utilization_limit);
   });
   if (std::ranges::none_of(nodes, [](const NodeEntry* node) { return node->max_item_count == 0; })) {
-    capacity.track_count =
-        sum_without_headroom(nodes, headroom_fraction, [](const NodeEntry& node) { return node.max_item_count; });
+    capacity.track_count = sum_without_headroom(nodes, headroom_fraction,
+                                                [](const NodeEntry& node) { return node.max_item_count; });
   }
   return capacity;
 }
@@ -89,18 +89,19 @@ std::optional<Error> check_pool(const ClusterState& state, const ChannelConfig& 
 
   const int64_t total_cost = std::accumulate(costs.begin(), costs.end(), int64_t{0});
   if (usage.microcores + total_cost > capacity.microcores) {
-    return refuse("CPU", fmt::format("requested_cores={:.3f} reserved_cores={:.3f} usable_cores={:.3f}",
-                                     to_cores(total_cost), to_cores(usage.microcores),
-                                     to_cores(capacity.microcores)));
+    return refuse(
+        "CPU", fmt::format("requested_cores={:.3f} reserved_cores={:.3f} usable_cores={:.3f}",
+                           to_cores(total_cost), to_cores(usage.microcores), to_cores(capacity.microcores)));
   }
   if (capacity.track_count && usage.track_count + std::ssize(costs) > *capacity.track_count) {
-    return refuse("tracks", fmt::format("requested_tracks={} reserved_tracks={} usable_tracks={}", costs.size(),
-                                        usage.track_count, *capacity.track_count));
+    return refuse("tracks", fmt::format("requested_tracks={} reserved_tracks={} usable_tracks={}",
+                                        costs.size(), usage.track_count, *capacity.track_count));
   }
   if (const int64_t largest_cost = std::ranges::max(costs); largest_cost > 0) {
     int64_t large_count = std::ranges::count(costs, largest_cost);
     const auto& counts = usage.track_counts_by_cost;
-    for (auto entry = counts.lower_bound(largest_cost); entry != counts.end(); ++entry) large_count += entry->second;
+    for (auto entry = counts.lower_bound(largest_cost); entry != counts.end(); ++entry)
+      large_count += entry->second;
     if (const int64_t slot_count = count_track_slots(nodes, headroom_fraction, largest_cost);
         large_count > slot_count) {
       return refuse("CPU", fmt::format("the nodes fit {} tracks of track_cores={:.3f}, and {} are needed",
@@ -110,7 +111,8 @@ std::optional<Error> check_pool(const ClusterState& state, const ChannelConfig& 
   const size_t pressure_count =
       std::ranges::count_if(nodes, [&](const NodeEntry* node) { return state.is_under_pressure(node->id); });
   if (pressure_count * 2 > nodes.size()) {
-    return refuse("CPU", fmt::format("{} of {} nodes measure sustained high pressure", pressure_count, nodes.size()));
+    return refuse(
+        "CPU", fmt::format("{} of {} nodes measure sustained high pressure", pressure_count, nodes.size()));
   }
   return std::nullopt;
 }
@@ -135,7 +137,8 @@ Error make_capacity_refusal(std::string_view resource, std::string_view detail) 
 }
 
 Error make_unavailable_error(std::string message) {
-  return {.code = ErrorCode::unavailable, .message = std::move(message), .retry_after = unavailable_retry_delay};
+  return {
+      .code = ErrorCode::unavailable, .message = std::move(message), .retry_after = unavailable_retry_delay};
 }
 
 }  // namespace tracksplit

@@ -40,7 +40,8 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
   const bool is_live = latest != nullptr && latest->state == ChannelState::live;
   if (is_live && latest->id != lost_incarnation) return on_open(latest->id);
   if (queued_names_.size() >= max_queued_start_count) {
-    return on_open(make_unavailable_error(fmt::format("max_queued_start_count={} reached", max_queued_start_count)));
+    return on_open(
+        make_unavailable_error(fmt::format("max_queued_start_count={} reached", max_queued_start_count)));
   }
 
   Start start{.lost_incarnation = is_live ? lost_incarnation : ChannelId::none};
@@ -70,8 +71,9 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
     finish_start(name, report.channel);
   } else if (report.exhausted_pool) {
     withdraw(report.channel, "no processor accepts one of its tracks");
-    finish_start(name, make_capacity_refusal(fmt::format("{} processor pool", get_pool_name(*report.exhausted_pool)),
-                                             "no processor accepts a track of the channel"));
+    finish_start(
+        name, make_capacity_refusal(fmt::format("{} processor pool", get_pool_name(*report.exhausted_pool)),
+                                    "no processor accepts a track of the channel"));
   }
   admit_queued_starts();
 }
@@ -79,7 +81,8 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
 void ChannelLifecycle::stop_channel(ChannelId id, std::string_view reason) {
   const ChannelEntry* channel = state_.get_view().find_channel(id);
   if (channel == nullptr || channel->state != ChannelState::live) return;
-  state_.record_event(fmt::format("channel {:?} incarnation={} is stopping: {}", channel->name, to_integer(id), reason));
+  state_.record_event(
+      fmt::format("channel {:?} incarnation={} is stopping: {}", channel->name, to_integer(id), reason));
   state_.set_channel_state(id, ChannelState::stopping);
 }
 
@@ -99,8 +102,10 @@ void ChannelLifecycle::check_timeouts(bool may_judge_links) {
         failed_starts.emplace_back(id, "its leader reported no start in time");
       }
     } else if (channel.state == ChannelState::ended) {
-      if (age >= (channel.config ? channel.config->retention : state_.get_policy().retention)) expired.push_back(id);
-    } else if (std::ranges::all_of(channel.replicas, is_lost) && std::ranges::all_of(channel.retiring, is_lost)) {
+      if (age >= (channel.config ? channel.config->retention : state_.get_policy().retention))
+        expired.push_back(id);
+    } else if (std::ranges::all_of(channel.replicas, is_lost) &&
+               std::ranges::all_of(channel.retiring, is_lost)) {
       state_.record_event(fmt::format("channel {:?} incarnation={} is removed: all of its mergers are lost",
                                       channel.name, to_integer(id)));
       expired.push_back(id);
@@ -141,8 +146,8 @@ std::optional<Error> ChannelLifecycle::admit(Start& start) {
 }
 
 void ChannelLifecycle::withdraw(ChannelId id, std::string_view reason) {
-  spdlog::warn("withdrew the start of channel {:?} incarnation={}: {}", state_.get_view().find_channel(id)->name,
-               to_integer(id), reason);
+  spdlog::warn("withdrew the start of channel {:?} incarnation={}: {}",
+               state_.get_view().find_channel(id)->name, to_integer(id), reason);
   ++counters_.withdrawn_start_count;
   state_.remove_channel(id);
 }

@@ -8,8 +8,8 @@ namespace tracksplit {
 struct ClusterPolicy {
   std::vector<PipelineConfig> pipelines{make_synthetic_pipeline()};
   Duration retention = 60s;
-  /// The share of each processor pool that admission keeps free, from 0 to below 1. The pool's largest node is
-  /// kept free if that is more.
+  /// The share of each processor pool that admission keeps free, from 0 to below 1. The pool's largest node
+  /// is kept free if that is more.
   double headroom_fraction = 0;
   /// The replicas of a merger that has been silent for this long move to other mergers.
   Duration repair_delay = 3s;

@@ -80,8 +80,11 @@ void ClusterState::remove_node(NodeId id) {
 
 ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<NodeId> replicas) {
   const ChannelId id = std::exchange(next_channel_id_, ChannelId{to_integer(next_channel_id_) + 1});
-  put_channel(
-      {.id = id, .name = config.request.name, .placement_version = 1, .replicas = std::move(replicas), .config = config});
+  put_channel({.id = id,
+               .name = config.request.name,
+               .placement_version = 1,
+               .replicas = std::move(replicas),
+               .config = config});
   return id;
 }
 

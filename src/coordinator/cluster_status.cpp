@@ -9,7 +9,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::array role_names{"coordinator", "ingest", "merger", "video_processor", "audio_processor", "edge"};
+constexpr std::array role_names{"coordinator",     "ingest",          "merger",
+                                "video_processor", "audio_processor", "edge"};
 constexpr std::array node_state_names{"up", "draining", "down", "lost"};
 constexpr std::array channel_state_names{"starting", "live", "stopping", "ended"};
 

@@ -8,6 +8,7 @@ namespace tracksplit {
 
 /// Adds what the active coordinator knows to its `status`: gauges, `pools`, `nodes` and `events`, and the
 /// `channels` that `channel_selector` names (a name, or "*" for all).
-void add_cluster_status(nlohmann::json& status, const ClusterState& state, const std::string& channel_selector);
+void add_cluster_status(nlohmann::json& status, const ClusterState& state,
+                        const std::string& channel_selector);
 
 }  // namespace tracksplit

@@ -87,28 +87,28 @@ class Coordinator::Impl {
 
   std::string get_status(const StatusRequest& request) const {
     const std::string leader_address = is_leader() ? address_ : election_.get_live_leader_address();
-    nlohmann::json status{{"name", options_.node.name},
-                          {"role", "coordinator"},
-                          {"zone", options_.node.zone},
-                          {"node_id", fmt::format("{:016x}", to_integer(options_.node_id))},
-                          {"is_ready", election_.is_store_reachable() && !leader_address.empty()},
-                          {"is_leader", is_leader()},
-                          {"leader_address", leader_address},
-                          {"item_count", 0},
-                          {"counters",
-                           {{"election_count", counters_.election_count},
-                            {"commit_count", counters_.commit_count},
-                            {"restore_count", counters_.restore_count},
-                            {"rejected_registration_count", counters_.rejected_registration_count},
-                            {"admitted_channel_count", counters_.admitted_channel_count},
-                            {"refused_channel_count", counters_.refused_channel_count},
-                            {"withdrawn_start_count", counters_.withdrawn_start_count},
-                            {"superseded_channel_count", counters_.superseded_channel_count},
-                            {"replica_move_count", counters_.replica_move_count},
-                            {"leader_move_count", counters_.leader_move_count}}},
-                          {"gauges",
-                           {{"active_coordinator", is_leader() ? 1 : 0},
-                            {"loop_utilization", runtime_.get_utilization()}}}};
+    nlohmann::json status{
+        {"name", options_.node.name},
+        {"role", "coordinator"},
+        {"zone", options_.node.zone},
+        {"node_id", fmt::format("{:016x}", to_integer(options_.node_id))},
+        {"is_ready", election_.is_store_reachable() && !leader_address.empty()},
+        {"is_leader", is_leader()},
+        {"leader_address", leader_address},
+        {"item_count", 0},
+        {"counters",
+         {{"election_count", counters_.election_count},
+          {"commit_count", counters_.commit_count},
+          {"restore_count", counters_.restore_count},
+          {"rejected_registration_count", counters_.rejected_registration_count},
+          {"admitted_channel_count", counters_.admitted_channel_count},
+          {"refused_channel_count", counters_.refused_channel_count},
+          {"withdrawn_start_count", counters_.withdrawn_start_count},
+          {"superseded_channel_count", counters_.superseded_channel_count},
+          {"replica_move_count", counters_.replica_move_count},
+          {"leader_move_count", counters_.leader_move_count}}},
+        {"gauges",
+         {{"active_coordinator", is_leader() ? 1 : 0}, {"loop_utilization", runtime_.get_utilization()}}}};
     if (options_.get_store_status) status["store"] = nlohmann::json::parse(options_.get_store_status());
     if (is_leader()) {
       const ViewVersion version = active_->get_committed_view().get_version();

@@ -13,7 +13,8 @@ Bytes encode_without_configs(DirectoryUpdate update) {
 
 void send_config_if_needed(Link& link, const DirectoryPublisher::Subscriber& subscriber,
                            const ChannelEntry& channel) {
-  const bool is_needed = subscriber.role == Role::ingest || contains_node(channel.replicas, subscriber.node) ||
+  const bool is_needed = subscriber.role == Role::ingest ||
+                         contains_node(channel.replicas, subscriber.node) ||
                          contains_node(channel.retiring, subscriber.node);
   if (is_needed && channel.config) link.send(ChannelConfigNotice{channel.id, *channel.config});
 }

@@ -11,8 +11,8 @@ DirectoryRecovery::DirectoryRecovery(uint64_t cluster_id, Instant now)
     : cluster_id_(cluster_id), deadline_(now + collection_time) {}
 
 void DirectoryRecovery::add_view(NodeId node, DirectoryUpdate snapshot) {
-  const bool has_empty_placement =
-      std::ranges::any_of(snapshot.channels, [](const ChannelEntry& channel) { return channel.replicas.empty(); });
+  const bool has_empty_placement = std::ranges::any_of(
+      snapshot.channels, [](const ChannelEntry& channel) { return channel.replicas.empty(); });
   if (!snapshot.is_snapshot || snapshot.version.cluster_id != cluster_id_ || has_empty_placement) return;
   contributors_.insert(node);
   for (const ChannelEntry& channel : snapshot.channels) {

@@ -8,8 +8,9 @@
 
 namespace tracksplit {
 
-/// Rebuilds the directory from the views of running nodes, after every copy of the metadata store was erased or
-/// rolled back. Publishing the store's own, older directory would reuse channel ids and drop live channels.
+/// Rebuilds the directory from the views of running nodes, after every copy of the metadata store was erased
+/// or rolled back. Publishing the store's own, older directory would reuse channel ids and drop live
+/// channels.
 class DirectoryRecovery {
  public:
   DirectoryRecovery(uint64_t cluster_id, Instant now);

@@ -16,7 +16,9 @@ constexpr Duration redirect_timeout = 400ms;
 /// A coordinator whose store has not answered for this long sends its nodes to the other coordinators.
 constexpr Duration store_timeout = 2s;
 
-std::string get_holder_address(const LeaderRecord& record) { return record.value.substr(0, record.value.find(' ')); }
+std::string get_holder_address(const LeaderRecord& record) {
+  return record.value.substr(0, record.value.find(' '));
+}
 
 }  // namespace
 

@@ -3,7 +3,10 @@
 namespace tracksplit {
 
 MemoryStore::MemoryStore(Runtime& runtime, MemoryStoreState& state, Duration latency)
-    : runtime_(runtime), state_(state), latency_(latency), timer_(runtime.create_timer([this] { run_next_step(); })) {}
+    : runtime_(runtime),
+      state_(state),
+      latency_(latency),
+      timer_(runtime.create_timer([this] { run_next_step(); })) {}
 
 template <class Result, class Operation>
 void MemoryStore::submit(Operation operation, std::function<void(std::optional<Result>)> on_done) {

@@ -26,10 +26,12 @@ std::optional<std::string> validate_entry(const NodeEntry& node) {
     return fmt::format("state={} is neither up nor draining", to_integer(node.state));
   }
   if (node.capacity_microcores > max_capacity_microcores) {
-    return fmt::format("capacity_microcores={} exceeds {}", node.capacity_microcores, max_capacity_microcores);
+    return fmt::format("capacity_microcores={} exceeds {}", node.capacity_microcores,
+                       max_capacity_microcores);
   }
   for (const std::string* text : {&node.name, &node.zone, &node.peer_address, &node.client_address}) {
-    if (text->size() > max_text_size) return fmt::format("a name, zone or address exceeds {} bytes", max_text_size);
+    if (text->size() > max_text_size)
+      return fmt::format("a name, zone or address exceeds {} bytes", max_text_size);
   }
   return std::nullopt;
 }
@@ -66,7 +68,9 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node) {
   }
 
   if (previous == nullptr || previous->state != node.state) {
-    const char* event = node.state == NodeState::draining ? "is draining" : previous ? "is up again" : "joined";
+    const char* event = node.state == NodeState::draining ? "is draining"
+                        : previous                        ? "is up again"
+                                                          : "joined";
     state_.record_event(fmt::format("node {:?} {}", node.name, event));
   }
   state_.put_node(node);

@@ -35,16 +35,18 @@ void validate_name(std::string_view field, std::string_view name, size_t max_siz
   for (size_t index = 0; index < name.size(); ++index) {
     const char character = name[index];
     const bool is_alphanumeric = (character >= '0' && character <= '9') ||
-                                 (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z');
+                                 (character >= 'a' && character <= 'z') ||
+                                 (character >= 'A' && character <= 'Z');
     require(is_alphanumeric || (index > 0 && symbols.find(character) != std::string_view::npos),
-            "{} has byte {:#04x} at index {}; expected an ASCII letter or digit, or after the first one of \"{}\"",
+            "{} has byte {:#04x} at index {}; expected an ASCII letter or digit, or after the first one of "
+            "\"{}\"",
             field, static_cast<uint8_t>(character), index, symbols);
   }
 }
 
 void validate_languages(const std::vector<std::string>& languages) {
-  require(!languages.empty() && languages.size() <= max_output_count, "language_count={} is not within 1 to {}",
-          languages.size(), max_output_count);
+  require(!languages.empty() && languages.size() <= max_output_count,
+          "language_count={} is not within 1 to {}", languages.size(), max_output_count);
   std::set<std::string_view> seen;
   for (const std::string& language : languages) {
     validate_name("language", language, max_identifier_size, "-_");
@@ -76,7 +78,8 @@ const PipelineStage* find_stage(const PipelineConfig& pipeline, const std::strin
 
 size_t count_tracks(const PipelineConfig& pipeline, size_t language_count) {
   size_t track_count = 0;
-  for (const PipelineStage& stage : pipeline.stages) track_count += stage.is_per_language ? language_count : 1;
+  for (const PipelineStage& stage : pipeline.stages)
+    track_count += stage.is_per_language ? language_count : 1;
   return track_count;
 }
 
@@ -106,12 +109,12 @@ void validate_stages(const PipelineConfig& pipeline) {
               "stage \"{}\": input \"{}\" is not an earlier audio stage", stage.name, stage.input);
       require(stage.is_per_language || !input->is_per_language,
               "stage \"{}\" must run per language, because its input \"{}\" does", stage.name, stage.input);
-      require(stage.input != pipeline.caption_output, "stage \"{}\" reads the captions of stage \"{}\" as audio",
-              stage.name, stage.input);
+      require(stage.input != pipeline.caption_output,
+              "stage \"{}\" reads the captions of stage \"{}\" as audio", stage.name, stage.input);
       depth += depths[stage.input];
     }
-    require(depth <= max_stage_depth, "stage \"{}\" has depth={}, above max_stage_depth={}", stage.name, depth,
-            max_stage_depth);
+    require(depth <= max_stage_depth, "stage \"{}\" has depth={}, above max_stage_depth={}", stage.name,
+            depth, max_stage_depth);
     require(depths.emplace(stage.name, depth).second, "stage \"{}\" is defined twice", stage.name);
   }
   const auto video_stage_count = std::ranges::count(pipeline.stages, Source::video, &PipelineStage::source);
@@ -124,7 +127,8 @@ void validate_output(const PipelineConfig& pipeline, std::string_view field, con
           stage_name);
 }
 
-const PipelineConfig& select_pipeline(const ChannelRequest& request, const std::vector<PipelineConfig>& pipelines) {
+const PipelineConfig& select_pipeline(const ChannelRequest& request,
+                                      const std::vector<PipelineConfig>& pipelines) {
   if (request.pipeline.empty()) {
     const auto found = std::ranges::find(pipelines, request.format, &PipelineConfig::format);
     require(found != pipelines.end(), "no pipeline is configured for format={}", to_integer(request.format));
@@ -146,12 +150,14 @@ uint64_t compute_cost_microcores(const StageConfig& stage, const SourceRate& rat
 }  // namespace
 
 PipelineConfig make_default_pipeline(std::string name, MediaFormat format, const DefaultStages& stages) {
-  return {.name = std::move(name),
-          .format = format,
-          .stages = {{.name = "video", .source = Source::video, .config = stages.video},
-                     {.name = "denoise", .config = stages.denoise},
-                     {.name = "captions", .input = "denoise", .config = stages.captions},
-                     {.name = "translate", .input = "denoise", .is_per_language = true, .config = stages.translate}}};
+  return {
+      .name = std::move(name),
+      .format = format,
+      .stages = {
+          {.name = "video", .source = Source::video, .config = stages.video},
+          {.name = "denoise", .config = stages.denoise},
+          {.name = "captions", .input = "denoise", .config = stages.captions},
+          {.name = "translate", .input = "denoise", .is_per_language = true, .config = stages.translate}}};
 }
 
 PipelineConfig make_synthetic_pipeline() {
@@ -175,9 +181,10 @@ void validate_pipeline(const PipelineConfig& pipeline) {
     validate_stages(pipeline);
     validate_track_count(pipeline, pipeline.languages.size());
     validate_output(pipeline, "audio_output", pipeline.audio_output);
-    if (!pipeline.caption_output.empty()) validate_output(pipeline, "caption_output", pipeline.caption_output);
-    require(pipeline.audio_output != pipeline.caption_output, "stage \"{}\" is both audio_output and caption_output",
-            pipeline.audio_output);
+    if (!pipeline.caption_output.empty())
+      validate_output(pipeline, "caption_output", pipeline.caption_output);
+    require(pipeline.audio_output != pipeline.caption_output,
+            "stage \"{}\" is both audio_output and caption_output", pipeline.audio_output);
   } catch (const std::invalid_argument& error) {
     throw std::invalid_argument(fmt::format("pipeline \"{}\": {}", pipeline.name, error.what()));
   }
@@ -188,7 +195,8 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
   validate_name("channel name", request.name, max_channel_name_size, "-_.");
   validate_rates(request);
   const PipelineConfig& pipeline = select_pipeline(request, pipelines);
-  const std::vector<std::string>& languages = request.languages.empty() ? pipeline.languages : request.languages;
+  const std::vector<std::string>& languages =
+      request.languages.empty() ? pipeline.languages : request.languages;
   validate_languages(languages);
   validate_track_count(pipeline, languages.size());
 

@@ -27,8 +27,8 @@ void keep_minimal(std::vector<Candidate>& candidates, GetKey get_key) {
   std::erase_if(candidates, [&](const Candidate& candidate) { return min_key < get_key(candidate); });
 }
 
-/// Returns the price of the partnerships that `candidate` would form with `members`: negative while the mergers
-/// have too few partners, positive once they have enough.
+/// Returns the price of the partnerships that `candidate` would form with `members`: negative while the
+/// mergers have too few partners, positive once they have enough.
 int compute_partnership_cost(const ClusterState& state, const Candidate& candidate,
                              const std::vector<NodeId>& members) {
   int cost = 0;
@@ -41,15 +41,18 @@ int compute_partnership_cost(const ClusterState& state, const Candidate& candida
   return cost;
 }
 
-/// Chooses the candidate that joins `members`: by zone, then pacing, then balance within a slack, then locality.
+/// Chooses the candidate that joins `members`: by zone, then pacing, then balance within a slack, then
+/// locality.
 const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>& candidates,
-                               const std::vector<NodeId>& members, int64_t weight, int64_t max_incoming_count) {
+                               const std::vector<NodeId>& members, int64_t weight,
+                               int64_t max_incoming_count) {
   keep_minimal(candidates, [&](const Candidate& candidate) {
     return std::pair(count_members_in_zone(state, members, NodeId::none, candidate.node->zone),
                      candidate.usage->incoming_count >= max_incoming_count);
   });
   int64_t min_weight = std::numeric_limits<int64_t>::max();
-  for (const Candidate& candidate : candidates) min_weight = std::min(min_weight, candidate.usage->demand.weight);
+  for (const Candidate& candidate : candidates)
+    min_weight = std::min(min_weight, candidate.usage->demand.weight);
   const int64_t max_weight =
       min_weight + min_weight * balance_slack_percent / 100 + weight * balance_slack_channel_count;
   keep_minimal(candidates, [&](const Candidate& candidate) {
@@ -61,9 +64,12 @@ const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>
 
 }  // namespace
 
-const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& merger, const ReplicaDemand& demand) {
+const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& merger,
+                                    const ReplicaDemand& demand) {
   const MergerUsage& usage = state.get_status(merger.id).usage;
-  const auto exceeds = [](int64_t amount, uint64_t limit) { return limit != 0 && std::cmp_greater(amount, limit); };
+  const auto exceeds = [](int64_t amount, uint64_t limit) {
+    return limit != 0 && std::cmp_greater(amount, limit);
+  };
   if (exceeds(usage.replica_count + 1, merger.max_item_count)) return "merger replicas";
   if (exceeds(usage.demand.kbps + demand.kbps, merger.max_kbps)) return "merger bandwidth";
   if (exceeds(usage.demand.disk_bytes + demand.disk_bytes, merger.max_disk_bytes)) return "merger disk";
@@ -79,7 +85,8 @@ size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId
   });
 }
 
-std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state, const ReplicaDemand& demand) {
+std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
+                                                         const ReplicaDemand& demand) {
   std::vector<Candidate> eligible;
   size_t available_count = 0;
   const char* exhausted_resource = nullptr;
@@ -104,13 +111,16 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
   }
 
   std::vector<NodeId> replicas{std::ranges::min(eligible, {}, [](const Candidate& candidate) {
-                                 return std::pair(candidate.usage->leader_weight, candidate.usage->demand.weight);
+                                 return std::pair(candidate.usage->leader_weight,
+                                                  candidate.usage->demand.weight);
                                }).node->id};
   while (replicas.size() < replication_factor) {
-    std::erase_if(eligible, [&](const Candidate& candidate) { return candidate.node->id == replicas.back(); });
+    std::erase_if(eligible,
+                  [&](const Candidate& candidate) { return candidate.node->id == replicas.back(); });
     std::vector<Candidate> candidates = eligible;
     replicas.push_back(
-        choose_member(state, candidates, replicas, demand.weight, std::numeric_limits<int64_t>::max()).node->id);
+        choose_member(state, candidates, replicas, demand.weight, std::numeric_limits<int64_t>::max())
+            .node->id);
   }
   return replicas;
 }

@@ -5,15 +5,17 @@
 namespace tracksplit {
 
 /// Chooses the mergers of a new channel, the leader first, or returns the refusal.
-std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state, const ReplicaDemand& demand);
+std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
+                                                         const ReplicaDemand& demand);
 
-/// Chooses the merger that takes over the replica of `channel` on `leaving`. Returns none if there is no spare,
-/// or if the right one already receives `max_incoming_count` replicas.
+/// Chooses the merger that takes over the replica of `channel` on `leaving`. Returns none if there is no
+/// spare, or if the right one already receives `max_incoming_count` replicas.
 NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel, NodeId leaving,
                           int64_t max_incoming_count);
 
 /// Returns the name of the resource that `merger` lacks for one more replica of `demand`, or null.
-const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& merger, const ReplicaDemand& demand);
+const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& merger,
+                                    const ReplicaDemand& demand);
 
 /// Returns how many of `members`, apart from `excluded`, are in `zone`.
 size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,

@@ -19,8 +19,8 @@ constexpr Duration settle_timeout = 30s;
 /// Rebalancing waits until the set of available mergers has been constant for this long.
 constexpr Duration stability_delay = 10s;
 constexpr Duration rebalance_interval = 500ms;
-/// A leadership move costs the channel's viewers a short gap, so it needs a merger this far above the mean, and
-/// two channels more.
+/// A leadership move costs the channel's viewers a short gap, so it needs a merger this far above the mean,
+/// and two channels more.
 constexpr int64_t leader_imbalance_percent = 20;
 /// A replica moves to a merger that is lighter by this share.
 constexpr int64_t replica_imbalance_percent = 25;
@@ -73,8 +73,10 @@ void ReplicaMover::adopt_leader(const ChannelEntry& channel) {
   // The replicas elected this leader after a failure. Moving it again would cost a second gap.
   const ChannelStatus& status = state_.get_status(channel.id);
   if (status.leader == channel.replicas.front() || !contains_node(channel.replicas, status.leader)) return;
-  const bool is_handover_pending = state_.now() < status.handover_deadline && is_running(channel.replicas.front());
-  if (!is_handover_pending && state_.is_available(status.leader)) set_preferred_leader(channel, status.leader);
+  const bool is_handover_pending =
+      state_.now() < status.handover_deadline && is_running(channel.replicas.front());
+  if (!is_handover_pending && state_.is_available(status.leader))
+    set_preferred_leader(channel, status.leader);
 }
 
 void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move_counts) {
@@ -85,7 +87,8 @@ void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move
                           state_.get_node_state(state_.get_status(channel.id).leader) == NodeState::draining;
   if (!is_draining && !is_blocked) return;
   const NodeId successor = find_least_leading_follower(channel);
-  if (successor != NodeId::none && move_counts[preferred]++ < max_leader_move_count) move_leader(channel, successor);
+  if (successor != NodeId::none && move_counts[preferred]++ < max_leader_move_count)
+    move_leader(channel, successor);
 }
 
 void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
@@ -104,7 +107,8 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   // Without a quorum no change can commit, and the members that return must find their placement unchanged.
   if (count_running(channel.replicas) + count_running(channel.retiring) < 2) return;
   const bool is_failed_target = leaving == channel.replicas.back() && !is_running(leaving);
-  if (!channel.retiring.empty() && !is_failed_target && state_.now() - status.placement_time < settle_timeout) return;
+  if (!channel.retiring.empty() && !is_failed_target && state_.now() - status.placement_time < settle_timeout)
+    return;
 
   const NodeId target = choose_replacement(state_, channel, leaving, max_repair_count);
   if (target != NodeId::none) move_replica(channel, leaving, target);
@@ -130,7 +134,9 @@ bool ReplicaMover::is_balanceable(const ChannelEntry& channel) const {
 }
 
 void ReplicaMover::rebalance_leaders(const std::vector<NodeId>& mergers) {
-  const auto get_leader_weight = [this](NodeId merger) { return state_.get_status(merger).usage.leader_weight; };
+  const auto get_leader_weight = [this](NodeId merger) {
+    return state_.get_status(merger).usage.leader_weight;
+  };
   int64_t total_weight = 0;
   for (const NodeId merger : mergers) total_weight += get_leader_weight(merger);
   const int64_t mean_weight = total_weight / std::ssize(mergers);
@@ -139,7 +145,8 @@ void ReplicaMover::rebalance_leaders(const std::vector<NodeId>& mergers) {
   std::set<NodeId> involved;
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
     const NodeId source = channel.replicas.front();
-    if (involved.contains(source) || !is_balanceable(channel) || get_leader_weight(source) <= max_weight) continue;
+    if (involved.contains(source) || !is_balanceable(channel) || get_leader_weight(source) <= max_weight)
+      continue;
     const int64_t weight = get_weight(channel);
     const NodeId target = find_least_leading_follower(channel);
     const bool is_imbalanced = get_leader_weight(source) - 2 * weight >= max_weight &&
@@ -173,7 +180,8 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
           return member != source && target_usage.partners.contains(member);
         });
         const std::string& source_zone = state_.get_view().find_node(source)->zone;
-        const std::tuple rank(count_members_in_zone(state_, channel.replicas, source, source_zone), partner_count, state_.get_status(source).usage.demand.weight);
+        const std::tuple rank(count_members_in_zone(state_, channel.replicas, source, source_zone),
+                              partner_count, state_.get_status(source).usage.demand.weight);
         if ((best_channel == nullptr || rank > best_rank) && is_worth_moving(channel, source, *target)) {
           std::tie(best_channel, best_source, best_rank) = std::tuple(&channel, source, rank);
         }
@@ -183,7 +191,8 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
   }
 }
 
-bool ReplicaMover::is_worth_moving(const ChannelEntry& channel, NodeId source, const NodeEntry& target) const {
+bool ReplicaMover::is_worth_moving(const ChannelEntry& channel, NodeId source,
+                                   const NodeEntry& target) const {
   const std::string& source_zone = state_.get_view().find_node(source)->zone;
   const size_t source_conflict_count = count_members_in_zone(state_, channel.replicas, source, source_zone);
   const size_t target_conflict_count = count_members_in_zone(state_, channel.replicas, source, target.zone);

@@ -5,8 +5,8 @@
 
 namespace tracksplit {
 
-/// Changes the placement of running channels: repair, drain and rebalancing, each at a bounded pace and with one
-/// member change per channel at a time.
+/// Changes the placement of running channels: repair, drain and rebalancing, each at a bounded pace and with
+/// one member change per channel at a time.
 class ReplicaMover {
  public:
   ReplicaMover(ClusterState& state, CoordinatorCounters& counters) : state_(state), counters_(counters) {}

@@ -35,7 +35,8 @@ Value decode_value(const StoreWrite& entry) {
   try {
     const auto stored = decode<StoredValue>(Bytes::copy_from(entry.value));
     if (stored.format_version != store_format_version) {
-      throw ProtocolError(fmt::format("format_version={} is not {}", stored.format_version, store_format_version));
+      throw ProtocolError(
+          fmt::format("format_version={} is not {}", stored.format_version, store_format_version));
     }
     return decode<Value>(stored.body.bytes);
   } catch (const ProtocolError& error) {
@@ -48,7 +49,8 @@ Value decode_value(const StoreWrite& entry) {
 std::vector<StoreWrite> encode_store_writes(const DirectoryUpdate& update) {
   std::vector<StoreWrite> writes{
       {std::string(cluster_key), encode_value(ClusterRecord{update.version, update.next_channel_id})}};
-  for (const NodeEntry& node : update.nodes) writes.push_back({make_key(node_prefix, node.id), encode_value(node)});
+  for (const NodeEntry& node : update.nodes)
+    writes.push_back({make_key(node_prefix, node.id), encode_value(node)});
   for (const NodeId id : update.removed_nodes) writes.push_back({make_key(node_prefix, id), ""});
   for (const ChannelEntry& channel : update.channels) {
     writes.push_back({make_key(channel_prefix, channel.id), encode_value(channel)});

@@ -27,7 +27,8 @@ DirectoryCache decode_directory_cache(const Bytes& bytes) {
   try {
     const auto file = decode<CacheFile>(bytes);
     if (file.format_version != cache_format_version) {
-      throw ProtocolError(fmt::format("format_version={} is not {}", file.format_version, cache_format_version));
+      throw ProtocolError(
+          fmt::format("format_version={} is not {}", file.format_version, cache_format_version));
     }
     if (file.checksum != compute_checksum(file.body)) throw ProtocolError("checksum mismatch");
     return decode<DirectoryCache>(file.body);

@@ -84,8 +84,8 @@ class DirectoryClient::Impl {
 
   void send_view(Link& link, const FetchView& request) const {
     const ViewVersion version = view_.get_version();
-    if (version.cluster_id == request.min_version.cluster_id && version.number >= request.min_version.number &&
-        view_.is_initialized()) {
+    if (version.cluster_id == request.min_version.cluster_id &&
+        version.number >= request.min_version.number && view_.is_initialized()) {
       link.send(view_.make_snapshot());
     }
   }
@@ -107,7 +107,9 @@ class DirectoryClient::Impl {
     if (link != LinkId::none) links_.hang_up(std::exchange(link, LinkId::none));
   }
 
-  ViewVersion get_known_version() const { return view_.is_initialized() ? view_.get_version() : cache_.version; }
+  ViewVersion get_known_version() const {
+    return view_.is_initialized() ? view_.get_version() : cache_.version;
+  }
 
   void dial_coordinator() {
     const auto& addresses = options_.coordinator_addresses;
@@ -132,9 +134,12 @@ class DirectoryClient::Impl {
   /// Asks the next merger, and abandons the previous request.
   void fetch_view() {
     hang_up(merger_link_);
-    fetch_timer_->start_at(runtime_.now() + (view_.is_initialized() ? refresh_interval : first_fetch_interval));
+    fetch_timer_->start_at(runtime_.now() +
+                           (view_.is_initialized() ? refresh_interval : first_fetch_interval));
     if (is_registered_ || cache_.mergers.empty()) return;
-    const auto get_next_merger = [this] { return &cache_.mergers[next_merger_index_++ % cache_.mergers.size()]; };
+    const auto get_next_merger = [this] {
+      return &cache_.mergers[next_merger_index_++ % cache_.mergers.size()];
+    };
     const DirectoryCache::Merger* merger = get_next_merger();
     if (merger->id == self_.id) merger = get_next_merger();
     if (merger->id != self_.id) merger_link_ = links_.dial(merger->id, merger->peer_address).get_id();
@@ -165,12 +170,14 @@ class DirectoryClient::Impl {
     } else if (frame.type == DirectoryUpdate::type) {
       auto update = decode<DirectoryUpdate>(frame.body);
       hang_up(merger_link_);
-      // The channel may be live by now. Without its configuration, a merger cannot create a second, empty log.
+      // The channel may be live by now. Without its configuration, a merger cannot create a second, empty
+      // log.
       for (ChannelEntry& channel : update.channels) {
         if (channel.state == ChannelState::starting) channel.config.reset();
       }
       // While registered, the view must stay at the version to which the coordinator's next delta applies.
-      if (!is_registered_ && update.is_snapshot && is_acceptable(update.version)) apply_update(std::move(update));
+      if (!is_registered_ && update.is_snapshot && is_acceptable(update.version))
+        apply_update(std::move(update));
     }
   }
 
@@ -183,15 +190,18 @@ class DirectoryClient::Impl {
     redial_after(leader_address_.empty() ? retry_delay : redirect_delay);
   }
 
-  void handle_message(ChannelConfigNotice notice) { pending_configs_[notice.channel] = std::move(notice.config); }
+  void handle_message(ChannelConfigNotice notice) {
+    pending_configs_[notice.channel] = std::move(notice.config);
+  }
 
   void handle_message(const FetchView& request) { send_view(*links_.find(coordinator_link_), request); }
 
   void handle_message(DirectoryUpdate update) {
     if (!is_acceptable(update.version)) {
-      spdlog::warn("ignored a directory: cluster_id={:x} version={}; this node has cluster_id={:x} version={}",
-                   update.version.cluster_id, update.version.number, get_known_version().cluster_id,
-                   get_known_version().number);
+      spdlog::warn(
+          "ignored a directory: cluster_id={:x} version={}; this node has cluster_id={:x} version={}",
+          update.version.cluster_id, update.version.number, get_known_version().cluster_id,
+          get_known_version().number);
       redial_after(retry_delay);
       return;
     }
@@ -217,7 +227,8 @@ class DirectoryClient::Impl {
 
   bool is_acceptable(ViewVersion version) const {
     const ViewVersion known = get_known_version();
-    return known.cluster_id == 0 || (version.cluster_id == known.cluster_id && version.number >= known.number);
+    return known.cluster_id == 0 ||
+           (version.cluster_id == known.cluster_id && version.number >= known.number);
   }
 
   void apply_update(DirectoryUpdate update) {
@@ -250,11 +261,11 @@ class DirectoryClient::Impl {
   void expire_opens() {
     while (!opens_.empty() && opens_.begin()->second.deadline <= runtime_.now()) {
       const auto open = opens_.extract(opens_.begin());
-      open.mapped().on_open(
-          Error{.code = ErrorCode::unavailable,
-                .message = fmt::format("no coordinator admitted the channel within timeout_ms={}",
-                                       open_timeout / 1ms),
-                .retry_after = retry_delay});
+      open.mapped().on_open(Error{
+          .code = ErrorCode::unavailable,
+          .message =
+              fmt::format("no coordinator admitted the channel within timeout_ms={}", open_timeout / 1ms),
+          .retry_after = retry_delay});
     }
     if (!opens_.empty()) open_timer_->start_at(opens_.begin()->second.deadline);
   }
@@ -294,11 +305,15 @@ DirectoryClient::DirectoryClient(Runtime& runtime, DirectoryClientOptions option
 
 DirectoryClient::~DirectoryClient() = default;
 
-void DirectoryClient::start(const NodeEntry& self, Handlers handlers) { impl_->start(self, std::move(handlers)); }
+void DirectoryClient::start(const NodeEntry& self, Handlers handlers) {
+  impl_->start(self, std::move(handlers));
+}
 
 NodeId DirectoryClient::get_self_id() const { return impl_->get_self_id(); }
 
-const std::map<NodeId, NodeEntry>& DirectoryClient::get_nodes() const { return impl_->get_view().get_nodes(); }
+const std::map<NodeId, NodeEntry>& DirectoryClient::get_nodes() const {
+  return impl_->get_view().get_nodes();
+}
 
 const std::map<ChannelId, ChannelEntry>& DirectoryClient::get_channels() const {
   return impl_->get_view().get_channels();
@@ -308,7 +323,9 @@ const ChannelEntry* DirectoryClient::find_channel_by_name(const std::string& nam
   return impl_->get_view().find_channel_by_name(name);
 }
 
-bool DirectoryClient::is_channel_removed(ChannelId channel) const { return impl_->is_channel_removed(channel); }
+bool DirectoryClient::is_channel_removed(ChannelId channel) const {
+  return impl_->is_channel_removed(channel);
+}
 
 bool DirectoryClient::is_coordinator_reachable() const { return impl_->is_registered(); }
 

@@ -24,8 +24,8 @@ constexpr Duration poll_interval = 5ms;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
   const int log = open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0600);
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent && log >= 0 && dup2(log, STDOUT_FILENO) >= 0 &&
-      dup2(log, STDERR_FILENO) >= 0) {
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent && log >= 0 &&
+      dup2(log, STDOUT_FILENO) >= 0 && dup2(log, STDERR_FILENO) >= 0) {
     closefrom(STDERR_FILENO + 1);
     execv(arguments[0], arguments);
   }

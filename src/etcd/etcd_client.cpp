@@ -43,7 +43,8 @@ struct EtcdClient::Impl {
       socket.set_option(asio::ip::tcp::no_delay(true));
       if (tls_context) {
         tls_stream.emplace(socket, *tls_context);
-        run_operation(deadline, [&](auto on_done) { tls_stream->async_handshake(TlsStream::client, on_done); });
+        run_operation(deadline,
+                      [&](auto on_done) { tls_stream->async_handshake(TlsStream::client, on_done); });
       }
     }
     http::request<http::string_body> request(http::verb::post, path, 11, std::move(body));

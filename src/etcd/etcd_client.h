@@ -17,7 +17,8 @@ class EtcdClient {
   ~EtcdClient();
 
   /// Posts `request` to `path`, such as "/v3/kv/range". Returns no value on a timeout or an error.
-  std::optional<nlohmann::json> call(const std::string& path, const nlohmann::json& request, Duration timeout);
+  std::optional<nlohmann::json> call(const std::string& path, const nlohmann::json& request,
+                                     Duration timeout);
   /// Returns whether the member serves a linearizable read, which proves that its cluster has a quorum.
   bool check_quorum(Duration timeout);
   /// Why the last call failed.

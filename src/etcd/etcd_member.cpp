@@ -32,8 +32,8 @@ constexpr Duration query_timeout = 300ms;
 constexpr Duration membership_timeout = 2s;
 /// A voter that has had no quorum for this long checks whether enough disks remain for one.
 constexpr Duration quorum_timeout = 2s;
-/// A learner that is not promoted in this time starts over. etcd allows one learner at a time, so a member that
-/// cannot become one for twice as long removes the learner of a coordinator that died while joining.
+/// A learner that is not promoted in this time starts over. etcd allows one learner at a time, so a member
+/// that cannot become one for twice as long removes the learner of a coordinator that died while joining.
 constexpr Duration promotion_timeout = 5s;
 constexpr Duration waiting_warning_interval = 10s;
 constexpr int max_failure_count = 3;
@@ -71,7 +71,8 @@ class EtcdMember::Supervisor {
         loop_(make_loop_options(options_.tls)),
         local_client_(options_.client_listen_address, options_.tls) {
     for (const std::string* address : {&options_.client_listen_address, &options_.peer_listen_address}) {
-      if (address->ends_with(":0")) throw std::invalid_argument("an etcd address needs a fixed port: " + *address);
+      if (address->ends_with(":0"))
+        throw std::invalid_argument("an etcd address needs a fixed port: " + *address);
     }
     status_.position = read_voter_position();
     thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
@@ -83,7 +84,9 @@ class EtcdMember::Supervisor {
   }
 
  private:
-  std::string make_url(const std::string& address) const { return (options_.tls ? "https://" : "http://") + address; }
+  std::string make_url(const std::string& address) const {
+    return (options_.tls ? "https://" : "http://") + address;
+  }
 
   void run(const std::stop_token& stop_token) {
     stop_token_ = stop_token;
@@ -95,8 +98,9 @@ class EtcdMember::Supervisor {
           supervise_voter();
           warning_time = Clock::now() + waiting_warning_interval;
         } else if (Clock::now() >= warning_time) {
-          spdlog::warn("the etcd member waits for a quorum of its peers, or for all of them: unreachable=[{}]",
-                       fmt::join(survey.unreachable_addresses, ", "));
+          spdlog::warn(
+              "the etcd member waits for a quorum of its peers, or for all of them: unreachable=[{}]",
+              fmt::join(survey.unreachable_addresses, ", "));
           warning_time = Clock::now() + waiting_warning_interval;
         }
       } catch (const std::exception& error) {
@@ -205,13 +209,15 @@ class EtcdMember::Supervisor {
                                             [this](const json& member) { return is_own_member(member); });
     erase_data();
     for (const json& member : current) {
-      const bool is_obsolete = member.value("isLearner", false) ? may_remove_learners
-                                                            : is_replacement && !is_responding(member);
+      const bool is_obsolete =
+          member.value("isLearner", false) ? may_remove_learners : is_replacement && !is_responding(member);
       if (!is_own_member(member) && !is_obsolete) continue;
-      if (!cluster.call("/v3/cluster/member/remove", {{"ID", member.at("ID")}}, membership_timeout)) return false;
+      if (!cluster.call("/v3/cluster/member/remove", {{"ID", member.at("ID")}}, membership_timeout))
+        return false;
     }
-    const auto added = cluster.call("/v3/cluster/member/add",
-                                    {{"peerURLs", json::array({peer_url_})}, {"isLearner", true}}, membership_timeout);
+    const auto added =
+        cluster.call("/v3/cluster/member/add", {{"peerURLs", json::array({peer_url_})}, {"isLearner", true}},
+                     membership_timeout);
     if (!added) return false;
     blocked_since_.reset();
 
@@ -219,11 +225,12 @@ class EtcdMember::Supervisor {
     std::vector<std::string> members;
     for (const json& member : added->at("members")) {
       // etcd matches the other members by URL, so their ids serve as names.
-      const std::string name = member.at("ID") == own_id ? options_.node.name : member.at("ID").get<std::string>();
+      const std::string name =
+          member.at("ID") == own_id ? options_.node.name : member.at("ID").get<std::string>();
       members.push_back(name + "=" + member.at("peerURLs").at(0).get<std::string>());
     }
-    start_etcd(MemberPhase::joining,
-               {fmt::format("--initial-cluster={}", fmt::join(members, ",")), "--initial-cluster-state=existing"});
+    start_etcd(MemberPhase::joining, {fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+                                      "--initial-cluster-state=existing"});
     if (!wait_for_promotion(cluster, own_id)) return false;
     mark_as_voter();
     publish_phase(MemberPhase::voting);
@@ -236,10 +243,12 @@ class EtcdMember::Supervisor {
     while (Clock::now() < deadline && process_->is_running() && sleep_for(retry_interval)) {
       if (cluster.call("/v3/cluster/member/promote", {{"ID", member_id}}, membership_timeout)) return true;
       // A promotion whose reply was lost has taken effect.
-      if (cluster.get_last_error().find("can only promote a learner member\"") != std::string::npos) return true;
+      if (cluster.get_last_error().find("can only promote a learner member\"") != std::string::npos)
+        return true;
     }
     if (!stop_token_.stop_requested()) {
-      spdlog::warn("the etcd learner was not promoted: {}; see {}", cluster.get_last_error(), log_path_.string());
+      spdlog::warn("the etcd learner was not promoted: {}; see {}", cluster.get_last_error(),
+                   log_path_.string());
       sleep_for(supervision_interval);
     }
     return false;
@@ -275,25 +284,17 @@ class EtcdMember::Supervisor {
   }
 
   void start_etcd(MemberPhase phase, const std::vector<std::string>& cluster_arguments) {
-    std::vector<std::string> arguments{program_,
-                                       "--name=" + options_.node.name,
-                                       "--data-dir=" + data_directory_.string(),
-                                       "--listen-client-urls=" + make_url(options_.client_listen_address),
-                                       "--advertise-client-urls=" + make_url(status_.client_address),
-                                       "--listen-peer-urls=" + make_url(options_.peer_listen_address),
-                                       "--initial-advertise-peer-urls=" + peer_url_,
-                                       "--heartbeat-interval=50",
-                                       "--election-timeout=300",
-                                       "--pre-vote",
-                                       // The check refuses any change until all members have been up for 5 s.
-                                       "--strict-reconfig-check=false",
-                                       "--auto-compaction-mode=revision",
-                                       "--auto-compaction-retention=1000",
-                                       "--snapshot-count=5000",
-                                       "--max-txn-ops=1024",
-                                       "--max-request-bytes=10485760",
-                                       "--logger=zap",
-                                       "--log-level=warn"};
+    std::vector<std::string> arguments{
+        program_, "--name=" + options_.node.name, "--data-dir=" + data_directory_.string(),
+        "--listen-client-urls=" + make_url(options_.client_listen_address),
+        "--advertise-client-urls=" + make_url(status_.client_address),
+        "--listen-peer-urls=" + make_url(options_.peer_listen_address),
+        "--initial-advertise-peer-urls=" + peer_url_, "--heartbeat-interval=50", "--election-timeout=300",
+        "--pre-vote",
+        // The check refuses any change until all members have been up for 5 s.
+        "--strict-reconfig-check=false", "--auto-compaction-mode=revision",
+        "--auto-compaction-retention=1000", "--snapshot-count=5000", "--max-txn-ops=1024",
+        "--max-request-bytes=10485760", "--logger=zap", "--log-level=warn"};
     arguments.insert(arguments.end(), cluster_arguments.begin(), cluster_arguments.end());
     if (options_.tls) {
       for (const std::string prefix : {"--", "--peer-"}) {
@@ -325,7 +326,8 @@ class EtcdMember::Supervisor {
   std::filesystem::path get_voter_mark_path() const { return data_directory_ / "voter"; }
 
   LogPosition read_voter_position() const {
-    return std::filesystem::exists(get_voter_mark_path()) ? read_log_position(data_directory_) : LogPosition{};
+    return std::filesystem::exists(get_voter_mark_path()) ? read_log_position(data_directory_)
+                                                          : LogPosition{};
   }
 
   void mark_as_voter() const {
@@ -364,7 +366,8 @@ class EtcdMember::Supervisor {
   std::jthread thread_;
 };
 
-EtcdMember::EtcdMember(EtcdMemberOptions options) : supervisor_(std::make_unique<Supervisor>(std::move(options))) {}
+EtcdMember::EtcdMember(EtcdMemberOptions options)
+    : supervisor_(std::make_unique<Supervisor>(std::move(options))) {}
 
 EtcdMember::~EtcdMember() = default;
 

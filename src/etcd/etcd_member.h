@@ -26,8 +26,8 @@ struct EtcdMemberOptions {
   std::optional<TlsFiles> tls;
 };
 
-/// Runs one etcd member as a child process, from a thread of its own. It forms the cluster with the members of
-/// the other coordinators, restarts etcd when it exits, and applies start_rule.h before each start.
+/// Runs one etcd member as a child process, from a thread of its own. It forms the cluster with the members
+/// of the other coordinators, restarts etcd when it exits, and applies start_rule.h before each start.
 class EtcdMember {
  public:
   /// Throws if the program is missing or an address has port 0.

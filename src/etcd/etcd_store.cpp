@@ -19,8 +19,8 @@ constexpr std::string_view key_prefix = "tracksplit/";
 constexpr std::string_view key_prefix_end = "tracksplit0";
 constexpr std::string_view leader_key = "leader";
 
-/// A request that is in flight when etcd's leader fails blocks for seconds, so it is abandoned early. The timeout
-/// grows with each failure, so that a slow disk still makes progress.
+/// A request that is in flight when etcd's leader fails blocks for seconds, so it is abandoned early. The
+/// timeout grows with each failure, so that a slow disk still makes progress.
 constexpr Duration min_timeout = 250ms;
 constexpr Duration max_timeout = 1s;
 constexpr Duration timeout_per_write = 1ms;
@@ -28,7 +28,9 @@ constexpr Duration load_timeout = 10s;
 /// Keeps a caller that retries at once from spinning while the member is down.
 constexpr Duration failure_delay = 20ms;
 
-std::string encode_key(std::string_view key) { return absl::Base64Escape(std::string(key_prefix).append(key)); }
+std::string encode_key(std::string_view key) {
+  return absl::Base64Escape(std::string(key_prefix).append(key));
+}
 
 /// The gateway omits fields that have their default value.
 std::string decode_field(const json& entry, const char* name) {
@@ -43,7 +45,8 @@ StoreContents decode_range(const json& range) {
   for (const json& entry : range["kvs"]) {
     std::string key = decode_field(entry, "key").substr(key_prefix.size());
     if (key == leader_key) {
-      contents.leader = {std::stoll(entry.at("mod_revision").get<std::string>()), decode_field(entry, "value")};
+      contents.leader = {std::stoll(entry.at("mod_revision").get<std::string>()),
+                         decode_field(entry, "value")};
     } else {
       contents.entries.push_back({std::move(key), decode_field(entry, "value")});
     }
@@ -67,28 +70,34 @@ json encode_transaction(const StoreTransaction& transaction) {
                         {"target", "MOD"},
                         {"result", "EQUAL"},
                         {"mod_revision", std::to_string(transaction.expected_revision)}};
-  return {{"compare", json::array({comparison})}, {"success", std::move(writes)}, {"failure", json::array({read_leader})}};
+  return {{"compare", json::array({comparison})},
+          {"success", std::move(writes)},
+          {"failure", json::array({read_leader})}};
 }
 
 }  // namespace
 
 class EtcdStore::Worker {
  public:
-  Worker(Runtime& runtime, const std::string& address, const std::optional<TlsFiles>& tls) : runtime_(runtime), client_(address, tls) {}
+  Worker(Runtime& runtime, const std::string& address, const std::optional<TlsFiles>& tls)
+      : runtime_(runtime), client_(address, tls) {}
 
   /// Runs `operation` on the worker thread, and `on_done` with its result on the runtime's.
   template <class Result, class Operation>
   void submit(Operation operation, std::function<void(std::optional<Result>)> on_done) {
-    boost::asio::post(thread_, [this, operation = std::move(operation), on_done = std::move(on_done)]() mutable {
-      std::optional<Result> result;
-      try {
-        result = operation();
-      } catch (const std::exception& error) {
-        spdlog::debug("etcd request failed: {}", error.what());
-        std::this_thread::sleep_for(failure_delay);
-      }
-      runtime_.post([result = std::move(result), on_done = std::move(on_done)]() mutable { on_done(std::move(result)); });
-    });
+    boost::asio::post(thread_,
+                      [this, operation = std::move(operation), on_done = std::move(on_done)]() mutable {
+                        std::optional<Result> result;
+                        try {
+                          result = operation();
+                        } catch (const std::exception& error) {
+                          spdlog::debug("etcd request failed: {}", error.what());
+                          std::this_thread::sleep_for(failure_delay);
+                        }
+                        runtime_.post([result = std::move(result), on_done = std::move(on_done)]() mutable {
+                          on_done(std::move(result));
+                        });
+                      });
   }
 
   /// Throws if the request fails.
@@ -125,7 +134,8 @@ void EtcdStore::read_leader(LeaderHandler on_done) {
 void EtcdStore::read_contents(ContentsHandler on_done) {
   worker_->submit(
       [&worker = *worker_] {
-        const json request{{"key", encode_key("")}, {"range_end", absl::Base64Escape(std::string(key_prefix_end))}};
+        const json request{{"key", encode_key("")},
+                           {"range_end", absl::Base64Escape(std::string(key_prefix_end))}};
         return decode_range(worker.call("/v3/kv/range", request, load_timeout));
       },
       std::move(on_done));

@@ -8,7 +8,8 @@
 
 namespace tracksplit {
 
-/// The MetadataStore in etcd, under the key prefix "tracksplit/". Requests run in order on a thread of its own.
+/// The MetadataStore in etcd, under the key prefix "tracksplit/". Requests run in order on a thread of its
+/// own.
 class EtcdStore final : public MetadataStore {
  public:
   /// `address` is the "host:port" of one member's client port. `runtime` must outlive the store.

@@ -1,8 +1,9 @@
 #pragma once
 
-// When a stopped etcd member may vote again. A disk that was erased or rolled back cannot be detected locally,
-// and two such members would form a quorum that has lost acknowledged writes. So a member rejoins a working
-// cluster as a new learner, and after an outage the members start on their own disks in the order of their logs.
+// When a stopped etcd member may vote again. A disk that was erased or rolled back cannot be detected
+// locally, and two such members would form a quorum that has lost acknowledged writes. So a member rejoins a
+// working cluster as a new learner, and after an outage the members start on their own disks in the order of
+// their logs.
 
 #include <string>
 #include <vector>
@@ -40,8 +41,8 @@ enum class StartAction : uint8_t {
   force_new_cluster,
 };
 
-/// Decides for `self`, which is waiting or voting, while no member has a quorum. `peers` must hold the status of
-/// every other coordinator: one that is unreachable may have the only copy of a write.
+/// Decides for `self`, which is waiting or voting, while no member has a quorum. `peers` must hold the status
+/// of every other coordinator: one that is unreachable may have the only copy of a write.
 StartAction choose_start_action(const MemberStatus& self, const std::vector<MemberStatus>& peers);
 
 }  // namespace tracksplit

@@ -57,28 +57,32 @@ TestNode& ControlPlaneTest::add_node(NodeEntry entry) {
 }
 
 TestNode& ControlPlaneTest::add_merger(int zone_index) {
-  return *mergers_.emplace_back(&add_node({.role = Role::merger, .zone = fmt::format("zone-{}", zone_index)}));
+  return *mergers_.emplace_back(
+      &add_node({.role = Role::merger, .zone = fmt::format("zone-{}", zone_index)}));
 }
 
 void ControlPlaneTest::add_processors(Role role, int count, uint64_t core_count, uint32_t max_track_count) {
   for (int index = 0; index < count; ++index) {
-    add_node({.role = role, .capacity_microcores = core_count * 1'000'000, .max_item_count = max_track_count});
+    add_node(
+        {.role = role, .capacity_microcores = core_count * 1'000'000, .max_item_count = max_track_count});
   }
 }
 
 void ControlPlaneTest::start_node(TestNode& node) {
-  node.links = std::make_unique<LinkPool>(
-      node.host, Hello{node.entry.id, node.entry.role},
-      LinkPool::Handlers{
-          .on_frame = [&node](Link& link, const Frame& frame) { node.directory->serve_cached_view(link, frame); }});
+  node.links =
+      std::make_unique<LinkPool>(node.host, Hello{node.entry.id, node.entry.role},
+                                 LinkPool::Handlers{.on_frame = [&node](Link& link, const Frame& frame) {
+                                   node.directory->serve_cached_view(link, frame);
+                                 }});
   node.links->listen(node.entry.peer_address);
   node.directory = std::make_unique<DirectoryClient>(
       node.host, DirectoryClientOptions{.self_id = node.entry.id,
                                         .coordinator_addresses = coordinator_addresses_,
                                         .cache = node.cache,
                                         .store_cache = [&node](const Bytes& cache) { node.cache = cache; }});
-  node.directory->start(node.entry, {.on_channel_change = [this, &node](ChannelId id) { follow_channel(node, id); },
-                                     .get_load = [&node] { return node.load; }});
+  node.directory->start(node.entry,
+                        {.on_channel_change = [this, &node](ChannelId id) { follow_channel(node, id); },
+                         .get_load = [&node] { return node.load; }});
 }
 
 void ControlPlaneTest::kill_node(TestNode& node) {
@@ -98,7 +102,8 @@ void ControlPlaneTest::wait_for_nodes() {
     const NodeEntry* entry = get_view().find_node(node.entry.id);
     return entry != nullptr && entry->state == NodeState::up && node.directory->is_coordinator_reachable();
   };
-  for (int step = 0; step < 200 && !std::ranges::all_of(nodes_, is_registered); ++step) simulation_.run_for(50ms);
+  for (int step = 0; step < 200 && !std::ranges::all_of(nodes_, is_registered); ++step)
+    simulation_.run_for(50ms);
   ASSERT_TRUE(std::ranges::all_of(nodes_, is_registered));
 }
 
@@ -111,7 +116,8 @@ void ControlPlaneTest::follow_channel(TestNode& merger, ChannelId id) {
   const auto is_running = [this](NodeId node) {
     return get_node(node).directory != nullptr && !get_node(node).host.is_paused();
   };
-  const bool can_start = entry->state != ChannelState::starting || std::ranges::all_of(entry->replicas, is_running);
+  const bool can_start =
+      entry->state != ChannelState::starting || std::ranges::all_of(entry->replicas, is_running);
   const auto first_running = std::ranges::find_if(entry->replicas, is_running);
   if (!can_start || first_running == entry->replicas.end() || *first_running != merger.entry.id) {
     return merger.directory->withdraw_report(id);
@@ -156,10 +162,11 @@ std::vector<Error> ControlPlaneTest::open_channels(int count) {
   std::vector<Error> errors;
   int answer_count = 0;
   for (int index = 0; index < count; ++index) {
-    ingest_->directory->open_channel(make_request(fmt::format("channel-{}", opened_count_++)), ChannelId::none,
-                                     [&](const OpenResult& result) {
+    ingest_->directory->open_channel(make_request(fmt::format("channel-{}", opened_count_++)),
+                                     ChannelId::none, [&](const OpenResult& result) {
                                        ++answer_count;
-                                       if (const Error* error = std::get_if<Error>(&result)) errors.push_back(*error);
+                                       if (const Error* error = std::get_if<Error>(&result))
+                                         errors.push_back(*error);
                                      });
   }
   EXPECT_TRUE(simulation_.run_until([&] { return answer_count == count; }, 10s));
@@ -168,8 +175,8 @@ std::vector<Error> ControlPlaneTest::open_channels(int count) {
 
 nlohmann::json ControlPlaneTest::get_status(const std::string& channel_selector) {
   std::optional<StatusResult> result;
-  const auto query = query_status(ingest_->host, get_leader().coordinator->get_address(), {channel_selector}, 1s,
-                                  [&](StatusResult outcome) { result = std::move(outcome); });
+  const auto query = query_status(ingest_->host, get_leader().coordinator->get_address(), {channel_selector},
+                                  1s, [&](StatusResult outcome) { result = std::move(outcome); });
   EXPECT_TRUE(simulation_.run_until([&] { return result.has_value(); }, 2s));
   return nlohmann::json::parse(result.value().json.value());
 }

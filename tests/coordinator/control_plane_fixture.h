@@ -17,7 +17,8 @@ namespace tracksplit {
 
 ChannelRequest make_request(const std::string& name);
 
-/// As a merger, it leads the channels whose first running replica it is, and reports them as started and settled.
+/// As a merger, it leads the channels whose first running replica it is, and reports them as started and
+/// settled.
 struct TestNode {
   SimulatedRuntime& host;
   NodeEntry entry;
@@ -38,7 +39,8 @@ class ControlPlaneTest : public testing::Test {
  protected:
   using OpenResult = std::variant<ChannelId, Error>;
 
-  /// Starts three coordinators, one ingest, the mergers in three zones, and two processors of 64 cores per pool.
+  /// Starts three coordinators, one ingest, the mergers in three zones, and two processors of 64 cores per
+  /// pool.
   void start_cluster(int merger_count, bool has_processors = true);
   void start_coordinator(TestCoordinator& node);
   static void kill_coordinator(TestCoordinator& node);

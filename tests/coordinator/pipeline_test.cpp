@@ -24,7 +24,8 @@ TEST(PipelineTest, DefaultGraphHasSevenTracksAndFourOutputs) {
 
 TEST(PipelineTest, PerLanguageStagesChainWithinTheirLanguage) {
   PipelineConfig pipeline = make_synthetic_pipeline();
-  pipeline.stages.push_back({.name = "mix", .input = "translate", .is_per_language = true, .config = {.kind = "mix"}});
+  pipeline.stages.push_back(
+      {.name = "mix", .input = "translate", .is_per_language = true, .config = {.kind = "mix"}});
   pipeline.audio_output = "mix";
   validate_pipeline(pipeline);
   ChannelRequest request = make_request("news");
@@ -44,7 +45,8 @@ TEST(PipelineTest, InvalidRequestNamesItsField) {
       {[](ChannelRequest& request) { request.languages.assign(2, "es"); }, "listed twice"},
       {[](ChannelRequest& request) { request.languages.assign(17, "es"); }, "language_count=17"},
       {[](ChannelRequest& request) { request.rates = {}; }, "neither a video nor an audio rate"},
-      {[](ChannelRequest& request) { request.rates.audio.unit_interval = -1us; }, "audio unit_interval_us=-1"},
+      {[](ChannelRequest& request) { request.rates.audio.unit_interval = -1us; },
+       "audio unit_interval_us=-1"},
       {[](ChannelRequest& request) { request.rates.video.kbps = 999'999; }, "video kbps=999999"},
       {[](ChannelRequest& request) { request.playout_delay = 1h; }, "playout_delay_ms=3600000"}};
   for (const auto& [edit, expected] : cases) {
@@ -57,7 +59,8 @@ TEST(PipelineTest, InvalidRequestNamesItsField) {
 
 TEST(PipelineTest, InvalidPipelineNamesItsStage) {
   const std::pair<void (*)(PipelineConfig&), const char*> cases[] = {
-      {[](PipelineConfig& pipeline) { pipeline.stages[1].input = "translate"; }, "not an earlier audio stage"},
+      {[](PipelineConfig& pipeline) { pipeline.stages[1].input = "translate"; },
+       "not an earlier audio stage"},
       {[](PipelineConfig& pipeline) { pipeline.stages[1].input = "video"; }, "not an earlier audio stage"},
       {[](PipelineConfig& pipeline) { pipeline.stages[1].is_per_language = true; }, "must run per language"},
       {[](PipelineConfig& pipeline) { pipeline.stages[2].name = "denoise"; }, "defined twice"},
@@ -67,7 +70,8 @@ TEST(PipelineTest, InvalidPipelineNamesItsStage) {
   for (const auto& [edit, expected] : cases) {
     PipelineConfig pipeline = make_synthetic_pipeline();
     edit(pipeline);
-    EXPECT_THAT([&] { validate_pipeline(pipeline); }, ThrowsMessage<std::invalid_argument>(HasSubstr(expected)));
+    EXPECT_THAT([&] { validate_pipeline(pipeline); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr(expected)));
   }
 }
 

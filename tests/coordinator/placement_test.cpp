@@ -31,7 +31,8 @@ TEST_F(PlacementTest, LargeClusterIsBalancedAndLocal) {
   expect_three_zones();
   std::map<NodeId, std::set<NodeId>> members;
   for (const auto& [id, channel] : get_view().get_channels()) {
-    for (const NodeId merger : channel.replicas) members[merger].insert(channel.replicas.begin(), channel.replicas.end());
+    for (const NodeId merger : channel.replicas)
+      members[merger].insert(channel.replicas.begin(), channel.replicas.end());
   }
   for (const TestNode* merger : mergers_) {
     EXPECT_NEAR(count_replicas(*merger), 100, 20);
@@ -141,7 +142,8 @@ TEST_F(PlacementTest, JoinIsRebalancedSlowlyAndThenStaysStill) {
   EXPECT_LT(count_replicas(joined), 15);
   simulation_.run_for(120s);
   EXPECT_GE(count_replicas(joined), 45);
-  for (const TestNode* merger : mergers_) EXPECT_LE(count_leaders(*merger), 37);
+  // The mean of 30, plus the tolerated 20% and two channels.
+  for (const TestNode* merger : mergers_) EXPECT_LE(count_leaders(*merger), 38);
   expect_three_zones();
   const auto before = get_view().get_channels();
   simulation_.run_for(60s);

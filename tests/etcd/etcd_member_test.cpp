@@ -34,16 +34,20 @@ class EtcdMemberTest : public testing::Test {
   };
 
   void start_cluster(const std::optional<TlsFiles>& tls = std::nullopt) {
-    loop_.emplace(EventLoopOptions{.tls = tls ? std::make_shared<TlsContext>(TlsUsage::peer, *tls) : nullptr});
+    loop_.emplace(
+        EventLoopOptions{.tls = tls ? std::make_shared<TlsContext>(TlsUsage::peer, *tls) : nullptr});
     std::vector<std::string> addresses;
     for (int index = 0; index < member_count; ++index) {
       const std::string name = "member-" + std::to_string(index);
-      const auto allocate = [&](const char* purpose) { return get_loopback_address(ports_.get_port(name + purpose)); };
-      nodes_[index].options = {.node = {.name = name, .listen_address = addresses.emplace_back(allocate("status"))},
-                               .client_listen_address = allocate("client"),
-                               .peer_listen_address = allocate("peer"),
-                               .directory = directory_.get_path() / name,
-                               .tls = tls};
+      const auto allocate = [&](const char* purpose) {
+        return get_loopback_address(ports_.get_port(name + purpose));
+      };
+      nodes_[index].options = {
+          .node = {.name = name, .listen_address = addresses.emplace_back(allocate("status"))},
+          .client_listen_address = allocate("client"),
+          .peer_listen_address = allocate("peer"),
+          .directory = directory_.get_path() / name,
+          .tls = tls};
     }
     for (int index = 0; index < member_count; ++index) {
       nodes_[index].options.coordinator_addresses = addresses;
@@ -56,10 +60,10 @@ class EtcdMemberTest : public testing::Test {
     Node& node = nodes_[index];
     filesystem::create_directories(node.options.directory);
     node.member = std::make_unique<EtcdMember>(node.options);
-    node.links = std::make_unique<LinkPool>(
-        *loop_, Hello{}, LinkPool::Handlers{.on_status = [&node](const StatusRequest&) {
-          return R"({"store":)" + node.member->get_status() + "}";
-        }});
+    node.links = std::make_unique<LinkPool>(*loop_, Hello{},
+                                            LinkPool::Handlers{.on_status = [&node](const StatusRequest&) {
+                                              return R"({"store":)" + node.member->get_status() + "}";
+                                            }});
     node.links->listen(node.options.node.listen_address);
   }
 
@@ -100,11 +104,13 @@ class EtcdMemberTest : public testing::Test {
   }
 
   StoreContents read_contents(int index) {
-    return call_store<StoreContents>(index, [](EtcdStore& store, auto on_done) { store.read_contents(on_done); });
+    return call_store<StoreContents>(index,
+                                     [](EtcdStore& store, auto on_done) { store.read_contents(on_done); });
   }
 
   LeaderRecord commit(int index, const StoreTransaction& transaction) {
-    return call_store<LeaderRecord>(index, [&](EtcdStore& store, auto on_done) { store.commit(transaction, on_done); });
+    return call_store<LeaderRecord>(
+        index, [&](EtcdStore& store, auto on_done) { store.commit(transaction, on_done); });
   }
 
   void write_leader_value(int index, const std::string& value) {
@@ -160,7 +166,8 @@ TEST_F(EtcdMemberTest, TwoRolledBackMembersWaitForTheThirdAndLoseNothing) {
   EXPECT_FALSE(run_until([this] { return std::ranges::any_of(nodes_, is_voting); }, 2s));
   start_member(2);
   wait_until_all_vote();
-  for (int index = 0; index < member_count; ++index) EXPECT_EQ(read_contents(index).leader.value, "acknowledged");
+  for (int index = 0; index < member_count; ++index)
+    EXPECT_EQ(read_contents(index).leader.value, "acknowledged");
 }
 
 TEST_F(EtcdMemberTest, ErasedMembersAreRebuiltFromTheRemainingOnes) {

@@ -32,9 +32,11 @@ TEST(StartRuleTest, ChoosesAtMostOneMemberAtATime) {
       {{make_waiting("a", 2, 9), make_waiting("b", 2, 9), make_waiting("c", 3, 5)}, {wait, wait, resume}},
       {{make_waiting("a", 2, 8), make_waiting("b", 2, 9), make_voting("c")}, {wait, resume, wait}},
       {{make_waiting("a", 2, 8), make_voting("b"), make_voting("c")}, {wait, wait, wait}},
-      {{make_waiting("a", 0, 0), make_waiting("b", 0, 0), make_waiting("c", 2, 5)}, {wait, wait, force_new_cluster}},
+      {{make_waiting("a", 0, 0), make_waiting("b", 0, 0), make_waiting("c", 2, 5)},
+       {wait, wait, force_new_cluster}},
       {{make_waiting("a", 0, 0), make_waiting("b", 0, 0), make_voting("c")}, {wait, wait, force_new_cluster}},
-      {{make_waiting("a", 0, 0), {.name = "b", .phase = MemberPhase::joining}, make_voting("c")}, {wait, wait, wait}},
+      {{make_waiting("a", 0, 0), {.name = "b", .phase = MemberPhase::joining}, make_voting("c")},
+       {wait, wait, wait}},
       {{failed, make_waiting("b", 2, 5), make_waiting("c", 2, 4)}, {wait, resume, wait}},
       {{failed, make_waiting("b", 0, 0), make_waiting("c", 0, 0)}, {wait, wait, wait}}};
   for (size_t index = 0; index < std::size(cases); ++index) {
