@@ -36,7 +36,9 @@ void run_processor(const ProcessorFlags& flags) {
                                                        flags.stage_directories.end());
   stage_directories.push_back(std::filesystem::read_symlink("/proc/self/exe").parent_path());
   ProgramLauncher launcher(loop, loop.get_poller(), std::move(stage_directories));
-  ThreadPool thread_pool(loop, {.thread_count = flags.core_count});
+  ThreadPoolOptions pool_options = runner.get_config().processor;
+  pool_options.thread_count = flags.core_count;
+  ThreadPool thread_pool(loop, pool_options);
   Processor processor(loop, runner.get_directory(), thread_pool,
                       {.node = runner.get_node_options(),
                        .pool = pool,

@@ -73,6 +73,11 @@ void read_ingest(const ConfigTable& table, IngestOptions& options) {
   table.read("quorum_loss_timeout_s", options.quorum_loss_timeout, 1s);
 }
 
+void read_processor(const ConfigTable& table, ThreadPoolOptions& options) {
+  table.read("completion_interval_us", options.completion_interval, 1us, 20ms);
+  table.read("inline_budget_us", options.inline_budget, 0us, 5ms);
+}
+
 void read_links(const ConfigTable& table, LinkOptions& options) {
   table.read("heartbeat_interval_ms", options.heartbeat_interval, 1ms, 10s);
   table.read("silence_timeout_ms", options.silence_timeout, 2ms, 60s);
@@ -96,6 +101,7 @@ Config read_config(const ConfigTable& root) {
   read_edge(root.get_table("edge"), config.edge);
   read_security(root.get_table("security"), config.security);
   read_ingest(root.get_table("ingest"), config.ingest);
+  read_processor(root.get_table("processor"), config.processor);
   read_links(root.get_table("links"), config.links);
   root.reject_unknown_keys();
   return config;

@@ -8,6 +8,7 @@
 #include "ingest/ingest.h"
 #include "net/event_loop.h"
 #include "net/link_pool.h"
+#include "processor/thread_pool_options.h"
 #include "storage/write_ahead_log_options.h"
 
 namespace tracksplit {
@@ -27,6 +28,7 @@ struct Config {
   EdgeOptions edge;
   SecurityConfig security;
   IngestOptions ingest;
+  ThreadPoolOptions processor;
   LinkOptions links;
   std::map<Role, EventLoopOptions> event_loops;
   WriteAheadLogOptions storage;

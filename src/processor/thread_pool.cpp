@@ -11,6 +11,9 @@ namespace {
 
 /// A worker takes this much work at once. It is also the longest that a task waits while a thread is idle.
 constexpr Duration max_batch_cost = 500us;
+constexpr Duration max_inline_task_cost = 200us;
+/// The rest of the runtime's thread is headroom for bursts of input.
+constexpr float max_inline_utilization = 0.6F;
 
 Duration get_limited_cost(const Task& task) { return std::clamp(task.cost, 1us, max_batch_cost); }
 
@@ -60,12 +63,28 @@ float ThreadPool::measure_utilization() {
 
 void ThreadPool::hand_over_submitted_tasks() {
   std::unique_lock lock(mutex_);
+  const bool allows_inline = run_queue_.empty() && runtime_.get_utilization() < max_inline_utilization;
+  Duration inline_budget = allows_inline ? options_.inline_budget : 0us;
   for (auto& task : submitted_tasks_) {
+    const Duration cost = std::max(task->cost, 1us);
+    if (cost <= std::min(inline_budget, max_inline_task_cost)) {
+      inline_budget -= cost;
+      inline_batch_.push_back({.task = std::move(task)});
+      continue;
+    }
     queued_cost_ += get_limited_cost(*task);
     run_queue_.push(std::move(task));
   }
   wake_workers_and_unlock(lock);
   submitted_tasks_.clear();
+  if (!inline_batch_.empty()) run_inline_batch();
+}
+
+void ThreadPool::run_inline_batch() {
+  const std::chrono::nanoseconds busy_time = run_batch(inline_batch_);
+  for (auto& [due_time, task] : inline_batch_) delay_queue_.push(due_time, std::move(task));
+  inline_batch_.clear();
+  schedule_collection(busy_time);
 }
 
 void ThreadPool::collect_finished_tasks() {
@@ -79,8 +98,12 @@ void ThreadPool::collect_finished_tasks() {
   for (auto& [due_time, task] : collected_tasks_) delay_queue_.push(due_time, std::move(task));
   collected_tasks_.clear();
   delay_queue_.complete_due_tasks(runtime_.now());
+  schedule_collection(0ns);
+}
 
-  lock.lock();
+void ThreadPool::schedule_collection(std::chrono::nanoseconds busy_time) {
+  std::unique_lock lock(mutex_);
+  meter_.add_busy_time(busy_time);
   const Instant next_time = std::min(delay_queue_.get_next_due_time(), earliest_finished_due_time_);
   next_collect_time_ = next_time;
   lock.unlock();

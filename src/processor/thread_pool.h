@@ -7,18 +7,14 @@
 
 #include "net/runtime.h"
 #include "processor/task_queues.h"
+#include "processor/thread_pool_options.h"
 #include "processor/utilization_meter.h"
 
 namespace tracksplit {
 
-struct ThreadPoolOptions {
-  uint32_t thread_count = 1;
-  /// Delays end on multiples of this interval, so that their results share a wake-up and a write.
-  Duration completion_interval = 1ms;
-};
-
-/// Runs tasks on work threads. It wakes only as many threads as the queued cost needs, and it wakes the
-/// runtime only for a task that is due before the runtime's next look at the finished tasks.
+/// Runs tasks on work threads, except short ones within ThreadPoolOptions::inline_budget. It wakes only as
+/// many threads as the queued cost needs, and it wakes the runtime only for a task that is due before the
+/// runtime's next look at the finished tasks.
 class ThreadPool final : public WorkExecutor {
  public:
   /// `runtime` must use the system's monotonic clock and outlive the pool.
@@ -43,6 +39,9 @@ class ThreadPool final : public WorkExecutor {
 
   // On the runtime's thread.
   void hand_over_submitted_tasks();
+  void run_inline_batch();
+  /// Sets the timer for the next due task, and counts `busy_time` under the same lock.
+  void schedule_collection(std::chrono::nanoseconds busy_time);
   void collect_finished_tasks();
   void stop_workers();
 
@@ -61,6 +60,7 @@ class ThreadPool final : public WorkExecutor {
   Runtime& runtime_;
   const ThreadPoolOptions options_;
   std::vector<std::unique_ptr<Task>> submitted_tasks_;
+  std::vector<ScheduledTask> inline_batch_;
   std::vector<ScheduledTask> collected_tasks_;
   DelayQueue delay_queue_;
   std::unique_ptr<Timer> hand_over_timer_;

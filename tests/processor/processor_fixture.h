@@ -5,6 +5,7 @@
 #include "core/checksum.h"
 #include "net/link_pool.h"
 #include "processor/processor.h"
+#include "processor/self_directory.h"
 #include "processor/simulated_executor.h"
 #include "protocol/lease_messages.h"
 #include "simulation/simulation.h"
@@ -13,33 +14,7 @@
 
 namespace tracksplit {
 
-inline constexpr NodeId processor_id{1};
 inline constexpr const char* processor_address = "processor:7000";
-
-/// A directory that holds only the node itself, as a processor's does.
-class SelfDirectory final : public Directory {
- public:
-  void start(const NodeEntry& self, Handlers handlers) override {
-    nodes_[self.id] = self;
-    get_load = std::move(handlers.get_load);
-  }
-  NodeId get_self_id() const override { return processor_id; }
-  const std::map<NodeId, NodeEntry>& get_nodes() const override { return nodes_; }
-  const std::map<ChannelId, ChannelEntry>& get_channels() const override { return channels_; }
-  const ChannelEntry* find_channel_by_name(const std::string&) const override { return nullptr; }
-  bool is_channel_removed(ChannelId) const override { return false; }
-  void open_channel(const ChannelRequest&, ChannelId, OpenHandler) override { ADD_FAILURE(); }
-  void report_channel(const ChannelReport&) override { ADD_FAILURE(); }
-  void withdraw_report(ChannelId) override { ADD_FAILURE(); }
-  void announce_drain() override { nodes_.at(processor_id).state = NodeState::draining; }
-  bool serve_cached_view(Link&, const Frame&) override { return false; }
-
-  std::function<NodeLoad()> get_load;
-
- private:
-  std::map<NodeId, NodeEntry> nodes_;
-  std::map<ChannelId, ChannelEntry> channels_;
-};
 
 /// The merger's side of the lease protocol. It records every answer.
 class RecordingMerger {

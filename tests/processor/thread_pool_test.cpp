@@ -57,7 +57,7 @@ TEST_F(ThreadPoolTest, LongTasksRunInParallel) {
 }
 
 TEST_F(ThreadPoolTest, LongTaskDoesNotBlockALaterShortTask) {
-  ThreadPool pool(loop, {.thread_count = 2});
+  ThreadPool pool(loop, {.thread_count = 2, .inline_budget = 0us});
   std::promise<void> short_task_completion;
   std::future_status status = std::future_status::timeout;
   submit_task(pool, 150ms, 0us, [&] {
@@ -72,7 +72,7 @@ TEST_F(ThreadPoolTest, LongTaskDoesNotBlockALaterShortTask) {
 }
 
 TEST_F(ThreadPoolTest, DelayHoldsNoThreadAndNeverEndsEarly) {
-  ThreadPool pool(loop, {.thread_count = 1});
+  ThreadPool pool(loop, {.thread_count = 1, .inline_budget = 0us});
   submit_task(pool, 1us, 1h, [] {});
   --outstanding_count;
   std::chrono::steady_clock::time_point run_time;
@@ -84,7 +84,7 @@ TEST_F(ThreadPoolTest, DelayHoldsNoThreadAndNeverEndsEarly) {
 }
 
 TEST_F(ThreadPoolTest, TasksStartInRankOrder) {
-  ThreadPool pool(loop, {.thread_count = 1});
+  ThreadPool pool(loop, {.thread_count = 1, .inline_budget = 0us});
   std::vector<int> order;
   for (const int rank : {3, 1, 4, 2}) {
     submit_task(
@@ -92,6 +92,19 @@ TEST_F(ThreadPoolTest, TasksStartInRankOrder) {
   }
   loop.run();
   EXPECT_THAT(order, testing::ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(ThreadPoolTest, OnlyShortTasksWithinTheBudgetRunInline) {
+  ThreadPool pool(loop, {.thread_count = 2, .inline_budget = 250us});
+  const std::thread::id loop_thread = std::this_thread::get_id();
+  const std::array costs{240us, 100us, 100us, 100us};
+  std::array<bool, costs.size()> has_run_inline{};
+  for (size_t index = 0; index < costs.size(); ++index) {
+    submit_task(pool, costs[index], 0us,
+                [&, index] { has_run_inline[index] = std::this_thread::get_id() == loop_thread; });
+  }
+  loop.run();
+  EXPECT_THAT(has_run_inline, testing::ElementsAre(false, true, true, false));
 }
 
 TEST_F(ThreadPoolTest, NoWakeUpIsLostInChainsOfMixedTasks) {
