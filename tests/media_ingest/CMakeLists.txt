@@ -1,2 +1,4 @@
-add_component_test(media_ingest tracksplit_media_ingest)
-target_compile_definitions(media_ingest_test PRIVATE BOOST_PROCESS_USE_STD_FS)
+add_component_test(media_ingest tracksplit_media_ingest tracksplit_test_clip)
+
+add_subdirectory(clip)
+add_subdirectory(end_to_end)

@@ -1,0 +1,3 @@
+add_component(test_clip tracksplit_core)
+target_include_directories(tracksplit_test_clip PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_compile_definitions(tracksplit_test_clip PUBLIC BOOST_PROCESS_USE_STD_FS)

@@ -1,0 +1,2 @@
+add_component_test(real_media tracksplit_launcher tracksplit_client tracksplit_test_clip)
+add_dependencies(real_media_test tracksplit stage_programs)
