@@ -4,8 +4,8 @@
 
 #include <list>
 
-#include "media_ingest/ffmpeg_process.h"
-#include "media_ingest/flash_and_beep.h"
+#include "media_ingest/clip/ffmpeg_process.h"
+#include "media_ingest/clip/flash_and_beep.h"
 #include "protocol/client_messages.h"
 
 namespace tracksplit {

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "media_ingest/big_endian.h"
-#include "media_ingest/ffmpeg_process.h"
-#include "media_ingest/flash_and_beep.h"
+#include "media_ingest/clip/ffmpeg_process.h"
+#include "media_ingest/clip/flash_and_beep.h"
 
 namespace tracksplit {
 namespace {

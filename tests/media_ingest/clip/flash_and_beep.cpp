@@ -1,8 +1,8 @@
-#include "media_ingest/flash_and_beep.h"
+#include "media_ingest/clip/flash_and_beep.h"
 
 #include <algorithm>
 
-#include "media_ingest/ffmpeg_process.h"
+#include "media_ingest/clip/ffmpeg_process.h"
 
 namespace tracksplit {
 namespace {
