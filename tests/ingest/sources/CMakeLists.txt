@@ -1,0 +1,1 @@
+add_component_test(sources tracksplit_simulated_cluster)
