@@ -9,8 +9,9 @@ namespace {
 
 constexpr size_t aac_frame_sample_count = 1024;
 constexpr uint8_t min_flash_brightness = 160;
-/// Unsigned 8-bit samples are silent at 128.
-constexpr int min_beep_amplitude = 12;
+/// Of 8-bit samples, after a high-pass filter: the beep is pitched above all synthesized speech, because a
+/// translator may speak at any moment, and attenuates the beep to a fifth meanwhile.
+constexpr int min_beep_amplitude = 4;
 /// A flash or a beep is over before this.
 constexpr Duration min_event_distance = 500ms;
 
@@ -44,7 +45,7 @@ std::string format_clip_arguments(const ClipOptions& options, const std::string&
   return fmt::format(
       "{0} -f lavfi -i "
       "color=c=0x303030:s=320x180:r={1},drawbox=c=white:t=fill:enable='between(mod(t,1),0.484,0.6)' "
-      "{0} -f lavfi -i aevalsrc='0.7*sin(2*PI*440*t)*between(mod(t,1),0.5,0.6)':s={2} -t {3} "
+      "{0} -f lavfi -i aevalsrc='0.7*sin(2*PI*13000*t)*between(mod(t,1),0.5,0.6)':s={2} -t {3} "
       "-c:v libx264 -preset veryfast -tune zerolatency -threads 1 -pix_fmt yuv420p -g 30 -sc_threshold 0 "
       "-bf {4} -b_strategy 0 -c:a aac -ac {5} {6} -f {7} {8}",
       pacing, options.frame_rate, options.sample_rate, options.duration_s, options.b_frame_count,
@@ -75,7 +76,8 @@ ClipAnalysis analyze_clip(const PerSource<std::vector<Unit>>& units) {
     record_event(analysis.flash_times, unit.timestamp);
   }
   const std::string samples =
-      decode_units(units.audio, "aac", "-ac 1 -f u8", aac_frame_sample_count, analysis.errors);
+      decode_units(units.audio, "aac", "-ac 1 -af highpass=11000,highpass=11000 -f u8",
+                   aac_frame_sample_count, analysis.errors);
   for (size_t index = 0; index < samples.size(); ++index) {
     if (std::abs(static_cast<uint8_t>(samples[index]) - 128) < min_beep_amplitude) continue;
     const Unit& unit = units.audio[index / aac_frame_sample_count];
