@@ -76,6 +76,11 @@ bool InputState::has_replaced_session(uint64_t id) const {
   return std::ranges::find(replaced_session_ids, id) != replaced_session_ids.end();
 }
 
+bool InputState::is_session_unknown(uint64_t id) const {
+  return id != session_id && !has_replaced_session(id) &&
+         replaced_session_ids.size() < max_replaced_session_count;
+}
+
 bool InputState::is_history_obsolete(Source source) const {
   const SourceState& state = sources[source];
   return !state.last_timestamp || state.gap_until > *state.last_timestamp + max_bridged_gap;

@@ -43,6 +43,8 @@ struct InputState {
   void apply(const EndRecord& record);
 
   bool has_replaced_session(uint64_t id) const;
+  /// True if this log has certainly never held the session.
+  bool is_session_unknown(uint64_t id) const;
   /// True if the units so far are too old to be a decoder's history for the next one.
   bool is_history_obsolete(Source source) const;
 };

@@ -292,7 +292,7 @@ class Merger::Impl {
             CloseStream{message.stream, {ErrorCode::unavailable, "this merger does not lead the channel"}});
       }
     } else if constexpr (std::is_same_v<Message, Subscribe>) {
-      leader->get_outputs().open(link, message, leader->get_state().get_outputs().last_join_bundle);
+      leader->get_outputs().open(link, message);
     } else if constexpr (std::is_same_v<Message, CloseStream>) {
       leader->get_input().close(link, message.stream);
       leader->get_outputs().close(link, message.stream);

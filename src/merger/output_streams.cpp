@@ -13,8 +13,12 @@ constexpr size_t max_queued_size = 32 * 1024 * 1024;
 }  // namespace
 
 OutputStreams::OutputStreams(Runtime& runtime, const ReplicaLog& log, const PlayoutClock& clock,
-                             std::function<void()> request_flush)
-    : runtime_(runtime), log_(log), clock_(clock), request_flush_(std::move(request_flush)) {}
+                             BundleIndex last_join_bundle, std::function<void()> request_flush)
+    : runtime_(runtime),
+      log_(log),
+      clock_(clock),
+      last_join_bundle_(last_join_bundle),
+      request_flush_(std::move(request_flush)) {}
 
 OutputStreams::~OutputStreams() {
   for (const Subscription& subscription : subscriptions_) {
@@ -23,8 +27,8 @@ OutputStreams::~OutputStreams() {
   }
 }
 
-void OutputStreams::open(Link& link, const Subscribe& request, BundleIndex last_join_bundle) {
-  const BundleIndex first_bundle = request.first_bundle.value_or(last_join_bundle);
+void OutputStreams::open(Link& link, const Subscribe& request) {
+  const BundleIndex first_bundle = request.first_bundle.value_or(last_join_bundle_);
   subscriptions_.push_back(
       {.link = &link,
        .stream = request.stream,
@@ -48,6 +52,8 @@ void OutputStreams::publish(LogIndex commit_index) {
     if (subscription.link->get_queued_size() > max_queued_size) subscription.is_live = false;
   }
   for (; !uncommitted_.empty() && uncommitted_.front().first <= commit_index; uncommitted_.pop_front()) {
+    const auto* video = std::get_if<VideoRelease>(&uncommitted_.front().second);
+    if (video != nullptr && video->is_join_point) last_join_bundle_ = video->bundle;
     for (Subscription& subscription : subscriptions_) {
       if (subscription.is_live) send(subscription, uncommitted_.front().second);
     }

@@ -12,8 +12,9 @@ namespace tracksplit {
 /// and returns to that whenever its link falls behind, so nothing is buffered per subscriber.
 class OutputStreams {
  public:
+  /// `last_join_bundle` is the latest join point among the entries whose releases are not enqueued.
   OutputStreams(Runtime& runtime, const ReplicaLog& log, const PlayoutClock& clock,
-                std::function<void()> request_flush);
+                BundleIndex last_join_bundle, std::function<void()> request_flush);
   /// Tells the subscribers to find the next leader.
   ~OutputStreams();
 
@@ -22,7 +23,7 @@ class OutputStreams {
   /// `commit_index` must have reached the entries whose releases were not enqueued.
   void publish(LogIndex commit_index);
 
-  void open(Link& link, const Subscribe& request, BundleIndex last_join_bundle);
+  void open(Link& link, const Subscribe& request);
   void close(const Link& link, const StreamKey& stream);
   void close_all(const Link& link);
   size_t size() const { return subscriptions_.size(); }
@@ -50,6 +51,8 @@ class OutputStreams {
   Runtime& runtime_;
   const ReplicaLog& log_;
   const PlayoutClock& clock_;
+  /// Only committed entries advance it: another leader may decide the same bundle as no join point.
+  BundleIndex last_join_bundle_;
   std::function<void()> request_flush_;
   SlidingWindow<std::pair<LogIndex, Release>> uncommitted_;
   std::vector<Subscription> subscriptions_;
