@@ -124,7 +124,7 @@ TEST_F(LinkPoolTest, HangUpDeliversQueuedMessagesWithoutALocalCallback) {
 
 TEST_F(LinkPoolTest, SendsHeartbeatsOnlyOnAnIdleLink) {
   int heartbeat_count = 0;
-  simulation.get_network().set_frame_observer(
+  simulation.get_network().add_frame_observer(
       [&](const SimulatedRuntime& sender, const SimulatedRuntime&, const Frame& frame) {
         if (&sender == &dialer_host && frame.type == Heartbeat::type) ++heartbeat_count;
       });

@@ -339,11 +339,12 @@ void SimulatedNetwork::observe_data(Socket& receiver, const Bytes& data) {
       Random(trace_hash_ ^ receiver.id ^ (static_cast<uint64_t>(simulation_.get_time().count()) << 20))
           .generate() +
       compute_checksum(data);
-  if (!frame_observer_ || !receiver.is_observable) return;
+  if (frame_observers_.empty() || !receiver.is_observable) return;
   receiver.observer_splitter.feed(data);
   try {
     while (const auto frame = receiver.observer_splitter.take_frame(max_frame_body_size)) {
-      frame_observer_(*receiver.peer->host, *receiver.host, *frame);
+      for (const FrameObserver& observer : frame_observers_)
+        observer(*receiver.peer->host, *receiver.host, *frame);
     }
   } catch (const CodedProtocolError&) {
     receiver.is_observable = false;

@@ -32,8 +32,8 @@ class SimulatedNetwork {
   ~SimulatedNetwork();
 
   NetworkOptions& get_options() { return options_; }
-  /// Set it before any connection exists.
-  void set_frame_observer(FrameObserver observer) { frame_observer_ = std::move(observer); }
+  /// Add the first one before any data is read.
+  void add_frame_observer(FrameObserver observer) { frame_observers_.push_back(std::move(observer)); }
   /// A hash of the time and content of everything read so far; equal in equal runs.
   uint64_t get_trace_hash() const { return trace_hash_; }
 
@@ -84,7 +84,7 @@ class SimulatedNetwork {
 
   Simulation& simulation_;
   NetworkOptions options_;
-  FrameObserver frame_observer_;
+  std::vector<FrameObserver> frame_observers_;
   uint64_t trace_hash_ = 0;
 
   std::map<std::string, SimulatedRuntime*> hosts_;

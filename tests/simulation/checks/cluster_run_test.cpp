@@ -61,7 +61,7 @@ TEST_F(ClusterRunTest, StaleResultReachesTheMergerAndIsRejected) {
     if (grant != nullptr && grant->track == video_track) video_grant = *grant;
   });
   uint64_t stale_result_count = 0;
-  simulation.get_network().set_frame_observer(
+  simulation.get_network().add_frame_observer(
       [&](const SimulatedRuntime&, const SimulatedRuntime&, const Frame& frame) {
         dispatch_frame<WorkResult>(frame, [&](const WorkResult& result) {
           if (result.lease.track == video_track && result.lease.epoch < video_grant.epoch)

@@ -129,7 +129,7 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
                     .language = get_config().outputs[output_index].language,
                     .cursor = cursor,
                     .pin_incarnation = record.is_pinned,
-                    .wait_for_channel = !may_have_expired()},
+                    .wait_for_channel = true},
       Viewer::Handlers{
           .on_accepted =
               [&record, number](const WatchAccepted& accepted, const std::string& address) {
@@ -139,8 +139,12 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
               },
           .on_bundle = [this, &record](const Bundle& bundle) { handle_bundle(record, bundle); },
           .on_interrupted =
-              [this, number](const Error& cause) {
+              [this, &record, number](const Error& cause) {
                 spdlog::debug("viewer {} interrupted: {}", number, cause.message);
+                if (cause.code == ErrorCode::unknown_channel && may_have_expired()) {
+                  record.viewer.reset();
+                  return handle_viewer_end(record, cause);
+                }
                 if (cause.code != ErrorCode::malformed_message) return;
                 violations_.add("protocol_error", "name={} viewer={}: {}", options_.request.name, number,
                                 cause.message);

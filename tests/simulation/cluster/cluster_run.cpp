@@ -1,5 +1,7 @@
 #include "simulation/cluster/cluster_run.h"
 
+#include "protocol/lease_messages.h"
+
 namespace tracksplit {
 namespace {
 
@@ -21,6 +23,17 @@ ClusterRun::ClusterRun(RunPlan plan)
       cluster_(simulation_, plan_.cluster),
       faults_(simulation_, cluster_, workloads_, plan_.faults) {
   cluster_.add_entry_observer(std::bind_front(&LogChecker::record_synced_entry, &log_checker_));
+  if (plan_.faults.exceeds_durability_promise) {
+    violations_.tolerate(
+        {"missing_unit", "divergent_history", "divergent_log", "uncommitted_output", "undecodable_frame"});
+  }
+  if (plan_.profile != FaultProfile::processors) return;
+  simulation_.get_network().add_frame_observer(
+      [this](const SimulatedRuntime&, const SimulatedRuntime& receiver, const Frame& frame) {
+        dispatch_frame<OfferLease>(frame, [&](const OfferLease& offer) {
+          processor_hosts_[{offer.lease.channel, offer.lease.track}].insert(receiver.get_name());
+        });
+      });
 }
 
 void ClusterRun::run() {
@@ -113,8 +126,8 @@ void ClusterRun::check_processor_isolation(const ChannelWorkload& workload) {
     std::vector<TrackIndex> tracks = list_track_chain(config, config.outputs[output_index].audio_track);
     tracks.push_back(video_track);
     const bool is_affected = std::ranges::any_of(tracks, [&](TrackIndex track) {
-      return std::ranges::any_of(log_checker_.list_lease_holders(viewer.history.incarnation, track),
-                                 [this](NodeId node) { return faults_.get_affected_nodes().contains(node); });
+      return std::ranges::any_of(processor_hosts_[{viewer.history.incarnation, track}],
+                                 [this](const std::string& host) { return faults_.has_affected_host(host); });
     });
     if (viewer.longest_gap > (is_affected ? max_resume_time : max_bystander_gap)) {
       violations_.add(is_affected ? "late_resume" : "delayed_bystander",

@@ -40,6 +40,8 @@ class ClusterRun {
   SimulatedCluster cluster_;
   std::deque<ChannelWorkload> workloads_;
   FaultSchedule faults_;
+  /// The hosts that were offered each track; the target of a planned move works before it is granted.
+  std::map<std::pair<ChannelId, TrackIndex>, std::set<std::string>> processor_hosts_;
 };
 
 }  // namespace tracksplit

@@ -86,10 +86,7 @@ void FaultSchedule::hold_fault(const char* name, SimulatedNode* node, std::funct
   spdlog::info("fault {}: node={} duration_ms={}", name, target, duration / 1ms);
   ++fault_count_;
   ++active_fault_count_;
-  if (node != nullptr) {
-    busy_hosts_.insert(target);
-    affected_nodes_.insert(node->data.id);
-  }
+  if (node != nullptr) busy_hosts_.insert(target);
   simulation_.schedule(duration, [this, name, node, target, undo = std::move(undo)] {
     spdlog::info("fault {} ends: node={}", name, target);
     release_node(node);
@@ -103,7 +100,7 @@ void FaultSchedule::release_node(SimulatedNode* node) {
 }
 
 void FaultSchedule::inject_node_fault(FaultKind kind, SimulatedNode& node) {
-  affected_nodes_.insert(node.data.id);
+  affected_hosts_.insert(node.host.get_name());
   std::vector<SimulatedRuntime*> peers;
   for (SimulatedNode& other : cluster_.get_nodes()) {
     if (&other != &node) peers.push_back(&other.host);
@@ -146,8 +143,20 @@ void FaultSchedule::inject_node_fault(FaultKind kind, SimulatedNode& node) {
   }
 }
 
+bool FaultSchedule::holds_last_copy(const SimulatedNode& node) const {
+  return std::ranges::any_of(node.data.disk.replicas, [&](const auto& held) {
+    return std::ranges::none_of(cluster_.get_nodes(), [&](const SimulatedNode& other) {
+      const auto copy = other.data.disk.replicas.find(held.first);
+      return &other != &node && copy != other.data.disk.replicas.end() && !copy->second.entries.empty();
+    });
+  });
+}
+
 void FaultSchedule::inject_disk_loss(FaultKind kind) {
-  SimulatedNode& node = unreliable_merger_;
+  const std::vector<SimulatedNode*> mergers = cluster_.list_nodes(Role::merger);
+  const bool is_any_merger = kind == FaultKind::wipe && options_.exceeds_durability_promise;
+  SimulatedNode& node = is_any_merger ? *random_.draw_element(mergers) : unreliable_merger_;
+  if (is_any_merger && holds_last_copy(node)) return;
   if (busy_hosts_.contains(node.host.get_name()) || (kind == FaultKind::rollback && disk_copies_.empty()))
     return;
   random_.draw_boolean(0.5) ? SimulatedCluster::kill_node(node) : SimulatedCluster::cut_power(node);

@@ -33,10 +33,12 @@ struct FaultOptions {
   Duration max_duration = 2s;
   /// The chance that a new term or membership on a disk triggers a further fault within milliseconds.
   double trigger_probability = 0;
+  /// Wipes any merger, which may destroy both copies of a unit, as long as some part of each log remains.
+  bool exceeds_durability_promise = false;
 };
 
-/// Injects random, overlapping faults, each of which ends by itself. It stays inside the durability promise:
-/// only one merger of a run ever loses its disk or has it rolled back, however often.
+/// Injects random, overlapping faults, each of which ends by itself. By default it stays inside the
+/// durability promise: only one merger of a run ever loses its disk or has it rolled back, however often.
 class FaultSchedule {
  public:
   FaultSchedule(Simulation& simulation, SimulatedCluster& cluster, std::deque<ChannelWorkload>& workloads,
@@ -46,8 +48,7 @@ class FaultSchedule {
   void stop() { is_running_ = false; }
   bool has_active_fault() const { return active_fault_count_ > 0; }
   size_t get_fault_count() const { return fault_count_; }
-  /// Every identity that a fault has touched.
-  const std::set<NodeId>& get_affected_nodes() const { return affected_nodes_; }
+  bool has_affected_host(const std::string& name) const { return affected_hosts_.contains(name); }
 
  private:
   void schedule_next_fault();
@@ -59,6 +60,7 @@ class FaultSchedule {
   void release_node(SimulatedNode* node);
 
   void inject_node_fault(FaultKind kind, SimulatedNode& node);
+  bool holds_last_copy(const SimulatedNode& node) const;
   void inject_disk_loss(FaultKind kind);
   void inject_cluster_power_loss();
   void inject_client_fault();
@@ -76,7 +78,7 @@ class FaultSchedule {
   size_t fault_count_ = 0;
   size_t active_fault_count_ = 0;
   std::set<std::string> busy_hosts_;
-  std::set<NodeId> affected_nodes_;
+  std::set<std::string> affected_hosts_;
   NodeId latest_leader_ = NodeId::none;
   SimulatedNode& unreliable_merger_;
   /// Earlier states of the unreliable merger's data directory.

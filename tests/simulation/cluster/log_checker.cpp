@@ -51,7 +51,6 @@ void LogChecker::check_epochs(ChannelId channel, LogIndex index, const LogEntry&
                       grant->epoch.counter);
     }
     term.granted_epochs[grant->track] = term.valid_epochs[grant->track] = grant->epoch;
-    channels_[channel].lease_holders[grant->track].insert(grant->processor);
   } else if (const auto* decision = std::get_if<DecisionRecord>(&entry.record)) {
     Epoch& valid_epoch = term.valid_epochs[decision->track];
     if (decision->fallback_reason != FallbackReason::none) {
@@ -78,12 +77,6 @@ bool LogChecker::is_decision_replicated(ChannelId channel, TrackIndex track, con
   return std::any_of(first, end, [&](const auto& entry) {
     return found->second.replicated_decisions.contains({track, entry.second, epoch});
   });
-}
-
-std::set<NodeId> LogChecker::list_lease_holders(ChannelId channel, TrackIndex track) const {
-  const auto found = channels_.find(channel);
-  if (found == channels_.end() || !found->second.lease_holders.contains(track)) return {};
-  return found->second.lease_holders.at(track);
 }
 
 size_t LogChecker::get_term_count() const {

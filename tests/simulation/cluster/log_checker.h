@@ -18,8 +18,6 @@ class LogChecker {
 
   bool is_unit_replicated(ChannelId channel, Source source, uint64_t sequence) const;
   bool is_decision_replicated(ChannelId channel, TrackIndex track, const Unit& unit, Epoch epoch) const;
-  /// Every processor that has ever been granted `track`.
-  std::set<NodeId> list_lease_holders(ChannelId channel, TrackIndex track) const;
   /// The number of terms with a logged entry, over all channels.
   size_t get_term_count() const;
 
@@ -39,7 +37,6 @@ class LogChecker {
     /// A unit has several positions if a term that logged it did not commit it.
     std::multimap<std::pair<Source, uint64_t>, Position> replicated_units;
     std::set<std::tuple<TrackIndex, Position, Epoch>> replicated_decisions;
-    std::map<TrackIndex, std::set<NodeId>> lease_holders;
   };
 
   void check_epochs(ChannelId channel, LogIndex index, const LogEntry& entry);

@@ -54,6 +54,10 @@ FaultOptions draw_faults(Random& random, FaultProfile profile) {
             .mean_interval = draw_one_of(random, {400ms, 1500ms}),
             .max_duration = 3s};
   }
+  if (profile == FaultProfile::disk_losses) {
+    return {
+        .kinds = {wipe, wipe, kill, isolate}, .roles = {Role::merger}, .exceeds_durability_promise = true};
+  }
   kinds.insert(kinds.end(), {kill, isolate, block_link, slow_disk, full_disk, wipe, rollback, rollback});
   FaultOptions options{.roles = {Role::merger},
                        .mean_interval = draw_one_of(random, {150ms, 400ms, 1000ms}),
@@ -77,6 +81,12 @@ void draw_environment(Random& random, RunPlan& plan) {
   plan.cluster.disk.max_read_latency = draw_one_of(random, {1ms, 20ms});
   plan.cluster.host.clock_drift_ppm = draw_one_of(random, {0, 100, 50'000});
   plan.cluster.policy.repair_delay = draw_one_of(random, {500ms, 3000ms});
+  if (random.draw_boolean(0.5)) {
+    // Relay trees and steering normally start with many more edges and viewers.
+    plan.cluster.edge.max_direct_edge_count = 1;
+    plan.cluster.edge.relay_fanout = random.draw_integer(1, 2);
+    plan.cluster.edge.spread_viewer_count = random.draw_integer(1, 3);
+  }
   // The short retention makes logs truncate and replicas start from a checkpoint.
   plan.cluster.policy.retention = draw_one_of(random, {2s, 600s, 600s});
 }
@@ -86,7 +96,9 @@ void draw_environment(Random& random, RunPlan& plan) {
 RunPlan create_run_plan(uint64_t seed) {
   Random random(~seed);
   using enum FaultProfile;
-  RunPlan plan{.seed = seed, .profile = draw_one_of(random, {processors, mergers, mergers, mixed, mixed})};
+  RunPlan plan{.seed = seed,
+               .profile = draw_one_of(random, {processors, processors, mergers, mergers, mergers, mergers,
+                                               mixed, mixed, mixed, disk_losses})};
   const bool is_calm = plan.profile == processors;
   plan.cluster.node_counts = {
       {Role::coordinator, plan.profile == mixed ? draw_one_of<size_t>(random, {1, 3}) : 1},
@@ -94,7 +106,7 @@ RunPlan create_run_plan(uint64_t seed) {
       {Role::merger, is_calm ? 3 : random.draw_integer<size_t>(3, 5)},
       {Role::video_processor, is_calm ? random.draw_integer<size_t>(2, 3) : 2},
       {Role::audio_processor, is_calm ? random.draw_integer<size_t>(2, 6) : 2},
-      {Role::edge, plan.profile == mixed ? random.draw_integer<size_t>(2, 3) : 1}};
+      {Role::edge, plan.profile == mixed ? random.draw_integer<size_t>(2, 5) : 1}};
   plan.cluster.host.max_wake_delay = draw_one_of(random, {0us, 500us, 2000us});
   plan.cluster.policy.pipelines = {draw_pipeline(random, random.draw_boolean(0.5))};
   if (!is_calm) draw_environment(random, plan);
@@ -108,7 +120,7 @@ RunPlan create_run_plan(uint64_t seed) {
 }
 
 std::string describe_run_plan(const RunPlan& plan) {
-  constexpr std::array profile_names{"processors", "mergers", "mixed"};
+  constexpr std::array profile_names{"processors", "mergers", "mixed", "disk_losses"};
   return fmt::format(
       "profile={} mergers={} channels={} retention_s={} max_delay_us={} max_sync_us={} fault_end_ms={}",
       profile_names.at(to_integer(plan.profile)), plan.cluster.node_counts.at(Role::merger),

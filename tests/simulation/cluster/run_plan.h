@@ -11,6 +11,8 @@ enum class FaultProfile : uint8_t {
   mergers,
   /// Every fault on every role.
   mixed,
+  /// Several mergers lose their disks. Output may be lost, but every channel must continue.
+  disk_losses,
 };
 
 /// Everything about a run that its seed decides in advance.

@@ -135,9 +135,10 @@ std::unique_ptr<Service> SimulatedCluster::create_service(SimulatedNode& node, S
     case Role::edge:
       break;
   }
-  return std::make_unique<Edge>(
-      host, *process.directory,
-      EdgeOptions{.node = options, .client_listen_address = node.get_client_address()});
+  EdgeOptions edge_options = options_.edge;
+  edge_options.node = options;
+  edge_options.client_listen_address = node.get_client_address();
+  return std::make_unique<Edge>(host, *process.directory, edge_options);
 }
 
 }  // namespace tracksplit

@@ -4,6 +4,7 @@
 #include "coordinator/memory_store.h"
 #include "directory/directory_client.h"
 #include "directory/service.h"
+#include "edge/edge_options.h"
 #include "processor/simulated_executor.h"
 #include "simulation/simulated_log_store.h"
 #include "simulation/simulation.h"
@@ -17,6 +18,8 @@ struct SimulatedClusterOptions {
   size_t zone_count = 3;
   uint32_t processor_core_count = 2;
   ClusterPolicy policy;
+  /// The node and its addresses are filled in.
+  EdgeOptions edge;
   DiskOptions disk;
   /// Each host draws its drift between plus and minus `host.clock_drift_ppm`.
   HostOptions host;

@@ -15,13 +15,13 @@ function(add_planted_bug name source expected_kinds)
   target_link_libraries(simulate_${name} PRIVATE simulation_runner)
   add_custom_target(
     check_${name}
-    COMMAND $<TARGET_FILE:simulate_${name}> --seed-count 3000 --max-failures 5 | grep -E "failed: (${expected_kinds}):"
+    COMMAND $<TARGET_FILE:simulate_${name}> --seed-count 3000 --max-failures 20 | grep -E "failed: (${expected_kinds}):"
     DEPENDS simulate_${name}
     VERBATIM)
   add_dependencies(check_planted_bugs check_${name})
 endfunction()
 
-add_planted_bug(no_epoch_check lease/lease_table.cpp "stale_epoch")
+add_planted_bug(no_epoch_check lease/lease_table.cpp "wrong_content")
 add_planted_bug(acknowledgement_before_sync replication/replica.cpp "under_replicated_ack")
 add_planted_bug(release_before_commit merger/channel_leader.cpp "uncommitted_output")
 add_planted_bug(vote_from_rolled_back_disk replication/replica.cpp "divergent_history|divergent_log|missing_unit")

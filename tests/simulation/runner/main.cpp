@@ -1,6 +1,7 @@
 // Runs a range of simulation seeds in parallel, or replays one with logs. See docs/simulation.md.
 
 #include <fmt/ranges.h>
+#include <spdlog/sinks/stdout_sinks.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -42,6 +43,11 @@ struct Job {
 [[noreturn]] void run_seed_and_exit(uint64_t seed, int result_descriptor) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   alarm(seed_timeout_s);
+  // A failed assertion logs its condition as critical, which then takes the place of the result.
+  dup2(result_descriptor, STDERR_FILENO);
+  spdlog::set_default_logger(spdlog::stderr_logger_st("seed"));
+  spdlog::set_pattern("%v");
+  spdlog::set_level(spdlog::level::critical);
   ClusterRun run(create_run_plan(seed));
   run.run();
   SeedResult result{run.get_violations()};
@@ -64,15 +70,16 @@ std::pair<pid_t, Job> start_job(uint64_t seed) {
 }
 
 SeedResult read_result(const Job& job, int wait_status) {
-  if (wait_status != 0) return {{{"abnormal_exit", fmt::format("wait_status={}", wait_status)}}};
   Bytes buffer = Bytes::allocate(64 * 1024);
   const int size =
       check_system_call(read(job.result_pipe.get(), buffer.get_writable_data(), buffer.size()), "read");
-  return decode<SeedResult>(buffer.slice(0, size));
+  const Bytes output = buffer.slice(0, size);
+  if (wait_status == 0) return decode<SeedResult>(output);
+  return {{{"abnormal_exit",
+            fmt::format("wait_status={} output={:?}", wait_status, output.as_text().substr(0, 400))}}};
 }
 
 int run_seeds(const Arguments& arguments) {
-  spdlog::set_level(spdlog::level::off);
   std::map<pid_t, Job> jobs;
   RunStatistics totals;
   std::map<std::string, uint64_t> failure_counts;

@@ -106,7 +106,7 @@ ReplayLog::ReplayLog(ClusterRun& run, bool logs_frames) {
   spdlog::set_formatter(std::move(formatter));
   spdlog::set_level(spdlog::level::debug);
   run.get_cluster().add_entry_observer(log_entry);
-  if (logs_frames) run.get_simulation().get_network().set_frame_observer(log_frame);
+  if (logs_frames) run.get_simulation().get_network().add_frame_observer(log_frame);
 }
 
 ReplayLog::~ReplayLog() { spdlog::set_pattern("%v"); }

@@ -49,7 +49,7 @@ class ScaleRun {
         cluster_(simulation_, create_cluster_options(arguments.node_count)) {
     for (const SimulatedNode* node : cluster_.list_nodes(Role::coordinator))
       coordinator_hosts_.push_back(&node->host);
-    simulation_.get_network().set_frame_observer(std::bind_front(&ScaleRun::count_frame, this));
+    simulation_.get_network().add_frame_observer(std::bind_front(&ScaleRun::count_frame, this));
     cluster_.add_entry_observer([this](NodeId, ChannelId channel, LogIndex index, const LogEntry& entry) {
       meter_.record_synced_entry(channel, index, entry);
     });
