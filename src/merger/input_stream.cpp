@@ -51,10 +51,12 @@ void InputStream::handle(Link& link, const OpenInput& message) {
   if (session.id == input_.session_id) {
     if (session.attempt < highest_attempt_)
       return refuse(ErrorCode::replaced, "the session has a newer connection");
+  } else if (session.resumed_incarnation == channel_ && input_.is_session_unknown(session.id)) {
+    if (input_.is_ended)
+      return refuse(ErrorCode::incarnation_lost, "the surviving replicas lack the session");
+    return refuse(ErrorCode::unavailable, "a later leader has accepted the session");
   } else if (input_.is_ended) {
     return refuse(ErrorCode::channel_ended, "the stream has ended");
-  } else if (session.resumed_incarnation == channel_ && input_.is_session_unknown(session.id)) {
-    return refuse(ErrorCode::unavailable, "a later leader has accepted the session");
   } else if (session.resumed_incarnation == channel_ || input_.has_replaced_session(session.id)) {
     return refuse(ErrorCode::replaced, "another publisher has taken the channel over");
   } else {

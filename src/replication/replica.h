@@ -77,6 +77,7 @@ class Replica {
   bool can_campaign() const;
   bool should_grant_pre_vote(NodeId peer, const VoteRequest& request) const;
   void delay_campaign(Duration min_delay);
+  Term get_campaign_term() const;
   void start_campaign(ReplicaRole role);
   std::vector<NodeId> list_electors() const;
   void count_votes();

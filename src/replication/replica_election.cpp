@@ -12,6 +12,8 @@ constexpr Duration fast_retry_period = 500ms;
 /// one.
 constexpr Duration min_election_timeout = 200ms;
 constexpr Duration max_election_timeout = 4s;
+/// Survivors skip the terms that only the lost replicas knew, which edges and processors may have seen.
+constexpr Term survivor_term_step = 1024;
 
 /// Orders two equally current candidates, differently for each channel so that leaders spread out.
 uint64_t compute_rank(ChannelId channel, NodeId node) {
@@ -36,12 +38,14 @@ void Replica::delay_campaign(Duration min_delay) {
   campaign_time_ = context_.runtime.get_observed_time() + min_delay + jitter;
 }
 
+Term Replica::get_campaign_term() const { return get_term() + (survivors_ ? survivor_term_step : 1); }
+
 void Replica::start_campaign(ReplicaRole role) {
   const bool is_pre_vote = role == ReplicaRole::pre_candidate;
-  const Term term = get_term() + 1;
   const Duration leaderless_time = context_.runtime.get_observed_time() - leader_change_time_;
   update_survivors();
   if (!can_campaign()) return become_follower(slow_retry_delay);
+  const Term term = get_campaign_term();
   role_ = role;
   votes_.clear();
   if (is_pre_vote) {
@@ -122,7 +126,7 @@ void Replica::handle(NodeId peer, const VoteReply& message) {
   if (is_recovering()) return;
   if (!message.is_granted) return observe_term(message.term);
   const bool is_expected = message.is_pre_vote
-                               ? role_ == ReplicaRole::pre_candidate && message.term == get_term() + 1
+                               ? role_ == ReplicaRole::pre_candidate && message.term == get_campaign_term()
                                : role_ == ReplicaRole::candidate && message.term == get_term();
   if (!is_expected) return;
   votes_.push_back(peer);

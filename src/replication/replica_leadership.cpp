@@ -76,7 +76,8 @@ void Replica::tick_leader() {
   // One membership change at a time, and none before this term has committed an entry.
   if (log_.get_entry_term(commit_index_) != get_term() || log_.get_membership_index() > commit_index_) return;
 
-  if (!is_placement_reached(log_.get_membership(), placement_)) {
+  // Survivors do not repair the group: a later leader must also know that entries may be missing.
+  if (!survivors_ && !is_placement_reached(log_.get_membership(), placement_)) {
     const auto is_caught_up = [&](NodeId node) { return replicator_->is_caught_up(node); };
     if (auto next = plan_membership_change(log_.get_membership(), placement_, context_.self, is_caught_up)) {
       append(std::move(*next));
