@@ -75,14 +75,14 @@ void FaultObserver::handle_before_event(const FaultEvent& event, const LeaseSnap
   on_notice_(notice);
 }
 
-size_t FaultObserver::handle_event(const FaultEvent& event, Duration action_time, Duration now) {
+void FaultObserver::handle_event(const FaultEvent& event, Duration action_time, Duration now) {
   const size_t index = find_fault_index(event);
   if (const auto notice = unapplied_notices_.extract(index)) notice.mapped()->applied_time = now;
   FaultOutcome& outcome = outcomes_[index];
   if (!event.error.empty()) outcome.error = event.error;
   if (event.phase == FaultPhase::end) {
     cluster_.end_node_changes(outcome.targets, now);
-    return index;
+    return;
   }
   outcome.time = action_time;
   for (const NodeInfo& node : event.nodes) {
@@ -91,7 +91,6 @@ size_t FaultObserver::handle_event(const FaultEvent& event, Duration action_time
       cluster_.add_node_change({.name = node.name, .role = node.role, .is_addition = true, .start = now});
     }
   }
-  return index;
 }
 
 void FaultObserver::count_moved_tracks(const LeaseSnapshot& leases, Duration now) {

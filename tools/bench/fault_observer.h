@@ -18,8 +18,7 @@ class FaultObserver {
 
   /// `leases` were read just before `now`, while the targets were unharmed.
   void handle_before_event(const FaultEvent& event, const LeaseSnapshot& leases, Duration now);
-  /// Returns the index of the fault in the plan.
-  size_t handle_event(const FaultEvent& event, Duration action_time, Duration now);
+  void handle_event(const FaultEvent& event, Duration action_time, Duration now);
   /// Compares `leases` with those from before each fault to which moves are still attributed.
   void count_moved_tracks(const LeaseSnapshot& leases, Duration now);
 

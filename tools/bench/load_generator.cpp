@@ -15,7 +15,9 @@ namespace {
 constexpr Duration progress_interval = 100ms;
 /// On loopback the sender pays for waking a blocked reader, which no edge with remote viewers would. A busy
 /// audience thread therefore polls; the wait counts against the cluster as delay.
-constexpr Duration audience_batch_interval = 1ms;
+constexpr Duration batch_interval = 1ms;
+/// Channel threads poll too once they need this many cores, which they would take from the cluster.
+constexpr double min_batched_channel_cores = 2;
 /// Each thread is sized for about this utilization, which keeps its queueing delay small.
 constexpr double target_thread_utilization = 0.3;
 /// Estimates of the generator's own cost, in cores.
@@ -214,7 +216,7 @@ LoadGenerator::LoadGenerator(const RunPlan& plan, ClusterState& cluster, const L
   for (const ChannelModel& channel : plan.channels) {
     if (shard.has_channel(channel.get_index())) core_count += estimate_channel_cores(channel);
   }
-  auto get_channel_worker = add_workers(core_count, {});
+  auto get_channel_worker = add_workers(core_count, {.batch_interval = core_count >= min_batched_channel_cores ? batch_interval : 0us});
   for (const ChannelModel& channel : plan.channels) {
     if (shard.has_channel(channel.get_index())) get_channel_worker().add_client<ChannelLoad>(channel);
   }
@@ -224,7 +226,7 @@ LoadGenerator::LoadGenerator(const RunPlan& plan, ClusterState& cluster, const L
     core_count +=
         estimate_stream_cores(plan.channels[plan.scenario.viewers[group_index].channel.value_or(0)]);
   });
-  auto get_audience_worker = add_workers(core_count, {.batch_interval = audience_batch_interval});
+  auto get_audience_worker = add_workers(core_count, {.batch_interval = batch_interval});
   visit_viewers(plan.scenario, shard, [&](size_t group_index, uint64_t viewer_index, Duration start_time) {
     get_audience_worker().add_client<AudienceViewer>(impl_->pickers[group_index], impl_->is_channel_live,
                                                      viewer_index, start_time);

@@ -46,7 +46,7 @@ class LocalRun {
   LocalRun(const RunPlan& plan, const LocalRunOptions& options)
       : plan_(plan),
         options_(options.run),
-        injector_(get_node_faults(plan.scenario), plan.scenario.seed),
+        node_faults_(get_node_faults(plan.scenario)), injector_(node_faults_, plan.scenario.seed),
         cluster_(make_cluster_options(plan.scenario.cluster, options, injector_)),
         audit_([this](const std::string& name) { return injector_.take_sync_records(name); }),
         state_(plan, true),
@@ -154,8 +154,10 @@ class LocalRun {
   }
 
   void handle_before_event(const FaultEvent& event) {
+    const FaultAction action = node_faults_[event.spec_index].action;
+    const bool destroys_log = action == FaultAction::wipe || action == FaultAction::rollback;
+    if (destroys_log && event.phase == FaultPhase::start) audit_.catch_up();
     const LeaseSnapshot leases = read_leases();
-    audit_.catch_up();
     const std::lock_guard lock(observer_mutex_);
     observer_.handle_before_event(event, leases, clock_.now());
   }
@@ -163,7 +165,8 @@ class LocalRun {
   void handle_event(const FaultEvent& event) {
     const std::lock_guard lock(observer_mutex_);
     const Duration time = event.time - clock_.origin;
-    const FaultAction action = plan_.faults[observer_.handle_event(event, time, clock_.now())].spec->action;
+    observer_.handle_event(event, time, clock_.now());
+    const FaultAction action = node_faults_[event.spec_index].action;
     const bool is_start = event.phase == FaultPhase::start;
     std::vector<std::string> names;
     names.reserve(event.nodes.size());
@@ -194,6 +197,7 @@ class LocalRun {
 
   const RunPlan& plan_;
   const RunOptions& options_;
+  const std::vector<FaultSpec> node_faults_;
   FaultInjector injector_;
   Cluster cluster_;
   LogAudit audit_;
