@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include "bench/audience.h"
+#include "bench/load_generator.h"
 #include "bench/scenario_text.h"
 
 namespace tracksplit::bench {
@@ -76,6 +78,19 @@ TEST(RunPlan, RepeatsPublisherFaultsOnChannelsThatAreUp) {
   EXPECT_EQ(plan.faults[0].channels.size(), 2);
   EXPECT_EQ(plan.faults[1].channels.size(), 1);
   EXPECT_TRUE(std::ranges::all_of(plan.channels, &ChannelModel::is_abandoned));
+}
+
+TEST(LoadGenerator, RefusesMoreConcurrentConnectionsThanDescriptors) {
+  rlimit original{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original), 0);
+  const rlimit lowered{1000, original.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &lowered), 0);
+  const std::string groups =
+      "[[viewers]]\ncount = 600\nstop_s = 3\n[[viewers]]\ncount = 600\nramp_s = 0\nstart_s = ";
+  EXPECT_THROW(check_descriptor_limit(RunPlan(make_scenario(groups + "2")), {}), std::runtime_error);
+  EXPECT_NO_THROW(check_descriptor_limit(RunPlan(make_scenario(groups + "2")), {.count = 2}));
+  EXPECT_NO_THROW(check_descriptor_limit(RunPlan(make_scenario(groups + "4")), {}));
+  EXPECT_EQ(setrlimit(RLIMIT_NOFILE, &original), 0);
 }
 
 TEST(OutputPicker, FollowsWeightsAmongLiveChannels) {

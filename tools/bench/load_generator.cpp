@@ -21,7 +21,7 @@ constexpr double min_batched_channel_cores = 2;
 /// Each thread is sized for about this utilization, which keeps its queueing delay small.
 constexpr double target_thread_utilization = 0.3;
 /// Estimates of the generator's own cost, in cores.
-constexpr double cores_per_message_per_second = 6e-6;
+constexpr double cores_per_bundle_per_second = 12e-6;
 constexpr double cores_per_kbps = 3e-8;
 /// Bundles per output that viewers compare one by one; verifying viewers alone stay close together.
 constexpr size_t audience_history_window = 2048;
@@ -32,17 +32,17 @@ constexpr Duration remote_admission_time = 1s;
 
 double estimate_stream_cores(const ChannelModel& channel) {
   const ChannelGroup& group = channel.get_group();
-  return cores_per_message_per_second * (1.0s / channel.get_unit_duration(Source::video, 0)) +
+  return cores_per_bundle_per_second * (1.0s / channel.get_unit_duration(Source::video, 0)) +
          cores_per_kbps * (group.kbps.video + group.kbps.audio);
 }
 
-/// A publisher sends and gets an acknowledgement for each frame and packet; that costs about six streams.
+/// A publisher, with its acknowledgements, costs about as much as two viewers.
 double estimate_channel_cores(const ChannelModel& channel) {
-  return estimate_stream_cores(channel) * static_cast<double>(6 + channel.get_group().languages.size());
+  return estimate_stream_cores(channel) * static_cast<double>(2 + channel.get_group().languages.size());
 }
 
 size_t choose_thread_count(double core_count) {
-  const size_t max_thread_count = std::max(1U, std::thread::hardware_concurrency() / 2);
+  const size_t max_thread_count = std::max(1U, std::thread::hardware_concurrency() * 3 / 4);
   return std::min(max_thread_count, static_cast<size_t>(std::ceil(core_count / target_thread_utilization)));
 }
 
@@ -216,7 +216,8 @@ LoadGenerator::LoadGenerator(const RunPlan& plan, ClusterState& cluster, const L
   for (const ChannelModel& channel : plan.channels) {
     if (shard.has_channel(channel.get_index())) core_count += estimate_channel_cores(channel);
   }
-  auto get_channel_worker = add_workers(core_count, {.batch_interval = core_count >= min_batched_channel_cores ? batch_interval : 0us});
+  auto get_channel_worker = add_workers(
+      core_count, {.batch_interval = core_count >= min_batched_channel_cores ? batch_interval : 0us});
   for (const ChannelModel& channel : plan.channels) {
     if (shard.has_channel(channel.get_index())) get_channel_worker().add_client<ChannelLoad>(channel);
   }

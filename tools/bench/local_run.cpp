@@ -46,7 +46,8 @@ class LocalRun {
   LocalRun(const RunPlan& plan, const LocalRunOptions& options)
       : plan_(plan),
         options_(options.run),
-        node_faults_(get_node_faults(plan.scenario)), injector_(node_faults_, plan.scenario.seed),
+        node_faults_(get_node_faults(plan.scenario)),
+        injector_(node_faults_, plan.scenario.seed),
         cluster_(make_cluster_options(plan.scenario.cluster, options, injector_)),
         audit_([this](const std::string& name) { return injector_.take_sync_records(name); }),
         state_(plan, true),
