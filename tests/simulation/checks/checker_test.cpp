@@ -100,6 +100,11 @@ TEST_F(CheckerTest, ReportsSkew) {
   EXPECT_THAT(watch(), ElementsAre("skew"));
 }
 
+TEST_F(CheckerTest, ReportsAShiftedTimestamp) {
+  bundles[1].audio.packets[0].unit.timestamp += 1us;
+  EXPECT_THAT(watch(), ElementsAre("skew"));
+}
+
 TEST_F(CheckerTest, ReportsAWrongPayload) {
   bundles[1].audio.packets[0].unit.payload = bundles[0].audio.packets[0].unit.payload;
   EXPECT_THAT(watch(), ElementsAre("wrong_content"));

@@ -34,19 +34,17 @@ ChannelChecker::ChannelChecker(ChannelConfig config, const LogChecker& log, Viol
 }
 
 void ChannelChecker::record_published_unit(const Unit& unit) {
-  std::vector<SourceUnit>& units = source_units_[unit.source];
-  SourceUnit source{.unit = unit, .digest = compute_checksum(unit.payload)};
+  uint64_t digest = compute_checksum(unit.payload);
   if (unit.source == Source::video) {
-    source.digest = advance_decoder_state(units.empty() ? 0 : units.back().digest,
-                                          unit.has_flag(unit_flags::keyframe), source.digest);
+    digest = decoder_state_ =
+        advance_decoder_state(decoder_state_, unit.has_flag(unit_flags::keyframe), digest);
   }
-  units.push_back(std::move(source));
+  source_units_.emplace(UnitKey(unit), SourceUnit{unit, digest});
 }
 
 void ChannelChecker::record_outcome(ChannelId incarnation, const Unit& unit, UnitOutcome outcome) {
-  source_units_[unit.source].at(unit.sequence).outcome = outcome;
-  if (outcome == UnitOutcome::acknowledged &&
-      !log_.is_unit_replicated(incarnation, unit.source, unit.sequence)) {
+  source_units_.at(UnitKey(unit)).outcome = outcome;
+  if (outcome == UnitOutcome::acknowledged && !log_.is_unit_replicated(incarnation, unit)) {
     violations_.add("under_replicated_ack", "channel={} source={} sequence={} is not synced on two disks",
                     to_integer(incarnation), to_integer(unit.source), unit.sequence);
   }
@@ -84,9 +82,10 @@ void ChannelChecker::check_video(ViewerHistory& viewer, const Bundle& bundle, bo
   bool is_decodable = std::exchange(viewer.decoder_epoch, epoch) == epoch || starts_with_keyframe;
   uint64_t sequence = frame.unit.sequence + 1 - bundle.video.frames.size();
   for (const OutputUnit& reference : std::span(bundle.video.frames).first(bundle.video.frames.size() - 1)) {
+    const auto source = source_units_.find(UnitKey(reference.unit));
     is_decodable = is_decodable && epoch == Epoch{} && reference.unit.has_flag(unit_flags::decode_only) &&
-                   sequence < source_units_.video.size() &&
-                   reference.unit.payload == source_units_.video[sequence++].unit.payload;
+                   reference.unit.sequence == sequence++ && source != source_units_.end() &&
+                   reference.unit.payload == source->second.unit.payload;
   }
   if (!is_decodable) {
     violations_.add("undecodable_frame", "{} in bundle={} lacks its references",
@@ -97,18 +96,14 @@ void ChannelChecker::check_video(ViewerHistory& viewer, const Bundle& bundle, bo
 void ChannelChecker::check_unit(ViewerHistory& viewer, TrackIndex track, const OutputUnit& output,
                                 bool is_first_delivery) {
   const Unit& unit = output.unit;
-  const std::vector<SourceUnit>& sources = source_units_[config_.tracks[track].source];
+  const auto source = source_units_.find(UnitKey(unit));
   const std::vector<TrackIndex>& chain = chains_[track];
-  if (unit.sequence >= sources.size() || output.epochs.size() != chain.size()) {
+  if (source == source_units_.end() || output.epochs.size() != chain.size()) {
     return violations_.add("wrong_content", "{} was never published or has epoch_count={}",
                            describe_unit(track, unit.sequence), output.epochs.size());
   }
 
-  const auto [last_timestamp, is_first_unit] = viewer.last_timestamps.try_emplace(track, unit.timestamp);
-  if (!is_first_unit && std::exchange(last_timestamp->second, unit.timestamp) >= unit.timestamp) {
-    violations_.add("timestamp_regression", "{} is not later than the unit before it",
-                    describe_unit(track, unit.sequence));
-  }
+  check_timestamp(viewer, track, unit, source->second.unit);
   for (size_t depth = 0; depth < chain.size(); ++depth) {
     const Epoch epoch = output.epochs[depth];
     // Captions may lag, so they are not compared with the audio of the same upstream track.
@@ -125,10 +120,30 @@ void ChannelChecker::check_unit(ViewerHistory& viewer, TrackIndex track, const O
     }
   }
   if (!is_first_delivery) return;
-  check_content(track, output, sources[unit.sequence]);
-  if (!deliveries_[{viewer.output_index, track}].insert(unit.sequence).second) {
+  check_content(track, output, source->second);
+  if (!deliveries_.emplace(viewer.output_index, track, UnitKey(unit)).second) {
     violations_.add("duplicate_unit", "{} is in two bundles of output={}",
                     describe_unit(track, unit.sequence), viewer.output_index);
+  }
+}
+
+void ChannelChecker::check_timestamp(ViewerHistory& viewer, TrackIndex track, const Unit& unit,
+                                     const Unit& source) {
+  const Duration session = unit.get_duration() - config_.request.rates[unit.source].unit_interval;
+  const Duration offset = unit.timestamp - source.timestamp;
+  if (timestamp_offsets_.try_emplace({viewer.incarnation, session.count()}, offset).first->second != offset) {
+    violations_.add("skew", "{} is shifted against the other units of its session",
+                    describe_unit(track, unit.sequence));
+  }
+  const ViewerHistory::LastUnit current{unit.timestamp, viewer.incarnation, unit.duration_us};
+  const auto [entry, is_first_unit] = viewer.last_units.try_emplace(track, current);
+  const ViewerHistory::LastUnit last = std::exchange(entry->second, current);
+  // A new publisher on a new incarnation is a new stream, with a timeline of its own.
+  const bool is_new_stream =
+      last.incarnation != current.incarnation && last.duration_us != current.duration_us;
+  if (!is_first_unit && !is_new_stream && last.timestamp >= current.timestamp) {
+    violations_.add("timestamp_regression", "{} is not later than the unit before it",
+                    describe_unit(track, unit.sequence));
   }
 }
 
@@ -147,8 +162,7 @@ void ChannelChecker::check_content(TrackIndex track, const OutputUnit& output, c
   if (track == config_.outputs[0].caption_track && output.epochs.back() == Epoch{}) expected_payload = {};
 
   const Unit& unit = output.unit;
-  if (unit.payload != expected_payload || unit.checksum != compute_checksum(expected_payload) ||
-      unit.timestamp != source.unit.timestamp || unit.duration_us != source.unit.duration_us) {
+  if (unit.payload != expected_payload || unit.checksum != compute_checksum(expected_payload)) {
     violations_.add("wrong_content", "{} is not what its source and epochs produce",
                     describe_unit(track, unit.sequence));
   }
@@ -161,16 +175,15 @@ void ChannelChecker::check_content(TrackIndex track, const OutputUnit& output, c
 
 void ChannelChecker::check_output_completeness(size_t output_index) const {
   for (const TrackIndex track : list_output_tracks(config_.outputs[output_index])) {
-    const auto deliveries = deliveries_.find({output_index, track});
-    const std::vector<SourceUnit>& sources = source_units_[config_.tracks[track].source];
-    for (uint64_t sequence = 0; sequence < sources.size(); ++sequence) {
-      const bool is_delivered = deliveries != deliveries_.end() && deliveries->second.contains(sequence);
-      if (sources[sequence].outcome == UnitOutcome::acknowledged && !is_delivered) {
+    for (const auto& [key, source] : source_units_) {
+      if (key.source != config_.tracks[track].source) continue;
+      const bool is_delivered = deliveries_.contains({output_index, track, key});
+      if (source.outcome == UnitOutcome::acknowledged && !is_delivered) {
         violations_.add("missing_unit", "{} is acknowledged but not in output={}",
-                        describe_unit(track, sequence), output_index);
-      } else if (sources[sequence].outcome == UnitOutcome::rejected && is_delivered) {
+                        describe_unit(track, key.sequence), output_index);
+      } else if (source.outcome == UnitOutcome::rejected && is_delivered) {
         violations_.add("rejected_unit_delivered", "{} is rejected but in output={}",
-                        describe_unit(track, sequence), output_index);
+                        describe_unit(track, key.sequence), output_index);
       }
     }
   }

@@ -7,10 +7,16 @@ namespace tracksplit {
 
 /// What one viewer has seen so far.
 struct ViewerHistory {
+  struct LastUnit {
+    SourceTime timestamp;
+    ChannelId incarnation = ChannelId::none;
+    uint32_t duration_us = 0;
+  };
+
   size_t output_index = 0;
   ChannelId incarnation = ChannelId::none;
   /// By track.
-  std::map<TrackIndex, SourceTime> last_timestamps;
+  std::map<TrackIndex, LastUnit> last_units;
   std::map<TrackIndex, Epoch> highest_epochs;
   /// The epoch of the frames that the viewer's decoder can reference; zero for raw frames.
   std::optional<Epoch> decoder_epoch;
@@ -26,7 +32,7 @@ class ChannelChecker {
   ChannelChecker(ChannelConfig config, const LogChecker& log, Violations& violations);
 
   const ChannelConfig& get_config() const { return config_; }
-  /// Units must be recorded in sequence order per source.
+  /// Units must be recorded in sequence order per source and session.
   void record_published_unit(const Unit& unit);
   void record_outcome(ChannelId incarnation, const Unit& unit, UnitOutcome outcome);
   void record_bundle(ViewerHistory& viewer, const Bundle& bundle);
@@ -40,10 +46,9 @@ class ChannelChecker {
     uint64_t digest = 0;
     std::optional<UnitOutcome> outcome;
   };
-  /// A track's units in one output, by sequence.
-  using Deliveries = std::set<uint64_t>;
 
   void check_unit(ViewerHistory& viewer, TrackIndex track, const OutputUnit& output, bool is_first_delivery);
+  void check_timestamp(ViewerHistory& viewer, TrackIndex track, const Unit& unit, const Unit& source);
   void check_content(TrackIndex track, const OutputUnit& output, const SourceUnit& source);
   void check_video(ViewerHistory& viewer, const Bundle& bundle, bool is_first_delivery);
   std::string describe_unit(TrackIndex track, uint64_t sequence) const;
@@ -55,11 +60,14 @@ class ChannelChecker {
   std::vector<std::vector<TrackIndex>> chains_;
   /// By track.
   std::vector<uint64_t> track_keys_;
-  PerSource<std::vector<SourceUnit>> source_units_;
+  std::map<UnitKey, SourceUnit> source_units_;
+  uint64_t decoder_state_ = 0;
+  /// By incarnation and session.
+  std::map<std::pair<ChannelId, uint32_t>, Duration> timestamp_offsets_;
   std::map<std::tuple<ChannelId, size_t, BundleIndex>, Bundle> bundles_;
   std::map<std::pair<ChannelId, BundleIndex>, BundleVideo> videos_;
-  /// By output index and track.
-  std::map<std::pair<size_t, TrackIndex>, Deliveries> deliveries_;
+  /// Output index, track and unit.
+  std::set<std::tuple<size_t, TrackIndex, UnitKey>> deliveries_;
 };
 
 /// The tracks whose units an output carries.

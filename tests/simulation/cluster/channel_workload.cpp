@@ -1,5 +1,7 @@
 #include "simulation/cluster/channel_workload.h"
 
+#include "core/check.h"
+
 namespace tracksplit {
 namespace {
 
@@ -28,16 +30,25 @@ void ChannelWorkload::add_live_viewer() {
     add_viewer(simulation_.get_random().draw_index(get_config().outputs.size()), std::nullopt);
 }
 
+void ChannelWorkload::restart_publisher() {
+  if (!generator_) return;
+  generator_.reset();
+  start_publisher();
+}
+
 bool ChannelWorkload::is_healthy() const {
-  return !incarnations_.empty() && std::ranges::all_of(viewers_, [this](const ViewerRecord& record) {
-    if (!record.is_pinned || record.history.incarnation != incarnations_.back() || record.has_expired)
-      return true;
-    return record.last_bundle_time && simulation_.get_time() - *record.last_bundle_time < max_healthy_gap &&
-           !record.is_last_bundle_raw;
-  });
+  return generator_ && std::ranges::all_of(viewers_, [this](const ViewerRecord& record) {
+           if (!record.is_pinned || record.history.incarnation != current_incarnation_ || record.has_expired)
+             return true;
+           return record.last_bundle_time &&
+                  simulation_.get_time() - *record.last_bundle_time < max_healthy_gap &&
+                  !record.is_last_bundle_raw;
+         });
 }
 
 void ChannelWorkload::end_stream() {
+  if (!generator_) return;
+  is_stream_ended_ = true;
   generator_.reset();
   publisher_->finish();
 }
@@ -80,7 +91,7 @@ void ChannelWorkload::start_publisher() {
           .on_outcome =
               [this](const Unit& unit, UnitOutcome outcome, std::optional<RejectReason>) {
                 ++outcome_counts_[to_integer(outcome)];
-                checker_.record_outcome(incarnations_.back(), unit, outcome);
+                checker_.record_outcome(current_incarnation_, unit, outcome);
               },
           .on_finished = [this](const std::optional<Error>& error) { handle_publisher_end(error); },
           .on_interrupted =
@@ -89,14 +100,18 @@ void ChannelWorkload::start_publisher() {
 }
 
 void ChannelWorkload::handle_accepted(ChannelId incarnation) {
-  if (incarnations_.empty()) {
-    generator_.emplace(publisher_host_, options_.request.rates, options_.source, [this](const Unit& unit) {
-      if (publisher_->publish(unit)) checker_.record_published_unit(unit);
+  current_incarnation_ = incarnation;
+  if (!generator_ && !is_stream_ended_) {
+    // See UnitKey.
+    PerSource<SourceRate> rates = options_.request.rates;
+    for (const Source source : all_sources) rates[source].unit_interval += Duration(session_count_);
+    ++session_count_;
+    generator_.emplace(publisher_host_, rates, options_.source, [this](const Unit& unit) {
+      TRACKSPLIT_CHECK(publisher_->publish(unit));
+      checker_.record_published_unit(unit);
     });
-  } else if (incarnations_.back() == incarnation) {
-    return;
   }
-  incarnations_.push_back(incarnation);
+  if (!incarnations_.insert(incarnation).second) return;
   for (size_t output_index = 0; output_index < get_config().outputs.size(); ++output_index) {
     add_viewer(output_index, Cursor{incarnation, 0});
   }
@@ -104,11 +119,12 @@ void ChannelWorkload::handle_accepted(ChannelId incarnation) {
 
 void ChannelWorkload::handle_publisher_end(const std::optional<Error>& error) {
   // Admission may refuse a new channel while nodes are down.
-  if (error && error->code == ErrorCode::capacity_exhausted && incarnations_.empty()) {
+  if (error && error->code == ErrorCode::capacity_exhausted && !generator_ && !is_stream_ended_) {
     spdlog::debug("publisher refused: {}", error->message);
     return admission_retry_timer_->start_at(publisher_host_.now() + 200ms);
   }
   is_publisher_finished_ = true;
+  generator_.reset();
   // With all units settled, the publisher may miss the end of its stream, and come back after its removal.
   if (error && !(may_have_expired() && is_stream_ended() && error->code == ErrorCode::channel_ended)) {
     violations_.add("publisher_failed", "name={} code={} message={}", options_.request.name,
@@ -142,8 +158,8 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
               [this, &record, number](const Error& cause) {
                 spdlog::debug("viewer {} interrupted: {}", number, cause.message);
                 if (cause.code == ErrorCode::unknown_channel && may_have_expired()) {
-                  record.viewer.reset();
-                  return handle_viewer_end(record, cause);
+                  handle_viewer_end(record, cause);
+                  return record.viewer.reset();
                 }
                 if (cause.code != ErrorCode::malformed_message) return;
                 violations_.add("protocol_error", "name={} viewer={}: {}", options_.request.name, number,

@@ -35,17 +35,21 @@ class ChannelWorkload {
 
   SimulatedRuntime& get_publisher_host() { return publisher_host_; }
   SimulatedRuntime& get_viewer_host() { return viewer_host_; }
-  Publisher& get_publisher() { return *publisher_; }
+
   const ChannelConfig& get_config() const { return checker_.get_config(); }
-  const std::vector<ChannelId>& get_incarnations() const { return incarnations_; }
+  size_t get_incarnation_count() const { return incarnations_.size(); }
+  uint32_t get_session_count() const { return session_count_; }
   const std::deque<ViewerRecord>& get_viewers() const { return viewers_; }
   uint64_t get_outcome_count(UnitOutcome outcome) const { return outcome_counts_[to_integer(outcome)]; }
 
   void add_live_viewer();
+  /// Like an encoder that restarts: a new session begins at its first timestamp and at sequence zero.
+  void restart_publisher();
   /// True if every output of the latest incarnation delivers processed bundles now.
   bool is_healthy() const;
+  /// Does nothing while no publisher is accepted.
   void end_stream();
-  bool is_stream_ended() const { return !incarnations_.empty() && !generator_; }
+  bool is_stream_ended() const { return is_stream_ended_; }
   bool is_finished() const;
   /// Reports the clients that have not finished, or else the units that are missing from an output.
   void check_end_state();
@@ -70,8 +74,11 @@ class ChannelWorkload {
   std::unique_ptr<Publisher> publisher_;
   std::unique_ptr<Timer> admission_retry_timer_;
   std::optional<SourceGenerator> generator_;
-  std::vector<ChannelId> incarnations_;
+  std::set<ChannelId> incarnations_;
   std::array<uint64_t, 3> outcome_counts_{};
+  ChannelId current_incarnation_ = ChannelId::none;
+  uint32_t session_count_ = 0;
+  bool is_stream_ended_ = false;
   bool is_publisher_finished_ = false;
   std::deque<ViewerRecord> viewers_;
 };

@@ -67,7 +67,7 @@ void ClusterRun::run_faults() {
   faults_.stop();
   // Some streams end in the middle of the faults.
   const bool ends_early = plan_.profile != FaultProfile::processors && random.draw_boolean(0.25);
-  if (ends_early && !workloads_.front().get_incarnations().empty()) workloads_.front().end_stream();
+  if (ends_early) workloads_.front().end_stream();
   wait_until([this] { return !faults_.has_active_fault(); }, 1min);
   spdlog::info("all faults have ended");
 }
@@ -95,7 +95,8 @@ RunStatistics ClusterRun::get_statistics() const {
                            {"terms", log_checker_.get_term_count()}};
   for (const ChannelWorkload& workload : workloads_) {
     statistics["channels"] += 1;
-    statistics["incarnations"] += workload.get_incarnations().size();
+    statistics["incarnations"] += workload.get_incarnation_count();
+    statistics["sessions"] += workload.get_session_count();
     statistics["acknowledged_units"] += workload.get_outcome_count(UnitOutcome::acknowledged);
     statistics["rejected_units"] += workload.get_outcome_count(UnitOutcome::rejected);
     statistics["unknown_units"] += workload.get_outcome_count(UnitOutcome::unknown);

@@ -54,6 +54,9 @@ void FaultSchedule::inject_fault(Role role) {
       return inject_cluster_power_loss();
     case FaultKind::client_fault:
       return inject_client_fault();
+    case FaultKind::publisher_restart:
+      spdlog::info("fault publisher_restart");
+      return random_.draw_element(workloads_).restart_publisher();
     case FaultKind::metadata_outage:
       cluster_.get_metadata().is_available = false;
       return hold_fault("metadata_outage", nullptr, [this] { cluster_.get_metadata().is_available = true; });

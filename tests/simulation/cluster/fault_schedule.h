@@ -23,6 +23,7 @@ enum class FaultKind : uint8_t {
   cluster_power_loss,
   metadata_outage,
   client_fault,
+  publisher_restart,
 };
 
 struct FaultOptions {

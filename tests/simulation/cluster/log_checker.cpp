@@ -35,7 +35,7 @@ void LogChecker::record_synced_entry(NodeId node, ChannelId channel, LogIndex in
   }
   if (known.first_node == node || std::exchange(known.is_replicated, true)) return;
   if (const auto* unit = std::get_if<UnitRecord>(&entry.record)) {
-    record.replicated_units.emplace(std::pair(unit->unit.source, unit->unit.sequence), unit->position);
+    record.replicated_units.emplace(UnitKey(unit->unit), unit->position);
   } else if (const auto* decision = std::get_if<DecisionRecord>(&entry.record)) {
     record.replicated_decisions.emplace(decision->track, decision->position, decision->epoch);
   }
@@ -64,16 +64,16 @@ void LogChecker::check_epochs(ChannelId channel, LogIndex index, const LogEntry&
   }
 }
 
-bool LogChecker::is_unit_replicated(ChannelId channel, Source source, uint64_t sequence) const {
+bool LogChecker::is_unit_replicated(ChannelId channel, const Unit& unit) const {
   const auto found = channels_.find(channel);
-  return found != channels_.end() && found->second.replicated_units.contains({source, sequence});
+  return found != channels_.end() && found->second.replicated_units.contains(UnitKey(unit));
 }
 
 bool LogChecker::is_decision_replicated(ChannelId channel, TrackIndex track, const Unit& unit,
                                         Epoch epoch) const {
   const auto found = channels_.find(channel);
   if (found == channels_.end()) return false;
-  const auto [first, end] = found->second.replicated_units.equal_range({unit.source, unit.sequence});
+  const auto [first, end] = found->second.replicated_units.equal_range(UnitKey(unit));
   return std::any_of(first, end, [&](const auto& entry) {
     return found->second.replicated_decisions.contains({track, entry.second, epoch});
   });

@@ -64,7 +64,8 @@ FaultOptions draw_faults(Random& random, FaultProfile profile) {
                        .max_duration = draw_one_of(random, {1s, 1s, 3s, 8s}),
                        .trigger_probability = draw_one_of(random, {0.0, 0.05, 0.2})};
   if (profile == FaultProfile::mixed) {
-    kinds.insert(kinds.end(), {cluster_power_loss, metadata_outage, client_fault, client_fault});
+    kinds.insert(kinds.end(),
+                 {cluster_power_loss, metadata_outage, client_fault, client_fault, publisher_restart});
     options.roles = {Role::coordinator,     Role::ingest,          Role::merger, Role::merger,
                      Role::video_processor, Role::audio_processor, Role::edge};
   }
@@ -91,6 +92,21 @@ void draw_environment(Random& random, RunPlan& plan) {
   plan.cluster.policy.retention = draw_one_of(random, {2s, 600s, 600s});
 }
 
+/// Leaves each pool only the headroom that admission requires, so that offers are refused during faults.
+void limit_processor_capacity(RunPlan& plan) {
+  PerSource<uint32_t> track_counts;
+  for (const WorkloadOptions& workload : plan.workloads) {
+    for (const TrackConfig& track :
+         expand_request(workload.request, plan.cluster.policy.pipelines, {}).tracks)
+      ++track_counts[track.source];
+  }
+  for (const Source source : all_sources) {
+    const size_t node_count =
+        plan.cluster.node_counts.at(source == Source::video ? Role::video_processor : Role::audio_processor);
+    plan.cluster.max_track_counts[source] = (track_counts[source] + node_count - 2) / (node_count - 1);
+  }
+}
+
 }  // namespace
 
 RunPlan create_run_plan(uint64_t seed) {
@@ -113,6 +129,7 @@ RunPlan create_run_plan(uint64_t seed) {
   const size_t channel_count = draw_one_of(random, {1, 1, 2, 3});
   for (size_t index = 0; index < channel_count; ++index)
     plan.workloads.push_back(draw_workload(random, index, is_calm));
+  if (random.draw_boolean(0.3)) limit_processor_capacity(plan);
   plan.faults = draw_faults(random, plan.profile);
   plan.fault_start_time = !is_calm && random.draw_boolean(0.3) ? 0ms : 500ms;
   plan.fault_end_time = random.draw_duration(2s, 8s);

@@ -127,11 +127,13 @@ std::unique_ptr<Service> SimulatedCluster::create_service(SimulatedNode& node, S
       return std::make_unique<Merger>(host, *process.directory, *process.log_store,
                                       MergerOptions{.node = options});
     case Role::video_processor:
-    case Role::audio_processor:
+    case Role::audio_processor: {
+      const Source pool = node.role == Role::video_processor ? Source::video : Source::audio;
       return std::make_unique<Processor>(
           host, *process.directory, process.executor.emplace(host, options_.processor_core_count),
-          ProcessorOptions{.node = options,
-                           .pool = node.role == Role::video_processor ? Source::video : Source::audio});
+          ProcessorOptions{
+              .node = options, .pool = pool, .max_track_count = options_.max_track_counts[pool]});
+    }
     case Role::edge:
       break;
   }

@@ -17,6 +17,8 @@ struct SimulatedClusterOptions {
                                      {Role::audio_processor, 3}, {Role::edge, 2}};
   size_t zone_count = 3;
   uint32_t processor_core_count = 2;
+  /// Per processor of each pool; zero is unlimited.
+  PerSource<uint32_t> max_track_counts;
   ClusterPolicy policy;
   /// The node and its addresses are filled in.
   EdgeOptions edge;

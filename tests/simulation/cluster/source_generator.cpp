@@ -24,6 +24,7 @@ void SourceGenerator::emit_due_units() {
 
     Duration& offset = next_offsets_[source];
     Unit unit{.source = source,
+              .sequence = next_sequences_[source]++,
               .timestamp = options_.first_timestamp + offset,
               .duration_us = static_cast<uint32_t>(rates_[source].unit_interval.count())};
     const size_t payload_size = random_.draw_integer(16, 48);

@@ -35,6 +35,7 @@ class SourceGenerator {
   const std::function<void(Unit)> on_unit_;
   const Instant start_time_;
   Random random_;
+  PerSource<uint64_t> next_sequences_;
   /// From the first timestamp.
   PerSource<Duration> next_offsets_;
   Duration next_keyframe_offset_{};

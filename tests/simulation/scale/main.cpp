@@ -19,9 +19,12 @@ struct Arguments {
   int unit_interval_ms = 500;
   int step_duration_s = 8;
   uint64_t seed = 1;
+  std::vector<std::string> groups{"idle", "video", "audio", "merger", "merger-join", "control", "zone"};
 };
 
 constexpr size_t channels_per_client_host = 100;
+/// The coordinator moves replicas to a new merger only once the set of mergers has been stable.
+constexpr Duration replica_rebalance_delay = 12s;
 
 SimulatedClusterOptions create_cluster_options(size_t node_count) {
   SimulatedClusterOptions options;
@@ -67,18 +70,7 @@ class ScaleRun {
     measure_step("start all channels", {},
                  [this] { return accepted_count_ + failed_count_ >= channels_.size(); });
     measure_step("settle", {});
-    measure_step("no fault", {});
-    for (const auto& [role, name] : {std::pair(Role::video_processor, "video processor"),
-                                     {Role::audio_processor, "audio processor"},
-                                     {Role::merger, "merger"}}) {
-      measure_failure(fmt::format("kill {}", name), {&choose_node(role)});
-      measure_join(fmt::format("add {}", name), role);
-    }
-    measure_drain("drain audio processor", choose_node(Role::audio_processor));
-    measure_drain("drain merger", choose_node(Role::merger));
-    measure_failure("kill ingest", {&choose_node(Role::ingest)});
-    measure_failure("kill active coordinator", {&find_active_coordinator()});
-    measure_failure("kill 5% of the nodes, in one zone", choose_zone_nodes(arguments_.node_count / 20));
+    measure_events();
     fmt::print("\nchannels={} accepted={} failed={} acknowledged_units={} other_units={}\n", channels_.size(),
                accepted_count_, failed_count_, acknowledged_unit_count_, other_unit_count_);
     return accepted_count_ == channels_.size() && failed_count_ == 0 && other_unit_count_ == 0;
@@ -94,6 +86,31 @@ class ScaleRun {
     uint64_t control_size = 0;
     uint64_t heartbeat_count = 0;
   };
+
+  void measure_events() {
+    const auto is_selected = [this](const char* group) {
+      return std::ranges::count(arguments_.groups, group) > 0;
+    };
+    if (is_selected("idle")) measure_step("no fault", {});
+    for (const auto& [role, name] :
+         {std::pair(Role::video_processor, "video"), {Role::audio_processor, "audio"}}) {
+      if (!is_selected(name)) continue;
+      measure_failure(fmt::format("kill {} processor", name), {&choose_node(role)});
+      measure_join(fmt::format("add {} processor", name), role, 0s);
+      measure_drain(fmt::format("drain {} processor", name), choose_node(role));
+    }
+    if (is_selected("merger")) {
+      measure_failure("kill merger", {&choose_node(Role::merger)});
+      measure_drain("drain merger", choose_node(Role::merger));
+    }
+    if (is_selected("merger-join")) measure_join("add merger", Role::merger, replica_rebalance_delay);
+    if (is_selected("control")) {
+      measure_failure("kill ingest", {&choose_node(Role::ingest)});
+      measure_failure("kill active coordinator", {&find_active_coordinator()});
+    }
+    if (is_selected("zone"))
+      measure_failure("kill 5% of the nodes, in one zone", choose_zone_nodes(arguments_.node_count / 20));
+  }
 
   /// Control traffic is everything to or from a coordinator. Heartbeats are counted on all links.
   void count_frame(const SimulatedRuntime& sender, const SimulatedRuntime& receiver, const Frame& frame) {
@@ -191,12 +208,16 @@ class ScaleRun {
   }
 
   /// The new node's fair share is the least that must move to balance the role.
-  void measure_join(const std::string& name, Role role) {
+  void measure_join(const std::string& name, Role role, Duration extra_time) {
     cluster_.add_node(role);
     const std::vector<SimulatedNode*> nodes = list_running_nodes(role);
     const PlacementMeter::Counts total = count_holdings(nodes);
-    measure_step(name, {total.track_count / nodes.size(), total.replica_count / nodes.size(),
-                        total.leader_count / nodes.size()});
+    const Duration end_time =
+        simulation_.get_time() + std::chrono::seconds(arguments_.step_duration_s) + extra_time;
+    measure_step(name,
+                 {total.track_count / nodes.size(), total.replica_count / nodes.size(),
+                  total.leader_count / nodes.size()},
+                 [&] { return simulation_.get_time() >= end_time; });
   }
 
   /// Runs for the step duration, or else until `is_done` but at most a minute, and prints one table row.
@@ -257,6 +278,8 @@ int main(int argument_count, char** argument_values) {
   app.add_option("--step-duration-s", arguments.step_duration_s, "Simulated time after each event")
       ->check(CLI::Range(1, 600));
   app.add_option("--seed", arguments.seed, "Fixes all delays and choices");
+  app.add_option("--events", arguments.groups, "Groups of events; separate runs of each finish sooner")
+      ->check(CLI::IsMember(std::vector(arguments.groups)));
   CLI11_PARSE(app, argument_count, argument_values);
   spdlog::set_level(spdlog::level::off);
   return tracksplit::ScaleRun(arguments).run() ? 0 : 1;
