@@ -169,7 +169,7 @@ TEST(Checker, ReportsViewerWithAnotherHistory) {
   VerifiedRun run;
   ASSERT_THAT(run.check(run.make_bundles()), IsEmpty());
   ViolationLog violations;
-  HistoryChecker viewer(run.histories, {0, 0, VerifiedRun::incarnation}, 180, "viewer", violations);
+  HistoryChecker viewer(run.histories, {0, 0, VerifiedRun::incarnation}, run.channel, "viewer", violations);
   const auto bundles = run.make_bundles(get_handover_epoch);
   viewer.check_bundle(bundles[20]);
   EXPECT_THAT(count_violations(violations), IsEmpty());

@@ -16,7 +16,7 @@ RunRecord make_shard_record(uint32_t shard_index, const EpochSchedule& get_epoch
   VerifiedRun run;
   RunRecord record{.scenario_name = "test", .seed = 1, .shard = {.index = shard_index, .count = 2}};
   record.measurements = run.measure(run.make_bundles(get_epoch));
-  record.histories = run.histories.get_summaries();
+  store_histories(run.histories.get_summaries(), record);
   record.usage.cpu_cores["clients"] = 0.25;
   record.clock_error = (shard_index + 1) * 1ms;
   return decode_record(encode_record(record));
@@ -68,7 +68,7 @@ TEST(ShardRecords, MergeIntoOneReport) {
   EXPECT_EQ(report["passed"], true);
   EXPECT_EQ(report["delivered_unit_count"], 2 * (180 + 2 * 300));
   EXPECT_EQ(report["added_delay_p99_ms"], 2);
-  EXPECT_EQ(report["compared_block_count"], 15);
+  EXPECT_EQ(report["compared_block_count"], 16);
   EXPECT_EQ(report["clock_error_ms"], 2);
   EXPECT_EQ(report["cpu_cores"]["clients"], 0.5);
   EXPECT_TRUE(report["channels_per_core"].is_null());

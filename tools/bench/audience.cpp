@@ -121,8 +121,7 @@ void AudienceViewer::handle_accepted(const WatchAccepted& accepted, const std::s
     session.history.emplace(
         context_.recorder.histories,
         HistoryKey{session.channel.get_index(), session.language_index, accepted.cursor.incarnation},
-        session.channel.get_unit_count(Source::video), session.meter.get_subject(),
-        context_.recorder.measurements.violations);
+        session.channel, session.meter.get_subject(), context_.recorder.measurements.violations);
   }
   session.stream.handle_accepted(accepted.cursor);
   session.meter.handle_accepted(address);

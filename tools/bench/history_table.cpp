@@ -6,7 +6,8 @@
 namespace tracksplit::bench {
 namespace {
 
-constexpr uint64_t blocks_per_channel = 16;
+/// A channel has at most one bundle per unit, and so no more blocks than this.
+constexpr uint64_t max_block_count = 48;
 
 uint64_t pack_epoch(Epoch epoch) { return uint64_t{epoch.term} << 32 | epoch.counter; }
 
@@ -45,6 +46,19 @@ bool HistorySummary::merge(const HistorySummary& other) {
   return is_consistent;
 }
 
+HistoryDigest digest_summary(const HistorySummary& summary, uint64_t block_mask) {
+  HistoryDigest result{.end_index = summary.end_index};
+  uint64_t digest = 0;
+  for (size_t block = 0; block < std::min(summary.block_digests.size(), max_block_count); ++block) {
+    const uint64_t bit = uint64_t{1} << block;
+    if ((block_mask & bit) == 0 || summary.block_digests[block] == 0) continue;
+    result.block_mask |= bit;
+    digest = combine_keys(digest, summary.block_digests[block]);
+  }
+  result.digest = static_cast<uint16_t>(digest);
+  return result;
+}
+
 bool History::record_bundle(BundleIndex index, uint32_t digest) {
   std::atomic<uint64_t>& slot = slots_[index % slots_.size()];
   const uint64_t desired = (index + 1) << 32 | digest;
@@ -79,11 +93,13 @@ HistorySummaries HistoryTable::get_summaries() const {
   return summaries;
 }
 
-HistoryChecker::HistoryChecker(HistoryTable& table, const HistoryKey& key, uint64_t frame_count,
+HistoryChecker::HistoryChecker(HistoryTable& table, const HistoryKey& key, const ChannelModel& channel,
                                std::string subject, ViolationLog& violations)
     : history_(table.get_history(key)),
       is_language_independent_(key.language_index == all_languages),
-      block_size_(frame_count / blocks_per_channel + 1),
+      block_size_((channel.get_unit_count(Source::video) + channel.get_unit_count(Source::audio)) /
+                      max_block_count +
+                  1),
       subject_(std::move(subject)),
       violations_(violations) {}
 
@@ -97,7 +113,7 @@ void HistoryChecker::check_bundle(const Bundle& bundle) {
   if (offset == 0) block_digest_ = 0;
   if (!block_digest_) return;
   block_digest_ = combine_keys(*block_digest_, digest);
-  if (offset + 1 < block_size_) return;
+  if (offset + 1 < block_size_ || bundle.index / block_size_ >= max_block_count) return;
   HistorySummary summary{.block_digests = std::vector<uint16_t>(bundle.index / block_size_ + 1)};
   summary.block_digests.back() = *block_digest_ % UINT16_MAX + 1;
   if (!history_.record_summary(summary)) {

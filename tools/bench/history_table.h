@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 
+#include "bench/channel_model.h"
 #include "bench/violations.h"
 #include "protocol/client_messages.h"
 
@@ -34,6 +35,16 @@ struct HistorySummary {
   bool merge(const HistorySummary& other);
 };
 using HistorySummaries = std::map<HistoryKey, HistorySummary>;
+
+/// A HistorySummary in constant size. It can be compared only with a summary that has all of its blocks.
+struct HistoryDigest {
+  uint64_t block_mask = 0;
+  uint16_t digest = 0;
+  std::optional<BundleIndex> end_index;
+};
+
+/// Combines those blocks of `block_mask` that `summary` has.
+HistoryDigest digest_summary(const HistorySummary& summary, uint64_t block_mask = UINT64_MAX);
 
 /// The recent bundles of one history. Thread-safe.
 class History {
@@ -72,8 +83,7 @@ class HistoryTable {
 /// Compares the bundles of one viewer with a History.
 class HistoryChecker {
  public:
-  /// `frame_count` is that of the whole channel, from which all processes derive the same block size.
-  HistoryChecker(HistoryTable& table, const HistoryKey& key, uint64_t frame_count, std::string subject,
+  HistoryChecker(HistoryTable& table, const HistoryKey& key, const ChannelModel& channel, std::string subject,
                  ViolationLog& violations);
 
   void check_bundle(const Bundle& bundle);

@@ -15,8 +15,8 @@ size_t OutputVerifier::add_incarnation(ChannelId incarnation) {
   const std::string& subject = meter_.get_subject();
   ViolationLog& violations = recorder_.measurements.violations;
   const auto make_history_checker = [&](uint32_t language_index) {
-    return HistoryChecker(recorder_.histories, {channel_.get_index(), language_index, incarnation},
-                          channel_.get_unit_count(Source::video), subject, violations);
+    return HistoryChecker(recorder_.histories, {channel_.get_index(), language_index, incarnation}, channel_,
+                          subject, violations);
   };
   incarnations_.push_back({StreamChecker(subject, violations),
                            SourceChecker(channel_, language_index_, subject, violations),

@@ -72,17 +72,20 @@ void merge_usage(UsageFigures& merged, const UsageFigures& other) {
   merged.samples = other.samples;
 }
 
-void merge_histories(RunRecord& merged, const RunRecord& other) {
-  for (const auto& [key, summary] : other.histories) {
-    HistorySummary& known = merged.histories[key];
-    for (size_t block = 0; block < std::min(known.block_digests.size(), summary.block_digests.size());
-         ++block) {
-      if (known.block_digests[block] != 0 && summary.block_digests[block] != 0) ++merged.compared_block_count;
-    }
-    if (known.merge(summary)) continue;
+void compare_histories(RunRecord& merged, const RunRecord& other) {
+  for (const auto& [key, watched] : other.watched_histories) {
+    // Whatever the verifying viewer lacks is already a violation of its shard.
+    const auto summary = merged.verified_histories.find(key);
+    if (summary == merged.verified_histories.end()) continue;
+    const HistoryDigest verified = digest_summary(summary->second, watched.block_mask);
+    if (verified.block_mask != watched.block_mask) continue;
+    merged.compared_block_count += std::popcount(watched.block_mask);
+    const bool has_other_end =
+        verified.end_index && watched.end_index && verified.end_index != watched.end_index;
+    if (verified.digest == watched.digest && !has_other_end) continue;
     merged.measurements.violations.add(
         Violation::divergent_history, get_channel_name(key.channel_index),
-        "output={} of incarnation={} differs between shard={} and an earlier shard", key.language_index,
+        "output={} of incarnation={} differs between shard={} and the verifying viewer", key.language_index,
         to_integer(key.incarnation), other.shard.index);
   }
 }
@@ -99,6 +102,16 @@ std::vector<FaultOutcome> plan_fault_outcomes(const RunPlan& plan) {
       outcome.targets.push_back(get_channel_name(channel_index));
   }
   return outcomes;
+}
+
+void store_histories(const HistorySummaries& histories, RunRecord& record) {
+  for (const auto& [key, summary] : histories) {
+    if (record.shard.has_channel(key.channel_index)) {
+      record.verified_histories.emplace(key, summary);
+    } else {
+      record.watched_histories.emplace(key, digest_summary(summary));
+    }
+  }
 }
 
 std::string encode_record(const RunRecord& record) {
@@ -140,14 +153,15 @@ RunRecord merge_records(const RunPlan& plan, std::vector<RunRecord> records) {
     if (std::exchange(previous_index, index) == index)
       throw std::runtime_error(fmt::format("shard={} has two records", index));
     merged.measurements.merge(record.measurements);
-    merge_histories(merged, record);
+    merged.verified_histories.insert(record.verified_histories.begin(), record.verified_histories.end());
     merge_usage(merged.usage, record.usage);
     for (const std::string& failure : record.failures)
       merged.failures.push_back(fmt::format("shard={}: {}", index, failure));
-    merged.clock_error = merged.clock_error && record.clock_error
-                             ? std::max(merged.clock_error, record.clock_error)
-                             : std::nullopt;
+    const bool has_common_clock = merged.clock_error && record.clock_error &&
+                                  record.reference_clock_address == records.front().reference_clock_address;
+    merged.clock_error = has_common_clock ? std::max(merged.clock_error, record.clock_error) : std::nullopt;
   }
+  for (const RunRecord& record : records) compare_histories(merged, record);
   if (records.size() != merged.shard.count) {
     merged.failures.push_back(
         fmt::format("only {} of {} shards have a record", records.size(), merged.shard.count));

@@ -51,7 +51,9 @@ struct RunRecord {
   uint64_t seed = 0;
   Shard shard;
   Measurements measurements;
-  HistorySummaries histories;
+  /// Of the shard's own channels, and of the others that its audience watched.
+  HistorySummaries verified_histories;
+  std::map<HistoryKey, HistoryDigest> watched_histories;
   UsageFigures usage;
   /// Indexed like RunPlan::faults.
   std::vector<FaultOutcome> faults;
@@ -61,12 +63,17 @@ struct RunRecord {
   std::optional<uint64_t> audited_unit_count;
   /// A bound on the distance between this process's scenario clock and the reference clock.
   std::optional<Duration> clock_error;
+  /// The node whose clock defines the start time.
+  std::string reference_clock_address;
   /// Blocks of bundles that were compared between shards.
   uint64_t compared_block_count = 0;
 };
 
 /// Returns the outcomes that are known before the run: those of the publisher faults.
 std::vector<FaultOutcome> plan_fault_outcomes(const RunPlan& plan);
+
+/// Divides `histories` between the two history fields of `record`, by its shard.
+void store_histories(const HistorySummaries& histories, RunRecord& record);
 
 std::string encode_record(const RunRecord& record);
 /// Throws std::runtime_error for anything but the output of encode_record.

@@ -156,6 +156,8 @@ void validate_fault(const ConfigTable& table, ScenarioFault& fault) {
       table.reject("role", fmt::format("must be {} to match holder_of", role_names[to_integer(role)]));
     }
     fault.role = role;
+  } else if (!fault.role && fault.selector == FaultSelector::leader) {
+    fault.role = Role::coordinator;
   } else if (!fault.role && (!fault.zone_index || fault.action == FaultAction::add)) {
     table.reject("role", "is required");
   }

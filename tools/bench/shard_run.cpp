@@ -1,6 +1,7 @@
 #include "bench/shard_run.h"
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "bench/report.h"
 #include "net/event_loop.h"
@@ -13,6 +14,8 @@ using nlohmann::json;
 
 constexpr Duration status_timeout = 2s;
 constexpr int clock_probe_count = 8;
+constexpr int max_discovery_attempt_count = 5;
+constexpr Duration discovery_retry_interval = 500ms;
 /// Polls slow down with the size of the run, so that they cost the cluster a constant rate of status
 /// requests.
 constexpr Duration poll_interval_per_node = 10ms;
@@ -49,24 +52,19 @@ class ShardRun {
   RunRecord run() {
     RunRecord record{
         .scenario_name = plan_.scenario.name, .seed = plan_.scenario.seed, .shard = options_.shard};
-    if (!refresh_nodes()) {
-      throw std::runtime_error(
-          fmt::format("no leading coordinator answers at {}", fmt::join(options_.coordinators, ", ")));
-    }
-    if (endpoints_.ingests.empty() || endpoints_.edges.empty())
-      throw std::runtime_error("the cluster has no ingest or no edge");
-    const ClockEstimate initial = estimate_clock().value_or(ClockEstimate{});
-    if (initial.error == unbounded_time)
-      throw std::runtime_error("the leading coordinator does not report its clock");
-    const std::string reference_address = leader_address_;
-    clock_ = initial.clock;
+    discover_nodes();
+    // An ingest's status is small, so hundreds of shards can probe it at once.
+    record.reference_clock_address = find_first_ingest();
+    const auto initial = estimate_clock(record.reference_clock_address);
+    if (!initial)
+      throw std::runtime_error("cannot read the clock of the ingest at " + record.reference_clock_address);
+    clock_ = initial->clock;
     if (clock_.now() > 0us) {
       throw std::runtime_error(fmt::format("the start time passed {} ms ago", clock_.now() / 1ms));
     }
-    options_.run.print_line(
-        fmt::format("shard {} of {} starts in {:.1f} s; its clock is within {} ms of the coordinator's",
-                    options_.shard.index, options_.shard.count, -to_seconds(clock_.now()),
-                    to_milliseconds(initial.error)));
+    options_.run.print_line(fmt::format(
+        "shard {} of {} starts in {:.1f} s; its clock is within {} ms of the cluster's", options_.shard.index,
+        options_.shard.count, -to_seconds(clock_.now()), to_milliseconds(initial->error)));
     load_.emplace(plan_, state_,
                   LoadOptions{.shard = options_.shard,
                               .clock = clock_,
@@ -77,13 +75,12 @@ class ShardRun {
     if (is_monitor()) hooks.sample_usage = [this](UsageSample& sample) { sample_usage(sample); };
     record.usage = drive_load(plan_, *load_, clock_, options_.run, hooks);
     record.measurements = load_->finish();
-    record.histories = load_->get_history_summaries();
+    store_histories(load_->get_history_summaries(), record);
 
     // The clocks drift apart during the run; if the reference is gone, the initial error is all that is
     // known.
-    record.clock_error = initial.error;
-    leader_address_ = reference_address;
-    if (const auto last = estimate_clock()) {
+    record.clock_error = initial->error;
+    if (const auto last = estimate_clock(record.reference_clock_address)) {
       raise_maximum(record.clock_error, std::chrono::abs(last->clock.origin - clock_.origin) + last->error);
     }
     return record;
@@ -92,19 +89,40 @@ class ShardRun {
  private:
   struct ClockEstimate {
     ScenarioClock clock;
-    Duration error = unbounded_time;
+    Duration error{};
   };
 
   bool is_monitor() const { return options_.shard.index == 0; }
 
-  /// Cristian's algorithm: the coordinator read its clock at some time during the fastest round trip.
-  std::optional<ClockEstimate> estimate_clock() const {
+  /// Many shards start at once, so the leader may need several attempts.
+  void discover_nodes() {
+    for (int attempt = 1; !refresh_nodes(); ++attempt) {
+      if (options_.run.is_cancelled()) throw RunCancelled();
+      if (attempt == max_discovery_attempt_count) {
+        throw std::runtime_error(
+            fmt::format("no leading coordinator answers at {}", fmt::join(options_.coordinators, ", ")));
+      }
+      std::this_thread::sleep_for(discovery_retry_interval);
+    }
+    if (endpoints_.ingests.empty() || endpoints_.edges.empty())
+      throw std::runtime_error("the cluster has no ingest or no edge");
+  }
+
+  std::string find_first_ingest() const {
+    for (const auto& [address, role] : node_roles_) {
+      if (role == role_names[to_integer(Role::ingest)]) return address;
+    }
+    throw std::runtime_error("the coordinators list no ingest");
+  }
+
+  /// Cristian's algorithm: the node read its clock at some time during the fastest round trip.
+  std::optional<ClockEstimate> estimate_clock(const std::string& address) const {
     std::optional<ClockEstimate> best;
     for (int probe = 0; probe < clock_probe_count; ++probe) {
       const Instant send_time = ScenarioClock::read_monotonic_clock();
-      const json status = query_addresses(loop_options_, {leader_address_}).front();
+      const json status = query_addresses(loop_options_, {address}).front();
       const Duration error = (ScenarioClock::read_monotonic_clock() - send_time) / 2;
-      if (!status.contains("process")) break;
+      if (!status.contains("process")) return best;
       const Duration remote_time(status["process"].at("unix_time_us").get<int64_t>());
       if (!best || error < best->error)
         best = {{send_time + error + (options_.start_time - remote_time)}, error};
@@ -119,7 +137,6 @@ class ShardRun {
       return status.contains("nodes") && status.value("is_leader", false);
     });
     if (leader == statuses.end()) return false;
-    leader_address_ = options_.coordinators[leader - statuses.begin()];
     Endpoints listed;
     node_roles_.clear();
     for (const std::string& address : options_.coordinators)
@@ -180,12 +197,11 @@ class ShardRun {
   const ShardRunOptions& options_;
   ClusterState state_;
   ScenarioClock clock_;
-  std::string leader_address_;
   EventLoopOptions loop_options_;
   Endpoints endpoints_;
   /// By peer address.
   std::map<std::string, std::string> node_roles_;
-  Duration next_refresh_time_{};
+  Duration next_refresh_time_ = poll_interval_per_shard * options_.shard.index;
   Duration next_usage_time_{};
   StatusCounters counters_;
   std::map<std::string, CounterSum> cpu_sums_;

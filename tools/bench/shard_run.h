@@ -11,7 +11,7 @@ struct ShardRunOptions {
   std::vector<std::string> coordinators;
   /// A list that is empty is filled, and kept current, from the coordinators.
   Endpoints endpoints;
-  /// Scenario time zero, since the Unix epoch on the leading coordinator's clock.
+  /// Scenario time zero, since the Unix epoch on the clock of the ingest with the lowest address.
   Duration start_time{};
 };
 
