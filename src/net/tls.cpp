@@ -82,6 +82,8 @@ TlsContext::TlsContext(TlsUsage usage, const TlsFiles& files)
   SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(handle,
                            "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  // Handshakes run on the event loop, and P-384 makes them ten times as long (journal/transport-security.md).
+  SSL_CTX_set1_groups_list(handle, "X25519:P-256:P-384");
   SSL_CTX_set_num_tickets(handle, 0);
   // An idle viewer then holds no record buffers.
   if (usage != TlsUsage::peer) SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS);
