@@ -15,3 +15,10 @@ target_link_libraries(tracksplit PRIVATE tracksplit_merger)
 target_link_libraries(tracksplit PRIVATE tracksplit_bench)
 target_link_libraries(tracksplit PRIVATE tracksplit_ingest tracksplit_media_ingest tracksplit_stage)
 target_link_libraries(tracksplit PRIVATE tracksplit_coordinator tracksplit_etcd)
+
+# Sanitizers need their own allocator.
+if(CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
+  set_source_files_properties(allocator.cpp PROPERTIES HEADER_FILE_ONLY ON)
+else()
+  target_link_libraries(tracksplit PRIVATE mimalloc)
+endif()
