@@ -21,6 +21,8 @@ ChannelLeader::ChannelLeader(LeaseContext& context, Replica& replica, PlayoutClo
 
 void ChannelLeader::append(Record record) {
   clock_.observe_record(state_.get_config(), record, runtime_.now());
+  // Nobody waits for a decision unless it releases a bundle.
+  if (!std::holds_alternative<DecisionRecord>(record)) replica_.request_commit();
   replica_.append(std::move(record));
   apply_new_entries();
 }
@@ -33,6 +35,7 @@ void ChannelLeader::apply_new_entries() {
     for (Release& release : releases_) {
       if (std::holds_alternative<EndRelease>(release)) finish_index_ = index;
       outputs_.enqueue(index, std::move(release));
+      replica_.request_commit();
     }
     releases_.clear();
   }

@@ -175,9 +175,14 @@ void Replica::tick() {
 }
 
 WriteTicket Replica::flush() {
-  // The leader sends before its own write, so that all three disks sync in parallel.
-  if (replicator_) replicator_->send_new_entries();
-  const WriteTicket ticket = log_.flush();
+  if (!is_leader()) {
+    log_.flush();
+  } else if (std::exchange(is_commit_requested_, false)) {
+    // The leader sends before its own write, so that all three disks sync in parallel.
+    replicator_->send_new_entries();
+    log_.flush();
+    has_written_since_tick_ = true;
+  }
   if (is_leader()) {
     advance_commit_index();
   } else if (log_.is_state_synced()) {
@@ -187,7 +192,7 @@ WriteTicket Replica::flush() {
     }
     if (leader_ != NodeId::none) acknowledge_synced_entries();
   }
-  return ticket;
+  return log_.get_last_ticket();
 }
 
 }  // namespace tracksplit

@@ -17,6 +17,7 @@ class Replica {
   const ReplicaLog& get_log() const { return log_; }
   ReplicaRole get_role() const { return role_; }
   bool is_leader() const { return role_ == ReplicaRole::leader; }
+  bool has_live_leader() const { return is_leader() || leader_ != NodeId::none; }
   bool is_recovering() const { return recovery_.has_value(); }
   Term get_term() const { return log_.get_state().term; }
   LogIndex get_commit_index() const { return commit_index_; }
@@ -27,8 +28,10 @@ class Replica {
   uint32_t get_settled_placement_version() const;
 
   void set_placement(Placement placement);
-  /// Only on the leader.
+  /// Only on the leader. The entry waits for request_commit, or at most a few ticks, so that entries which
+  /// nobody awaits share the messages and syncs of those that somebody does.
   void append(Record record);
+  void request_commit() { is_commit_requested_ = true; }
   /// Gives up the leadership and lets the other replicas campaign first.
   void resign() { become_follower(3s); }
 
@@ -73,7 +76,6 @@ class Replica {
   const Membership& get_quorum_membership() const { return survivors_ ? *survivors_ : log_.get_membership(); }
 
   // replica_election.cpp
-  bool has_live_leader() const { return is_leader() || leader_ != NodeId::none; }
   bool can_campaign() const;
   bool should_grant_pre_vote(NodeId peer, const VoteRequest& request) const;
   void delay_campaign(Duration min_delay);
@@ -98,6 +100,8 @@ class Replica {
   ReplicaRole role_ = ReplicaRole::follower;
   NodeId leader_ = NodeId::none;
   LogIndex commit_index_ = 0;
+  bool is_commit_requested_ = false;
+  bool has_written_since_tick_ = false;
   Acknowledgement acknowledgement_;
   /// The candidate that learns of this replica's vote once the vote is synced.
   NodeId unsent_vote_ = NodeId::none;

@@ -17,6 +17,7 @@ void Replica::become_leader() {
   last_quorum_time_ = leader_change_time_ = context_.runtime.get_observed_time();
   replicator_.emplace(context_, log_, commit_index_);
   append(TermStartRecord{context_.self});
+  request_commit();
 }
 
 void Replica::append(Record record) {
@@ -72,6 +73,7 @@ void Replica::tick_leader() {
   if (is_quorum(get_quorum_membership(), is_reachable)) last_quorum_time_ = now;
   if (now - last_quorum_time_ > quorum_timeout) return become_follower(transfer_timeout);
 
+  if (!std::exchange(has_written_since_tick_, false)) request_commit();
   replicator_->tick();
   // One membership change at a time, and none before this term has committed an entry.
   if (log_.get_entry_term(commit_index_) != get_term() || log_.get_membership_index() > commit_index_) return;
@@ -81,6 +83,7 @@ void Replica::tick_leader() {
     const auto is_caught_up = [&](NodeId node) { return replicator_->is_caught_up(node); };
     if (auto next = plan_membership_change(log_.get_membership(), placement_, context_.self, is_caught_up)) {
       append(std::move(*next));
+      request_commit();
       replicator_->update_followers();
       return update_survivors();
     }

@@ -222,7 +222,7 @@ void ReplicaLog::advance_base(LogIndex last_removed_index) {
   store_.write_state(channel_, state_);
 }
 
-WriteTicket ReplicaLog::flush() {
+void ReplicaLog::flush() {
   if (written_index_ < get_last_index()) {
     const LogIndex first_index = written_index_ + 1;
     last_ticket_ =
@@ -230,7 +230,6 @@ WriteTicket ReplicaLog::flush() {
     written_index_ = get_last_index();
     pending_writes_.push_back({written_index_, last_ticket_});
   }
-  return last_ticket_;
 }
 
 LogIndex ReplicaLog::get_synced_index() {

@@ -56,8 +56,9 @@ class ReplicaLog {
   /// Drops entries from memory, and those older than the retention time from the log.
   void trim(LogIndex commit_index);
 
-  /// Hands new entries to the store. Returns the ticket that covers all writes so far.
-  WriteTicket flush();
+  /// Hands new entries to the store.
+  void flush();
+  WriteTicket get_last_ticket() const { return last_ticket_; }
   bool is_state_synced() const { return store_.get_synced_ticket() >= state_ticket_; }
   LogIndex get_synced_index();
 
