@@ -37,6 +37,7 @@ LeaseTable::LeaseTable(LeaseContext& context, ChannelId channel, Term term, cons
     const Duration upstream =
         config.input ? tracks_[*config.input].deadline_delay + downstream_margin : failover_budget;
     tracks_[index].deadline_delay = upstream + config.stage.max_latency;
+    (config.input ? tracks_[*config.input].downstream_tracks : source_readers_[config.source]) |= 1U << index;
   }
 }
 
@@ -100,6 +101,7 @@ void LeaseTable::grant_lease(TrackIndex index, std::unique_ptr<Assignment> assig
       GrantRecord{index, assignment->get_epoch(), assignment->get_node(), *assignment->get_first_position()});
   // The results that the old epoch still holds go with it, and so does any move that was being prepared.
   track.current = std::move(assignment);
+  pending_tracks_ |= 1U << index;
   track.successor = nullptr;
 }
 
@@ -136,6 +138,7 @@ void LeaseTable::handle_lease_end(TrackIndex index, std::string cause) {
   track.next_offer_time = get_time() + (track.has_accepted_lease ? offer_retry_delay : 0us);
   if (get_pool(index).is_exhaustion_certain() && track.passthrough_reason == FallbackReason::none) {
     track.passthrough_reason = FallbackReason::no_processor;
+    pending_tracks_ |= 1U << index;
   }
 }
 
@@ -159,6 +162,7 @@ void LeaseTable::decide_fallbacks(TrackIndex index) {
   while (buffers_.get_watermark(index) < buffers_.get_input_end(index)) {
     track.last_fallback_reason = track.passthrough_reason;
     ++track.fallback_count;
+    pending_tracks_ |= track.downstream_tracks;
     ++context_.counters.fallback_count;
     append_(DecisionRecord{.track = index,
                            .fallback_reason = track.passthrough_reason,
@@ -204,6 +208,7 @@ void LeaseTable::decide_results(TrackIndex index) {
     }
     std::optional<WorkResult> result = track.current->take_next_result();
     if (!result) return;
+    pending_tracks_ |= track.downstream_tracks;
     track.passthrough_reason = FallbackReason::none;
     // A lease must work for a while before the next failure counts as a first one again.
     track.retry_delay -= std::min<Duration>(track.retry_delay, 10ms);
@@ -248,6 +253,7 @@ void LeaseTable::handle(NodeId processor, const LeaseWarm& message) {
   if (assignment == nullptr || assignment->get_first_position()) return;
   const TrackIndex index = message.lease.track;
   assignment->start_processing(buffers_.get_input_end(index));
+  pending_tracks_ |= 1U << index;
   decide_results(index);
 }
 
@@ -273,12 +279,16 @@ void LeaseTable::handle_link_down(NodeId processor, LinkLoss loss) {
 bool LeaseTable::scatter() {
   for (const Source source : all_sources) {
     auto& times = admission_times_[source];
-    while (times.get_end() < buffers_.get_units()[source].get_end()) times.push_back(get_time());
+    while (times.get_end() < buffers_.get_units()[source].get_end()) {
+      times.push_back(get_time());
+      pending_tracks_ |= source_readers_[source];
+    }
   }
   // Upstream tracks come first, so a fallback reaches the downstream tracks within this pass.
-  bool is_complete = true;
-  for (size_t index = 0; index < tracks_.size(); ++index) is_complete &= scatter_track(index);
-  return is_complete;
+  for (size_t index = 0; index < tracks_.size() && (pending_tracks_ >> index) != 0; ++index) {
+    if ((pending_tracks_ & (1U << index)) != 0 && scatter_track(index)) pending_tracks_ &= ~(1U << index);
+  }
+  return pending_tracks_ == 0;
 }
 
 bool LeaseTable::scatter_track(TrackIndex index) {
@@ -312,6 +322,8 @@ bool LeaseTable::scatter_track(TrackIndex index) {
 }
 
 void LeaseTable::tick() {
+  // The end of the stream brings no input, but each lease must be flushed.
+  if (state_.get_input().is_ended) pending_tracks_ = ~TrackSet{0} >> (max_track_count - tracks_.size());
   scatter();
   for (size_t index = 0; index < tracks_.size(); ++index) tick_track(index);
   for (const Source source : all_sources) {
@@ -370,6 +382,7 @@ void LeaseTable::start_planned_move(TrackIndex index) {
   track.move_start_time = get_time();
   track.successor = offer_lease(index, std::move(target), holder.is_draining());
   track.successor->start_warming();
+  pending_tracks_ |= 1U << index;
 }
 
 }  // namespace tracksplit

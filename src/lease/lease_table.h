@@ -35,6 +35,9 @@ struct LeaseMove {
 /// enforces deadlines. Granting and checking an epoch in this one place leaves no window for a stale result.
 class LeaseTable {
  public:
+  using TrackSet = uint32_t;
+  static_assert(max_track_count <= std::numeric_limits<TrackSet>::digits);
+
   struct Track {
     std::unique_ptr<Assignment> current;
     /// The target of a planned move. It takes over at its first position.
@@ -52,6 +55,8 @@ class LeaseTable {
     uint64_t fallback_count = 0;
     /// From admission at the leader to the deadline.
     Duration deadline_delay{};
+    /// One bit per track that reads this one.
+    TrackSet downstream_tracks = 0;
     std::string last_failure = "start of term";
   };
 
@@ -107,6 +112,10 @@ class LeaseTable {
   const TrackBuffers& buffers_;
   std::function<void(Record)> append_;
   std::vector<Track> tracks_;
+  /// The tracks that may have input to send; scatter() runs for every batch of messages and visits only
+  /// these.
+  TrackSet pending_tracks_ = 0;
+  PerSource<TrackSet> source_readers_;
   /// When each undecided unit was admitted, or when this term began for the units that it inherited.
   PerSource<SlidingWindow<Instant>> admission_times_;
   std::deque<LeaseMove> recent_moves_;

@@ -3,6 +3,13 @@
 #include <spdlog/spdlog.h>
 
 namespace tracksplit {
+namespace {
+
+/// Most replicas are followers with nothing to do, and visiting one costs several cache misses.
+constexpr Duration follower_tick_interval = 100ms;
+constexpr Duration leader_tick_interval = 30ms;
+
+}  // namespace
 
 HostedChannel::HostedChannel(ReplicaContext& replica_context, LeaseContext& lease_context,
                              Directory& directory, StoredReplica stored, Handlers handlers)
@@ -89,6 +96,9 @@ HostedChannel::FlushResult HostedChannel::flush() {
   if (leader_ != nullptr) {
     leader_->publish_committed();
     if (!report_ || !report_->is_started) report_to_coordinator();
+  }
+  if (replica_.has_live_leader() && !replica_.is_recovering()) {
+    result.tick_interval = replica_.is_leader() ? leader_tick_interval : follower_tick_interval;
   }
   return result;
 }

@@ -44,6 +44,8 @@ class HostedChannel {
     WriteTicket ticket = 0;
     /// Flush again soon: a replay is waiting for its link.
     bool is_throttled = false;
+    /// The longest time until the next tick.
+    Duration tick_interval{};
   };
   FlushResult flush();
 

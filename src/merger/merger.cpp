@@ -74,6 +74,8 @@ class Merger::Impl {
     std::unique_ptr<HostedChannel> channel;
     bool is_flush_pending = false;
     WriteTicket awaited_ticket = 0;
+    Instant last_tick_time;
+    Duration tick_interval{};
   };
 
   Slot* find_slot(ChannelId id) {
@@ -105,7 +107,8 @@ class Merger::Impl {
     for (size_t index = 0; index < flush_queue_.size(); ++index) {
       Slot& slot = *flush_queue_[index];
       slot.is_flush_pending = false;
-      const auto [ticket, is_throttled] = slot.channel->flush();
+      const auto [ticket, is_throttled, next_tick_interval] = slot.channel->flush();
+      slot.tick_interval = next_tick_interval;
       if (ticket > slot.awaited_ticket) {
         slot.awaited_ticket = ticket;
         sync_waiters_.push_back({ticket, slot.channel->get_id()});
@@ -136,6 +139,8 @@ class Merger::Impl {
     audio_pool_.tick();
     peers_.hang_up_unused_links();
     for (auto& [id, slot] : slots_) {
+      if (runtime_.now() - slot.last_tick_time < slot.tick_interval) continue;
+      slot.last_tick_time = runtime_.now();
       slot.channel->tick();
       schedule_flush(slot);
     }
