@@ -11,7 +11,7 @@ namespace tracksplit::storage {
 /// Uninitialized memory that is aligned for direct I/O.
 class AlignedBuffer {
  public:
-  /// From this size on a buffer uses huge pages, which makes pinning it for a direct transfer much cheaper.
+  /// From this size on a buffer uses huge pages, which saves page faults (journal/log-writes.md).
   static constexpr size_t huge_page_size = size_t{2} << 20;
 
   AlignedBuffer() = default;

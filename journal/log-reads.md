@@ -1,0 +1,30 @@
+# How entries are found and read back
+
+## Problem
+
+1,000 replicas with 60 s of retention hold 24 million entries, interleaved in one log. A peer that was down needs
+the entries of every replica, faster than new ones arrive (102,500 a second for 250 replicas).
+
+## Index
+
+Sizes here are computed, not measured. An 8-byte address per entry would take 190 MB, and a 6-byte delta code per
+append about 80 MB. Instead each record names its replica's previous record, and memory keeps one 24-byte extent per
+64 records and segment: about 9 MB. The same pointer tells recovery exactly which replicas lost a record.
+
+Summaries at the end of each segment would shorten a restart, but corruption would then be found only when a peer
+needs the entry. The full scan was kept: 0.65 to 0.84 s for 850 MiB, with three logs restarting at once.
+
+## Reads
+
+`log_benchmark --duration-s 4 --retention-s 3`, three at once, reading replica after replica following a restart:
+
+| Variant | Entries/s |
+| --- | --- |
+| follow the pointers, one cold read per record (first 50 replicas) | 12,233, 15,937, 11,716 |
+| the same after buffered writes, which leave everything cached (first 50 replicas) | 385,659, 468,058, 414,390 |
+| load the whole segment after 48 misses in it (kept; all 250 replicas) | 161,234, 118,144, 160,368, 146,666 |
+
+The first version could never have caught a peer up: it read an eighth of the live rate. A single replica has few
+records per segment, so reading whole segments for it would waste the disk; the threshold switches once the misses
+have cost about as much as the sequential read. Buffered writes read faster still, but cost 0.11 cores per merger all
+the time (`log-writes.md`), and only while the retained log fits in memory.

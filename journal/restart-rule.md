@@ -1,0 +1,45 @@
+# The restart rule under membership change
+
+## Problem
+
+A disk may be rolled back, so a restarted replica may have forgotten a vote or an acknowledgement. The first rule
+argued by quorum intersection: query the voters and outgoing voters of the most current log, and proceed when all
+have answered or when the unknown nodes form no majority in either set.
+
+## What the model found
+
+The argument is wrong. A quorum need not be complete when the replica restarts. Until it is, the only other node that
+knows of the forgotten vote is the candidate, and the rest of its quorum votes later. With three fixed voters the
+rule happens to ask both peers. While {A, B, C} changes to {A, B, D}, one rollback gives two leaders in one term, or a
+leader without a committed entry, in three ways:
+
+1. In the joint membership D votes for C and is rolled back. A and B answer with the old term, which suffices. D
+   acknowledges entries to A, which commits them. B then votes for C.
+2. Only D has received the joint entry. It campaigns, A votes and is rolled back to before that entry. B and C
+   answer with the old membership, in which D is only a learner. A votes again in the same term.
+3. C campaigns as an outgoing voter, B votes and is rolled back. A has appended the final membership, which omits C,
+   so B asks only A and D. B helps A commit. D then votes for C.
+
+Case 3 was predicted by reading the code; cases 1 and 2 were not.
+
+## Options
+
+| Rule | Result (`MAX_TERM=2`, one rollback) |
+| --- | --- |
+| the first rule | violation after 0.5 million states |
+| also ask the outgoing voter until the final membership is known to be committed | case 1 |
+| the same, and a voter may skip no answer | case 2 |
+| a voter asks every member, learners included; a removed voter stays a learner for one more entry (kept) | safe |
+
+The second option also needs the commit index, which a restart forgets. A later membership entry is durable evidence
+that the earlier one was committed, so the kept rule needs no new state or message. Its price: a voter that restarts
+while a learner is dead waits until the leader drops that learner or it is declared lost.
+
+## Completed searches
+
+| Bounds | States | Time |
+| --- | --- | --- |
+| 2 terms, 1 rollback (the test suite) | 11.2 million | 25 s |
+| 2 terms, 2 rollbacks in sequence | 76 million | 4 min |
+| 3 terms, 1 rollback | 213 million | 12 min |
+| 2 terms, 1 rollback and 1 further restart at any time | 487 million | 30 min |
