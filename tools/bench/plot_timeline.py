@@ -12,6 +12,7 @@ from xml.sax.saxutils import escape
 
 WIDTH, HEIGHT = 1000, 440
 LEFT, RIGHT, TOP, BOTTOM = 64, 984, 72, 392
+CHARACTER_WIDTH = 6.5
 MIN_DELAY_MS = 0.1
 # Points further apart than this have an interval without frames between them.
 MAX_POINT_DISTANCE_S = 0.15
@@ -59,7 +60,8 @@ def draw_faults(axes: Axes, faults: list[dict[str, Any]]) -> list[str]:
         label = f"{fault['action']} {fault['role'] or 'zone'}".replace("_", " ")
         elements.append(f'<path d="M{x:.1f} {TOP}h{width:.1f}V{BOTTOM}H{x:.1f}z" opacity="0.05"/>')
         elements.append(f'<path d="M{x:.1f} {label_y + 3}V{BOTTOM}" stroke="#777" stroke-dasharray="3 3"/>')
-        elements.append(draw_text(x, label_y, label, 'text-anchor="middle" font-size="11"'))
+        label_x = min(x, WIDTH - CHARACTER_WIDTH * len(label) / 2)
+        elements.append(draw_text(label_x, label_y, label, 'text-anchor="middle" font-size="11"'))
     return elements
 
 
