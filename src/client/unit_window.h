@@ -13,7 +13,8 @@ class UnitWindow {
  public:
   void push(Unit unit) {
     payload_size_ += unit.payload.size();
-    queues_[unit.source].push_back({next_order_++, std::move(unit)});
+    std::deque<Entry>& queue = queues_[unit.source];
+    queue.push_back({next_order_++, std::move(unit)});
   }
 
   /// Removes and returns the oldest unit of `source` if its sequence is below `end_sequence`.

@@ -90,16 +90,14 @@ class Ingest::Impl {
 
   void handle_node_change(NodeId id) {
     leaders_.handle_node_change(id);
-    if (context_.directory.find_node(id) == nullptr) context_.last_progress_times.erase(id);
+    if (context_.directory.find_node(id) == nullptr) context_.merger_contacts.erase(id);
     // An operator can also drain this node through the coordinator.
     if (id == context_.directory.get_self_id() && is_draining()) redirect_all_publishers();
   }
 
   void handle_link_frame(Link& link, const Frame& frame) {
     if (!link.is_dialed()) return;
-    if (frame.type == InputProgress::type) {
-      context_.last_progress_times[link.get_peer()] = context_.runtime.get_observed_time();
-    }
+    context_.merger_contacts[link.get_peer()].last_message_time = context_.runtime.get_observed_time();
     const bool is_handled = dispatch_frame<InputProgress, CloseStream>(frame, [this](const auto& message) {
       const auto found = publishers_.find(PublisherConnection::get_stream_owner(message.stream));
       if (found != publishers_.end()) found->second->handle_message(message);

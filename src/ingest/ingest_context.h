@@ -23,6 +23,13 @@ struct IngestCounters {
   uint64_t lost_incarnation_count = 0;
 };
 
+/// In observed time.
+struct MergerContact {
+  /// Heartbeats do not count.
+  Instant last_message_time;
+  Instant probe_time;
+};
+
 /// What the publisher connections of one ingest share.
 struct IngestContext {
   Runtime& runtime;
@@ -31,8 +38,7 @@ struct IngestContext {
   const IngestOptions& options;
   IngestCounters counters;
   std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
-  /// The observed time of the last InputProgress of any stream, by merger.
-  std::map<NodeId, Instant> last_progress_times;
+  std::map<NodeId, MergerContact> merger_contacts;
 
   /// Returns the client address of a random other ingest that is up, or an empty string.
   std::string choose_other_ingest();

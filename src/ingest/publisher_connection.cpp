@@ -19,8 +19,9 @@ constexpr Duration idle_timeout = 30s;
 constexpr Duration directory_timeout = 1s;
 /// How long an error waits for the acknowledgement of the valid units before it.
 constexpr Duration pending_error_timeout = 2s;
-/// A merger that sends heartbeats but acknowledges nothing on any stream may not be hearing this ingest.
-constexpr Duration progress_timeout = 550ms;
+constexpr Duration probe_delay = 150ms;
+/// Longer than the silence timeout of a link, so that a paused leader is waited out instead.
+constexpr Duration probe_timeout = 500ms;
 constexpr Duration ending_channel_retry_delay = 100ms;
 
 }  // namespace
@@ -236,17 +237,7 @@ void PublisherConnection::check_leader() {
     return handle_channel_end({.code = ErrorCode::channel_ended,
                                .message = fmt::format("incarnation={} was removed", to_integer(channel))});
   }
-  const Instant now = context_.runtime.get_observed_time();
-  const Link* link = stream_->get_link();
-  if (!stream_->is_awaiting_progress() || !link->is_up()) {
-    last_progress_time_ = now;
-  } else if (now - last_progress_time_ >= progress_timeout &&
-             now - context_.last_progress_times[link->get_peer()] >= progress_timeout &&
-             context_.leaders.count_reachable_members(channel) > 1 &&
-             !context_.choose_other_ingest().empty()) {
-    return redirect(
-        fmt::format("the channel's leader acknowledged nothing for {} ms", progress_timeout / 1ms));
-  }
+  if (!probe_leader()) return redirect("the channel's leader does not hear this ingest");
 
   if (context_.leaders.get_leaderless_time(channel) == 0us) return outage_policy_.reset();
   switch (outage_policy_.decide_action(context_.describe_outage(channel))) {
@@ -257,6 +248,26 @@ void PublisherConnection::check_leader() {
     case OutageAction::abandon_incarnation:
       return abandon_incarnation();
   }
+}
+
+// Heartbeats prove only one direction of a link. Missing acknowledgements prove nothing either: the cause is
+// usually a slow disk, and moving the publishers would add their resends to its load.
+bool PublisherConnection::probe_leader() {
+  const Instant now = context_.runtime.get_observed_time();
+  Link* link = stream_->get_link();
+  if (!stream_->is_awaiting_progress() || !link->is_up()) {
+    last_progress_time_ = now;
+    return true;
+  }
+  if (now - last_progress_time_ < probe_delay) return true;
+  MergerContact& contact = context_.merger_contacts[link->get_peer()];
+  const Duration silence = now - std::max(last_progress_time_, contact.last_message_time);
+  if (silence >= probe_delay && now - contact.probe_time >= probe_delay) {
+    contact.probe_time = now;
+    // The leader answers this from memory.
+    link->send(WatchLeader{stream_->get_key().channel});
+  }
+  return silence < probe_timeout || context_.choose_other_ingest().empty();
 }
 
 void PublisherConnection::abandon_incarnation() {

@@ -52,6 +52,8 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
 
   void check_state_timeout();
   void check_leader();
+  /// Returns false if the leader evidently receives nothing from this ingest.
+  bool probe_leader();
   void abandon_incarnation();
 
   void set_state(State state);

@@ -149,6 +149,15 @@ TEST_F(IngestFailoverTest, IngestCutOffFromLeaderAloneRedirects) {
   expect_complete_stream(1s);
 }
 
+TEST_F(IngestFailoverTest, StalledDiskDoesNotMoveThePublisher) {
+  start_publisher(addresses);
+  state.is_withholding_acks = true;
+  simulation.run_for(4s);
+  state.is_withholding_acks = false;
+  expect_complete_stream(4100ms);
+  EXPECT_THAT(accepted_addresses, ElementsAre(addresses[0]));
+}
+
 TEST_F(IngestFailoverTest, DrainRedirects) {
   start_publisher({addresses[0]});
   bool is_drained = false;
