@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ingest/ingest_context.h"
-#include "ingest/input_stream.h"
+#include "ingest/leader_stream.h"
 #include "ingest/validation.h"
 
 namespace tracksplit {
@@ -71,7 +71,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   State state_ = State::awaiting_request;
   PublishRequest request_;
   UnitValidator validator_;
-  std::optional<InputStream> stream_;
+  std::optional<LeaderStream> stream_;
   uint32_t stream_open_count_ = 0;
   OutagePolicy outage_policy_;
   std::optional<Error> pending_error_;

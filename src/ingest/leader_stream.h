@@ -7,9 +7,9 @@
 namespace tracksplit {
 
 /// The merger side of one publisher connection: its unacknowledged units, resent to each new leader.
-class InputStream {
+class LeaderStream {
  public:
-  InputStream(ChannelId channel, const PublisherSession& session) : key_{channel}, session_(session) {}
+  LeaderStream(ChannelId channel, const PublisherSession& session) : key_{channel}, session_(session) {}
 
   /// Opens the stream on `link` and resends the window.
   void open(Link& link, uint64_t serial);

@@ -1,8 +1,8 @@
-#include "ingest/input_stream.h"
+#include "ingest/leader_stream.h"
 
 namespace tracksplit {
 
-void InputStream::open(Link& link, uint64_t serial) {
+void LeaderStream::open(Link& link, uint64_t serial) {
   link_ = &link;
   key_.serial = serial;
   is_answered_ = false;
@@ -11,23 +11,23 @@ void InputStream::open(Link& link, uint64_t serial) {
   if (is_end_sent_) link.send(EndInput{key_});
 }
 
-void InputStream::close(bool should_notify) {
+void LeaderStream::close(bool should_notify) {
   if (link_ != nullptr && should_notify) link_->send(CloseStream{key_, {.code = ErrorCode::unavailable}});
   link_ = nullptr;
 }
 
-void InputStream::send_unit(Unit unit) {
+void LeaderStream::send_unit(Unit unit) {
   InputUnit message{key_, std::move(unit)};
   if (link_ != nullptr) link_->send(message);
   window_.push(std::move(message.unit));
 }
 
-void InputStream::send_end() {
+void LeaderStream::send_end() {
   is_end_sent_ = true;
   if (link_ != nullptr) link_->send(EndInput{key_});
 }
 
-void InputStream::apply_progress(const PublishProgress& progress) {
+void LeaderStream::apply_progress(const PublishProgress& progress) {
   is_answered_ = true;
   // From now on a leader that does not know the session must refuse it instead of letting it take over.
   session_.resumed_incarnation = key_.channel;
