@@ -2,6 +2,7 @@
 
 #include <pocketsphinx.h>
 #include <sphinxbase/err.h>
+#include <unistd.h>
 
 namespace tracksplit {
 namespace {
@@ -12,6 +13,8 @@ constexpr size_t max_queued_sample_count = 5 * model_sample_rate;
 constexpr int chunks_per_partial_text = 10;
 /// Speech without a pause is cut here, which bounds the lag of a translation and the size of the search.
 constexpr int max_chunks_per_utterance = 80;
+/// Recognition has seconds of slack, so it yields to the coding of audio and video, which has none.
+constexpr int recognizer_nice_increment = 5;
 
 using Decoder = std::unique_ptr<ps_decoder_t, decltype(&ps_free)>;
 
@@ -77,6 +80,8 @@ bool SpeechRecognizer::take_samples(const std::stop_token& stop, std::span<int16
 }
 
 void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
+  // On Linux this applies to the calling thread and to the processes that it starts.
+  [[maybe_unused]] const int nice_value = nice(recognizer_nice_increment);
   const Decoder decoder = load_decoder(model_directory_);
   const auto report_text = [&](bool is_final) {
     const char* const text = ps_get_hyp(decoder.get(), nullptr);
