@@ -19,6 +19,9 @@ namespace tracksplit {
   COMMAND(publish) \
   COMMAND(watch) \
   COMMAND(coordinator) \
+  COMMAND(status) \
+  COMMAND(channel) \
+  COMMAND(node) \
   /* end of list */
 // clang-format on
 

@@ -1,3 +1,4 @@
+#include "admin/admin_server.h"
 #include "cli/commands.h"
 #include "cli/node_runner.h"
 #include "coordinator/coordinator.h"
@@ -11,6 +12,7 @@ namespace {
 struct CoordinatorFlags {
   NodeFlags node;
   EtcdMemberOptions etcd;
+  std::string admin_listen_address;
 };
 
 void run_coordinator(const CoordinatorFlags& flags) {
@@ -29,6 +31,13 @@ void run_coordinator(const CoordinatorFlags& flags) {
   member_options.coordinator_addresses = flags.node.coordinators;
   member_options.tls = runner.get_tls_files();
   member.emplace(std::move(member_options));
+  std::optional<AdminServer> admin;
+  if (!flags.admin_listen_address.empty()) {
+    admin.emplace(AdminServerOptions{.listen_address = flags.admin_listen_address,
+                                     .coordinator_addresses = flags.node.coordinators,
+                                     .tls = runner.get_tls_files(),
+                                     .check_token = runner.get_node_options().check_token});
+  }
   runner.run(coordinator);
 }
 
@@ -48,6 +57,7 @@ void add_coordinator_command(CLI::App& app) {
                   "IP:PORT of etcd for its other members")
       ->required();
   command.add_option("--etcd-program", flags->etcd.program, "The etcd 3.4 server")->capture_default_str();
+  command.add_option("--admin-listen", flags->admin_listen_address, "HOST:PORT for the admin API and dashboard");
   command.callback([flags] { run_coordinator(*flags); });
 }
 

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "admin/metrics_server.h"
 #include "cli/data_directory.h"
 #include "cli/node_security.h"
 #include "core/logging.h"
@@ -39,6 +40,8 @@ void add_node_flags(CLI::App& command, NodeFlags& flags) {
       ->capture_default_str();
   command.add_option("--advertise-host", flags.node.advertised_host,
                      "Host that others dial, if not the bound one");
+  command.add_option("--metrics-listen", flags.metrics_listen_address,
+                     "HOST:PORT for /metrics, /healthz and /readyz");
   command.add_option("--data-directory", flags.data_directory, "Created if missing; one for each node")
       ->required();
   command.add_option("--coordinators", flags.coordinators, "The --listen addresses of all coordinators")
@@ -85,6 +88,8 @@ class NodeRunner::Impl {
   DataDirectory data_directory;
   EventLoop loop;
   std::optional<DirectoryClient> directory;
+  /// Set while the role runs.
+  std::function<void()> start_drain;
 };
 
 NodeRunner::NodeRunner(const NodeFlags& flags, Role role) {
@@ -121,18 +126,26 @@ Directory& NodeRunner::get_directory() {
                        .cache = Bytes::copy_from(files.read_file(directory_cache_file_name).value_or("")),
                        .store_cache = [&files](const Bytes& cache) {
                          files.replace_file(directory_cache_file_name, cache);
-                       }});
+                       },
+                       .on_drain_request = [this] { impl_->start_drain(); }});
 }
 
 void NodeRunner::run(Service& service) {
   EventLoop& loop = impl_->loop;
   bool is_draining = false;
-  loop.on_signal(SIGINT, [&] { loop.stop(); });
-  loop.on_signal(SIGTERM, [&] {
-    if (std::exchange(is_draining, true)) return loop.stop();
-    spdlog::info("draining; a second SIGTERM stops at once");
+  impl_->start_drain = [&] {
+    if (std::exchange(is_draining, true)) return;
+    spdlog::info("draining; SIGTERM now stops at once");
     service.drain([&loop] { loop.stop(); });
-  });
+  };
+  loop.on_signal(SIGINT, [&] { loop.stop(); });
+  loop.on_signal(SIGTERM, [&] { is_draining ? loop.stop() : impl_->start_drain(); });
+  std::optional<MetricsServer> metrics;
+  if (const NodeFlags& flags = impl_->flags; !flags.metrics_listen_address.empty()) {
+    metrics.emplace(loop, flags.metrics_listen_address,
+                    impl_->directory ? impl_->directory->get_self().peer_address : flags.node.listen_address,
+                    get_tls_files());
+  }
   spdlog::info("running");
   loop.run();
   spdlog::info("stopping");

@@ -24,6 +24,7 @@ struct NodeFlags {
   bool is_insecure = false;
   /// The value of each given flag whose name ends in "listen", the role's own flags included.
   std::map<std::string, std::string> listen_addresses;
+  std::string metrics_listen_address;
   std::string log_level = "info";
   std::string log_format = "text";
 };

@@ -17,6 +17,16 @@ constexpr Duration max_commit_gap = 700ms;
 /// A node that falls this far behind the directory reconnects, and gets a snapshot.
 constexpr size_t max_queued_size = 256 * 1024 * 1024;
 
+AdminReply make_creation_reply(const ChannelLifecycle::OpenResult& result) {
+  const Error* error = std::get_if<Error>(&result);
+  if (error == nullptr) {
+    return {AdminOutcome::ok, fmt::format("the channel is live: incarnation={}", to_integer(std::get<ChannelId>(result)))};
+  }
+  if (error->code == ErrorCode::invalid_request) return {AdminOutcome::invalid_request, error->message};
+  const bool is_refusal = error->code == ErrorCode::capacity_exhausted;
+  return {is_refusal ? AdminOutcome::capacity_exhausted : AdminOutcome::unavailable, error->message};
+}
+
 }  // namespace
 
 ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const ClusterPolicy& policy,
@@ -97,6 +107,7 @@ void ActiveCoordinator::reject(Link& link, std::string rejection) {
 
 void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
   const LinkId link_id = link.get_id();
+  if (frame.type == AdminRequest::type) return handle_admin_request(link_id, decode<AdminRequest>(frame.body));
   if (const auto request = view_requests_.extract(link_id)) {
     if (recovery_ && frame.type == DirectoryUpdate::type) {
       recovery_->add_view(request.mapped(), decode<DirectoryUpdate>(frame.body));
@@ -168,10 +179,56 @@ bool ActiveCoordinator::try_send_reply(LinkId link_id, OpenChannelReply& reply) 
   return true;
 }
 
+void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& request) {
+  const auto send_reply = [this, link](AdminReply reply) { admin_replies_.emplace_back(link, std::move(reply)); };
+  if (!is_serving_ || recovery_) return send_reply({AdminOutcome::unavailable, "the directory is being restored"});
+  switch (request.action) {
+    case AdminAction::create_channel:
+      return lifecycle_->open_channel(request.channel, ChannelId::none, [=](const ChannelLifecycle::OpenResult& result) {
+        send_reply(make_creation_reply(result));
+      });
+    case AdminAction::stop_channel:
+      return send_reply(stop_channel(request.name));
+    case AdminAction::drain_node:
+    case AdminAction::remove_node:
+      return send_reply(change_node(request.action, request.name));
+  }
+  send_reply({AdminOutcome::invalid_request, fmt::format("unknown action={}", to_integer(request.action))});
+}
+
+AdminReply ActiveCoordinator::stop_channel(const std::string& name) {
+  const ChannelEntry* channel = state_.get_view().find_channel_by_name(name);
+  if (channel == nullptr) return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
+  if (channel->state == ChannelState::starting) return {AdminOutcome::conflict, "the channel is still starting"};
+  lifecycle_->stop_channel(channel->id, "an operator requested it");
+  return {AdminOutcome::ok, fmt::format("channel {:?} is stopping", name)};
+}
+
+AdminReply ActiveCoordinator::change_node(AdminAction action, const std::string& name) {
+  const NodeEntry* node = registry_.find_node_by_name(name);
+  if (node == nullptr) return {AdminOutcome::not_found, fmt::format("no node is named {:?}", name)};
+  if (action == AdminAction::drain_node) {
+    const auto node_link = node_links_.find(node->id);
+    Link* link = node_link == node_links_.end() ? nullptr : links_.find(node_link->second);
+    if (link == nullptr) return {AdminOutcome::conflict, fmt::format("node {:?} is not connected", name)};
+    link->send(DrainNode{});
+    return {AdminOutcome::ok, fmt::format("node {:?} is draining, and exits when its work has moved", name)};
+  }
+  if (node->state != NodeState::down) {
+    return {AdminOutcome::conflict, fmt::format("node {:?} is not down; drain or stop it first", name)};
+  }
+  registry_.retire_node(node->id, "an operator requested it");
+  return {AdminOutcome::ok, fmt::format("node {:?} is removed", name)};
+}
+
 std::vector<StoreWrite> ActiveCoordinator::take_writes() {
-  if (!has_changes()) return {};
+  if (!has_changes()) {
+    committing_admin_replies_ = std::exchange(admin_replies_, {});
+    return {};
+  }
   DirectoryUpdate& update = update_in_flight_.emplace(state_.take_changes(max_batch_entry_count));
   is_complete_update_in_flight_ = !state_.has_changes();
+  if (is_complete_update_in_flight_) committing_admin_replies_ = std::exchange(admin_replies_, {});
   // A restored directory reaches its nodes' version only with its last batch, so a crash repeats the
   // recovery.
   const uint64_t min_number = is_complete_update_in_flight_ ? base_version_.number : 0;
@@ -187,6 +244,9 @@ void ActiveCoordinator::handle_commit() {
     is_serving_ = is_serving_ || is_complete_update_in_flight_;
     std::erase_if(waiting_replies_,
                   [this](auto& waiting) { return try_send_reply(waiting.first, waiting.second); });
+  }
+  for (const auto& [link_id, reply] : std::exchange(committing_admin_replies_, {})) {
+    if (Link* link = links_.find(link_id)) link->send(reply);
   }
   advance_time();
 }

@@ -32,8 +32,6 @@ class ActiveCoordinator {
   bool is_serving() const { return is_serving_; }
   const ClusterState& get_state() const { return state_; }
   const DirectoryView& get_committed_view() const { return publisher_.get_view(); }
-  ChannelLifecycle& get_lifecycle() { return *lifecycle_; }
-  NodeRegistry& get_registry() { return registry_; }
 
  private:
   /// Returns false if the node has seen a directory that this coordinator's store does not hold.
@@ -46,6 +44,9 @@ class ActiveCoordinator {
   void handle_message(LinkId link, NodeId node, const ReportLoad& message);
   /// Returns false, and sends nothing, while the channel of `reply` is not committed as live.
   bool try_send_reply(LinkId link, OpenChannelReply& reply);
+  void handle_admin_request(LinkId link, const AdminRequest& request);
+  AdminReply stop_channel(const std::string& name);
+  AdminReply change_node(AdminAction action, const std::string& name);
   void advance_time();
   void complete_recovery();
 
@@ -66,6 +67,9 @@ class ActiveCoordinator {
   Instant last_commit_time_;
   std::map<NodeId, LinkId> node_links_;
   std::vector<std::pair<LinkId, OpenChannelReply>> waiting_replies_;
+  /// Admin replies that wait for the next transaction, and for the one in flight.
+  std::vector<std::pair<LinkId, AdminReply>> admin_replies_;
+  std::vector<std::pair<LinkId, AdminReply>> committing_admin_replies_;
   std::optional<DirectoryRecovery> recovery_;
   /// The links on which a node has been asked for its view.
   std::map<LinkId, NodeId> view_requests_;

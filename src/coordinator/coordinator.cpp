@@ -57,6 +57,8 @@ class Coordinator::Impl {
       answer_registrations();
     } else if (active_) {
       active_->handle_frame(link, frame);
+    } else if (frame.type == AdminRequest::type) {
+      link.send(AdminReply{AdminOutcome::unavailable, "this coordinator is not the active one"});
     }
     commit_changes();
   }

@@ -54,17 +54,14 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node) {
     return fmt::format("merger {:?} was declared lost; restart it with an empty data directory", node.name);
   }
 
-  const auto namesake = std::ranges::find_if(nodes, [&](const auto& entry) {
-    return entry.first != node.id && entry.second.name == node.name && entry.second.state != NodeState::lost;
-  });
-  if (namesake != nodes.end()) {
-    const NodeEntry& other = namesake->second;
+  const NodeEntry* namesake = find_node_by_name(node.name);
+  if (namesake != nullptr && namesake->id != node.id) {
+    const NodeEntry& other = *namesake;
     // Only a node that is known to be gone is replaced; a duplicate name must not evict a running one.
     const bool is_gone = !state_.get_status(other.id).is_connected &&
                          (other.state == NodeState::down || other.peer_address == node.peer_address);
     if (!is_gone) return fmt::format("name {:?} is in use by the node at {}", node.name, other.peer_address);
-    constexpr std::string_view reason = "a node with its name and a new data directory has registered";
-    other.role == Role::merger ? declare_lost(other.id, reason) : remove_node(other.id, reason);
+    retire_node(other.id, "a node with its name and a new data directory has registered");
   }
 
   if (previous == nullptr || previous->state != node.state) {
@@ -98,7 +95,15 @@ void NodeRegistry::handle_load(NodeId id, NodeLoad load) {
   }
 }
 
-void NodeRegistry::declare_lost(NodeId id, std::string_view reason) {
+const NodeEntry* NodeRegistry::find_node_by_name(const std::string& name) const {
+  for (const auto& [id, node] : state_.get_view().get_nodes()) {
+    if (node.name == name && node.state != NodeState::lost) return &node;
+  }
+  return nullptr;
+}
+
+void NodeRegistry::retire_node(NodeId id, std::string_view reason) {
+  if (state_.get_view().find_node(id)->role != Role::merger) return remove_node(id, reason);
   state_.record_event(fmt::format("merger {:?} is lost: {}", state_.get_view().find_node(id)->name, reason));
   state_.set_node_state(id, NodeState::lost);
   state_.get_status(id).disconnect_time = state_.now();
@@ -136,7 +141,7 @@ void NodeRegistry::check_timeouts() {
       if (!has_replicas) {
         remove_node(id, reason);
       } else if (connected_merger_count * 2 > merger_count) {
-        declare_lost(id, reason);
+        retire_node(id, reason);
       }
     }
   }

@@ -13,8 +13,10 @@ class NodeRegistry {
   std::optional<std::string> register_node(NodeEntry node);
   void handle_disconnect(NodeId id);
   void handle_load(NodeId id, NodeLoad load);
-  /// Declares for good that the disk of the merger `id` is gone.
-  void declare_lost(NodeId id, std::string_view reason);
+  /// Returns the node of that name that is not lost, or null.
+  const NodeEntry* find_node_by_name(const std::string& name) const;
+  /// Removes a node that is gone for good. A merger is declared lost instead, which never reverts.
+  void retire_node(NodeId id, std::string_view reason);
 
   /// Gives every node time to reconnect, after an election or an outage of this coordinator.
   void start_grace_period();

@@ -52,6 +52,7 @@ class DirectoryClient::Impl {
   }
 
   NodeId get_self_id() const { return options_.self_id; }
+  const NodeEntry& get_self() const { return self_; }
   bool is_registered() const { return is_registered_; }
   const DirectoryView& get_view() const { return view_; }
 
@@ -165,7 +166,7 @@ class DirectoryClient::Impl {
 
   void handle_frame(Link& link, const Frame& frame) {
     if (link.get_id() == coordinator_link_) {
-      dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, FetchView>(
+      dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, FetchView, DrainNode>(
           frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
     } else if (frame.type == DirectoryUpdate::type) {
       auto update = decode<DirectoryUpdate>(frame.body);
@@ -192,6 +193,10 @@ class DirectoryClient::Impl {
 
   void handle_message(ChannelConfigNotice notice) {
     pending_configs_[notice.channel] = std::move(notice.config);
+  }
+
+  void handle_message(DrainNode) {
+    if (options_.on_drain_request) options_.on_drain_request();
   }
 
   void handle_message(const FetchView& request) { send_view(*links_.find(coordinator_link_), request); }
@@ -308,6 +313,8 @@ DirectoryClient::~DirectoryClient() = default;
 void DirectoryClient::start(const NodeEntry& self, Handlers handlers) {
   impl_->start(self, std::move(handlers));
 }
+
+const NodeEntry& DirectoryClient::get_self() const { return impl_->get_self(); }
 
 NodeId DirectoryClient::get_self_id() const { return impl_->get_self_id(); }
 

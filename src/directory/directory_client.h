@@ -17,6 +17,8 @@ struct DirectoryClientOptions {
   /// Must replace the stored cache atomically and durably before it returns. It is called when the node first
   /// joins a cluster, and afterwards only when the set of mergers or their addresses change.
   std::function<void(const Bytes&)> store_cache;
+  /// An operator has asked this node to drain.
+  std::function<void()> on_drain_request;
 };
 
 /// Follows the directory of the active coordinator: one snapshot, then deltas. While no coordinator is
@@ -43,6 +45,9 @@ class DirectoryClient final : public Directory {
   void withdraw_report(ChannelId channel) override;
   void announce_drain() override;
   bool serve_cached_view(Link& link, const Frame& frame) override;
+
+  /// The entry that was passed to start().
+  const NodeEntry& get_self() const;
 
  private:
   class Impl;

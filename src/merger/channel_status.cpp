@@ -55,6 +55,30 @@ json describe_track(const ChannelLeader& leader, TrackIndex index, const Directo
 
 }  // namespace
 
+json describe_disturbed_channels(std::vector<const HostedChannel*> channels, const Directory& directory,
+                                 Instant now) {
+  constexpr size_t max_channel_count = 20;
+  const auto get_disturbance_time = [](const HostedChannel* channel) {
+    const ChannelLeader* leader = channel->get_leader();
+    if (leader == nullptr) return Instant::min();
+    if (count_fallback_tracks(*leader) != 0) return Instant::max();
+    const auto& moves = leader->get_leases().get_recent_moves();
+    return moves.empty() ? Instant::min() : moves.back().time;
+  };
+  std::erase_if(channels, [&](const HostedChannel* channel) { return get_disturbance_time(channel) == Instant::min(); });
+  std::ranges::stable_sort(channels, std::greater(), get_disturbance_time);
+  channels.resize(std::min(channels.size(), max_channel_count));
+  json descriptions = json::array();
+  for (const HostedChannel* channel : channels) descriptions.push_back(describe_channel(*channel, directory, now));
+  return descriptions;
+}
+
+size_t count_fallback_tracks(const ChannelLeader& leader) {
+  return std::ranges::count_if(leader.get_leases().get_tracks(), [](const LeaseTable::Track& track) {
+    return track.passthrough_reason != FallbackReason::none;
+  });
+}
+
 Duration compute_watermark_lag(const ChannelLeader& leader) {
   Duration lag{};
   for (size_t track = 0; track < leader.get_state().get_config().tracks.size(); ++track) {

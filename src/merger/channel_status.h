@@ -9,6 +9,12 @@ namespace tracksplit {
 /// Describes a channel for operators. `now` is the observed time.
 nlohmann::json describe_channel(const HostedChannel& channel, const Directory& directory, Instant now);
 
+/// Describes the few led channels of `channels` that are in fallback or whose leases moved last.
+nlohmann::json describe_disturbed_channels(std::vector<const HostedChannel*> channels, const Directory& directory,
+                                           Instant now);
+
+size_t count_fallback_tracks(const ChannelLeader& leader);
+
 /// How far the slowest track of a led channel is behind its source, in source time.
 Duration compute_watermark_lag(const ChannelLeader& leader);
 

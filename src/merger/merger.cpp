@@ -337,16 +337,24 @@ class Merger::Impl {
     const LeaseCounters& counters = lease_context_.counters;
     nlohmann::json channels = nlohmann::json::array();
     size_t recovering_count = 0;
+    size_t fallback_track_count = 0;
     Duration max_lag{};
+    std::vector<const HostedChannel*> led_channels;
     for (const auto& [id, slot] : slots_) {
       const HostedChannel& channel = *slot.channel;
       if (channel.get_replica().is_recovering()) ++recovering_count;
-      if (channel.get_leader() != nullptr)
-        max_lag = std::max(max_lag, compute_watermark_lag(*channel.get_leader()));
+      if (const ChannelLeader* leader = channel.get_leader()) {
+        max_lag = std::max(max_lag, compute_watermark_lag(*leader));
+        fallback_track_count += count_fallback_tracks(*leader);
+        led_channels.push_back(&channel);
+      }
       if (request.channel == "*" ||
           request.channel == channel.get_replica().get_log().get_config().request.name) {
         channels.push_back(describe_channel(channel, directory_, runtime_.get_observed_time()));
       }
+    }
+    if (request.channel == "!") {
+      channels = describe_disturbed_channels(std::move(led_channels), directory_, runtime_.get_observed_time());
     }
     nlohmann::json status{
         {"name", name_},
@@ -364,6 +372,7 @@ class Merger::Impl {
         {"gauges",
          {{"replica_count", slots_.size()},
           {"recovering_replica_count", recovering_count},
+          {"fallback_track_count", fallback_track_count},
           {"max_watermark_lag_us", max_lag.count()},
           {"is_store_congested", store_.is_congested() ? 1 : 0},
           {"loop_utilization", runtime_.get_utilization()}}},

@@ -91,4 +91,30 @@ struct ReportLoad {
   NodeLoad load;
 };
 
+/// Asks a node to drain and exit, as SIGTERM does.
+struct DrainNode {
+  static constexpr MessageType type = 214;
+};
+
+enum class AdminAction : uint8_t { create_channel, stop_channel, drain_node, remove_node };
+
+/// An operator's request to the active coordinator, on a link of its own.
+struct AdminRequest {
+  static constexpr MessageType type = 220;
+  AdminAction action = AdminAction::create_channel;
+  /// Of the channel or node.
+  std::string name;
+  /// Only for create_channel.
+  ChannelRequest channel;
+};
+
+enum class AdminOutcome : uint8_t { ok, invalid_request, not_found, conflict, capacity_exhausted, unavailable };
+
+/// Sent once the request's effect is committed.
+struct AdminReply {
+  static constexpr MessageType type = 221;
+  AdminOutcome outcome = AdminOutcome::ok;
+  std::string message;
+};
+
 }  // namespace tracksplit

@@ -30,7 +30,7 @@ constexpr auto all_message_checks =
     message_checks<Error, Heartbeat, PublishRequest, PublishAccepted, PublishUnit, PublishAck, PublishEnd,
                    WatchRequest, WatchAccepted, Bundle, WatchEnded, RegisterNode, RedirectNode,
                    DirectoryUpdate, ChannelConfigNotice, FetchView, OpenChannel, OpenChannelReply,
-                   ReportChannel, ReportLoad, OfferLease, LeaseAccepted, LeaseRefused, ReleaseLease, Work,
+                   ReportChannel, ReportLoad, DrainNode, AdminRequest, AdminReply, OfferLease, LeaseAccepted, LeaseRefused, ReleaseLease, Work,
                    WorkResult, ProbeLease, LeaseWarm, FlushLease, ProcessorLoad, Hello, StatusRequest,
                    StatusReply, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery,
                    RecoveryAnswer, RecoveryFetch, RecoveryEntries, WatchLeader, UnwatchLeader, LeaderNotice,

@@ -1,0 +1,19 @@
+# Makes each further argument, a text file, available to `target` as the string_view embedded::<name> in
+# "embedded/<name>.h", where <name> is the file name as an identifier: index.html becomes index_html.
+function(embed_files target)
+  foreach(path IN LISTS ARGN)
+    cmake_path(ABSOLUTE_PATH path)
+    cmake_path(GET path FILENAME name)
+    string(MAKE_C_IDENTIFIER ${name} name)
+    file(READ ${path} content)
+    file(CONFIGURE OUTPUT embedded/${name}.h @ONLY CONTENT [[
+#pragma once
+#include <string_view>
+namespace tracksplit::embedded {
+inline constexpr std::string_view @name@ = R"embedded(@content@)embedded";
+}
+]])
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
+  endforeach()
+  target_include_directories(${target} SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+endfunction()

@@ -1,0 +1,15 @@
+#pragma once
+
+// The results of ClusterClient as text for a terminal.
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+namespace tracksplit {
+
+std::string format_cluster(const nlohmann::json& cluster);
+std::string format_nodes(const nlohmann::json& body);
+std::string format_channels(const nlohmann::json& body);
+std::string format_channel_detail(const nlohmann::json& channel);
+
+}  // namespace tracksplit
