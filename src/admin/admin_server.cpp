@@ -25,23 +25,25 @@ struct StaticFile {
   std::string_view content;
 };
 
-constexpr StaticFile static_files[] = {{"", "text/html; charset=utf-8", embedded::index_html},
-                                       {"dashboard.css", "text/css; charset=utf-8", embedded::dashboard_css},
-                                       {"dashboard.js", "text/javascript; charset=utf-8", embedded::dashboard_js},
-                                       {"openapi.json", "application/json", embedded::openapi_json}};
+constexpr StaticFile static_files[] = {
+    {"", "text/html; charset=utf-8", embedded::index_html},
+    {"dashboard.css", "text/css; charset=utf-8", embedded::dashboard_css},
+    {"dashboard.js", "text/javascript; charset=utf-8", embedded::dashboard_js},
+    {"openapi.json", "application/json", embedded::openapi_json}};
 
 HttpResponse make_response(unsigned status, const char* content_type, std::string_view content) {
-  return {.status = status,
-          .content_type = content_type,
-          .headers = {{"Cache-Control", "no-store"},
-                      {"X-Content-Type-Options", "nosniff"},
-                      {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"}},
-          .body = {Bytes::copy_from(content)}};
+  return {
+      .status = status,
+      .content_type = content_type,
+      .headers = {{"Cache-Control", "no-store"},
+                  {"X-Content-Type-Options", "nosniff"},
+                  {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"}},
+      .body = {Bytes::copy_from(content)}};
 }
 
 HttpResponse make_json_response(unsigned status, const json& body) {
-  HttpResponse response =
-      make_response(status, "application/json", body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n");
+  HttpResponse response = make_response(status, "application/json",
+                                        body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n");
   if (status == 401) response.headers.emplace_back("WWW-Authenticate", "Bearer");
   return response;
 }
@@ -64,7 +66,8 @@ std::string get_header(const HttpRequest& request, const char* name) {
 bool is_loopback_host(std::string_view host) {
   if (host.starts_with("[::1]")) return true;
   host = host.substr(0, host.find(':'));
-  return host == "localhost" || (host.starts_with("127.") && host.find_first_not_of("0123456789.") == host.npos);
+  return host == "localhost" ||
+         (host.starts_with("127.") && host.find_first_not_of("0123456789.") == host.npos);
 }
 
 }  // namespace
@@ -75,9 +78,9 @@ class AdminServer::Impl {
       : options_(std::move(options)),
         loop_({.tls = make_tls_context(TlsUsage::peer)}),
         cluster_(loop_, options_.coordinator_addresses),
-        server_(
-            loop_, options_.listen_address, [this](auto id, const HttpRequest& request) { handle_request(id, request); },
-            {.max_connection_count = max_connection_count, .tls = make_tls_context(TlsUsage::server)}),
+        server_(loop_, options_.listen_address,
+                [this](auto id, const HttpRequest& request) { handle_request(id, request); },
+                {.max_connection_count = max_connection_count, .tls = make_tls_context(TlsUsage::server)}),
         address_(server_.get_address()),
         thread_([this] { loop_.run(); }) {}
   ~Impl() { loop_.stop(); }
@@ -120,7 +123,8 @@ class AdminServer::Impl {
     } else if (is_loopback_host(address_) && !is_loopback_host(host)) {
       // Without tokens, this check and the next keep web pages in the operator's browser away from the API.
       return make_error_response(403, "the Host header must be localhost or a loopback address");
-    } else if (const std::string origin = get_header(request, "origin"); !origin.empty() && origin != "http://" + host) {
+    } else if (const std::string origin = get_header(request, "origin");
+               !origin.empty() && origin != "http://" + host) {
       return make_error_response(403, "requests from another origin are not allowed");
     }
     if (pending_count_ >= max_connection_count) return make_error_response(503, "too many pending requests");
@@ -151,7 +155,8 @@ class AdminServer::Impl {
     } else if (route == "DELETE /v1/channels/{name}") {
       cluster_.execute({AdminAction::stop_channel, name}, on_result);
     } else {
-      on_result(make_admin_error(AdminOutcome::not_found, fmt::format("no route {:?}; see /openapi.json", route)));
+      on_result(
+          make_admin_error(AdminOutcome::not_found, fmt::format("no route {:?}; see /openapi.json", route)));
     }
   }
 

@@ -17,8 +17,8 @@ struct AdminServerOptions {
   TokenCheck check_token;
 };
 
-/// Serves the API of openapi.json and the dashboard from a thread of its own. It forwards to whichever coordinator
-/// is active, so the admin address of any coordinator works.
+/// Serves the API of openapi.json and the dashboard from a thread of its own. It forwards to whichever
+/// coordinator is active, so the admin address of any coordinator works.
 class AdminServer {
  public:
   /// Throws std::system_error if the address cannot be bound.

@@ -29,11 +29,14 @@ std::string format_value(const json& value) {
   if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
   if (!value.is_string()) return value.is_null() ? "-" : value.dump();
   auto text = value.get<std::string>();
-  std::ranges::replace_if(text, [](unsigned char character) { return std::iscntrl(character) != 0; }, '?');
+  std::ranges::replace_if(
+      text, [](unsigned char character) { return std::iscntrl(character) != 0; }, '?');
   return text.empty() ? "-" : text;
 }
 
-std::string format_field(const json& object, const char* key) { return format_value(object.value(key, json())); }
+std::string format_field(const json& object, const char* key) {
+  return format_value(object.value(key, json()));
+}
 
 std::string format_table(const json& rows, const std::vector<Column>& columns) {
   std::vector<std::string> lines(rows.size() + 1);
@@ -75,12 +78,14 @@ std::string format_cluster(const json& cluster) {
   json pools = json::array();
   for (const char* name : {"video", "audio"}) pools.emplace_back(cluster.at("pools").at(name))["name"] = name;
   const json& events = cluster.at("events");
-  const json recent_events(events.end() - static_cast<ptrdiff_t>(std::min(events.size(), shown_event_count)), events.end());
+  const json recent_events(events.end() - static_cast<ptrdiff_t>(std::min(events.size(), shown_event_count)),
+                           events.end());
   return fmt::format(
       "Channels: {} live, {} starting, {} under-replicated, {} moving\n\n{}\n{}\n{}\n{}",
       format_field(gauges, "live_channel_count"), format_field(gauges, "starting_channel_count"),
       format_field(gauges, "under_replicated_channel_count"), format_field(gauges, "moving_channel_count"),
-      format_table(cluster.at("coordinators"), {{"COORDINATOR", "name"}, {"STATE", "state"}, {"ADDRESS", "address"}}),
+      format_table(cluster.at("coordinators"),
+                   {{"COORDINATOR", "name"}, {"STATE", "state"}, {"ADDRESS", "address"}}),
       format_table(pools, {{"POOL", "name"},
                            {"NODES", "node_count"},
                            {"RESERVED CORES", "reserved_cores"},
@@ -106,7 +111,8 @@ std::string format_channel_detail(const json& channel) {
   for (const json& finding : channel.at("diagnosis")) text += fmt::format("  ! {}\n", format_value(finding));
   if (channel.at("diagnosis").empty()) text += "  No problem found.\n";
   const auto append_table = [&](const char* key, const std::vector<Column>& columns) {
-    if (const json rows = channel.value(key, json()); !rows.empty()) text += '\n' + format_table(rows, columns);
+    if (const json rows = channel.value(key, json()); !rows.empty())
+      text += '\n' + format_table(rows, columns);
   };
   append_table("tracks", {{"TRACK", "name"},
                           {"PROCESSOR", "processor"},
@@ -116,9 +122,13 @@ std::string format_channel_detail(const json& channel) {
                           {"PENDING", "pending_count"},
                           {"IN FALLBACK", "is_in_fallback"},
                           {"FALLBACK UNITS", "fallback_count"}});
-  append_table("members", {{"REPLICA", "name"}, {"STATE", "state"}, {"TERM", "term"}, {"COMMIT INDEX", "commit_index"}});
-  append_table("recent_moves",
-               {{"AGE S", "age_ms", 1e-3}, {"MOVED TRACK", "track"}, {"FROM", "from"}, {"TO", "to"}, {"REASON", "reason"}});
+  append_table("members",
+               {{"REPLICA", "name"}, {"STATE", "state"}, {"TERM", "term"}, {"COMMIT INDEX", "commit_index"}});
+  append_table("recent_moves", {{"AGE S", "age_ms", 1e-3},
+                                {"MOVED TRACK", "track"},
+                                {"FROM", "from"},
+                                {"TO", "to"},
+                                {"REASON", "reason"}});
   return text;
 }
 

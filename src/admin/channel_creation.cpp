@@ -27,11 +27,13 @@ void read_key(const std::string& key, const json& value, ChannelRequest& request
   } else if (key == "languages") {
     request.languages = value.get<std::vector<std::string>>();
   } else if (key == "format") {
-    if (value != "synthetic" && value != "h264_aac") throw std::invalid_argument("expected synthetic or h264_aac");
+    if (value != "synthetic" && value != "h264_aac")
+      throw std::invalid_argument("expected synthetic or h264_aac");
     request.format = value == "synthetic" ? MediaFormat::synthetic : MediaFormat::h264_aac;
   } else if (key == "frame_rate") {
     const double rate = get_number(value);
-    request.rates.video.unit_interval = rate == 0 ? 0us : Duration(std::llround(std::clamp(1e6 / rate, 1.0, 1e15)));
+    request.rates.video.unit_interval =
+        rate == 0 ? 0us : Duration(std::llround(std::clamp(1e6 / rate, 1.0, 1e15)));
   } else if (key == "video_kbps") {
     request.rates.video.kbps = static_cast<uint32_t>(get_number(value));
   } else if (key == "audio_packet_ms") {

@@ -18,9 +18,10 @@ std::string explain_fallback(const json& track, const char* pool_name, const jso
   if (reason == "stage_error") {
     text = "its stage failed";
   } else if (reason == "no_processor") {
-    text = fmt::format("no {} processor could take it (now node_count={} reserved_cores={:.2f} usable_cores={:.2f})",
-                       pool_name, pool.value("node_count", 0), pool.value("reserved_cores", 0.0),
-                       pool.value("usable_cores", 0.0));
+    text = fmt::format(
+        "no {} processor could take it (now node_count={} reserved_cores={:.2f} usable_cores={:.2f})",
+        pool_name, pool.value("node_count", 0), pool.value("reserved_cores", 0.0),
+        pool.value("usable_cores", 0.0));
   }
   const std::string lease_end = get_text(track, "last_lease_end");
   return lease_end.empty() ? text : fmt::format("{}; its last lease ended with: {}", text, lease_end);
@@ -34,9 +35,11 @@ void add_replica_status(json& channel, const std::string& name, const json& merg
   if (!merger_status.is_object()) return;
   for (const json& replica : merger_status.value("channels", json::array())) {
     if (replica.value("incarnation", json()) != channel["incarnation"]) continue;
-    for (const char* key : {"state", "term", "commit_index", "last_index"}) member[key] = replica.value(key, json());
+    for (const char* key : {"state", "term", "commit_index", "last_index"})
+      member[key] = replica.value(key, json());
     if (!replica.contains("tracks") || member["term"] < channel.value("term", json(0))) continue;
-    for (const char* key : {"term", "tracks", "recent_moves", "has_publisher"}) channel[key] = replica.value(key, json());
+    for (const char* key : {"term", "tracks", "recent_moves", "has_publisher"})
+      channel[key] = replica.value(key, json());
     channel["leader"] = name;
   }
 }

@@ -4,12 +4,14 @@
 
 namespace tracksplit {
 
-/// Adds the replica on the merger `name` to `channel["members"]`; `merger_status` is null if it did not answer. The
-/// leader with the highest term also supplies `leader`, `tracks`, `recent_moves` and `has_publisher`.
-void add_replica_status(nlohmann::json& channel, const std::string& name, const nlohmann::json& merger_status);
+/// Adds the replica on the merger `name` to `channel["members"]`; `merger_status` is null if it did not
+/// answer. The leader with the highest term also supplies `leader`, `tracks`, `recent_moves` and
+/// `has_publisher`.
+void add_replica_status(nlohmann::json& channel, const std::string& name,
+                        const nlohmann::json& merger_status);
 
-/// Returns one sentence for each thing that is wrong with `channel`, the most severe first. `pools` is that field of
-/// the active coordinator's status.
+/// Returns one sentence for each thing that is wrong with `channel`, the most severe first. `pools` is that
+/// field of the active coordinator's status.
 std::vector<std::string> diagnose_channel(const nlohmann::json& channel, const nlohmann::json& pools);
 
 }  // namespace tracksplit

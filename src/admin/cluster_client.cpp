@@ -20,7 +20,9 @@ bool is_leader(const json& status) { return status.is_object() && status.value("
 
 json describe_coordinator(const std::string& address, const json& status) {
   if (!status.is_object()) return {{"address", address}, {"name", nullptr}, {"state", "unreachable"}};
-  const char* state = is_leader(status) ? "active" : status.value("is_ready", false) ? "standby" : "not_ready";
+  const char* state = is_leader(status)                 ? "active"
+                      : status.value("is_ready", false) ? "standby"
+                                                        : "not_ready";
   return {{"address", address}, {"name", status.value("name", "")}, {"state", state}};
 }
 
@@ -34,7 +36,8 @@ json summarize_activity(std::vector<json> merger_statuses) {
       if (std::any_of(channel["tracks"].begin(), channel["tracks"].end(), is_in_fallback)) {
         fallback_channels.push_back(channel["name"]);
       }
-      for (json& move : channel["recent_moves"]) moves.emplace_back(std::move(move))["channel"] = channel["name"];
+      for (json& move : channel["recent_moves"])
+        moves.emplace_back(std::move(move))["channel"] = channel["name"];
     }
   }
   std::ranges::sort(moves, {}, [](const json& move) { return move.value("age_ms", int64_t{0}); });
@@ -75,32 +78,39 @@ void ClusterClient::get_cluster(const Handler& on_result) {
 }
 
 void ClusterClient::list_nodes(const Handler& on_result) {
-  query_leader("", on_result, [on_result](json status) { on_result({.body = {{"nodes", std::move(status["nodes"])}}}); });
+  query_leader("", on_result, [on_result](json status) {
+    on_result({.body = {{"nodes", std::move(status["nodes"])}}});
+  });
 }
 
 void ClusterClient::list_channels(const Handler& on_result) {
-  query_leader("*", on_result,
-               [on_result](json status) { on_result({.body = {{"channels", std::move(status["channels"])}}}); });
+  query_leader("*", on_result, [on_result](json status) {
+    on_result({.body = {{"channels", std::move(status["channels"])}}});
+  });
 }
 
 void ClusterClient::inspect_channel(const std::string& name, const Handler& on_result) {
   query_leader(name, on_result, [this, name, on_result](json status) {
     json& channels = status["channels"];
     if (channels.empty() || channels.back()["name"] != name) {
-      return on_result(make_admin_error(AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)));
+      return on_result(
+          make_admin_error(AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)));
     }
     json channel = std::move(channels.back());
     std::vector<std::string> names;
     std::vector<std::string> addresses;
     for (json& node : status["nodes"]) {
-      const auto is_listed = [&](const json& list) { return std::count(list.begin(), list.end(), node["name"]) != 0; };
+      const auto is_listed = [&](const json& list) {
+        return std::count(list.begin(), list.end(), node["name"]) != 0;
+      };
       if (node["state"] != "lost" && (is_listed(channel["replicas"]) || is_listed(channel["retiring"]))) {
         names.push_back(node["name"]);
         addresses.push_back(node["peer_address"]);
       }
     }
     query_statuses(addresses, name, [=, pools = status["pools"]](const std::vector<json>& statuses) mutable {
-      for (size_t index = 0; index < names.size(); ++index) add_replica_status(channel, names[index], statuses[index]);
+      for (size_t index = 0; index < names.size(); ++index)
+        add_replica_status(channel, names[index], statuses[index]);
       channel["diagnosis"] = diagnose_channel(channel, pools);
       on_result({.body = std::move(channel)});
     });
@@ -139,56 +149,61 @@ std::list<ClusterClient::Operation>::iterator ClusterClient::start_operation(
 
 void ClusterClient::query_statuses(const std::vector<std::string>& addresses, const std::string& channel,
                                    StatusesHandler on_done) {
-  const auto operation = start_operation(addresses.empty() ? 0us : status_timeout,
-                                         [on_done = std::move(on_done)](Operation& finished) {
-                                           on_done(std::move(finished.statuses));
-                                         });
+  const auto operation = start_operation(
+      addresses.empty() ? 0us : status_timeout,
+      [on_done = std::move(on_done)](Operation& finished) { on_done(std::move(finished.statuses)); });
   operation->statuses.resize(addresses.size());
   for (size_t index = 0; index < addresses.size(); ++index) {
-    operation->queries.push_back(query_status(
-        runtime_, addresses[index], {channel}, status_timeout, [this, operation, index](const StatusResult& result) {
-          json& status = operation->statuses[index];
-          if (result.json) status = json::parse(*result.json, nullptr, false);
-          if (++operation->answer_count == operation->statuses.size()) {
-            operation->timer->start_at(runtime_.now());
-          } else if (is_leader(status)) {
-            operation->timer->start_at(runtime_.now() + standby_timeout);
-          }
-        }));
+    operation->queries.push_back(query_status(runtime_, addresses[index], {channel}, status_timeout,
+                                              [this, operation, index](const StatusResult& result) {
+                                                json& status = operation->statuses[index];
+                                                if (result.json)
+                                                  status = json::parse(*result.json, nullptr, false);
+                                                if (++operation->answer_count == operation->statuses.size()) {
+                                                  operation->timer->start_at(runtime_.now());
+                                                } else if (is_leader(status)) {
+                                                  operation->timer->start_at(runtime_.now() +
+                                                                             standby_timeout);
+                                                }
+                                              }));
   }
 }
 
-void ClusterClient::query_leader(const std::string& channel, const Handler& on_result, LeaderHandler on_leader) {
-  query_statuses(coordinator_addresses_, channel, [this, channel, on_result,
-                                                   on_leader = std::move(on_leader)](std::vector<json> statuses) {
-    json coordinators = json::array();
-    std::vector<std::string> states;
-    std::vector<std::string> leader_addresses;
-    for (size_t index = 0; index < statuses.size(); ++index) {
-      coordinators.push_back(describe_coordinator(coordinator_addresses_[index], statuses[index]));
-      const std::string state = coordinators.back()["state"];
-      states.push_back(coordinator_addresses_[index] + " is " + state);
-      if (state == "standby") leader_addresses = {statuses[index].value("leader_address", "")};
-    }
-    const auto finish = [=](std::vector<json> candidates) {
-      const auto leader = std::ranges::find_if(candidates, is_leader);
-      if (leader == candidates.end()) {
-        return on_result(make_admin_error(AdminOutcome::unavailable,
-                                          fmt::format("no coordinator is active: {}", fmt::join(states, ", "))));
-      }
-      (*leader)["coordinators"] = coordinators;
-      on_leader(std::move(*leader));
-    };
-    // The active coordinator may be missing from the list.
-    std::ranges::any_of(statuses, is_leader) ? finish(std::move(statuses))
-                                             : query_statuses(leader_addresses, channel, finish);
-  });
+void ClusterClient::query_leader(const std::string& channel, const Handler& on_result,
+                                 LeaderHandler on_leader) {
+  query_statuses(
+      coordinator_addresses_, channel,
+      [this, channel, on_result, on_leader = std::move(on_leader)](std::vector<json> statuses) {
+        json coordinators = json::array();
+        std::vector<std::string> states;
+        std::vector<std::string> leader_addresses;
+        for (size_t index = 0; index < statuses.size(); ++index) {
+          coordinators.push_back(describe_coordinator(coordinator_addresses_[index], statuses[index]));
+          const std::string state = coordinators.back()["state"];
+          states.push_back(coordinator_addresses_[index] + " is " + state);
+          if (state == "standby") leader_addresses = {statuses[index].value("leader_address", "")};
+        }
+        const auto finish = [=](std::vector<json> candidates) {
+          const auto leader = std::ranges::find_if(candidates, is_leader);
+          if (leader == candidates.end()) {
+            return on_result(
+                make_admin_error(AdminOutcome::unavailable,
+                                 fmt::format("no coordinator is active: {}", fmt::join(states, ", "))));
+          }
+          (*leader)["coordinators"] = coordinators;
+          on_leader(std::move(*leader));
+        };
+        // The active coordinator may be missing from the list.
+        std::ranges::any_of(statuses, is_leader) ? finish(std::move(statuses))
+                                                 : query_statuses(leader_addresses, channel, finish);
+      });
 }
 
-void ClusterClient::send_request(const std::string& address, const AdminRequest& request, const Handler& on_result) {
+void ClusterClient::send_request(const std::string& address, const AdminRequest& request,
+                                 const Handler& on_result) {
   const auto operation = start_operation(request_timeout, [on_result](Operation& finished) {
-    const AdminReply reply = finished.reply.value_or(
-        AdminReply{AdminOutcome::unavailable, "the coordinator did not answer; the request may have taken effect"});
+    const AdminReply reply = finished.reply.value_or(AdminReply{
+        AdminOutcome::unavailable, "the coordinator did not answer; the request may have taken effect"});
     on_result(reply.outcome == AdminOutcome::ok ? AdminResult{.body = {{"message", reply.message}}}
                                                 : make_admin_error(reply.outcome, reply.message));
   });
@@ -200,7 +215,8 @@ void ClusterClient::send_request(const std::string& address, const AdminRequest&
       runtime_, Hello{NodeId{generate_nonzero_random(runtime_)}, Role::coordinator},
       LinkPool::Handlers{.on_frame =
                              [=](Link& link, const Frame& frame) {
-                               dispatch_frame<AdminReply>(frame, [&](AdminReply reply) { operation->reply = std::move(reply); });
+                               dispatch_frame<AdminReply>(
+                                   frame, [&](AdminReply reply) { operation->reply = std::move(reply); });
                                finish(link);
                              },
                          .on_up = [request](Link& link) { link.send(request); },

@@ -43,9 +43,10 @@ class ClusterClient {
   using StatusesHandler = std::function<void(std::vector<nlohmann::json>)>;
   using LeaderHandler = std::function<void(nlohmann::json leader_status)>;
 
-  /// Passes the statuses in the order of `addresses`; null for a node that does not answer. It stops waiting for
-  /// the others shortly after the active coordinator has answered.
-  void query_statuses(const std::vector<std::string>& addresses, const std::string& channel, StatusesHandler on_done);
+  /// Passes the statuses in the order of `addresses`; null for a node that does not answer. It stops waiting
+  /// for the others shortly after the active coordinator has answered.
+  void query_statuses(const std::vector<std::string>& addresses, const std::string& channel,
+                      StatusesHandler on_done);
   /// Passes the status of the active coordinator, with `coordinators` added, or fails `on_result`.
   void query_leader(const std::string& channel, const Handler& on_result, LeaderHandler on_leader);
   void send_request(const std::string& address, const AdminRequest& request, const Handler& on_result);

@@ -38,14 +38,16 @@ void append_metric(std::string& text, std::string_view labels, const std::string
   if (replace_suffix(name, "_us", "_seconds")) number /= 1e6;
   if (replace_suffix(name, "_ms", "_seconds")) number /= 1e3;
   if (type == "counter") name += "_total";
-  text += fmt::format("# HELP {0} The status field {1}.\n# TYPE {0} {2}\n{0}{{{3}}} {4}\n", name, key, type, labels, number);
+  text += fmt::format("# HELP {0} The status field {1}.\n# TYPE {0} {2}\n{0}{{{3}}} {4}\n", name, key, type,
+                      labels, number);
 }
 
 HttpResponse make_response(const std::string& path, const StatusResult& result) {
   const json status = json::parse(result.json.value_or(""), nullptr, false);
   if (!status.is_object()) return HttpResponse::from_text(503, "no status: " + result.error + "\n");
   if (path == "metrics") {
-    return {.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = {Bytes::copy_from(format_metrics(status))}};
+    return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
+            .body = {Bytes::copy_from(format_metrics(status))}};
   }
   const bool is_ok = path == "healthz" || status.value("is_ready", false);
   return HttpResponse::from_text(is_ok ? 200 : 503, is_ok ? "ok\n" : "not ready\n");
@@ -76,23 +78,25 @@ MetricsServer::MetricsServer(EventLoop& loop, const std::string& listen_address,
                              const std::optional<TlsFiles>& tls)
     : loop_(loop),
       peer_address_(std::move(peer_address)),
-      server_(
-          loop, listen_address, [this](auto id, const HttpRequest& request) { handle_request(id, request); },
-          {.max_connection_count = max_connection_count,
-           .tls = tls ? std::make_shared<TlsContext>(TlsUsage::server, *tls) : nullptr}) {}
+      server_(loop, listen_address,
+              [this](auto id, const HttpRequest& request) { handle_request(id, request); },
+              {.max_connection_count = max_connection_count,
+               .tls = tls ? std::make_shared<TlsContext>(TlsUsage::server, *tls) : nullptr}) {}
 
 void MetricsServer::handle_request(HttpServer::RequestId id, const HttpRequest& request) {
   const std::string path = request.path.size() == 1 ? request.path.front() : "";
   if (request.method != "GET" || (path != "metrics" && path != "healthz" && path != "readyz")) {
-    return server_.send_response(id, HttpResponse::from_text(404, "expected GET /metrics, /healthz or /readyz\n"));
+    return server_.send_response(
+        id, HttpResponse::from_text(404, "expected GET /metrics, /healthz or /readyz\n"));
   }
   if (queries_.size() >= max_connection_count) {
     return server_.send_response(id, HttpResponse::from_text(503, "too many pending requests\n"));
   }
-  queries_[id] = query_status(loop_, peer_address_, {}, status_timeout, [this, id, path](const StatusResult& result) {
-    const auto finished_query = queries_.extract(id);
-    server_.send_response(id, make_response(path, result));
-  });
+  queries_[id] =
+      query_status(loop_, peer_address_, {}, status_timeout, [this, id, path](const StatusResult& result) {
+        const auto finished_query = queries_.extract(id);
+        server_.send_response(id, make_response(path, result));
+      });
 }
 
 }  // namespace tracksplit

@@ -8,8 +8,9 @@
 
 namespace tracksplit {
 
-/// Returns a node's status in the Prometheus text format: each of `counters` as tracksplit_<name>_total, and each of
-/// `gauges` as tracksplit_<name>. A trailing "_count" is dropped or made plural, and microseconds become seconds.
+/// Returns a node's status in the Prometheus text format: each of `counters` as tracksplit_<name>_total, and
+/// each of `gauges` as tracksplit_<name>. A trailing "_count" is dropped or made plural, and microseconds
+/// become seconds.
 std::string format_metrics(const nlohmann::json& status);
 
 /// Serves /metrics, /healthz and /readyz from the status that the node gives on its own peer port.

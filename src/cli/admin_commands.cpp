@@ -41,8 +41,8 @@ void run_operation(const AdminFlags& flags, const Operation& operation, Formatte
 }
 
 /// `name_help` describes the positional argument; null if the command has none.
-CLI::App& add_operation(CLI::App& parent, const char* command_name, const char* description, const char* name_help,
-                        Operation operation, Formatter format) {
+CLI::App& add_operation(CLI::App& parent, const char* command_name, const char* description,
+                        const char* name_help, Operation operation, Formatter format) {
   const auto flags = std::make_shared<AdminFlags>();
   CLI::App& command = *parent.add_subcommand(command_name, description);
   if (name_help != nullptr) command.add_option("name", flags->name, name_help)->required();
@@ -53,12 +53,15 @@ CLI::App& add_operation(CLI::App& parent, const char* command_name, const char* 
       ->capture_default_str();
   add_peer_tls_flags(command, flags->loop);
   command.add_flag("--json", flags->prints_json, "Print JSON");
-  command.callback([flags, operation = std::move(operation), format] { run_operation(*flags, operation, format); });
+  command.callback(
+      [flags, operation = std::move(operation), format] { run_operation(*flags, operation, format); });
   return command;
 }
 
 Operation make_query(void (ClusterClient::*query)(const ClusterClient::Handler&)) {
-  return [query](ClusterClient& client, const std::string&, const auto& on_result) { (client.*query)(on_result); };
+  return [query](ClusterClient& client, const std::string&, const auto& on_result) {
+    (client.*query)(on_result);
+  };
 }
 
 Operation make_action(AdminAction action) {
@@ -71,11 +74,12 @@ std::string format_message(const json& body) { return body["message"].get<std::s
 
 /// Adds a flag that sets the key of the same name in `body`.
 template <class Value>
-CLI::Option* add_creation_option(CLI::App& command, const std::shared_ptr<json>& body, const std::string& flag,
-                                 const char* description) {
+CLI::Option* add_creation_option(CLI::App& command, const std::shared_ptr<json>& body,
+                                 const std::string& flag, const char* description) {
   std::string key = flag.substr(2);
   std::ranges::replace(key, '-', '_');
-  return command.add_option_function<Value>(flag, [body, key](const Value& value) { (*body)[key] = value; }, description);
+  return command.add_option_function<Value>(
+      flag, [body, key](const Value& value) { (*body)[key] = value; }, description);
 }
 
 void add_create_command(CLI::App& parent) {
@@ -107,22 +111,26 @@ void add_status_command(CLI::App& app) {
 }
 
 void add_channel_command(CLI::App& app) {
-  CLI::App& channel = *app.add_subcommand("channel", "List, inspect, create and stop channels")->require_subcommand(1);
-  add_operation(channel, "list", "List the channels", nullptr, make_query(&ClusterClient::list_channels), format_channels);
+  CLI::App& channel =
+      *app.add_subcommand("channel", "List, inspect, create and stop channels")->require_subcommand(1);
+  add_operation(channel, "list", "List the channels", nullptr, make_query(&ClusterClient::list_channels),
+                format_channels);
   add_operation(channel, "inspect", "Show what is wrong with a channel, its leases and its recent moves",
                 "Channel name", &ClusterClient::inspect_channel, format_channel_detail);
   add_create_command(channel);
-  add_operation(channel, "stop", "End a channel's stream", "Channel name", make_action(AdminAction::stop_channel),
-                format_message);
+  add_operation(channel, "stop", "End a channel's stream", "Channel name",
+                make_action(AdminAction::stop_channel), format_message);
 }
 
 void add_node_command(CLI::App& app) {
   CLI::App& node = *app.add_subcommand("node", "List, drain and remove nodes")->require_subcommand(1);
-  add_operation(node, "list", "List the nodes", nullptr, make_query(&ClusterClient::list_nodes), format_nodes);
+  add_operation(node, "list", "List the nodes", nullptr, make_query(&ClusterClient::list_nodes),
+                format_nodes);
   add_operation(node, "drain", "Make a node move its work elsewhere and exit", "Node name",
                 make_action(AdminAction::drain_node), format_message);
-  add_operation(node, "remove", "Remove a node that is down; a merger is declared lost, which cannot be undone",
-                "Node name", make_action(AdminAction::remove_node), format_message);
+  add_operation(node, "remove",
+                "Remove a node that is down; a merger is declared lost, which cannot be undone", "Node name",
+                make_action(AdminAction::remove_node), format_message);
 }
 
 }  // namespace tracksplit

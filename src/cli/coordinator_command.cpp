@@ -57,7 +57,8 @@ void add_coordinator_command(CLI::App& app) {
                   "IP:PORT of etcd for its other members")
       ->required();
   command.add_option("--etcd-program", flags->etcd.program, "The etcd 3.4 server")->capture_default_str();
-  command.add_option("--admin-listen", flags->admin_listen_address, "HOST:PORT for the admin API and dashboard");
+  command.add_option("--admin-listen", flags->admin_listen_address,
+                     "HOST:PORT for the admin API and dashboard");
   command.callback([flags] { run_coordinator(*flags); });
 }
 

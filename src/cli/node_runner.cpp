@@ -120,14 +120,14 @@ Directory& NodeRunner::get_directory() {
   if (impl_->directory) return *impl_->directory;
   DataDirectory& files = impl_->data_directory;
   return impl_->directory.emplace(
-      impl_->loop, DirectoryClientOptions{
-                       .self_id = get_node_id(),
-                       .coordinator_addresses = impl_->flags.coordinators,
-                       .cache = Bytes::copy_from(files.read_file(directory_cache_file_name).value_or("")),
-                       .store_cache = [&files](const Bytes& cache) {
-                         files.replace_file(directory_cache_file_name, cache);
-                       },
-                       .on_drain_request = [this] { impl_->start_drain(); }});
+      impl_->loop,
+      DirectoryClientOptions{
+          .self_id = get_node_id(),
+          .coordinator_addresses = impl_->flags.coordinators,
+          .cache = Bytes::copy_from(files.read_file(directory_cache_file_name).value_or("")),
+          .store_cache =
+              [&files](const Bytes& cache) { files.replace_file(directory_cache_file_name, cache); },
+          .on_drain_request = [this] { impl_->start_drain(); }});
 }
 
 void NodeRunner::run(Service& service) {

@@ -20,7 +20,8 @@ constexpr size_t max_queued_size = 256 * 1024 * 1024;
 AdminReply make_creation_reply(const ChannelLifecycle::OpenResult& result) {
   const Error* error = std::get_if<Error>(&result);
   if (error == nullptr) {
-    return {AdminOutcome::ok, fmt::format("the channel is live: incarnation={}", to_integer(std::get<ChannelId>(result)))};
+    return {AdminOutcome::ok,
+            fmt::format("the channel is live: incarnation={}", to_integer(std::get<ChannelId>(result)))};
   }
   if (error->code == ErrorCode::invalid_request) return {AdminOutcome::invalid_request, error->message};
   const bool is_refusal = error->code == ErrorCode::capacity_exhausted;
@@ -107,7 +108,8 @@ void ActiveCoordinator::reject(Link& link, std::string rejection) {
 
 void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
   const LinkId link_id = link.get_id();
-  if (frame.type == AdminRequest::type) return handle_admin_request(link_id, decode<AdminRequest>(frame.body));
+  if (frame.type == AdminRequest::type)
+    return handle_admin_request(link_id, decode<AdminRequest>(frame.body));
   if (const auto request = view_requests_.extract(link_id)) {
     if (recovery_ && frame.type == DirectoryUpdate::type) {
       recovery_->add_view(request.mapped(), decode<DirectoryUpdate>(frame.body));
@@ -180,13 +182,16 @@ bool ActiveCoordinator::try_send_reply(LinkId link_id, OpenChannelReply& reply) 
 }
 
 void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& request) {
-  const auto send_reply = [this, link](AdminReply reply) { admin_replies_.emplace_back(link, std::move(reply)); };
-  if (!is_serving_ || recovery_) return send_reply({AdminOutcome::unavailable, "the directory is being restored"});
+  const auto send_reply = [this, link](AdminReply reply) {
+    admin_replies_.emplace_back(link, std::move(reply));
+  };
+  if (!is_serving_ || recovery_)
+    return send_reply({AdminOutcome::unavailable, "the directory is being restored"});
   switch (request.action) {
     case AdminAction::create_channel:
-      return lifecycle_->open_channel(request.channel, ChannelId::none, [=](const ChannelLifecycle::OpenResult& result) {
-        send_reply(make_creation_reply(result));
-      });
+      return lifecycle_->open_channel(
+          request.channel, ChannelId::none,
+          [=](const ChannelLifecycle::OpenResult& result) { send_reply(make_creation_reply(result)); });
     case AdminAction::stop_channel:
       return send_reply(stop_channel(request.name));
     case AdminAction::drain_node:
@@ -199,7 +204,8 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
 AdminReply ActiveCoordinator::stop_channel(const std::string& name) {
   const ChannelEntry* channel = state_.get_view().find_channel_by_name(name);
   if (channel == nullptr) return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
-  if (channel->state == ChannelState::starting) return {AdminOutcome::conflict, "the channel is still starting"};
+  if (channel->state == ChannelState::starting)
+    return {AdminOutcome::conflict, "the channel is still starting"};
   lifecycle_->stop_channel(channel->id, "an operator requested it");
   return {AdminOutcome::ok, fmt::format("channel {:?} is stopping", name)};
 }

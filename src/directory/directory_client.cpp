@@ -166,7 +166,8 @@ class DirectoryClient::Impl {
 
   void handle_frame(Link& link, const Frame& frame) {
     if (link.get_id() == coordinator_link_) {
-      dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, FetchView, DrainNode>(
+      dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, FetchView,
+                     DrainNode>(
           frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
     } else if (frame.type == DirectoryUpdate::type) {
       auto update = decode<DirectoryUpdate>(frame.body);

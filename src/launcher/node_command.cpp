@@ -11,13 +11,15 @@ namespace {
 constexpr int default_port_count = 10;
 
 struct ExtraListener {
-  Role role;
+  /// Empty for every role.
+  std::optional<Role> role;
   const char* flag;
   bool is_gateway;
   std::optional<uint16_t> default_port;
 };
 
 constexpr ExtraListener extra_listeners[] = {
+    {std::nullopt, "--metrics-listen", true, std::nullopt},
     {Role::coordinator, "--etcd-client-listen", false, std::nullopt},
     {Role::coordinator, "--etcd-peer-listen", false, std::nullopt},
     {Role::coordinator, "--admin-listen", true, default_ports::admin},
@@ -58,7 +60,7 @@ NodeInfo plan_node(const ClusterOptions& options, Role role, int index, int zone
                                            default_port_count);
   }
   for (const ExtraListener& listener : extra_listeners) {
-    if (listener.role != role || (listener.is_gateway && !options.enable_gateways)) continue;
+    if (listener.role.value_or(role) != role || (listener.is_gateway && !options.enable_gateways)) continue;
     node.other_addresses[listener.flag] = allocate_address(listener.flag, listener.default_port, 1);
   }
   return node;

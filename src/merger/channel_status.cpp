@@ -65,11 +65,14 @@ json describe_disturbed_channels(std::vector<const HostedChannel*> channels, con
     const auto& moves = leader->get_leases().get_recent_moves();
     return moves.empty() ? Instant::min() : moves.back().time;
   };
-  std::erase_if(channels, [&](const HostedChannel* channel) { return get_disturbance_time(channel) == Instant::min(); });
+  std::erase_if(channels, [&](const HostedChannel* channel) {
+    return get_disturbance_time(channel) == Instant::min();
+  });
   std::ranges::stable_sort(channels, std::greater(), get_disturbance_time);
   channels.resize(std::min(channels.size(), max_channel_count));
   json descriptions = json::array();
-  for (const HostedChannel* channel : channels) descriptions.push_back(describe_channel(*channel, directory, now));
+  for (const HostedChannel* channel : channels)
+    descriptions.push_back(describe_channel(*channel, directory, now));
   return descriptions;
 }
 

@@ -10,8 +10,8 @@ namespace tracksplit {
 nlohmann::json describe_channel(const HostedChannel& channel, const Directory& directory, Instant now);
 
 /// Describes the few led channels of `channels` that are in fallback or whose leases moved last.
-nlohmann::json describe_disturbed_channels(std::vector<const HostedChannel*> channels, const Directory& directory,
-                                           Instant now);
+nlohmann::json describe_disturbed_channels(std::vector<const HostedChannel*> channels,
+                                           const Directory& directory, Instant now);
 
 size_t count_fallback_tracks(const ChannelLeader& leader);
 

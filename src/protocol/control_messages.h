@@ -108,7 +108,14 @@ struct AdminRequest {
   ChannelRequest channel;
 };
 
-enum class AdminOutcome : uint8_t { ok, invalid_request, not_found, conflict, capacity_exhausted, unavailable };
+enum class AdminOutcome : uint8_t {
+  ok,
+  invalid_request,
+  not_found,
+  conflict,
+  capacity_exhausted,
+  unavailable
+};
 
 /// Sent once the request's effect is committed.
 struct AdminReply {

@@ -51,7 +51,8 @@ class AdminTest : public testing::Test {
                                     .enable_gateways = true});
     ASSERT_TRUE(cluster_->wait_until_ready());
     // Any coordinator serves the API, and this one is the last to become able to lead.
-    url_ = (credentials_directory.empty() ? "http://" : "https://") + get_address("coordinator-2", "--admin-listen");
+    url_ = (credentials_directory.empty() ? "http://" : "https://") +
+           get_address("coordinator-2", "--admin-listen");
   }
 
   std::string get_address(const std::string& node, const std::string& flag) const {
@@ -69,7 +70,8 @@ class AdminTest : public testing::Test {
   }
 
   /// Repeats an operator's command until its output contains `expected`.
-  testing::AssertionResult wait_for_command(std::vector<std::string> arguments, const std::string& expected) const {
+  testing::AssertionResult wait_for_command(std::vector<std::string> arguments,
+                                            const std::string& expected) const {
     arguments.insert(arguments.end(), {"--coordinators", cluster_->get_node("coordinator-2").peer_address});
     std::string output;
     const auto has_expected_output = [&] {
@@ -78,11 +80,13 @@ class AdminTest : public testing::Test {
       output = command.get_output();
       return output.find(expected) != std::string::npos;
     };
-    return wait_until(has_expected_output) ? testing::AssertionSuccess() : testing::AssertionFailure() << output;
+    return wait_until(has_expected_output) ? testing::AssertionSuccess()
+                                           : testing::AssertionFailure() << output;
   }
 
   Command start_publisher() const {
-    return Command({"publish", "news", "--video-kbps", "100", "--ingests", cluster_->get_node("ingest-0").client_address});
+    return Command({"publish", "news", "--video-kbps", "100", "--ingests",
+                    cluster_->get_node("ingest-0").client_address});
   }
 
   std::optional<Cluster> cluster_;
@@ -98,7 +102,8 @@ TEST_F(AdminTest, CreatesInspectsAndStopsAChannel) {
   EXPECT_TRUE(wait_for_command({"channel", "inspect", "news"}, "no publisher is connected"));
   EXPECT_EQ(call_api("DELETE", "/v1/channels/news").status, 200);
   EXPECT_TRUE(wait_for_command({"channel", "list", "--json"}, R"("state": "ended")"));
-  EXPECT_TRUE(wait_for_command({"channel", "create", "sport", "--languages", "es,fr"}, "the channel is live"));
+  EXPECT_TRUE(
+      wait_for_command({"channel", "create", "sport", "--languages", "es,fr"}, "the channel is live"));
 }
 
 TEST_F(AdminTest, BadRequestsNameTheirCause) {
@@ -154,10 +159,18 @@ TEST_F(AdminTest, CommandAndDashboardExplainAFallback) {
   ASSERT_TRUE(wait_for_command({"channel", "inspect", "news"}, cause));
 
   const TemporaryDirectory profile;
-  std::vector<std::string> browser{"chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
-                                   "--disable-background-networking", "--disable-component-update",
-                                   "--disable-sync", "--user-data-dir=" + profile.get_path().string(),
-                                   "--virtual-time-budget=5000", "--dump-dom", url_ + "/#channel=news"};
+  std::vector<std::string> browser{"chromium",
+                                   "--headless",
+                                   "--disable-gpu",
+                                   "--disable-quic",
+                                   "--no-first-run",
+                                   "--disable-background-networking",
+                                   "--disable-component-update",
+                                   "--disable-sync",
+                                   "--user-data-dir=" + profile.get_path().string(),
+                                   "--virtual-time-budget=5000",
+                                   "--dump-dom",
+                                   url_ + "/#channel=news"};
   if (geteuid() == 0) browser.emplace_back("--no-sandbox");
   const std::string page = run_program(browser);
   EXPECT_THAT(page, HasSubstr(cause));
@@ -196,7 +209,8 @@ TEST_F(AdminTest, EveryNodeServesHealthAndTheAlertRulesNameRealMetrics) {
   // A pool without a track limit has no usable_tracks.
   const std::regex metric_name("tracksplit_(?!\\w+usable_tracks)\\w+");
   ASSERT_TRUE(std::regex_search(rules, metric_name));
-  for (std::sregex_iterator match(rules.begin(), rules.end(), metric_name); match != std::sregex_iterator(); ++match) {
+  for (std::sregex_iterator match(rules.begin(), rules.end(), metric_name); match != std::sregex_iterator();
+       ++match) {
     EXPECT_NE(metrics.find('\n' + match->str() + '{'), std::string::npos) << match->str();
   }
 
@@ -207,10 +221,11 @@ TEST_F(AdminTest, EveryNodeServesHealthAndTheAlertRulesNameRealMetrics) {
 }
 
 TEST(MetricsFormatTest, UsesPrometheusNamesUnitsAndEscapes) {
-  const std::string text = format_metrics({{"name", "a\"b"},
-                                           {"role", "merger"},
-                                           {"counters", {{"fenced_result_count", 3}, {"payload_byte_count", 7}}},
-                                           {"gauges", {{"lag_us", 250'000}, {"label", "text"}}}});
+  const std::string text =
+      format_metrics({{"name", "a\"b"},
+                      {"role", "merger"},
+                      {"counters", {{"fenced_result_count", 3}, {"payload_byte_count", 7}}},
+                      {"gauges", {{"lag_us", 250'000}, {"label", "text"}}}});
   const std::string labels = R"({node="a\"b",role="merger"})";
   EXPECT_THAT(text, HasSubstr("counter\ntracksplit_fenced_results_total" + labels + " 3\n"));
   EXPECT_THAT(text, HasSubstr("tracksplit_payload_bytes_total" + labels + " 7\n"));
