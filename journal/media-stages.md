@@ -1,0 +1,50 @@
+# Real media stages
+
+## A process per lease
+
+Nodes that carry no real media must not load FFmpeg, OpenCV or PocketSphinx; a decoder that reads publishers' input can
+crash; and users need an interface for their own models. A loadable module solves only the first. One mechanism solves
+all three, so the bundled stages use the same program interface as a user's stage, and the module was not built.
+
+The cost is the start: the first result takes 0.03 to 0.04 s for the audio stages and 0.11 s for video, or 0.29 to 0.32 s
+with a replay of 59 frames at 720p. That is within the failover budget, so there is no pool of idle programs. In a local
+cluster with an RTMP source with B-frames, killing the video processor gave a gap of 256 ms and no raw frame; killing
+the noise remover's processor gave 75 ms.
+
+A speech model loads and decodes on a second thread, and the stage answers each packet with whatever text or speech is
+ready. Recognition in line would have put the model's load and each utterance's end in front of the audio output.
+
+## Face detection
+
+The first version used the Haar cascade at 480 pixels on every third frame, in one thread with the codecs. It needed
+35 ms per 720p frame, more than the frame time; 14 ms of that remained with the detector reduced to 64 pixels.
+
+Cascades at a scale step of 1.2 with one neighbour, one run each on a loaded machine. "Crops" are the 100 faces of
+scikit-image's subset of Labeled Faces in the Wild, enlarged from 25 to 150 pixels. The other columns are one portrait at
+nine rotations from -20° to 20°, by face size in a 720p picture.
+
+| Cascade | Detection size | ms per run | Crops | 64 px | 80 px | 120 px | 200 px |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Haar alt2 | 320 | 31 | 93 | 0 | 6 | 6 | 8 |
+| Haar alt2 | 480 | 68 | 98 | 5 | 5 | 8 | 8 |
+| Haar alt2 | 640 | 85 | 99 | 7 | 8 | 8 | 7 |
+| Haar default | 480 | 68 | 97 | 5 | 7 | 8 | 8 |
+| LBP | 320 | 9 | 85 | 0 | 1 | 4 | 7 |
+| **LBP** | 480 | 23 | 96 | 2 | 4 | 6 | 8 |
+| LBP | 640 | 36 | 98 | 4 | 5 | 8 | 6 |
+| LBP improved | 480 | 22 | 26 | 0 | 0 | 0 | 5 |
+
+LBP at 480 finds nearly as many large faces as Haar in a third of the time, and fewer small ones. With it a frame takes
+26 to 27 ms of CPU time, and with the encoder on a second thread 16 to 18 ms of wall time. The x264 presets `ultrafast`
+and `veryfast` changed the CPU time by -3 and +6 ms against `superfast`.
+
+## Codec delay
+
+FFmpeg's AAC encoder adds one packet of priming and holds one more back; SpeexDSP delays by one frame, which is made
+equal to a packet. Every delay is thus a whole number of packets, and the stage discards that many instead of shifting
+timestamps. The tests splice results with raw packets and with another lease's, and find a lag of 0 samples.
+
+Look-ahead would strand the last packets whenever a publisher stalls, so after 400 ms without input an audio stage pads
+with silence and later discards the padding's packets. Video does not: the picture for a pending timestamp may not have
+arrived yet, and a marked fallback is more honest than another picture. A 2 s stall of a source with B-frames cost two
+fallback frames.
