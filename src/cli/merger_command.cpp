@@ -19,7 +19,8 @@ StoreMetrics get_store_metrics(const WriteAheadLogStatistics& statistics) {
                        {"log_commit_time_us", statistics.commit_time.count()},
                        {"log_relocated_bytes", statistics.relocated_size},
                        {"log_damaged_range_count", statistics.damaged_range_count}},
-          .gauges = {{"log_unsynced_bytes", statistics.unsynced_size},
+          .gauges = {{"log_max_commit_time_us", statistics.max_commit_time.count()},
+                     {"log_unsynced_bytes", statistics.unsynced_size},
                      {"log_live_bytes", statistics.live_size},
                      {"log_disk_bytes", statistics.disk_size}}};
 }

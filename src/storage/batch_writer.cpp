@@ -1,6 +1,7 @@
 #include "storage/batch_writer.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -11,6 +12,9 @@ namespace {
 
 constexpr size_t batch_buffer_size = AlignedBuffer::huge_page_size;
 constexpr size_t max_free_buffer_count = 3;
+constexpr Duration slow_commit_threshold = 250ms;
+
+Instant read_clock() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
 
 }  // namespace
 
@@ -73,15 +77,13 @@ void BatchWriter::run_commits() {
       if (pending_batches_.empty()) return;
       batches.swap(pending_batches_);
     }
-    const auto start_time = std::chrono::steady_clock::now();
+    const Instant start_time = read_clock();
     for (auto first = batches.begin(); first != batches.end();) {
       const auto end = std::find_if(first + 1, batches.end(),
                                     [](const Batch& batch) { return get_offset(batch.address) == 0; });
       if (!commit_batches({first, end})) return;
       first = end;
     }
-    commit_time_us_ +=
-        std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time).count();
     {
       const std::lock_guard lock(mutex_);
       for (Batch& batch : batches) {
@@ -96,23 +98,36 @@ void BatchWriter::run_commits() {
 }
 
 bool BatchWriter::commit_batches(std::span<Batch> batches) {
+  const Instant start_time = read_clock();
   if (get_offset(batches.front().address) == 0) {
     const auto path = pool_.take_next_segment();
     if (!path) return false;
     file_ = File(*path, O_WRONLY | O_DIRECT);
     segment_.sequence = get_sequence(batches.front().address);
   }
+  const Instant write_start_time = read_clock();
   size_t record_size_sum = 0;
   for (Batch& batch : batches) {
     seal_batch(segment_, get_offset(batch.address), {batch.buffer.data(), batch.size});
     file_.write_at(get_offset(batch.address), {batch.buffer.data(), align_to_block(batch.size)});
     record_size_sum += batch.size - sizeof(BatchHeader);
   }
+  const Instant sync_start_time = read_clock();
   file_.sync_data();
+  const Instant end_time = read_clock();
   ++sync_count_;
   synced_size_ += record_size_sum;
   synced_address_ = batches.back().address + batches.back().size;
   on_synced_();
+
+  const Duration commit_time = end_time - start_time;
+  commit_time_us_ += commit_time.count();
+  if (commit_time > max_commit_time_.load()) max_commit_time_ = commit_time;
+  if (commit_time > slow_commit_threshold) {
+    spdlog::warn("slow log commit: size={} segment_wait_ms={} write_ms={} sync_ms={}", record_size_sum,
+                 (write_start_time - start_time) / 1ms, (sync_start_time - write_start_time) / 1ms,
+                 (end_time - sync_start_time) / 1ms);
+  }
   return true;
 }
 

@@ -34,6 +34,7 @@ class BatchWriter {
   uint64_t get_sync_count() const { return sync_count_.load(std::memory_order_relaxed); }
   /// The total time spent in writes and syncs.
   Duration get_commit_time() const { return Duration(commit_time_us_.load(std::memory_order_relaxed)); }
+  Duration get_max_commit_time() const { return max_commit_time_.load(std::memory_order_relaxed); }
 
  private:
   struct MemorySink {
@@ -82,6 +83,7 @@ class BatchWriter {
   std::atomic<uint64_t> synced_size_ = 0;
   std::atomic<uint64_t> sync_count_ = 0;
   std::atomic<int64_t> commit_time_us_ = 0;
+  std::atomic<Duration> max_commit_time_{0us};
   std::jthread thread_;
 };
 

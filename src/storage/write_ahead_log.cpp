@@ -131,6 +131,7 @@ WriteAheadLogStatistics WriteAheadLog::get_statistics() const {
           .commit_time = writer_.get_commit_time(),
           .relocated_size = relocated_size_,
           .damaged_range_count = damaged_range_count_,
+          .max_commit_time = writer_.get_max_commit_time(),
           .unsynced_size = writer_.get_unsynced_size(),
           .live_size = segments_.get_live_size(),
           .disk_size = pool_.get_file_count() * options_.segment_size};

@@ -18,7 +18,9 @@ struct WriteAheadLogStatistics {
   /// Torn or corrupt ranges found at start, and unreadable extents found since.
   uint64_t damaged_range_count = 0;
 
-  // Gauges, in bytes.
+  // Gauges; sizes are in bytes.
+  /// The longest commit since the log was opened.
+  Duration max_commit_time{};
   uint64_t unsynced_size = 0;
   uint64_t live_size = 0;
   uint64_t disk_size = 0;
