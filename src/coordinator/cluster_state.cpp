@@ -16,7 +16,8 @@ constexpr size_t max_event_count = 100;
 
 template <class Key>
 void add_count(std::map<Key, int64_t>& counts, Key key, int64_t amount) {
-  if ((counts[key] += amount) == 0) counts.erase(key);
+  counts[key] += amount;
+  if (counts[key] == 0) counts.erase(key);
 }
 
 }  // namespace

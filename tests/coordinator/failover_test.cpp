@@ -79,7 +79,7 @@ TEST_F(FailoverTest, CommitWhoseReplyIsLostIsAppliedOnce) {
   const size_t entry_count = store_state_.entries.size();
   std::optional<OpenResult> result;
   ingest_->directory->open_channel(make_request("next"), ChannelId::none,
-                                   [&](OpenResult value) { result = value; });
+                                   [&](const OpenResult& value) { result = value; });
   ASSERT_TRUE(simulation_.run_until([&] { return store_state_.entries.size() > entry_count; }, 1s));
   leader.store->set_reachable(false);
   simulation_.run_for(100ms);
