@@ -144,6 +144,9 @@ TEST_F(EventLoopTest, ListenThrowsForAnAddressInUse) {
 }
 
 TEST_F(EventLoopTest, RefusesConnectionsAtTheDescriptorLimitAndRecovers) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizers' own checks need free descriptors";
+#endif
   Recorder client(loop.connect(listener->get_address()));
   rlimit original_limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);

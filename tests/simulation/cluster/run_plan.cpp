@@ -132,7 +132,10 @@ RunPlan create_run_plan(uint64_t seed) {
   if (random.draw_boolean(0.3)) limit_processor_capacity(plan);
   plan.faults = draw_faults(random, plan.profile);
   plan.fault_start_time = !is_calm && random.draw_boolean(0.3) ? 0ms : 500ms;
-  plan.fault_end_time = random.draw_duration(2s, 8s);
+  // A few long runs reach the slow timers: rebalancing, link expiry and the end of a suspicion.
+  plan.fault_end_time =
+      random.draw_boolean(0.04) ? random.draw_duration(15s, 40s) : random.draw_duration(2s, 8s);
+  if (plan.fault_end_time > 15s && random.draw_boolean(0.5)) plan.faults.mean_interval = 6s;
   return plan;
 }
 
