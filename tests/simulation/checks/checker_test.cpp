@@ -129,7 +129,7 @@ TEST_F(CheckerTest, ReportsTwoVersionsOfABundle) {
 TEST_F(CheckerTest, ReportsADecreasingEpochAndAnOutputThatIsInNoLog) {
   bundles[1].audio.packets[0].epochs[0] = {1, 2};
   bundles[2].audio.packets[0].epochs[0] = {1, 1};
-  EXPECT_THAT(watch(), testing::AllOf(Contains("stale_epoch"), Contains("uncommitted_output")));
+  EXPECT_THAT(watch(), testing::AllOf(Contains("epoch_regression"), Contains("uncommitted_output")));
 }
 
 TEST_F(CheckerTest, ReportsAnAcknowledgementFromOneDisk) {

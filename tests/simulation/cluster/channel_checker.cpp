@@ -111,7 +111,7 @@ void ChannelChecker::check_unit(ViewerHistory& viewer, TrackIndex track, const O
         epoch != Epoch{} &&
         (track != config_.outputs[viewer.output_index].caption_track || chain[depth] == track);
     if (is_comparable && std::exchange(viewer.highest_epochs[chain[depth]], epoch) > epoch) {
-      violations_.add("stale_epoch", "{} goes back to epoch {}.{}",
+      violations_.add("epoch_regression", "{} goes back to epoch {}.{}",
                       describe_unit(chain[depth], unit.sequence), epoch.term, epoch.counter);
     }
     if (is_first_delivery && !log_.is_decision_replicated(viewer.incarnation, chain[depth], unit, epoch)) {

@@ -24,8 +24,9 @@ ClusterRun::ClusterRun(RunPlan plan)
       faults_(simulation_, cluster_, workloads_, plan_.faults) {
   cluster_.add_entry_observer(std::bind_front(&LogChecker::record_synced_entry, &log_checker_));
   if (plan_.faults.exceeds_durability_promise) {
-    violations_.tolerate({"missing_unit", "divergent_history", "duplicate_unit", "timestamp_regression",
-                          "uncommitted_output", "undecodable_frame"});
+    // Viewers may have received the part of a log that no surviving disk holds.
+    violations_.tolerate({"missing_unit", "divergent_history", "duplicate_unit", "epoch_regression",
+                          "timestamp_regression", "uncommitted_output", "undecodable_frame"});
   }
   if (plan_.profile != FaultProfile::processors) return;
   simulation_.get_network().add_frame_observer(
