@@ -1,5 +1,7 @@
 #include "simulation/simulated_runtime.h"
 
+#include <ctime>
+
 #include "core/check.h"
 #include "simulation/simulation.h"
 
@@ -9,6 +11,12 @@ namespace {
 /// EventLoop cannot tell the start of a pause from an idle wait, so this much of a pause may be observed.
 constexpr Duration max_observed_pause = 45ms;
 constexpr int64_t million = 1'000'000;
+
+std::chrono::nanoseconds read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 }  // namespace
 
@@ -116,8 +124,7 @@ void SimulatedRuntime::schedule_iteration_at(Instant deadline) {
 void SimulatedRuntime::run_iteration() {
   wake_time_ = Duration::max();
   if (is_paused_) return;
-  using Clock = std::chrono::steady_clock;
-  const Clock::time_point start_time = options_.measures_cpu_time ? Clock::now() : Clock::time_point();
+  if (measures_cpu_time_) cpu_time_ -= read_thread_cpu_time();
   is_iterating_ = true;
   simulation_.running_host_ = this;
 
@@ -131,7 +138,7 @@ void SimulatedRuntime::run_iteration() {
 
   simulation_.running_host_ = nullptr;
   is_iterating_ = false;
-  if (options_.measures_cpu_time) cpu_time_ += Clock::now() - start_time;
+  if (measures_cpu_time_) cpu_time_ += read_thread_cpu_time();
   if (!tasks_.empty()) schedule_iteration(1us);
   if (const auto deadline = timers_.get_next_deadline()) schedule_iteration_at(*deadline);
 }

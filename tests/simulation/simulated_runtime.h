@@ -12,8 +12,6 @@ struct HostOptions {
   int64_t clock_drift_ppm = 0;
   /// Input waits a random time up to this for the next iteration, so that iterations see batches.
   Duration max_wake_delay{};
-  /// Fills get_cpu_time(), which depends on the machine and never affects the simulation.
-  bool measures_cpu_time = false;
 };
 
 /// One machine with one event loop. It outlives the processes that a test runs on it. Callbacks take no
@@ -36,7 +34,8 @@ class SimulatedRuntime final : public Runtime {
   void resume();
   bool is_paused() const { return is_paused_; }
   void set_utilization(float utilization) { utilization_ = utilization; }
-  /// Real time spent in this host's iterations.
+  void start_measuring_cpu_time() { measures_cpu_time_ = true; }
+  /// Real processor time of this host's iterations. It never affects the simulation.
   std::chrono::nanoseconds get_cpu_time() const { return cpu_time_; }
 
   Instant now() const override;
@@ -79,6 +78,7 @@ class SimulatedRuntime final : public Runtime {
   Instant pause_time_;
   Duration stalled_time_{};
   float utilization_ = 0;
+  bool measures_cpu_time_ = false;
   std::chrono::nanoseconds cpu_time_{};
 };
 

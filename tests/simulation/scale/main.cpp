@@ -40,7 +40,7 @@ SimulatedClusterOptions create_cluster_options(size_t node_count) {
   for (const auto& [role, count] : options.node_counts) audio_processor_count -= count;
   options.node_counts[Role::audio_processor] = audio_processor_count;
   options.policy.retention = 5s;
-  options.host = {.max_wake_delay = 1ms, .measures_cpu_time = true};
+  options.host.max_wake_delay = 1ms;
   return options;
 }
 
@@ -50,8 +50,10 @@ class ScaleRun {
       : arguments_(arguments),
         simulation_(arguments.seed),
         cluster_(simulation_, create_cluster_options(arguments.node_count)) {
-    for (const SimulatedNode* node : cluster_.list_nodes(Role::coordinator))
+    for (const SimulatedNode* node : cluster_.list_nodes(Role::coordinator)) {
       coordinator_hosts_.push_back(&node->host);
+      node->host.start_measuring_cpu_time();
+    }
     simulation_.get_network().add_frame_observer(std::bind_front(&ScaleRun::count_frame, this));
     cluster_.add_entry_observer([this](NodeId, ChannelId channel, LogIndex index, const LogEntry& entry) {
       meter_.record_synced_entry(channel, index, entry);
