@@ -40,6 +40,7 @@ void read_event_loops(const ConfigTable& root, std::map<Role, EventLoopOptions>&
                                                      {Role::audio_processor, "processor"},
                                                      {Role::edge, "edge"}};
   for (const auto& [role, name] : tables) {
+    if (role != Role::coordinator && role != Role::edge) loops[role].batch_interval = 500us;
     root.get_table(name).read("batch_interval_ms", loops[role].batch_interval, 0us, 20ms);
   }
   size_t& write_thread_count = loops[Role::edge].write_thread_count;

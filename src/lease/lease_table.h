@@ -8,7 +8,7 @@
 namespace tracksplit {
 
 /// Monotonic totals over all channels that a merger has led.
-struct LeaseCounters {
+struct LeaseTotals {
   uint64_t fenced_result_count = 0;
   uint64_t fallback_count = 0;
   uint64_t failover_count = 0;
@@ -19,7 +19,7 @@ struct LeaseCounters {
 struct LeaseContext {
   Runtime& runtime;
   PerSource<ProcessorPool*> pools;
-  LeaseCounters counters;
+  LeaseTotals counters;
 };
 
 /// A change of a track's processor, kept for operators.

@@ -138,11 +138,17 @@ class Merger::Impl {
     video_pool_.tick();
     audio_pool_.tick();
     peers_.hang_up_unused_links();
+    std::vector<Slot*> due_slots;
     for (auto& [id, slot] : slots_) {
-      if (runtime_.now() - slot.last_tick_time < slot.tick_interval) continue;
-      slot.last_tick_time = runtime_.now();
-      slot.channel->tick();
-      schedule_flush(slot);
+      if (runtime_.now() - slot.last_tick_time >= slot.tick_interval) due_slots.push_back(&slot);
+    }
+    // Channels compete for catch-up slots and a congested store, so a fixed order would starve the last ones.
+    const auto first_offset = static_cast<ptrdiff_t>(runtime_.generate_random() % (due_slots.size() + 1));
+    std::ranges::rotate(due_slots, due_slots.begin() + first_offset);
+    for (Slot* slot : due_slots) {
+      slot->last_tick_time = runtime_.now();
+      slot->channel->tick();
+      schedule_flush(*slot);
     }
     if (on_drained_ && (runtime_.now() >= drain_deadline_ || is_drained()))
       std::exchange(on_drained_, nullptr)();
@@ -334,7 +340,7 @@ class Merger::Impl {
   }
 
   std::string get_status(const StatusRequest& request) const {
-    const LeaseCounters& counters = lease_context_.counters;
+    const LeaseTotals& counters = lease_context_.counters;
     nlohmann::json channels = nlohmann::json::array();
     size_t recovering_count = 0;
     size_t fallback_track_count = 0;

@@ -9,8 +9,8 @@ class TlsContext;
 
 struct EventLoopOptions {
   /// While utilization is at least `min_batch_utilization`, iterations start at most this often, so that
-  /// each wake-up and system call carries more messages. It adds up to this much delay per hop, which is why
-  /// it is off by default; set it where processor time or packet rate is the limit.
+  /// each wake-up and system call carries more messages. It adds up to this much delay per hop; see
+  /// journal/merger-cpu.md.
   Duration batch_interval{};
   float min_batch_utilization = 0.1F;
   /// The threads, this loop's included, that share an iteration's writes when there are hundreds of them.

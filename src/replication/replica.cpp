@@ -39,7 +39,7 @@ void Replica::become_follower(Duration campaign_delay) {
 }
 
 void Replica::send_append_reply(NodeId peer, uint32_t round, AppendStatus status, EntryId position) {
-  const bool can_lead = !is_recovering() && !context_.is_draining;
+  const bool can_lead = !is_recovering() && !context_.is_draining && !context_.store.is_congested();
   context_.peers.send(peer, AppendReply{log_.get_channel(), get_term(), round, status, can_lead, position});
 }
 

@@ -111,6 +111,7 @@ class Replica {
   /// When this replica last gained or lost a leader, itself included.
   Instant leader_change_time_;
   Instant last_quorum_time_;
+  Instant last_uncongested_time_;
   Instant next_survivor_check_time_;
 };
 

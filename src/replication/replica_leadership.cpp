@@ -8,13 +8,15 @@ namespace {
 constexpr Duration quorum_timeout = 1s;
 /// Gives the coordinator time to adopt a newly elected leader as the preferred one, which saves a transfer.
 constexpr Duration min_tenure = 2s;
+/// A leader whose store stays congested this long admits nothing, so it hands over to a follower that can.
+constexpr Duration congestion_timeout = 150ms;
 constexpr Duration transfer_timeout = 300ms;
 
 }  // namespace
 
 void Replica::become_leader() {
   role_ = ReplicaRole::leader;
-  last_quorum_time_ = leader_change_time_ = context_.runtime.get_observed_time();
+  last_uncongested_time_ = last_quorum_time_ = leader_change_time_ = context_.runtime.get_observed_time();
   replicator_.emplace(context_, log_, commit_index_);
   append(TermStartRecord{context_.self});
   request_commit();
@@ -52,8 +54,10 @@ NodeId Replica::choose_successor() const {
   const Membership& membership = log_.get_membership();
   const bool is_placement_current =
       placement_.version >= membership.placement_version && !placement_.replicas.empty();
-  const bool must_leave = context_.is_draining || context_.store.is_congested() ||
-                          !contains_node(membership.voters, context_.self);
+  const bool must_leave =
+      context_.is_draining ||
+      context_.runtime.get_observed_time() - last_uncongested_time_ > congestion_timeout ||
+      !contains_node(membership.voters, context_.self);
   if (must_leave || (is_placement_current && !contains_node(placement_.replicas, context_.self))) {
     for (const NodeId node :
          must_leave ? merge_nodes(placement_.replicas, membership.voters) : placement_.replicas) {
@@ -71,6 +75,7 @@ void Replica::tick_leader() {
   const Instant now = context_.runtime.get_observed_time();
   const auto is_reachable = [&](NodeId node) { return node == context_.self || context_.peers.is_up(node); };
   if (is_quorum(get_quorum_membership(), is_reachable)) last_quorum_time_ = now;
+  if (!context_.store.is_congested()) last_uncongested_time_ = now;
   if (now - last_quorum_time_ > quorum_timeout) return become_follower(transfer_timeout);
 
   if (!std::exchange(has_written_since_tick_, false)) request_commit();
