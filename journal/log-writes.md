@@ -38,6 +38,9 @@ One run each:
 
 The first millisecond saves 0.13 cores for 0.4 ms; the second saves 0.04 for 0.6 ms.
 
+A comparison of 1, 2 and 4 ms in the `steady` scenario was inconclusive: other work took the machine to a load of
+25 to 69, and the acknowledgement p99 of the 1 ms setting alone ranged from 13 to 109 ms.
+
 ## Roofline
 
 The table fits about 80 µs per commit plus 0.04 cores for the bytes. In a profile of the commit thread, context
@@ -45,3 +48,7 @@ switches, virtio notifications and interrupt handling take 63% and the checksum 
 trips (the device has no FUA) and a sleep, so only fewer commits make it cheaper. The event loop spends 0.04 cores
 on 102,500 entries/s and 171 MB/s, and 0.10 cores on 410,000 small entries/s: about 0.23 µs per entry plus a copy at
 about 10 GB/s. The copy into the aligned batch is the only one.
+
+In a profile of one merger under `steady`, the commit thread used 0.18 cores and segment maintenance 0.007, beside
+0.91 for the event loop. The log's own functions and its mutex were about 3% of the merger's samples, and all copies
+in user space 2.4%.
