@@ -44,7 +44,8 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
         make_unavailable_error(fmt::format("max_queued_start_count={} reached", max_queued_start_count)));
   }
 
-  Start start{.lost_incarnation = is_live ? lost_incarnation : ChannelId::none};
+  Start start{.lost_incarnation = is_live ? lost_incarnation : ChannelId::none,
+              .is_continuation = lost_incarnation != ChannelId::none};
   try {
     start.config = expand_request(request, state_.get_policy().pipelines, state_.get_policy().retention);
   } catch (const std::invalid_argument& error) {
@@ -163,11 +164,18 @@ void ChannelLifecycle::retry_start(ChannelId id, std::string_view reason) {
   queued_names_.push_front(name);
 }
 
-void ChannelLifecycle::finish_start(const std::string& name, const OpenResult& result) {
+void ChannelLifecycle::finish_start(const std::string& name, OpenResult result) {
   const auto start = starts_.extract(name);
   if (start.empty()) return;
-  const Error* error = std::get_if<Error>(&result);
-  if (error != nullptr && error->code == ErrorCode::capacity_exhausted) ++counters_.refused_channel_count;
+  if (const Error* error = std::get_if<Error>(&result);
+      error && error->code == ErrorCode::capacity_exhausted) {
+    // A refusal is final for the publisher, so a channel that was already admitted is told to retry instead.
+    if (start.mapped().is_continuation) {
+      result = make_unavailable_error(error->message);
+    } else {
+      ++counters_.refused_channel_count;
+    }
+  }
   for (const OpenHandler& handler : start.mapped().handlers) handler(result);
 }
 

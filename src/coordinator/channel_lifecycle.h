@@ -29,6 +29,8 @@ class ChannelLifecycle {
   struct Start {
     ChannelConfig config;
     ChannelId lost_incarnation = ChannelId::none;
+    /// The publisher comes from an earlier incarnation, even if that is no longer live.
+    bool is_continuation = false;
     int attempt_count = 0;
     std::vector<OpenHandler> handlers;
   };
@@ -38,7 +40,7 @@ class ChannelLifecycle {
   /// Removes a starting channel. Nothing has been published to it, because no ingest has received its id.
   void withdraw(ChannelId id, std::string_view reason);
   void retry_start(ChannelId id, std::string_view reason);
-  void finish_start(const std::string& name, const OpenResult& result);
+  void finish_start(const std::string& name, OpenResult result);
 
   ClusterState& state_;
   CoordinatorCounters& counters_;

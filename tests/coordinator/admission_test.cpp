@@ -135,6 +135,16 @@ TEST_F(AdmissionTest, InvalidRequestNamesTheCause) {
   EXPECT_THAT(error.message, HasSubstr("channel name has byte 0x2e at index 0"));
 }
 
+TEST_F(AdmissionTest, ContinuingChannelIsNeverRefusedForGood) {
+  start_cluster(3);
+  const ChannelId old_id = start_channel("news");
+  mergers_[0]->load.pressure = 1;
+  simulation_.run_for(5s);
+  EXPECT_EQ(expect_error("other").code, ErrorCode::capacity_exhausted);
+  EXPECT_EQ(std::get<Error>(open_channel(make_request("news"), old_id)).code, ErrorCode::unavailable);
+  EXPECT_EQ(get_entry(old_id).state, ChannelState::live);
+}
+
 TEST_F(AdmissionTest, LostIncarnationIsSupersededOnceEvenAtFullCapacity) {
   start_with_video_pool(2, 1, 50us, 1);
   const ChannelId old_id = start_channel("news");
