@@ -9,6 +9,7 @@ run: build
 	scripts/demo.sh
 
 test: configure
+	scripts/install_packages.sh packages-test.txt
 	cmake --build --preset release --parallel $(JOBS)
 	ctest --preset release --parallel $(JOBS) --label-exclude fault_scenario
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Starts a cluster, publishes three channels, shows the four outputs of one, and kills a processor that serves it.
+# Starts a cluster, publishes three channels, shows the four outputs of one, and kills its video processor.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/local_cluster.sh
@@ -19,7 +19,8 @@ viewer_id=$!
 publisher_id=$!
 sleep 4.5
 
-holder=audio-processor-0
+holder=$("$program" channel inspect news --coordinators "$(get_peer_address coordinator-0)" |
+  awk '$1 == "video" && !is_found++ { print $2 }')
 announce "kill -9 $holder: a new epoch takes over. 'gap' is the longest pause, 'raw' counts unprocessed units"
 kill -KILL "$(get_process_id "$holder")"
 

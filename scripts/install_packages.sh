@@ -21,12 +21,14 @@ echo "Installing: ${missing[*]}"
 "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
   apt-get install --yes --quiet=2 --no-install-recommends "${missing[@]}"
 
-# Debian starts a standalone etcd on installation. Each coordinator runs its own member instead.
-if [[ " ${missing[*]} " == *" etcd-server "* ]]; then
+# Debian starts these servers on installation, but only their programs are needed.
+for package in "${missing[@]}"; do
+  [[ $package =~ ^(etcd-server|nginx|nginx-light|prometheus)$ ]] || continue
+  service=${package%%-*}
   if [[ -d /run/systemd/system ]]; then
-    "${as_root[@]}" systemctl disable --now etcd.service
-  elif [[ -x /etc/init.d/etcd ]]; then
-    "${as_root[@]}" update-rc.d etcd disable
-    "${as_root[@]}" /etc/init.d/etcd stop || true
+    "${as_root[@]}" systemctl disable --now "$service"
+  elif [[ -x /etc/init.d/$service ]]; then
+    "${as_root[@]}" update-rc.d "$service" disable
+    "${as_root[@]}" "/etc/init.d/$service" stop || true
   fi
-fi
+done

@@ -72,6 +72,8 @@ TEST(LocalTest, RefusesBadRequestsAndKeepsServing) {
   expect_failure({"watch", "absent", "--edges", cluster.get_cell("edge-0", 3)}, 1,
                  "no channel has the requested name");
   publish_and_watch(cluster, "news");
+  EXPECT_THAT(expect_success({"status", "--coordinators", cluster.get_cell("coordinator-0", 2)}),
+              testing::HasSubstr("merger-2"));
 }
 
 }  // namespace
