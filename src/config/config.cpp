@@ -72,6 +72,7 @@ void read_security(const ConfigTable& table, SecurityConfig& security) {
 void read_ingest(const ConfigTable& table, IngestOptions& options) {
   table.read("max_connection_count", options.max_connection_count, 1);
   table.read("quorum_loss_timeout_s", options.quorum_loss_timeout, 1s);
+  table.read("ack_batching_utilization", options.ack_batching_utilization, 0, 1);
 }
 
 void read_processor(const ConfigTable& table, ThreadPoolOptions& options) {

@@ -16,6 +16,10 @@ struct IngestOptions {
   uint32_t max_connection_count = 4096;
   /// How long a channel's log may be without quorum before its publisher moves to a new incarnation.
   Duration quorum_loss_timeout = 5s;
+  /// From this loop utilization on, a publisher gets one acknowledgement per 50 ms instead of one per commit.
+  /// That saves most of the sends, but only a busy ingest should trade acknowledgement latency for it
+  /// (journal/ingest-cost.md). The viewers' delay does not change.
+  double ack_batching_utilization = 0.6;
   LinkOptions links;
 };
 

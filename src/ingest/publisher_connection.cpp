@@ -167,7 +167,7 @@ void PublisherConnection::handle_message(const InputProgress& message) {
   validator_.advance_to(progress.next_sequence);
 
   if (state_ == State::accepted) {
-    send(PublishAck{progress});
+    queue_ack(progress);
   } else if (progress.is_ended && !is_resuming()) {
     return handle_channel_end({});
   } else {
@@ -198,6 +198,7 @@ void PublisherConnection::handle_channel_end(const Error& error) {
 }
 
 void PublisherConnection::handle_tick() {
+  if (!is_closed()) flush_ack();
   if (state_ == State::awaiting_directory && !is_closed()) resume_channel();
   if (stream_) check_leader();
   if (!is_closed()) check_state_timeout();
@@ -310,6 +311,19 @@ void PublisherConnection::update_reading() {
   }
 }
 
+void PublisherConnection::queue_ack(const PublishProgress& progress) {
+  pending_ack_ = PublishAck{progress};
+  // A later acknowledgement covers an earlier one, but does not repeat its rejections.
+  if (progress.is_ended || !progress.rejected.empty() ||
+      context_.runtime.get_utilization() < context_.options.ack_batching_utilization) {
+    flush_ack();
+  }
+}
+
+void PublisherConnection::flush_ack() {
+  if (pending_ack_) send(*std::exchange(pending_ack_, std::nullopt));
+}
+
 void PublisherConnection::reject_input(Error error) {
   if (!stream_ || !stream_->has_unacknowledged_units()) return close_with_error(error);
   pending_error_ = std::move(error);
@@ -322,6 +336,7 @@ void PublisherConnection::close_with_error(const Error& error) {
   ++context_.counters.error_count;
   spdlog::info("closed publisher connection: channel={:?} code={} cause={:?}", request_.channel.name,
                to_integer(cause.code), cause.message);
+  flush_ack();
   connection_->send(cause);
   close();
 }

@@ -58,6 +58,8 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
 
   void set_state(State state);
   void update_reading();
+  void queue_ack(const PublishProgress& progress);
+  void flush_ack();
   template <class Message>
   void send(const Message& message);
   /// Stops reading, and sends `error` once the earlier units are acknowledged.
@@ -74,6 +76,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   std::optional<LeaderStream> stream_;
   uint32_t stream_open_count_ = 0;
   OutagePolicy outage_policy_;
+  std::optional<PublishAck> pending_ack_;
   std::optional<Error> pending_error_;
   bool is_reading_paused_ = false;
 

@@ -12,6 +12,7 @@ struct RawClient {
                               .on_close = [this](const std::string&) { is_closed = true; }});
   }
   void record_frame(const Frame& frame) {
+    if (frame.type == PublishAck::type) ++ack_count;
     if (frame.type == Error::type) error = decode<Error>(frame.body);
     dispatch_frame<PublishAccepted, PublishAck>(frame,
                                                 [this](const auto& message) { progress = message.progress; });
@@ -20,6 +21,7 @@ struct RawClient {
   std::unique_ptr<Connection> connection;
   std::optional<PublishProgress> progress;
   std::optional<Error> error;
+  size_t ack_count = 0;
   bool is_closed = false;
 };
 
@@ -150,6 +152,19 @@ TEST_F(IngestValidationTest, ConnectionBeyondLimitIsRedirected) {
   const RawClient& client = connect_client();
   expect_error(client, ErrorCode::unavailable, "max_connection_count=8");
   EXPECT_EQ(client.error->redirect, addresses[1]);
+}
+
+TEST_F(IngestValidationTest, BusyIngestBatchesAcknowledgementsAndSendsTheLastBeforeAnError) {
+  ingest_hosts[0]->set_utilization(0.9F);
+  const RawClient& client = open_channel("news");
+  for (uint64_t sequence = 0; sequence < 100; ++sequence) {
+    simulation.run_for(5ms);
+    client.connection->send(PublishUnit{make_unit(Source::audio, sequence)});
+  }
+  client.connection->send(PublishUnit{make_unit(Source::audio, 999)});
+  expect_error(client, ErrorCode::sequence_gap, "expected sequence=100");
+  EXPECT_EQ(client.progress->next_sequence.audio, 100);
+  EXPECT_THAT(client.ack_count, testing::AllOf(testing::Ge(10), testing::Le(12)));
 }
 
 TEST_F(IngestValidationTest, FullWindowPausesReading) {

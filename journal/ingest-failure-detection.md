@@ -1,0 +1,36 @@
+# When an ingest gives up on a leader
+
+## Problem
+
+An ingest that hears no acknowledgement cannot tell whether the leader has failed, the log has no quorum, the
+disk is slow, or it is cut off itself. The right reactions differ: wait, start a new incarnation, wait, and
+send the publisher elsewhere. A new incarnation is the costly mistake, because it leaves units with an unknown
+outcome.
+
+## What it does
+
+- **Leader failure:** the ingest keeps links to all replicas, and the new leader announces itself on them.
+  Nothing polls.
+- **Cut off:** if it reaches no replica that the directory lists as running, it redirects after 200 ms more.
+- **No quorum:** it reports `incarnation_lost` after 5 s only if it reaches a coordinator, that coordinator
+  agrees about every unreachable replica, and at least two mergers are up. The timeout restarts while the whole
+  cluster is down, so a total outage only delays.
+
+## What failed
+
+A one-way partition looks healthy, because heartbeats keep arriving. The first rule for it was "redirect when a
+merger has acknowledged nothing on any stream for 550 ms". It passed every test. Then 250 channels ran on a
+disk that other work had saturated, with acknowledgements delayed by 20 s, and reading the rule again showed the
+flaw: a stalled disk meets it too, so publishers would move twice a second and resend their whole window to the
+merger that was already behind.
+
+The ingest now asks the leader a question that it answers from memory (`WatchLeader`) and redirects only if that
+goes unanswered as well. In the next run on a saturated disk, with acknowledgements delayed by up to 37 s, the
+ingests' logs show no redirect.
+
+## Measured
+
+Longest viewer gap per fault in `scenarios/ingest_faults.toml` (12 channels, machine load average 60), with no
+violation and no fallback:
+
+GAPS

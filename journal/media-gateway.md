@@ -1,0 +1,35 @@
+# RTMP and SRT ingest
+
+## Problem
+
+Encoders speak RTMP or SRT, never resend, and have timestamps that a unit cannot carry as they are. Nodes that
+take no real media should not load media libraries.
+
+## Options
+
+| Part | Chosen | Rejected |
+| --- | --- | --- |
+| Position | A publisher inside the ingest process, on its own thread | Feeding the ingest's streams directly would save one loopback hop, but would repeat the publisher's resend, redirect and incarnation logic. Sharing the ingest's event loop was built first; it failed with TLS, because that loop dials with node credentials. |
+| RTMP | An I/O-free parser, which can be fuzzed | libavformat serves one publisher per listener and librtmp only the handshake. nginx-rtmp would be a second server to run. |
+| MPEG-TS | biTStream's header-only accessors, driven by arriving packets | libavformat's demuxer pulls its input, so it needs a thread per stream. It was not measured. |
+| SRT | libsrt in a module that is loaded only with `--srt-listen` | Linking it would map libsrt and GnuTLS into every node. |
+
+## B-frames
+
+A unit needs the n-th smallest presentation time at the n-th frame. Reading the reorder depth from the SPS
+fails for encoders that omit it. No later frame can be presented before the current one is decoded, so every
+presentation time up to the current decode time has its final rank. That rule needs no parsing, and adds no delay
+to a stream without B-frames.
+
+## What the tests found
+
+- The last video frame of a transport stream was dropped whenever it fitted into one packet: a PES packet of
+  unspecified length is known to be complete only by its stuffing, and the first check ignored starting packets.
+- The flash-and-beep test once measured 41 ms of skew in Spanish and 0.3 ms in the other languages. Only the
+  Spanish output has a voice-over, which can start at any time, and the detector took any sound for the 440 Hz
+  beep. The beep is now at 13 kHz, above all synthesized speech, and the detector filters for it. The 40 ms limit
+  is unchanged, and a test shows that an 80 ms shift is still detected.
+
+After that change, the largest Spanish skew over RTMP and SRT, with and without B-frames, and with a video
+processor, an audio processor and the leader each paused and killed, was 0.31 ms. The fuzzers ran 711,000 (RTMP)
+and 896,000 (MPEG-TS) inputs in 100 s each under ASan and UBSan, without a finding.
