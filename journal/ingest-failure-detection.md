@@ -30,7 +30,15 @@ ingests' logs show no redirect.
 
 ## Measured
 
-Longest viewer gap per fault in `scenarios/ingest_faults.toml` (12 channels, machine load average 60), with no
+Longest viewer gap per fault in `scenarios/ingest_faults.toml` (12 channels, machine load average about 60), with no
 violation and no fallback:
 
-GAPS
+| Fault | First rule | With the probe |
+| --- | --- | --- |
+| Ingest killed | 59 ms | 46 ms |
+| Ingest paused | 367 ms | 459 ms |
+| Ingest partitioned | 503 ms | 492 ms |
+| Ingest partitioned one way | 598 ms | 566 ms |
+| Ingest drained | 69 ms | 55 ms |
+
+Each column is one run. A pause is detected by the publisher's idle timeout, which neither rule affects.

@@ -1,0 +1,38 @@
+#include "cluster/command.h"
+#include "media_ingest/clip/ffmpeg_process.h"
+#include "media_ingest/clip/flash_and_beep.h"
+
+namespace tracksplit {
+namespace {
+
+TEST(SecureGatewayTest, EncoderNeedsThePublishToken) {
+  const TemporaryDirectory directory;
+  const std::string credentials = directory.get_path() / "node";
+  expect_success({"credentials", "--authority", directory.get_path() / "authority", "--output", credentials});
+  const std::string token_output = expect_success({"token", "publish", "news", "--credentials", credentials});
+  Cluster cluster({.executable = get_built_program("tracksplit"),
+                   .node_counts = {{Role::coordinator, 1},
+                                   {Role::ingest, 1},
+                                   {Role::merger, 3},
+                                   {Role::video_processor, 2},
+                                   {Role::audio_processor, 2},
+                                   {Role::edge, 1}},
+                   .processor_cores = 2,
+                   .credentials_directory = credentials,
+                   .enable_gateways = true});
+  ASSERT_TRUE(cluster.wait_until_ready());
+  const std::string url =
+      "rtmp://" + cluster.get_node("ingest-0").other_addresses.at("--rtmp-listen") + "/live/news";
+
+  FfmpegProcess refused_encoder(format_clip_arguments({.duration_s = 60}, url));
+  EXPECT_THAT(refused_encoder.get_errors(), testing::HasSubstr("publish token is missing"));
+
+  const std::string token = token_output.substr(0, token_output.find('\n'));
+  const FfmpegProcess encoder(format_clip_arguments({.duration_s = 120}, url + "?token=" + token));
+  Command viewer({"watch", "news", "--wait", "--json", "--ca-file", credentials + "/ca.crt", "--edges",
+                  cluster.get_node("edge-0").client_address});
+  EXPECT_TRUE(viewer.wait_for_output("\"frame_count\""));
+}
+
+}  // namespace
+}  // namespace tracksplit
