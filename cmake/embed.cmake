@@ -10,7 +10,8 @@ function(embed_files target)
 #pragma once
 #include <string_view>
 namespace tracksplit::embedded {
-inline constexpr std::string_view @name@ = R"embedded(@content@)embedded";
+using namespace std::string_view_literals;
+inline constexpr std::string_view @name@ = R"embedded(@content@)embedded"sv;
 }
 ]])
     set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})

@@ -2,7 +2,7 @@
 #include "cli/node_runner.h"
 #include "config/default_addresses.h"
 #include "edge/edge.h"
-#include "net/event_loop.h"
+#include "hls/hls_server.h"
 
 namespace tracksplit {
 namespace {
@@ -10,6 +10,7 @@ namespace {
 struct EdgeFlags {
   NodeFlags node;
   std::string client_listen_address = get_loopback_address(default_ports::edge);
+  std::string http_listen_address;
 };
 
 void run_edge(const EdgeFlags& flags) {
@@ -19,6 +20,20 @@ void run_edge(const EdgeFlags& flags) {
   options.links = runner.get_config().links;
   options.client_listen_address = flags.client_listen_address;
   Edge edge(runner.get_loop(), runner.get_directory(), options);
+  std::optional<HlsServer> hls;
+  if (!flags.http_listen_address.empty()) {
+    hls.emplace(runner.get_loop(),
+                BundleSource{.connect = std::bind_front(&Edge::connect_internally, &edge),
+                             .get_languages = std::bind_front(&Edge::get_languages, &edge),
+                             .get_released_end = std::bind_front(&Edge::get_released_end, &edge)},
+                HlsOptions{.listen_address = flags.http_listen_address,
+                           .check_token = options.node.check_token,
+                           .max_stream_count = options.max_hls_stream_count,
+                           .http = {.max_connection_count = options.max_http_connection_count,
+                                    .max_body_size = 0,
+                                    .tls = runner.get_loop().get_options().client_port_tls,
+                                    .transport = options.transport}});
+  }
   runner.run(edge);
 }
 
@@ -30,6 +45,7 @@ void add_edge_command(CLI::App& app) {
   add_node_flags(*command, flags->node);
   command->add_option("--client-listen", flags->client_listen_address, "HOST:PORT for viewers")
       ->capture_default_str();
+  command->add_option("--http-listen", flags->http_listen_address, "HOST:PORT for HLS and the player page");
   command->callback([flags] { run_edge(*flags); });
 }
 

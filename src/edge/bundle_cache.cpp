@@ -42,7 +42,8 @@ Bytes BundleCache::Entry::get_audio(size_t output_index) const {
 }
 
 BundleCache::BundleCache(BundleIndex first_index, size_t output_count)
-    : first_index_(first_index), outputs_(output_count, {first_index, first_index, first_index}) {}
+    : first_index_(first_index),
+      outputs_(output_count, {first_index, first_index, first_index == 0 ? 0 : no_join_point}) {}
 
 bool BundleCache::add_video(const EncodedVideoPart& part, Instant now) {
   if (part.index < get_video_end()) return false;
@@ -56,6 +57,10 @@ bool BundleCache::add_video(const EncodedVideoPart& part, Instant now) {
                                                : Bytes::copy_from(part.body.bytes.as_text()),
                       .frame_prefixes = std::vector<Bytes>(outputs_.size())});
   byte_count_ += entries_.back().video.size();
+  for (Output& output : outputs_) {
+    // The first one counts even before its release, because there is no earlier one to start at.
+    if (part.is_join_point && output.join_point == no_join_point) output.join_point = part.index;
+  }
   return true;
 }
 
@@ -117,7 +122,7 @@ BundleIndex BundleCache::get_complete_end() const {
 
 std::optional<BundleIndex> BundleCache::find_join_point(size_t output_index) const {
   const BundleIndex join_point = outputs_[output_index].join_point;
-  return join_point >= first_index_ ? std::optional(join_point) : std::nullopt;
+  return join_point != no_join_point && join_point >= first_index_ ? std::optional(join_point) : std::nullopt;
 }
 
 }  // namespace tracksplit

@@ -42,16 +42,18 @@ class BundleCache {
   BundleIndex get_released_end(size_t output_index) const { return outputs_[output_index].released_end; }
   /// The first bundle that some output lacks.
   BundleIndex get_complete_end() const;
-  /// Where a new viewer of the output starts; empty if that bundle has been evicted.
+  /// Where a new viewer of the output starts; empty if the cache has no join point.
   std::optional<BundleIndex> find_join_point(size_t output_index) const;
   const Entry& get_entry(BundleIndex index) const { return entries_[index - first_index_]; }
   size_t get_byte_count() const { return byte_count_; }
 
  private:
+  static constexpr BundleIndex no_join_point = UINT64_MAX;
+
   struct Output {
     BundleIndex received_end = 0;
     BundleIndex released_end = 0;
-    BundleIndex join_point = 0;
+    BundleIndex join_point = no_join_point;
   };
 
   BundleIndex first_index_;

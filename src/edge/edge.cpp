@@ -4,6 +4,7 @@
 
 #include "edge/relay_server.h"
 #include "edge/viewer_session.h"
+#include "net/memory_connection.h"
 
 namespace tracksplit {
 namespace {
@@ -69,6 +70,22 @@ class Edge::Impl {
     drain_timer_.emplace(runtime_, drain_step_interval, [this] { run_drain_step(); });
   }
 
+  std::unique_ptr<Connection> connect_internally() {
+    auto [client, server] = create_connection_pair(runtime_);
+    add_session(std::move(server), ViewerOrigin::internal);
+    return std::move(client);
+  }
+
+  std::vector<std::string> get_languages(ChannelId channel) const {
+    const Feed* feed = feeds_.find_live_feed(channel);
+    return feed != nullptr ? feed->get_languages() : std::vector<std::string>();
+  }
+
+  BundleIndex get_released_end(ChannelId channel) const {
+    const Feed* feed = feeds_.find_live_feed(channel);
+    return feed != nullptr && feed->get_cache() != nullptr ? feed->get_cache()->get_released_end(0) : 0;
+  }
+
   std::string get_client_address() const { return listener_->get_address(); }
 
   std::string get_status() const {
@@ -126,8 +143,12 @@ class Edge::Impl {
       return connection->send(admission_.make_redirect("this edge has too many connections"));
     }
     connection->set_transport_options(options_.transport);
+    add_session(std::move(connection), ViewerOrigin::network);
+  }
+
+  void add_session(std::unique_ptr<Connection> connection, ViewerOrigin origin) {
     const uint64_t id = next_session_id_++;
-    sessions_[id] = std::make_unique<ViewerSession>(context_, id, std::move(connection));
+    sessions_[id] = std::make_unique<ViewerSession>(context_, id, std::move(connection), origin);
   }
 
   NodeLoad get_load() const {
@@ -175,6 +196,14 @@ Edge::Edge(Runtime& runtime, Directory& directory, EdgeOptions options)
 Edge::~Edge() = default;
 
 void Edge::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+
+std::unique_ptr<Connection> Edge::connect_internally() { return impl_->connect_internally(); }
+
+std::vector<std::string> Edge::get_languages(ChannelId channel) const {
+  return impl_->get_languages(channel);
+}
+
+BundleIndex Edge::get_released_end(ChannelId channel) const { return impl_->get_released_end(channel); }
 
 std::string Edge::get_client_address() const { return impl_->get_client_address(); }
 

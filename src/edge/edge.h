@@ -14,6 +14,13 @@ class Edge final : public Service {
 
   /// Redirects the viewers to other edges, spread over drain_duration.
   void drain(std::function<void()> on_drained) override;
+  /// Opens a viewer connection for this process. It needs no token, is never redirected or coalesced, and an
+  /// empty language selects the first.
+  std::unique_ptr<Connection> connect_internally();
+  /// Empty unless this edge is serving the incarnation.
+  std::vector<std::string> get_languages(ChannelId channel) const;
+  /// The first bundle of the incarnation's first output that this edge has not released; zero if unknown.
+  BundleIndex get_released_end(ChannelId channel) const;
   /// The bound address for viewers.
   std::string get_client_address() const;
   std::string get_status() const;

@@ -31,6 +31,9 @@ struct EdgeOptions {
   uint32_t relay_fanout = 8;
   /// With more edges: the viewers of one channel beyond which an edge passes new ones to its children.
   uint32_t spread_viewer_count = 2'000;
+  /// The channels that the edge packages as HLS at one time, and its HTTP connections.
+  uint32_t max_hls_stream_count = 256;
+  uint32_t max_http_connection_count = 16'000;
   /// The time over which a draining edge sends its viewers elsewhere.
   Duration drain_duration = 2s;
 };

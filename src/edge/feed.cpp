@@ -52,7 +52,8 @@ void Feed::handle_message(const EncodedVideoPart& part) {
   if (!cache_->add_video(part, runtime_.now())) return;
   if (part.is_join_point) {
     const auto video = decode<BundleVideo>(part.body.bytes);
-    if (!video.frames.empty()) frame_interval_ = std::max<Duration>(video.frames.back().unit.get_duration(), 1ms);
+    if (!video.frames.empty())
+      frame_interval_ = std::max<Duration>(video.frames.back().unit.get_duration(), 1ms);
   }
   if (range_ && cache_->get_byte_count() > max_replay_byte_count) range_->end = part.index + 1;
   handle_progress();

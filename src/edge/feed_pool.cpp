@@ -36,18 +36,16 @@ FeedPool::FeedPool(Runtime& runtime, const Directory& directory, LinkPool& links
                 .on_leader_lost = [this](ChannelId channel, Link*) { handle_leader_loss(channel); }}),
       maintenance_timer_(runtime, maintenance_interval, [this] { maintain_feeds(); }) {}
 
-bool FeedPool::has_live_feed(ChannelId channel) const {
-  return std::ranges::any_of(get_routes(channel),
-                             [](const auto& item) { return !item.second->feed->get_range(); });
+const Feed* FeedPool::find_live_feed(ChannelId channel) const {
+  const Route* route = find_live_route(channel);
+  return route != nullptr ? route->feed.get() : nullptr;
 }
 
 Feed& FeedPool::get_live_feed(const ChannelEntry& channel) {
-  for (const auto& [key, route] : get_routes(channel.id)) {
-    if (route->feed->get_range() || route->feed->get_error()) continue;
-    route->last_use_time = runtime_.get_observed_time();
-    return *route->feed;
-  }
-  return add_feed(channel, std::nullopt);
+  Route* route = find_live_route(channel.id);
+  if (route == nullptr) return add_feed(channel, std::nullopt);
+  route->last_use_time = runtime_.get_observed_time();
+  return *route->feed;
 }
 
 Feed* FeedPool::get_replay_feed(const ChannelEntry& channel, BundleIndex index) {
@@ -118,6 +116,13 @@ Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange>
   const NodeEntry* parent = range ? nullptr : topology_.find_parent(channel.name);
   parent != nullptr ? follow_relay(*route, dial_relay(*parent)) : follow_leader(*route);
   return *route->feed;
+}
+
+FeedPool::Route* FeedPool::find_live_route(ChannelId channel) const {
+  for (const auto& [key, route] : get_routes(channel)) {
+    if (!route->feed->get_range() && !route->feed->get_error()) return route.get();
+  }
+  return nullptr;
 }
 
 FeedPool::Route* FeedPool::find_route(const Link& link, const StreamKey& stream) const {

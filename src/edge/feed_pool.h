@@ -27,7 +27,7 @@ class FeedPool {
   FeedPool(Runtime& runtime, const Directory& directory, LinkPool& links, EdgeTopology& topology,
            const EdgeOptions& options);
 
-  bool has_live_feed(ChannelId channel) const;
+  const Feed* find_live_feed(ChannelId channel) const;
   /// Creates the feed if necessary.
   Feed& get_live_feed(const ChannelEntry& channel);
   /// Returns a replay feed whose range contains `index`, or null at max_replay_count.
@@ -66,6 +66,7 @@ class FeedPool {
                                  routes_.upper_bound({channel, UINT64_MAX}));
   }
   Feed& add_feed(const ChannelEntry& channel, std::optional<BundleRange> range);
+  Route* find_live_route(ChannelId channel) const;
   Route* find_route(const Link& link, const StreamKey& stream) const;
 
   void follow_leader(Route& route);

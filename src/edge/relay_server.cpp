@@ -29,7 +29,12 @@ class RelayServer::Subscriber final : public FeedReader {
     if (feed_.get_error() || feed_.get_status().is_cut_off) return close("the relay has no source");
     const BundleCache* cache = feed_.get_cache();
     if (cache == nullptr) return;
-    if (next_audio_.empty() && !accept(*cache)) return close("the relay does not cache first_bundle");
+    if (next_audio_.empty()) {
+      const std::optional<BundleIndex> first_index = find_first_index(*cache);
+      if (!first_index && !feed_.is_ended()) return;
+      if (first_index < cache->get_first_index()) return close("the relay does not cache first_bundle");
+      accept(*first_index);
+    }
     if (std::ranges::min(next_audio_) < cache->get_first_index()) return close("the subscriber is too slow");
 
     for (; next_video_ < cache->get_video_end() && has_room(); ++next_video_) {
@@ -58,21 +63,20 @@ class RelayServer::Subscriber final : public FeedReader {
   }
 
  private:
-  bool accept(const BundleCache& cache) {
-    std::optional<BundleIndex> first_index = subscription_.first_bundle;
-    const size_t output_count = feed_.get_languages().size();
-    if (!first_index) {
-      first_index = cache.find_join_point(0);
-      for (size_t output = 1; output < output_count; ++output) {
-        first_index = std::min(first_index, cache.find_join_point(output));
-      }
+  std::optional<BundleIndex> find_first_index(const BundleCache& cache) const {
+    if (subscription_.first_bundle) return subscription_.first_bundle;
+    std::optional<BundleIndex> index = cache.find_join_point(0);
+    for (size_t output = 1; output < feed_.get_languages().size(); ++output) {
+      index = std::min(index, cache.find_join_point(output));
     }
-    if (!first_index || *first_index < cache.get_first_index()) return false;
-    next_video_ = *first_index;
-    next_audio_.assign(output_count, *first_index);
+    return index;
+  }
+
+  void accept(BundleIndex first_index) {
+    next_video_ = first_index;
+    next_audio_.assign(feed_.get_languages().size(), first_index);
     link_.send(
-        SubscribeAccepted{subscription_.stream, *first_index, feed_.get_format(), feed_.get_languages()});
-    return true;
+        SubscribeAccepted{subscription_.stream, first_index, feed_.get_format(), feed_.get_languages()});
   }
 
   void send_audio(const BundleCache& cache) {

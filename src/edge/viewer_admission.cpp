@@ -58,7 +58,7 @@ Error ViewerAdmission::make_redirect(std::string reason) {
 const NodeEntry* ViewerAdmission::find_better_edge(const WatchRequest& request, ChannelId channel) {
   if (!topology_.has_trees() || request.redirect_count >= max_redirect_count) return nullptr;
   // A viewer that was redirected has either been sent down the tree or has failed to reach its target.
-  if (request.redirect_count == 0 && !feeds_.has_live_feed(channel)) {
+  if (request.redirect_count == 0 && feeds_.find_live_feed(channel) == nullptr) {
     if (const NodeEntry* root = topology_.find_root(request.channel)) return root;
   }
   const auto found = viewer_counts_by_channel_.find(request.channel);

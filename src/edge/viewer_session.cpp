@@ -16,6 +16,7 @@ constexpr Duration max_silence = max_write_interval + 40ms;
 constexpr Duration timer_resolution = 10ms;
 /// A channel that its publisher has just opened may not be in this edge's directory view yet.
 constexpr Duration directory_timeout = 500ms;
+constexpr Duration channel_start_timeout = 5s;
 /// A viewer that joined near the oldest cached bundle is not blamed for its eviction.
 constexpr Duration catch_up_timeout = 1s;
 constexpr Duration stall_timeout = 10s;
@@ -23,11 +24,13 @@ constexpr Duration closing_timeout = 10s;
 
 }  // namespace
 
-ViewerSession::ViewerSession(ViewerContext& context, uint64_t id, std::unique_ptr<Connection> connection)
+ViewerSession::ViewerSession(ViewerContext& context, uint64_t id, std::unique_ptr<Connection> connection,
+                             ViewerOrigin origin)
     : context_(context),
       connection_(std::move(connection)),
       last_send_time_(context.runtime.now()),
       id_(id),
+      is_internal_(origin == ViewerOrigin::internal),
       transition_time_(context.runtime.get_observed_time()),
       timer_(context.runtime.create_timer([this] { handle_timer(); })) {
   connection_->set_max_body_size(max_request_size);
@@ -61,7 +64,10 @@ void ViewerSession::handle_frame(const Frame& frame) {
          .message = fmt::format("unexpected message type={}: an edge accepts one WatchRequest", frame.type)});
   }
   request_ = decode<WatchRequest>(frame.body);
-  if (const auto refusal = context_.options.node.find_token_refusal(request_.channel, request_.token)) {
+  if (is_internal_) {
+    request_.redirect_count = UINT8_MAX;
+  } else if (const auto refusal =
+                 context_.options.node.find_token_refusal(request_.channel, request_.token)) {
     return close({.code = ErrorCode::unauthorized, .message = *refusal});
   }
   state_ = State::awaiting_channel;
@@ -129,8 +135,12 @@ void ViewerSession::resolve_channel() {
     channel = latest;
     first_bundle.reset();
   }
-  if (channel == nullptr) {
-    if (context_.runtime.get_observed_time() - transition_time_ < directory_timeout) return;
+  // A starting incarnation has no output yet, and admission may still withdraw it.
+  const bool is_starting =
+      channel != nullptr && channel->id != requested && channel->state == ChannelState::starting;
+  if (channel == nullptr || is_starting) {
+    const Duration wait_time = context_.runtime.get_observed_time() - transition_time_;
+    if (wait_time < (is_starting ? channel_start_timeout : directory_timeout)) return;
     // A cursor proves that the channel existed, and an empty view proves nothing.
     if (requested != ChannelId::none || directory.get_nodes().empty()) {
       return close(context_.admission.make_redirect("this edge's directory view is out of date"));
@@ -185,7 +195,7 @@ bool ViewerSession::read_feed() {
     if (feed_->get_range() && *next_bundle_ >= feed_->get_range()->end) return true;
     if (*next_bundle_ < cache->get_received_end(output_index_)) return false;
     if (feed_->is_ended()) {
-      if (move_to_successor()) return true;
+      if (find_successor() != nullptr) return move_to_successor();
       connection_->send(WatchEnded{});
       start_closing();
       return false;
@@ -231,23 +241,29 @@ bool ViewerSession::handle_feed_error() {
     start_incarnation(channel_, std::nullopt);
     return true;
   }
-  if (move_to_successor()) return true;
+  if (find_successor() != nullptr) return move_to_successor();
   // A live feed's position is not this viewer's cursor, which may still be valid on another connection.
   close(feed_->get_range() ? *feed_->get_error()
                            : context_.admission.make_redirect(feed_->get_error()->message));
   return false;
 }
 
-bool ViewerSession::move_to_successor() {
+const ChannelEntry* ViewerSession::find_successor() const {
   const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel);
-  if (request_.pin_incarnation || latest == nullptr || latest->id <= channel_) return false;
+  return !request_.pin_incarnation && latest != nullptr && latest->id > channel_ ? latest : nullptr;
+}
+
+bool ViewerSession::move_to_successor() {
+  const ChannelEntry* successor = find_successor();
+  if (successor == nullptr || successor->state == ChannelState::starting) return false;
   has_changed_incarnation_ = true;
-  start_incarnation(latest->id, 0);
+  start_incarnation(successor->id, 0);
   return true;
 }
 
 bool ViewerSession::accept_request() {
   const std::vector<std::string>& languages = feed_->get_languages();
+  if (is_internal_ && request_.language.empty()) request_.language = languages.front();
   output_index_ = std::ranges::find(languages, request_.language) - languages.begin();
   if (output_index_ == languages.size()) {
     close({.code = ErrorCode::unknown_language,
@@ -268,7 +284,8 @@ bool ViewerSession::accept_request() {
 
 bool ViewerSession::hold_bundles(BundleIndex end) {
   const Duration write_interval = context_.write_interval;
-  if (write_interval == 0us || *next_bundle_ >= end || is_blocked_ || feed_->get_range()) return false;
+  if (write_interval == 0us || is_internal_ || *next_bundle_ >= end || is_blocked_ || feed_->get_range())
+    return false;
   // A write leaves with the last bundle of a group, so it never waits for a timer. The id shifts the groups,
   // so that each bundle causes an equal share of the writes.
   const BundleIndex group_size = 1 + write_interval / feed_->get_frame_interval();

@@ -12,6 +12,8 @@ struct ViewerCounters {
   uint64_t sent_bundle_count = 0;
 };
 
+enum class ViewerOrigin : uint8_t { network, internal };
+
 /// What all sessions of an edge share.
 struct ViewerContext {
   Runtime& runtime;
@@ -30,7 +32,8 @@ struct ViewerContext {
 /// is too slow when the cache evicts its next bundle.
 class ViewerSession final : public FeedReader {
  public:
-  ViewerSession(ViewerContext& context, uint64_t id, std::unique_ptr<Connection> connection);
+  ViewerSession(ViewerContext& context, uint64_t id, std::unique_ptr<Connection> connection,
+                ViewerOrigin origin);
   ~ViewerSession() override;
 
   void handle_feed_change() override;
@@ -54,6 +57,7 @@ class ViewerSession final : public FeedReader {
   bool handle_feed_error();
   bool move_to_successor();
 
+  const ChannelEntry* find_successor() const;
   bool accept_request();
   /// Returns true if the unsent bundles below `end` should wait to share a write with the next one.
   bool hold_bundles(BundleIndex end);
@@ -77,6 +81,7 @@ class ViewerSession final : public FeedReader {
   bool is_accepted_ = false;
   /// Released bundles are waiting for room in the connection's queue.
   bool is_blocked_ = false;
+  const bool is_internal_;
   bool is_admitted_ = false;
   bool has_changed_incarnation_ = false;
 

@@ -23,6 +23,7 @@ constexpr ExtraListener extra_listeners[] = {
     {Role::coordinator, "--etcd-client-listen", false, std::nullopt},
     {Role::coordinator, "--etcd-peer-listen", false, std::nullopt},
     {Role::coordinator, "--admin-listen", true, default_ports::admin},
+    {Role::edge, "--http-listen", true, default_ports::hls},
     {Role::ingest, "--rtmp-listen", true, default_ports::rtmp},
     {Role::ingest, "--srt-listen", true, default_ports::srt},
 };

@@ -1,4 +1,4 @@
-add_component(media_ingest tracksplit_client absl::strings ${CMAKE_DL_LIBS})
+add_component(media_ingest tracksplit_client absl::strings)
 
 # A module that the gateway loads on demand, so that only ingests with an SRT listener map libsrt and GnuTLS.
 pkg_check_modules(srt REQUIRED IMPORTED_TARGET srt)
@@ -7,6 +7,4 @@ target_include_directories(tracksplit_srt PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(tracksplit_srt PRIVATE PkgConfig::srt Threads::Threads)
 add_dependencies(tracksplit_media_ingest tracksplit_srt)
 
-include(GNUInstallDirs)
 install(TARGETS tracksplit_srt DESTINATION ${CMAKE_INSTALL_LIBDIR}/tracksplit)
-target_compile_definitions(tracksplit_media_ingest PRIVATE TRACKSPLIT_LIBRARY_DIRECTORY="${CMAKE_INSTALL_LIBDIR}")

@@ -128,6 +128,8 @@ void EventLoop::on_signal(int signal_number, std::function<void()> callback) {
 
 Poller& EventLoop::get_poller() { return impl_->poller; }
 
+const EventLoopOptions& EventLoop::get_options() const { return impl_->options; }
+
 Instant EventLoop::now() const {
   if (!impl_->is_running) impl_->advance_clocks({});
   return impl_->now;

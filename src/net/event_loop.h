@@ -39,6 +39,7 @@ class EventLoop final : public Runtime {
   void on_signal(int signal_number, std::function<void()> callback);
   /// For descriptors that do not carry frames (net/poller.h).
   Poller& get_poller();
+  const EventLoopOptions& get_options() const;
 
   /// Outside run(), both clocks are read at the time of the call.
   Instant now() const override;

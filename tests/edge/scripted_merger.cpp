@@ -43,8 +43,8 @@ void ScriptedMerger::handle_message(Link& link, const Subscribe& request) {
   const ScriptedChannel& channel = channels_.at(request.stream.channel);
   if (channel.leader != id_) return link.send(CloseStream{request.stream, {.code = ErrorCode::unavailable}});
   const BundleIndex last_index = std::max<BundleIndex>(std::ranges::min(channel.released_ends), 1) - 1;
-  const BundleIndex first =
-      request.first_bundle.value_or(last_index - last_index % ScriptedChannel::join_interval);
+  const BundleIndex first = request.first_bundle.value_or(
+      last_index - last_index % ScriptedChannel::join_interval + channel.join_offset);
   if (first < channel.first_retained_index) {
     return link.send(CloseStream{request.stream, {.code = ErrorCode::cursor_expired}});
   }

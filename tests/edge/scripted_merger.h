@@ -21,6 +21,8 @@ struct ScriptedChannel {
   /// By output.
   std::array<BundleIndex, 2> released_ends{};
   std::array<bool, 2> is_stalled{};
+  /// Added to the start of a subscription without a cursor, as when the join point is no longer retained.
+  BundleIndex join_offset = 0;
   bool is_ended = false;
   bool is_private = false;
   Duration hold_time{};

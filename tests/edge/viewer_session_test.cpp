@@ -49,6 +49,29 @@ TEST_F(ViewerSessionTest, NewViewerStartsAtTheLastJoinPointWithColdAndWarmCache)
   EXPECT_LT(edge.get_metric("/gauges/cached_bytes"), 1'200'000);
 }
 
+TEST_F(ViewerSessionTest, NewViewerNeverStartsAtADeltaFrame) {
+  channel.join_offset = 5;
+  simulation.run_for(70 * bundle_interval);
+  const Recording& recording = add_viewer();
+  simulation.run_for(2s);
+  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 90}));
+}
+
+TEST_F(ViewerSessionTest, ViewersNeverMoveToAnIncarnationThatIsWithdrawnWhileStarting) {
+  const Recording& earlier = add_viewer();
+  simulation.run_for(1s);
+  add_channel(ChannelId{20});
+  view.channels.at(ChannelId{20}).state = ChannelState::starting;
+  channel.is_ended = true;
+  const Recording& later = add_viewer();
+  simulation.run_for(2s);
+  view.channels.erase(ChannelId{20});
+  add_channel(ChannelId{30});
+  simulation.run_for(500ms);
+  EXPECT_THAT(earlier.accepted_cursors, ElementsAre(Cursor{first_channel, 0}, Cursor{ChannelId{30}, 0}));
+  EXPECT_THAT(later.accepted_cursors, ElementsAre(Cursor{ChannelId{30}, 0}));
+}
+
 TEST_F(ViewerSessionTest, OldCursorIsReplayedAndThenJoinsTheLiveFeed) {
   simulation.run_for(20s);
   const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 7}});

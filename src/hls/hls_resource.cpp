@@ -1,0 +1,161 @@
+#include "hls/hls_resource.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace tracksplit {
+namespace {
+
+using Type = HlsResource::Type;
+using Segment = Rendition::Segment;
+
+constexpr const char* playlist_type = "application/vnd.apple.mpegurl";
+constexpr std::string_view caption_header = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00:00.000\n\n";
+/// RFC 8216bis, section 6.2.5.2.
+constexpr uint64_t max_segment_advance = 2;
+
+std::optional<uint64_t> parse_number(std::string_view text) {
+  uint64_t value = 0;
+  const auto result = std::from_chars(text.begin(), text.end(), value);
+  return result.ec == std::errc() && result.ptr == text.end() ? std::optional(value) : std::nullopt;
+}
+
+HttpResponse make_response(const char* content_type, const char* cache_control, std::vector<Bytes> body) {
+  return {.content_type = content_type,
+          .headers = {{"Cache-Control", cache_control}, {"Access-Control-Allow-Origin", "*"}},
+          .body = std::move(body)};
+}
+
+HttpResponse make_media_response(const NamedRendition& named, std::vector<Bytes> body) {
+  const char* content_type = named.kind == NamedRendition::Kind::video ? "video/mp4" : "audio/mp4";
+  if (named.kind == NamedRendition::Kind::captions) {
+    content_type = "text/vtt; charset=utf-8";
+    body.insert(body.begin(), Bytes::copy_from(caption_header));
+  }
+  return make_response(content_type, "public, max-age=60, immutable", std::move(body));
+}
+
+HttpResponse convert_error(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::unknown_channel:
+      return make_hls_error(404, error.message);
+    case ErrorCode::invalid_request:
+    case ErrorCode::malformed_message:
+      return make_hls_error(415, error.message);
+    default:
+      return make_hls_error(503, error.message);
+  }
+}
+
+std::optional<HttpResponse> get_multivariant_playlist(const HlsStream& stream, const HlsResource& resource) {
+  for (const NamedRendition& named : stream.get_renditions()) {
+    if (!stream.is_ready(named)) return std::nullopt;
+    if (named.rendition.get_segments().empty()) return make_hls_error(404, "the stream has ended");
+  }
+  const std::string text =
+      write_multivariant_playlist(stream.get_incarnation(), stream.get_renditions(), resource.query);
+  return make_response(playlist_type, "public, max-age=1", {Bytes::copy_from(text)});
+}
+
+std::optional<HttpResponse> get_media_playlist(const HlsStream& stream, const NamedRendition& named,
+                                               const HlsResource& resource) {
+  const Segment& last = named.rendition.get_segments().back();
+  if (resource.number && *resource.number >= last.number && !named.rendition.is_finished()) {
+    if (*resource.number > last.number + max_segment_advance) {
+      return make_hls_error(400, "_HLS_msn is too far ahead of segment " + std::to_string(last.number));
+    }
+    const bool is_listed = resource.part_index ? *resource.part_index < last.parts.size() : last.is_complete;
+    if (*resource.number > last.number || !is_listed) return std::nullopt;
+  }
+  // A blocking request names its position, so its answer stays valid.
+  return make_response(
+      playlist_type, resource.number ? "public, max-age=10" : "public, max-age=1",
+      {Bytes::copy_from(write_media_playlist(named, stream.get_renditions(), resource.query))});
+}
+
+std::optional<HttpResponse> get_media_file(const NamedRendition& named, const HlsResource& resource) {
+  const Rendition& rendition = named.rendition;
+  const uint64_t number = *resource.number;
+  if (resource.extension != (resource.type == Type::header ? "mp4" : named.get_extension())) {
+    return make_hls_error(404, "no such file");
+  }
+  for (auto segment = rendition.get_segments().rbegin(); segment != rendition.get_segments().rend();
+       ++segment) {
+    if (resource.type == Type::header && segment->header_id == number) {
+      return make_media_response(named, {segment->parts.front().content.header});
+    }
+    if (resource.type == Type::segment && segment->number == number && segment->is_complete) {
+      std::vector<Bytes> body;
+      for (const Rendition::Part& part : segment->parts) body.push_back(part.content.data);
+      return make_media_response(named, std::move(body));
+    }
+    if (resource.type != Type::part) continue;
+    const auto part = std::ranges::find(segment->parts, number, &Rendition::Part::id);
+    if (part != segment->parts.end()) return make_media_response(named, {part->content.data});
+  }
+  // The file may be hinted, or listed by an edge that is ahead of this one.
+  const uint64_t last_number = rendition.get_segments().back().number;
+  const bool is_coming = resource.type == Type::part
+                             ? number >= rendition.get_next_part_id() &&
+                                   number / Rendition::window_size <= last_number + max_segment_advance
+                             : resource.type == Type::segment && number - last_number <= max_segment_advance;
+  if (is_coming && !rendition.is_finished()) return std::nullopt;
+  return make_hls_error(404, "no such file");
+}
+
+}  // namespace
+
+std::optional<HlsResource> HlsResource::parse_request(const HttpRequest& request) {
+  const std::vector<std::string>& path = request.path;
+  if (path.size() == 3 && path[2] == "index.m3u8") return HlsResource{};
+  if (path.size() != 5 || parse_number(path[2]).value_or(0) == 0) return std::nullopt;
+  HlsResource resource{.type = Type::media_playlist,
+                       .incarnation = ChannelId{*parse_number(path[2])},
+                       .rendition_name = path[3]};
+  const std::string_view file = path[4];
+  if (file == "playlist.m3u8") {
+    for (const auto& [name, value] :
+         {std::pair("_HLS_msn", &resource.number), {"_HLS_part", &resource.part_index}}) {
+      const auto found = request.query.find(name);
+      if (found == request.query.end()) continue;
+      *value = parse_number(found->second);
+      if (!*value || !resource.number) return std::nullopt;
+    }
+    return resource;
+  }
+  constexpr std::pair<std::string_view, Type> prefixes[] = {
+      {"init-", Type::header}, {"segment-", Type::segment}, {"part-", Type::part}};
+  const size_t dot = file.find('.');
+  for (const auto& [prefix, type] : prefixes) {
+    if (!file.starts_with(prefix) || dot == std::string_view::npos) continue;
+    resource.type = type;
+    resource.number = parse_number(file.substr(prefix.size(), dot - prefix.size()));
+    resource.extension = file.substr(dot + 1);
+  }
+  return resource.number ? std::optional(resource) : std::nullopt;
+}
+
+HttpResponse make_hls_error(unsigned status, const std::string& message) {
+  HttpResponse response =
+      make_response("text/plain; charset=utf-8", "no-store", {Bytes::copy_from(message + "\n")});
+  response.status = status;
+  return response;
+}
+
+std::optional<HttpResponse> get_hls_response(const HlsStream& stream, const HlsResource& resource) {
+  if (stream.get_error()) return convert_error(*stream.get_error());
+  if (stream.get_incarnation() == ChannelId::none) return std::nullopt;
+  if (resource.type == Type::multivariant_playlist) return get_multivariant_playlist(stream, resource);
+
+  if (resource.incarnation != stream.get_incarnation())
+    return make_hls_error(404, "not the current incarnation");
+  const auto named =
+      std::ranges::find(stream.get_renditions(), resource.rendition_name, &NamedRendition::name);
+  if (named == stream.get_renditions().end()) return make_hls_error(404, "no such rendition");
+  if (!stream.is_ready(*named)) return std::nullopt;
+  if (named->rendition.get_segments().empty()) return make_hls_error(404, "the stream has ended");
+  return resource.type == Type::media_playlist ? get_media_playlist(stream, *named, resource)
+                                               : get_media_file(*named, resource);
+}
+
+}  // namespace tracksplit

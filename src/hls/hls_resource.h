@@ -1,0 +1,34 @@
+#pragma once
+
+#include "hls/hls_stream.h"
+#include "http/http_server.h"
+
+namespace tracksplit {
+
+/// What a URL below /live/CHANNEL/ asks for.
+struct HlsResource {
+  enum class Type : uint8_t { multivariant_playlist, media_playlist, header, segment, part };
+
+  /// Returns nothing if the path or a blocking-reload parameter is not valid.
+  static std::optional<HlsResource> parse_request(const HttpRequest& request);
+
+  Type type = Type::multivariant_playlist;
+  /// None for the multivariant playlist.
+  ChannelId incarnation = ChannelId::none;
+  std::string rendition_name;
+  std::string extension;
+  /// The id of the media file, or the _HLS_msn of a playlist.
+  std::optional<uint64_t> number;
+  std::optional<uint64_t> part_index;
+  /// Appended to the URIs in a playlist.
+  std::string query;
+
+  bool operator==(const HlsResource&) const = default;
+};
+
+/// An uncacheable plain-text response.
+HttpResponse make_hls_error(unsigned status, const std::string& message);
+/// Returns nothing if the resource does not exist yet and the request should wait.
+std::optional<HttpResponse> get_hls_response(const HlsStream& stream, const HlsResource& resource);
+
+}  // namespace tracksplit

@@ -1,0 +1,123 @@
+#include "hls/hls_server.h"
+
+#include "hls/player_files.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration wait_timeout = 10s;
+constexpr Duration unused_stream_timeout = 30s;
+/// The shortest time between two streams of one name, which bounds the work that requests can cause.
+constexpr Duration restart_interval = 1s;
+
+}  // namespace
+
+HlsServer::HlsServer(EventLoop& loop, BundleSource source, HlsOptions options)
+    : loop_(loop),
+      source_(std::move(source)),
+      options_(std::move(options)),
+      muxer_(load_cmaf_muxer()),
+      http_(loop, options_.listen_address, std::bind_front(&HlsServer::handle_request, this), options_.http),
+      expiry_timer_(loop, 250ms, [this] { expire_entries(); }) {}
+
+void HlsServer::handle_request(HttpServer::RequestId id, const HttpRequest& request) {
+  if (const std::optional<HttpResponse> response = route_request(id, request))
+    http_.send_response(id, *response);
+}
+
+std::optional<HttpResponse> HlsServer::route_request(HttpServer::RequestId id, const HttpRequest& request) {
+  if (request.method != "GET") {
+    HttpResponse response = make_hls_error(request.method == "OPTIONS" ? 200 : 405, "use GET or HEAD");
+    response.headers.emplace_back("Allow", "GET, HEAD, OPTIONS");
+    response.headers.emplace_back("Access-Control-Allow-Headers", "*");
+    return response;
+  }
+  if (request.path.size() <= 1) {
+    if (auto file = find_player_file(request.path.empty() ? "" : request.path[0])) return file;
+  }
+  if (request.path.size() < 3 || request.path[0] != "live") return make_hls_error(404, "no such file");
+  std::optional<HlsResource> resource = HlsResource::parse_request(request);
+  if (!resource) return make_hls_error(400, "not the URL of an HLS playlist or media file");
+  const std::string& channel_name = request.path[1];
+  if (options_.check_token) {
+    const std::string token = request.query.contains("token") ? request.query.at("token") : "";
+    if (const auto refusal = options_.check_token(channel_name, token)) return make_hls_error(403, *refusal);
+    resource->query = "?token=" + encode_url_component(token);
+  }
+
+  Entry* entry = get_entry(channel_name, resource->incarnation);
+  if (entry == nullptr) {
+    return make_hls_error(
+        503, "this edge has reached max_hls_stream_count=" + std::to_string(options_.max_stream_count));
+  }
+  entry->last_request_time = loop_.now();
+  if (auto response = get_response(*entry, *resource)) return response;
+  // Requests of closed connections wait too, so the connection limit alone is no bound.
+  if (waiting_request_count_ >= 2 * options_.http.max_connection_count) {
+    return make_hls_error(503, "too many requests are waiting");
+  }
+  ++waiting_request_count_;
+  entry->waiting_requests.push_back({id, std::move(*resource), loop_.now() + wait_timeout});
+  return std::nullopt;
+}
+
+HlsServer::Entry* HlsServer::get_entry(const std::string& channel_name, ChannelId incarnation) {
+  Entry* latest = nullptr;
+  for (auto [item, end] = entries_.equal_range(channel_name); item != end; ++item) {
+    latest = &item->second;
+    if (incarnation != ChannelId::none && latest->stream->get_incarnation() == incarnation) return latest;
+  }
+  // Only the edge knows whether a finished stream has a successor.
+  if (latest != nullptr &&
+      (!latest->stream->is_finished() || loop_.now() - latest->start_time < restart_interval)) {
+    return latest;
+  }
+  if (entries_.size() >= options_.max_stream_count) return nullptr;
+  Entry& entry = entries_.emplace(channel_name, Entry{.start_time = loop_.now()})->second;
+  entry.stream = std::make_unique<HlsStream>(
+      source_, muxer_, channel_name,
+      [this, &entry](const NamedRendition* changed) { answer_waiting_requests(entry, changed); });
+  return &entry;
+}
+
+std::optional<HttpResponse> HlsServer::get_response(Entry& entry, const HlsResource& resource) {
+  if (resource.type != HlsResource::Type::media_playlist) return get_hls_response(*entry.stream, resource);
+  const auto last = entry.last_playlists.find(resource.rendition_name);
+  if (last != entry.last_playlists.end() && last->second.first == resource) return last->second.second;
+  std::optional<HttpResponse> response = get_hls_response(*entry.stream, resource);
+  if (response && response->status == 200)
+    entry.last_playlists[resource.rendition_name] = {resource, *response};
+  return response;
+}
+
+void HlsServer::answer_waiting_requests(Entry& entry, const NamedRendition* changed) {
+  changed == nullptr ? entry.last_playlists.clear()
+                     : static_cast<void>(entry.last_playlists.erase(changed->name));
+  waiting_request_count_ -= entry.waiting_requests.remove_if([&](const WaitingRequest& request) {
+    const std::string& name = request.resource.rendition_name;
+    if (changed != nullptr && !name.empty() && name != changed->name) return false;
+    const std::optional<HttpResponse> response = get_response(entry, request.resource);
+    if (response) http_.send_response(request.id, *response);
+    return response.has_value();
+  });
+}
+
+void HlsServer::expire_entries() {
+  for (auto item = entries_.begin(); item != entries_.end();) {
+    Entry& entry = item->second;
+    std::list<WaitingRequest>& requests = entry.waiting_requests;
+    for (; !requests.empty() && requests.front().deadline <= loop_.now(); requests.pop_front()) {
+      http_.send_response(requests.front().id, make_hls_error(503, "the channel's output has stalled"));
+      --waiting_request_count_;
+    }
+    const auto previous = item == entries_.begin() ? entries_.end() : std::prev(item);
+    const bool is_duplicate = previous != entries_.end() && previous->first == item->first &&
+                              previous->second.stream->get_incarnation() == entry.stream->get_incarnation();
+    const bool has_failed = entry.stream->get_error() && loop_.now() - entry.start_time >= restart_interval;
+    const bool is_unused = loop_.now() - entry.last_request_time >= unused_stream_timeout;
+    item = requests.empty() && (has_failed || is_duplicate || is_unused) ? entries_.erase(item)
+                                                                         : std::next(item);
+  }
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,124 @@
+#include "hls/hls_stream.h"
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t video_index = 0;
+constexpr size_t captions_index = 1;
+constexpr size_t first_audio_index = 2;
+/// The listed segments, and the packagers' warm-up at 60 frames a second.
+constexpr uint64_t backfill_window_count = Rendition::listed_segment_count + 6;
+
+}  // namespace
+
+HlsStream::HlsStream(const BundleSource& source, const CmafMuxer& muxer, std::string channel_name,
+                     ChangeHandler on_change)
+    : source_(source),
+      muxer_(muxer),
+      channel_name_(std::move(channel_name)),
+      on_change_(std::move(on_change)) {
+  connections_.push_back(open_connection({.channel = channel_name_}, [this](const Frame& frame) {
+    dispatch_frame<WatchAccepted>(frame, [this](const auto& accepted) { handle_probe_result(accepted); });
+  }));
+}
+
+bool HlsStream::is_ready(const NamedRendition& named) const {
+  const Rendition& rendition = named.rendition;
+  if (rendition.is_finished()) return true;
+  return rendition.get_next_index() > live_index_ && !rendition.get_segments().empty() &&
+         rendition.get_segments().front().is_complete;
+}
+
+std::unique_ptr<Connection> HlsStream::open_connection(const WatchRequest& request,
+                                                       std::function<void(const Frame&)> on_frame) {
+  std::unique_ptr<Connection> connection = source_.connect();
+  connection->set_handlers(
+      {.on_frame =
+           [this, on_frame = std::move(on_frame)](const Frame& frame) {
+             try {
+               frame.type == Error::type ? handle_error(decode<Error>(frame.body)) : on_frame(frame);
+             } catch (const std::runtime_error& error) {
+               handle_error({.code = ErrorCode::malformed_message, .message = error.what()});
+             }
+           },
+       .on_close =
+           [this](const std::string& reason) {
+             handle_error({ErrorCode::unavailable, reason});
+           }});
+  connection->send(request);
+  return connection;
+}
+
+void HlsStream::handle_probe_result(const WatchAccepted& accepted) {
+  if (accepted.format != MediaFormat::h264_aac) {
+    return handle_error({ErrorCode::invalid_request, "the channel does not carry H.264 and AAC"});
+  }
+  incarnation_ = accepted.cursor.incarnation;
+  languages_ = source_.get_languages(incarnation_);
+  if (languages_.empty()) return handle_error({ErrorCode::unavailable, "the channel's feed has closed"});
+  live_index_ = std::max(source_.get_released_end(incarnation_), accepted.cursor.next_bundle + 1) - 1;
+  first_window_ =
+      std::max(live_index_ / Rendition::window_size, backfill_window_count) - backfill_window_count;
+  start_outputs();
+  on_change_(nullptr);
+}
+
+void HlsStream::start_outputs() {
+  using Kind = NamedRendition::Kind;
+  const BundleIndex first_index = first_window_ * Rendition::window_size;
+  connections_.clear();
+  renditions_.clear();
+  renditions_.push_back({Kind::video, "video", "", {make_video_packager(muxer_), first_index}});
+  renditions_.push_back({Kind::captions, "captions", "", {make_caption_packager(), first_index}});
+  for (size_t index = 0; index < languages_.size(); ++index) {
+    const std::string& language = languages_[index];
+    renditions_.push_back(
+        {Kind::audio, "audio-" + language, language, {make_audio_packager(muxer_), first_index}});
+    connections_.push_back(open_connection(
+        {.channel = channel_name_, .language = language, .cursor = Cursor{incarnation_, first_index}},
+        [this, index](const Frame& frame) { handle_output_frame(index, frame); }));
+  }
+}
+
+void HlsStream::handle_output_frame(size_t output_index, const Frame& frame) {
+  if (frame.type == Bundle::type) {
+    add_bundle(output_index, decode<Bundle>(frame.body));
+  } else if (frame.type == WatchEnded::type ||
+             (frame.type == WatchAccepted::type &&
+              decode<WatchAccepted>(frame.body).cursor.incarnation != incarnation_)) {
+    finish_output(output_index);
+  }
+}
+
+void HlsStream::add_bundle(size_t output_index, const Bundle& bundle) {
+  // The video comes from whichever output is first, so that no language holds it back. Outputs may carry a
+  // late caption in different bundles, so captions always come from the same one.
+  for (const size_t index : {video_index, first_audio_index + output_index, captions_index}) {
+    if (index == captions_index && output_index != 0) continue;
+    NamedRendition& named = renditions_[index];
+    if (named.rendition.add_bundle(bundle) || bundle.index == live_index_) on_change_(&named);
+  }
+}
+
+void HlsStream::finish_output(size_t output_index) {
+  connections_[output_index].reset();
+  renditions_[first_audio_index + output_index].rendition.finish();
+  if (output_index == 0) renditions_[captions_index].rendition.finish();
+  if (std::ranges::all_of(connections_, std::logical_not())) renditions_[video_index].rendition.finish();
+  on_change_(nullptr);
+}
+
+void HlsStream::handle_error(const Error& error) {
+  if (error.code == ErrorCode::cursor_expired && first_window_ * Rendition::window_size < live_index_) {
+    // The retention is shorter than the backfill.
+    first_window_ += (live_index_ / Rendition::window_size - first_window_) / 4 + 1;
+    return start_outputs();
+  }
+  connections_.clear();
+  error_ = error;
+  on_change_(nullptr);
+}
+
+}  // namespace tracksplit

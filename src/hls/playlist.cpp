@@ -1,0 +1,145 @@
+#include "hls/playlist.h"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+
+#include "http/http_server.h"
+
+namespace tracksplit {
+namespace {
+
+using Kind = NamedRendition::Kind;
+using Segment = Rendition::Segment;
+
+/// Parts are listed for this many of the latest segments.
+constexpr size_t detailed_segment_count = 3;
+/// Leaves room for a processor failover on top of the three parts that the specification requires.
+constexpr Duration part_hold_back = 1s;
+
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+/// Edges share no wall clock with the publisher, so dates are media times counted from 1970.
+std::string format_date(Duration media_time) {
+  const Duration time = std::clamp<Duration>(media_time, 0s, std::chrono::years(8000));
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:03}Z", fmt::gmtime(time / 1s), time / 1ms % 1000);
+}
+
+size_t get_size(const Segment& segment) {
+  size_t size = 0;
+  for (const Rendition::Part& part : segment.parts) size += part.content.data.size();
+  return size;
+}
+
+uint64_t get_peak_bit_rate(const Rendition& rendition) {
+  double rate = 0;
+  for (const Segment& segment : rendition.get_segments()) {
+    rate =
+        std::max(rate, 8.0 * get_size(segment) / to_seconds(std::max<Duration>(segment.get_duration(), 1s)));
+  }
+  return static_cast<uint64_t>(rate);
+}
+
+bool is_untranslated(const Rendition& rendition) {
+  return std::ranges::any_of(rendition.get_segments(), [](const Segment& segment) {
+    return std::ranges::any_of(segment.parts, [](const Rendition::Part& part) {
+      return (part.content.flags & unit_flags::untranslated) != 0;
+    });
+  });
+}
+
+void write_segment(std::string& text, const NamedRendition& named, const Segment& segment, bool lists_parts,
+                   std::string_view query) {
+  const auto output = std::back_inserter(text);
+  const bool has_gaps = named.kind != Kind::captions;
+  fmt::format_to(output, "#EXT-X-PROGRAM-DATE-TIME:{}\n", format_date(segment.parts.front().span.start));
+  for (const auto& [id, span, content] : segment.parts) {
+    const double duration = to_seconds(span.end - span.start);
+    if ((content.flags & unit_flags::fallback) != 0) {
+      fmt::format_to(output,
+                     "#EXT-X-DATERANGE:ID=\"{}-{}\",CLASS=\"tracksplit.fallback\",START-DATE=\"{}\","
+                     "DURATION={:.3f},X-CONTENT=\"{}\"\n",
+                     encode_url_component(named.name), id, format_date(span.start), duration,
+                     (content.flags & unit_flags::withheld) != 0 ? "withheld" : "unprocessed");
+    }
+    if (!lists_parts) continue;
+    fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}{}\"{}{}\n", duration, id,
+                   named.get_extension(), query, content.is_independent ? ",INDEPENDENT=YES" : "",
+                   has_gaps && content.data.empty() ? ",GAP=YES" : "");
+  }
+  if (!segment.is_complete) return;
+  if (has_gaps && get_size(segment) == 0) text += "#EXT-X-GAP\n";
+  fmt::format_to(output, "#EXTINF:{:.5f},\nsegment-{}.{}{}\n", to_seconds(segment.get_duration()),
+                 segment.number, named.get_extension(), query);
+}
+
+}  // namespace
+
+std::string write_multivariant_playlist(ChannelId incarnation, const std::vector<NamedRendition>& renditions,
+                                        std::string_view query) {
+  std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
+  const auto output = std::back_inserter(text);
+  std::string video_uri;
+  std::map<Kind, std::string> codecs;
+  std::map<Kind, uint64_t> bit_rates;
+  for (const NamedRendition& named : renditions) {
+    const std::string uri = fmt::format("{}/{}/playlist.m3u8{}", to_integer(incarnation),
+                                        encode_url_component(named.name), query);
+    const bool is_first =
+        codecs.emplace(named.kind, named.rendition.get_segments().back().parts[0].content.codec).second;
+    bit_rates[named.kind] = std::max(bit_rates[named.kind], get_peak_bit_rate(named.rendition));
+    if (named.kind == Kind::video) {
+      video_uri = uri;
+    } else if (named.kind == Kind::captions) {
+      fmt::format_to(output,
+                     "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"captions\",NAME=\"Captions\",URI=\"{}\"\n", uri);
+    } else {
+      const std::string language = encode_url_component(named.language);
+      // Audio that is not in the language does not claim it.
+      const std::string label = is_untranslated(named.rendition)
+                                    ? fmt::format("NAME=\"{} (untranslated)\"", language)
+                                    : fmt::format("NAME=\"{0}\",LANGUAGE=\"{0}\"", language);
+      fmt::format_to(output,
+                     "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"audio\",{},AUTOSELECT=YES,DEFAULT={},URI=\"{}\"\n",
+                     label, is_first ? "YES" : "NO", uri);
+    }
+  }
+  fmt::format_to(
+      output, "#EXT-X-STREAM-INF:BANDWIDTH={},CODECS=\"{},{}\",AUDIO=\"audio\",SUBTITLES=\"captions\"\n{}\n",
+      bit_rates[Kind::video] + bit_rates[Kind::audio], codecs[Kind::video], codecs[Kind::audio], video_uri);
+  return text;
+}
+
+std::string write_media_playlist(const NamedRendition& named, const std::vector<NamedRendition>& renditions,
+                                 std::string_view query) {
+  const Rendition& rendition = named.rendition;
+  const std::deque<Segment>& segments = rendition.get_segments();
+  const size_t first_index = segments.size() - std::min(segments.size(), Rendition::listed_segment_count + 1);
+  std::string text = fmt::format(
+      "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-PART-INF:PART-TARGET={:.3f}\n"
+      "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={:.3f}\n#EXT-X-MEDIA-SEQUENCE:{}\n",
+      std::chrono::ceil<std::chrono::seconds>(rendition.get_target_duration()).count(),
+      to_seconds(Rendition::part_target_duration), to_seconds(part_hold_back), segments[first_index].number);
+  const auto output = std::back_inserter(text);
+  for (size_t index = first_index; index < segments.size(); ++index) {
+    const Segment& segment = segments[index];
+    if (named.kind != Kind::captions &&
+        (index == first_index || segment.header_id != segments[index - 1].header_id)) {
+      fmt::format_to(output, "#EXT-X-MAP:URI=\"init-{}.mp4{}\"\n", segment.header_id, query);
+    }
+    write_segment(text, named, segment, index + detailed_segment_count >= segments.size(), query);
+  }
+  if (rendition.is_finished()) return text + "#EXT-X-ENDLIST\n";
+
+  fmt::format_to(output, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part-{}.{}{}\"\n", rendition.get_next_part_id(),
+                 named.get_extension(), query);
+  for (const NamedRendition& other : renditions) {
+    if (&other == &named || other.rendition.get_segments().empty()) continue;
+    const Segment& last = other.rendition.get_segments().back();
+    fmt::format_to(output, "#EXT-X-RENDITION-REPORT:URI=\"../{}/playlist.m3u8{}\",LAST-MSN={},LAST-PART={}\n",
+                   encode_url_component(other.name), query, last.number, last.parts.size() - 1);
+  }
+  return text;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "hls/rendition.h"
+
+namespace tracksplit {
+
+/// A rendition and its URLs: "<name>/playlist.m3u8", next to its media files.
+struct NamedRendition {
+  enum class Kind : uint8_t { video, audio, captions };
+
+  Kind kind = Kind::video;
+  std::string name;
+  /// Audio only.
+  std::string language;
+  Rendition rendition;
+
+  std::string_view get_extension() const { return kind == Kind::captions ? "vtt" : "m4s"; }
+};
+
+/// Every rendition must have a segment. `query` is appended to each URI.
+std::string write_multivariant_playlist(ChannelId incarnation, const std::vector<NamedRendition>& renditions,
+                                        std::string_view query);
+/// `named` must have a segment.
+std::string write_media_playlist(const NamedRendition& named, const std::vector<NamedRendition>& renditions,
+                                 std::string_view query);
+
+}  // namespace tracksplit

@@ -1,0 +1,156 @@
+#include "hls/hls_server.h"
+
+#include <gmock/gmock.h>
+
+#include "hls/test_bundles.h"
+#include "net/memory_connection.h"
+#include "net/socket.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+/// An HlsServer on a scripted edge with the one channel "news", which releases bundles on demand.
+class HlsServerTest : public testing::Test {
+ protected:
+  struct Viewer {
+    std::unique_ptr<Connection> connection;
+    std::optional<BundleIndex> next_index;
+  };
+
+  UniqueDescriptor send_request(const std::string& target) const {
+    const SocketAddress address = resolve_address(server.get_address());
+    UniqueDescriptor client(socket(address.storage.ss_family, SOCK_STREAM, 0));
+    check_system_call(connect(client.get(), address.get(), address.size), "connect");
+    const std::string request = "GET " + target + " HTTP/1.0\r\n\r\n";
+    send(client.get(), request.data(), request.size(), MSG_NOSIGNAL);
+    return client;
+  }
+
+  /// Returns what has arrived when the server closes the connection or `timeout` passes.
+  std::string receive_response(const UniqueDescriptor& client, Duration timeout = 60s) {
+    std::string response;
+    const Instant deadline = loop.now() + timeout;
+    const PeriodicTimer timer(loop, 1ms, [&] {
+      std::array<char, 65536> buffer{};
+      const ssize_t size = recv(client.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+      response.append(buffer.data(), std::max<ssize_t>(size, 0));
+      if (size == 0 || loop.now() > deadline) loop.stop();
+    });
+    loop.run();
+    return response;
+  }
+  std::string fetch_url(const std::string& target) { return receive_response(send_request(target)); }
+
+  void release_bundles(BundleIndex end) {
+    released_end = end;
+    for (Viewer& viewer : viewers) {
+      while (viewer.next_index && *viewer.next_index < end)
+        viewer.connection->send(bundles[(*viewer.next_index)++]);
+    }
+  }
+
+  void handle_request(Viewer& viewer, const WatchRequest& request) {
+    if (request.channel != "news")
+      return viewer.connection->send(Error{ErrorCode::unknown_channel, "no channel"});
+    const Cursor cursor = request.cursor.value_or(Cursor{incarnation, released_end / 60 * 60});
+    if (cursor.next_bundle < first_retained_index)
+      return viewer.connection->send(Error{ErrorCode::cursor_expired});
+    viewer.connection->send(WatchAccepted{cursor, format});
+    viewer.next_index = cursor.next_bundle;
+    release_bundles(released_end);
+  }
+
+  std::unique_ptr<Connection> connect_viewer() {
+    auto [client, edge] = create_connection_pair(loop);
+    Viewer& viewer = viewers.emplace_back(Viewer{std::move(edge)});
+    viewer.connection->set_handlers({.on_frame = [this, &viewer](const Frame& frame) {
+      handle_request(viewer, decode<WatchRequest>(frame.body));
+    }});
+    return std::move(client);
+  }
+
+  const std::vector<Bundle> bundles = generate_bundles(ClipDirectory(), 20, "-bf 0 -g 60");
+  BundleIndex released_end = 500;
+  BundleIndex first_retained_index = 0;
+  ChannelId incarnation{7};
+  MediaFormat format = MediaFormat::h264_aac;
+  EventLoop loop;
+  std::list<Viewer> viewers;
+  HlsServer server{loop,
+                   {.connect = [this] { return connect_viewer(); },
+                    .get_languages =
+                        [](ChannelId) {
+                          return std::vector<std::string>{"es", "fr"};
+                        },
+                    .get_released_end = [this](ChannelId) { return released_end; }},
+                   {.check_token = [](std::string_view, std::string_view token) {
+                     return token == "bad" ? std::optional<std::string>("invalid token") : std::nullopt;
+                   }}};
+};
+
+TEST_F(HlsServerTest, PlaylistsCarryTheTokenAsText) {
+  EXPECT_THAT(
+      fetch_url("/live/news/index.m3u8?token=a%22%0Ab"),
+      HasSubstr(R"(LANGUAGE="fr",AUTOSELECT=YES,DEFAULT=NO,URI="7/audio-fr/playlist.m3u8?token=a%22%0Ab")"));
+  EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8?token=first"),
+              HasSubstr("segment-3.m4s?token=first\n"));
+  EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8?token=second"), Not(HasSubstr("first")));
+  EXPECT_THAT(fetch_url("/live/news/7/video/segment-3.m4s?token=bad"), StartsWith("HTTP/1.1 403 "));
+}
+
+TEST_F(HlsServerTest, BlockingReloadAndHintedPartWaitForThePart) {
+  ASSERT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"), HasSubstr(R"(TYPE=PART,URI="part-494.m4s)"));
+  const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=7&_HLS_part=2");
+  const UniqueDescriptor part = send_request("/live/news/7/video/part-494.m4s");
+  EXPECT_EQ(receive_response(playlist, 50ms) + receive_response(part, 50ms), "");
+  release_bundles(501);
+  EXPECT_THAT(receive_response(playlist), HasSubstr(R"(TYPE=PART,URI="part-501.m4s)"));
+  EXPECT_THAT(receive_response(part), testing::AllOf(HasSubstr("immutable"), HasSubstr("moof")));
+}
+
+TEST_F(HlsServerTest, BadRequestsAreRefusedAndNotCached) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"/live/%3Cb%3E/index.m3u8", "404"},
+      {"/live/news/8/video/playlist.m3u8", "404"},
+      {"/live/news/7/audio-xx/playlist.m3u8", "404"},
+      {"/live/news/7/video/part-1.m4s", "404"},
+      {"/live/news/7/video/segment-99.m4s", "404"},
+      {"/live/news/7/video/segment-1.vtt", "404"},
+      {"/live/news/7/video/segment-x.m4s", "400"},
+      {"/live/news/7/video/playlist.m3u8?_HLS_msn=99", "400"},
+      {"/live/news/7/video/playlist.m3u8?_HLS_part=1", "400"},
+      {"/../CMakeLists.txt", "404"}};
+  for (const auto& [target, status] : cases) {
+    EXPECT_THAT(fetch_url(target),
+                testing::AllOf(StartsWith(std::string("HTTP/1.1 ") + status), HasSubstr("no-store")))
+        << target;
+  }
+}
+
+TEST_F(HlsServerTest, SyntheticChannelIsRefused) {
+  format = MediaFormat::synthetic;
+  EXPECT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 415 "));
+}
+
+TEST_F(HlsServerTest, ShortRetentionShortensThePlaylist) {
+  first_retained_index = 100;
+  EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"), HasSubstr("#EXT-X-MEDIA-SEQUENCE:4\n"));
+}
+
+TEST_F(HlsServerTest, NewIncarnationEndsThePlaylistsAndGetsItsOwn) {
+  ASSERT_THAT(fetch_url("/live/news/index.m3u8"), HasSubstr("\n7/video/"));
+  const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=8");
+  EXPECT_EQ(receive_response(playlist, 1100ms), "");
+  incarnation = ChannelId{9};
+  for (Viewer& viewer : viewers) viewer.connection->send(WatchAccepted{{incarnation, 0}, format});
+  EXPECT_THAT(receive_response(playlist), testing::EndsWith("#EXT-X-ENDLIST\n"));
+  EXPECT_THAT(fetch_url("/live/news/index.m3u8"), HasSubstr("\n9/video/"));
+  EXPECT_THAT(fetch_url("/live/news/7/video/segment-7.m4s"), StartsWith("HTTP/1.1 200 "));
+}
+
+}  // namespace
+}  // namespace tracksplit

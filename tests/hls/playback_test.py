@@ -1,0 +1,222 @@
+"""Publishes real media to a cluster of processes and plays its HLS output with ffmpeg, nginx and Chromium.
+
+Usage: playback_test.py TRACKSPLIT [UNITTEST_ARGUMENT...]
+With SCREENSHOT_PATH set, the browser test saves a picture there.
+"""
+
+import base64
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+import urllib.error
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+from chromium import Chromium
+
+Result = TypeVar("Result")
+SPEECH = "welcome to the show. today we have three new products for you."
+# Media time is source time plus this margin.
+MEDIA_TIME_MARGIN_S = 10
+NGINX_PROGRAM = shutil.which("nginx") or "/usr/sbin/nginx"
+NGINX_CONFIG = """
+daemon off; master_process off; pid nginx.pid; error_log stderr crit;
+events {{}}
+http {{
+  access_log off;
+  client_body_temp_path tmp; proxy_temp_path tmp;
+  fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
+  proxy_cache_path cache keys_zone=hls:10m;
+  upstream edges {{ server {0}; server {1}; keepalive 32; }}
+  server {{
+    listen 127.0.0.1:{port};
+    location / {{
+      proxy_pass http://edges; proxy_http_version 1.1; proxy_set_header Connection "";
+      proxy_next_upstream error timeout http_503;
+      proxy_cache hls; add_header X-Cache $upstream_cache_status;
+    }}
+  }}
+}}
+"""
+
+
+def wait_until(condition: Callable[[], Result | None], description: str) -> Result:
+    deadline = time.monotonic() + 60
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timeout while waiting for {description}")
+        time.sleep(0.1)
+    return result
+
+
+def fetch_url(url: str) -> bytes | None:
+    try:
+        with urllib.request.urlopen(url) as response:
+            return bytes(response.read())
+    except urllib.error.URLError:
+        return None
+
+
+class PlaybackTest(unittest.TestCase):
+    program = ""
+
+    def setUp(self) -> None:
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
+        cluster = self.start_process(
+            [self.program, "local", "--free-ports", "--edges=2", "--processor-cores=2"])
+        text = ""
+        assert cluster.stdout
+        while "is ready" not in (line := cluster.stdout.readline()):
+            self.assertTrue(line, "the cluster exited")
+            text += line
+        rows = re.findall(r"^(\S+-\d+) +(\d+)", text, re.MULTILINE)
+        self.process_ids: dict[str, int] = {name: int(pid) for name, pid in rows}
+        self.edge_addresses: list[str] = re.findall(r"http=(\S+)", text)
+        self.start_encoder(re.findall(r"rtmp=(\S+)", text)[0])
+
+    def start_process(self, arguments: list[str]) -> "subprocess.Popen[str]":
+        process = subprocess.Popen(arguments, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True)
+        self.addCleanup(process.communicate)
+        self.addCleanup(process.terminate)
+        return process
+
+    def start_encoder(self, address: str) -> None:
+        encoder = self.start_process([
+            "ffmpeg", "-v", "error", "-progress", "pipe:1",
+            "-re", "-f", "lavfi", "-i", "testsrc2=s=480x270:r=30",
+            "-re", "-f", "lavfi", "-i", f"flite=text='{SPEECH}':voice=slt,apad=pad_dur=1,aloop=-1:999999",
+            "-t", "300", "-c:v", "libx264", "-preset", "veryfast", "-tune", "zerolatency", "-g", "60",
+            "-c:a", "aac", "-ar", "48000", "-f", "flv", f"rtmp://{address}/live/news"])
+        # The wall-clock time of source timestamp zero.
+        self.source_origin_s = float("inf")
+
+        def follow_progress() -> None:
+            for line in encoder.stdout or []:
+                if match := re.match(r"out_time_us=(\d+)", line):
+                    self.source_origin_s = min(self.source_origin_s, time.time() - int(match[1]) / 1e6)
+
+        reader = threading.Thread(target=follow_progress)
+        reader.start()
+        self.addCleanup(reader.join)
+        self.addCleanup(encoder.terminate)
+
+    def start_nginx(self) -> str:
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            port = probe.getsockname()[1]
+        (self.directory / "nginx.conf").write_text(NGINX_CONFIG.format(*self.edge_addresses, port=port))
+        self.start_process([NGINX_PROGRAM, "-p", str(self.directory), "-e", "stderr", "-c", "nginx.conf"])
+        return f"127.0.0.1:{port}"
+
+    def wait_for_playlist(self, address: str, segment_count: int) -> str:
+        """Returns the URL of the video playlist."""
+        base_url = f"http://{address}/live/news/"
+        playlist = wait_until(lambda: fetch_url(base_url + "index.m3u8"), "the playlist")
+        url = base_url + playlist.decode().split()[-1]
+        wait_until(lambda: (fetch_url(url) or b"").count(b"#EXTINF") >= segment_count, "segments")
+        return url
+
+    def kill_node(self, name: str) -> None:
+        os.kill(self.process_ids[name], signal.SIGKILL)
+
+    def find_video_processor(self) -> str | None:
+        """Returns the one that runs a stage program, and so holds the lease."""
+        for name, pid in self.process_ids.items():
+            children = Path(f"/proc/{pid}/task/{pid}/children")
+            if name.startswith("video-processor") and children.exists() and children.read_text():
+                return name
+        return None
+
+    def test_cache_serves_a_valid_stream_while_an_edge_dies(self) -> None:
+        first_url = self.wait_for_playlist(self.edge_addresses[0], 3)
+        # The second edge has not packaged the channel yet.
+        for rendition in ("video", "audio-es", "audio-ja", "captions"):
+            url = first_url.replace("video", rendition)
+            for name in re.findall(r"(?:init|segment|part)-\d+\.\w+", (fetch_url(url) or b"").decode())[:-1]:
+                file_url = url.replace("playlist.m3u8", name)
+                self.assertIsNotNone(content := fetch_url(file_url), file_url)
+                second_url = file_url.replace(self.edge_addresses[0], self.edge_addresses[1])
+                self.assertEqual(content, fetch_url(second_url), file_url)
+
+        proxy_address = self.start_nginx()
+        playlist_url = self.wait_for_playlist(proxy_address, 3)
+        segment_url = playlist_url.replace("playlist.m3u8", "segment-1.m4s")
+        fetch_url(segment_url)
+        with urllib.request.urlopen(segment_url) as response:
+            self.assertEqual(response.headers["X-Cache"], "HIT")
+            self.assertEqual(response.headers["Access-Control-Allow-Origin"], "*")
+
+        kill_timer = threading.Timer(2, self.kill_node, ["edge-0"])
+        kill_timer.start()
+        decoder = subprocess.run(
+            ["ffmpeg", "-nostdin", "-v", "error", "-xerror",
+             "-i", f"http://{proxy_address}/live/news/index.m3u8",
+             "-t", "14", "-map", "0:v", "-map", "0:a:1", "-fps_mode", "passthrough", "-f", "framecrc", "-"],
+            capture_output=True, text=True, timeout=120)
+        kill_timer.join()
+        self.assertEqual((decoder.returncode, decoder.stderr), (0, ""))
+        frame_numbers = list(map(int, re.findall(r"^0, +\d+, +(\d+)", decoder.stdout, re.MULTILINE)))
+        self.assertEqual(frame_numbers, sorted(frame_numbers))
+        self.assertGreaterEqual(len(set(frame_numbers)), 14 * 30 - 3)
+        self.assertGreaterEqual(len(re.findall(r"^1,", decoder.stdout, re.MULTILINE)), 14 * 48000 // 1024 - 3)
+
+    def test_browser_plays_switches_language_and_survives_failures(self) -> None:
+        self.wait_for_playlist(self.edge_addresses[0], 2)
+        browser = Chromium(self.directory / "profile")
+        self.addCleanup(browser.close)
+        evaluate = browser.evaluate_expression
+
+        def wait_for_page(expression: str) -> None:
+            wait_until(lambda: bool(evaluate(expression)), expression)
+
+        def expect_playback(step: str) -> None:
+            frame_count = "video.getVideoPlaybackQuality().totalVideoFrames"
+            wait_for_page(f"{frame_count} > {evaluate(frame_count) + 150} && video.readyState > 2")
+            self.assertEqual(evaluate("[hls === firstPlayer, video.error]"), [True, None], step)
+            source_time_s = evaluate("hls.playingDate.getTime()") / 1000 - MEDIA_TIME_MARGIN_S
+            print(f"{step}: publisher_to_picture_s={time.time() - self.source_origin_s - source_time_s:.2f}")
+
+        browser.call_method("Page.navigate", url=f"http://{self.edge_addresses[0]}/?channel=news")
+        wait_for_page("video.currentTime > 0 && !!(window.firstPlayer = hls)")
+        expect_playback("start")
+
+        self.assertEqual(evaluate("[...languageSelect.options].map((option) => option.text)"),
+                         ["es", "fr (untranslated)", "de (untranslated)", "ja (untranslated)"])
+        evaluate("hls.on(Hls.Events.FRAG_BUFFERED, (_, {frag}) => "
+                 "frag.type == 'audio' && (window.audioUrl = frag.url));"
+                 "languageSelect.value = 'de'; languageSelect.dispatchEvent(new Event('change'))")
+        wait_for_page("audioUrl.includes('/audio-de/')")
+        expect_playback("language switch")
+
+        wait_for_page("[...video.textTracks].some((track) => track.mode == 'showing' && "
+                      "[...track.activeCues].some((cue) => /welcome|today|three|products/.test(cue.text)))")
+        if path := os.environ.get("SCREENSHOT_PATH"):
+            Path(path).write_bytes(base64.b64decode(browser.call_method("Page.captureScreenshot")["data"]))
+
+        self.kill_node(wait_until(self.find_video_processor, "a video lease"))
+        expect_playback("processor failover")
+        self.kill_node("merger-0")
+        expect_playback("merger failure")
+
+        self.kill_node(wait_until(self.find_video_processor, "a video lease"))
+        wait_for_page("fallbackLabel.textContent.includes('Picture withheld')")
+        expect_playback("no video processor")
+        self.assertLess(evaluate("""{
+            const context = new OffscreenCanvas(16, 9).getContext('2d');
+            context.drawImage(video, 0, 0, 16, 9);
+            Math.max(...context.getImageData(0, 0, 16, 9).data.filter((_, index) => index % 4 < 3));
+        }"""), 20)
+
+
+if __name__ == "__main__":
+    PlaybackTest.program = sys.argv.pop(1)
+    unittest.main()
