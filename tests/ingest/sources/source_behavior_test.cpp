@@ -156,6 +156,20 @@ TEST_F(SourceBehaviorTest, EncoderThatRestartsAtZeroTakesOver) {
   EXPECT_LT(recording->max_gap, 200ms);
 }
 
+TEST_F(SourceBehaviorTest, PublisherOfAnotherFormatCannotTakeOver) {
+  simulation.run_for(2s);
+  std::optional<Error> refusal;
+  const Publisher other(
+      host,
+      {.addresses = cluster.list_client_addresses(Role::ingest),
+       .channel = {.name = "news", .format = MediaFormat::h264_aac, .rates = {{unit_interval, 100}, {}}}},
+      {.on_finished = [&](const std::optional<Error>& error) { refusal = error; }});
+  simulation.run_for(2s);
+  ASSERT_TRUE(refusal);
+  EXPECT_THAT(refusal->message, testing::HasSubstr("format=1 cannot take over"));
+  expect_exactly_acknowledged_units();
+}
+
 TEST_F(SourceBehaviorTest, AudioThatStartsLateIsOutput) {
   encoder->is_silent.audio = true;
   simulation.run_for(8s);
