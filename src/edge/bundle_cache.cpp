@@ -12,6 +12,7 @@ namespace {
 /// Beyond either limit, released bundles are evicted even if new viewers then wait for the next join point.
 constexpr size_t max_byte_count = 64 * 1024 * 1024;
 constexpr size_t max_entry_count = 8192;
+constexpr size_t max_joined_size = 256 * 1024;
 constexpr size_t audio_offset = frame_header_size + sizeof(BundleIndex);
 
 Bytes withhold_pictures(const Bytes& encoded_video) {
@@ -114,6 +115,21 @@ void BundleCache::evict_bundles(Instant now, Duration duration) {
     byte_count_ -= entry.video.size();
     for (const Bytes& prefix : entry.frame_prefixes) byte_count_ -= prefix.size();
   }
+}
+
+const Bytes* BundleCache::find_joined_frames(size_t output_index, BundleRange range) const {
+  const Output& output = outputs_[output_index];
+  if (range == output.joined_range) return &output.joined_frames;
+  if (std::exchange(output.requested_range, range) != range) return nullptr;
+  ByteQueue frames;
+  for (BundleIndex index = range.first; index < range.end; ++index) {
+    frames.append_shared(get_entry(index).frame_prefixes[output_index]);
+    frames.append_shared(get_entry(index).video);
+    if (frames.size() > max_joined_size) return nullptr;
+  }
+  output.joined_range = range;
+  output.joined_frames = frames.take_all();
+  return &output.joined_frames;
 }
 
 BundleIndex BundleCache::get_complete_end() const {

@@ -6,6 +6,15 @@
 
 namespace tracksplit {
 
+/// The bundles [first, end) of an incarnation.
+struct BundleRange {
+  BundleIndex first = 0;
+  BundleIndex end = 0;
+
+  bool contains(BundleIndex index) const { return first <= index && index < end; }
+  bool operator==(const BundleRange&) const = default;
+};
+
 /// The consecutive bundles of one subscription, encoded once for all viewers. Parts may arrive again after a
 /// resubscription; each is kept once.
 class BundleCache {
@@ -45,6 +54,10 @@ class BundleCache {
   /// Where a new viewer of the output starts; empty if the cache has no join point.
   std::optional<BundleIndex> find_join_point(size_t output_index) const;
   const Entry& get_entry(BundleIndex index) const { return entries_[index - first_index_]; }
+  /// Returns the output's Bundle frames in the released `range` as one buffer, once a second viewer
+  /// asks for the same range; otherwise null. One reference and one plain send then replace two of each per
+  /// bundle.
+  const Bytes* find_joined_frames(size_t output_index, BundleRange range) const;
   size_t get_byte_count() const { return byte_count_; }
 
  private:
@@ -54,6 +67,9 @@ class BundleCache {
     BundleIndex received_end = 0;
     BundleIndex released_end = 0;
     BundleIndex join_point = no_join_point;
+    mutable BundleRange requested_range;
+    mutable BundleRange joined_range;
+    mutable Bytes joined_frames;
   };
 
   BundleIndex first_index_;

@@ -6,7 +6,7 @@
 namespace tracksplit {
 
 /// A viewer leaves an edge that has been silent for 400 ms, so writes must be more frequent than that.
-inline constexpr Duration max_write_interval = 300ms;
+inline constexpr Duration max_write_interval = 250ms;
 
 /// docs/edge.md explains how these act together.
 struct EdgeOptions {

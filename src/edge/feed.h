@@ -16,14 +16,6 @@ class FeedReader
   virtual void handle_feed_change() = 0;
 };
 
-/// The bundles [first, end) of an incarnation.
-struct BundleRange {
-  BundleIndex first = 0;
-  BundleIndex end = 0;
-
-  bool contains(BundleIndex index) const { return first <= index && index < end; }
-};
-
 /// What the directory and the links say about a feed's channel.
 struct FeedStatus {
   /// The latest incarnation of the name, if that is a newer one.

@@ -9,7 +9,7 @@ namespace {
 constexpr uint8_t max_redirect_count = 4;
 constexpr Duration lag_measurement_interval = 50ms;
 /// Utilization does not show overload: a saturated edge sends several bundles per write and keeps up.
-constexpr Duration max_loop_lag = 100ms;
+constexpr Duration max_loop_lag = 150ms;
 constexpr float spread_utilization = 0.7F;
 constexpr Duration min_retry_delay = 500ms;
 
@@ -72,7 +72,8 @@ const NodeEntry* ViewerAdmission::find_better_edge(const WatchRequest& request, 
 Error ViewerAdmission::refuse_for_capacity(const WatchRequest& request, std::string reason) {
   Error error = make_redirect("this edge has reached its limit of " + std::move(reason));
   error.code = ErrorCode::capacity_exhausted;
-  if (error.redirect.empty() || request.redirect_count >= max_redirect_count) {
+  // One more edge is worth a try. If that is full too, further redirects would only add load to all of them.
+  if (error.redirect.empty() || request.redirect_count != 0) {
     error.redirect.clear();
     // The random part keeps refused viewers from returning together.
     error.retry_after =

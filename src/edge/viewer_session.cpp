@@ -11,7 +11,7 @@ constexpr size_t max_queued_size = 256 * 1024;
 constexpr Duration handshake_timeout = 5s;
 constexpr Duration heartbeat_interval = 100ms;
 /// Below the 400 ms after which a viewer leaves.
-constexpr Duration max_silence = max_write_interval + 40ms;
+constexpr Duration max_silence = max_write_interval + 50ms;
 /// Session timers expire on multiples of this, so that thousands of them share few wake-ups.
 constexpr Duration timer_resolution = 10ms;
 /// A channel that its publisher has just opened may not be in this edge's directory view yet.
@@ -94,7 +94,7 @@ void ViewerSession::handle_timer() {
         close_as_too_slow();
       break;
     case State::closing:
-      if (connection_->get_queued_size() == 0 || state_age >= closing_timeout)
+      if (!is_accepted_ || connection_->get_queued_size() == 0 || state_age >= closing_timeout)
         return context_.on_finished(id_);
   }
   const bool is_waiting = state_ == State::awaiting_channel ||
@@ -109,6 +109,10 @@ void ViewerSession::handle_timer() {
 void ViewerSession::schedule_timer() {
   const Instant now = context_.runtime.now();
   Instant deadline = now + timer_resolution;
+  if (state_ == State::closing && !is_accepted_) {
+    // The refused viewer keeps its socket until this side closes.
+    return timer_->start_at(now);
+  }
   if (state_ == State::awaiting_request) {
     deadline = now + heartbeat_interval;
   } else if (state_ == State::watching && !is_blocked_) {
@@ -301,13 +305,19 @@ void ViewerSession::send_bundles(BundleIndex end) {
   hold_deadline_ = not_holding;
   const BundleCache& cache = *feed_->get_cache();
   BundleIndex& index = *next_bundle_;
-  for (; index < end && connection_->get_queued_size() < max_queued_size; ++index) {
+  const BundleIndex first_index = index;
+  const auto can_send = [&] { return index < end && connection_->get_queued_size() < max_queued_size; };
+  if (const Bytes* frames = can_send() ? cache.find_joined_frames(output_index_, {index, end}) : nullptr) {
+    connection_->send_encoded(*frames);
+    index = end;
+  }
+  for (; can_send(); ++index) {
     const BundleCache::Entry& entry = cache.get_entry(index);
     connection_->send_encoded(entry.frame_prefixes[output_index_]);
     connection_->send_encoded(entry.video);
-    last_send_time_ = context_.runtime.now();
-    ++context_.counters.sent_bundle_count;
   }
+  if (index != first_index) last_send_time_ = context_.runtime.now();
+  context_.counters.sent_bundle_count += index - first_index;
   is_blocked_ = index < end;
 }
 
