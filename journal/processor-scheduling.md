@@ -42,13 +42,16 @@ Pacing the whole loop (`batch_interval_ms`, with a 100 µs grid), in a later ser
 
 | Variant | Audio 60,000/s | Audio 18,750/s | Video | Added delay p50, audio 18,750/s |
 | --- | --- | --- | --- | --- |
-| **Default** | 3.5–4.4 µs | 8.4–9.5 µs | 62–73 µs | 0.8–0.9 ms |
+| No pacing | 3.5–4.4 µs | 8.4–9.5 µs | 62–73 µs | 0.8–0.9 ms |
 | 1 ms pacing | 3.1–3.7 | 5.4–7.0 | 39–53 | 1.5–1.7 |
 | 2 ms pacing | 2.9–3.1 | 4.7–5.3 | 34–38 | 2.5–2.8 |
 | 2 ms pacing, all work on threads | 4.0–4.4 | 5.4–6.9 | 44–51 | 2.3–2.6 |
 
 No gain beyond the noise, at 60,000/s against 3.2–4.0 µs: prefetching tasks before their completion (3.5–4.1 µs) and
 mimalloc (3.3–4.0 µs). Neither was kept.
+
+The goal of 2 µs was missed in every variant on this machine. A comparison of the variants in a whole cluster under
+`steady` gave no usable figure: the load average rose to 100, and most runs fell seconds behind.
 
 ## Decision
 
@@ -58,7 +61,8 @@ on an event loop. That rule protects heartbeats and other tracks, so the excepti
 the loop is descheduled: at 60,000/s, p99 was 6.9–11.5 ms against 2.3–3.7 ms in the first series, and 1.6–2.7 ms against
 1.5–5.2 ms in a repeat. `inline_budget_us = 0` turns it off.
 
-Pacing stays off, because each stage pays its delay on input and on output. It suits a cluster whose limit is CPU time.
+Pacing trades delay for CPU time, and each stage pays that delay on input and on output. It is a setting of every role's
+loop, not of the thread pool.
 
 Running a task during its own delay, instead of before it, would hide the batching wait at no cost. It was rejected: a
 real stage has no such slack, so the gain would exist only in the benchmark.
