@@ -1,19 +1,29 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <utility>
-#include <vector>
 
 #include "core/check.h"
 
 namespace tracksplit {
 
-/// Values at consecutive ordinals in [get_first(), get_end()), held in a ring that grows as needed.
+/// Values at consecutive ordinals in [get_first(), get_end()), held in a ring that grows as needed. Free
+/// slots are raw memory, so push_back never waits for a cache miss on the old content.
 template <class Value>
 class SlidingWindow {
  public:
   SlidingWindow() = default;
   explicit SlidingWindow(uint64_t first) : first_(first), end_(first) {}
+  SlidingWindow(SlidingWindow&& other) noexcept { swap(other); }
+  SlidingWindow& operator=(SlidingWindow&& other) noexcept {
+    swap(other);
+    return *this;
+  }
+  ~SlidingWindow() {
+    drop_before(end_);
+    if (slots_ != nullptr) std::allocator<Value>().deallocate(slots_, capacity_);
+  }
 
   uint64_t get_first() const { return first_; }
   uint64_t get_end() const { return end_; }
@@ -23,34 +33,45 @@ class SlidingWindow {
 
   const Value& operator[](uint64_t ordinal) const {
     TRACKSPLIT_CHECK(contains(ordinal));
-    return slots_[ordinal & mask_];
+    return *get_slot(ordinal);
   }
   Value& operator[](uint64_t ordinal) { return const_cast<Value&>(std::as_const(*this)[ordinal]); }
   const Value& front() const { return (*this)[first_]; }
   Value& front() { return (*this)[first_]; }
 
   void push_back(Value value) {
-    if (slots_.empty() || size() > mask_) grow();
-    slots_[end_++ & mask_] = std::move(value);
+    if (size() == capacity_) grow();
+    std::construct_at(get_slot(end_++), std::move(value));
   }
   /// Removes the values below `ordinal`, which must not exceed get_end().
   void drop_before(uint64_t ordinal) {
-    for (; first_ < ordinal; ++first_) (*this)[first_] = Value{};
+    TRACKSPLIT_CHECK(ordinal <= end_);
+    for (; first_ < ordinal; ++first_) std::destroy_at(get_slot(first_));
   }
   void pop_front() { drop_before(first_ + 1); }
 
  private:
-  void grow() {
-    std::vector<Value> slots(slots_.empty() ? 4 : 2 * slots_.size());
-    for (uint64_t ordinal = first_; ordinal < end_; ++ordinal) {
-      slots[ordinal & (slots.size() - 1)] = std::move(slots_[ordinal & mask_]);
-    }
-    slots_ = std::move(slots);
-    mask_ = slots_.size() - 1;
+  Value* get_slot(uint64_t ordinal) const { return slots_ + (ordinal & (capacity_ - 1)); }
+
+  void swap(SlidingWindow& other) noexcept {
+    std::swap(slots_, other.slots_);
+    std::swap(capacity_, other.capacity_);
+    std::swap(first_, other.first_);
+    std::swap(end_, other.end_);
   }
 
-  std::vector<Value> slots_;
-  uint64_t mask_ = 0;
+  void grow() {
+    SlidingWindow larger(first_);
+    larger.capacity_ = capacity_ == 0 ? 4 : 2 * capacity_;
+    larger.slots_ = std::allocator<Value>().allocate(larger.capacity_);
+    for (; larger.end_ < end_; ++larger.end_) {
+      std::construct_at(larger.get_slot(larger.end_), std::move(*get_slot(larger.end_)));
+    }
+    swap(larger);
+  }
+
+  Value* slots_ = nullptr;
+  uint64_t capacity_ = 0;
   uint64_t first_ = 0;
   uint64_t end_ = 0;
 };

@@ -14,7 +14,10 @@ constexpr Duration lag_timeout = 500ms;
 }  // namespace
 
 Assignment::Assignment(ProcessorHandle processor, const OfferLease& offer, Position decode_start)
-    : processor_(std::move(processor)), lease_(offer.lease), next_position_(decode_start) {
+    : processor_(std::move(processor)),
+      node_(processor_->entry.id),
+      lease_(offer.lease),
+      next_position_(decode_start) {
   processor_->link->send(offer);
 }
 
@@ -32,7 +35,7 @@ void Assignment::start_processing(Position position) {
   TRACKSPLIT_CHECK(position >= next_position_);
   if (std::exchange(is_warming_, false)) --processor_->warming_count;
   first_position_ = position;
-  outstanding_ = SlidingWindow<Slot>(position);
+  send_times_ = SlidingWindow<Instant>(position);
 }
 
 bool Assignment::send_input(const TrackBuffers& buffers, Position end, Instant now) {
@@ -42,7 +45,7 @@ bool Assignment::send_input(const TrackBuffers& buffers, Position end, Instant n
     if (link.get_queued_size() > (is_replay ? max_queued_size_for_replay : max_queued_size)) return false;
     Work work{lease_, next_position_, buffers.get_input(lease_.track, next_position_)};
     if (first_position_ && next_position_ >= *first_position_) {
-      outstanding_.push_back({.send_time = now});
+      send_times_.push_back(now);
     } else {
       work.unit.flags |= unit_flags::decode_only;
     }
@@ -60,22 +63,27 @@ void Assignment::send_flush() {
 }
 
 void Assignment::store_result(WorkResult result, Instant now) {
-  if (!outstanding_.contains(result.position)) return;
+  const Position position = result.position;
+  if (!send_times_.contains(position)) return;
   last_result_time_ = now;
-  std::optional<WorkResult>& slot = outstanding_[result.position].result;
-  if (!slot) slot = std::move(result);
+  if (position == send_times_.get_first()) {
+    next_result_ = std::move(result);
+  } else {
+    early_results_.emplace(position, std::move(result));
+  }
 }
 
 std::optional<WorkResult> Assignment::take_next_result() {
-  if (outstanding_.empty() || !outstanding_.front().result) return std::nullopt;
-  std::optional<WorkResult> result = std::move(outstanding_.front().result);
-  outstanding_.pop_front();
+  if (!next_result_) return std::nullopt;
+  std::optional<WorkResult> result = std::exchange(next_result_, std::nullopt);
+  send_times_.pop_front();
+  if (auto early = early_results_.extract(send_times_.get_first())) next_result_ = std::move(early.mapped());
   return result;
 }
 
 bool Assignment::is_stalled(Duration max_latency, Instant now) const {
-  if (outstanding_.empty()) return false;
-  const Instant send_time = outstanding_.front().send_time;
+  if (send_times_.empty()) return false;
+  const Instant send_time = send_times_.front();
   if (now - send_time > max_latency + lag_timeout) return true;
   // The first result also waits for the stage to start and for the replay, so only lag_timeout applies to it.
   return last_result_time_ && now - std::max(send_time, *last_result_time_) > max_latency + progress_timeout;

@@ -16,7 +16,7 @@ class Assignment {
   Assignment& operator=(const Assignment&) = delete;
 
   ProcessorView& get_processor() const { return *processor_; }
-  NodeId get_node() const { return processor_->entry.id; }
+  NodeId get_node() const { return node_; }
   Epoch get_epoch() const { return lease_.epoch; }
   Position get_next_position() const { return next_position_; }
   std::optional<Position> get_first_position() const { return first_position_; }
@@ -39,16 +39,16 @@ class Assignment {
   bool is_stalled(Duration max_latency, Instant now) const;
 
  private:
-  struct Slot {
-    Instant send_time;
-    std::optional<WorkResult> result;
-  };
-
   ProcessorHandle processor_;
+  NodeId node_;
   LeaseKey lease_;
   Position next_position_;
   std::optional<Position> first_position_;
-  SlidingWindow<Slot> outstanding_;
+  /// Of the units that have been sent for processing and are not decided yet.
+  SlidingWindow<Instant> send_times_;
+  /// Nearly every result is the next one to decide, so it stays out of the map.
+  std::optional<WorkResult> next_result_;
+  std::map<Position, WorkResult> early_results_;
   std::optional<Instant> last_result_time_;
   bool is_warming_ = false;
   bool is_probe_sent_ = false;

@@ -69,6 +69,14 @@ class LeaseTable {
   bool scatter();
   void tick();
 
+  /// Starts loading what handling a result of track `index` reads.
+  void prefetch_track(TrackIndex index) const {
+    if (index >= tracks_.size() || tracks_[index].current == nullptr) return;
+    prefetch(*tracks_[index].current);
+    prefetch(tracks_[index]);
+    buffers_.prefetch_track(index);
+  }
+
   void handle(NodeId processor, WorkResult message);
   void handle(NodeId processor, const LeaseAccepted& message);
   void handle(NodeId processor, const LeaseRefused& message);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/prefetch.h"
 #include "merge/pairing.h"
 #include "protocol/log_records.h"
 
@@ -17,6 +18,11 @@ class TrackBuffers {
   void add_unit(LogIndex index, const UnitRecord& record);
   void add_decision(const DecisionRecord& record);
   void drop_before(Source source, Position position);
+
+  void prefetch_track(TrackIndex track) const {
+    prefetch(decisions_[track]);
+    __builtin_prefetch(&config_.tracks[track].source);
+  }
 
   const UnitWindows& get_units() const { return units_; }
   Position get_watermark(TrackIndex track) const { return decisions_[track].get_end(); }

@@ -25,6 +25,11 @@ class ChannelLeader {
   /// The last bundle of every output is committed.
   bool is_finished() const { return finish_index_ && *finish_index_ <= replica_.get_commit_index(); }
 
+  void prefetch_track(TrackIndex track) const {
+    prefetch(state_);
+    leases_.prefetch_track(track);
+  }
+
   /// Logs and scatters what has arrived. Returns false if a replay is waiting for its link.
   bool process_input(bool can_admit);
   /// Sends the acknowledgements and bundles that the commit index allows.

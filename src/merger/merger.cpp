@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration tick_interval = 20ms;
 constexpr Duration throttle_retry_delay = 1ms;
+constexpr size_t result_batch_size = 32;
 /// A draining merger leaves after this long even if its replicas have found no other node.
 constexpr Duration drain_timeout = 20s;
 
@@ -103,8 +104,10 @@ class Merger::Impl {
   }
 
   void flush_channels() {
+    handle_queued_results();
     // A flush may schedule another, so the queue can grow during the loop.
     for (size_t index = 0; index < flush_queue_.size(); ++index) {
+      if (index + 1 < flush_queue_.size()) prefetch(*flush_queue_[index + 1]->channel);
       Slot& slot = *flush_queue_[index];
       slot.is_flush_pending = false;
       const auto [ticket, is_throttled, next_tick_interval] = slot.channel->flush();
@@ -135,6 +138,7 @@ class Merger::Impl {
   }
 
   void tick() {
+    handle_queued_results();
     video_pool_.tick();
     audio_pool_.tick();
     peers_.hang_up_unused_links();
@@ -236,6 +240,7 @@ class Merger::Impl {
   }
 
   void handle_link_down(Link& link, LinkLoss loss) {
+    handle_queued_results();
     ProcessorPool* pool = find_pool(link);
     if (pool != nullptr) pool->handle_link_down(link.get_peer(), loss);
     if (loss == LinkLoss::closed) {
@@ -286,12 +291,34 @@ class Merger::Impl {
   }
 
   template <class Message>
-  void handle_lease(NodeId processor, Message message) {
-    if (ChannelLeader* leader = touch_leader(message.lease.channel)) {
-      leader->get_leases().handle(processor, std::move(message));
-    } else if constexpr (std::is_same_v<Message, WorkResult>) {
-      ++lease_context_.counters.fenced_result_count;
+  void handle_lease(NodeId processor, const Message& message) {
+    handle_queued_results();
+    if (ChannelLeader* leader = touch_leader(message.lease.channel))
+      leader->get_leases().handle(processor, message);
+  }
+
+  void handle_lease(NodeId processor, WorkResult result) {
+    if (queued_results_.empty()) flush_timer_->start_at(runtime_.now());
+    queued_results_.emplace_back(processor, std::move(result));
+    if (queued_results_.size() == result_batch_size) handle_queued_results();
+  }
+
+  /// Each result reaches its track through a chain of cache misses. A first pass that only walks the chains
+  /// lets the CPU overlap them; see journal/merger-cpu.md.
+  void handle_queued_results() {
+    for (const auto& [processor, result] : queued_results_) {
+      const Slot* slot = find_slot(result.lease.channel);
+      const ChannelLeader* leader = slot == nullptr ? nullptr : slot->channel->get_leader();
+      if (leader != nullptr) leader->prefetch_track(result.lease.track);
     }
+    for (auto& [processor, result] : queued_results_) {
+      if (ChannelLeader* leader = touch_leader(result.lease.channel)) {
+        leader->get_leases().handle(processor, std::move(result));
+      } else {
+        ++lease_context_.counters.fenced_result_count;
+      }
+    }
+    queued_results_.clear();
   }
 
   template <class Message>
@@ -408,6 +435,7 @@ class Merger::Impl {
   std::map<ChannelId, Slot> slots_;
   absl::flat_hash_map<ChannelId, Slot*> slot_index_;
   std::set<std::pair<ChannelId, LinkId>> leader_watches_;
+  std::vector<std::pair<NodeId, WorkResult>> queued_results_;
   std::vector<Slot*> flush_queue_;
   std::vector<std::pair<WriteTicket, ChannelId>> sync_waiters_;
   std::vector<ChannelId> throttled_channels_;

@@ -4,6 +4,8 @@ namespace tracksplit {
 namespace {
 
 constexpr long catch_up_slot_count = 2;
+constexpr float busy_utilization = 0.7F;
+constexpr Duration max_chunk_spacing = 100ms;
 constexpr Duration unused_link_timeout = 10s;
 
 }  // namespace
@@ -28,6 +30,14 @@ std::shared_ptr<void> PeerTable::acquire_catch_up_slot(NodeId node) {
   const auto found = peers_.find(node);
   if (found == peers_.end() || found->second.catch_up_slots.use_count() > catch_up_slot_count) return nullptr;
   return found->second.catch_up_slots;
+}
+
+bool PeerTable::try_start_catch_up_chunk() {
+  if (runtime_.now() < next_chunk_time_) return false;
+  const float excess = (runtime_.get_utilization() - busy_utilization) / (1 - busy_utilization);
+  next_chunk_time_ =
+      runtime_.now() + std::chrono::duration_cast<Duration>(excess * excess * excess * max_chunk_spacing);
+  return true;
 }
 
 void PeerTable::update_address(NodeId node) {

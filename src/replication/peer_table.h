@@ -31,6 +31,9 @@ class PeerTable {
   /// and each copy finishes soon. The slot is free again when the returned pointer is destroyed.
   std::shared_ptr<void> acquire_catch_up_slot(NodeId node);
 
+  /// Spaces the chunks of all channels further apart as the event loop nears saturation.
+  bool try_start_catch_up_chunk();
+
   void update_address(NodeId node);
   void hang_up_unused_links();
 
@@ -45,6 +48,7 @@ class PeerTable {
   LinkPool& links_;
   const Directory& directory_;
   std::map<NodeId, Peer> peers_;
+  Instant next_chunk_time_;
 };
 
 }  // namespace tracksplit

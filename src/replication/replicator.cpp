@@ -106,7 +106,7 @@ void Replicator::continue_catch_up(Follower& follower) {
   }
   if (follower.catch_up_slot == nullptr)
     follower.catch_up_slot = context_.peers.acquire_catch_up_slot(follower.node);
-  if (follower.catch_up_slot == nullptr) return;
+  if (follower.catch_up_slot == nullptr || !context_.peers.try_start_catch_up_chunk()) return;
 
   follower.is_reading = true;
   log_.read(follower.next_index, replication_chunk_size,
