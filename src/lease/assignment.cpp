@@ -45,7 +45,7 @@ bool Assignment::send_input(const TrackBuffers& buffers, Position end, Instant n
     if (link.get_queued_size() > (is_replay ? max_queued_size_for_replay : max_queued_size)) return false;
     Work work{lease_, next_position_, buffers.get_input(lease_.track, next_position_)};
     if (first_position_ && next_position_ >= *first_position_) {
-      send_times_.push_back(now);
+      if (next_position_ < end_position_) send_times_.push_back(now);
     } else {
       work.unit.flags |= unit_flags::decode_only;
     }

@@ -25,6 +25,9 @@ class Assignment {
   void start_warming();
   /// `position` must not have been sent yet.
   void start_processing(Position position);
+  /// Results from `position` on are ignored. Input continues, because a codec needs later units for its last
+  /// results: B-frames, and the overlap of audio packets. `position` must not have been sent yet.
+  void stop_processing(Position position) { end_position_ = position; }
 
   /// Sends the input below `end`. Returns false if it stopped early to let live tracks use the link.
   bool send_input(const TrackBuffers& buffers, Position end, Instant now);
@@ -44,6 +47,7 @@ class Assignment {
   LeaseKey lease_;
   Position next_position_;
   std::optional<Position> first_position_;
+  Position end_position_ = std::numeric_limits<Position>::max();
   /// Of the units that have been sent for processing and are not decided yet.
   SlidingWindow<Instant> send_times_;
   /// Nearly every result is the next one to decide, so it stays out of the map.

@@ -236,7 +236,7 @@ void LeaseTable::handle(NodeId processor, const LeaseRefused& message) {
   const TrackIndex index = message.lease.track;
   Track& track = tracks_[index];
   if (assignment == track.successor.get()) {
-    // After the cutover the current lease has been told that no more work follows.
+    // After the cutover the current lease no longer tracks its results.
     if (!assignment->get_first_position()) return track.successor.reset();
   } else if (message.is_stage_error && track.retry_delay > 0us) {
     // The stage has failed before, so the cause is probably the input and not the node.
@@ -253,6 +253,7 @@ void LeaseTable::handle(NodeId processor, const LeaseWarm& message) {
   if (assignment == nullptr || assignment->get_first_position()) return;
   const TrackIndex index = message.lease.track;
   assignment->start_processing(buffers_.get_input_end(index));
+  tracks_[index].current->stop_processing(buffers_.get_input_end(index));
   pending_tracks_ |= 1U << index;
   decide_results(index);
 }
@@ -314,10 +315,8 @@ bool LeaseTable::scatter_track(TrackIndex index) {
   if (track.current->get_next_position() < units.get_first())
     return handle_lease_end(index, "slow replay"), false;
 
-  const std::optional<Position> cutover =
-      track.successor ? track.successor->get_first_position() : std::nullopt;
-  if (!track.current->send_input(buffers_, cutover.value_or(input_end), get_time())) return false;
-  if (cutover || (state_.get_input().is_ended && input_end == units.get_end())) track.current->send_flush();
+  if (!track.current->send_input(buffers_, input_end, get_time())) return false;
+  if (state_.get_input().is_ended && input_end == units.get_end()) track.current->send_flush();
   return is_complete;
 }
 

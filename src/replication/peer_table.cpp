@@ -4,7 +4,7 @@ namespace tracksplit {
 namespace {
 
 constexpr long catch_up_slot_count = 2;
-constexpr float busy_utilization = 0.7F;
+constexpr float busy_utilization = 0.75F;
 constexpr Duration max_chunk_spacing = 100ms;
 constexpr Duration unused_link_timeout = 10s;
 

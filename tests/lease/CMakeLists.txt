@@ -1,0 +1,1 @@
+add_component_test(lease tracksplit_lease tracksplit_simulation)
