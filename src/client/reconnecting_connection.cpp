@@ -12,6 +12,7 @@ namespace {
 /// overloaded do not keep it busy with reconnects.
 constexpr Duration min_idle_timeout = 400ms;
 constexpr uint32_t max_idle_timeout_doubling_count = 3;
+constexpr Duration max_extra_silence = 10s;
 constexpr Duration min_backoff = 20ms;
 constexpr Duration max_backoff = 500ms;
 constexpr Duration max_retry_after = 60s;
@@ -39,8 +40,11 @@ void ReconnectingConnection::set_addresses(std::vector<std::string> addresses) {
   addresses_ = std::move(addresses);
 }
 
-void ReconnectingConnection::mark_accepted() {
-  if (!accept_time_) accept_time_ = runtime_.now();
+void ReconnectingConnection::mark_accepted(Duration extra_silence) {
+  if (!accept_time_) {
+    accept_time_ = runtime_.now();
+    idle_timeout_ += std::clamp(extra_silence, 0us, max_extra_silence);
+  }
   redirect_count_ = 0;
 }
 

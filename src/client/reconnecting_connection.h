@@ -32,7 +32,8 @@ class ReconnectingConnection {
   /// Takes effect at the next retry. Throws std::invalid_argument if `addresses` is empty.
   void set_addresses(std::vector<std::string> addresses);
   /// The server has accepted the request.
-  void mark_accepted();
+  /// `extra_silence` extends this connection's idle timeout.
+  void mark_accepted(Duration extra_silence = {});
   /// Follows the redirect of `cause`, or moves to the next address: at once the first time, then with
   /// backoff.
   void retry(const Error& cause);

@@ -63,7 +63,7 @@ class Viewer::Impl {
     }
     has_been_accepted_ = true;
     options_.cursor = accepted.cursor;
-    connection_.mark_accepted();
+    connection_.mark_accepted(accepted.write_interval);
     if (handlers_.on_accepted) handlers_.on_accepted(accepted, connection_.get_address());
   }
 

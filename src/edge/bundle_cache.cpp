@@ -13,6 +13,8 @@ namespace {
 constexpr size_t max_byte_count = 64 * 1024 * 1024;
 constexpr size_t max_entry_count = 8192;
 constexpr size_t max_joined_size = 256 * 1024;
+/// For fewer viewers, the copy costs more than it saves.
+constexpr size_t min_joined_request_count = 4;
 constexpr size_t audio_offset = frame_header_size + sizeof(BundleIndex);
 
 Bytes withhold_pictures(const Bytes& encoded_video) {
@@ -93,7 +95,9 @@ bool BundleCache::release_bundles(size_t output_index, Instant now) {
     entry.last_release_time = now;
     if (entry.is_join_point) output.join_point = output.released_end;
   }
-  return output.released_end != previous_end;
+  if (output.released_end == previous_end) return false;
+  output.joined_frames.clear();
+  return true;
 }
 
 std::optional<Instant> BundleCache::get_next_release_time() const {
@@ -118,18 +122,22 @@ void BundleCache::evict_bundles(Instant now, Duration duration) {
 }
 
 const Bytes* BundleCache::find_joined_frames(size_t output_index, BundleRange range) const {
-  const Output& output = outputs_[output_index];
-  if (range == output.joined_range) return &output.joined_frames;
-  if (std::exchange(output.requested_range, range) != range) return nullptr;
+  auto& candidates = outputs_[output_index].joined_frames;
+  auto joined = std::ranges::find(candidates, range, &JoinedFrames::range);
+  if (joined == candidates.end()) {
+    if (candidates.size() < candidates.capacity()) candidates.push_back({.range = range});
+    return nullptr;
+  }
+  if (++joined->request_count != min_joined_request_count)
+    return joined->frames.empty() ? nullptr : &joined->frames;
   ByteQueue frames;
   for (BundleIndex index = range.first; index < range.end; ++index) {
     frames.append_shared(get_entry(index).frame_prefixes[output_index]);
     frames.append_shared(get_entry(index).video);
     if (frames.size() > max_joined_size) return nullptr;
   }
-  output.joined_range = range;
-  output.joined_frames = frames.take_all();
-  return &output.joined_frames;
+  joined->frames = frames.take_all();
+  return &joined->frames;
 }
 
 BundleIndex BundleCache::get_complete_end() const {

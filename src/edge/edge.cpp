@@ -31,13 +31,8 @@ class Edge::Impl {
         feeds_(runtime, directory, links_, topology_, options_),
         relay_(runtime, directory, feeds_),
         admission_(runtime, feeds_, topology_, options_),
-        context_{runtime,
-                 directory,
-                 options_,
-                 feeds_,
-                 admission_,
-                 [this](uint64_t id) { sessions_.erase(id); },
-                 options_.write_interval},
+        context_{runtime, directory,  options_,
+                 feeds_,  admission_, [this](uint64_t id) { sessions_.erase(id); }},
         listener_(runtime.listen_for_clients(options_.client_listen_address, [this](auto connection) {
           accept_viewer(std::move(connection));
         })) {

@@ -5,8 +5,8 @@
 
 namespace tracksplit {
 
-/// A viewer leaves an edge that has been silent for 400 ms, so writes must be more frequent than that.
-inline constexpr Duration max_write_interval = 250ms;
+/// Well below the shortest cache_duration, because held bundles wait in the cache.
+inline constexpr Duration max_write_interval = 500ms;
 
 /// docs/edge.md explains how these act together.
 struct EdgeOptions {
@@ -16,7 +16,7 @@ struct EdgeOptions {
   LinkOptions links;
   uint32_t max_viewer_count = 18'000;
   /// If nonzero, each viewer gets one write per interval instead of one per bundle. That multiplies the
-  /// viewers per core, but adds up to this much delay, so it is off by default. Set it to 250 ms where
+  /// viewers per core, but adds up to this much delay, so it is off by default. Set it to 350 ms where
   /// processor time costs more than delay (journal/edge-send-path.md).
   Duration write_interval{};
   /// For viewers' sockets. BBR costs a sixth more processor time per write than CUBIC.

@@ -10,8 +10,6 @@ constexpr size_t max_request_size = 16 * 1024;
 constexpr size_t max_queued_size = 256 * 1024;
 constexpr Duration handshake_timeout = 5s;
 constexpr Duration heartbeat_interval = 100ms;
-/// Below the 400 ms after which a viewer leaves.
-constexpr Duration max_silence = max_write_interval + 50ms;
 /// Session timers expire on multiples of this, so that thousands of them share few wake-ups.
 constexpr Duration timer_resolution = 10ms;
 /// A channel that its publisher has just opened may not be in this edge's directory view yet.
@@ -282,12 +280,14 @@ bool ViewerSession::accept_request() {
   attach_to(*feed_);
   // The first write is not held.
   hold_deadline_ = context_.runtime.now();
-  connection_->send(WatchAccepted{.cursor = {channel_, *next_bundle_}, .format = feed_->get_format()});
+  connection_->send(WatchAccepted{.cursor = {channel_, *next_bundle_},
+                                  .format = feed_->get_format(),
+                                  .write_interval = context_.options.write_interval});
   return true;
 }
 
 bool ViewerSession::hold_bundles(BundleIndex end) {
-  const Duration write_interval = context_.write_interval;
+  const Duration write_interval = context_.options.write_interval;
   if (write_interval == 0us || is_internal_ || *next_bundle_ >= end || is_blocked_ || feed_->get_range())
     return false;
   // A write leaves with the last bundle of a group, so it never waits for a timer. The id shifts the groups,
@@ -295,9 +295,7 @@ bool ViewerSession::hold_bundles(BundleIndex end) {
   const BundleIndex group_size = 1 + write_interval / feed_->get_frame_interval();
   if ((*next_bundle_ + id_) / group_size != (end + id_) / group_size) return false;
   const Instant now = context_.runtime.now();
-  if (hold_deadline_ == not_holding) {
-    hold_deadline_ = std::min(now + write_interval, last_send_time_ + max_silence);
-  }
+  if (hold_deadline_ == not_holding) hold_deadline_ = now + write_interval;
   return now < hold_deadline_;
 }
 

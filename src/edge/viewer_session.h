@@ -23,8 +23,6 @@ struct ViewerContext {
   ViewerAdmission& admission;
   /// Must destroy the session with this id.
   std::function<void(uint64_t id)> on_finished;
-  /// The longest time for which a bundle now waits to share a write with later ones.
-  Duration write_interval{};
   ViewerCounters counters;
 };
 

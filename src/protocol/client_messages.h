@@ -149,6 +149,8 @@ struct WatchAccepted {
   static constexpr MessageType type = 21;
   Cursor cursor;
   MediaFormat format = MediaFormat::synthetic;
+  /// How long the edge may hold bundles to coalesce writes. The viewer adds it to its idle timeout.
+  Duration write_interval{};
 };
 
 struct Bundle {

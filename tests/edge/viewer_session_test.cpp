@@ -260,11 +260,11 @@ TEST_F(ViewerSessionTest, SlowViewerIsToldSoAndDelaysNoOther) {
 }
 
 TEST_F(ViewerSessionTest, WriteIntervalCoalescesBundles) {
-  const EdgeNode& coalescing_edge = add_edge({.write_interval = 250ms});
+  const EdgeNode& coalescing_edge = add_edge({.write_interval = 490ms});
   const Recording& recording = add_viewer({.addresses = {coalescing_edge.address}});
   simulation.run_for(5s);
-  EXPECT_NEAR(recording.get_longest_gap() / 1ms, 280, 2);
-  EXPECT_GE(recording.get_next_bundle() + 7, channel.released_ends[0]);
+  EXPECT_NEAR(recording.get_longest_gap() / 1ms, 520, 2);
+  EXPECT_GE(recording.get_next_bundle() + 13, channel.released_ends[0]);
   EXPECT_THAT(recording.interruptions, IsEmpty());
 }
 
