@@ -1,0 +1,49 @@
+# The merger's CPU time
+
+**Problem.** At the baseline, mergers took 2.9 of the 5.6 cores that `steady` needed, and `all_channels` admitted only
+1,353 to 1,531 of 2,000 channels because their loops were full.
+
+**Roofline.** A led channel is 410 records per second. At about 1 µs of computation per record on the leader and 0.3 µs
+on each follower, and 0.7 MB/s copied five times at 10 GB/s, a channel should cost about 1 ms per second across its three
+replicas. The baseline spent 12.
+
+**Profile** (`steady`, one merger): 14% waking other processes after a send, 9% clearing fresh pages, 5% in malloc, and
+37% in our code, spread flat over functions that each do little but take a cache miss.
+
+| Change | Why |
+| --- | --- |
+| mimalloc on huge pages, freed memory kept for 10 s | 256 KiB receive blocks went back to the kernel and were faulted in again |
+| Replicate a decision only when a unit or a released bundle needs the commit | Most of a channel's 330 decisions per second release nothing, yet each started an append, a write, a sync and an acknowledgement |
+| Visit only tracks with new input; tick followers every 100 ms | Every flush walked all seven tracks |
+| A batch interval on busy loops | A peer that sleeps on a timer needs no wake-up, and each system call carries more |
+| Prefetch pass over 32 results; raw ring slots; in-order results bypass the reorder map | A result reaches its track through about nine dependent cache misses |
+| Wait a third of the busy time near saturation | See below |
+
+`steady` cut to 18 s on an idle 32-core machine, alternating, three runs each:
+
+| Version | Batch interval | Channels per core | Merger cores | Added delay p99, ms | Ack p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Baseline | 0 | 44, 45, 49 | 2.99, 2.92, 2.76 | 7.3, 6.9, 7.5 | 5.6, 5.2, 5.8 |
+| Baseline | 1 ms | 60, 59, 61 | 2.19, 2.24, 2.14 | 11.8, 12.2, 12.3 | 10.0, 10.3, 10.3 |
+| First three changes, and the other roles' own | 0 | 55, 56, 53 | 2.56, 2.48, 2.64 | 49.3, 5.6, 5.8 | 47.0, 4.2, 4.6 |
+| The same | 1 ms | 75, 80, 71 | 1.81, 1.69, 1.92 | 11.9, 11.3, 12.0 | 9.2, 8.6, 9.4 |
+
+Batching alone gains 30%, and the first three changes together take 11 to 17% off the merger. 1 ms leaves no margin to
+the 10 ms acknowledgement target, so the default is 0.5 ms. The 49 ms run was the first use of huge pages on that
+machine; memory that a guest has never touched is slow to fault in. mimalloc raised a merger's peak memory from 840 to
+1,050 MB.
+
+**Not measured alone.** We built each of the first three changes separately, but the only machine at hand had a load of
+50 to 70 and every run stalled for seconds, so their individual gains are unknown.
+
+**A wrong guess: CPU time shows the gain of a cheaper path.** With 700 small channels on three mergers, the prefetch
+change left merger CPU at 2.95 to 2.97 cores against 2.95 to 3.06, and only moved the median added delay from 10.3, 10.5
+and 13.7 ms to 9.9, 9.5 and 10.0 (machine load 31 to 35). A loop that never waits handles ever smaller batches until it
+fills its core, however cheap each message is. The same effect made admission read 95% utilization as overload while the
+median delay was 10 ms. The loop now waits a third of its busy time, up to three batch intervals, so utilization stays
+near 75% until iterations really grow long.
+
+**Catch-up under saturation.** On a contended machine, replica repair after a merger's death pushed the surviving loops
+over the edge and delay grew to 13 s. Catch-up chunks are now spaced out as utilization passes 75%.
+
+**What remains.** A merger is one event loop, so it uses about one core however many the machine has. Run more mergers.
