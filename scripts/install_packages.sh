@@ -4,6 +4,8 @@ set -euo pipefail
 
 missing=()
 while read -r package; do
+  # Node.js from another source includes npm, and conflicts with Debian's package.
+  if [[ $package == npm ]] && command -v npm >/dev/null; then continue; fi
   status=$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null || true)
   [[ $status == installed ]] || missing+=("$package")
 done < <(grep --no-filename --invert-match --extended-regexp '^(#|$)' "$@" | sort --unique)
@@ -23,7 +25,7 @@ echo "Installing: ${missing[*]}"
 
 # Debian starts these servers on installation, but only their programs are needed.
 for package in "${missing[@]}"; do
-  [[ $package =~ ^(etcd-server|nginx|nginx-light|prometheus)$ ]] || continue
+  [[ $package =~ ^(etcd-server|nginx|prometheus)$ ]] || continue
   service=${package%%-*}
   if [[ -d /run/systemd/system ]]; then
     "${as_root[@]}" systemctl disable --now "$service"

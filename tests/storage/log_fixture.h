@@ -52,11 +52,14 @@ class LogFixture : public testing::Test {
 
   void wait_until(const std::function<bool()>& condition) {
     const Instant deadline = loop.now() + 120s;
+    // Latched, because a condition such as congestion may stop holding before the loop returns.
+    bool has_held = false;
     const PeriodicTimer timer(loop, 200us, [&] {
-      if (condition() || loop.now() > deadline) loop.stop();
+      has_held = has_held || condition();
+      if (has_held || loop.now() > deadline) loop.stop();
     });
     loop.run();
-    if (!condition()) throw std::runtime_error("timeout in wait_until");
+    if (!has_held) throw std::runtime_error("timeout in wait_until");
   }
 
   WriteTicket wait_for_sync(WriteTicket ticket) {
