@@ -14,7 +14,7 @@ constexpr size_t max_byte_count = 64 * 1024 * 1024;
 constexpr size_t max_entry_count = 8192;
 constexpr size_t max_joined_size = 256 * 1024;
 /// For fewer viewers, the copy costs more than it saves.
-constexpr size_t min_joined_request_count = 4;
+constexpr size_t min_joined_request_count = 24;
 constexpr size_t audio_offset = frame_header_size + sizeof(BundleIndex);
 
 Bytes withhold_pictures(const Bytes& encoded_video) {

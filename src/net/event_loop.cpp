@@ -52,12 +52,13 @@ struct EventLoop::Impl {
     const Duration busy_time = idle_start - now;
     const Duration batch_wait =
         std::max(options.batch_interval - busy_time, std::min(busy_time / 3, 3 * options.batch_interval));
-    if (batch_wait > 0us && utilization >= options.min_batch_utilization && !tcp.has_unread_input) {
+    const bool is_batching = options.is_polling || utilization >= options.min_batch_utilization;
+    if (batch_wait > 0us && is_batching && !tcp.has_unread_input) {
       std::this_thread::sleep_for(batch_wait);
       planned_wait = batch_wait;
       idle_start += batch_wait;
     }
-    const Duration timeout = std::max(wake_time, idle_start) - idle_start;
+    const Duration timeout = options.is_polling ? 0us : std::max(wake_time, idle_start) - idle_start;
     tcp.has_unread_input = poller.wait(timeout);
     advance_clocks(planned_wait + timeout);
 

@@ -13,6 +13,9 @@ struct EventLoopOptions {
   /// journal/merger-cpu.md.
   Duration batch_interval{};
   float min_batch_utilization = 0.1F;
+  /// Sleeps for `batch_interval` instead of ever blocking in epoll, so that no sender on this machine pays
+  /// for waking the loop. Off because it never idles; it is for load generators (journal/edge-send-path.md).
+  bool is_polling = false;
   /// The threads, this loop's included, that share an iteration's writes when there are hundreds of them.
   size_t write_thread_count = 1;
   /// How long a closed connection may take to deliver its remaining output.

@@ -227,7 +227,8 @@ LoadGenerator::LoadGenerator(const RunPlan& plan, ClusterState& cluster, const L
     core_count +=
         estimate_stream_cores(plan.channels[plan.scenario.viewers[group_index].channel.value_or(0)]);
   });
-  auto get_audience_worker = add_workers(core_count, {.batch_interval = batch_interval});
+  auto get_audience_worker = add_workers(
+      core_count, {.batch_interval = batch_interval, .is_polling = core_count >= target_thread_utilization});
   visit_viewers(plan.scenario, shard, [&](size_t group_index, uint64_t viewer_index, Duration start_time) {
     get_audience_worker().add_client<AudienceViewer>(impl_->pickers[group_index], impl_->is_channel_live,
                                                      viewer_index, start_time);
