@@ -9,8 +9,9 @@ namespace {
 
 struct MergerFlags {
   NodeFlags node;
-  MergerOptions merger;
-  uint64_t max_disk_mib = 0;
+  /// About what one event loop carries. Measured pressure alone would react too late to a burst of starts.
+  MergerOptions merger{.max_replica_count = 1400, .max_kbps = 2'500'000};
+  std::optional<uint64_t> max_disk_mib;
 };
 
 StoreMetrics get_store_metrics(const WriteAheadLogStatistics& statistics) {
@@ -34,7 +35,9 @@ void run_merger(const MergerFlags& flags) {
   MergerOptions options = flags.merger;
   options.node = runner.get_node_options();
   options.links = runner.get_config().links;
-  options.max_disk_bytes = flags.max_disk_mib << 20;
+  const uint64_t usable_size =
+      std::filesystem::space(log_options.directory).available + log.get_statistics().disk_size;
+  options.max_disk_bytes = flags.max_disk_mib ? *flags.max_disk_mib << 20 : usable_size / 10 * 9;
   options.get_store_metrics = [&log] { return get_store_metrics(log.get_statistics()); };
   Merger merger(runner.get_loop(), runner.get_directory(), log, options);
   runner.run(merger);
@@ -47,12 +50,18 @@ void add_merger_command(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("merger", "Run a merger node, which holds channel logs and merges outputs.");
   add_node_flags(*command, flags->node);
-  command->add_option("--max-replicas", flags->merger.max_replica_count,
-                      "Admission limit on channel replicas; 0 is unlimited");
-  command->add_option("--max-kbps", flags->merger.max_kbps,
-                      "Admission limit on the logged bandwidth; 0 is unlimited");
   command
-      ->add_option("--max-disk-mib", flags->max_disk_mib, "Admission limit on the log's size; 0 is unlimited")
+      ->add_option("--max-replicas", flags->merger.max_replica_count,
+                   "Admission limit on channel replicas; 0 is unlimited")
+      ->capture_default_str();
+  command
+      ->add_option("--max-kbps", flags->merger.max_kbps,
+                   "Admission limit on the logged bandwidth; 0 is unlimited")
+      ->capture_default_str();
+  command
+      ->add_option(
+          "--max-disk-mib", flags->max_disk_mib,
+          "Admission limit on the log's size; 0 is unlimited, the default is 90% of the usable space")
       ->check(CLI::Range(0, 1 << 30));
   command->callback([flags] { run_merger(*flags); });
 }
