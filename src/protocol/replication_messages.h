@@ -91,6 +91,8 @@ struct RecoveryAnswer {
   bool is_recovered = false;
   EntryId last_entry;
   Membership membership;
+  /// The sender's ReplicaState::created_placement_version.
+  uint32_t created_placement_version = 0;
 };
 
 /// Copies a more current log while there is no leader to send it.

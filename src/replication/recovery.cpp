@@ -73,23 +73,38 @@ const Membership& Recovery::get_most_current_membership() const {
   return peer == NodeId::none ? log_.get_membership() : answers_.at(peer).membership;
 }
 
+bool Recovery::has_all_answers(const Membership& membership) const {
+  const auto is_settled = [&](NodeId node) {
+    return node == context_.self || answers_.contains(node) || context_.peers.is_lost(node);
+  };
+  const auto get_created_version = [&](NodeId node) {
+    if (node == context_.self) return log_.get_state().created_placement_version;
+    return answers_.contains(node) ? answers_.at(node).created_placement_version : 0;
+  };
+  const std::vector<NodeId> members = list_members(membership);
+  if (!std::ranges::all_of(members, is_settled)) return false;
+
+  // A member that is lost, or whose replica was deleted and created again, cannot tell that it was replaced.
+  // This membership may then be obsolete, and only a directory that is recent enough knows its successors.
+  const bool may_be_obsolete = std::ranges::any_of(members, [&](NodeId node) {
+    return context_.peers.is_lost(node) || get_created_version(node) > membership.placement_version;
+  });
+  return !may_be_obsolete ||
+         std::ranges::all_of(list_possible_holders(membership, placement_), [&](NodeId node) {
+           return is_settled(node) && get_created_version(node) <= placement_.version;
+         });
+}
+
 std::optional<Term> Recovery::evaluate_answers() {
   const Membership& membership = get_most_current_membership();
   if (!is_round_open_ || membership.voters.empty()) return std::nullopt;
 
-  // If most voters are lost, this membership may be out of date, and only the directory knows its successors.
-  const bool has_majority = is_quorum(membership, [&](NodeId node) { return !context_.peers.is_lost(node); });
-  const std::vector<NodeId> required_nodes =
-      has_majority ? list_members(membership) : list_possible_holders(membership, placement_);
-  const bool has_all_answers = std::ranges::all_of(required_nodes, [&](NodeId node) {
-    return node == context_.self || answers_.contains(node) || context_.peers.is_lost(node);
-  });
   // A voter needs every member: its forgotten vote may be known only to a candidate, which can be a learner
   // in the other logs. A learner needs a peer with a current answer in every possible quorum.
   const auto is_unknown = [&](NodeId node) {
     return !answers_.contains(node) || !answers_.at(node).is_recovered;
   };
-  if (!has_all_answers &&
+  if (!has_all_answers(membership) &&
       (is_voter(membership, context_.self) || is_majority(membership.voters, is_unknown) ||
        is_majority(membership.outgoing_voters, is_unknown))) {
     // A newer answer may settle it: the peer has recovered, or its membership has dropped the silent node.

@@ -35,6 +35,7 @@ class Recovery {
   /// Returns the peer with the most current log, or none if no log is more current than the local one.
   NodeId find_most_current_peer() const;
   const Membership& get_most_current_membership() const;
+  bool has_all_answers(const Membership& membership) const;
   void send_fetch(EntryId position);
 
   ReplicaContext& context_;

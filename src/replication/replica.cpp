@@ -81,7 +81,8 @@ void Replica::acknowledge_synced_entries() {
 
 void Replica::handle(NodeId peer, const RecoveryQuery& message) {
   context_.peers.send(peer, RecoveryAnswer{log_.get_channel(), message.nonce, get_term(), !is_recovering(),
-                                           log_.get_last_entry(), log_.get_membership()});
+                                           log_.get_last_entry(), log_.get_membership(),
+                                           log_.get_state().created_placement_version});
   if (recovery_) recovery_->repeat_query(peer);
   if (replicator_) replicator_->restart_follower(peer);
 }
