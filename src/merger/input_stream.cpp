@@ -51,6 +51,8 @@ void InputStream::handle(Link& link, const OpenInput& message) {
   if (session.id == input_.session_id) {
     if (session.attempt < highest_attempt_)
       return refuse(ErrorCode::replaced, "the session has a newer connection");
+    // A deposed leader would otherwise answer with less than a later leader has acknowledged.
+    append_(BarrierRecord{});
   } else if (session.resumed_incarnation == channel_ && input_.is_session_unknown(session.id)) {
     if (input_.is_ended)
       return refuse(ErrorCode::incarnation_lost, "the surviving replicas lack the session");

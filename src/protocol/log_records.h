@@ -83,10 +83,13 @@ struct DecisionRecord {
 
 struct EndRecord {};
 
+/// Has no effect. Its commit proves that its leader was still the leader when it appended it.
+struct BarrierRecord {};
+
 /// The order of alternatives is part of the stored format: add new ones at the end.
-using Record =
-    std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord, TimestampOffsetRecord,
-                 UnitRecord, RejectionRecord, GapRecord, GrantRecord, DecisionRecord, EndRecord>;
+using Record = std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord,
+                            TimestampOffsetRecord, UnitRecord, RejectionRecord, GapRecord, GrantRecord,
+                            DecisionRecord, EndRecord, BarrierRecord>;
 
 struct LogEntry {
   Term term = 0;
