@@ -67,7 +67,8 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
     return;
   }
   if (report.is_started) {
-    state_.set_channel_state(report.channel, ChannelState::live);
+    // A log that loses its majority while it starts ends at once, and the report is not repeated.
+    state_.set_channel_state(report.channel, report.is_ended ? ChannelState::ended : ChannelState::live);
     ++counters_.admitted_channel_count;
     finish_start(name, report.channel);
   } else if (report.exhausted_pool) {

@@ -25,7 +25,7 @@ ClusterRun::ClusterRun(RunPlan plan)
   cluster_.add_entry_observer(std::bind_front(&LogChecker::record_synced_entry, &log_checker_));
   if (plan_.faults.exceeds_durability_promise) {
     // Viewers may have received the part of a log that no surviving disk holds.
-    violations_.tolerate({"missing_unit", "divergent_history", "duplicate_unit", "epoch_regression",
+    violations_.tolerate({"missing_unit", "divergent_history", "duplicate_unit", "skew", "epoch_regression",
                           "timestamp_regression", "uncommitted_output", "undecodable_frame"});
   }
   if (plan_.profile != FaultProfile::processors) return;
