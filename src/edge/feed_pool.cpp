@@ -13,8 +13,10 @@ constexpr Duration unused_replay_feed_timeout = 500ms;
 constexpr Duration unused_relay_timeout = 10s;
 constexpr Duration relay_accept_timeout = 300ms;
 constexpr Duration relay_check_interval = 2s;
-/// Follows the links' own silence timeout. New links get twice as long, for their handshake.
-constexpr Duration cut_off_timeout = 200ms;
+/// Follows the links' own silence timeout.
+constexpr Duration cut_off_timeout = 100ms;
+/// Precedes cut_off_timeout for links that have just been dialed.
+constexpr Duration link_handshake_timeout = 200ms;
 /// A reachable majority would have replaced a dead leader by then, so the fault is on the way to this edge.
 constexpr Duration unreachable_leader_timeout = 2s;
 /// A replaced incarnation that is still finishing its output is silent for at most a unit's deadline.
@@ -136,7 +138,7 @@ void FeedPool::follow_leader(Route& route) {
   stop_following(route);
   const ChannelId channel = route.feed->get_channel();
   route.is_tracking_leader = true;
-  route.last_reachable_time = runtime_.get_observed_time() + cut_off_timeout;
+  route.last_reachable_time = runtime_.get_observed_time() + link_handshake_timeout;
   leaders_.track(channel);
   if (Link* link = leaders_.find_leader_link(channel)) open_subscription(route, *link);
 }
