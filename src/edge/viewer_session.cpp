@@ -58,7 +58,7 @@ void ViewerSession::handle_frame(const Frame& frame) {
   if (frame.type == Heartbeat::type || state_ == State::closing) return;
   if (frame.type != WatchRequest::type || state_ != State::awaiting_request) {
     return close(
-        {.code = ErrorCode::invalid_request,
+        {.code = ErrorCode::malformed_message,
          .message = fmt::format("unexpected message type={}: an edge accepts one WatchRequest", frame.type)});
   }
   request_ = decode<WatchRequest>(frame.body);

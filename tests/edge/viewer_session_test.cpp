@@ -127,8 +127,8 @@ TEST_F(ViewerSessionTest, BadConnectionsGetAnErrorAndAffectNoViewer) {
   const Recording& recording = add_viewer();
   const WatchRequest request{.channel = "news", .language = "es"};
   EXPECT_THAT(receive_error()->message, testing::HasSubstr("no WatchRequest"));
-  EXPECT_EQ(receive_error(PublishEnd{})->code, ErrorCode::invalid_request);
-  EXPECT_EQ(receive_error(request, request)->code, ErrorCode::invalid_request);
+  EXPECT_EQ(receive_error(PublishEnd{})->code, ErrorCode::malformed_message);
+  EXPECT_EQ(receive_error(request, request)->code, ErrorCode::malformed_message);
   EXPECT_EQ(receive_error(WatchRequest{.channel = std::string(20'000, 'x')})->code,
             ErrorCode::message_too_large);
   expect_live(recording);

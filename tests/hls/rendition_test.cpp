@@ -99,7 +99,7 @@ TEST_F(RenditionTest, FramesKeepTheirPresentationTimesWithBFrames) {
   const std::vector<DecodedFrame> frames = decode_track(Kind::video);
   ASSERT_EQ(frames.size(), 150);
   for (size_t index = 0; index < frames.size(); ++index) {
-    EXPECT_NEAR(frames[index].time.count(), index * 1'000'000 / 30, 20);
+    EXPECT_NEAR(frames[index].time.count(), index * 1e6 / 30, 20);
   }
   const NamedRendition video = package_bundles(Kind::video);
   for (const Rendition::Segment& segment : video.rendition.get_segments()) {

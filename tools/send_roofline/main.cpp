@@ -86,7 +86,8 @@ class Sender {
     } else {
       send(socket, frame_.data(), frame_.size(), MSG_DONTWAIT | MSG_ZEROCOPY);
       msghdr notification{};
-      recvmsg(socket, &notification, MSG_ERRQUEUE | MSG_DONTWAIT);
+      // Fails with EAGAIN if the completion is still pending.
+      std::ignore = recvmsg(socket, &notification, MSG_ERRQUEUE | MSG_DONTWAIT);
     }
   }
 
