@@ -1,12 +1,13 @@
 add_component_test(cluster tracksplit_launcher tracksplit_client PROPERTIES PROCESSORS 4 LABELS cluster)
 add_dependencies(cluster_test tracksplit)
 
-# `core_count` is both the least that the scenario needs and what CTest reserves for it.
+# A scenario is skipped on fewer than `core_count` cores. Each runs alone: its mergers already share one disk,
+# and the promise to resume within 2 s presumes a disk that keeps up.
 function(add_scenario_test name core_count label)
   add_test(NAME scenario.${name}
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_scenario.sh $<TARGET_FILE:tracksplit>
                    ${PROJECT_SOURCE_DIR}/scenarios/${name}.toml ${core_count})
-  set_tests_properties(scenario.${name} PROPERTIES LABELS ${label} PROCESSORS ${core_count} SKIP_RETURN_CODE 77
+  set_tests_properties(scenario.${name} PROPERTIES LABELS ${label} RUN_SERIAL ON SKIP_RETURN_CODE 77
                                                    TIMEOUT 400)
 endfunction()
 
