@@ -84,6 +84,8 @@ class AudioPackager final : public Packager {
     const auto data =
         format_.channel_configuration == 1 ? std::span<const uint8_t>(mono_silence) : stereo_silence;
     const Duration duration = get_frame_duration();
+    // A jump of the timeline inside the part is left as a gap.
+    span.end = std::min(span.end, span.start + max_unit_duration);
     std::vector<MediaSample> samples;
     for (Duration time = (span.start + duration - 1us) / duration * duration; time < span.end;
          time += duration) {

@@ -79,7 +79,7 @@ bool ScriptedMerger::send_parts(Subscription& subscription) {
     return true;
   }
   // end_bundle is ignored, as the protocol allows.
-  for (uint8_t output = 0; output < subscription.next_audio.size(); ++output) {
+  for (size_t output = 0; output < subscription.next_audio.size(); ++output) {
     for (BundleIndex& index = subscription.next_audio[output]; index < channel.released_ends[output];
          ++index) {
       const Bundle bundle = ScriptedChannel::make_bundle(stream.channel, index, output);
@@ -87,7 +87,7 @@ bool ScriptedMerger::send_parts(Subscription& subscription) {
         link->send(VideoPart{stream, subscription.next_video++, index % ScriptedChannel::join_interval == 0,
                              channel.is_private, channel.hold_time, bundle.video});
       }
-      link->send(AudioPart{stream, index, output, bundle.audio});
+      link->send(AudioPart{stream, index, static_cast<uint8_t>(output), bundle.audio});
     }
   }
   if (channel.is_ended) link->send(OutputEnded{stream});

@@ -1,0 +1,30 @@
+# Steering and relays
+
+**Problem:** the top channel needs hundreds of edges, each of 2,000 channels should be on as few as possible, and a merger
+can feed only a few subscribers. All of it must work without a coordinator.
+
+| Option | Verdict |
+| --- | --- |
+| The coordinator assigns edges to channels by reported load | Not built: it stops with the coordinator, and a flash crowd is faster than a load report per second |
+| Separate structures for steering and relaying | Not built: edges would relay channels that nobody watches on them |
+| One rendezvous-hashed tree per channel for both | Chosen. Viewers overflow from parent to child, so the edges that carry a channel form a connected subtree. A parent's score is higher in every directory view, so there is no cycle |
+
+When a parent fails, its children go straight to the leader instead of trying each ancestor in turn. That costs one timeout
+instead of one per level, and adds at most `relay_fanout` subscribers per failed edge, until the tree is rebuilt.
+
+In the simulator, with 13 edges, a fan-out of 3 and 100 viewers, the leader has one subscriber; three after the root's death;
+and one again within 6 s of the directory's update. With real processes (`scenarios/edge_faults.toml` with `relay_fanout = 3`
+and `spread_viewer_count = 20`, 600 viewers, load average 30 to 48), no run had a violation. The longest gaps:
+
+| Fault on the busiest edge | 12 edges, trees | 3 edges, direct |
+| --- | --- | --- |
+| Kill | 77 ms | 72 ms |
+| Pause | 455 ms | 548 ms |
+| Partition | 755 ms | 519 ms |
+| Drain | 155 ms | 157 ms |
+
+A partitioned relay is slower because it first tries the leader, which needs a second timeout. On separate machines a
+partition cost 1,014 ms, so the wait after the links fall silent was then cut from 200 to 100 ms; that is not remeasured.
+
+Old cursors first had a design of one subscription per viewer. Shared ranges of 64 bundles replaced it before it was built:
+when an edge dies, thousands of viewers arrive with nearly the same cursor.
