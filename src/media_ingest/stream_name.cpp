@@ -24,7 +24,11 @@ KeyValue split_once(absl::string_view text, char separator) {
 /// Returns the resource of an id in SRT's access control syntax.
 std::string extract_resource(absl::string_view fields) {
   std::string resource;
-  for (const absl::string_view field : absl::StrSplit(fields, ',')) {
+  for (const absl::string_view field : absl::StrSplit(fields, ',', absl::SkipEmpty())) {
+    // The syntax has no escape, so a comma would silently cut the resource's parameters.
+    if (field.find('=') > field.find('&') || field.find('=') == absl::string_view::npos) {
+      throw MediaError("a #!:: stream id cannot have a comma in a value: use CHANNEL?key=value instead");
+    }
     const auto [key, value] = split_once(field, '=');
     if (key == "r") resource = value;
     if (key == "m" && value != "publish") {

@@ -102,7 +102,8 @@ TEST(StreamNameTest, AcceptsEachSyntax) {
   EXPECT_EQ(options.token, "a=b");
   EXPECT_THAT(options.channel.languages, ElementsAre("es", "ca"));
   EXPECT_EQ(options.channel.playout_delay, 900ms);
-  for (const char* name : {"", "#!::r=news,m=request", "news?video_kbps=-1", "news?color=red"}) {
+  for (const char* name : {"", "#!::r=news,m=request", "#!::r=news?languages=es,fr",
+                           "#!::r=news?languages=es,fr&token=a", "news?video_kbps=-1", "news?color=red"}) {
     EXPECT_THROW(parse_stream_name(name), MediaError) << name;
   }
 }

@@ -46,6 +46,11 @@ class LibsrtServer final : public SrtServer {
     for (const SRT_SOCKOPT option : {SRTO_RCVSYN, SRTO_REUSEADDR}) {
       check_srt_call(srt_setsockflag(listener_, option, &is_enabled, sizeof is_enabled));
     }
+    // From version 1.5.2 on, libsrt refuses to bind the IPv6 wildcard unless this option is set.
+    if (address->sa_family == AF_INET6) {
+      const int is_ipv6_only = 0;
+      check_srt_call(srt_setsockflag(listener_, SRTO_IPV6ONLY, &is_ipv6_only, sizeof is_ipv6_only));
+    }
     check_srt_call(srt_bind(listener_, address, static_cast<int>(address_size)));
     check_srt_call(srt_listen_callback(listener_, &check_caller, this));
     check_srt_call(srt_listen(listener_, listen_backlog));
