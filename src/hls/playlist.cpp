@@ -96,12 +96,13 @@ std::string write_multivariant_playlist(ChannelId incarnation, const std::vector
     } else {
       const std::string language = encode_url_component(named.language);
       // Audio that is not in the language does not claim it.
-      const std::string label = is_untranslated(named.rendition)
-                                    ? fmt::format("NAME=\"{} (untranslated)\"", language)
-                                    : fmt::format("NAME=\"{0}\",LANGUAGE=\"{0}\"", language);
+      const bool has_language = !is_untranslated(named.rendition);
+      const std::string label = has_language ? fmt::format("NAME=\"{0}\",LANGUAGE=\"{0}\"", language)
+                                             : fmt::format("NAME=\"{} (untranslated)\"", language);
+      // RFC 8216, section 4.3.4.1: AUTOSELECT needs a distinct language, and DEFAULT needs AUTOSELECT.
       fmt::format_to(output,
-                     "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"audio\",{},AUTOSELECT=YES,DEFAULT={},URI=\"{}\"\n",
-                     label, is_first ? "YES" : "NO", uri);
+                     "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"audio\",{},AUTOSELECT={},DEFAULT={},URI=\"{}\"\n",
+                     label, has_language || is_first ? "YES" : "NO", is_first ? "YES" : "NO", uri);
     }
   }
   fmt::format_to(
