@@ -28,7 +28,11 @@ to a stream without B-frames.
 - The flash-and-beep test once measured 41 ms of skew in Spanish and 0.3 ms in the other languages. Only the
   Spanish output has a voice-over, which can start at any time, and the detector took any sound for the 440 Hz
   beep. The beep is now at 13 kHz, above all synthesized speech, and the detector filters for it. The 40 ms limit
-  is unchanged, and a test shows that an 80 ms shift is still detected.
+  is unchanged, and a test shows that a 45 ms shift is detected.
+- That 41 ms was not reproduced, but its mechanism was. Of four channels with the 440 Hz beep, run across the kill
+  of an audio processor, one had the beep recognized as the word "i". Its Spanish output had 17 ms more sound than its
+  French one, and the same onsets. The recognizer samples at 16 kHz and cannot hear the 13 kHz beep, so a separate
+  test adds speech to the clip; under its voice-over the skew was 0.4 ms.
 
 After that change, the largest Spanish skew over RTMP and SRT, with and without B-frames, and with a video
 processor, an audio processor and the leader each paused and killed, was 0.31 ms. The fuzzers ran 711,000 (RTMP)

@@ -169,6 +169,35 @@ class PlaybackTest(unittest.TestCase):
         self.assertGreaterEqual(len(set(frame_numbers)), 14 * 30 - 3)
         self.assertGreaterEqual(len(re.findall(r"^1,", decoder.stdout, re.MULTILINE)), 14 * 48000 // 1024 - 3)
 
+    def test_privacy_holds_and_audio_continues_without_video_processors(self) -> None:
+        video_url = self.wait_for_playlist(self.edge_addresses[0], 1)
+
+        def decode_segments(rendition: str, numbers: range, arguments: str) -> bytes:
+            url = video_url.replace("video", rendition)
+            playlist = wait_until(lambda: re.match(
+                rf".*(init-\d+\.mp4).*segment-{numbers[-1]}\.", (fetch_url(url) or b"").decode(), re.DOTALL),
+                "segments")
+            names = [playlist[1], *(f"segment-{number}.m4s" for number in numbers)]
+            media = b"".join(fetch_url(url.replace("playlist.m3u8", name)) or b"" for name in names)
+            return subprocess.run(["ffmpeg", "-v", "error", "-xerror", "-i", "-", *arguments.split(), "-"],
+                                  input=media, stdout=subprocess.PIPE, check=True, timeout=120).stdout
+
+        picture_arguments = "-fps_mode passthrough -s 32x18 -pix_fmt gray -f rawvideo"
+        self.assertGreater(max(decode_segments("video", range(1), picture_arguments)), 100)
+        self.kill_node("video-processor-0")
+        self.kill_node("video-processor-1")
+        first_number = int(wait_until(lambda: re.search(
+            rb'"withheld".*?segment-(\d+)', fetch_url(video_url) or b"", re.DOTALL), "fallback")[1]) + 1
+        # Three segments are longer than the pause between two sentences.
+        numbers = range(first_number, first_number + 3)
+        pictures = decode_segments("video", numbers, picture_arguments)
+        self.assertGreaterEqual(len(pictures), 32 * 18 * 4 * 30)
+        self.assertLess(max(pictures), 20)
+        for language in ("es", "fr", "de", "ja"):
+            samples = decode_segments(f"audio-{language}", numbers, "-ac 1 -f u8")
+            self.assertGreaterEqual(len(samples), 4 * 48000, language)
+            self.assertGreater(max(samples) - min(samples), 20, language)
+
     def test_browser_plays_switches_language_and_survives_failures(self) -> None:
         self.wait_for_playlist(self.edge_addresses[0], 2)
         browser = Chromium(self.directory / "profile")

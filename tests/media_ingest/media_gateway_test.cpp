@@ -123,12 +123,22 @@ INSTANTIATE_TEST_SUITE_P(Encoders, EncoderTest, testing::ValuesIn(encoder_cases)
                          [](const auto& info) { return info.param.name; });
 
 TEST_F(MediaGatewayTest, CheckDetectsShiftedAudioAndDamagedVideo) {
-  ASSERT_EQ(publish_clip({.is_real_time = false, .extra_arguments = "-af adelay=80:all=1"}, get_rtmp_url()),
+  ASSERT_EQ(publish_clip({.is_real_time = false, .extra_arguments = "-af adelay=45:all=1"}, get_rtmp_url()),
             "");
   ASSERT_TRUE(run_until([&] { return progress.is_ended; }));
   EXPECT_GT(analyze_clip(units).get_max_skew(), max_skew);
   units.video[30].payload = units.video[30].payload.slice(0, units.video[30].payload.size() - 20);
   EXPECT_NE(analyze_clip(units).errors, "");
+}
+
+TEST_F(MediaGatewayTest, CheckIgnoresSoundBelowTheBeepFrequency) {
+  // A voice-over may begin at any time before a beep.
+  const std::string filter = "-af aeval='val(0)+0.25*(sin(2*PI*300*t)+sin(2*PI*3000*t))*pow(sin(PI*t),2)'";
+  ASSERT_EQ(publish_clip({.is_real_time = false, .extra_arguments = filter}, get_rtmp_url()), "");
+  ASSERT_TRUE(run_until([&] { return progress.is_ended; }));
+  const ClipAnalysis analysis = analyze_clip(units);
+  EXPECT_EQ(analysis.beep_times.size(), 4);
+  EXPECT_LE(analysis.get_max_skew(), 10ms);
 }
 
 TEST_F(MediaGatewayTest, RtmpEncoderIsToldUnsupportedCodec) {

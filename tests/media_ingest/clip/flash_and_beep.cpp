@@ -79,10 +79,13 @@ ClipAnalysis analyze_clip(const PerSource<std::vector<Unit>>& units) {
       decode_units(units.audio, "aac", "-ac 1 -af highpass=11000,highpass=11000 -f u8",
                    aac_frame_sample_count, analysis.errors);
   for (size_t index = 0; index < samples.size(); ++index) {
-    if (std::abs(static_cast<uint8_t>(samples[index]) - 128) < min_beep_amplitude) continue;
+    const int amplitude = std::abs(static_cast<uint8_t>(samples[index]) - 128);
+    if (amplitude < min_beep_amplitude) continue;
     const Unit& unit = units.audio[index / aac_frame_sample_count];
     const int64_t offset_us = unit.duration_us * (index % aac_frame_sample_count) / aac_frame_sample_count;
     record_event(analysis.beep_times, unit.timestamp + Duration(offset_us));
+    analysis.beep_amplitudes.resize(analysis.beep_times.size());
+    analysis.beep_amplitudes.back() = std::max(analysis.beep_amplitudes.back(), amplitude);
   }
   return analysis;
 }

@@ -29,6 +29,8 @@ struct ClipAnalysis {
   std::string errors;
   std::vector<SourceTime> flash_times;
   std::vector<SourceTime> beep_times;
+  /// The peak of each beep, in 8-bit samples.
+  std::vector<int> beep_amplitudes;
 
   /// The largest distance from a flash to the nearest beep.
   Duration get_max_skew() const;

@@ -40,6 +40,7 @@ struct Recording {
     for (const OutputUnit& frame : bundle.video.frames) {
       // The default video stage is a privacy stage, so a raw picture must never get here.
       EXPECT_EQ(frame.unit.has_flag(unit_flags::fallback), frame.unit.payload.empty());
+      if (!frame.unit.payload.empty()) last_picture_time = std::max(last_picture_time, frame.unit.timestamp);
       if (!frame.unit.has_flag(unit_flags::decode_only)) record_unit(frame.unit);
     }
   }
@@ -53,6 +54,7 @@ struct Recording {
 
   std::string language;
   PerSource<SourceTime> last_timestamps{SourceTime::min(), SourceTime::min()};
+  SourceTime last_picture_time = SourceTime::min();
   PerSource<size_t> unit_counts;
   PerSource<std::vector<Unit>> playable_units;
   bool is_finished = false;
@@ -191,14 +193,34 @@ TEST_P(FlashAndBeepTest, StayAlignedWhileNodesAreKilledAndPaused) {
 INSTANTIATE_TEST_SUITE_P(Encoders, FlashAndBeepTest,
                          testing::Combine(testing::Values("rtmp", "srt"), testing::Values(0, 2)));
 
+TEST_F(RealMediaTest, VoiceOverDoesNotShiftTheOriginalAudio) {
+  // The recognizer cannot hear the beep, so only speech makes the Spanish output mix in a translation.
+  start_encoder("rtmp", {.duration_s = 14,
+                         .extra_arguments = "-af flite=text=welcome-to-the-show:voice=slt,volume=0.3,"
+                                            "apad=pad_dur=1.5,aloop=-1:999999,aresample=48000[speech];"
+                                            "[in][speech]amix=normalize=0:duration=first"});
+  expect_synchronized_outputs(14 * frame_rate);
+  const ClipAnalysis translated = analyze_clip(recordings.front().playable_units);
+  const ClipAnalysis untranslated = analyze_clip(recordings.back().playable_units);
+  ASSERT_EQ(translated.beep_times.size(), 14);
+  ASSERT_EQ(untranslated.beep_times.size(), 14);
+  // A voice-over attenuates the original audio.
+  EXPECT_LT(std::ranges::min(translated.beep_amplitudes), std::ranges::min(untranslated.beep_amplitudes) / 2);
+}
+
 TEST_F(RealMediaTest, WithoutVideoProcessorsPictureIsWithheldAndAudioContinues) {
   start_encoder("rtmp", {.duration_s = 10, .b_frame_count = 2});
   wait_for_frames(frame_rate);
   cluster.kill_nodes({"video-processor-0", "video-processor-1"});
+  // These cover the frames that were processed, but had not yet reached the viewers.
+  wait_for_frames(3 * frame_rate);
+  const SourceTime outage_time = recordings.front().last_timestamps.video;
   wait_for_end();
   for (const Recording& recording : recordings) {
     EXPECT_EQ(recording.unit_counts.video, 10 * frame_rate);
-    EXPECT_LT(recording.playable_units.video.size(), recording.unit_counts.video);
+    EXPECT_LT(outage_time, recording.last_timestamps.video);
+    // Independent of the flags: no picture can have been blurred, so no frame may have a payload.
+    EXPECT_LT(recording.last_picture_time, outage_time);
     const ClipAnalysis analysis = analyze_clip(recording.playable_units);
     EXPECT_EQ(analysis.errors, "");
     EXPECT_EQ(analysis.beep_times.size(), 10);
