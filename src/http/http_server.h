@@ -60,7 +60,6 @@ class HttpServer {
   /// Does nothing if the connection has closed. It never runs the handler.
   void send_response(RequestId id, const HttpResponse& response);
   std::string get_address() const { return listener_->get_address(); }
-  size_t get_connection_count() const { return sessions_.size(); }
 
  private:
   class Session;
