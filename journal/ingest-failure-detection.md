@@ -19,14 +19,18 @@ outcome.
 ## What failed
 
 A one-way partition looks healthy, because heartbeats keep arriving. The first rule for it was "redirect when a
-merger has acknowledged nothing on any stream for 550 ms". It passed every test. Then 250 channels ran on a
-disk that other work had saturated, with acknowledgements delayed by 20 s, and reading the rule again showed the
-flaw: a stalled disk meets it too, so publishers would move twice a second and resend their whole window to the
+merger has acknowledged nothing on any stream for 550 ms". It passed every test. Then 250 channels ran on an
+overloaded machine, with acknowledgements delayed by 20 s, and reading the rule again showed the flaw: a merger that
+is slow for any reason meets it too, so publishers would move twice a second and resend their whole window to the
 merger that was already behind.
 
 The ingest now asks the leader a question that it answers from memory (`WatchLeader`) and redirects only if that
-goes unanswered as well. In the next run on a saturated disk, with acknowledgements delayed by up to 37 s, the
-ingests' logs show no redirect.
+goes unanswered as well. In the next overloaded run, with acknowledgements delayed by up to 37 s, the ingests' logs
+show no redirect.
+
+The cause of those delays is unknown: neither run measured the disk or the mergers' share of the CPU. A later run
+of `all_channels` at a load average of 100 had gaps of 36 s while no log commit took over 250 ms and all roles
+together got 6.7 cores, so CPU starvation alone produces such delays.
 
 ## Measured
 
