@@ -17,7 +17,6 @@ replicas. The baseline spent 12.
 | Visit only tracks with new input; tick followers every 100 ms | Every flush walked all seven tracks |
 | A batch interval on busy loops | A peer that sleeps on a timer needs no wake-up, and each system call carries more |
 | Prefetch pass over 32 results; raw ring slots; in-order results bypass the reorder map | A result reaches its track through about nine dependent cache misses |
-| Wait a third of the busy time near saturation | See below |
 
 `steady` cut to 18 s on an idle 32-core machine, alternating, three runs each:
 
@@ -40,8 +39,13 @@ machine; memory that a guest has never touched is slow to fault in. mimalloc rai
 change left merger CPU at 2.95 to 2.97 cores against 2.95 to 3.06, and only moved the median added delay from 10.3, 10.5
 and 13.7 ms to 9.9, 9.5 and 10.0 (machine load 31 to 35). A loop that never waits handles ever smaller batches until it
 fills its core, however cheap each message is. The same effect made admission read 95% utilization as overload while the
-median delay was 10 ms. The loop now waits a third of its busy time, up to three batch intervals, so utilization stays
-near 75% until iterations really grow long.
+median delay was 10 ms.
+
+**A failed fix: waiting a third of the busy time** (commit 91b637c). The idea was to hold utilization at 75% and let the
+batches grow. On `all_channels` it raised channels per core from 160 to 191, but also the median added delay from 31, 30
+and 26 ms to 51, 46 and 48 ms. Most of the cost is per message and does not amortize, so at 85% load a wait of 1.5 ms
+forces iterations of 10 ms, on every one of a frame's hops. It is removed; the pressure that a merger reports now passes
+90% only when its ticks run late.
 
 **Catch-up under saturation.** On a contended machine, replica repair after a merger's death pushed the surviving loops
 over the edge and delay grew to 13 s. Catch-up chunks are now spaced out as utilization passes 75%.

@@ -13,6 +13,7 @@ namespace tracksplit {
 namespace {
 
 constexpr Duration tick_interval = 20ms;
+constexpr Duration overload_tick_delay = 10ms;
 constexpr Duration throttle_retry_delay = 1ms;
 constexpr size_t result_batch_size = 32;
 /// A draining merger leaves after this long even if its replicas have found no other node.
@@ -138,6 +139,8 @@ class Merger::Impl {
   }
 
   void tick() {
+    const Duration delay = runtime_.now() - std::exchange(last_tick_time_, runtime_.now()) - tick_interval;
+    mean_tick_delay_ += (std::min(delay, 4 * overload_tick_delay) - mean_tick_delay_) / 16;
     handle_queued_results();
     video_pool_.tick();
     audio_pool_.tick();
@@ -361,9 +364,13 @@ class Merger::Impl {
   }
 
   NodeLoad get_load() const {
+    // A busy loop fills its core with small batches long before it is overloaded, so only late ticks take the
+    // pressure above 90%.
+    const float lateness =
+        std::min(std::chrono::duration<float>(mean_tick_delay_) / overload_tick_delay, 1.0F);
     const auto is_led = [](const auto& item) { return item.second.channel->get_leader() != nullptr; };
     return {static_cast<uint32_t>(std::ranges::count_if(slots_, is_led)),
-            store_.is_congested() ? 1.0F : runtime_.get_utilization()};
+            store_.is_congested() ? 1.0F : runtime_.get_utilization() * (0.9F + 0.1F * lateness)};
   }
 
   std::string get_status(const StatusRequest& request) const {
@@ -440,6 +447,8 @@ class Merger::Impl {
   std::vector<std::pair<WriteTicket, ChannelId>> sync_waiters_;
   std::vector<ChannelId> throttled_channels_;
   uint64_t leadership_count_ = 0;
+  Instant last_tick_time_ = runtime_.now();
+  Duration mean_tick_delay_{};
 
   std::function<void()> on_drained_;
   Instant drain_deadline_;

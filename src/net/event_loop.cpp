@@ -47,12 +47,7 @@ struct EventLoop::Impl {
     if (const auto deadline = timers.get_next_deadline()) wake_time = std::min(wake_time, *deadline);
 
     Duration planned_wait{};
-    // A loop that never waits handles ever smaller batches until it fills its core. Waiting a third of the
-    // busy time holds utilization at 75% and lets the batches grow instead.
-    const Duration busy_time = idle_start - now;
-    const Duration batch_wait =
-        std::max(options.batch_interval - busy_time, std::min(busy_time / 3, 3 * options.batch_interval));
-    const bool is_batching = options.is_polling || utilization >= options.min_batch_utilization;
+    const Duration batch_wait = now + options.batch_interval - idle_start;
     if (batch_wait > 0us && is_batching && !tcp.has_unread_input) {
       std::this_thread::sleep_for(batch_wait);
       planned_wait = batch_wait;

@@ -5,7 +5,7 @@ namespace {
 
 constexpr long catch_up_slot_count = 2;
 constexpr float busy_utilization = 0.75F;
-constexpr Duration max_chunk_spacing = 100ms;
+constexpr Duration max_chunk_spacing = 60ms;
 constexpr Duration unused_link_timeout = 10s;
 
 }  // namespace
