@@ -227,6 +227,7 @@ class Merger::Impl {
     // Stored replicas of channels that were removed while this node was down get no event of their own.
     if (node != replica_context_.self) return;
     std::vector<ChannelId> ids;
+    ids.reserve(slots_.size());
     for (const auto& [id, slot] : slots_) ids.push_back(id);
     for (const ChannelId id : ids) follow_directory(id);
   }
@@ -332,7 +333,9 @@ class Merger::Impl {
         link.send(
             CloseStream{message.stream, {ErrorCode::unavailable, "this merger does not lead the channel"}});
       }
-    } else if constexpr (std::is_same_v<Message, Subscribe>) {
+      return;
+    }
+    if constexpr (std::is_same_v<Message, Subscribe>) {
       leader->get_outputs().open(link, message);
     } else if constexpr (std::is_same_v<Message, CloseStream>) {
       leader->get_input().close(link, message.stream);

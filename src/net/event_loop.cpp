@@ -48,6 +48,7 @@ struct EventLoop::Impl {
 
     Duration planned_wait{};
     const Duration batch_wait = now + options.batch_interval - idle_start;
+    const bool is_batching = options.is_polling || utilization >= options.min_batch_utilization;
     if (batch_wait > 0us && is_batching && !tcp.has_unread_input) {
       std::this_thread::sleep_for(batch_wait);
       planned_wait = batch_wait;
