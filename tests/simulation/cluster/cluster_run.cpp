@@ -10,6 +10,8 @@ constexpr Duration poll_interval = 50ms;
 constexpr Duration start_timeout = 10s;
 constexpr Duration recovery_timeout = 20s;
 constexpr Duration end_timeout = 20s;
+/// After this time a merger ends a stream that has no publisher.
+constexpr Duration absent_publisher_timeout = 60s;
 /// Promise 4.
 constexpr Duration max_resume_time = 2s;
 /// Above the longest frame interval plus the largest jitter of a plan, and below any failure timeout.
@@ -85,7 +87,10 @@ void ClusterRun::finish_channels() {
     spdlog::info("ending the stream: name={}", workload.get_config().request.name);
     workload.end_stream();
   }
-  wait_until([this] { return std::ranges::all_of(workloads_, &ChannelWorkload::is_finished); }, end_timeout);
+  const auto is_finished = [this] { return std::ranges::all_of(workloads_, &ChannelWorkload::is_finished); };
+  wait_until(is_finished, end_timeout);
+  if (std::ranges::any_of(workloads_, &ChannelWorkload::has_viewer_without_publisher))
+    wait_until(is_finished, absent_publisher_timeout);
   if (!violations_.empty()) return;
   for (ChannelWorkload& workload : workloads_) workload.check_end_state();
 }
