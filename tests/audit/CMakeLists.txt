@@ -1,0 +1,4 @@
+add_test(NAME audit.checker COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/audit_checker_test.py)
+
+add_test(NAME audit.cluster COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run_audit.py $<TARGET_FILE:tracksplit>)
+set_tests_properties(audit.cluster PROPERTIES LABELS fault_scenario PROCESSORS 4 TIMEOUT 900)

@@ -1,0 +1,232 @@
+"""Checks a record against the promises that README.md lists."""
+
+from collections import Counter
+from collections.abc import Hashable, Iterator
+from itertools import pairwise
+
+from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
+                              get_unit_key)
+from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, KEYFRAME, LANGUAGES, VIDEO, Bundle,
+                      Cursor, EndOfStream, Epoch, OutputUnit, Progress, Unit, WatchAccepted, WatchRequest,
+                      compute_crc32c)
+from record import Client, Interval, Record, TimedFault
+
+MAX_SKEW_US = 40_000
+MAX_RESUME_S = 2.0
+
+
+def list_shown_units(bundle: Bundle) -> tuple[OutputUnit, ...]:
+    return bundle.video_frames[-1:] + bundle.audio_packets
+
+
+def is_fallback(output: OutputUnit) -> bool:
+    return bool(output.unit.flags & FALLBACK)
+
+
+class Checker:
+    def __init__(self, record: Record, channel_capacity: int) -> None:
+        self.record = record
+        self.channel_capacity = channel_capacity
+        self.history = SourceHistory()
+        # For each (channel, incarnation, language), the first version seen of each bundle.
+        self.outputs: dict[tuple[str, int, str], dict[int, Bundle]] = {}
+        self.end_indexes: dict[tuple[str, int, str], int] = {}
+        self.results_by_input: dict[Hashable, bytes] = {}
+        self.inputs_by_result: dict[bytes, Hashable] = {}
+        self.longest_gaps_s: dict[str, float] = {}
+        self.counts: Counter[str] = Counter()
+
+    def find_violations(self) -> list[Violation]:
+        violations: list[Violation] = []
+
+        def add_violations(context: object, found: Iterator[Violation]) -> None:
+            violations.extend(Violation(kind, f"{context}: {evidence}") for kind, evidence in found)
+
+        for client in self.record.publishers + self.record.viewers:
+            add_violations(client.name, check_last_message(client))
+        for client in self.record.publishers:
+            add_violations(client.name, self.history.add_publisher(client))
+        for client in self.record.viewers:
+            add_violations(client.name, self.check_viewer(client))
+            for fault in self.record.timed_faults:
+                add_violations(f"{client.name}, {fault.name}", self.check_resume(client, fault))
+        expected_outputs = {(*key, language) for key in self.history.units for language in LANGUAGES}
+        for key in sorted(expected_outputs | self.outputs.keys()):
+            add_violations(key, self.check_output(*key))
+        add_violations("admission", self.check_admission())
+        return violations
+
+    def check_viewer(self, client: Client) -> Iterator[Violation]:
+        """Checks cursors, timestamp order and agreement with other viewers, across reconnects."""
+        request = client.get_request()
+        if not isinstance(request, WatchRequest):
+            return
+        cursor = request.cursor
+        last_timestamps_us: dict[int, int] = {}
+        for _, message in client.events:
+            if isinstance(message, WatchAccepted):
+                if cursor and message.cursor != cursor and (
+                        request.is_pinned or message.cursor.incarnation <= cursor.incarnation):
+                    yield Violation("wrong_cursor", f"accepted={message.cursor} expected={cursor}")
+                cursor = message.cursor
+            if cursor is None or not isinstance(message, (Bundle, EndOfStream)):
+                continue
+            key = (client.channel, cursor.incarnation, request.language)
+            if isinstance(message, EndOfStream):
+                if self.end_indexes.setdefault(key, cursor.next_bundle) != cursor.next_bundle:
+                    yield Violation("divergent_end", f"{cursor} other_end={self.end_indexes[key]}")
+                if not request.is_pinned and any(channel == client.channel and later > cursor.incarnation
+                                                 for channel, later in self.history.units):
+                    yield Violation("early_end", f"{cursor} is not in the last incarnation")
+                continue
+            self.counts["received_bundles"] += 1
+            if message.bundle_index != cursor.next_bundle:
+                yield Violation("wrong_cursor", f"bundle_index={message.bundle_index} expected={cursor}")
+            if self.outputs.setdefault(key, {}).setdefault(message.bundle_index, message) != message:
+                yield Violation("divergent_bundle", f"{cursor} differs from another viewer's")
+            for unit, _, _ in list_shown_units(message):
+                previous_us = last_timestamps_us.get(unit.source)
+                if previous_us is not None and unit.timestamp_us <= previous_us:
+                    yield Violation("timestamp_regression", f"{cursor} {unit[:4]} {previous_us=}")
+                last_timestamps_us[unit.source] = unit.timestamp_us
+            cursor = Cursor(cursor.incarnation, message.bundle_index + 1)
+
+    def check_output(self, channel: str, incarnation: int, language: str) -> Iterator[Violation]:
+        key = (channel, incarnation, language)
+        bundles = self.outputs.get(key, {})
+        sent_units = self.history.units.get((channel, incarnation), {})
+        if key not in self.end_indexes or sorted(bundles) != list(range(self.end_indexes[key])):
+            yield Violation("incomplete_output", f"{len(bundles)=} end_index={self.end_indexes.get(key)}")
+        reference_bundles = self.outputs.get((channel, incarnation, LANGUAGES[0]), {})
+        occurrences: Counter[UnitKey] = Counter()
+        caption_occurrences: Counter[UnitKey] = Counter()
+        last_epochs: dict[tuple[str, int], Epoch] = {}
+        previous_frame: OutputUnit | None = None
+        for index, bundle in sorted(bundles.items()):
+            found: list[Violation] = []
+            if reference_bundles.get(index, bundle).video_frames != bundle.video_frames:
+                found.append(Violation("divergent_video", f"differs from language={LANGUAGES[0]}"))
+            for frame in bundle.video_frames[-1:]:
+                found += check_frame(bundle, previous_frame, sent_units)
+                previous_frame = frame
+            occurrences.update(get_unit_key(output.unit) for output in list_shown_units(bundle))
+            for caption in bundle.captions:
+                # A caption has the key of its audio unit, and does not precede it.
+                caption_key = get_unit_key(caption.unit)
+                caption_occurrences[caption_key] += 1
+                if not occurrences[caption_key] or caption_occurrences[caption_key] > 1:
+                    found.append(Violation("wrong_caption", f"{caption.unit[:6]} is repeated or lacks audio"))
+            for track, outputs in (("video", bundle.video_frames[-1:]), (language, bundle.audio_packets),
+                                   ("captions", bundle.captions)):
+                for output in outputs:
+                    found += check_epochs(track, output, last_epochs)
+                    sent = sent_units.get(get_unit_key(output.unit))
+                    found += self.check_unit(track, channel, output, sent)
+            yield from (Violation(kind, f"bundle {index}: {evidence}") for kind, evidence in found)
+        for unit_key, sent in sent_units.items():
+            self.counts["acknowledged_unit_checks"] += sent.outcome == ACKNOWLEDGED
+            if sent.outcome == ACKNOWLEDGED and not occurrences[unit_key]:
+                yield Violation("missing_unit", f"{sent.unit[:6]}")
+            if occurrences[unit_key] > 1:
+                yield Violation("duplicate_unit", f"{sent.unit[:6]} count={occurrences[unit_key]}")
+
+    def check_unit(self, track: str, channel: str, output: OutputUnit,
+                   sent: SourceUnit | None) -> Iterator[Violation]:
+        unit = output.unit
+        if sent is None or not sent.is_valid or sent.outcome not in (None, ACKNOWLEDGED):
+            yield Violation("unexpected_unit", f"{track} {unit[:6]} is unsent, invalid or rejected")
+            return
+        if unit.checksum != compute_crc32c(unit.payload):
+            yield Violation("wrong_checksum", f"{track} {unit[:7]}")
+        if sent.outcome == ACKNOWLEDGED and unit.timestamp_us != (
+                sent.unit.timestamp_us + sent.timestamp_offset_us):
+            yield Violation("wrong_timestamp", f"{track} {unit[:4]} offset_us={sent.timestamp_offset_us}")
+        if not is_fallback(output) == (FALLBACK_EPOCH in output.epochs) == (output.fallback_reason != 0):
+            yield Violation("wrong_fallback_mark", f"{track} {unit[:4]} {output[1:]}")
+        self.counts["fallback_units"] += is_fallback(output)
+        if track == "captions":
+            return
+        if set(output.epochs) == {FALLBACK_EPOCH}:
+            if unit.payload != sent.unit.payload:
+                yield Violation("wrong_payload", f"{track} {unit[:4]} is not the source's raw payload")
+        elif unit.payload == sent.unit.payload:
+            yield Violation("unmarked_fallback", f"{track} {unit[:4]} {output.epochs}")
+        elif len(unit.payload) != len(sent.unit.payload):
+            yield Violation("wrong_payload", f"{track} {unit[:4]} payload_size={len(unit.payload)}")
+        else:
+            # A synthetic result is a function of the track, the epochs and the input, and inputs repeat.
+            # So a result that a stale worker computed differs from the others under the epoch that it claims.
+            stage = "denoise" if output.epochs[-1] == FALLBACK_EPOCH else track
+            inputs = (channel, stage, output.epochs, sent.unit.payload)
+            if (self.results_by_input.setdefault(inputs, unit.payload) != unit.payload
+                    or self.inputs_by_result.setdefault(unit.payload, inputs) != inputs):
+                yield Violation("wrong_result", f"{track} {unit[:4]} {output.epochs}")
+
+    def check_resume(self, client: Client, fault: TimedFault) -> Iterator[Violation]:
+        """Limits the time between a live viewer's bundles; between processed ones if there is a spare."""
+        request = client.get_request()
+        if not isinstance(request, WatchRequest) or request.is_pinned:
+            return
+        times = [fault.interval.start]
+        for time, message in client.events:
+            if isinstance(message, Bundle) and fault.interval.start < time < fault.interval.end:
+                sources = {output.unit.source for output in list_shown_units(message) if is_fallback(output)}
+                if sources - {fault.affected_source}:
+                    yield Violation("bystander_fallback", f"bundle {message.bundle_index} {sources=}")
+                if not (sources and fault.has_spare_processor):
+                    times.append(time)
+        times.append(fault.interval.end)
+        gap_s = max(self.measure_duration_s(Interval(*pair)) for pair in pairwise(times))
+        self.longest_gaps_s[fault.name] = max(self.longest_gaps_s.get(fault.name, 0), round(gap_s, 3))
+        if gap_s > MAX_RESUME_S:
+            yield Violation("late_resume", f"{gap_s=:.3f}")
+
+    def measure_duration_s(self, interval: Interval) -> float:
+        """Excludes the time during which the clients' event loop did not run."""
+        return interval.end - interval.start - sum(
+            max(0.0, min(interval.end, stall.end) - max(interval.start, stall.start))
+            for stall in self.record.client_stalls)
+
+    def check_admission(self) -> Iterator[Violation]:
+        """A channel holds capacity at least from its acceptance until its publisher's last unit."""
+        for fault in self.record.timed_faults:
+            time = fault.interval.end
+            channels = {
+                client.channel for client in self.record.publishers
+                if any(event.time < time and isinstance(event.message, Progress) for event in client.events)
+                and any(event.time > time - 0.1 and isinstance(event.message, Unit)
+                        for event in client.events)}
+            if len(channels) > self.channel_capacity:
+                yield Violation("excess_admission", f"count={len(channels)} capacity={self.channel_capacity}")
+
+
+def check_epochs(track: str, output: OutputUnit,
+                 last_epochs: dict[tuple[str, int], Epoch]) -> Iterator[Violation]:
+    if len(output.epochs) != (1 if track == "video" else 2) or output.unit.source != (
+            VIDEO if track == "video" else AUDIO):
+        yield Violation("wrong_track", f"{track} {output.unit[:4]} {output.epochs}")
+    for stage_index, epoch in enumerate(output.epochs):
+        if epoch != FALLBACK_EPOCH:
+            last_epoch = last_epochs.get((track, stage_index), epoch)
+            if epoch < last_epoch:
+                yield Violation("stale_epoch", f"{track} {stage_index=} {epoch=} {last_epoch=}")
+            last_epochs[track, stage_index] = max(epoch, last_epoch)
+
+
+def check_frame(bundle: Bundle, previous: OutputUnit | None,
+                sent_units: dict[UnitKey, SourceUnit]) -> Iterator[Violation]:
+    """Checks the pairing of the bundle's frame, and that a decoder has the frames that it depends on."""
+    frame = bundle.video_frames[-1]
+    for packet in bundle.audio_packets:
+        if abs(skew_us := packet.unit.timestamp_us - frame.unit.timestamp_us) > MAX_SKEW_US:
+            yield Violation("skew", f"{skew_us=}")
+    reference = previous.unit if previous and previous.epochs == frame.epochs else None
+    for output in bundle.video_frames:
+        unit, sent = output.unit, sent_units.get(get_unit_key(output.unit))
+        if bool(unit.flags & DECODE_ONLY) == (output is frame) or (
+                output is not frame and (sent is None or sent.unit.payload != unit.payload)):
+            yield Violation("wrong_decode_only", f"{unit[:4]}")
+        if not unit.flags & KEYFRAME and (
+                reference is None or get_unit_key(reference) != (VIDEO, unit.sequence - 1, unit.duration_us)):
+            yield Violation("undecodable_frame", f"{unit[:4]} {output.epochs}")
+        reference = unit

@@ -1,0 +1,118 @@
+"""Real tracksplit nodes on loopback, and the faults that signals and file copies can inject."""
+
+import asyncio
+import os
+import shutil
+import signal
+import socket
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+VIDEO_PROCESSOR_COUNT = 3
+MAX_VIDEO_TRACKS = 5
+# Admission keeps the largest processor of a pool free.
+CHANNEL_CAPACITY = (VIDEO_PROCESSOR_COUNT - 1) * MAX_VIDEO_TRACKS
+
+# The retention outlasts the run, so that every incarnation can be read in full after the last fault.
+CONFIG = """
+[cluster]
+retention_s = 1200
+[storage]
+segment_size_mib = 1
+[work.video]
+jitter_ms = 40
+[work.translate]
+jitter_ms = 10
+"""
+
+
+class Node:
+    def __init__(self, name: str, command: list[str], directory: Path) -> None:
+        self.name = name
+        self.data_directory = directory / name
+        self.snapshot_directory = directory / f"{name}.snapshot"
+        self.log_path = directory / f"{name}.log"
+        self.command = [*command, "--name", name, "--data-directory", str(self.data_directory)]
+        self.process: subprocess.Popen[bytes] | None = None
+
+    def start_process(self) -> None:
+        assert self.process is None, self.name
+        with self.log_path.open("ab") as log:
+            # setpriv ends the node even if this program is killed.
+            self.process = subprocess.Popen(["setpriv", "--pdeathsig", "KILL", *self.command], stdout=log,
+                                            stderr=log, stdin=subprocess.DEVNULL, start_new_session=True)
+
+    def send_signal(self, signal_number: int) -> None:
+        """Signals the process group, which includes a coordinator's etcd member."""
+        if self.process and self.process.returncode is None:
+            os.killpg(self.process.pid, signal_number)
+
+    async def kill_process(self) -> None:
+        self.send_signal(signal.SIGKILL)
+        process, self.process = self.process, None
+        if process:
+            await asyncio.to_thread(process.wait)
+
+    async def take_snapshot(self) -> None:
+        self.send_signal(signal.SIGSTOP)
+        assert self.process
+        await asyncio.to_thread(os.waitid, os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        await asyncio.to_thread(lambda: subprocess.check_call(
+            ["cp", "--archive", "--sparse=always", self.data_directory, self.snapshot_directory]))
+        self.send_signal(signal.SIGCONT)
+
+    async def erase_data(self) -> None:
+        await asyncio.to_thread(shutil.rmtree, self.data_directory)
+
+    async def restore_snapshot(self) -> None:
+        await self.erase_data()
+        self.snapshot_directory.rename(self.data_directory)
+
+
+class Cluster:
+    def __init__(self, program: Path, directory: Path, merger_count: int, cleanup: ExitStack) -> None:
+        self.cleanup = cleanup
+        self.nodes: dict[str, list[Node]] = {}
+        config_path = directory / "config.toml"
+        config_path.write_text(CONFIG)
+        coordinator_addresses = [self.reserve_address() for _ in range(3)]
+        self.ingest_ports = [self.reserve_port() for _ in range(2)]
+        self.edge_ports = [self.reserve_port() for _ in range(2)]
+
+        def add_node(group: str, role: str, *flags: str, address: str = "") -> None:
+            nodes = self.nodes.setdefault(group, [])
+            nodes.append(Node(f"{group}-{len(nodes)}", [
+                str(program), role, "--zone", f"zone-{len(nodes)}", "--config", str(config_path),
+                "--listen", address or self.reserve_address(),
+                "--coordinators", ",".join(coordinator_addresses), *flags], directory))
+
+        for address in coordinator_addresses:
+            add_node("coordinator", "coordinator", "--etcd-client-listen", self.reserve_address(),
+                     "--etcd-peer-listen", self.reserve_address(), address=address)
+        for _ in range(merger_count):
+            add_node("merger", "merger")
+        for _ in range(VIDEO_PROCESSOR_COUNT):
+            add_node("video", "processor", "--pool=video", "--cores=1", f"--max-tracks={MAX_VIDEO_TRACKS}")
+            add_node("audio", "processor", "--pool=audio", "--cores=1")
+        for role, ports in (("ingest", self.ingest_ports), ("edge", self.edge_ports)):
+            for port in ports:
+                add_node(role, role, f"--client-listen=127.0.0.1:{port}")
+
+    def reserve_port(self) -> int:
+        """The socket stays bound, so that no other program is given the port while its node is down."""
+        reservation = self.cleanup.enter_context(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        return int(reservation.getsockname()[1])
+
+    def reserve_address(self) -> str:
+        return f"127.0.0.1:{self.reserve_port()}"
+
+    def list_nodes(self) -> list[Node]:
+        return [node for nodes in self.nodes.values() for node in nodes]
+
+    def check_processes(self) -> None:
+        for node in self.list_nodes():
+            if node.process and node.process.poll() is not None:
+                raise RuntimeError(f"node exited: name={node.name} status={node.process.returncode}")

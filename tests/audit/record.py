@@ -1,0 +1,49 @@
+"""What the clients sent and received, and when. The checker reads nothing else."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from protocol import ClientMessage, PublishRequest, ServerMessage, WatchRequest
+
+
+class Event(NamedTuple):
+    time: float
+    message: ClientMessage | ServerMessage
+
+
+@dataclass
+class Client:
+    """One publisher session or viewer. Each of its connections starts with a request in `events`."""
+
+    name: str
+    channel: str
+    events: list[Event] = field(default_factory=list)
+    expected_error: int | None = None
+    may_be_refused: bool = False
+    is_abandoned: bool = False
+
+    def get_request(self) -> PublishRequest | WatchRequest | None:
+        message = self.events[0].message if self.events else None
+        return message if isinstance(message, (PublishRequest, WatchRequest)) else None
+
+
+class Interval(NamedTuple):
+    start: float
+    end: float
+
+
+class TimedFault(NamedTuple):
+    """A processor failure or an overload, from its start until recovery, with no other fault."""
+
+    name: str
+    interval: Interval
+    affected_source: int | None = None
+    has_spare_processor: bool = True
+
+
+@dataclass
+class Record:
+    publishers: list[Client] = field(default_factory=list)
+    viewers: list[Client] = field(default_factory=list)
+    timed_faults: list[TimedFault] = field(default_factory=list)
+    client_stalls: list[Interval] = field(default_factory=list)

@@ -1,0 +1,76 @@
+"""Runs a cluster under load and faults, and checks what its clients recorded. See README.md."""
+
+import argparse
+import asyncio
+import gc
+import pickle
+import shutil
+import sys
+import tempfile
+import traceback
+from collections import Counter
+from contextlib import ExitStack
+from pathlib import Path
+
+from checker import Checker
+from cluster import CHANNEL_CAPACITY, Cluster
+from record import Record
+from scenario import Scenario
+
+EXAMPLES_PER_KIND = 4
+
+
+async def run_scenario(cluster: Cluster, record: Record, seed: int, round_count: int) -> None:
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            scenario = Scenario(cluster, record, seed, tasks)
+            stall_recorder = tasks.create_task(scenario.record_client_stalls())
+            await scenario.run_steps(round_count)
+            stall_recorder.cancel()
+        cluster.check_processes()
+    finally:
+        await asyncio.gather(*(node.kill_process() for node in cluster.list_nodes()))
+
+
+def report_violations(record: Record) -> int:
+    checker = Checker(record, CHANNEL_CAPACITY)
+    kinds: Counter[str] = Counter()
+    for kind, evidence in checker.find_violations():
+        kinds[kind] += 1
+        if kinds[kind] <= EXAMPLES_PER_KIND:
+            print(f"VIOLATION {kind}: {evidence}")
+    print(f"incarnation_count={len(checker.history.units)} {dict(checker.counts)}")
+    print(f"longest_gaps_s={checker.longest_gaps_s}")
+    print(f"violations={dict(kinds)}")
+    return kinds.total()
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=Path, help="the tracksplit binary")
+    parser.add_argument("--seed", type=int, default=1, help="selects the faults and the merger count")
+    parser.add_argument("--round-count", type=int, default=1, help="repetitions of the overlapping faults")
+    parser.add_argument("--output-directory", type=Path, help="receives the nodes' logs and record.pickle")
+    arguments = parser.parse_args()
+    # The record only grows, and collections over it would stall the clients.
+    gc.disable()
+    record = Record()
+    is_complete = False
+    with ExitStack() as cleanup:
+        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="tracksplit-audit-")))
+        cluster = Cluster(arguments.program.resolve(), directory, (4, 5, 3)[arguments.seed % 3], cleanup)
+        try:
+            asyncio.run(run_scenario(cluster, record, arguments.seed, arguments.round_count))
+            is_complete = True
+        except Exception:
+            traceback.print_exc(file=sys.stdout)
+        if arguments.output_directory:
+            arguments.output_directory.mkdir(parents=True, exist_ok=True)
+            (arguments.output_directory / "record.pickle").write_bytes(pickle.dumps(record))
+            for node in cluster.list_nodes():
+                shutil.copy(node.log_path, arguments.output_directory)
+    return 0 if report_violations(record) == 0 and is_complete else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,281 @@
+"""The workload and the faults. The seed selects the nodes, the order, the overlaps and the durations."""
+
+import asyncio
+import random
+import signal
+import time
+from collections.abc import Callable, Coroutine, Sequence
+from itertools import combinations
+
+from clients import Publisher, Viewer, make_unit, send_invalid_input
+from cluster import CHANNEL_CAPACITY, Cluster, Node
+from protocol import (AUDIO, FRAME_HEADER, LANGUAGES, VIDEO, ClientMessage, Cursor, Error, ErrorCode,
+                      Progress, PublishRequest, WatchRequest, encode_frame, encode_message)
+from record import Client, Interval, Record, TimedFault
+
+CHANNELS = [f"live-{index}" for index in range(4)]
+# Detects a hang; it is not a speed limit.
+PROGRESS_TIMEOUT_S = 90
+OUTAGE_DURATION_S = 7.5
+STALL_PROBE_INTERVAL_S = 0.01
+DATA_LOSS_ACTIONS = ("wipe", "rollback")
+POOLS = ("video", "audio")
+
+
+class Scenario:
+    def __init__(self, cluster: Cluster, record: Record, seed: int, tasks: asyncio.TaskGroup) -> None:
+        self.cluster = cluster
+        self.record = record
+        self.seed = seed
+        self.tasks = tasks
+        self.random = random.Random(seed)
+        self.publishers: dict[str, Publisher] = {}
+        self.viewers: list[Viewer] = []
+        self.live_viewers: list[Viewer] = []
+        # Only these nodes lose data, so every acknowledged unit keeps one of its two disks.
+        self.unreliable_nodes = {group: self.random.choice(nodes) for group, nodes in cluster.nodes.items()}
+
+    def log_step(self, description: str) -> None:
+        print(f"{time.strftime('%H:%M:%S')} {time.monotonic():.3f} {description}", flush=True)
+
+    async def record_client_stalls(self) -> None:
+        while True:
+            due_time = time.monotonic() + STALL_PROBE_INTERVAL_S
+            await asyncio.sleep(STALL_PROBE_INTERVAL_S)
+            if time.monotonic() > due_time + STALL_PROBE_INTERVAL_S:
+                self.record.client_stalls.append(Interval(due_time, time.monotonic()))
+
+    async def wait_until_empty(self, description: str, list_pending: Callable[[], list[str]]) -> None:
+        deadline = time.monotonic() + PROGRESS_TIMEOUT_S
+        while pending := list_pending():
+            self.cluster.check_processes()
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"no {description} within {PROGRESS_TIMEOUT_S} s: {pending=}")
+            await asyncio.sleep(0.05)
+
+    async def wait_for_output(self, get_timestamp_us: Callable[[Viewer], int], description: str) -> None:
+        """Waits until `get_timestamp_us` of every live viewer has reached a unit that is captured now."""
+        await self.wait_until_empty("acknowledgement", lambda: [
+            channel for channel in CHANNELS if not self.publishers[channel].is_acknowledged])
+        targets_us = {channel: self.publishers[channel].get_output_timestamp_us() for channel in CHANNELS}
+        await self.wait_until_empty(description, lambda: [
+            viewer.client.name for viewer in self.live_viewers
+            if get_timestamp_us(viewer) < targets_us[viewer.client.channel]])
+
+    async def wait_for_processed_output(self) -> None:
+        await self.wait_for_output(lambda viewer: min(viewer.processed_timestamps_us), "processed output")
+
+    def start_publisher(self, channel: str, may_be_refused: bool = False) -> Publisher:
+        previous = self.publishers.get(channel)
+        session_index = previous.session_index + 1 if previous else 0
+        client = Client(f"{channel}/session-{session_index}", channel, may_be_refused=may_be_refused)
+        self.record.publishers.append(client)
+        publisher = Publisher(client, self.cluster.ingest_ports, self.seed, session_index)
+        self.publishers[channel] = publisher
+        self.tasks.create_task(publisher.run_until_finished())
+        return publisher
+
+    def start_viewer(self, request: WatchRequest) -> Viewer:
+        client = Client(f"{request.channel}/{request.language}/viewer-{len(self.viewers)}", request.channel)
+        self.record.viewers.append(client)
+        self.viewers.append(Viewer(client, self.cluster.edge_ports, self.seed, request))
+        self.tasks.create_task(self.viewers[-1].run_until_finished())
+        return self.viewers[-1]
+
+    async def inject_fault(self, action: str, nodes: Sequence[Node], duration_s: float) -> None:
+        """`action` is pause, kill, wipe or rollback. The last two erase data of unreliable nodes only."""
+        loses_data = action in DATA_LOSS_ACTIONS
+        unreliable_nodes = [node for node in nodes if node in self.unreliable_nodes.values()]
+        if action == "rollback":
+            await asyncio.gather(*(node.take_snapshot() for node in unreliable_nodes))
+            await asyncio.sleep(1)
+        self.log_step(f"{action} {[node.name for node in nodes]} {duration_s=:.2f}"
+                      + (f" data_loss={[node.name for node in unreliable_nodes]}" if loses_data else ""))
+        for node in nodes:
+            node.send_signal(signal.SIGSTOP if action == "pause" else signal.SIGKILL)
+        if action != "pause":
+            await asyncio.gather(*(node.kill_process() for node in nodes))
+        await asyncio.sleep(duration_s)
+        for node in unreliable_nodes:
+            if loses_data:
+                await (node.erase_data() if action == "wipe" else node.restore_snapshot())
+        for node in nodes:
+            if action == "pause":
+                node.send_signal(signal.SIGCONT)
+            else:
+                node.start_process()
+
+    async def fail_one_processor(self, action: str, source: int) -> None:
+        start = time.monotonic()
+        node = self.random.choice(self.cluster.nodes[POOLS[source]])
+        # The fault outlasts the promised 2 s, so that the node's return cannot satisfy the check.
+        await self.inject_fault(action, [node], 2.3)
+        await self.wait_for_processed_output()
+        self.record.timed_faults.append(
+            TimedFault(f"{action} {node.name}", Interval(start, time.monotonic()), source))
+
+    async def fail_pool(self, source: int) -> None:
+        self.log_step(f"kill every {POOLS[source]} processor")
+        start = time.monotonic()
+        nodes = self.cluster.nodes[POOLS[source]]
+        await asyncio.gather(*(node.kill_process() for node in nodes))
+        await self.wait_for_output(lambda viewer: viewer.fallback_timestamps_us[source], "fallback output")
+        for node in nodes:
+            node.start_process()
+        await self.wait_for_processed_output()
+        self.record.timed_faults.append(
+            TimedFault(f"kill pool {POOLS[source]}", Interval(start, time.monotonic()), source, False))
+
+    async def send_invalid_inputs(self) -> None:
+        """Each channel gets valid units and an invalid one. A second session then ends it."""
+        ingest_port, edge_port = self.cluster.ingest_ports[0], self.cluster.edge_ports[0]
+
+        async def expect_error(name: str, code: ErrorCode, request: ClientMessage, port: int,
+                               messages: Sequence[ClientMessage] = ()) -> None:
+            while True:
+                client = Client(name, name, expected_error=code)
+                await send_invalid_input(client, port, request, list(messages))
+                answer = client.events[-1].message
+                if len(client.events) > 2 or not isinstance(answer, Error) or answer.code not in (
+                        ErrorCode.UNAVAILABLE, ErrorCode.CAPACITY_EXHAUSTED):
+                    break
+                await asyncio.sleep(0.1)
+            (self.record.publishers if port == ingest_port else self.record.viewers).append(client)
+
+        async def publish_invalid_unit(code: ErrorCode, **fields: int) -> None:
+            channel = f"invalid-{code.name.lower()}"
+            units = [make_unit(channel, 9, source, sequence) for sequence in range(4) for source in (0, 1)]
+            units[-2] = units[-2]._replace(**fields)  # type: ignore[arg-type]
+            await expect_error(channel, code, PublishRequest(channel, 1), ingest_port, units)
+            publisher = self.start_publisher(channel)
+            await self.wait_until_empty("takeover", lambda: [] if publisher.is_acknowledged else [channel])
+            publisher.end_stream()
+
+        self.log_step("invalid input")
+        async with asyncio.timeout(PROGRESS_TIMEOUT_S):
+            await asyncio.gather(
+                publish_invalid_unit(ErrorCode.BAD_CHECKSUM, checksum=1),
+                publish_invalid_unit(ErrorCode.TIMESTAMP_REGRESSION, timestamp_us=5),
+                publish_invalid_unit(ErrorCode.SEQUENCE_GAP, sequence=4),
+                publish_invalid_unit(ErrorCode.MALFORMED_MESSAGE, source=2),
+                expect_error("name", ErrorCode.INVALID_REQUEST, PublishRequest("../a b", 1), ingest_port),
+                expect_error("session", ErrorCode.INVALID_REQUEST, PublishRequest("a", 0), ingest_port),
+                expect_error("channel", ErrorCode.UNKNOWN_CHANNEL,
+                             encode_message(WatchRequest("absent", "es")), edge_port),
+                expect_error("language", ErrorCode.UNKNOWN_LANGUAGE,
+                             encode_message(WatchRequest(CHANNELS[0], "xx")), edge_port),
+                *(expect_error(f"{name}/{port}", code, frame, port)
+                  for port, request_type in ((ingest_port, 10), (edge_port, 20))
+                  for name, code, frame in (
+                      ("type", ErrorCode.MALFORMED_MESSAGE, encode_frame(999, b"")),
+                      ("body", ErrorCode.MALFORMED_MESSAGE, encode_frame(request_type, b"\xff" * 9)),
+                      ("version", ErrorCode.UNSUPPORTED_VERSION, FRAME_HEADER.pack(0, 2, request_type)),
+                      ("size", ErrorCode.MESSAGE_TOO_LARGE, FRAME_HEADER.pack(1 << 31, 1, request_type)))))
+
+    async def overload_cluster(self) -> None:
+        self.log_step("overload")
+        start = time.monotonic()
+        publishers = [self.start_publisher(f"extra-{index}", True) for index in range(CHANNEL_CAPACITY)]
+        await self.wait_until_empty("admission decision", lambda: [
+            each.client.name for each in publishers if not (each.is_acknowledged or each.is_finished)])
+        await self.wait_for_processed_output()
+        self.record.timed_faults.append(TimedFault("overload", Interval(start, time.monotonic())))
+        for publisher in publishers:
+            publisher.end_stream()
+
+    async def disrupt_clients(self, delay_s: float, takeover_channel: str, viewer: Viewer,
+                              cursor_fraction: float) -> None:
+        await asyncio.sleep(delay_s)
+        self.log_step(f"reconnect clients, take over {takeover_channel}")
+        for client in [*self.publishers.values(), *self.live_viewers[::3]]:
+            client.drop_connection()
+        self.publishers[takeover_channel].client.expected_error = ErrorCode.REPLACED
+        self.start_publisher(takeover_channel)
+        assert viewer.request.cursor
+        incarnation, next_bundle = viewer.request.cursor
+        self.start_viewer(viewer.request._replace(
+            cursor=Cursor(incarnation, int(next_bundle * cursor_fraction)), is_pinned=True))
+
+    async def overlap_faults(self, action: str, all_mergers: bool) -> None:
+        """Applies `action` to every role at nearly the same time, while clients reconnect and take over."""
+        async def inject_later(delay_s: float, nodes: list[Node], duration_s: float) -> None:
+            await asyncio.sleep(delay_s)
+            await self.inject_fault(action, nodes, duration_s)
+
+        faults: list[Coroutine[None, None, None]] = [self.disrupt_clients(
+            self.random.uniform(0, 1.5), self.random.choice(CHANNELS), self.random.choice(self.live_viewers),
+            self.random.random())]
+        for group, nodes in self.cluster.nodes.items():
+            if not (group == "merger" and all_mergers):
+                loses_data = action in DATA_LOSS_ACTIONS
+                nodes = [self.unreliable_nodes[group] if loses_data else self.random.choice(nodes)]
+            faults.append(inject_later(self.random.uniform(0, 0.7), nodes, self.random.uniform(0.1, 1.2)))
+        await asyncio.gather(*faults)
+        await self.wait_for_processed_output()
+
+    async def lose_quorum(self) -> None:
+        """Keeps two mergers down beyond the quorum timeout, while half of the encoders crash and restart.
+
+        With spare mergers, it tries pairs until one held two replicas of a channel, which must then
+        continue on a new incarnation. With three mergers the outage only delays the channels.
+        """
+        mergers = self.cluster.nodes["merger"]
+        pairs = list(combinations(mergers, 2))
+        incarnation_count = len(self.list_incarnations())
+        for nodes in self.random.sample(pairs, len(pairs)):
+            outage = self.tasks.create_task(self.inject_fault("kill", nodes, OUTAGE_DURATION_S))
+            await asyncio.sleep(0.5)
+            for channel in self.random.sample(CHANNELS, len(CHANNELS) // 2):
+                self.log_step(f"restart the encoder of {channel}")
+                self.publishers[channel].abandon_session()
+                self.start_publisher(channel)
+            await outage
+            await self.wait_for_processed_output()
+            if len(mergers) == 3 or len(self.list_incarnations()) > incarnation_count:
+                return
+        raise RuntimeError(f"no outage of {OUTAGE_DURATION_S} s caused a new incarnation")
+
+    def list_incarnations(self) -> list[tuple[str, int]]:
+        return sorted({(client.channel, message.incarnation) for client in self.record.publishers
+                       for _, message in client.events
+                       if isinstance(message, Progress) and message.incarnation})
+
+    async def restart_cluster(self) -> None:
+        await self.inject_fault("kill", self.cluster.list_nodes(), 0.2)
+        await self.wait_for_processed_output()
+
+    async def read_all_outputs(self) -> None:
+        """Ends the streams, then reads each incarnation from its first bundle in every language."""
+        self.log_step("end the streams and read every output")
+        for publisher in self.publishers.values():
+            publisher.end_stream()
+        for channel, incarnation in self.list_incarnations():
+            for language in LANGUAGES:
+                self.start_viewer(WatchRequest(channel, language, Cursor(incarnation, 0), True))
+        await self.wait_until_empty("end of stream", lambda: [
+            each.client.name for each in [*self.publishers.values(), *self.viewers] if not each.is_finished])
+
+    async def run_steps(self, round_count: int) -> None:
+        for node in self.cluster.list_nodes():
+            node.start_process()
+        for channel in CHANNELS:
+            self.start_publisher(channel)
+            self.live_viewers += [self.start_viewer(WatchRequest(channel, each)) for each in LANGUAGES]
+        await self.wait_for_processed_output()
+        await self.send_invalid_inputs()
+        await self.overload_cluster()
+        for source in (VIDEO, AUDIO):
+            await self.fail_one_processor("pause", source)
+            await self.fail_one_processor("kill", source)
+            await self.fail_pool(source)
+        for _ in range(round_count):
+            steps = [(action, all_mergers) for action in ("pause", "kill", "wipe", "rollback")
+                     for all_mergers in (False, True)] + [("outage", False), ("restart", False)]
+            for action, all_mergers in self.random.sample(steps, len(steps)):
+                if action == "outage":
+                    await self.lose_quorum()
+                elif action == "restart":
+                    await self.restart_cluster()
+                else:
+                    await self.overlap_faults(action, all_mergers)
+        await self.read_all_outputs()
