@@ -40,3 +40,14 @@ Refusing a foreign cluster id keeps mergers from deleting data, but leaves admis
 erased. A rollback of all three is worse: the id matches, and channel ids would be reused. Nodes therefore send the
 version they have seen. If that is ahead of the store, the coordinator collects their views for 2 s and commits the
 newest. This needs a merger, ingest or edge that kept running.
+
+## A majority that cannot form a quorum
+
+The black-box audit killed every node 70 ms after a coordinator had rejoined. The two members that resumed first logged
+"ID mismatch" and "failed to find remote peer" and elected no leader, presumably because etcd does not sync its commit
+index and they had replayed different memberships. The third waited for their quorum forever. Repeating that timing
+hung 3 of 3 clusters within two attempts.
+
+The third member now resumes after 5 s without a quorum: 31 of 31 attempts recovered, in at most 6.3 s. The remaining
+risk is that the two less current members elect a leader, which loses a write only if one of them was also rolled back.
+Forcing a new cluster from the most current disk was not tried, because it discards entries past that commit index.

@@ -32,6 +32,8 @@ constexpr Duration query_timeout = 300ms;
 constexpr Duration membership_timeout = 2s;
 /// A voter that has had no quorum for this long checks whether enough disks remain for one.
 constexpr Duration quorum_timeout = 2s;
+/// A resumed majority that has had no quorum for this long gets the remaining members' votes too.
+constexpr Duration stalled_majority_timeout = 5s;
 /// A learner that is not promoted in this time starts over. etcd allows one learner at a time, so a member
 /// that cannot become one for twice as long removes the learner of a coordinator that died while joining.
 constexpr Duration promotion_timeout = 5s;
@@ -140,6 +142,7 @@ class EtcdMember::Supervisor {
 
   /// Returns whether etcd now runs as a voter.
   bool start_member(const PeerSurvey& survey) {
+    const auto left_out_since = std::exchange(left_out_since_, std::nullopt);
     for (const MemberStatus& peer : survey.peers) {
       if (peer.phase != MemberPhase::voting) continue;
       EtcdClient client(peer.client_address, options_.tls);
@@ -156,7 +159,16 @@ class EtcdMember::Supervisor {
     }
 
     const std::string own_cluster = "--initial-cluster=" + options_.node.name + "=" + peer_url_;
-    switch (choose_start_action(get_status(), survey.peers)) {
+    StartAction action = choose_start_action(get_status(), survey.peers);
+    if (is_left_out_of_majority(get_status(), survey.peers)) {
+      const Clock::time_point since = left_out_since.value_or(Clock::now());
+      if (Clock::now() - since < stalled_majority_timeout) {
+        left_out_since_ = since;
+      } else {
+        action = StartAction::resume;
+      }
+    }
+    switch (action) {
       case StartAction::wait:
         return false;
       case StartAction::bootstrap:
@@ -363,6 +375,7 @@ class EtcdMember::Supervisor {
   int failure_count_ = 0;
   Clock::time_point exit_time_;
   std::optional<Clock::time_point> blocked_since_;
+  std::optional<Clock::time_point> left_out_since_;
   std::jthread thread_;
 };
 

@@ -17,7 +17,14 @@ bool precedes(const MemberStatus& first, const MemberStatus& second) {
   return first.position != second.position ? first.position > second.position : first.name < second.name;
 }
 
+ptrdiff_t compute_majority(const std::vector<MemberStatus>& peers) { return (std::ssize(peers) + 1) / 2 + 1; }
+
 }  // namespace
+
+bool is_left_out_of_majority(const MemberStatus& self, const std::vector<MemberStatus>& peers) {
+  return can_resume(self) &&
+         std::ranges::count(peers, MemberPhase::voting, &MemberStatus::phase) >= compute_majority(peers);
+}
 
 StartAction choose_start_action(const MemberStatus& self, const std::vector<MemberStatus>& peers) {
   if (std::ranges::count(peers, MemberPhase::joining, &MemberStatus::phase) != 0) return StartAction::wait;
@@ -26,7 +33,7 @@ StartAction choose_start_action(const MemberStatus& self, const std::vector<Memb
         peers, [&](const MemberStatus& peer) { return is_empty(peer) && precedes(self, peer); });
     return is_first ? StartAction::bootstrap : StartAction::wait;
   }
-  const ptrdiff_t majority = (std::ssize(peers) + 1) / 2 + 1;
+  const ptrdiff_t majority = compute_majority(peers);
   const ptrdiff_t voting_count = std::ranges::count(peers, MemberPhase::voting, &MemberStatus::phase);
   const ptrdiff_t resumable_count = std::ranges::count_if(peers, can_resume);
   if (self.phase == MemberPhase::voting) {

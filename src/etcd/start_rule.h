@@ -45,4 +45,9 @@ enum class StartAction : uint8_t {
 /// of every other coordinator: one that is unreachable may have the only copy of a write.
 StartAction choose_start_action(const MemberStatus& self, const std::vector<MemberStatus>& peers);
 
+/// Whether `self` could resume but is left out, because a majority with more current logs has resumed. That
+/// majority may never reach a quorum: etcd does not sync its commit index, so after an outage that closely
+/// follows a membership change, its members can restart with memberships that lack each other.
+bool is_left_out_of_majority(const MemberStatus& self, const std::vector<MemberStatus>& peers);
+
 }  // namespace tracksplit

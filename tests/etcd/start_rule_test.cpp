@@ -21,6 +21,12 @@ std::vector<StartAction> choose_all(const std::vector<MemberStatus>& members) {
   return actions;
 }
 
+TEST(StartRuleTest, OnlyAResumableMemberBesideAVotingMajorityIsLeftOut) {
+  EXPECT_TRUE(is_left_out_of_majority(make_waiting("a", 2, 8), {make_voting("b"), make_voting("c")}));
+  EXPECT_FALSE(is_left_out_of_majority(make_waiting("a", 0, 0), {make_voting("b"), make_voting("c")}));
+  EXPECT_FALSE(is_left_out_of_majority(make_waiting("a", 2, 8), {make_waiting("b", 2, 9), make_voting("c")}));
+}
+
 TEST(StartRuleTest, ChoosesAtMostOneMemberAtATime) {
   using enum StartAction;
   MemberStatus failed = make_waiting("a", 9, 99);
