@@ -281,8 +281,11 @@ bool PublisherConnection::probe_leader() {
 
 void PublisherConnection::abandon_incarnation() {
   const ChannelId channel = stream_->get_key().channel;
+  const bool has_sent_no_unit = state_ != State::accepted && !is_resuming();
+  // Only the log knows the offset that continues the timeline for a new session, so that waits for a quorum.
+  if (has_sent_no_unit && request_.lost_incarnation == ChannelId::none) return;
   ++context_.counters.lost_incarnation_count;
-  if (state_ != State::accepted && !is_resuming()) {
+  if (has_sent_no_unit) {
     // The publisher has sent no unit, so it need not know.
     detach_channel();
     request_.lost_incarnation = channel;

@@ -138,10 +138,7 @@ void ChannelChecker::check_timestamp(ViewerHistory& viewer, TrackIndex track, co
   const ViewerHistory::LastUnit current{unit.timestamp, viewer.incarnation, unit.duration_us};
   const auto [entry, is_first_unit] = viewer.last_units.try_emplace(track, current);
   const ViewerHistory::LastUnit last = std::exchange(entry->second, current);
-  // A new publisher on a new incarnation is a new stream, with a timeline of its own.
-  const bool is_new_stream =
-      last.incarnation != current.incarnation && last.duration_us != current.duration_us;
-  if (!is_first_unit && !is_new_stream && last.timestamp >= current.timestamp) {
+  if (!is_first_unit && last.timestamp >= current.timestamp) {
     violations_.add("timestamp_regression", "{} is not later than the unit before it",
                     describe_unit(track, unit.sequence));
   }
