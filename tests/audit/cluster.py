@@ -1,6 +1,7 @@
 """Real tracksplit nodes on loopback, and the faults that signals and file copies can inject."""
 
 import asyncio
+import json
 import os
 import shutil
 import signal
@@ -77,6 +78,8 @@ class Cluster:
         config_path = directory / "config.toml"
         config_path.write_text(CONFIG)
         coordinator_addresses = [self.reserve_address() for _ in range(3)]
+        self.list_command = [str(program), "channel", "list", "--json",
+                             "--coordinators", ",".join(coordinator_addresses)]
         self.ingest_ports = [self.reserve_port() for _ in range(2)]
         self.edge_ports = [self.reserve_port() for _ in range(2)]
 
@@ -111,6 +114,16 @@ class Cluster:
 
     def list_nodes(self) -> list[Node]:
         return [node for nodes in self.nodes.values() for node in nodes]
+
+    async def list_replicas(self, incarnation: int) -> list[Node]:
+        """Returns the mergers of `incarnation`, once a coordinator answers and none of them is changing."""
+        mergers = {node.name: node for node in self.nodes["merger"]}
+        while True:
+            result = await asyncio.to_thread(lambda: subprocess.run(self.list_command, capture_output=True))
+            for entry in json.loads(result.stdout)["channels"] if result.returncode == 0 else []:
+                if entry["incarnation"] == incarnation and all(entry["replicas"]) and not entry["retiring"]:
+                    return [mergers[name] for name in entry["replicas"]]
+            await asyncio.sleep(0.2)
 
     def check_processes(self) -> None:
         for node in self.list_nodes():

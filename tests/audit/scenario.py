@@ -5,7 +5,6 @@ import random
 import signal
 import time
 from collections.abc import Callable, Coroutine, Sequence
-from itertools import combinations
 
 from clients import Publisher, Viewer, make_unit, send_invalid_input
 from cluster import CHANNEL_CAPACITY, Cluster, Node
@@ -17,6 +16,7 @@ CHANNELS = [f"live-{index}" for index in range(4)]
 # Detects a hang; it is not a speed limit.
 PROGRESS_TIMEOUT_S = 90
 OUTAGE_DURATION_S = 7.5
+OUTAGE_ATTEMPT_COUNT = 3
 STALL_PROBE_INTERVAL_S = 0.01
 DATA_LOSS_ACTIONS = ("wipe", "rollback")
 POOLS = ("video", "audio")
@@ -214,26 +214,40 @@ class Scenario:
         await self.wait_for_processed_output()
 
     async def lose_quorum(self) -> None:
-        """Keeps two mergers down beyond the quorum timeout, while half of the encoders crash and restart.
+        """Keeps two replicas of a channel down beyond the quorum timeout, while other encoders restart.
 
-        With spare mergers, it tries pairs until one held two replicas of a channel, which must then
-        continue on a new incarnation. With three mergers the outage only delays the channels.
+        That channel must continue on a new incarnation, unless too few mergers are left to tell an outage
+        of the whole cluster from it. An attempt is void if a repair had just moved one of the two replicas.
         """
-        mergers = self.cluster.nodes["merger"]
-        pairs = list(combinations(mergers, 2))
-        incarnation_count = len(self.list_incarnations())
-        for nodes in self.random.sample(pairs, len(pairs)):
+        channel, *restarted_channels = self.random.sample(CHANNELS, 3)
+        publisher = self.publishers[channel]
+        incarnation = publisher.request.resumed_incarnation
+        for _ in range(OUTAGE_ATTEMPT_COUNT):
+            async with asyncio.timeout(PROGRESS_TIMEOUT_S):
+                nodes = (await self.cluster.list_replicas(incarnation))[:2]
             outage = self.tasks.create_task(self.inject_fault("kill", nodes, OUTAGE_DURATION_S))
             await asyncio.sleep(0.5)
-            for channel in self.random.sample(CHANNELS, len(CHANNELS) // 2):
-                self.log_step(f"restart the encoder of {channel}")
-                self.publishers[channel].abandon_session()
-                self.start_publisher(channel)
+            for restarted_channel in restarted_channels:
+                self.log_step(f"restart the encoder of {restarted_channel}")
+                self.publishers[restarted_channel].abandon_session()
+                self.start_publisher(restarted_channel)
             await outage
             await self.wait_for_processed_output()
-            if len(mergers) == 3 or len(self.list_incarnations()) > incarnation_count:
+            if len(self.cluster.nodes["merger"]) == 3 or publisher.request.resumed_incarnation > incarnation:
                 return
-        raise RuntimeError(f"no outage of {OUTAGE_DURATION_S} s caused a new incarnation")
+        raise RuntimeError(f"no new incarnation after {OUTAGE_ATTEMPT_COUNT} outages: {channel=}")
+
+    async def fail_nodes_without_coordinators(self) -> None:
+        """Output must resume while every coordinator, and one node of each other role, is still down."""
+        nodes = [node for group, members in self.cluster.nodes.items()
+                 for node in (members if group == "coordinator" else [self.random.choice(members)])]
+        self.log_step(f"kill {[node.name for node in nodes]}")
+        for node in nodes:
+            await node.kill_process()
+        await self.wait_for_processed_output()
+        for node in nodes:
+            node.start_process()
+        await self.wait_for_processed_output()
 
     def list_incarnations(self) -> list[tuple[str, int]]:
         return sorted({(client.channel, message.incarnation) for client in self.record.publishers
@@ -241,6 +255,13 @@ class Scenario:
                        if isinstance(message, Progress) and message.incarnation})
 
     async def restart_cluster(self) -> None:
+        """Kills every node, if possible just after a coordinator has changed etcd's membership."""
+        node = self.cluster.nodes["coordinator"][1]
+        await self.inject_fault("kill", [node], 0)
+        log_size = node.log_path.stat().st_size
+        deadline = time.monotonic() + 3
+        while b"now votes" not in node.log_path.read_bytes()[log_size:] and time.monotonic() < deadline:
+            await asyncio.sleep(0.01)
         await self.inject_fault("kill", self.cluster.list_nodes(), 0.2)
         await self.wait_for_processed_output()
 
@@ -268,6 +289,7 @@ class Scenario:
             await self.fail_one_processor("pause", source)
             await self.fail_one_processor("kill", source)
             await self.fail_pool(source)
+        await self.fail_nodes_without_coordinators()
         for _ in range(round_count):
             steps = [(action, all_mergers) for action in ("pause", "kill", "wipe", "rollback")
                      for all_mergers in (False, True)] + [("outage", False), ("restart", False)]
