@@ -26,6 +26,8 @@ from chromium import Chromium
 
 Result = TypeVar("Result")
 SPEECH = "welcome to the show. today we have three new products for you."
+SPEECH_SOURCE = f"flite=text='{SPEECH}':voice=slt,apad=pad_dur=1,aloop=-1:999999"
+LANGUAGES = ("es", "fr", "de", "ja")
 # Media time is source time plus this margin.
 MEDIA_TIME_MARGIN_S = 10
 NGINX_PROGRAM = shutil.which("nginx") or "/usr/sbin/nginx"
@@ -82,7 +84,7 @@ class PlaybackTest(unittest.TestCase):
         rows = re.findall(r"^(\S+-\d+) +(\d+)", text, re.MULTILINE)
         self.process_ids: dict[str, int] = {name: int(pid) for name, pid in rows}
         self.edge_addresses: list[str] = re.findall(r"http=(\S+)", text)
-        self.start_encoder(re.findall(r"rtmp=(\S+)", text)[0])
+        self.rtmp_address: str = re.findall(r"rtmp=(\S+)", text)[0]
 
     def start_process(self, arguments: list[str]) -> "subprocess.Popen[str]":
         process = subprocess.Popen(arguments, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True)
@@ -90,13 +92,14 @@ class PlaybackTest(unittest.TestCase):
         self.addCleanup(process.terminate)
         return process
 
-    def start_encoder(self, address: str) -> None:
+    def start_encoder(self, video: str = "testsrc2=s=480x270:r=30", audio: str = SPEECH_SOURCE,
+                      b_frame_count: int = 0) -> None:
         encoder = self.start_process([
             "ffmpeg", "-v", "error", "-progress", "pipe:1",
-            "-re", "-f", "lavfi", "-i", "testsrc2=s=480x270:r=30",
-            "-re", "-f", "lavfi", "-i", f"flite=text='{SPEECH}':voice=slt,apad=pad_dur=1,aloop=-1:999999",
+            "-re", "-f", "lavfi", "-i", video, "-re", "-f", "lavfi", "-i", audio,
             "-t", "300", "-c:v", "libx264", "-preset", "veryfast", "-tune", "zerolatency", "-g", "60",
-            "-c:a", "aac", "-ar", "48000", "-f", "flv", f"rtmp://{address}/live/news"])
+            "-bf", str(b_frame_count), "-c:a", "aac", "-ar", "48000",
+            "-f", "flv", f"rtmp://{self.rtmp_address}/live/news"])
         # The wall-clock time of source timestamp zero.
         self.source_origin_s = float("inf")
 
@@ -137,6 +140,7 @@ class PlaybackTest(unittest.TestCase):
         return None
 
     def test_cache_serves_a_valid_stream_while_an_edge_dies(self) -> None:
+        self.start_encoder()
         first_url = self.wait_for_playlist(self.edge_addresses[0], 3)
         # The second edge has not packaged the channel yet.
         for rendition in ("video", "audio-es", "audio-ja", "captions"):
@@ -169,7 +173,27 @@ class PlaybackTest(unittest.TestCase):
         self.assertGreaterEqual(len(set(frame_numbers)), 14 * 30 - 3)
         self.assertGreaterEqual(len(re.findall(r"^1,", decoder.stdout, re.MULTILINE)), 14 * 48000 // 1024 - 3)
 
+    def test_alignment_of_flash_and_beep_in_every_language(self) -> None:
+        # The beep is above the speech recognizer's range, so it starts no voice-over.
+        self.start_encoder("color=s=320x180:r=30,drawbox=c=white:t=fill:enable='between(mod(t,1),0.484,0.6)'",
+                           "aevalsrc='0.7*sin(2*PI*13000*t)*between(mod(t,1),0.5,0.6)':s=48000", 2)
+        self.wait_for_playlist(self.edge_addresses[0], 1)
+        for index, language in enumerate(LANGUAGES):
+            log = subprocess.run(
+                ["ffmpeg", "-nostdin", "-xerror", "-copyts", "-live_start_index", "0", "-t", "6",
+                 "-i", f"http://{self.edge_addresses[0]}/live/news/index.m3u8",
+                 "-map", "0:v", "-map", f"0:a:{index}", "-vf", "blackdetect=d=0.1",
+                 "-af", "silencedetect=n=-30dB:d=0.2", "-f", "null", "-"],
+                capture_output=True, text=True, check=True, timeout=120).stderr
+            # The last of each is the end of the input.
+            flash_times = list(map(float, re.findall(r"black_end:([\d.]+)", log)))[:-1]
+            beep_times = list(map(float, re.findall(r"silence_end: ([\d.]+)", log)))
+            self.assertGreaterEqual(len(flash_times), 3, language)
+            for flash_time in flash_times:
+                self.assertLessEqual(min(abs(flash_time - other) for other in beep_times), 0.040, language)
+
     def test_privacy_holds_and_audio_continues_without_video_processors(self) -> None:
+        self.start_encoder()
         video_url = self.wait_for_playlist(self.edge_addresses[0], 1)
 
         def decode_segments(rendition: str, numbers: range, arguments: str) -> bytes:
@@ -193,12 +217,13 @@ class PlaybackTest(unittest.TestCase):
         pictures = decode_segments("video", numbers, picture_arguments)
         self.assertGreaterEqual(len(pictures), 32 * 18 * 4 * 30)
         self.assertLess(max(pictures), 20)
-        for language in ("es", "fr", "de", "ja"):
+        for language in LANGUAGES:
             samples = decode_segments(f"audio-{language}", numbers, "-ac 1 -f u8")
             self.assertGreaterEqual(len(samples), 4 * 48000, language)
             self.assertGreater(max(samples) - min(samples), 20, language)
 
     def test_browser_plays_switches_language_and_survives_failures(self) -> None:
+        self.start_encoder()
         self.wait_for_playlist(self.edge_addresses[0], 2)
         browser = Chromium(self.directory / "profile")
         self.addCleanup(browser.close)
