@@ -1,6 +1,10 @@
 add_component_test(cluster tracksplit_launcher tracksplit_client PROPERTIES PROCESSORS 4 LABELS cluster)
 add_dependencies(cluster_test tracksplit)
 
+# Only the modules and the stage programs may load media libraries.
+add_test(NAME cluster.links_no_media_library COMMAND ldd $<TARGET_FILE:tracksplit>)
+set_tests_properties(cluster.links_no_media_library PROPERTIES FAIL_REGULAR_EXPRESSION "lib(av|sw|opencv|srt|.*sphinx)")
+
 # A scenario is skipped on fewer than `core_count` cores. Each runs alone: its mergers already share one disk,
 # and the promise to resume within 2 s presumes a disk that keeps up.
 function(add_scenario_test name core_count label)

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <gmock/gmock.h>
+
 #include <sys/wait.h>
+#include <csignal>
 
 #include "launcher/probe_cluster.h"
 #include "launcher/process_group.h"
@@ -68,6 +70,16 @@ inline void expect_four_outputs(const std::string& watch_output) {
     EXPECT_LE(report.at("skew_ms"), 40);
   }
   for (const char* language : {"es", "fr", "de", "ja"}) EXPECT_GT(frame_counts[language], 0) << watch_output;
+}
+
+/// Ends `publisher` once `viewer`, a `watch --json`, shows every language, and checks what it showed.
+inline void expect_watched_until_interrupt(Command& publisher, Command& viewer) {
+  for (const std::string language : {"es", "fr", "de", "ja"})
+    ASSERT_TRUE(viewer.wait_for_output("\"language\":\"" + language));
+  publisher.get_processes().signal_leader(SIGINT);
+  EXPECT_EQ(publisher.wait_for_exit(), 0) << publisher.get_output();
+  EXPECT_EQ(viewer.wait_for_exit(), 0) << viewer.get_output();
+  expect_four_outputs(viewer.get_output());
 }
 
 }  // namespace tracksplit

@@ -32,12 +32,7 @@ size_t count_processes_in(const std::filesystem::path& directory) {
 void publish_and_watch(const LocalCluster& cluster, const std::string& channel) {
   Command viewer({"watch", channel, "--wait", "--json", "--edges", cluster.get_cell("edge-0", 3)});
   Command publisher({"publish", channel, "--ingests", cluster.get_cell("ingest-0", 3)});
-  for (const std::string language : {"es", "fr", "de", "ja"})
-    ASSERT_TRUE(viewer.wait_for_output("\"language\":\"" + language));
-  publisher.get_processes().signal_leader(SIGINT);
-  EXPECT_EQ(publisher.wait_for_exit(), 0) << publisher.get_output();
-  EXPECT_EQ(viewer.wait_for_exit(), 0) << viewer.get_output();
-  expect_four_outputs(viewer.get_output());
+  expect_watched_until_interrupt(publisher, viewer);
 }
 
 TEST(LocalTest, CarriesAChannelBeforeAndAfterARestartAndLeavesNoProcess) {

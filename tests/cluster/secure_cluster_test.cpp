@@ -53,12 +53,7 @@ TEST_F(SecureClusterTest, ServesOnlyClientsWithTheRightToken) {
 
   Command viewer(watch, make_environment(playback_token));
   Command publisher(publish, make_environment(publish_token));
-  for (const std::string language : {"es", "fr", "de", "ja"})
-    ASSERT_TRUE(viewer.wait_for_output("\"language\":\"" + language));
-  publisher.get_processes().signal_leader(SIGINT);
-  EXPECT_EQ(publisher.wait_for_exit(), 0) << publisher.get_output();
-  EXPECT_EQ(viewer.wait_for_exit(), 0) << viewer.get_output();
-  expect_four_outputs(viewer.get_output());
+  expect_watched_until_interrupt(publisher, viewer);
   for (const NodeInfo& node : cluster_.get_nodes()) {
     for (const std::string& token : {publish_token, playback_token})
       EXPECT_THAT(read_text_file(node.log_path), testing::Not(HasSubstr(token)));

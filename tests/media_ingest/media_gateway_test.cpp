@@ -153,6 +153,14 @@ TEST_F(MediaGatewayTest, RtmpEncoderIsToldRefusalOfCluster) {
   EXPECT_EQ(request.token, "old");
 }
 
+TEST_F(MediaGatewayTest, RtmpConnectionWithoutHandshakeTimesOut) {
+  const auto start_time = std::chrono::steady_clock::now();
+  // It sends nothing, and reads until the connection closes.
+  FfmpegProcess client("-f u8 -i tcp://" + gateway.get_rtmp_address() + " -f null -");
+  ASSERT_TRUE(run_until([&] { return !client.is_running(); }));
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 9s) << client.get_errors();
+}
+
 TEST_F(MediaGatewayTest, SrtCallerWithoutChannelIsRejected) {
   EXPECT_THAT(publish_clip({}, get_srt_url("live/")), HasSubstr("failed"));
   EXPECT_TRUE(connections.empty());
