@@ -106,6 +106,7 @@ Config read_config(const ConfigTable& root) {
   read_security(root.get_table("security"), config.security);
   read_ingest(root.get_table("ingest"), config.ingest);
   read_processor(root.get_table("processor"), config.processor);
+  root.get_table("leases").read("video_standby", config.has_video_standby);
   read_links(root.get_table("links"), config.links);
   root.reject_unknown_keys();
   return config;

@@ -16,6 +16,7 @@ constexpr Duration offer_retry_delay = 100ms;
 constexpr Duration min_failure_retry_delay = 500ms;
 constexpr Duration max_failure_retry_delay = 8s;
 constexpr Duration warm_up_timeout = 3s;
+constexpr Duration standby_retry_delay = 1s;
 constexpr size_t max_recent_move_count = 16;
 
 }  // namespace
@@ -103,9 +104,36 @@ void LeaseTable::grant_lease(TrackIndex index, std::unique_ptr<Assignment> assig
   track.current = std::move(assignment);
   pending_tracks_ |= 1U << index;
   track.successor = nullptr;
+  track.standby = nullptr;
+  // The replay of the next standby must not compete with the recovery.
+  track.next_standby_time = get_time() + standby_retry_delay;
+}
+
+bool LeaseTable::promote_standby(TrackIndex index) {
+  Track& track = tracks_[index];
+  if (!track.standby || !get_pool(index).is_healthy(track.standby->get_processor()) ||
+      track.standby->get_next_position() < buffers_.get_units().video.get_first()) {
+    return false;
+  }
+  ++context_.counters.failover_count;
+  track.standby->start_processing(buffers_.get_watermark(index));
+  grant_lease(index, std::move(track.standby));
+  return true;
+}
+
+void LeaseTable::maintain_standby(TrackIndex index) {
+  Track& track = tracks_[index];
+  if (track.standby && !get_pool(index).is_healthy(track.standby->get_processor())) track.standby = nullptr;
+  if (track.standby || !track.current || get_time() < track.next_standby_time) return;
+  track.next_standby_time = get_time() + standby_retry_delay;
+  const std::array excluded{track.current->get_node()};
+  ProcessorHandle processor = get_pool(index).choose_processor(
+      {.cost_microcores = get_config(index).cost_microcores, .allows_suspect = false, .excluded = excluded});
+  if (processor != nullptr) track.standby = offer_lease(index, std::move(processor), false);
 }
 
 bool LeaseTable::replace_lease(TrackIndex index, bool allows_suspect) {
+  if (promote_standby(index)) return true;
   Track& track = tracks_[index];
   std::vector<NodeId> excluded = track.excluded;
   if (track.current) excluded.push_back(track.current->get_node());
@@ -153,6 +181,7 @@ void LeaseTable::start_passthrough(TrackIndex index, FallbackReason reason) {
   }
   track.current = nullptr;
   track.successor = nullptr;
+  track.standby = nullptr;
   // All waiting units go together, so that the next lease starts with fresh ones and a full budget.
   decide_fallbacks(index);
 }
@@ -231,6 +260,10 @@ void LeaseTable::handle(NodeId processor, const LeaseAccepted& message) {
 }
 
 void LeaseTable::handle(NodeId processor, const LeaseRefused& message) {
+  if (message.lease.track == video_track) {
+    std::unique_ptr<Assignment>& standby = tracks_[video_track].standby;
+    if (standby && standby->get_epoch() == message.lease.epoch) return standby.reset();
+  }
   const Assignment* assignment = find_assignment(processor, message.lease);
   if (assignment == nullptr) return;
   const TrackIndex index = message.lease.track;
@@ -261,6 +294,7 @@ void LeaseTable::handle(NodeId processor, const LeaseWarm& message) {
 void LeaseTable::handle_link_down(NodeId processor, LinkLoss loss) {
   for (size_t index = 0; index < tracks_.size(); ++index) {
     Track& track = tracks_[index];
+    if (track.standby && track.standby->get_node() == processor) track.standby = nullptr;
     if (track.successor && track.successor->get_node() == processor) {
       if (track.successor->get_first_position()) {
         handle_lease_end(index, "the target of a planned move failed");
@@ -316,6 +350,9 @@ bool LeaseTable::scatter_track(TrackIndex index) {
     return handle_lease_end(index, "slow replay"), false;
 
   if (!track.current->send_input(buffers_, input_end, get_time())) return false;
+  if (track.standby && track.standby->get_next_position() < units.get_first()) track.standby = nullptr;
+  // A standby stops at the watermark, because a unit that it has decoded can no longer be processed there.
+  if (track.standby) track.standby->send_input(buffers_, buffers_.get_watermark(index), get_time());
   if (state_.get_input().is_ended && input_end == units.get_end()) track.current->send_flush();
   return is_complete;
 }
@@ -337,8 +374,10 @@ void LeaseTable::tick_track(TrackIndex index) {
   if (!needs_processor(index)) {
     track.current = nullptr;
     track.successor = nullptr;
+    track.standby = nullptr;
     return;
   }
+  if (context_.has_video_standby && index == video_track) maintain_standby(index);
 
   const Position watermark = buffers_.get_watermark(index);
   const auto& times = admission_times_[get_config(index).source];

@@ -19,6 +19,8 @@ struct LeaseTotals {
 struct LeaseContext {
   Runtime& runtime;
   PerSource<ProcessorPool*> pools;
+  /// See MergerOptions::has_video_standby.
+  bool has_video_standby = false;
   LeaseTotals counters;
 };
 
@@ -42,6 +44,10 @@ class LeaseTable {
     std::unique_ptr<Assignment> current;
     /// The target of a planned move. It takes over at its first position.
     std::unique_ptr<Assignment> successor;
+    /// Receives the decided units as decode-only input, and takes over when `current` fails. Every grant
+    /// releases it, so its epoch is always above the current one.
+    std::unique_ptr<Assignment> standby;
+    Instant next_standby_time;
     /// Processors that refused or failed since the last accepted offer.
     std::vector<NodeId> excluded;
     Instant next_offer_time;
@@ -105,6 +111,9 @@ class LeaseTable {
   void grant_lease(TrackIndex index, std::unique_ptr<Assignment> assignment);
   /// Replaces the track's lease, if any. Returns false, with no change, if no other processor can take it.
   bool replace_lease(TrackIndex index, bool allows_suspect);
+  /// Returns false, with no change, if the track has no usable standby.
+  bool promote_standby(TrackIndex index);
+  void maintain_standby(TrackIndex index);
   void handle_lease_end(TrackIndex index, std::string cause);
   void start_planned_move(TrackIndex index);
   void decide_results(TrackIndex index);

@@ -79,6 +79,10 @@ void ProcessorPool::handle_load(NodeId node, const ProcessorLoad& load) {
   processor.offered_count = 0;
 }
 
+bool ProcessorPool::is_healthy(const ProcessorView& processor) const {
+  return is_usable(processor) && runtime_.get_observed_time() >= processor.suspect_until;
+}
+
 void ProcessorPool::mark_suspect(ProcessorView& processor) {
   processor.suspect_until = runtime_.get_observed_time() + suspicion_period;
 }

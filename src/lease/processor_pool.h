@@ -68,6 +68,8 @@ class ProcessorPool {
   }
   /// False while a processor is merely silent or still connecting, so that waiting may yet avoid a fallback.
   bool is_exhaustion_certain() const;
+  /// True if `processor` is up, not draining, and has not stalled recently.
+  bool is_healthy(const ProcessorView& processor) const;
   void mark_suspect(ProcessorView& processor);
 
  private:

@@ -41,7 +41,7 @@ class Merger::Impl {
         video_pool_(runtime, links_, directory, Role::video_processor),
         audio_pool_(runtime, links_, directory, Role::audio_processor),
         replica_context_{runtime, store, peers_, directory.get_self_id()},
-        lease_context_{runtime, {&video_pool_, &audio_pool_}},
+        lease_context_{runtime, {&video_pool_, &audio_pool_}, options.has_video_standby},
         flush_timer_(runtime.create_timer([this] { flush_channels(); })),
         throttle_timer_(runtime.create_timer([this] { retry_throttled_channels(); })),
         tick_timer_(runtime, tick_interval, [this] { tick(); }) {

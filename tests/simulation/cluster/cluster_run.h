@@ -23,6 +23,7 @@ class ClusterRun {
 
   Simulation& get_simulation() { return simulation_; }
   SimulatedCluster& get_cluster() { return cluster_; }
+  const std::deque<ChannelWorkload>& get_workloads() const { return workloads_; }
   const std::vector<Violation>& get_violations() const { return violations_.get_all(); }
   RunStatistics get_statistics() const;
 
