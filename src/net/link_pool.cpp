@@ -274,6 +274,8 @@ class LinkPool::Impl {
       return options_.silence_timeout - silence;
     }
     if (link.is_up_) {
+      spdlog::info("peer is silent: peer={:x} timeout_ms={}", to_integer(link.get_peer()),
+                   options_.silence_timeout / 1ms);
       report_loss(link, LinkLoss::silent);
     } else if (silence >= options_.close_timeout) {
       close_link(link, "silence timeout");
