@@ -85,16 +85,12 @@ void read_processor(const ConfigTable& table, ThreadPoolOptions& options) {
 void read_links(const ConfigTable& table, LinkOptions& options) {
   table.read("heartbeat_interval_ms", options.heartbeat_interval, 1ms, 10s);
   table.read("silence_timeout_ms", options.silence_timeout, 2ms, 60s);
-  table.read("max_silence_timeout_ms", options.max_silence_timeout, 0us, 60s);
   table.read("close_timeout_ms", options.close_timeout, 2ms, 600s);
   if (options.silence_timeout < 2 * options.heartbeat_interval) {
     table.reject("silence_timeout_ms", "must be at least twice heartbeat_interval_ms");
   }
-  if (options.max_silence_timeout != 0us && options.max_silence_timeout < options.silence_timeout) {
-    table.reject("max_silence_timeout_ms", "must be 0 or at least silence_timeout_ms");
-  }
-  if (options.close_timeout < std::max(options.silence_timeout, options.max_silence_timeout)) {
-    table.reject("close_timeout_ms", "must be at least silence_timeout_ms and max_silence_timeout_ms");
+  if (options.close_timeout < options.silence_timeout) {
+    table.reject("close_timeout_ms", "must be at least silence_timeout_ms");
   }
 }
 

@@ -14,8 +14,6 @@ constexpr Duration min_reconnect_delay = 20ms;
 constexpr Duration max_reconnect_delay = 250ms;
 /// Deadlines that are closer together than this share one pass over the links.
 constexpr Duration min_check_interval = 5ms;
-/// The longest recent silence of a link decays by 1 ms per this many ms.
-constexpr int peak_silence_decay_divisor = 100;
 constexpr size_t max_handshake_body_size = 4096;
 constexpr size_t max_unidentified_connection_count = 4096;
 
@@ -40,7 +38,6 @@ struct ManagedLink final : Link {
   Instant silence_start;
   Instant reconnect_time;
   Duration reconnect_delay = min_reconnect_delay;
-  Duration peak_silence{};
 };
 
 }  // namespace
@@ -183,7 +180,6 @@ class LinkPool::Impl {
     }
     link.peer_ = hello;
     link.is_identified = true;
-    link.silence_start = runtime_.get_observed_time();
     link.reconnect_delay = min_reconnect_delay;
     link.connection_->set_max_body_size(max_frame_body_size);
     mark_up(link);
@@ -191,16 +187,8 @@ class LinkPool::Impl {
 
   void mark_up(ManagedLink& link) {
     link.is_up_ = true;
-    end_silence(link, runtime_.get_observed_time());
+    link.silence_start = runtime_.get_observed_time();
     if (handlers_.on_up) handlers_.on_up(link);
-  }
-
-  /// Only a silence that has ended raises the peak; otherwise the timeout would grow with the current one.
-  void end_silence(ManagedLink& link, Instant end_time) const {
-    const Duration silence = end_time - link.silence_start;
-    link.peak_silence = std::max(link.peak_silence - silence / peak_silence_decay_divisor,
-                                 std::min(silence, options_.max_silence_timeout / 2));
-    link.silence_start = end_time;
   }
 
   void report_loss(ManagedLink& link, LinkLoss loss) const {
@@ -277,17 +265,17 @@ class LinkPool::Impl {
     const Instant receive_time = link.connection_->get_last_receive_time();
     if (std::exchange(link.last_receive_time, receive_time) != receive_time) {
       // The bytes arrived after the previous check, even if a stall since then makes them look older.
-      end_silence(link, std::max({link.silence_start, last_check_observed_time_,
-                                  observed_time - (now - receive_time)}));
+      link.silence_start =
+          std::max({link.silence_start, last_check_observed_time_, observed_time - (now - receive_time)});
     }
     const Duration silence = observed_time - link.silence_start;
-    const Duration timeout = std::max(options_.silence_timeout, 2 * link.peak_silence);
-    if (silence < timeout) {
+    if (silence < options_.silence_timeout) {
       if (!link.is_up_) mark_up(link);
-      return timeout - silence;
+      return options_.silence_timeout - silence;
     }
     if (link.is_up_) {
-      spdlog::info("peer is silent: peer={:x} timeout_ms={}", to_integer(link.get_peer()), timeout / 1ms);
+      spdlog::info("peer is silent: peer={:x} timeout_ms={}", to_integer(link.get_peer()),
+                   options_.silence_timeout / 1ms);
       report_loss(link, LinkLoss::silent);
     } else if (silence >= options_.close_timeout) {
       close_link(link, "silence timeout");

@@ -48,9 +48,6 @@ enum class LinkLoss : uint8_t {
 struct LinkOptions {
   Duration heartbeat_interval = 50ms;
   Duration silence_timeout = 250ms;
-  /// If above silence_timeout, each link's timeout is twice its longest recent silence, within these two
-  /// bounds. Zero keeps the timeout fixed.
-  Duration max_silence_timeout{};
   /// A connection that stays silent for this long is closed.
   Duration close_timeout = 5s;
   /// A dialed connection without the peer's Hello is retried after this time.

@@ -62,7 +62,6 @@ TEST(ConfigTest, ErrorsNameTheFileTheLineAndTheKey) {
       {"[storage]\nsegment_size_mib = 500",
        "site.toml:2: storage.segment_size_mib: expected an integer from 1 to 128"},
       {"[links]\nsilence_timeout_ms = 60", "site.toml:2: links.silence_timeout_ms: must be at least twice"},
-      {"[links]\nmax_silence_timeout_ms = 200", "site.toml:2: links.max_silence_timeout_ms: must be 0 or"},
       {"[work.denoise]\ndecode_cpu_us = 1", "site.toml:2: work.denoise.decode_cpu_us: unknown key"},
       {"links = 3", "site.toml:1: links: expected a table"},
       {"\n[[pipelines]]\nname = \"p\"", "site.toml:2: pipelines[0]: "},

@@ -13,7 +13,7 @@ using testing::IsEmpty;
 
 /// A node that records the events of its pool.
 struct Node {
-  Node(SimulatedRuntime& runtime, NodeId id, LinkOptions options = {})
+  Node(SimulatedRuntime& runtime, NodeId id)
       : pool(runtime, {.node = id},
              {.on_frame = [this](
                               Link&,
@@ -23,8 +23,7 @@ struct Node {
                   [this](Link&, LinkLoss loss) {
                     events.emplace_back(loss == LinkLoss::silent ? "silent" : "closed");
                   },
-              .on_status = [](const StatusRequest& request) { return "status of " + request.channel; }},
-             options) {
+              .on_status = [](const StatusRequest& request) { return "status of " + request.channel; }}) {
     pool.listen(runtime.get_name() + ":1");
   }
   std::vector<std::string> take_events() { return std::exchange(events, {}); }
@@ -64,24 +63,6 @@ TEST_F(LinkPoolTest, DetectsSilenceOnTimeAndLosesNothingWhenItEnds) {
   simulation.run_for(1s);
   EXPECT_THAT(acceptor->take_events(), ElementsAre("up", "during"));
   EXPECT_THAT(dialer.take_events(), IsEmpty());
-}
-
-TEST_F(LinkPoolTest, AdaptiveTimeoutGrowsToItsMaximumAndDecays) {
-  acceptor.emplace(acceptor_host, NodeId{2}, LinkOptions{.max_silence_timeout = 1s});
-  establish_link();
-  const auto pause_dialer = [&](Duration duration) {
-    dialer_host.pause();
-    simulation.run_for(duration);
-    dialer_host.resume();
-    simulation.run_for(1s);
-    return acceptor->take_events();
-  };
-  EXPECT_THAT(pause_dialer(400ms), ElementsAre("silent", "up"));
-  EXPECT_THAT(pause_dialer(400ms), IsEmpty());
-  EXPECT_THAT(pause_dialer(2s), ElementsAre("silent", "up"));
-  EXPECT_THAT(pause_dialer(1100ms), ElementsAre("silent", "up"));
-  simulation.run_for(60s);
-  EXPECT_THAT(pause_dialer(300ms), ElementsAre("silent", "up"));
 }
 
 TEST_F(LinkPoolTest, PausedNodeDoesNotSuspectItsPeer) {
