@@ -225,13 +225,8 @@ void ReplicaLog::advance_base(LogIndex last_removed_index) {
 void ReplicaLog::flush() {
   if (written_index_ < get_last_index()) {
     const LogIndex first_index = written_index_ + 1;
-    // Experiment: decisions reach the store without their payloads; see journal/processed-payloads.md.
-    std::vector<LogEntry> entries(cache_.begin() + static_cast<ptrdiff_t>(first_index - first_cached_index_),
-                                  cache_.end());
-    for (LogEntry& entry : entries) {
-      if (auto* decision = std::get_if<DecisionRecord>(&entry.record)) decision->payload = {};
-    }
-    last_ticket_ = store_.append(channel_, first_index, entries);
+    last_ticket_ =
+        store_.append(channel_, first_index, std::span(cache_).subspan(first_index - first_cached_index_));
     written_index_ = get_last_index();
     pending_writes_.push_back({written_index_, last_ticket_});
   }
