@@ -28,11 +28,17 @@ likely the merger's own, and falling back at once would publish raw frames for n
 The starting design logs a record that consumes the epoch of a planned move. An epoch is the term plus a counter, and a
 term has one leader in one process life, so the counter can live in memory. Only the grant is logged.
 
-## Cold replay, and no warm standby
+## Cold replay by default
 
 After a SIGKILL the measured recovery is 175 to 225 ms with a 150 ms stage, so detection, grant and replay together take
-25 to 75 ms, including the frame interval. A standby that only decodes could save part of that; one that also processes
-would save the 150 ms at twice the cost of the stage. Neither was built.
+25 to 75 ms, including the frame interval. A [standby that only decodes](warm-standby.md) gains nothing with cheap
+decoding, and about 135 ms late in a group of pictures at 2.5 ms per frame; it is behind a switch. One that also processes
+would save the stage's 150 ms at twice its cost, and was not built.
+
+## A fixed timeout, and results in the log
+
+An [adaptive silence timeout](failure-timeout.md) did not clearly reduce false suspicions under CPU contention.
+[Omitting results from the log](processed-payloads.md) halves the disk bytes, but they cannot be recomputed exactly.
 
 ## Balancing without a coordinator
 
