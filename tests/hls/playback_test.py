@@ -5,6 +5,7 @@ With SCREENSHOT_PATH set, the browser test saves a picture there.
 """
 
 import base64
+import json
 import os
 import re
 import shutil
@@ -84,6 +85,7 @@ class PlaybackTest(unittest.TestCase):
         rows = re.findall(r"^(\S+-\d+) +(\d+)", text, re.MULTILINE)
         self.process_ids: dict[str, int] = {name: int(pid) for name, pid in rows}
         self.edge_addresses: list[str] = re.findall(r"http=(\S+)", text)
+        self.admin_address: str = re.findall(r"admin=(\S+)", text)[0]
         self.rtmp_address: str = re.findall(r"rtmp=(\S+)", text)[0]
 
     def start_process(self, arguments: list[str]) -> "subprocess.Popen[str]":
@@ -130,6 +132,10 @@ class PlaybackTest(unittest.TestCase):
 
     def kill_node(self, name: str) -> None:
         os.kill(self.process_ids[name], signal.SIGKILL)
+
+    def find_channel_leader(self) -> str | None:
+        channels = json.loads(fetch_url(f"http://{self.admin_address}/v1/channels") or "{}").get("channels")
+        return channels[0]["leader"] if channels else None
 
     def find_video_processor(self) -> str | None:
         """Returns the one that runs a stage program, and so holds the lease."""
@@ -258,8 +264,8 @@ class PlaybackTest(unittest.TestCase):
 
         self.kill_node(wait_until(self.find_video_processor, "a video lease"))
         expect_playback("processor failover")
-        self.kill_node("merger-0")
-        expect_playback("merger failure")
+        self.kill_node(wait_until(self.find_channel_leader, "a channel leader"))
+        expect_playback("merger failover")
 
         self.kill_node(wait_until(self.find_video_processor, "a video lease"))
         wait_for_page("fallbackLabel.textContent.includes('Picture withheld')")
