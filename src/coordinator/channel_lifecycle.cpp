@@ -46,6 +46,11 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
 
   Start start{.lost_incarnation = is_live ? lost_incarnation : ChannelId::none,
               .is_continuation = lost_incarnation != ChannelId::none};
+  if (latest == nullptr) {
+    start.timeline_start = lost_incarnation;
+  } else if (latest->timeline_start <= lost_incarnation) {
+    start.timeline_start = latest->timeline_start;
+  }
   try {
     start.config = expand_request(request, state_.get_policy().pipelines, state_.get_policy().retention);
   } catch (const std::invalid_argument& error) {
@@ -142,7 +147,7 @@ std::optional<Error> ChannelLifecycle::admit(Start& start) {
     ++counters_.superseded_channel_count;
     stop_channel(lost->id, "its publisher continues on a new incarnation");
   }
-  state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
+  state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)), start.timeline_start);
   ++start.attempt_count;
   return std::nullopt;
 }

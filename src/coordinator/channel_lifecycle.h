@@ -31,6 +31,7 @@ class ChannelLifecycle {
     ChannelId lost_incarnation = ChannelId::none;
     /// The publisher comes from an earlier incarnation, even if that is no longer live.
     bool is_continuation = false;
+    ChannelId timeline_start = ChannelId::none;
     int attempt_count = 0;
     std::vector<OpenHandler> handlers;
   };

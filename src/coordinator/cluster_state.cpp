@@ -79,13 +79,15 @@ void ClusterState::remove_node(NodeId id) {
   changed_nodes_.insert(id);
 }
 
-ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<NodeId> replicas) {
+ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<NodeId> replicas,
+                                    ChannelId timeline_start) {
   const ChannelId id = std::exchange(next_channel_id_, ChannelId{to_integer(next_channel_id_) + 1});
   put_channel({.id = id,
                .name = config.request.name,
                .placement_version = 1,
                .replicas = std::move(replicas),
-               .config = config});
+               .config = config,
+               .timeline_start = timeline_start == ChannelId::none ? id : timeline_start});
   return id;
 }
 

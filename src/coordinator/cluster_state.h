@@ -94,7 +94,8 @@ class ClusterState {
   /// A merger must hold no replica.
   void remove_node(NodeId id);
 
-  ChannelId add_channel(const ChannelConfig& config, std::vector<NodeId> replicas);
+  /// A `timeline_start` of none starts a new timeline.
+  ChannelId add_channel(const ChannelConfig& config, std::vector<NodeId> replicas, ChannelId timeline_start);
   void set_channel_state(ChannelId id, ChannelState state);
   /// Also increases the placement version.
   void set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring);

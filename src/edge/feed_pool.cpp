@@ -253,7 +253,7 @@ FeedStatus FeedPool::compute_status(Route& route) {
   const ChannelEntry* channel = directory_.find_channel(feed.get_channel());
   const ChannelEntry* latest = directory_.find_channel_by_name(route.channel_name);
   FeedStatus status;
-  if (latest != nullptr && latest->id > feed.get_channel()) {
+  if (latest != nullptr && latest->is_continuation_of(feed.get_channel())) {
     const bool is_ended = channel != nullptr && channel->state == ChannelState::ended;
     status.successor = latest->id;
     status.is_abandoned =

@@ -130,7 +130,7 @@ void ViewerSession::resolve_channel() {
   if (request_.cursor) first_bundle = request_.cursor->next_bundle;
 
   if (channel == nullptr && requested != ChannelId::none && directory.is_channel_removed(requested)) {
-    if (request_.pin_incarnation || latest == nullptr || latest->id < requested) {
+    if (request_.pin_incarnation || latest == nullptr || !latest->is_continuation_of(requested)) {
       return close({.code = ErrorCode::cursor_expired,
                     .message = fmt::format("incarnation={} has expired", to_integer(requested))});
     }
@@ -252,7 +252,8 @@ bool ViewerSession::handle_feed_error() {
 
 const ChannelEntry* ViewerSession::find_successor() const {
   const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel);
-  return !request_.pin_incarnation && latest != nullptr && latest->id > channel_ ? latest : nullptr;
+  return !request_.pin_incarnation && latest != nullptr && latest->is_continuation_of(channel_) ? latest
+                                                                                                : nullptr;
 }
 
 bool ViewerSession::move_to_successor() {

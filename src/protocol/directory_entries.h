@@ -61,6 +61,12 @@ struct ChannelEntry {
   std::vector<NodeId> retiring;
   /// Present at least for ingests and the mergers in `replicas` when the entry comes from a coordinator.
   std::optional<ChannelConfig> config;
+  /// The first incarnation of the timeline that this one continues; its own id if it starts a timeline.
+  ChannelId timeline_start = ChannelId::none;
+
+  /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
+  /// time.
+  bool is_continuation_of(ChannelId earlier) const { return timeline_start <= earlier && earlier < id; }
 
   bool operator==(const ChannelEntry&) const = default;
 };

@@ -143,7 +143,7 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("divergent_video", lambda record: alter_bundle(record, 8, video_frames=())),
     ("divergent_bundle", lambda record: alter_message(record.viewers[4], 5, captions=())),
     ("divergent_end", lambda record: record.viewers[4].events.pop(-2)),
-    ("early_end", lambda record: add_publisher(record, CHANNEL, INCARNATION + 1)),
+    ("early_end", lambda record: alter_message(record.publishers[0], 1, incarnation=INCARNATION + 1)),
     ("wrong_cursor", lambda record: record.viewers[4].events.pop(5)),
     ("wrong_cursor", lambda record: record.viewers[4].events.insert(5, record.viewers[4].events[1])),
     ("incomplete_output", lambda record: record.viewers.pop(2)),

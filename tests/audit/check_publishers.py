@@ -103,6 +103,7 @@ class SourceHistory:
 
     def __init__(self) -> None:
         self.units: defaultdict[tuple[str, int], dict[UnitKey, SourceUnit]] = defaultdict(dict)
+        self.ended_incarnations: set[int] = set()
 
     def add_publisher(self, client: Client) -> Iterator[Violation]:
         sessions: dict[int, Session] = {}
@@ -122,6 +123,8 @@ class SourceHistory:
                         message.incarnation, Session(request.first_sequences, list(request.first_sequences)))
                 rejections.update(message.rejections)
                 yield from session.apply_progress(message, rejections)
+                if message.is_ended:
+                    self.ended_incarnations.add(max(sessions))
                 if message.is_ended and any(sent.outcome is None for sent in session.units.values()):
                     yield Violation("unsettled_unit", f"the stream ended with {message}")
         for incarnation, session in sessions.items():

@@ -75,9 +75,8 @@ class Checker:
             if isinstance(message, EndOfStream):
                 if self.end_indexes.setdefault(key, cursor.next_bundle) != cursor.next_bundle:
                     yield Violation("divergent_end", f"{cursor} other_end={self.end_indexes[key]}")
-                if not request.is_pinned and any(channel == client.channel and later > cursor.incarnation
-                                                 for channel, later in self.history.units):
-                    yield Violation("early_end", f"{cursor} is not in the last incarnation")
+                if not request.is_pinned and cursor.incarnation not in self.history.ended_incarnations:
+                    yield Violation("early_end", f"{cursor} is in no incarnation that its publisher ended")
                 continue
             self.counts["received_bundles"] += 1
             if message.bundle_index != cursor.next_bundle:
@@ -166,6 +165,8 @@ class Checker:
         """Limits the time between a live viewer's bundles; between processed ones if there is a spare."""
         request = client.get_request()
         if not isinstance(request, WatchRequest) or request.is_pinned:
+            return
+        if client.events[0].time > fault.interval.start:
             return
         times = [fault.interval.start]
         for time, message in client.events:

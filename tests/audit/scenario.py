@@ -265,6 +265,20 @@ class Scenario:
         await self.inject_fault("kill", self.cluster.list_nodes(), 0.2)
         await self.wait_for_processed_output()
 
+    async def reuse_channel_name(self) -> None:
+        """A live viewer that resumes a stream after its end must not be moved to the name's next stream."""
+        self.log_step("end a channel and publish its name again")
+        first = self.start_publisher("reused")
+        await self.wait_until_empty("acknowledgement", lambda: [] if first.is_acknowledged else ["reused"])
+        await asyncio.sleep(0.2)
+        first.end_stream()
+        await self.wait_until_empty("end of stream", lambda: [] if first.is_finished else ["reused"])
+        await asyncio.sleep(1)
+        second = self.start_publisher("reused")
+        await self.wait_until_empty("acknowledgement", lambda: [] if second.is_acknowledged else ["reused"])
+        self.start_viewer(WatchRequest("reused", "es", Cursor(first.request.resumed_incarnation, 0)))
+        second.end_stream()
+
     async def read_all_outputs(self) -> None:
         """Ends the streams, then reads each incarnation from its first bundle in every language."""
         self.log_step("end the streams and read every output")
@@ -300,4 +314,5 @@ class Scenario:
                     await self.restart_cluster()
                 else:
                     await self.overlap_faults(action, all_mergers)
+        await self.reuse_channel_name()
         await self.read_all_outputs()

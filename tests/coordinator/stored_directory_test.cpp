@@ -31,7 +31,8 @@ DirectoryUpdate make_update() {
                         31,
                         {NodeId{32}, NodeId{33}},
                         {NodeId{34}},
-                        config}}};
+                        config,
+                        ChannelId{29}}}};
 }
 
 void expect_stored_update(const std::vector<StoreWrite>& entries) {

@@ -218,6 +218,17 @@ TEST_F(ViewerSessionTest, ReplacedIncarnationIsReadToItsEndBeforeTheSuccessor) {
   EXPECT_THAT(recording.interruptions, IsEmpty());
 }
 
+TEST_F(ViewerSessionTest, ViewerIsNotMovedToAnotherTimeline) {
+  const Recording& recording = add_viewer();
+  simulation.run_for(1s);
+  add_channel(ChannelId{20});
+  view.channels.at(ChannelId{20}).timeline_start = ChannelId{20};
+  channel.is_ended = true;
+  simulation.run_for(2s);
+  EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 0}));
+  EXPECT_TRUE(recording.is_finished);
+}
+
 TEST_F(ViewerSessionTest, LostIncarnationIsLeftForGoodExceptByPinnedViewers) {
   const Recording& live = add_viewer();
   const Recording& pinned = add_viewer({.cursor = Cursor{first_channel, 0}, .pin_incarnation = true});
