@@ -21,9 +21,10 @@ constexpr size_t max_buffered_unit_count = size_t{1} << 18;
 class Publisher::Impl {
  public:
   Impl(Runtime& runtime, PublisherOptions options, Handlers handlers)
-      : options_(std::move(options)),
+      : runtime_(runtime),
+        options_(std::move(options)),
         handlers_(std::make_shared<Handlers>(std::move(handlers))),
-        session_{.id = runtime.generate_random() | 1},
+        session_{.id = generate_session_id()},
         connection_(runtime, std::move(options_.addresses),
                     {.on_open = [this] { send_request(); },
                      .on_frame = [this](const Frame& frame) { handle_frame(frame); },
@@ -71,6 +72,8 @@ class Publisher::Impl {
     bool is_finished = false;
     std::optional<Error> final_error;
   };
+
+  uint64_t generate_session_id() { return runtime_.generate_random() | 1; }
 
   void send_request() {
     ++session_.attempt;
@@ -162,9 +165,14 @@ class Publisher::Impl {
 
   void leave_incarnation() {
     if (session_.resumed_incarnation == ChannelId::none) return;
-    lost_incarnation_ = std::exchange(session_.resumed_incarnation, ChannelId::none);
+    if (timestamp_offset_) {
+      lost_incarnation_ = std::exchange(session_.resumed_incarnation, ChannelId::none);
+      session_.timestamp_offset = *timestamp_offset_;
+    } else {
+      // Only the log knows the offset that continues the timeline, and a new session waits for its quorum.
+      session_ = {.id = generate_session_id()};
+    }
     session_.first_sequence = first_unsent_sequence_;
-    session_.timestamp_offset = timestamp_offset_;
     rejected_ranges_.clear();
     abandon_units(first_unsent_sequence_, UnitOutcome::unknown);
   }
@@ -208,11 +216,13 @@ class Publisher::Impl {
     if (events.is_finished) call(handlers->on_finished, events.final_error);
   }
 
+  Runtime& runtime_;
   PublisherOptions options_;
   std::shared_ptr<Handlers> handlers_;
   PublisherSession session_;
   ChannelId lost_incarnation_ = ChannelId::none;
-  Duration timestamp_offset_{};
+  /// Unknown until a unit is acknowledged.
+  std::optional<Duration> timestamp_offset_;
 
   UnitWindow window_;
   PerSource<uint64_t> next_sequence_;

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "client/publisher.h"
 #include "ingest/fake_cluster.h"
 
@@ -200,6 +202,30 @@ TEST_F(IngestFailoverTest, QuorumLossMovesToNewIncarnation) {
   EXPECT_EQ(state.channels.size(), 1);
   expect_new_incarnation();
   EXPECT_LE(max_outcome_gap, 5200ms);
+}
+
+// A new incarnation would apply offset 0, which can precede the timeline of an earlier session.
+TEST_F(IngestFailoverTest, SessionWithoutAcknowledgementWaitsForQuorum) {
+  state.is_withholding_acks = true;
+  start_publisher(addresses);
+  ASSERT_THAT(accepted_addresses, ElementsAre(addresses[0]));
+  ASSERT_TRUE(outcomes.empty());
+  lose_quorum();
+  simulation.run_for(12s);
+  ASSERT_EQ(state.channels.size(), 1);
+
+  state.is_withholding_acks = false;
+  state.last_lost_channel = ChannelId::none;
+  elect_merger(1);
+  finish_stream();
+  EXPECT_EQ(state.channels.size(), 1);
+  EXPECT_FALSE(outcomes[UnitOutcome::acknowledged].empty());
+  EXPECT_EQ(outcomes[UnitOutcome::acknowledged].size() + outcomes[UnitOutcome::unknown].size(),
+            published.size());
+  std::set<std::pair<Source, uint64_t>> logged_keys;
+  for (const Unit& unit : state.logs[ChannelId{1}].units) {
+    EXPECT_TRUE(logged_keys.emplace(unit.source, unit.sequence).second) << "sequence=" << unit.sequence;
+  }
 }
 
 TEST_F(IngestFailoverTest, IngestCrashDuringQuorumLossResendsNothingToNewIncarnation) {
