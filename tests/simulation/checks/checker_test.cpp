@@ -102,7 +102,7 @@ TEST_F(CheckerTest, ReportsSkew) {
 
 TEST_F(CheckerTest, ReportsAShiftedTimestamp) {
   bundles[1].audio.packets[0].unit.timestamp += 1us;
-  EXPECT_THAT(watch(), ElementsAre("skew"));
+  EXPECT_THAT(watch(), ElementsAre("inconsistent_offset"));
 }
 
 TEST_F(CheckerTest, ReportsAWrongPayload) {

@@ -132,7 +132,7 @@ void ChannelChecker::check_timestamp(ViewerHistory& viewer, TrackIndex track, co
   const Duration session = unit.get_duration() - config_.request.rates[unit.source].unit_interval;
   const Duration offset = unit.timestamp - source.timestamp;
   if (timestamp_offsets_.try_emplace({viewer.incarnation, session.count()}, offset).first->second != offset) {
-    violations_.add("skew", "{} is shifted against the other units of its session",
+    violations_.add("inconsistent_offset", "{} is shifted against the other units of its session",
                     describe_unit(track, unit.sequence));
   }
   const ViewerHistory::LastUnit current{unit.timestamp, viewer.incarnation, unit.duration_us};

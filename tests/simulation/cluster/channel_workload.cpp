@@ -48,7 +48,7 @@ bool ChannelWorkload::is_healthy() const {
 
 void ChannelWorkload::end_stream() {
   if (!generator_) return;
-  is_stream_ended_ = true;
+  stream_end_time_ = simulation_.get_time();
   generator_.reset();
   publisher_->finish();
 }
@@ -107,7 +107,7 @@ void ChannelWorkload::start_publisher() {
 
 void ChannelWorkload::handle_accepted(ChannelId incarnation) {
   current_incarnation_ = incarnation;
-  if (!generator_ && !is_stream_ended_) {
+  if (!generator_ && !is_stream_ended()) {
     // See UnitKey.
     PerSource<SourceRate> rates = options_.request.rates;
     for (const Source source : all_sources) rates[source].unit_interval += Duration(session_count_);
@@ -115,9 +115,11 @@ void ChannelWorkload::handle_accepted(ChannelId incarnation) {
     generator_.emplace(publisher_host_, rates, options_.source, [this](const Unit& unit) {
       TRACKSPLIT_CHECK(publisher_->publish(unit));
       checker_.record_published_unit(unit);
+      publish_times_.emplace(UnitKey(unit), simulation_.get_time());
     });
   }
   if (!incarnations_.insert(incarnation).second) return;
+  incarnation_start_time_ = simulation_.get_time();
   for (size_t output_index = 0; output_index < get_config().outputs.size(); ++output_index) {
     add_viewer(output_index, Cursor{incarnation, 0});
   }
@@ -125,14 +127,14 @@ void ChannelWorkload::handle_accepted(ChannelId incarnation) {
 
 void ChannelWorkload::handle_publisher_end(const std::optional<Error>& error) {
   // Admission may refuse a new channel while nodes are down.
-  if (error && error->code == ErrorCode::capacity_exhausted && !generator_ && !is_stream_ended_) {
+  if (error && error->code == ErrorCode::capacity_exhausted && !generator_ && !is_stream_ended()) {
     spdlog::debug("publisher refused: {}", error->message);
     return admission_retry_timer_->start_at(publisher_host_.now() + 200ms);
   }
   is_publisher_finished_ = true;
   generator_.reset();
   // With all units settled, the publisher may miss the end of its stream, and come back after its removal.
-  if (error && !(may_have_expired() && is_stream_ended() && error->code == ErrorCode::channel_ended)) {
+  if (error && !(may_channel_be_removed() && error->code == ErrorCode::channel_ended)) {
     violations_.add("publisher_failed", "name={} code={} message={}", options_.request.name,
                     to_integer(error->code), error->message);
   }
@@ -142,6 +144,7 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
   ViewerRecord& record = viewers_.emplace_back();
   record.history.output_index = output_index;
   record.is_pinned = cursor.has_value();
+  record.cursor_time = incarnation_start_time_;
   if (cursor) record.history.enter_incarnation(cursor->incarnation);
   const size_t number = viewers_.size() - 1;
   record.viewer = std::make_unique<Viewer>(
@@ -163,7 +166,7 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
           .on_interrupted =
               [this, &record, number](const Error& cause) {
                 spdlog::debug("viewer {} interrupted: {}", number, cause.message);
-                if (cause.code == ErrorCode::unknown_channel && may_have_expired()) {
+                if (cause.code == ErrorCode::unknown_channel && may_channel_be_removed()) {
                   handle_viewer_end(record, cause);
                   return record.viewer.reset();
                 }
@@ -181,6 +184,12 @@ void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) 
   const Duration time = simulation_.get_time();
   record.longest_gap = std::max(record.longest_gap, time - record.last_bundle_time.value_or(time));
   record.last_bundle_time = time;
+  // A later bundle follows every frame of this one in the log.
+  for (const OutputUnit& frame : bundle.video.frames) {
+    const auto published = publish_times_.find(UnitKey(frame.unit));
+    if (published != publish_times_.end())
+      record.cursor_time = std::max(record.cursor_time, published->second);
+  }
   const auto is_raw = [](const OutputUnit& output) { return output.unit.has_flag(unit_flags::fallback); };
   record.is_last_bundle_raw = std::ranges::any_of(bundle.video.frames, is_raw) ||
                               std::ranges::any_of(bundle.audio.packets, is_raw) ||
@@ -192,14 +201,17 @@ void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) 
 void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error) {
   record.is_finished = true;
   if (!error) return;
-  record.has_expired = may_have_expired() && (error->code == ErrorCode::cursor_expired ||
-                                              error->code == ErrorCode::unknown_channel);
+  record.has_expired = (error->code == ErrorCode::cursor_expired && may_have_expired(record.cursor_time)) ||
+                       (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
   if (record.has_expired) return;
   violations_.add("viewer_failed", "name={} channel={} is_pinned={} code={} message={}",
                   options_.request.name, to_integer(record.history.incarnation), record.is_pinned,
                   to_integer(error->code), error->message);
 }
 
-bool ChannelWorkload::may_have_expired() const { return get_config().retention < simulation_.get_time(); }
+bool ChannelWorkload::may_have_expired(Duration start_time) const {
+  const Duration age = simulation_.get_time() - start_time;
+  return age + age * cluster_.get_options().host.clock_drift_ppm / 1'000'000 >= get_config().retention;
+}
 
 }  // namespace tracksplit

@@ -23,6 +23,8 @@ class ChannelWorkload {
     /// Retention removed bundles before the viewer read them.
     bool has_expired = false;
     bool is_last_bundle_raw = false;
+    /// No bundle at or after the viewer's cursor was logged before this time.
+    Duration cursor_time{};
     std::optional<Duration> last_bundle_time;
     Duration longest_gap{};
     uint64_t bundle_count = 0;
@@ -49,7 +51,7 @@ class ChannelWorkload {
   bool is_healthy() const;
   /// Does nothing while no publisher is accepted.
   void end_stream();
-  bool is_stream_ended() const { return is_stream_ended_; }
+  bool is_stream_ended() const { return stream_end_time_.has_value(); }
   bool is_finished() const;
   /// True if a viewer is on an incarnation that only the delayed request of a closed connection opened.
   bool has_viewer_without_publisher() const;
@@ -63,7 +65,9 @@ class ChannelWorkload {
   void add_viewer(size_t output_index, std::optional<Cursor> cursor);
   void handle_bundle(ViewerRecord& record, const Bundle& bundle);
   void handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error);
-  bool may_have_expired() const;
+  /// True if the retention time has passed since `start_time` on the fastest clock of the cluster.
+  bool may_have_expired(Duration start_time) const;
+  bool may_channel_be_removed() const { return stream_end_time_ && may_have_expired(*stream_end_time_); }
 
   Simulation& simulation_;
   SimulatedCluster& cluster_;
@@ -80,7 +84,9 @@ class ChannelWorkload {
   std::array<uint64_t, 3> outcome_counts_{};
   ChannelId current_incarnation_ = ChannelId::none;
   uint32_t session_count_ = 0;
-  bool is_stream_ended_ = false;
+  Duration incarnation_start_time_{};
+  std::map<UnitKey, Duration> publish_times_;
+  std::optional<Duration> stream_end_time_;
   bool is_publisher_finished_ = false;
   std::deque<ViewerRecord> viewers_;
 };

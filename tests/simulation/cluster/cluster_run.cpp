@@ -27,14 +27,15 @@ ClusterRun::ClusterRun(RunPlan plan)
   cluster_.add_entry_observer(std::bind_front(&LogChecker::record_synced_entry, &log_checker_));
   if (plan_.faults.exceeds_durability_promise) {
     // Viewers may have received the part of a log that no surviving disk holds.
-    violations_.tolerate({"missing_unit", "divergent_history", "duplicate_unit", "skew", "epoch_regression",
-                          "timestamp_regression", "uncommitted_output", "undecodable_frame"});
+    violations_.tolerate({"missing_unit", "divergent_history", "duplicate_unit", "inconsistent_offset",
+                          "epoch_regression", "timestamp_regression", "uncommitted_output",
+                          "undecodable_frame"});
   }
   if (plan_.profile != FaultProfile::processors) return;
   simulation_.get_network().add_frame_observer(
-      [this](const SimulatedRuntime&, const SimulatedRuntime& receiver, const Frame& frame) {
-        dispatch_frame<OfferLease>(frame, [&](const OfferLease& offer) {
-          processor_hosts_[{offer.lease.channel, offer.lease.track}].insert(receiver.get_name());
+      [this](const SimulatedRuntime& sender, const SimulatedRuntime&, const Frame& frame) {
+        dispatch_frame<LeaseAccepted>(frame, [&](const LeaseAccepted& accepted) {
+          processor_hosts_[{accepted.lease.channel, accepted.lease.track}].insert(sender.get_name());
         });
       });
 }

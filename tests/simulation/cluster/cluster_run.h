@@ -39,7 +39,7 @@ class ClusterRun {
   SimulatedCluster cluster_;
   std::deque<ChannelWorkload> workloads_;
   FaultSchedule faults_;
-  /// The hosts that were offered each track; the target of a planned move works before it is granted.
+  /// The hosts that accepted a lease of each track; the target of a planned move works before it is granted.
   std::map<std::pair<ChannelId, TrackIndex>, std::set<std::string>> processor_hosts_;
 };
 
