@@ -45,3 +45,10 @@ Joint membership keeps three voters on each side. Our first argument for the res
 With the disk saturated, some channels got nothing for 25 s while others ran on: catch-up slots and the store's free
 space went to channels in id order. The tick now starts at a random channel. Congested leaders also handed over to
 equally congested followers; a follower now reports whether it can lead.
+
+## Retention needs both clocks
+
+Retention first counted in source time alone, which is the same on every replica and survives a restart. A backlog that
+was output in one burst then expired 1.2 s after it was logged, under connected viewers. An entry now expires only when
+the retention time has passed both in source time and on the replica's own clock. The cost: after a restart, a replica
+keeps up to twice the retention.

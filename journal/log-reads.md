@@ -28,3 +28,12 @@ The first version could never have caught a peer up: it read an eighth of the li
 records per segment, so reading whole segments for it would waste the disk; the threshold switches once the misses
 have cost about as much as the sequential read. Buffered writes read faster still, but cost 0.11 cores per merger all
 the time (`log-writes.md`), and only while the retained log fits in memory.
+
+## Pacing the prefetch failed
+
+Under `peak_churn`, added delay is highest in the seconds after a merger joins, while replicas are copied. We made the
+prefetch sleep three times as long as each of its reads took, without kernel read-ahead. On that workload with one merger
+drained (two alternations, machine load 27 to 30), the median added delay fell from 27 and 26 ms to 18 and 16 ms, and ack
+p99 from 67 and 52 ms to 44 and 23 ms. But some viewers then stalled for 6 to 7 s and ran 20 s late. The likely cause, not
+traced, is that a subscription's replay shares the one read thread and waited behind the prefetches. The change was
+dropped. It would need the prefetch on a thread of its own.

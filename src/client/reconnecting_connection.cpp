@@ -8,8 +8,8 @@
 namespace tracksplit {
 namespace {
 
-/// Four heartbeat intervals. It doubles with each timeout, so that the clients of a server that is merely
-/// overloaded do not keep it busy with reconnects.
+/// Four heartbeat intervals. It doubles with each timeout of an address, so that the clients of a server that
+/// is merely overloaded do not keep it busy with reconnects.
 constexpr Duration min_idle_timeout = 400ms;
 constexpr uint32_t max_idle_timeout_doubling_count = 3;
 constexpr Duration max_extra_silence = 10s;
@@ -80,7 +80,7 @@ void ReconnectingConnection::close() {
   connection_.reset();
   if (accept_time_ && runtime_.now() - *accept_time_ >= stable_connection_age) {
     failure_count_ = 0;
-    idle_timeout_count_ = 0;
+    idle_timeout_counts_.clear();
   }
 }
 
@@ -96,8 +96,9 @@ void ReconnectingConnection::open() {
   connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
                              .on_close = [this](const std::string& reason) { handle_failure(reason); }});
   if (is_reading_paused_) connection_->set_reading_paused(true);
-  const Duration timeout =
-      min_idle_timeout * (1 << std::min(idle_timeout_count_, max_idle_timeout_doubling_count));
+  const auto counted = idle_timeout_counts_.find(address_);
+  const uint32_t timeout_count = counted == idle_timeout_counts_.end() ? 0 : counted->second;
+  const Duration timeout = min_idle_timeout * (1 << std::min(timeout_count, max_idle_timeout_doubling_count));
   idle_timeout_ = add_jitter(timeout, timeout / 8);
   restart_idle_timeout();
   handlers_.on_open();
@@ -114,8 +115,8 @@ void ReconnectingConnection::handle_frame(const Frame& frame) {
 void ReconnectingConnection::handle_failure(const std::string& reason) {
   const Error cause{.code = ErrorCode::unavailable, .message = fmt::format("{}: {}", address_, reason)};
   close();
-  failed_address_ = address_;
-  failure_time_ = runtime_.now();
+  std::erase_if(failure_times_, [&](const auto& item) { return !has_failed_recently(item.first); });
+  failure_times_[address_] = runtime_.now();
   handlers_.on_loss(cause, false);
 }
 
@@ -139,13 +140,18 @@ void ReconnectingConnection::check_idle_timeout() {
   const Duration remaining = silence_start_ + idle_timeout_ - observed_time;
   if (remaining > 0us) return timer_->start_at(runtime_.now() + remaining);
   close();
-  ++idle_timeout_count_;
+  ++idle_timeout_counts_[address_];
   handle_failure(fmt::format("no data for {} ms", idle_timeout_ / 1ms));
+}
+
+bool ReconnectingConnection::has_failed_recently(const std::string& address) const {
+  const auto found = failure_times_.find(address);
+  return found != failure_times_.end() && runtime_.now() - found->second < failed_address_expiry;
 }
 
 bool ReconnectingConnection::follow_redirect(const std::string& redirect) {
   if (redirect.empty() || redirect == address_ || redirect_count_ >= max_redirect_count) return false;
-  if (redirect == failed_address_ && runtime_.now() - failure_time_ < failed_address_expiry) {
+  if (has_failed_recently(redirect)) {
     redirect_count_ = no_redirect;
   } else {
     ++redirect_count_;

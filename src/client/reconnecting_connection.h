@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "net/runtime.h"
 #include "protocol/client_messages.h"
 
@@ -57,6 +59,7 @@ class ReconnectingConnection {
   void handle_failure(const std::string& reason);
   void restart_idle_timeout();
   void check_idle_timeout();
+  bool has_failed_recently(const std::string& address) const;
   bool follow_redirect(const std::string& redirect);
   Duration add_jitter(Duration base, Duration max_jitter);
 
@@ -72,12 +75,12 @@ class ReconnectingConnection {
   std::optional<Instant> accept_time_;
   uint32_t failure_count_ = 0;
   uint8_t redirect_count_ = 0;
-  /// The server that last failed without a word; the others may not have noticed yet.
-  std::string failed_address_;
-  Instant failure_time_;
+  /// When servers failed without a word; the others may not have noticed yet.
+  std::map<std::string, Instant> failure_times_;
 
   bool is_reading_paused_ = false;
-  uint32_t idle_timeout_count_ = 0;
+  /// Per address: the silence of one server says nothing about the load of the next.
+  std::map<std::string, uint32_t> idle_timeout_counts_;
   Duration idle_timeout_{};
   Instant last_receive_time_;
   /// In observed time.

@@ -26,6 +26,8 @@ HostedChannel::~HostedChannel() {
 void HostedChannel::update_entry(const ChannelEntry& entry) {
   replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring});
   is_stopping_ = entry.state == ChannelState::stopping;
+  is_continuation_ = entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id;
+  if (is_continuation_ && leader_ != nullptr) leader_->get_input().mark_continuation();
 }
 
 void HostedChannel::observe_arrivals(const Append& message) {
@@ -72,6 +74,7 @@ void HostedChannel::continue_rebuild() {
     leader_ = std::make_unique<ChannelLeader>(lease_context_, replica_, clock_,
                                               std::move(rebuild_->get_state()), handlers_.request_flush);
     rebuild_ = nullptr;
+    if (is_continuation_) leader_->get_input().mark_continuation();
     handlers_.on_leadership();
   }
 }

@@ -63,6 +63,7 @@ class HostedChannel {
   Replica replica_;
   PlayoutClock clock_;
   bool is_stopping_ = false;
+  bool is_continuation_ = false;
 
   Term led_term_ = 0;
   std::unique_ptr<LogReplay> rebuild_;

@@ -61,6 +61,12 @@ void InputStream::handle(Link& link, const OpenInput& message) {
     return refuse(ErrorCode::channel_ended, "the stream has ended");
   } else if (session.resumed_incarnation == channel_ || input_.has_replaced_session(session.id)) {
     return refuse(ErrorCode::replaced, "another publisher has taken the channel over");
+  } else if (is_continuation_ && session.first_sequence == PerSource<uint64_t>{} &&
+             !input_.sources.video.last_timestamp && !input_.sources.audio.last_timestamp) {
+    // Neither this log nor a restarted encoder knows where the earlier incarnation's timeline ended.
+    disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
+    end_stream();
+    return refuse(ErrorCode::channel_ended, "the stream has ended");
   } else {
     append_(SessionRecord{session.id, session.first_sequence});
     for (const Source source : all_sources) activity_[source].silence = 0us;

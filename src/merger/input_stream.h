@@ -31,6 +31,8 @@ class InputStream {
   void tick();
   /// Ends the stream now. Units that are still waiting are not acknowledged.
   void end_stream();
+  /// Viewers of an earlier incarnation move to this one and expect its timeline to go on.
+  void mark_continuation() { is_continuation_ = true; }
   bool has_publisher() const { return publisher_.has_value(); }
 
  private:
@@ -69,6 +71,7 @@ class InputStream {
   std::function<void(Record)> append_;
   std::optional<Publisher> publisher_;
   uint32_t highest_attempt_ = 0;
+  bool is_continuation_ = false;
   PerSource<SourceActivity> activity_;
   Instant last_unit_time_;
   Instant last_publisher_time_;

@@ -162,7 +162,7 @@ void Replica::tick() {
       if (voter != context_.self) context_.peers.get_link(voter);
     }
   }
-  log_.trim(commit_index_);
+  log_.trim(commit_index_, now);
 
   if (is_leader()) return tick_leader();
   if (now >= campaign_time_) {

@@ -183,7 +183,7 @@ void ReplicaLog::reset(LogBase base) {
   pending_writes_.push_back({written_index_, last_ticket_});
 }
 
-void ReplicaLog::trim(LogIndex commit_index) {
+void ReplicaLog::trim(LogIndex commit_index, Instant now) {
   size_t committed_count = checkpoints_.size();
   while (committed_count > 0 && checkpoints_[committed_count - 1].index > commit_index) --committed_count;
   if (committed_count < 2 || checkpoints_[committed_count - 1].index == trimmed_checkpoint_index_) return;
@@ -200,11 +200,18 @@ void ReplicaLog::trim(LogIndex commit_index) {
     first_cached_index_ = first_kept_index;
   }
 
+  // Source time alone would expire a backlog that was output in one burst before viewers could read it.
+  commit_times_.push_back({latest.index, now});
+  while (!commit_times_.empty() && now - commit_times_.front().value >= config_.retention) {
+    expired_checkpoint_index_ = commit_times_.front().index;
+    commit_times_.pop_front();
+  }
   const size_t max_count = max_checkpoints_per_second * (config_.retention / 1s + 1);
   for (size_t offset = committed_count - 1; offset-- > 0;) {
     const CheckpointRecord& checkpoint = checkpoints_[offset].value;
-    if (latest.value.output_time - checkpoint.output_time >= config_.retention ||
-        committed_count - offset > max_count) {
+    const bool is_expired = checkpoints_[offset].index <= expired_checkpoint_index_ &&
+                            latest.value.output_time - checkpoint.output_time >= config_.retention;
+    if (is_expired || committed_count - offset > max_count) {
       if (checkpoint.replay_from > get_base_index() + 1) advance_base(checkpoint.replay_from - 1);
       return;
     }

@@ -54,7 +54,7 @@ class ReplicaLog {
   /// Makes the log agree with `suffix`. Returns false, with no change, if it lacks the preceding entry.
   bool merge_suffix(LogSuffix suffix);
   /// Drops entries from memory, and those older than the retention time from the log.
-  void trim(LogIndex commit_index);
+  void trim(LogIndex commit_index, Instant now);
 
   /// Hands new entries to the store.
   void flush();
@@ -90,6 +90,9 @@ class ReplicaLog {
   LogIndex written_index_ = 0;
   LogIndex synced_index_ = 0;
   LogIndex trimmed_checkpoint_index_ = 0;
+  /// When checkpoints were seen committed, and the latest one for which that was a retention time ago.
+  std::deque<Indexed<Instant>> commit_times_;
+  LogIndex expired_checkpoint_index_ = 0;
   std::deque<Indexed<WriteTicket>> pending_writes_;
   WriteTicket state_ticket_ = 0;
   WriteTicket last_ticket_ = 0;

@@ -1,1 +1,1 @@
-add_component_test(merger tracksplit_merger)
+add_component_test(merger tracksplit_merger tracksplit_simulation)

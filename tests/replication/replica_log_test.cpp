@@ -65,9 +65,10 @@ TEST_F(ReplicaLogTest, RetentionCountsBackFromTheCommittedOutput) {
                                     .output_time = SourceTime(second * 1s)}});
   }
   sync();
-  log.trim(4);
-  EXPECT_EQ(log.find_checkpoint(0, 11), 2);
-  log.trim(11);
+  log.trim(4, Instant(10s));
+  log.trim(9, Instant(10s));
+  EXPECT_EQ(log.find_checkpoint(0, 11), 2) << "a burst of output must not expire before the retention time";
+  log.trim(11, Instant(13s));
   EXPECT_EQ(log.find_checkpoint(179, 11), std::nullopt);
   EXPECT_EQ(log.find_checkpoint(180, 11), 8);
 }

@@ -115,9 +115,11 @@ void ChannelWorkload::handle_accepted(ChannelId incarnation) {
     generator_.emplace(publisher_host_, rates, options_.source, [this](const Unit& unit) {
       TRACKSPLIT_CHECK(publisher_->publish(unit));
       checker_.record_published_unit(unit);
+      publish_times_.emplace(UnitKey(unit), simulation_.get_time());
     });
   }
   if (!incarnations_.insert(incarnation).second) return;
+  incarnation_start_time_ = simulation_.get_time();
   for (size_t output_index = 0; output_index < get_config().outputs.size(); ++output_index) {
     add_viewer(output_index, Cursor{incarnation, 0});
   }
@@ -142,6 +144,7 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
   ViewerRecord& record = viewers_.emplace_back();
   record.history.output_index = output_index;
   record.is_pinned = cursor.has_value();
+  record.cursor_time = incarnation_start_time_;
   if (cursor) record.history.enter_incarnation(cursor->incarnation);
   const size_t number = viewers_.size() - 1;
   record.viewer = std::make_unique<Viewer>(
@@ -181,6 +184,12 @@ void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) 
   const Duration time = simulation_.get_time();
   record.longest_gap = std::max(record.longest_gap, time - record.last_bundle_time.value_or(time));
   record.last_bundle_time = time;
+  // A later bundle follows every frame of this one in the log.
+  for (const OutputUnit& frame : bundle.video.frames) {
+    const auto published = publish_times_.find(UnitKey(frame.unit));
+    if (published != publish_times_.end())
+      record.cursor_time = std::max(record.cursor_time, published->second);
+  }
   const auto is_raw = [](const OutputUnit& output) { return output.unit.has_flag(unit_flags::fallback); };
   record.is_last_bundle_raw = std::ranges::any_of(bundle.video.frames, is_raw) ||
                               std::ranges::any_of(bundle.audio.packets, is_raw) ||
@@ -192,8 +201,7 @@ void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) 
 void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error) {
   record.is_finished = true;
   if (!error) return;
-  // The log counts retention in media time, so a backlog can expire a cursor of any age in simulated time.
-  record.has_expired = (error->code == ErrorCode::cursor_expired && may_have_expired(0s)) ||
+  record.has_expired = (error->code == ErrorCode::cursor_expired && may_have_expired(record.cursor_time)) ||
                        (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
   if (record.has_expired) return;
   violations_.add("viewer_failed", "name={} channel={} is_pinned={} code={} message={}",

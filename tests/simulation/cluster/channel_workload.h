@@ -23,6 +23,8 @@ class ChannelWorkload {
     /// Retention removed bundles before the viewer read them.
     bool has_expired = false;
     bool is_last_bundle_raw = false;
+    /// No bundle at or after the viewer's cursor was logged before this time.
+    Duration cursor_time{};
     std::optional<Duration> last_bundle_time;
     Duration longest_gap{};
     uint64_t bundle_count = 0;
@@ -82,6 +84,8 @@ class ChannelWorkload {
   std::array<uint64_t, 3> outcome_counts_{};
   ChannelId current_incarnation_ = ChannelId::none;
   uint32_t session_count_ = 0;
+  Duration incarnation_start_time_{};
+  std::map<UnitKey, Duration> publish_times_;
   std::optional<Duration> stream_end_time_;
   bool is_publisher_finished_ = false;
   std::deque<ViewerRecord> viewers_;
