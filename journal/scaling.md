@@ -52,7 +52,7 @@ Probably the next edge redirects the viewer to the dead root of the channel's tr
 and two 6.4 to 6.6 s. Those are the sums of three and four consecutive idle timeouts of `ReconnectingConnection`: 400, 800,
 1,600 and 3,200 ms plus jitter. It doubles the timeout even when the next server is a different one, and it remembers only
 the last failed address, so it can follow a redirect back to a dead edge. This is inferred from the figures and the code,
-not from a trace. Not fixed; the next step is a timeout count and a failure time per address.
+not from a trace. The client now keeps a timeout count and a failure time per address; the run has not been repeated.
 
 The partition of the same nodes did more harm, with fallbacks. It may have reached the machines seconds apart, which is why
 the second run stopped the processes at one instant instead. It was not analysed further.
