@@ -32,6 +32,17 @@ the 10 ms acknowledgement target, so the default is 0.5 ms. The 49 ms run was th
 machine; memory that a guest has never touched is slow to fault in. mimalloc raised a merger's peak memory from 840 to
 1,050 MB.
 
+**Huge pages are now off.** That first slow run recurred on each of two more fresh machines (`steady` p99 34 and 153 ms, then
+25 ms). Alternating with and without them on an idle machine:
+
+| Huge pages | `steady` added p99, ms | Channels per core | `all_channels` (27 s, no faults) added p50, ms |
+| --- | --- | --- | --- |
+| Off (ran first) | 7.9, 8.0, 8.1 | 68, 69, 67 | 29, 21, 22 |
+| On | 25.1, 8.4, 8.3 | 69, 67, 67 | 20, 21, 55 |
+
+The 29 and 55 ms runs waited 24 and 99 s for the host's CPUs. Huge pages gain about 1% of merger CPU, which is within the
+noise: the TLB guess was wrong.
+
 **Not measured alone.** We built each of the first three changes separately, but the only machine at hand had a load of
 50 to 70 and every run stalled for seconds, so their individual gains are unknown.
 
