@@ -31,6 +31,7 @@ const std::vector<LogEntry> entries{
     {8, GrantRecord{38, {39, 40}, NodeId{41}, 42}},
     {8, DecisionRecord{43, FallbackReason::stage_error, 44, 45, 46, {47, 48}, make_bytes("result")}},
     {8, EndRecord{}},
+    {8, BarrierRecord{}},
 };
 
 class StoredFormatTest : public LogFixture {
