@@ -1,4 +1,4 @@
-add_component(media_ingest tracksplit_client absl::strings)
+add_component(media_ingest tracksplit_aac tracksplit_client absl::strings)
 
 # A module that the gateway loads on demand, so that only ingests with an SRT listener map libsrt and GnuTLS.
 pkg_check_modules(srt REQUIRED IMPORTED_TARGET srt)

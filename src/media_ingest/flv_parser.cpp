@@ -110,6 +110,10 @@ std::optional<MediaFrame> FlvParser::parse_audio_tag(ByteSpan body) {
     return std::nullopt;
   }
   if (!audio_format_) throw MediaError("received an AAC frame before its AudioSpecificConfig");
+  if (const size_t size = AdtsHeader::min_size + reader.get_rest().size();
+      size > AdtsHeader::max_frame_size) {
+    throw MediaError(fmt::format("AAC frame of {} bytes exceeds {}", size, AdtsHeader::max_frame_size));
+  }
   return MediaFrame{.source = Source::audio,
                     .is_keyframe = true,
                     .payload = build_adts_frame(*audio_format_, reader.get_rest())};

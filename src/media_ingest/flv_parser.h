@@ -1,6 +1,6 @@
 #pragma once
 
-#include "media_ingest/aac.h"
+#include "media_ingest/aac_checks.h"
 #include "media_ingest/h264.h"
 
 namespace tracksplit {

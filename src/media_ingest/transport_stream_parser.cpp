@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "media_ingest/aac.h"
+#include "media_ingest/aac_checks.h"
 #include "media_ingest/big_endian.h"
 
 namespace tracksplit {
@@ -211,15 +211,15 @@ void TransportStreamParser::parse_pes_packet(Source source) {
 
 // `time` belongs to the first frame that starts in `payload`.
 void TransportStreamParser::emit_audio_frames(ByteSpan payload, std::optional<Duration> time) {
-  if (!is_audio_aligned_ && (!time || !starts_with_adts_header(payload))) return;
+  if (!is_audio_aligned_ && (!time || !starts_with_adts_sync_word(payload))) return;
   is_audio_aligned_ = true;
   bool is_continued_frame = !partial_audio_frame_.empty();
   ByteSpan input = as_bytes(partial_audio_frame_.append(as_text(payload)));
   while (true) {
     if (time && !std::exchange(is_continued_frame, false))
       next_audio_time_ = *std::exchange(time, std::nullopt);
-    if (input.size() >= 2 && !starts_with_adts_header(input)) return discard_damaged_data(Source::audio);
-    const std::optional<AdtsHeader> header = parse_adts_header(input);
+    if (input.size() >= 2 && !starts_with_adts_sync_word(input)) return discard_damaged_data(Source::audio);
+    const std::optional<AdtsHeader> header = parse_supported_adts_header(input);
     if (!header || header->frame_size > input.size()) break;
     on_frame_({.source = Source::audio,
                .is_keyframe = true,

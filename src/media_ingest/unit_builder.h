@@ -3,7 +3,7 @@
 #include <deque>
 #include <queue>
 
-#include "media_ingest/aac.h"
+#include "aac/adts.h"
 #include "media_ingest/timeline.h"
 
 namespace tracksplit {
@@ -39,7 +39,7 @@ class UnitBuilder {
   /// Of the last keyframe, or of the first frame before that.
   std::optional<Duration> group_start_time_;
 
-  AacFormat audio_format_;
+  std::optional<AacFormat> audio_format_;
   Duration audio_start_time_{};
   int64_t audio_frame_count_ = 0;
 };

@@ -1,0 +1,1 @@
+add_component(aac tracksplit_core)
