@@ -10,7 +10,7 @@ acknowledged writes, and a member cannot tell that its disk was rolled back.
 | Option | Result |
 | --- | --- |
 | Always start on the disk | Loses writes in the case above. Not built |
-| After an outage, always `--force-new-cluster` on the most current disk | One code path, but that flag keeps only entries that the stored commit index covers, and that index may lag the last acknowledged write. Not measured; kept only for when most disks are empty |
+| After an outage, always `--force-new-cluster` on the most current disk | One code path, but that flag keeps only entries that the stored commit index covers, and that index may lag the last acknowledged write. It also leaves the metadata on one disk until a learner is promoted. Kept for when resuming cannot work; see below |
 | Rejoin as a learner if the others have a quorum; otherwise start members in log order until they are a majority | Chosen. The first quorum must contain the most current log, so the comparison needs only the stopped members' positions, read from their write-ahead logs |
 
 The price is availability: with no quorum, all three coordinators must answer before any member starts.
@@ -48,6 +48,31 @@ The black-box audit killed every node 70 ms after a coordinator had rejoined. Th
 index and they had replayed different memberships. The third waited for their quorum forever. Repeating that timing
 hung 3 of 3 clusters within two attempts.
 
-The third member now resumes after 5 s without a quorum: 31 of 31 attempts recovered, in at most 6.3 s. The remaining
-risk is that the two less current members elect a leader, which loses a write only if one of them was also rolled back.
-Forcing a new cluster from the most current disk was not tried, because it discards entries past that commit index.
+The first fix let the third member resume after 5 s without a quorum: 31 of 31 attempts recovered, in at most 6.3 s.
+A review rejected it, because the two less current members could then elect a leader. It found two more defects:
+
+| Defect | Evidence | Fix |
+| --- | --- | --- |
+| The most current member cannot campaign, and two old disks may | `OldDisksDoNotOutvoteAMemberWithAnOldMembership`: the members returned the old value with the first fix | After 5 s all members stop, and the most current one founds a new cluster. 10.5 s for the whole test, 3 of 3 |
+| `--force-new-cluster` dropped the last acknowledged write, and the members then returned different values | `ANewClusterKeepsWritesPastTheStoredCommitIndex` failed 3 of 3 | The supervisor first appends a state record that commits the whole log |
+| A disk rolled back to when its member was the only voter elects itself | By reading; not reproduced | A marker file stays until the member has seen a second voter. A marked disk never resumes |
+
+Committing the whole log is safe: it is the most current of all members, so it holds every acknowledged write, and its
+other entries had an unknown outcome. The price is that the supervisor writes one record in etcd's log format, which it
+already read. `etcdctl snapshot restore` would avoid that, but it reads the backend database, which lags the log.
+
+A first regression test replaced every member id before the rollback. It passed without the fix: the members with
+removed ids exited three times each, and so counted as failed disks.
+
+## Assumptions about etcd 3.4
+
+| Assumption | Source | Result |
+| --- | --- | --- |
+| A transaction is atomic and has one revision; a timeout leaves its outcome unknown | etcd's "KV API guarantees" | Holds. A resent transaction is fenced by the leader key's revision |
+| A range request is linearizable unless it asks otherwise, so it proves a quorum | The same | Holds |
+| One learner at a time, and it counts in no quorum | The learner design, as quoted in siderolabs/talos commit eefe1c21c | Holds |
+| The stored commit index covers what was acknowledged | etcd-io/raft#300, etcd-io/etcd#14143 | **False**: it is synced only with a later entry or vote |
+| `--force-new-cluster` keeps the log | etcd-io/etcd#13230, #20055 | **False**: it discards entries past the stored commit index, membership changes included |
+| Members agree after `--force-new-cluster` | etcd-io/etcd#14009 | **False** in that report, and in the test above until the whole log was committed |
+| A member always starts after a power loss | etcd-io/etcd#14098 | **False**. After three exits its disk counts as failed, and it rejoins as a learner |
+| `--force-new-cluster` works on a member whose log removes it | etcd-io/etcd#13848 | **False**: etcd panics, which also counts as a failed disk |

@@ -1,14 +1,14 @@
 #include "etcd/etcd_member.h"
 
-#include <fcntl.h>
+#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <condition_variable>
 #include <thread>
 
 #include "etcd/child_process.h"
 #include "etcd/etcd_client.h"
+#include "etcd/member_disk.h"
 #include "etcd/start_rule.h"
 #include "net/event_loop.h"
 #include "net/status_query.h"
@@ -17,9 +17,11 @@ namespace tracksplit {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(MemberPhase, {{MemberPhase::waiting, "waiting"},
                                            {MemberPhase::joining, "joining"},
-                                           {MemberPhase::voting, "voting"}})
+                                           {MemberPhase::voting, "voting"},
+                                           {MemberPhase::founding, "founding"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberStatus, name, phase, position, has_failed, client_address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, name, phase, position, has_failed,
+                                                is_membership_unconfirmed, client_address)
 
 namespace {
 
@@ -32,8 +34,8 @@ constexpr Duration query_timeout = 300ms;
 constexpr Duration membership_timeout = 2s;
 /// A voter that has had no quorum for this long checks whether enough disks remain for one.
 constexpr Duration quorum_timeout = 2s;
-/// A resumed majority that has had no quorum for this long gets the remaining members' votes too.
-constexpr Duration stalled_majority_timeout = 5s;
+/// Members that all answer and have had no quorum for this long are taken to disagree on the membership.
+constexpr Duration stall_timeout = 5s;
 /// A learner that is not promoted in this time starts over. etcd allows one learner at a time, so a member
 /// that cannot become one for twice as long removes the learner of a coordinator that died while joining.
 constexpr Duration promotion_timeout = 5s;
@@ -46,14 +48,6 @@ struct PeerSurvey {
   std::vector<std::string> unreachable_addresses;
 };
 
-void sync_path(const std::filesystem::path& path, int flags) {
-  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0600);
-  const bool is_synced = descriptor >= 0 && fsync(descriptor) == 0;
-  const int error = errno;
-  if (descriptor >= 0) close(descriptor);
-  if (!is_synced) throw std::system_error(error, std::generic_category(), "cannot sync " + path.string());
-}
-
 EventLoopOptions make_loop_options(const std::optional<TlsFiles>& tls) {
   return {.tls = tls ? std::make_shared<TlsContext>(TlsUsage::peer, *tls) : nullptr};
 }
@@ -65,7 +59,7 @@ class EtcdMember::Supervisor {
   explicit Supervisor(EtcdMemberOptions options)
       : options_(std::move(options)),
         program_(find_program(options_.program)),
-        data_directory_(options_.directory / "etcd"),
+        disk_(options_.directory / "etcd"),
         log_path_(options_.directory / "etcd.log"),
         peer_url_(make_url(options_.node.get_advertised_address(options_.peer_listen_address))),
         status_{.name = options_.node.name,
@@ -76,7 +70,7 @@ class EtcdMember::Supervisor {
       if (address->ends_with(":0"))
         throw std::invalid_argument("an etcd address needs a fixed port: " + *address);
     }
-    status_.position = read_voter_position();
+    publish_phase(MemberPhase::waiting);
     thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
   }
 
@@ -142,9 +136,8 @@ class EtcdMember::Supervisor {
 
   /// Returns whether etcd now runs as a voter.
   bool start_member(const PeerSurvey& survey) {
-    const auto left_out_since = std::exchange(left_out_since_, std::nullopt);
     for (const MemberStatus& peer : survey.peers) {
-      if (peer.phase != MemberPhase::voting) continue;
+      if (peer.phase != MemberPhase::voting && peer.phase != MemberPhase::founding) continue;
       EtcdClient client(peer.client_address, options_.tls);
       if (!client.check_quorum(query_timeout)) continue;
       if (!blocked_since_) blocked_since_ = Clock::now();
@@ -159,32 +152,31 @@ class EtcdMember::Supervisor {
     }
 
     const std::string own_cluster = "--initial-cluster=" + options_.node.name + "=" + peer_url_;
-    StartAction action = choose_start_action(get_status(), survey.peers);
-    if (is_left_out_of_majority(get_status(), survey.peers)) {
-      const Clock::time_point since = left_out_since.value_or(Clock::now());
-      if (Clock::now() - since < stalled_majority_timeout) {
-        left_out_since_ = since;
-      } else {
-        action = StartAction::resume;
-      }
-    }
-    switch (action) {
+    switch (choose_start_action(get_status(), survey.peers)) {
       case StartAction::wait:
         return false;
       case StartAction::bootstrap:
         spdlog::info("no coordinator has metadata; creating a new etcd cluster");
         erase_data();
-        mark_as_voter();
-        start_etcd(MemberPhase::voting, {own_cluster});
+        disk_.mark_membership_unconfirmed();
+        disk_.mark_as_voter();
+        start_etcd(MemberPhase::founding, {own_cluster});
         return true;
       case StartAction::resume:
         spdlog::info("resuming the etcd member on its disk: term={} index={}", status_.position.term,
                      status_.position.index);
+        disk_.mark_membership_unconfirmed();
         start_etcd(MemberPhase::voting, {own_cluster, "--initial-cluster-state=existing"});
         return true;
       case StartAction::force_new_cluster:
-        spdlog::warn("too few etcd disks remain for a quorum; restarting the cluster from this member");
-        start_etcd(MemberPhase::voting, {own_cluster, "--force-new-cluster"});
+        spdlog::warn("the etcd disks cannot form a quorum; restarting the cluster from term={} index={}",
+                     status_.position.term, status_.position.index);
+        disk_.mark_membership_unconfirmed();
+        // The flag discards the entries past the stored commit index, which etcd does not sync, so they may
+        // include acknowledged writes.
+        if (!write_commit_index(disk_.get_path(), status_.position.index))
+          spdlog::warn("the etcd log in {} is damaged", disk_.get_path().string());
+        start_etcd(MemberPhase::founding, {own_cluster, "--force-new-cluster"});
         return true;
     }
     return false;
@@ -244,7 +236,7 @@ class EtcdMember::Supervisor {
     start_etcd(MemberPhase::joining, {fmt::format("--initial-cluster={}", fmt::join(members, ",")),
                                       "--initial-cluster-state=existing"});
     if (!wait_for_promotion(cluster, own_id)) return false;
-    mark_as_voter();
+    disk_.mark_as_voter();
     publish_phase(MemberPhase::voting);
     spdlog::info("the etcd member has caught up as a learner and now votes");
     return true;
@@ -269,6 +261,9 @@ class EtcdMember::Supervisor {
   /// Returns when etcd has exited or must stop.
   void supervise_voter() {
     auto quorum_time = Clock::now();
+    auto stall_start_time = quorum_time;
+    // A founder needs no peer for its first quorum, so stopping it would only repeat a slow start.
+    bool may_stop = status_.phase != MemberPhase::founding;
     while (sleep_for(supervision_interval)) {
       if (!process_->is_running()) {
         spdlog::error("etcd exited; see {}", log_path_.string());
@@ -281,23 +276,43 @@ class EtcdMember::Supervisor {
         std::filesystem::resize_file(log_path_, 0, ignored);
       }
       if (local_client_.check_quorum(query_timeout)) {
-        quorum_time = Clock::now();
+        stall_start_time = quorum_time = Clock::now();
+        may_stop = true;
         failure_count_ = 0;
-      } else if (Clock::now() - quorum_time >= quorum_timeout) {
+        if (status_.is_membership_unconfirmed) confirm_membership();
+      } else if (may_stop && Clock::now() - quorum_time >= quorum_timeout) {
         const PeerSurvey survey = survey_peers();
+        if (!survey.unreachable_addresses.empty()) {
+          stall_start_time = Clock::now();
+          continue;
+        }
         // The second check excludes a cluster that is merely slow, and whose other members are about to join.
-        if (survey.unreachable_addresses.empty() &&
-            choose_start_action(get_status(), survey.peers) == StartAction::force_new_cluster &&
+        if (should_stop_member(get_status(), survey.peers,
+                               Clock::now() - stall_start_time >= stall_timeout) &&
             !local_client_.check_quorum(membership_timeout)) {
-          return;
+          return disk_.mark_membership_unconfirmed();
         }
       }
     }
   }
 
+  /// Confirms the membership once it no longer lets this member lead alone.
+  void confirm_membership() {
+    const auto listed = local_client_.call("/v3/cluster/member/list", json::object(), query_timeout);
+    if (!listed) return;
+    const json& members = listed->at("members");
+    const auto voter_count = std::count_if(
+        members.begin(), members.end(), [](const json& member) { return !member.value("isLearner", false); });
+    if (voter_count < 2 && options_.coordinator_addresses.size() > 1) return;
+    // A restart applies the membership only up to the stored commit index, which the next entry syncs.
+    if (!local_client_.call("/v3/kv/put", {{"key", absl::Base64Escape("sync")}}, membership_timeout)) return;
+    disk_.confirm_membership();
+    publish_phase(MemberPhase::voting);
+  }
+
   void start_etcd(MemberPhase phase, const std::vector<std::string>& cluster_arguments) {
     std::vector<std::string> arguments{
-        program_, "--name=" + options_.node.name, "--data-dir=" + data_directory_.string(),
+        program_, "--name=" + options_.node.name, "--data-dir=" + disk_.get_path().string(),
         "--listen-client-urls=" + make_url(options_.client_listen_address),
         "--advertise-client-urls=" + make_url(status_.client_address),
         "--listen-peer-urls=" + make_url(options_.peer_listen_address),
@@ -327,39 +342,24 @@ class EtcdMember::Supervisor {
   }
 
   void publish_phase(MemberPhase phase) {
-    const LogPosition position = phase == MemberPhase::waiting ? read_voter_position() : LogPosition{};
+    const LogPosition position = phase == MemberPhase::waiting ? disk_.read_voter_position() : LogPosition{};
+    const bool is_membership_unconfirmed = disk_.is_membership_unconfirmed();
     const std::lock_guard lock(mutex_);
     status_.phase = phase;
     status_.position = position;
+    status_.is_membership_unconfirmed = is_membership_unconfirmed;
     status_.has_failed = failure_count_ >= max_failure_count;
   }
 
-  /// A learner's log has never counted for a quorum, so only a disk with the voter mark counts as data.
-  std::filesystem::path get_voter_mark_path() const { return data_directory_ / "voter"; }
-
-  LogPosition read_voter_position() const {
-    return std::filesystem::exists(get_voter_mark_path()) ? read_log_position(data_directory_)
-                                                          : LogPosition{};
-  }
-
-  void mark_as_voter() const {
-    sync_path(get_voter_mark_path(), O_WRONLY | O_CREAT);
-    sync_path(data_directory_, O_RDONLY);
-    sync_path(options_.directory, O_RDONLY);
-  }
-
   void erase_data() {
-    if (std::filesystem::remove(get_voter_mark_path())) sync_path(data_directory_, O_RDONLY);
-    std::filesystem::remove_all(data_directory_ / "member");
-    std::filesystem::create_directories(data_directory_);
-    std::filesystem::permissions(data_directory_, std::filesystem::perms::owner_all);
+    disk_.erase();
     failure_count_ = 0;
     publish_phase(MemberPhase::waiting);
   }
 
   const EtcdMemberOptions options_;
   const std::string program_;
-  const std::filesystem::path data_directory_;
+  const MemberDisk disk_;
   const std::filesystem::path log_path_;
   const std::string peer_url_;
 
@@ -375,7 +375,6 @@ class EtcdMember::Supervisor {
   int failure_count_ = 0;
   Clock::time_point exit_time_;
   std::optional<Clock::time_point> blocked_since_;
-  std::optional<Clock::time_point> left_out_since_;
   std::jthread thread_;
 };
 

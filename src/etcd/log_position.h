@@ -18,4 +18,8 @@ struct LogPosition {
 /// record. Returns the zero position if there is no log.
 LogPosition read_log_position(const std::filesystem::path& data_directory);
 
+/// Appends a record that sets the stored commit index of a stopped member to `commit_index`. Returns false
+/// and changes nothing if there is no log, or if it is damaged before its end.
+bool write_commit_index(const std::filesystem::path& data_directory, uint64_t commit_index);
+
 }  // namespace tracksplit

@@ -118,6 +118,21 @@ class EtcdMemberTest : public testing::Test {
   }
 
   filesystem::path get_data_path(int index) const { return nodes_[index].options.directory / "etcd"; }
+  filesystem::path get_copy_path(int index) const { return directory_.get_path() / std::to_string(index); }
+
+  void copy_disk(int index) const {
+    filesystem::copy(get_data_path(index), get_copy_path(index), filesystem::copy_options::recursive);
+  }
+
+  void roll_back_disk(int index) const {
+    filesystem::remove_all(get_data_path(index));
+    filesystem::rename(get_copy_path(index), get_data_path(index));
+  }
+
+  void expect_on_all_members(const std::string& leader_value) {
+    for (int index = 0; index < member_count; ++index)
+      EXPECT_EQ(read_contents(index).leader.value, leader_value) << "index=" << index;
+  }
 
   TemporaryDirectory directory_;
   PortAllocator ports_{directory_.get_path() / "ports"};
@@ -147,18 +162,14 @@ TEST_F(EtcdMemberTest, TwoRolledBackMembersWaitForTheThirdAndLoseNothing) {
   start_cluster();
   write_leader_value(0, "old");
   for (int index = 0; index < member_count; ++index) stop_member(index);
-  for (const int index : {0, 1}) {
-    filesystem::copy(get_data_path(index), directory_.get_path() / std::to_string(index),
-                     filesystem::copy_options::recursive);
-  }
+  for (const int index : {0, 1}) copy_disk(index);
   for (int index = 0; index < member_count; ++index) start_member(index);
   wait_until_all_vote();
   write_leader_value(2, "acknowledged");
 
   for (int index = 0; index < member_count; ++index) stop_member(index);
   for (const int index : {0, 1}) {
-    filesystem::remove_all(get_data_path(index));
-    filesystem::rename(directory_.get_path() / std::to_string(index), get_data_path(index));
+    roll_back_disk(index);
     EXPECT_GT(read_log_position(get_data_path(index)), LogPosition{});
     EXPECT_LT(read_log_position(get_data_path(index)), read_log_position(get_data_path(2)));
     start_member(index);
@@ -166,8 +177,27 @@ TEST_F(EtcdMemberTest, TwoRolledBackMembersWaitForTheThirdAndLoseNothing) {
   EXPECT_FALSE(run_until([this] { return std::ranges::any_of(nodes_, is_voting); }, 2s));
   start_member(2);
   wait_until_all_vote();
-  for (int index = 0; index < member_count; ++index)
-    EXPECT_EQ(read_contents(index).leader.value, "acknowledged");
+  expect_on_all_members("acknowledged");
+}
+
+// Member 2 has the only copy of the write, but cannot campaign: its stored commit index does not cover its
+// promotion. The two old disks could form a quorum.
+TEST_F(EtcdMemberTest, OldDisksDoNotOutvoteAMemberWithAnOldMembership) {
+  start_cluster();
+  write_leader_value(0, "old");
+  for (int index = 0; index < member_count; ++index) stop_member(index);
+  for (const int index : {0, 1}) copy_disk(index);
+  const uint64_t old_index = read_log_position(get_data_path(2)).index;
+  filesystem::remove_all(get_data_path(2));
+  for (int index = 0; index < member_count; ++index) start_member(index);
+  wait_until_all_vote();
+  write_leader_value(2, "acknowledged");
+
+  for (int index = 0; index < member_count; ++index) stop_member(index);
+  for (const int index : {0, 1}) roll_back_disk(index);
+  ASSERT_TRUE(write_commit_index(get_data_path(2), old_index));
+  for (int index = 0; index < member_count; ++index) start_member(index);
+  expect_on_all_members("acknowledged");
 }
 
 TEST_F(EtcdMemberTest, ErasedMembersAreRebuiltFromTheRemainingOnes) {
@@ -182,6 +212,23 @@ TEST_F(EtcdMemberTest, ErasedMembersAreRebuiltFromTheRemainingOnes) {
     wait_until_all_vote();
     EXPECT_EQ(read_contents(erased.front()).leader.value, "acknowledged");
   }
+}
+
+TEST_F(EtcdMemberTest, ANewClusterKeepsWritesPastTheStoredCommitIndex) {
+  start_cluster();
+  const auto read_end_index = [this] { return read_log_position(get_data_path(0)).index; };
+  write_leader_value(0, "old");
+  const uint64_t old_index = read_end_index();
+  write_leader_value(0, "acknowledged");
+  for (int index = 0; index < member_count; ++index) stop_member(index);
+  ASSERT_GT(read_end_index(), old_index);
+  // As a crash leaves it: etcd writes a new commit index only with the next entry.
+  ASSERT_TRUE(write_commit_index(get_data_path(0), old_index));
+
+  for (const int index : {1, 2}) filesystem::remove_all(get_data_path(index));
+  for (int index = 0; index < member_count; ++index) start_member(index);
+  wait_until_all_vote();
+  expect_on_all_members("acknowledged");
 }
 
 TEST_F(EtcdMemberTest, CredentialsAreRequiredWithTls) {
