@@ -26,19 +26,13 @@ void ByteQueue::consume(size_t size) {
   if (size > 0) slices_.front().remove_prefix(size);
 }
 
-Bytes ByteQueue::take_all() {
-  seal_chunk();
-  Bytes result;
-  if (slices_.size() == 1) {
-    result = std::move(slices_.front());
-  } else {
-    result = Bytes::allocate(size_);
-    uint8_t* destination = result.get_writable_data();
-    for (const Bytes& slice : slices_) destination = std::ranges::copy(slice, destination).out;
-  }
+ByteChain ByteQueue::take_slices() {
+  ByteChain chain;
+  for (Bytes& slice : slices_) chain.append(std::move(slice));
   slices_.clear();
+  chain.append(take_chunk());
   size_ = 0;
-  return result;
+  return chain;
 }
 
 void ByteQueue::start_chunk(size_t min_size) {
@@ -49,10 +43,13 @@ void ByteQueue::start_chunk(size_t min_size) {
 }
 
 void ByteQueue::seal_chunk() {
-  if (chunk_used_ == 0) return;
-  slices_.push_back(chunk_.slice(0, chunk_used_));
-  chunk_.remove_prefix(chunk_used_);
-  chunk_used_ = 0;
+  if (chunk_used_ != 0) slices_.push_back(take_chunk());
+}
+
+Bytes ByteQueue::take_chunk() {
+  Bytes slice = chunk_.slice(0, chunk_used_);
+  chunk_.remove_prefix(std::exchange(chunk_used_, 0));
+  return slice;
 }
 
 }  // namespace tracksplit

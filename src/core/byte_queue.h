@@ -3,7 +3,7 @@
 #include <cstring>
 #include <deque>
 
-#include "core/bytes.h"
+#include "core/byte_chain.h"
 
 namespace tracksplit {
 
@@ -32,8 +32,10 @@ class ByteQueue {
   /// Returns the content in order. The reference is valid until the next mutation.
   const std::deque<Bytes>& get_slices();
   void consume(size_t size);
+  /// Removes and returns the content.
+  ByteChain take_slices();
   /// Removes the content and returns it as one contiguous slice.
-  Bytes take_all();
+  Bytes take_all() { return take_slices().join_slices(); }
 
  private:
   /// Below this size a copy costs less than a reference and an iovec.
@@ -43,6 +45,7 @@ class ByteQueue {
 
   void start_chunk(size_t min_size);
   void seal_chunk();
+  Bytes take_chunk();
 
   std::deque<Bytes> slices_;
   Bytes chunk_;  ///< The unsealed part of the current block; its first chunk_used_ bytes follow slices_.

@@ -16,7 +16,8 @@ Bytes Bytes::allocate(size_t size) {
 
 Bytes Bytes::copy_from(std::span<const uint8_t> source) {
   Bytes result = allocate(source.size());
-  std::ranges::copy(source, result.data_);
+  // GCC 12 compiles std::ranges::copy of constant bytes to a loop over single bytes.
+  std::copy_n(source.data(), source.size(), result.data_);
   return result;
 }
 

@@ -23,26 +23,32 @@ void ChannelLeader::append(Record record) {
   clock_.observe_record(state_.get_config(), record, runtime_.now());
   // Nobody waits for a decision unless it releases a bundle.
   if (!std::holds_alternative<DecisionRecord>(record)) replica_.request_commit();
-  replica_.append(std::move(record));
-  apply_new_entries();
+  apply_replica_entries();
+  const LogEntry entry{replica_.get_term(), std::move(record)};
+  replica_.append(entry);
+  apply_record(entry.record);
 }
 
-void ChannelLeader::apply_new_entries() {
-  // The replica appends membership changes by itself, so there may be more than one.
+void ChannelLeader::apply_replica_entries() {
   const ReplicaLog& log = replica_.get_log();
-  for (LogIndex index = state_.get_next_index(); index <= log.get_last_index(); ++index) {
-    state_.apply(log.get_cached_entry(index).record, releases_);
-    for (Release& release : releases_) {
-      if (std::holds_alternative<EndRelease>(release)) finish_index_ = index;
-      outputs_.enqueue(index, std::move(release));
-      replica_.request_commit();
-    }
-    releases_.clear();
+  if (state_.get_next_index() > log.get_last_index()) return;
+  const LogSuffix suffix = log.get_cached_suffix(state_.get_next_index(), std::numeric_limits<size_t>::max());
+  for (const LogEntry& entry : decode_entries(suffix.entries)) apply_record(entry.record);
+}
+
+void ChannelLeader::apply_record(const Record& record) {
+  const LogIndex index = state_.get_next_index();
+  state_.apply(record, releases_);
+  for (Release& release : releases_) {
+    if (std::holds_alternative<EndRelease>(release)) finish_index_ = index;
+    outputs_.enqueue(index, std::move(release));
+    replica_.request_commit();
   }
+  releases_.clear();
 }
 
 bool ChannelLeader::process_input(bool can_admit) {
-  apply_new_entries();
+  apply_replica_entries();
   if (replica_.has_lost_majority()) {
     input_.end_stream();
   } else if (can_admit) {

@@ -37,7 +37,9 @@ class ChannelLeader {
 
  private:
   void append(Record record);
-  void apply_new_entries();
+  /// Applies the membership changes that the replica has appended by itself.
+  void apply_replica_entries();
+  void apply_record(const Record& record);
 
   Runtime& runtime_;
   Replica& replica_;

@@ -33,7 +33,7 @@ void HostedChannel::update_entry(const ChannelEntry& entry) {
 void HostedChannel::observe_arrivals(const Append& message) {
   const ChannelConfig& config = replica_.get_log().get_config();
   if (config.request.playout_delay == 0us) return;
-  for (const LogEntry& entry : message.suffix.entries) {
+  for (const LogEntry& entry : decode_entries(message.suffix.entries)) {
     clock_.observe_record(config, entry.record, replica_context_.runtime.now());
   }
 }

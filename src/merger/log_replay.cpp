@@ -21,29 +21,25 @@ LogReplay::Status LogReplay::advance(LogIndex last_index, std::vector<Release>& 
   const LogIndex first_index = state_.get_next_index();
   if (first_index > last_index) return Status::complete;
   if (is_reading_) return Status::in_progress;
-  if (has_failed_ || (chunk_.empty() && first_index <= log_.get_base_index())) return Status::failed;
+  if (has_failed_ || (chunk_.count == 0 && first_index <= log_.get_base_index())) return Status::failed;
 
-  if (chunk_.empty() && !log_.is_cached(first_index)) {
+  if (chunk_.count == 0 && !log_.is_cached(first_index)) {
     is_reading_ = true;
-    log_.read(first_index, chunk_size,
-              [this, lifetime = std::weak_ptr(lifetime_)](const LogSuffixView& suffix) {
-                if (lifetime.expired()) return;
-                is_reading_ = false;
-                has_failed_ = suffix.entries.empty();
-                chunk_.assign(suffix.entries.begin(), suffix.entries.end());
-                on_readable_();
-              });
+    log_.read(first_index, chunk_size, [this, lifetime = std::weak_ptr(lifetime_)](LogSuffix suffix) {
+      if (lifetime.expired()) return;
+      is_reading_ = false;
+      has_failed_ = suffix.entries.count == 0;
+      chunk_ = std::move(suffix.entries);
+      on_readable_();
+    });
     return Status::in_progress;
   }
 
-  const std::span<const LogEntry> entries = chunk_.empty()
-                                                ? log_.get_cached_suffix(first_index, chunk_size).entries
-                                                : std::span(std::as_const(chunk_));
-  for (const LogEntry& entry : entries) {
+  if (chunk_.count == 0) chunk_ = log_.get_cached_suffix(first_index, chunk_size).entries;
+  for (const LogEntry& entry : decode_entries(std::exchange(chunk_, {}))) {
     if (state_.get_next_index() > last_index) break;
     state_.apply(entry.record, releases);
   }
-  chunk_.clear();
   return state_.get_next_index() > last_index ? Status::complete : Status::in_progress;
 }
 

@@ -30,7 +30,7 @@ class LogReplay {
   bool is_reading_ = false;
   bool has_failed_ = false;
   /// Entries read from disk, from state_.get_next_index() on.
-  std::vector<LogEntry> chunk_;
+  EncodedEntries chunk_;
   std::shared_ptr<void> lifetime_ = std::make_shared<char>();
 };
 

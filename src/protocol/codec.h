@@ -5,6 +5,7 @@
 // shared with the buffer that they were decoded from, never copied.
 
 #include <bit>
+#include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 #include <cstring>
 #include <optional>
@@ -58,6 +59,9 @@ void encode(Sink& sink, const Value& value) {
     sink.append(&value, sizeof value);
   } else if constexpr (std::is_same_v<Value, EncodedTail>) {
     sink.append(value.bytes);
+  } else if constexpr (std::is_same_v<Value, ByteChain>) {
+    encode(sink, static_cast<uint32_t>(value.size()));
+    for (const Bytes& slice : value.get_slices()) sink.append(slice);
   } else if constexpr (std::is_pointer_v<Value>) {
     encode(sink, *value);
   } else if constexpr (codec_detail::Sequence<Value>) {
@@ -74,7 +78,9 @@ void encode(Sink& sink, const Value& value) {
     if (value) encode(sink, *value);
   } else if constexpr (codec_detail::Variant<Value>) {
     encode(sink, static_cast<uint8_t>(value.index()));
-    std::visit([&](const auto& alternative) { encode(sink, alternative); }, value);
+    // Unlike std::visit on many alternatives, this compiles to a switch that can be inlined.
+    boost::mp11::mp_with_index<std::variant_size_v<Value>>(
+        value.index(), [&](auto index) { encode(sink, *std::get_if<index>(&value)); });
   } else {
     boost::pfr::for_each_field(value, [&](const auto& field) { encode(sink, field); });
   }
@@ -111,6 +117,9 @@ class Decoder {
       value.bytes = read_bytes(get_remaining_size());
     } else if constexpr (std::is_same_v<Value, Bytes>) {
       value = read_bytes(read_count());
+    } else if constexpr (std::is_same_v<Value, ByteChain>) {
+      value = {};
+      value.append(read_bytes(read_count()));
     } else if constexpr (std::is_same_v<Value, std::string>) {
       value = read_bytes(read_count()).as_text();
     } else if constexpr (codec_detail::Sequence<Value>) {

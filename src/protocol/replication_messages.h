@@ -2,35 +2,27 @@
 
 // Messages between the replicas of a channel log. Each merger sends on the link that it dialed.
 
-#include <span>
-
-#include "protocol/log_records.h"
+#include "protocol/encoded_entries.h"
 
 namespace tracksplit {
 
 /// Entries that follow `previous` in the sender's log.
-template <class Entries>
-struct LogSuffixOf {
+struct LogSuffix {
   EntryId previous;
   /// Set if `previous` is the sender's base, so that a replica without that entry can start from it.
   std::optional<Membership> base_membership;
-  Entries entries;
+  EncodedEntries entries;
 };
-using LogSuffix = LogSuffixOf<std::vector<LogEntry>>;
-using LogSuffixView = LogSuffixOf<std::span<const LogEntry>>;
 
-template <class Suffix>
-struct AppendOf {
+struct Append {
   static constexpr MessageType type = 500;
   ChannelId channel = ChannelId::none;
   Term term = 0;
   /// Increases whenever the leader rewinds, so that it can ignore the replies to earlier appends.
   uint32_t round = 0;
   LogIndex commit_index = 0;
-  Suffix suffix;
+  LogSuffix suffix;
 };
-using Append = AppendOf<LogSuffix>;
-using AppendView = AppendOf<LogSuffixView>;
 
 enum class AppendStatus : uint8_t {
   /// The log equals the leader's, and is synced, up to `position.index`.
@@ -104,16 +96,13 @@ struct RecoveryFetch {
   EntryId position;
 };
 
-template <class Suffix>
-struct RecoveryEntriesOf {
+struct RecoveryEntries {
   static constexpr MessageType type = 508;
   ChannelId channel = ChannelId::none;
   uint64_t nonce = 0;
   Term term = 0;
   EntryId last_entry;
-  Suffix suffix;
+  LogSuffix suffix;
 };
-using RecoveryEntries = RecoveryEntriesOf<LogSuffix>;
-using RecoveryEntriesView = RecoveryEntriesOf<LogSuffixView>;
 
 }  // namespace tracksplit

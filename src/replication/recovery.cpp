@@ -134,11 +134,11 @@ void Recovery::send_fetch(EntryId position) {
 void Recovery::handle_entries(RecoveryEntries message) {
   // Only a more current log is certain to hold every committed entry that merging it could truncate.
   if (is_round_open_ || message.nonce != nonce_ || message.last_entry <= log_.get_last_entry()) return;
-  if (message.suffix.entries.empty() || context_.store.is_congested()) return;
+  if (message.suffix.entries.count == 0 || context_.store.is_congested()) return;
   last_progress_time_ = context_.runtime.get_observed_time();
   const EntryId previous = message.suffix.previous;
-  const EntryId last_received{message.suffix.entries.back().term,
-                              previous.index + message.suffix.entries.size()};
+  const EntryId last_received{decode_entries(message.suffix.entries).back().term,
+                              previous.index + message.suffix.entries.count};
   const bool is_merged = log_.merge_suffix(std::move(message.suffix));
   if (!is_complete()) send_fetch(is_merged ? last_received : log_.find_possible_match(previous));
 }

@@ -59,7 +59,7 @@ void Replica::handle(NodeId peer, Append message) {
     return send_append_reply(peer, message.round, AppendStatus::not_ready, {});
 
   const EntryId previous = message.suffix.previous;
-  const size_t entry_count = message.suffix.entries.size();
+  const size_t entry_count = message.suffix.entries.count;
   if (!log_.merge_suffix(std::move(message.suffix))) {
     return send_append_reply(peer, message.round, AppendStatus::mismatch, log_.find_possible_match(previous));
   }
@@ -113,11 +113,10 @@ void Replica::finish_recovery_if_complete() {
 void Replica::handle(NodeId peer, const RecoveryFetch& message) {
   const LogIndex first_index =
       std::max(log_.find_possible_match(message.position).index, log_.get_base_index()) + 1;
-  log_.read(
-      first_index, replication_chunk_size, [this, peer, nonce = message.nonce](const LogSuffixView& suffix) {
-        context_.peers.send(
-            peer, RecoveryEntriesView{log_.get_channel(), nonce, get_term(), log_.get_last_entry(), suffix});
-      });
+  log_.read(first_index, replication_chunk_size, [this, peer, nonce = message.nonce](LogSuffix suffix) {
+    context_.peers.send(peer, RecoveryEntries{log_.get_channel(), nonce, get_term(), log_.get_last_entry(),
+                                              std::move(suffix)});
+  });
 }
 
 void Replica::handle(NodeId, RecoveryEntries message) {

@@ -28,9 +28,9 @@ class Replica {
   uint32_t get_settled_placement_version() const;
 
   void set_placement(Placement placement);
-  /// Only on the leader. The entry waits for request_commit, or at most a few ticks, so that entries which
-  /// nobody awaits share the messages and syncs of those that somebody does.
-  void append(Record record);
+  /// Only on the leader, in its term. The entry waits for request_commit, or at most a few ticks, so that
+  /// entries which nobody awaits share the messages and syncs of those that somebody does.
+  void append(const LogEntry& entry);
   void request_commit() { is_commit_requested_ = true; }
   /// Gives up the leadership and lets the other replicas campaign first.
   void resign() { become_follower(3s); }

@@ -18,13 +18,13 @@ void Replica::become_leader() {
   role_ = ReplicaRole::leader;
   last_uncongested_time_ = last_quorum_time_ = leader_change_time_ = context_.runtime.get_observed_time();
   replicator_.emplace(context_, log_, commit_index_);
-  append(TermStartRecord{context_.self});
+  append({get_term(), TermStartRecord{context_.self}});
   request_commit();
 }
 
-void Replica::append(Record record) {
-  TRACKSPLIT_CHECK(is_leader());
-  log_.append({get_term(), std::move(record)});
+void Replica::append(const LogEntry& entry) {
+  TRACKSPLIT_CHECK(is_leader() && entry.term == get_term());
+  log_.append(entry);
 }
 
 void Replica::handle(NodeId peer, const AppendReply& message) {
@@ -87,7 +87,7 @@ void Replica::tick_leader() {
   if (!survivors_ && !is_placement_reached(log_.get_membership(), placement_)) {
     const auto is_caught_up = [&](NodeId node) { return replicator_->is_caught_up(node); };
     if (auto next = plan_membership_change(log_.get_membership(), placement_, context_.self, is_caught_up)) {
-      append(std::move(*next));
+      append({get_term(), std::move(*next)});
       request_commit();
       replicator_->update_followers();
       return update_survivors();

@@ -10,15 +10,8 @@ namespace {
 
 /// Bounds the log when checkpoints accumulate while the output time stands still.
 constexpr size_t max_checkpoints_per_second = 16;
-
-size_t estimate_size(const LogEntry& entry) {
-  constexpr size_t fixed_size = 48;
-  if (const auto* record = std::get_if<UnitRecord>(&entry.record))
-    return fixed_size + record->unit.payload.size();
-  if (const auto* record = std::get_if<DecisionRecord>(&entry.record))
-    return fixed_size + record->payload.size();
-  return fixed_size;
-}
+/// The store would decode a much larger append in order to split it.
+constexpr size_t write_chunk_size = 64 * 1024;
 
 }  // namespace
 
@@ -27,7 +20,7 @@ ReplicaLog::ReplicaLog(LogStore& store, StoredReplica stored)
       channel_(stored.channel),
       config_(std::move(stored.config)),
       state_(std::move(stored.state)),
-      first_cached_index_(stored.last_index + 1),
+      cache_(stored.last_index + 1),
       written_index_(stored.last_index),
       synced_index_(stored.last_index) {
   for (const IndexedEntry& item : stored.structural_entries) index_entry(item.index, item.entry);
@@ -80,20 +73,16 @@ const CheckpointRecord& ReplicaLog::get_checkpoint(LogIndex index) const {
   return std::ranges::lower_bound(checkpoints_, index, {}, &Indexed<CheckpointRecord>::index)->value;
 }
 
-LogSuffixView ReplicaLog::get_empty_suffix(LogIndex first_index) const {
+LogSuffix ReplicaLog::get_empty_suffix(LogIndex first_index) const {
   TRACKSPLIT_CHECK(first_index > get_base_index() && first_index <= get_last_index() + 1);
-  LogSuffixView suffix{.previous = {get_entry_term(first_index - 1), first_index - 1}};
+  LogSuffix suffix{.previous = {get_entry_term(first_index - 1), first_index - 1}};
   if (suffix.previous.index == get_base_index()) suffix.base_membership = state_.base.membership;
   return suffix;
 }
 
-LogSuffixView ReplicaLog::get_cached_suffix(LogIndex first_index, size_t max_size) const {
-  LogSuffixView suffix = get_empty_suffix(first_index);
-  const auto entries = std::span(cache_).subspan(first_index - first_cached_index_);
-  size_t count = 0;
-  for (size_t size = 0; count < entries.size() && size < max_size; ++count)
-    size += estimate_size(entries[count]);
-  suffix.entries = entries.first(count);
+LogSuffix ReplicaLog::get_cached_suffix(LogIndex first_index, size_t max_size) const {
+  LogSuffix suffix = get_empty_suffix(first_index);
+  suffix.entries = cache_.get_entries(first_index, max_size);
   return suffix;
 }
 
@@ -105,8 +94,8 @@ void ReplicaLog::read(LogIndex first_index, size_t max_size, SuffixHandler on_re
                on_read = std::move(on_read)](const std::vector<LogEntry>& entries) mutable {
                 const auto truncation_count = counter.lock();
                 if (truncation_count == nullptr) return;
-                if (*truncation_count == expected_count) suffix.entries = entries;
-                on_read(suffix);
+                if (*truncation_count == expected_count) suffix.entries = encode_entries(entries);
+                on_read(std::move(suffix));
               });
 }
 
@@ -118,9 +107,9 @@ void ReplicaLog::set_term(Term term, NodeId voted_for) {
 
 void ReplicaLog::write_state() { last_ticket_ = state_ticket_ = store_.write_state(channel_, state_); }
 
-void ReplicaLog::append(LogEntry entry) {
+void ReplicaLog::append(const LogEntry& entry) {
   if (entry.is_structural()) index_entry(get_last_index() + 1, entry);
-  cache_.push_back(std::move(entry));
+  cache_.append(entry);
 }
 
 void ReplicaLog::index_entry(LogIndex index, const LogEntry& entry) {
@@ -150,14 +139,22 @@ bool ReplicaLog::merge_suffix(LogSuffix suffix) {
     write_state();
   }
 
-  LogIndex index = previous_index;
-  for (LogEntry& entry : suffix.entries) {
-    if (++index <= get_last_index()) {
-      if (index <= get_base_index() || get_entry_term(index) == entry.term) continue;
-      truncate_from(index);
-    }
-    append(std::move(entry));
+  if (previous_index == get_last_index() && !suffix.entries.has_structural_entry) {
+    cache_.append(std::move(suffix.entries));
+    return true;
   }
+
+  const std::vector<LogEntry> decoded = decode_entries(suffix.entries);
+  std::span<const LogEntry> entries = decoded;
+  LogIndex index = previous_index + 1;
+  for (; !entries.empty() && index <= get_last_index(); ++index, entries = entries.subspan(1)) {
+    if (index > get_base_index() && get_entry_term(index) != entries.front().term) {
+      truncate_from(index);
+      break;
+    }
+  }
+  for (const LogEntry& entry : entries) index_entry(index++, entry);
+  cache_.append(entries.size() == decoded.size() ? std::move(suffix.entries) : encode_entries(entries));
   return true;
 }
 
@@ -166,11 +163,12 @@ void ReplicaLog::truncate_from(LogIndex index) {
   std::erase_if(term_starts_, is_removed);
   std::erase_if(memberships_, is_removed);
   std::erase_if(checkpoints_, is_removed);
-  first_cached_index_ = std::min(first_cached_index_, index);
-  cache_.resize(index - first_cached_index_);
+  cache_.truncate(index);
   written_index_ = std::min(written_index_, index - 1);
   synced_index_ = std::min(synced_index_, index - 1);
-  for (auto& write : pending_writes_) write.index = std::min(write.index, index - 1);
+  for (uint64_t ordinal = pending_writes_.get_first(); ordinal < pending_writes_.get_end(); ++ordinal) {
+    pending_writes_[ordinal].index = std::min(pending_writes_[ordinal].index, index - 1);
+  }
   ++*truncation_count_;
 }
 
@@ -178,7 +176,7 @@ void ReplicaLog::reset(LogBase base) {
   truncate_from(1);
   state_.base = std::move(base);
   written_index_ = get_base_index();
-  first_cached_index_ = written_index_ + 1;
+  cache_.truncate(written_index_ + 1);
   last_ticket_ = state_ticket_ = store_.reset_replica(channel_, config_, state_);
   pending_writes_.push_back({written_index_, last_ticket_});
 }
@@ -193,12 +191,7 @@ void ReplicaLog::trim(LogIndex commit_index, Instant now) {
   trimmed_checkpoint_index_ = latest.index;
 
   // After a failover, edges resume slightly before the latest checkpoint, so the one before it stays cached.
-  const LogIndex first_kept_index = checkpoints_[committed_count - 2].value.replay_from;
-  if (first_kept_index > first_cached_index_) {
-    cache_.erase(cache_.begin(),
-                 cache_.begin() + static_cast<ptrdiff_t>(first_kept_index - first_cached_index_));
-    first_cached_index_ = first_kept_index;
-  }
+  cache_.drop_before(checkpoints_[committed_count - 2].value.replay_from);
 
   // Source time alone would expire a backlog that was output in one burst before viewers could read it.
   commit_times_.push_back({latest.index, now});
@@ -230,11 +223,10 @@ void ReplicaLog::advance_base(LogIndex last_removed_index) {
 }
 
 void ReplicaLog::flush() {
-  if (written_index_ < get_last_index()) {
-    const LogIndex first_index = written_index_ + 1;
-    last_ticket_ =
-        store_.append(channel_, first_index, std::span(cache_).subspan(first_index - first_cached_index_));
-    written_index_ = get_last_index();
+  while (written_index_ < get_last_index()) {
+    const EncodedEntries entries = cache_.get_entries(written_index_ + 1, write_chunk_size);
+    last_ticket_ = store_.append(channel_, written_index_ + 1, entries);
+    written_index_ += entries.count;
     pending_writes_.push_back({written_index_, last_ticket_});
   }
 }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "protocol/replication_messages.h"
+#include "replication/entry_cache.h"
 #include "storage/log_store.h"
 
 namespace tracksplit {
@@ -11,7 +12,7 @@ namespace tracksplit {
 /// One replica's entries, term and vote. Recent entries stay in memory; the rest are read from the store.
 class ReplicaLog {
  public:
-  using SuffixHandler = std::function<void(const LogSuffixView&)>;
+  using SuffixHandler = std::function<void(LogSuffix)>;
 
   ReplicaLog(LogStore& store, StoredReplica stored);
 
@@ -23,7 +24,7 @@ class ReplicaLog {
   const ChannelConfig& get_config() const { return config_; }
   const ReplicaState& get_state() const { return state_; }
   LogIndex get_base_index() const { return state_.base.last_removed.index; }
-  LogIndex get_last_index() const { return first_cached_index_ + cache_.size() - 1; }
+  LogIndex get_last_index() const { return cache_.get_end_index() - 1; }
   EntryId get_last_entry() const { return {get_entry_term(get_last_index()), get_last_index()}; }
   /// `index` must be from the base to the last entry.
   Term get_entry_term(LogIndex index) const;
@@ -39,18 +40,17 @@ class ReplicaLog {
   std::optional<LogIndex> find_checkpoint(BundleIndex bundle, LogIndex max_index) const;
   const CheckpointRecord& get_checkpoint(LogIndex index) const;
 
-  bool is_cached(LogIndex index) const { return index >= first_cached_index_; }
-  const LogEntry& get_cached_entry(LogIndex index) const { return cache_[index - first_cached_index_]; }
+  bool is_cached(LogIndex index) const { return index >= cache_.get_first_index(); }
   /// Passes on about `max_size` bytes of entries from `first_index`, which must follow the base: at once if
   /// they are cached, otherwise later, with no entry if the log has changed or the disk cannot be read.
   void read(LogIndex first_index, size_t max_size, SuffixHandler on_read) const;
   /// Returns cached entries from `first_index`, which may be one past the end.
-  LogSuffixView get_cached_suffix(LogIndex first_index, size_t max_size) const;
+  LogSuffix get_cached_suffix(LogIndex first_index, size_t max_size) const;
   /// Returns the suffix without entries that starts at `first_index`.
-  LogSuffixView get_empty_suffix(LogIndex first_index) const;
+  LogSuffix get_empty_suffix(LogIndex first_index) const;
 
   void set_term(Term term, NodeId voted_for);
-  void append(LogEntry entry);
+  void append(const LogEntry& entry);
   /// Makes the log agree with `suffix`. Returns false, with no change, if it lacks the preceding entry.
   bool merge_suffix(LogSuffix suffix);
   /// Drops entries from memory, and those older than the retention time from the log.
@@ -81,8 +81,7 @@ class ReplicaLog {
   ChannelConfig config_;
   ReplicaState state_;
 
-  LogIndex first_cached_index_ = 1;
-  std::vector<LogEntry> cache_;
+  EntryCache cache_;
   std::vector<Indexed<Term>> term_starts_;
   std::vector<Indexed<Membership>> memberships_;
   std::deque<Indexed<CheckpointRecord>> checkpoints_;
@@ -93,7 +92,7 @@ class ReplicaLog {
   /// When checkpoints were seen committed, and the latest one for which that was a retention time ago.
   std::deque<Indexed<Instant>> commit_times_;
   LogIndex expired_checkpoint_index_ = 0;
-  std::deque<Indexed<WriteTicket>> pending_writes_;
+  SlidingWindow<Indexed<WriteTicket>> pending_writes_;
   WriteTicket state_ticket_ = 0;
   WriteTicket last_ticket_ = 0;
   /// Counts truncations, which invalidate reads in progress. Reads also use it to detect destruction.

@@ -69,10 +69,10 @@ void Replicator::restart_follower(NodeId peer) {
   rewind(*follower, Mode::probing, log_.get_last_index() + 1);
 }
 
-void Replicator::send_suffix(Follower& follower, const LogSuffixView& suffix) {
-  context_.peers.send(follower.node, AppendView{log_.get_channel(), log_.get_state().term, follower.round,
-                                                commit_index_, suffix});
-  follower.next_index = suffix.previous.index + suffix.entries.size() + 1;
+void Replicator::send_suffix(Follower& follower, LogSuffix suffix) {
+  follower.next_index = suffix.previous.index + suffix.entries.count + 1;
+  context_.peers.send(follower.node, Append{log_.get_channel(), log_.get_state().term, follower.round,
+                                            commit_index_, std::move(suffix)});
   follower.last_send_time = context_.runtime.now();
 }
 
@@ -111,13 +111,13 @@ void Replicator::continue_catch_up(Follower& follower) {
   follower.is_reading = true;
   log_.read(follower.next_index, replication_chunk_size,
             [this, lifetime = std::weak_ptr(lifetime_), node = follower.node,
-             round = follower.round](const LogSuffixView& suffix) {
+             round = follower.round](LogSuffix suffix) {
               Follower* reader = lifetime.expired() ? nullptr : find_follower(node);
               if (reader == nullptr || reader->round != round) return;
-              if (suffix.entries.empty()) return rewind(*reader, Mode::probing, reader->next_index);
+              if (suffix.entries.count == 0) return rewind(*reader, Mode::probing, reader->next_index);
               reader->is_reading = false;
               reader->has_chunk_in_flight = true;
-              send_suffix(*reader, suffix);
+              send_suffix(*reader, std::move(suffix));
             });
 }
 

@@ -54,7 +54,7 @@ class Replicator {
   const Follower* find_follower(NodeId node) const;
   Follower* find_follower(NodeId node);
   void rewind(Follower& follower, Mode mode, LogIndex next_index);
-  void send_suffix(Follower& follower, const LogSuffixView& suffix);
+  void send_suffix(Follower& follower, LogSuffix suffix);
   void stream_entries(Follower& follower);
   void continue_catch_up(Follower& follower);
 

@@ -36,6 +36,16 @@ BatchWriter::~BatchWriter() {
   condition_.notify_one();
 }
 
+LogAddress BatchWriter::add_record(const RecordHeader& header, std::span<const Bytes> body) {
+  const size_t size = sizeof header + header.body_size;
+  const std::lock_guard lock(mutex_);
+  uint8_t* cursor = reserve_record(size);
+  std::memcpy(cursor, &header, sizeof header);
+  cursor += sizeof header;
+  for (const Bytes& slice : body) cursor = std::copy_n(slice.data(), slice.size(), cursor);
+  return end_address_ - size;
+}
+
 uint8_t* BatchWriter::reserve_record(size_t size) {
   if (pending_batches_.empty() || pending_batches_.back().size + size > pending_batches_.back().max_size) {
     open_batch(size);

@@ -14,15 +14,8 @@ class BatchWriter {
   /// Commits the remaining records, unless the disk is full.
   ~BatchWriter();
 
-  /// Adds a record whose body is the encoding of `values`, of `header.body_size` bytes. Returns its address.
-  template <class Value>
-  LogAddress add_record(const RecordHeader& header, std::span<const Value> values) {
-    const std::lock_guard lock(mutex_);
-    MemorySink sink{reserve_record(sizeof header + header.body_size)};
-    sink.append(&header, sizeof header);
-    for (const Value& value : values) encode(sink, value);
-    return end_address_ - sizeof header - header.body_size;
-  }
+  /// Adds a record whose `body` slices have `header.body_size` bytes in all. Returns its address.
+  LogAddress add_record(const RecordHeader& header, std::span<const Bytes> body);
   /// Wakes the commit thread. Calling it once after many records puts them in one batch.
   void request_commit() { condition_.notify_one(); }
 
@@ -37,16 +30,6 @@ class BatchWriter {
   Duration get_max_commit_time() const { return max_commit_time_.load(std::memory_order_relaxed); }
 
  private:
-  struct MemorySink {
-    uint8_t* cursor;
-
-    void append(const void* source, size_t size) {
-      if (size != 0) std::memcpy(cursor, source, size);
-      cursor += size;
-    }
-    void append(const Bytes& bytes) { append(bytes.data(), bytes.size()); }
-  };
-
   struct Batch {
     LogAddress address = 0;
     size_t size = 0;

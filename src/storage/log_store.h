@@ -3,7 +3,7 @@
 #include <functional>
 #include <span>
 
-#include "protocol/log_records.h"
+#include "protocol/encoded_entries.h"
 
 namespace tracksplit {
 
@@ -53,7 +53,7 @@ class LogStore {
                                     const ReplicaState& state) = 0;
   virtual WriteTicket write_state(ChannelId channel, const ReplicaState& state) = 0;
   /// Discards the entries at and after `first_index`, if any, and appends `entries` there.
-  virtual WriteTicket append(ChannelId channel, LogIndex first_index, std::span<const LogEntry> entries) = 0;
+  virtual WriteTicket append(ChannelId channel, LogIndex first_index, const EncodedEntries& entries) = 0;
   virtual void remove_replica(ChannelId channel) = 0;
 
   /// Reads synced entries from `first_index`: at least one, and about `max_size` bytes at most. The result

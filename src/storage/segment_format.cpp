@@ -106,12 +106,4 @@ std::optional<RecordView> parse_record(SegmentId segment, size_t offset, std::sp
                     bytes.subspan(sizeof header, header.body_size)};
 }
 
-std::vector<LogEntry> decode_entries(const Bytes& body, size_t entry_count) {
-  std::vector<LogEntry> entries;
-  entries.reserve(entry_count);
-  Decoder decoder(body);
-  while (entries.size() < entry_count) decoder.read(entries.emplace_back());
-  return entries;
-}
-
 }  // namespace tracksplit::storage

@@ -116,7 +116,4 @@ std::optional<size_t> parse_batch_size(SegmentId segment, size_t offset, std::sp
 /// Returns the record that starts `bytes`, or nothing if it is incomplete or its checksum is wrong.
 std::optional<RecordView> parse_record(SegmentId segment, size_t offset, std::span<const uint8_t> bytes);
 
-/// Decodes the entries of an append or relocation record, sharing `body`. Throws ProtocolError if malformed.
-std::vector<LogEntry> decode_entries(const Bytes& body, size_t entry_count);
-
 }  // namespace tracksplit::storage

@@ -81,8 +81,7 @@ WriteTicket WriteAheadLog::write_state(ChannelId channel, const ReplicaState& st
   return writer_.get_end_address();
 }
 
-WriteTicket WriteAheadLog::append(ChannelId channel, LogIndex first_index,
-                                  std::span<const LogEntry> entries) {
+WriteTicket WriteAheadLog::append(ChannelId channel, LogIndex first_index, const EncodedEntries& entries) {
   write_entries(channel, RecordKind::append, first_index, entries);
   return writer_.get_end_address();
 }
@@ -143,9 +142,8 @@ ReplicaIndex& WriteAheadLog::get_replica(ChannelId channel) {
   return *found->second;
 }
 
-template <class Value>
-LogAddress WriteAheadLog::write_record(const RecordHeader& header, std::span<const Value> values) {
-  const LogAddress address = writer_.add_record(header, values);
+LogAddress WriteAheadLog::write_record(const RecordHeader& header, std::span<const Bytes> body) {
+  const LogAddress address = writer_.add_record(header, body);
   if (get_offset(address) == sizeof(BatchHeader)) {
     segments_.add_segment({get_sequence(address), first_new_segment_.salt});
   }
@@ -155,39 +153,47 @@ LogAddress WriteAheadLog::write_record(const RecordHeader& header, std::span<con
 }
 
 void WriteAheadLog::write_descriptor(ChannelId channel, ReplicaIndex& replica, ReplicaDescriptor descriptor) {
-  const RecordHeader header{.body_size = static_cast<uint32_t>(get_encoded_size(descriptor)),
+  const Bytes body = encode_to_bytes(descriptor);
+  const RecordHeader header{.body_size = static_cast<uint32_t>(body.size()),
                             .channel = channel,
                             .previous = replica.get_last_record(),
                             .first_index = replica.get_end_index(),
                             .kind = RecordKind::descriptor};
-  const LogAddress address = write_record<ReplicaDescriptor>(header, {&descriptor, 1});
+  const LogAddress address = write_record(header, {&body, 1});
   replica.apply_descriptor(address, header, std::move(descriptor));
 }
 
 void WriteAheadLog::write_entries(ChannelId channel, RecordKind kind, LogIndex first_index,
-                                  std::span<const LogEntry> entries) {
+                                  const EncodedEntries& entries) {
   ReplicaIndex& replica = get_replica(channel);
   TRACKSPLIT_CHECK(first_index > replica.get_base_index() && first_index <= replica.get_end_index());
+  const auto write_part = [&](const EncodedEntries& part) {
+    const RecordHeader header{.body_size = static_cast<uint32_t>(part.bytes.size()),
+                              .channel = channel,
+                              .previous = replica.get_last_record(),
+                              .first_index = first_index,
+                              .entry_count = static_cast<uint16_t>(part.count),
+                              .kind = kind,
+                              .has_structural_entry = static_cast<uint8_t>(part.has_structural_entry)};
+    replica.apply_entries(write_record(header, part.bytes.get_slices()), header);
+    first_index += part.count;
+  };
   // Small records keep the unused end of each segment short.
   const size_t max_body_size = std::min(max_extent_size, options_.segment_size / 4);
-  do {
-    RecordHeader header{
-        .channel = channel, .previous = replica.get_last_record(), .first_index = first_index, .kind = kind};
-    for (const LogEntry& entry : entries) {
-      const size_t body_size = header.body_size + get_encoded_size(entry);
-      if (header.entry_count != 0 && body_size > max_body_size) break;
-      header.body_size = body_size;
-      header.has_structural_entry |= entry.is_structural();
-      ++header.entry_count;
+  if (entries.bytes.size() <= max_body_size) return write_part(entries);
+
+  EntryEncoder encoder;
+  for (const LogEntry& entry : decode_entries(entries)) {
+    if (encoder.get_entry_count() != 0 && encoder.get_size() + get_encoded_size(entry) > max_body_size) {
+      write_part(encoder.take_entries());
     }
-    replica.apply_entries(write_record(header, entries.first(header.entry_count)), header);
-    first_index += header.entry_count;
-    entries = entries.subspan(header.entry_count);
-  } while (!entries.empty());
+    encoder.add_entry(entry);
+  }
+  write_part(encoder.take_entries());
 }
 
 void WriteAheadLog::write_removal(ChannelId channel) {
-  write_record<LogEntry>({.channel = channel, .kind = RecordKind::removal}, {});
+  write_record({.channel = channel, .kind = RecordKind::removal}, {});
 }
 
 void WriteAheadLog::post_read_task_after_sync(std::function<void()> task) {
@@ -268,9 +274,10 @@ void WriteAheadLog::finish_relocation(const std::vector<ExtentRead>& reads) {
       // Unreadable entries must not block reclamation. After a restart the replica ends before them.
       ++damaged_range_count_;
     } else {
-      write_entries(read.channel, RecordKind::relocation, first_index,
-                    std::span(read.entries)
-                        .subspan(first_index - read.extent.first_index, current.front().entry_count));
+      write_entries(
+          read.channel, RecordKind::relocation, first_index,
+          encode_entries(std::span(read.entries)
+                             .subspan(first_index - read.extent.first_index, current.front().entry_count)));
       relocated_size_ += read.extent.size;
     }
     replica.erase_extents(read.extent.first_index,

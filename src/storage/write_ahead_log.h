@@ -39,7 +39,7 @@ class WriteAheadLog : public LogStore {
   WriteTicket reset_replica(ChannelId channel, const ChannelConfig& config,
                             const ReplicaState& state) override;
   WriteTicket write_state(ChannelId channel, const ReplicaState& state) override;
-  WriteTicket append(ChannelId channel, LogIndex first_index, std::span<const LogEntry> entries) override;
+  WriteTicket append(ChannelId channel, LogIndex first_index, const EncodedEntries& entries) override;
   void remove_replica(ChannelId channel) override;
   void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadHandler on_read) override;
   WriteTicket get_synced_ticket() const override { return synced_ticket_; }
@@ -57,12 +57,11 @@ class WriteAheadLog : public LogStore {
   };
 
   storage::ReplicaIndex& get_replica(ChannelId channel);
-  template <class Value>
-  storage::LogAddress write_record(const storage::RecordHeader& header, std::span<const Value> values);
+  storage::LogAddress write_record(const storage::RecordHeader& header, std::span<const Bytes> body);
   void write_descriptor(ChannelId channel, storage::ReplicaIndex& replica,
                         storage::ReplicaDescriptor descriptor);
   void write_entries(ChannelId channel, storage::RecordKind kind, LogIndex first_index,
-                     std::span<const LogEntry> entries);
+                     const EncodedEntries& entries);
   void write_removal(ChannelId channel);
 
   /// Queues `task` for the read thread once everything that was written so far is synced.

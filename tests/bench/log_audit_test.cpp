@@ -114,7 +114,7 @@ class LogAuditTest : public storage::LogFixture {
   }
 
   void append_and_sync(LogIndex first_index, const std::vector<LogEntry>& entries, int64_t time_ms) {
-    const WriteTicket ticket = wait_for_sync(log->append(channel, first_index, entries));
+    const WriteTicket ticket = wait_for_sync(log->append(channel, first_index, encode_entries(entries)));
     SyncRecord record{time_ms * 1'000'000, storage::align_to_block(storage::get_offset(ticket))};
     for (const auto segment : storage::list_segments(options.directory)) {
       if (segment.sequence != storage::get_sequence(ticket)) continue;
@@ -142,7 +142,7 @@ TEST_F(LogAuditTest, FindsBothViolationsInRealLogsAcrossSegmentsAndAWipe) {
     }
     append_and_sync(83, {make_decision(1, {1, 9})}, 40);
     // Written, but not reported as synced.
-    log->append(channel, 84, std::vector{make_unit(1, 40)});
+    log->append(channel, 84, encode_entries(std::vector{make_unit(1, 40)}));
     log.reset();
     std::filesystem::remove_all(options.directory);
   }

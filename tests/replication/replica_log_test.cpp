@@ -8,6 +8,8 @@
 namespace tracksplit {
 namespace {
 
+EncodedEntries encode_list(const std::vector<LogEntry>& entries) { return encode_entries(entries); }
+
 class ReplicaLogTest : public testing::Test {
  protected:
   void append_term(Term term, int further_entry_count) {
@@ -29,7 +31,8 @@ TEST_F(ReplicaLogTest, ConflictingSuffixReplacesEntriesAndIsNotSyncedUntilWritte
   append_term(1, 4);
   sync();
   ASSERT_EQ(log.get_synced_index(), 5);
-  ASSERT_TRUE(log.merge_suffix({.previous = {1, 2}, .entries = {{2, TermStartRecord{}}, {2, EndRecord{}}}}));
+  ASSERT_TRUE(log.merge_suffix(
+      {.previous = {1, 2}, .entries = encode_list({{2, TermStartRecord{}}, {2, EndRecord{}}})}));
   EXPECT_EQ(log.get_last_entry(), (EntryId{2, 4}));
   EXPECT_EQ(log.get_synced_index(), 2);
   sync();
@@ -38,7 +41,7 @@ TEST_F(ReplicaLogTest, ConflictingSuffixReplacesEntriesAndIsNotSyncedUntilWritte
 
 TEST_F(ReplicaLogTest, RepeatedPrefixKeepsLaterEntries) {
   append_term(1, 4);
-  ASSERT_TRUE(log.merge_suffix({.previous = {1, 1}, .entries = {{1, EndRecord{}}}}));
+  ASSERT_TRUE(log.merge_suffix({.previous = {1, 1}, .entries = encode_list({{1, EndRecord{}}})}));
   EXPECT_EQ(log.get_last_index(), 5);
 }
 
@@ -51,7 +54,8 @@ TEST_F(ReplicaLogTest, MismatchPointsBeforeTheConflictingTerm) {
 
 TEST_F(ReplicaLogTest, StartsFromTheSendersBaseWhenItLacksThatEntry) {
   append_term(1, 2);
-  ASSERT_TRUE(log.merge_suffix({{4, 90}, Membership{.voters = {NodeId{7}}}, {{4, EndRecord{}}}}));
+  ASSERT_TRUE(
+      log.merge_suffix({{4, 90}, Membership{.voters = {NodeId{7}}}, encode_list({{4, EndRecord{}}})}));
   EXPECT_EQ(log.get_last_entry(), (EntryId{4, 91}));
   EXPECT_EQ(log.get_membership().voters, std::vector{NodeId{7}});
   EXPECT_EQ(log.get_synced_index(), 0);

@@ -49,9 +49,8 @@ WriteTicket SimulatedLogStore::write_state(ChannelId channel, const ReplicaState
 }
 
 WriteTicket SimulatedLogStore::append(ChannelId channel, LogIndex first_index,
-                                      std::span<const LogEntry> entries) {
-  return enqueue_write(
-      {.channel = channel, .first_index = first_index, .entries = {entries.begin(), entries.end()}});
+                                      const EncodedEntries& entries) {
+  return enqueue_write({.channel = channel, .first_index = first_index, .entries = decode_entries(entries)});
 }
 
 void SimulatedLogStore::remove_replica(ChannelId channel) {

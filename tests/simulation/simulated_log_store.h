@@ -50,7 +50,7 @@ class SimulatedLogStore final : public LogStore {
   WriteTicket reset_replica(ChannelId channel, const ChannelConfig& config,
                             const ReplicaState& state) override;
   WriteTicket write_state(ChannelId channel, const ReplicaState& state) override;
-  WriteTicket append(ChannelId channel, LogIndex first_index, std::span<const LogEntry> entries) override;
+  WriteTicket append(ChannelId channel, LogIndex first_index, const EncodedEntries& entries) override;
   void remove_replica(ChannelId channel) override;
   void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadHandler on_read) override;
   WriteTicket get_synced_ticket() const override { return synced_ticket_; }

@@ -77,7 +77,8 @@ class CrashTest : public LogFixture, public testing::WithParamInterface<uint32_t
     const auto added =
         make_entries(last_id + 1, draw_below(6), draw_below(draw_below(20) == 0 ? 12'000 : 600));
     last_id += added.size();
-    version.ticket = log->append(channel, version.replica->get_first_index() + entries.size(), added);
+    version.ticket =
+        log->append(channel, version.replica->get_first_index() + entries.size(), encode_entries(added));
     version.min_entry_count = entries.size();
     entries.insert(entries.end(), added.begin(), added.end());
     add_version(channel, std::move(version));

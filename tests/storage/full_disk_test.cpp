@@ -30,7 +30,7 @@ class FullDiskTest : public LogFixture, public testing::WithParamInterface<uint6
       while (!log->is_congested()) {
         ++last_index;
         const WriteTicket ticket =
-            wait_for_sync(log->append(first_channel, last_index, make_entries(last_index, 1, 3000)));
+            wait_for_sync(append_entries(first_channel, last_index, make_entries(last_index, 1, 3000)));
         // With segments this small, the writer could use them all while the pool's thread waits for a core.
         wait_until([&] {
           return log->is_congested() || list_segments(options.directory).back().sequence >=

@@ -67,6 +67,10 @@ class LogFixture : public testing::Test {
     return ticket;
   }
 
+  WriteTicket append_entries(ChannelId channel, LogIndex first_index, std::span<const LogEntry> entries) {
+    return log->append(channel, first_index, encode_entries(entries));
+  }
+
   std::vector<LogEntry> read_entries(ChannelId channel, LogIndex first_index, size_t max_size) {
     std::optional<std::vector<LogEntry>> result;
     log->read(channel, first_index, max_size,

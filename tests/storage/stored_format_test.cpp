@@ -42,15 +42,15 @@ class StoredFormatTest : public LogFixture {
   void write_log() {
     reopen_log();
     log->reset_replica(first_channel, config, state);
-    log->append(first_channel, 10, std::span(entries).first(5));
+    append_entries(first_channel, 10, std::span(entries).first(5));
     log->reset_replica(expiring_channel, {}, {});
     for (LogIndex index = 1; log->get_statistics().relocated_size == 0; ++index) {
-      log->append(expiring_channel, index, make_entries(1, 1));
+      append_entries(expiring_channel, index, make_entries(1, 1));
       wait_for_sync(log->write_state(expiring_channel, make_state(1, index)));
     }
     log->remove_replica(expiring_channel);
-    log->append(first_channel, 15, make_entries(1, 2));
-    log->append(first_channel, 15, std::span(entries).subspan(5));
+    append_entries(first_channel, 15, make_entries(1, 2));
+    append_entries(first_channel, 15, std::span(entries).subspan(5));
     wait_until([&] { return list_segments(options.directory).size() <= 10; });
     log.reset();
   }

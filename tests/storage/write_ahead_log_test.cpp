@@ -24,7 +24,7 @@ class WriteAheadLogTest : public LogFixture {
   /// Writes about `segment_count` segments to the second channel, whose base follows its end.
   void write_expiring_segments(size_t segment_count) {
     for (size_t count = 0; count < segment_count; ++count) {
-      log->append(second_channel, second_last_index + 1, make_entries(second_last_index + 1, 6, 10'000));
+      append_entries(second_channel, second_last_index + 1, make_entries(second_last_index + 1, 6, 10'000));
       wait_for_sync(log->write_state(second_channel, make_state(1, second_last_index += 6)));
     }
   }
@@ -38,7 +38,7 @@ class WriteAheadLogTest : public LogFixture {
 
 TEST_F(WriteAheadLogTest, RestoresConfigStateAndEntries) {
   const auto entries = make_entries(1, 20);
-  log->append(first_channel, 1, entries);
+  append_entries(first_channel, 1, entries);
   log->write_state(first_channel, make_state(5, 8));
 
   const auto replicas = reopen_log();
@@ -59,7 +59,7 @@ TEST_F(WriteAheadLogTest, CommitsTheWritesOfOneIterationTogether) {
   log->set_sync_handler([&] { ++notification_count; });
   WriteTicket ticket = 0;
   for (uint32_t index = 1; index <= 200; ++index)
-    ticket = log->append(first_channel, index, make_entries(index, 1));
+    ticket = append_entries(first_channel, index, make_entries(index, 1));
   EXPECT_LT(log->get_synced_ticket(), ticket);
   EXPECT_EQ(notification_count, 0);
   wait_for_sync(ticket);
@@ -69,11 +69,11 @@ TEST_F(WriteAheadLogTest, CommitsTheWritesOfOneIterationTogether) {
 }
 
 TEST_F(WriteAheadLogTest, ReadReflectsTheLogAtTheCall) {
-  wait_for_sync(log->append(first_channel, 1, make_entries(1, 5)));
-  log->append(first_channel, 6, make_entries(6, 1));
+  wait_for_sync(append_entries(first_channel, 1, make_entries(1, 5)));
+  append_entries(first_channel, 6, make_entries(6, 1));
   std::vector<LogEntry> entries;
   log->read(first_channel, 2, 1 << 20, [&](std::vector<LogEntry> result) { entries = std::move(result); });
-  log->append(first_channel, 3, make_entries(50, 2));
+  append_entries(first_channel, 3, make_entries(50, 2));
   wait_until([&] { return !entries.empty(); });
   EXPECT_TRUE(is_same_encoding(entries, make_entries(2, 5)));
   EXPECT_TRUE(
@@ -81,7 +81,7 @@ TEST_F(WriteAheadLogTest, ReadReflectsTheLogAtTheCall) {
 }
 
 TEST_F(WriteAheadLogTest, ReadReturnsOneEntryAtLeastAndStopsNearMaxSize) {
-  wait_for_sync(log->append(first_channel, 1, make_entries(1, 300, 10'000)));
+  wait_for_sync(append_entries(first_channel, 1, make_entries(1, 300, 10'000)));
   EXPECT_THAT(read_entries(first_channel, 7, 1).size(), testing::AllOf(testing::Ge(1), testing::Le(26)));
   EXPECT_THAT(read_entries(first_channel, 7, 1'000'000).size(),
               testing::AllOf(testing::Ge(70), testing::Le(100)));
@@ -89,7 +89,7 @@ TEST_F(WriteAheadLogTest, ReadReturnsOneEntryAtLeastAndStopsNearMaxSize) {
 
 TEST_F(WriteAheadLogTest, StoresAnEntryThatExceedsASegment) {
   const std::vector entries{make_entry(1), make_entry(2, max_payload_size), make_entry(3)};
-  log->append(first_channel, 1, entries);
+  append_entries(first_channel, 1, entries);
   reopen_log();
   EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, 1), entries));
 }
@@ -97,14 +97,14 @@ TEST_F(WriteAheadLogTest, StoresAnEntryThatExceedsASegment) {
 TEST_F(WriteAheadLogTest, RunsNoCallbackAfterDestruction) {
   log->set_sync_handler([] { FAIL(); });
   log->read(first_channel, 1, 1, [](const std::vector<LogEntry>&) { FAIL(); });
-  log->append(first_channel, 1, make_entries(1, 1));
+  append_entries(first_channel, 1, make_entries(1, 1));
   EXPECT_EQ(reopen_log()[0].last_index, 1);
   wait_for_sync(log->write_state(first_channel, make_state(2)));
 }
 
 TEST_F(WriteAheadLogTest, DropsATornTail) {
-  wait_for_sync(log->append(first_channel, 1, make_entries(1, 3)));
-  const WriteTicket ticket = log->append(first_channel, 4, make_entries(4, 3));
+  wait_for_sync(append_entries(first_channel, 1, make_entries(1, 3)));
+  const WriteTicket ticket = append_entries(first_channel, 4, make_entries(4, 3));
   log.reset();
   corrupt_byte(ticket - 1);
   EXPECT_EQ(reopen_log()[0].last_index, 3);
@@ -112,11 +112,11 @@ TEST_F(WriteAheadLogTest, DropsATornTail) {
 }
 
 TEST_F(WriteAheadLogTest, CorruptionRollsBackOnlyTheAffectedReplica) {
-  wait_for_sync(log->append(first_channel, 1, make_entries(1, 3)));
-  const WriteTicket damaged_ticket = wait_for_sync(log->append(first_channel, 4, make_entries(4, 3)));
-  log->append(first_channel, 7, make_entries(7, 3));
+  wait_for_sync(append_entries(first_channel, 1, make_entries(1, 3)));
+  const WriteTicket damaged_ticket = wait_for_sync(append_entries(first_channel, 4, make_entries(4, 3)));
+  append_entries(first_channel, 7, make_entries(7, 3));
   log->write_state(first_channel, make_state(9));
-  log->append(second_channel, 1, make_entries(1, 5));
+  append_entries(second_channel, 1, make_entries(1, 5));
   log.reset();
   corrupt_byte(damaged_ticket - 1);
 
@@ -126,19 +126,19 @@ TEST_F(WriteAheadLogTest, CorruptionRollsBackOnlyTheAffectedReplica) {
   EXPECT_EQ(replicas[1].last_index, 5);
 
   // Later writes survive although the damage is still in the log.
-  log->append(first_channel, 4, make_entries(40, 2));
+  append_entries(first_channel, 4, make_entries(40, 2));
   EXPECT_EQ(reopen_log()[0].last_index, 5);
   EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, 4), make_entries(40, 2)));
 }
 
 TEST_F(WriteAheadLogTest, ReadReturnsNothingForACorruptRecord) {
-  corrupt_byte(wait_for_sync(log->append(first_channel, 1, make_entries(1, 3))) - 1);
+  corrupt_byte(wait_for_sync(append_entries(first_channel, 1, make_entries(1, 3))) - 1);
   EXPECT_TRUE(read_entries(first_channel, 1, 1000).empty());
   EXPECT_EQ(log->get_statistics().damaged_range_count, 1);
 }
 
 TEST_F(WriteAheadLogTest, RelocatesAStalledReplicaAndReclaimsTheRest) {
-  log->append(first_channel, 1, make_entries(1, 30, 1000));
+  append_entries(first_channel, 1, make_entries(1, 30, 1000));
   write_expiring_segments(100);
   wait_for_file_count(12);
   EXPECT_GT(log->get_statistics().relocated_size, 30'000);
@@ -151,16 +151,16 @@ TEST_F(WriteAheadLogTest, RelocatesAStalledReplicaAndReclaimsTheRest) {
 }
 
 TEST_F(WriteAheadLogTest, CorruptLiveDataDoesNotBlockReclamation) {
-  corrupt_byte(wait_for_sync(log->append(first_channel, 1, make_entries(1, 3))) - 1);
+  corrupt_byte(wait_for_sync(append_entries(first_channel, 1, make_entries(1, 3))) - 1);
   write_expiring_segments(30);
-  log->append(first_channel, 4, make_entries(4, 3));
+  append_entries(first_channel, 4, make_entries(4, 3));
   wait_for_file_count(12);
   EXPECT_EQ(reopen_log()[0].last_index, 0);
 }
 
 TEST_F(WriteAheadLogTest, RemovedReplicaStaysRemovedWhileItsSegmentsAreReclaimed) {
   for (uint32_t index = 1; index <= 30; index += 6) {
-    log->append(first_channel, index, make_entries(index, 6, 10'000));
+    append_entries(first_channel, index, make_entries(index, 6, 10'000));
     log->write_state(first_channel, make_state(index));
   }
   log->remove_replica(first_channel);
@@ -176,7 +176,7 @@ TEST_F(WriteAheadLogTest, LostReplicaDoesNotReturnWhenTheDamageIsReclaimed) {
   const WriteTicket damaged_ticket = wait_for_sync(log->reset_replica(lost_channel, {}, make_state(1)));
   write_expiring_segments(2);
   log->write_state(lost_channel, make_state(2));
-  log->append(second_channel, second_last_index + 1, make_entries(1, 1));
+  append_entries(second_channel, second_last_index + 1, make_entries(1, 1));
   log.reset();
   corrupt_byte(damaged_ticket - 1);
 
@@ -188,7 +188,7 @@ TEST_F(WriteAheadLogTest, LostReplicaDoesNotReturnWhenTheDamageIsReclaimed) {
 
 TEST_F(WriteAheadLogTest, OldContentOfARecycledSegmentIsNotData) {
   const auto old_content = directory.get_path() / "old_content";
-  wait_for_sync(log->append(first_channel, 1, make_entries(1, 3)));
+  wait_for_sync(append_entries(first_channel, 1, make_entries(1, 3)));
   std::filesystem::copy_file(get_segment_path(list_segments(options.directory).front()), old_content);
   log->remove_replica(first_channel);
   log.reset();
@@ -204,7 +204,7 @@ TEST_F(WriteAheadLogTest, IsCongestedWhileTooManyBytesAreUnsynced) {
   reopen_log();
   wait_for_sync(log->write_state(first_channel, make_state(2)));
   EXPECT_FALSE(log->is_congested());
-  const WriteTicket ticket = log->append(first_channel, 1, make_entries(1, 1, max_payload_size));
+  const WriteTicket ticket = append_entries(first_channel, 1, make_entries(1, 1, max_payload_size));
   EXPECT_TRUE(log->is_congested());
   wait_for_sync(ticket);
   EXPECT_FALSE(log->is_congested());
@@ -224,7 +224,7 @@ TEST_F(WriteAheadLogTest, FailedWriteTerminatesTheProcess) {
     std::signal(SIGXFSZ, SIG_IGN);
     const rlimit limit{options.segment_size, options.segment_size};
     ::setrlimit(RLIMIT_FSIZE, &limit);
-    wait_for_sync(log->append(first_channel, 1, make_entries(1, 1, 2 * options.segment_size)));
+    wait_for_sync(append_entries(first_channel, 1, make_entries(1, 1, 2 * options.segment_size)));
   };
   EXPECT_EXIT(write_beyond_file_size_limit(), testing::ExitedWithCode(EXIT_FAILURE), "");
   EXPECT_EQ(reopen_log()[0].last_index, 0);
@@ -250,7 +250,7 @@ TEST_F(WriteAheadLogTest, ScannerFollowsALiveSegment) {
   AlignedBuffer buffer;
   EXPECT_EQ(scanner.read_next(get_offset(log->get_synced_ticket()), buffer).size(), 2);
   for (uint32_t index = 1; index <= 5; ++index) {
-    const WriteTicket ticket = wait_for_sync(log->append(first_channel, index, make_entries(index, 1)));
+    const WriteTicket ticket = wait_for_sync(append_entries(first_channel, index, make_entries(index, 1)));
     const auto records = scanner.read_next(get_offset(ticket), buffer);
     ASSERT_EQ(records.size(), 1);
     EXPECT_TRUE(

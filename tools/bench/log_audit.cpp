@@ -43,9 +43,9 @@ class LogAudit::Tailer {
       if (record.header.kind != storage::RecordKind::append) continue;
       while (sync->end_offset <= storage::get_offset(record.address) && sync + 1 != syncs.end()) ++sync;
       const Instant sync_time(Duration(sync->completion_time_ns / 1000));
-      checker.add_synced_entries(
-          node_index_, record.header.channel, record.header.first_index,
-          storage::decode_entries(Bytes::copy_from(record.body), record.header.entry_count), sync_time);
+      checker.add_synced_entries(node_index_, record.header.channel, record.header.first_index,
+                                 decode_entries(Bytes::copy_from(record.body), record.header.entry_count),
+                                 sync_time);
     }
   }
 

@@ -89,7 +89,7 @@ class LoadGenerator {
       const size_t replica = random_() % workload_.replica_count;
       const auto& entries = random_() % appends_per_second < 60 ? video_entries_ : audio_entries_;
       LogIndex& last_index = last_indexes_[replica];
-      ticket = log_.append(ChannelId{replica + 1}, last_index + 1, entries);
+      ticket = log_.append(ChannelId{replica + 1}, last_index + 1, encode_entries(entries));
       last_index += entries.size();
       entry_count_ += entries.size();
       const LogIndex retained_count = 410 * workload_.retention_s;

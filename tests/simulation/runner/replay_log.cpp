@@ -54,6 +54,8 @@ std::string describe_value(const Value& value) {
     return describe_value(value.time_since_epoch());
   } else if constexpr (std::is_same_v<Value, Bytes>) {
     return fmt::format("{}B", value.size());
+  } else if constexpr (std::is_same_v<Value, EncodedEntries>) {
+    return describe_value(decode_entries(value));
   } else if constexpr (std::is_same_v<Value, ChannelConfig>) {
     return "config";
   } else if constexpr (codec_detail::Optional<Value>) {

@@ -14,7 +14,8 @@ class SimulatedLogStoreTest : public testing::Test {
   SimulatedLogStoreTest() { store->reset_replica(channel, {}, {}); }
 
   WriteTicket append(LogIndex first_index, Term term, size_t count) {
-    return store->append(channel, first_index, std::vector<LogEntry>(count, {term, EndRecord{}}));
+    return store->append(channel, first_index,
+                         encode_entries(std::vector<LogEntry>(count, {term, EndRecord{}})));
   }
   size_t count_readable_entries(LogIndex first_index) {
     size_t count = SIZE_MAX;
