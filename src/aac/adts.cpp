@@ -42,7 +42,7 @@ Bytes build_adts_frame(const AacFormat& format, std::span<const uint8_t> raw_fra
   adts_set_channels(header, format.channel_configuration);
   adts_set_length(header, frame.size());
   adts_set_fullness(header, variable_bitrate_fullness);
-  std::ranges::copy(raw_frame, header + AdtsHeader::min_size);
+  std::copy_n(raw_frame.data(), raw_frame.size(), header + AdtsHeader::min_size);
   return frame;
 }
 

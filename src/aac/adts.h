@@ -27,7 +27,13 @@ struct AacFormat {
   int get_channel_count() const { return channel_configuration == 7 ? 8 : channel_configuration; }
   /// The duration of `frame_count` frames, rounded once.
   Duration get_duration(int64_t frame_count) const {
-    return Duration(1s) * frame_count * frame_sample_count / get_sample_rate();
+    return Duration(
+        static_cast<int64_t>(__int128{frame_count} * frame_sample_count * 1'000'000 / get_sample_rate()));
+  }
+  /// The number of whole frames in `duration`.
+  int64_t get_frame_count(Duration duration) const {
+    return static_cast<int64_t>(__int128{duration.count()} * get_sample_rate() / 1'000'000 /
+                                frame_sample_count);
   }
   bool operator==(const AacFormat&) const = default;
 };

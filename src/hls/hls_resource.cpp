@@ -13,6 +13,7 @@ constexpr const char* playlist_type = "application/vnd.apple.mpegurl";
 constexpr std::string_view caption_header = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00:00.000\n\n";
 /// RFC 8216bis, section 6.2.5.2.
 constexpr uint64_t max_segment_advance = 2;
+constexpr uint64_t max_part_advance = 3s / Rendition::part_target_duration;
 
 std::optional<uint64_t> parse_number(std::string_view text) {
   uint64_t value = 0;
@@ -64,6 +65,10 @@ std::optional<HttpResponse> get_media_playlist(const HlsStream& stream, const Na
     if (*resource.number > last.number + max_segment_advance) {
       return make_hls_error(400, "_HLS_msn is too far ahead of segment " + std::to_string(last.number));
     }
+    if (*resource.number == last.number && resource.part_index > last.parts.size() - 1 + max_part_advance) {
+      return make_hls_error(400,
+                            "_HLS_part is too far ahead of part " + std::to_string(last.parts.size() - 1));
+    }
     const bool is_listed = resource.part_index ? *resource.part_index < last.parts.size() : last.is_complete;
     if (*resource.number > last.number || !is_listed) return std::nullopt;
   }
@@ -90,15 +95,16 @@ std::optional<HttpResponse> get_media_file(const NamedRendition& named, const Hl
       return make_media_response(named, std::move(body));
     }
     if (resource.type != Type::part) continue;
-    const auto part = std::ranges::find(segment->parts, number, &Rendition::Part::id);
+    const auto part = std::ranges::find(segment->parts, number, &Rendition::Part::get_id);
     if (part != segment->parts.end()) return make_media_response(named, {part->content.data});
   }
   // The file may be hinted, or listed by an edge that is ahead of this one.
   const uint64_t last_number = rendition.get_segments().back().number;
-  const bool is_coming = resource.type == Type::part
-                             ? number >= rendition.get_next_part_id() &&
-                                   number / Rendition::window_size <= last_number + max_segment_advance
-                             : resource.type == Type::segment && number - last_number <= max_segment_advance;
+  const bool is_coming =
+      resource.type == Type::part
+          ? number >= rendition.get_next_part_id() &&
+                number / Rendition::window_duration.count() <= last_number + max_segment_advance
+          : resource.type == Type::segment && number - last_number <= max_segment_advance;
   if (is_coming && !rendition.is_finished()) return std::nullopt;
   return make_hls_error(404, "no such file");
 }

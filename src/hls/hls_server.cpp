@@ -5,7 +5,8 @@
 namespace tracksplit {
 namespace {
 
-constexpr Duration wait_timeout = 10s;
+/// RFC 8216bis, section 6.2.5.2.
+constexpr Duration wait_timeout = 3 * Rendition::target_duration;
 constexpr Duration unused_stream_timeout = 30s;
 /// The shortest time between two streams of one name, which bounds the work that requests can cause.
 constexpr Duration restart_interval = 1s;

@@ -8,8 +8,13 @@ namespace {
 constexpr size_t video_index = 0;
 constexpr size_t captions_index = 1;
 constexpr size_t first_audio_index = 2;
-/// The listed segments, and the packagers' warm-up at 60 frames a second.
-constexpr uint64_t backfill_window_count = Rendition::listed_segment_count + 6;
+/// The listed segments and the open one, the packagers' warm-up, and the window in which it ends.
+constexpr Duration backfill_duration =
+    (Rendition::listed_segment_count + 3) * Rendition::window_duration + Packager::max_memory;
+/// The range of bundle rates for which the backfill is sized. Below 30 frames a second, audio may form
+/// bundles of its own.
+constexpr Duration min_bundle_interval = 8ms;
+constexpr Duration max_bundle_interval = 33ms;
 
 }  // namespace
 
@@ -20,7 +25,8 @@ HlsStream::HlsStream(const BundleSource& source, const CmafMuxer& muxer, std::st
       channel_name_(std::move(channel_name)),
       on_change_(std::move(on_change)) {
   connections_.push_back(open_connection({.channel = channel_name_}, [this](const Frame& frame) {
-    dispatch_frame<WatchAccepted>(frame, [this](const auto& accepted) { handle_probe_result(accepted); });
+    dispatch_frame<WatchAccepted, Bundle, WatchEnded>(
+        frame, [this](const auto& message) { handle_probe_message(message); });
   }));
 }
 
@@ -51,33 +57,42 @@ std::unique_ptr<Connection> HlsStream::open_connection(const WatchRequest& reque
   return connection;
 }
 
-void HlsStream::handle_probe_result(const WatchAccepted& accepted) {
+void HlsStream::handle_probe_message(const WatchAccepted& accepted) {
   if (accepted.format != MediaFormat::h264_aac) {
     return handle_error({ErrorCode::invalid_request, "the channel does not carry H.264 and AAC"});
   }
-  incarnation_ = accepted.cursor.incarnation;
+  probed_incarnation_ = accepted.cursor.incarnation;
+}
+
+void HlsStream::handle_probe_message(const Bundle& bundle) {
+  incarnation_ = probed_incarnation_;
   languages_ = source_.get_languages(incarnation_);
   if (languages_.empty()) return handle_error({ErrorCode::unavailable, "the channel's feed has closed"});
-  live_index_ = std::max(source_.get_released_end(incarnation_), accepted.cursor.next_bundle + 1) - 1;
-  first_window_ =
-      std::max(live_index_ / Rendition::window_size, backfill_window_count) - backfill_window_count;
+  live_index_ = std::max(source_.get_released_end(incarnation_), bundle.index + 1) - 1;
+  const MediaSpan span = get_media_span(bundle).value_or(MediaSpan{});
+  const BundleIndex backfill_count =
+      backfill_duration / std::clamp(span.end - span.start, min_bundle_interval, max_bundle_interval);
+  first_index_ = live_index_ - std::min(live_index_, backfill_count);
   start_outputs();
   on_change_(nullptr);
 }
 
+void HlsStream::handle_probe_message(const WatchEnded&) {
+  handle_error({ErrorCode::unknown_channel, "the stream has ended"});
+}
+
 void HlsStream::start_outputs() {
   using Kind = NamedRendition::Kind;
-  const BundleIndex first_index = first_window_ * Rendition::window_size;
   connections_.clear();
   renditions_.clear();
-  renditions_.push_back({Kind::video, "video", "", {make_video_packager(muxer_), first_index}});
-  renditions_.push_back({Kind::captions, "captions", "", {make_caption_packager(), first_index}});
+  renditions_.push_back({Kind::video, "video", "", {make_video_packager(muxer_), first_index_}});
+  renditions_.push_back({Kind::captions, "captions", "", {make_caption_packager(), first_index_}});
   for (size_t index = 0; index < languages_.size(); ++index) {
     const std::string& language = languages_[index];
     renditions_.push_back(
-        {Kind::audio, "audio-" + language, language, {make_audio_packager(muxer_), first_index}});
+        {Kind::audio, "audio-" + language, language, {make_audio_packager(muxer_), first_index_}});
     connections_.push_back(open_connection(
-        {.channel = channel_name_, .language = language, .cursor = Cursor{incarnation_, first_index}},
+        {.channel = channel_name_, .language = language, .cursor = Cursor{incarnation_, first_index_}},
         [this, index](const Frame& frame) { handle_output_frame(index, frame); }));
   }
 }
@@ -111,9 +126,9 @@ void HlsStream::finish_output(size_t output_index) {
 }
 
 void HlsStream::handle_error(const Error& error) {
-  if (error.code == ErrorCode::cursor_expired && first_window_ * Rendition::window_size < live_index_) {
+  if (error.code == ErrorCode::cursor_expired && first_index_ < live_index_) {
     // The retention is shorter than the backfill.
-    first_window_ += (live_index_ / Rendition::window_size - first_window_) / 4 + 1;
+    first_index_ += (live_index_ - first_index_) / 4 + 1;
     return start_outputs();
   }
   connections_.clear();

@@ -38,7 +38,10 @@ class HlsStream {
  private:
   std::unique_ptr<Connection> open_connection(const WatchRequest& request,
                                               std::function<void(const Frame&)> on_frame);
-  void handle_probe_result(const WatchAccepted& accepted);
+  /// The probe finds the incarnation, and its first bundle gives the bundle rate.
+  void handle_probe_message(const WatchAccepted& accepted);
+  void handle_probe_message(const Bundle& bundle);
+  void handle_probe_message(const WatchEnded&);
   void start_outputs();
   void handle_output_frame(size_t output_index, const Frame& frame);
   void add_bundle(size_t output_index, const Bundle& bundle);
@@ -49,11 +52,12 @@ class HlsStream {
   const CmafMuxer& muxer_;
   std::string channel_name_;
   ChangeHandler on_change_;
+  ChannelId probed_incarnation_ = ChannelId::none;
   ChannelId incarnation_ = ChannelId::none;
   std::vector<std::string> languages_;
   /// The latest bundle when the stream started.
   BundleIndex live_index_ = 0;
-  uint64_t first_window_ = 0;
+  BundleIndex first_index_ = 0;
   /// The probe, and then one per output until it finishes.
   std::vector<std::unique_ptr<Connection>> connections_;
   /// Video, captions, then the audio of each output.

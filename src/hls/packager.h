@@ -22,11 +22,12 @@ bool is_random_access_point(const Bundle& bundle);
 
 /// The bundles of one HLS partial segment.
 struct PartInput {
+  /// Empty in a gap of the timeline.
   std::vector<Bundle> bundles;
   MediaSpan span;
   bool starts_segment = false;
 
-  int get_sequence_number() const { return static_cast<int>(bundles.front().index % INT32_MAX) + 1; }
+  int get_sequence_number() const { return static_cast<int>(span.start / 1ms % INT32_MAX) + 1; }
 };
 
 struct PackagedPart {
@@ -55,7 +56,7 @@ class Packager {
 
 /// Substitutes black frames for withheld or missing video, so that players go on with the audio.
 std::unique_ptr<Packager> make_video_packager(const CmafMuxer& muxer);
-/// Substitutes silence for missing audio.
+/// Keeps the samples continuous, with silence for missing audio.
 std::unique_ptr<Packager> make_audio_packager(const CmafMuxer& muxer);
 /// Produces WebVTT cues without the file header.
 std::unique_ptr<Packager> make_caption_packager();

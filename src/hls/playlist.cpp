@@ -53,17 +53,18 @@ void write_segment(std::string& text, const NamedRendition& named, const Segment
   const auto output = std::back_inserter(text);
   const bool has_gaps = named.kind != Kind::captions;
   fmt::format_to(output, "#EXT-X-PROGRAM-DATE-TIME:{}\n", format_date(segment.parts.front().span.start));
-  for (const auto& [id, span, content] : segment.parts) {
+  for (const Rendition::Part& part : segment.parts) {
+    const auto& [span, content] = part;
     const double duration = to_seconds(span.end - span.start);
     if ((content.flags & unit_flags::fallback) != 0) {
       fmt::format_to(output,
                      "#EXT-X-DATERANGE:ID=\"{}-{}\",CLASS=\"tracksplit.fallback\",START-DATE=\"{}\","
                      "DURATION={:.3f},X-CONTENT=\"{}\"\n",
-                     encode_url_component(named.name), id, format_date(span.start), duration,
+                     encode_url_component(named.name), part.get_id(), format_date(span.start), duration,
                      (content.flags & unit_flags::withheld) != 0 ? "withheld" : "unprocessed");
     }
     if (!lists_parts) continue;
-    fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}{}\"{}{}\n", duration, id,
+    fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}{}\"{}{}\n", duration, part.get_id(),
                    named.get_extension(), query, content.is_independent ? ",INDEPENDENT=YES" : "",
                    has_gaps && content.data.empty() ? ",GAP=YES" : "");
   }
@@ -119,8 +120,8 @@ std::string write_media_playlist(const NamedRendition& named, const std::vector<
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-PART-INF:PART-TARGET={:.3f}\n"
       "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={:.3f}\n#EXT-X-MEDIA-SEQUENCE:{}\n",
-      std::chrono::ceil<std::chrono::seconds>(rendition.get_target_duration()).count(),
-      to_seconds(Rendition::part_target_duration), to_seconds(part_hold_back), segments[first_index].number);
+      Rendition::target_duration.count(), to_seconds(Rendition::part_target_duration),
+      to_seconds(part_hold_back), segments[first_index].number);
   const auto output = std::back_inserter(text);
   for (size_t index = first_index; index < segments.size(); ++index) {
     const Segment& segment = segments[index];

@@ -8,19 +8,24 @@ namespace tracksplit {
 
 /// Cuts one track of consecutive bundles into HLS segments and parts, and keeps the recent ones.
 ///
-/// Segment n starts at the first random access point among the bundles [64n, 64n + 64), or at the last of
-/// them if there is none. So every edge gives a segment the same number and content, whenever it started.
+/// Media time is divided into windows. Segment n starts at the first random access point in window n, or near
+/// the window's end if there is none. So every edge gives a segment the same number and content, whenever it
+/// started, and no input makes a segment longer than two windows. Parts cover the timeline without holes.
 class Rendition {
  public:
-  static constexpr BundleIndex window_size = 64;
-  static constexpr Duration part_target_duration = 250ms;
+  static constexpr Duration window_duration = 2250ms;
+  /// Every segment's duration rounds to at most this, as HLS requires.
+  static constexpr std::chrono::seconds target_duration{4};
+  /// Whole frames fill at least the required 85% of it, at every usual frame rate.
+  static constexpr Duration part_target_duration = 270ms;
   static constexpr size_t listed_segment_count = 8;
 
   struct Part {
-    /// The index of its first bundle.
-    BundleIndex id = 0;
     MediaSpan span;
     PackagedPart content;
+
+    /// The start in microseconds, which is known before the part's first bundle.
+    uint64_t get_id() const { return span.start.count(); }
   };
   struct Segment {
     uint64_t number = 0;
@@ -33,32 +38,38 @@ class Rendition {
     Duration get_duration() const { return parts.back().span.end - parts.front().span.start; }
   };
 
-  /// `first_index` must be a multiple of window_size.
   Rendition(std::unique_ptr<Packager> packager, BundleIndex first_index);
 
-  /// Ignores any but the next bundle. Returns true if a part or segment was completed. Throws like Packager.
+  /// Ignores any but the next bundle. Returns true if a part or segment was completed. Throws
+  /// std::runtime_error for media that cannot be packaged.
   bool add_bundle(const Bundle& bundle);
   void finish();
 
   const std::deque<Segment>& get_segments() const { return segments_; }
   BundleIndex get_next_index() const { return next_index_; }
-  BundleIndex get_next_part_id() const { return next_index_ - pending_part_.bundles.size(); }
-  Duration get_target_duration() const { return target_duration_; }
+  uint64_t get_next_part_id() const { return pending_part_.span.start.count(); }
   bool is_finished() const { return is_finished_; }
 
  private:
+  void start_timeline(Duration time, Duration warmup_duration);
+  /// Completes what cannot hold a bundle with `span`.
+  void advance_timeline(MediaSpan span, bool is_random_access);
+  void start_segment(Duration time);
+  /// Extends the timeline to `time` without media.
+  void fill_gap(Duration time);
   void complete_part();
   void complete_segment();
 
   std::unique_ptr<Packager> packager_;
   BundleIndex next_index_;
-  /// The lowest window in which no segment has started.
-  uint64_t next_window_;
-  /// No segment that starts earlier is kept; unknown until the first bundle.
-  std::optional<Duration> warmup_end_;
+  /// The segment of `pending_part_`; none before the first bundle.
+  std::optional<uint64_t> segment_number_;
+  size_t segment_bundle_count_ = 0;
+  /// No segment that starts earlier is kept.
+  Duration warmup_end_{};
   PartInput pending_part_;
   std::deque<Segment> segments_;
-  Duration target_duration_{};
+  bool has_changed_ = false;
   bool is_finished_ = false;
 };
 

@@ -47,14 +47,17 @@ class VideoPackager final : public Packager {
   PackagedPart package_part(const PartInput& input) override {
     PackagedPart part;
     samples_.clear();
+    const auto describe_start = [&] {
+      part.is_reproducible = state_ != State::unknown;
+      if (!input.starts_segment) return;
+      part.header = Bytes::copy_from(muxer_.write_header({.configuration = keyframe_}));
+      part.codec = get_codec_name(part.header);
+    };
+    if (input.bundles.empty()) describe_start();
     for (const Bundle& bundle : input.bundles) {
       add_bundle(bundle);
       if (!bundle.video.frames.empty()) part.flags |= bundle.video.frames.back().unit.flags;
-      if (&bundle != &input.bundles.front()) continue;
-      part.is_reproducible = state_ != State::unknown;
-      if (!input.starts_segment) continue;
-      part.header = Bytes::copy_from(muxer_.write_header({.configuration = keyframe_}));
-      part.codec = get_codec_name(part.header);
+      if (&bundle == &input.bundles.front()) describe_start();
     }
     part.is_independent = !samples_.empty() && samples_.front().is_keyframe;
     if (samples_.empty()) return part;

@@ -97,18 +97,19 @@ TEST_F(HlsServerTest, PlaylistsCarryTheTokenAsText) {
       fetch_url("/live/news/index.m3u8?token=a%22%0Ab"),
       HasSubstr(R"(LANGUAGE="fr",AUTOSELECT=YES,DEFAULT=NO,URI="7/audio-fr/playlist.m3u8?token=a%22%0Ab")"));
   EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8?token=first"),
-              HasSubstr("segment-3.m4s?token=first\n"));
+              HasSubstr("segment-6.m4s?token=first\n"));
   EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8?token=second"), Not(HasSubstr("first")));
-  EXPECT_THAT(fetch_url("/live/news/7/video/segment-3.m4s?token=bad"), StartsWith("HTTP/1.1 403 "));
+  EXPECT_THAT(fetch_url("/live/news/7/video/segment-6.m4s?token=bad"), StartsWith("HTTP/1.1 403 "));
 }
 
 TEST_F(HlsServerTest, BlockingReloadAndHintedPartWaitForThePart) {
-  ASSERT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"), HasSubstr(R"(TYPE=PART,URI="part-494.m4s)"));
-  const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=7&_HLS_part=2");
-  const UniqueDescriptor part = send_request("/live/news/7/video/part-494.m4s");
+  ASSERT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"),
+              HasSubstr(R"(TYPE=PART,URI="part-26533333.m4s)"));
+  const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=11&_HLS_part=2");
+  const UniqueDescriptor part = send_request("/live/news/7/video/part-26533333.m4s");
   EXPECT_EQ(receive_response(playlist, 50ms) + receive_response(part, 50ms), "");
-  release_bundles(501);
-  EXPECT_THAT(receive_response(playlist), HasSubstr(R"(TYPE=PART,URI="part-501.m4s)"));
+  release_bundles(504);
+  EXPECT_THAT(receive_response(playlist), HasSubstr(R"(TYPE=PART,URI="part-26800000.m4s)"));
   EXPECT_THAT(receive_response(part), testing::AllOf(HasSubstr("immutable"), HasSubstr("moof")));
 }
 
@@ -122,6 +123,7 @@ TEST_F(HlsServerTest, BadRequestsAreRefusedAndNotCached) {
       {"/live/news/7/video/segment-1.vtt", "404"},
       {"/live/news/7/video/segment-x.m4s", "400"},
       {"/live/news/7/video/playlist.m3u8?_HLS_msn=99", "400"},
+      {"/live/news/7/video/playlist.m3u8?_HLS_msn=11&_HLS_part=13", "400"},
       {"/live/news/7/video/playlist.m3u8?_HLS_part=1", "400"},
       {"/../CMakeLists.txt", "404"}};
   for (const auto& [target, status] : cases) {
@@ -138,18 +140,18 @@ TEST_F(HlsServerTest, SyntheticChannelIsRefused) {
 
 TEST_F(HlsServerTest, ShortRetentionShortensThePlaylist) {
   first_retained_index = 100;
-  EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"), HasSubstr("#EXT-X-MEDIA-SEQUENCE:4\n"));
+  EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"), HasSubstr("#EXT-X-MEDIA-SEQUENCE:9\n"));
 }
 
 TEST_F(HlsServerTest, NewIncarnationEndsThePlaylistsAndGetsItsOwn) {
   ASSERT_THAT(fetch_url("/live/news/index.m3u8"), HasSubstr("\n7/video/"));
-  const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=8");
+  const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=12");
   EXPECT_EQ(receive_response(playlist, 1100ms), "");
   incarnation = ChannelId{9};
   for (Viewer& viewer : viewers) viewer.connection->send(WatchAccepted{{incarnation, 0}, format});
   EXPECT_THAT(receive_response(playlist), testing::EndsWith("#EXT-X-ENDLIST\n"));
   EXPECT_THAT(fetch_url("/live/news/index.m3u8"), HasSubstr("\n9/video/"));
-  EXPECT_THAT(fetch_url("/live/news/7/video/segment-7.m4s"), StartsWith("HTTP/1.1 200 "));
+  EXPECT_THAT(fetch_url("/live/news/7/video/segment-11.m4s"), StartsWith("HTTP/1.1 200 "));
 }
 
 }  // namespace

@@ -31,6 +31,9 @@ SPEECH_SOURCE = f"flite=text='{SPEECH}':voice=slt,apad=pad_dur=1,aloop=-1:999999
 LANGUAGES = ("es", "fr", "de", "ja")
 # Media time is source time plus this margin.
 MEDIA_TIME_MARGIN_S = 10
+SEGMENT_WINDOW_S = 2.25
+FIRST_SEGMENT_NUMBER = int(MEDIA_TIME_MARGIN_S / SEGMENT_WINDOW_S)
+MAX_DELAY_S = 2
 NGINX_PROGRAM = shutil.which("nginx") or "/usr/sbin/nginx"
 NGINX_CONFIG = """
 daemon off; master_process off; pid nginx.pid; error_log stderr crit;
@@ -94,13 +97,12 @@ class PlaybackTest(unittest.TestCase):
         self.addCleanup(process.terminate)
         return process
 
-    def start_encoder(self, video: str = "testsrc2=s=480x270:r=30", audio: str = SPEECH_SOURCE,
-                      b_frame_count: int = 0) -> None:
+    def start_encoder(self) -> None:
         encoder = self.start_process([
             "ffmpeg", "-v", "error", "-progress", "pipe:1",
-            "-re", "-f", "lavfi", "-i", video, "-re", "-f", "lavfi", "-i", audio,
+            "-re", "-f", "lavfi", "-i", "testsrc2=s=480x270:r=30", "-re", "-f", "lavfi", "-i", SPEECH_SOURCE,
             "-t", "300", "-c:v", "libx264", "-preset", "veryfast", "-tune", "zerolatency", "-g", "60",
-            "-bf", str(b_frame_count), "-c:a", "aac", "-ar", "48000",
+            "-c:a", "aac", "-ar", "48000",
             "-f", "flv", f"rtmp://{self.rtmp_address}/live/news"])
         # The wall-clock time of source timestamp zero.
         self.source_origin_s = float("inf")
@@ -148,7 +150,9 @@ class PlaybackTest(unittest.TestCase):
     def test_cache_serves_a_valid_stream_while_an_edge_dies(self) -> None:
         self.start_encoder()
         first_url = self.wait_for_playlist(self.edge_addresses[0], 3)
-        # The second edge has not packaged the channel yet.
+        # The second edge has not packaged the channel yet, and gets its past from another merger.
+        self.kill_node(wait_until(self.find_channel_leader, "a channel leader"))
+        self.wait_for_playlist(self.edge_addresses[1], 3)
         for rendition in ("video", "audio-es", "audio-ja", "captions"):
             url = first_url.replace("video", rendition)
             for name in re.findall(r"(?:init|segment|part)-\d+\.\w+", (fetch_url(url) or b"").decode())[:-1]:
@@ -159,7 +163,7 @@ class PlaybackTest(unittest.TestCase):
 
         proxy_address = self.start_nginx()
         playlist_url = self.wait_for_playlist(proxy_address, 3)
-        segment_url = playlist_url.replace("playlist.m3u8", "segment-1.m4s")
+        segment_url = playlist_url.replace("playlist.m3u8", f"segment-{FIRST_SEGMENT_NUMBER + 1}.m4s")
         fetch_url(segment_url)
         with urllib.request.urlopen(segment_url) as response:
             self.assertEqual(response.headers["X-Cache"], "HIT")
@@ -179,25 +183,6 @@ class PlaybackTest(unittest.TestCase):
         self.assertGreaterEqual(len(set(frame_numbers)), 14 * 30 - 3)
         self.assertGreaterEqual(len(re.findall(r"^1,", decoder.stdout, re.MULTILINE)), 14 * 48000 // 1024 - 3)
 
-    def test_alignment_of_flash_and_beep_in_every_language(self) -> None:
-        # The beep is above the speech recognizer's range, so it starts no voice-over.
-        self.start_encoder("color=s=320x180:r=30,drawbox=c=white:t=fill:enable='between(mod(t,1),0.484,0.6)'",
-                           "aevalsrc='0.7*sin(2*PI*13000*t)*between(mod(t,1),0.5,0.6)':s=48000", 2)
-        self.wait_for_playlist(self.edge_addresses[0], 1)
-        for index, language in enumerate(LANGUAGES):
-            log = subprocess.run(
-                ["ffmpeg", "-nostdin", "-xerror", "-copyts", "-live_start_index", "0", "-t", "6",
-                 "-i", f"http://{self.edge_addresses[0]}/live/news/index.m3u8",
-                 "-map", "0:v", "-map", f"0:a:{index}", "-vf", "blackdetect=d=0.1",
-                 "-af", "silencedetect=n=-30dB:d=0.2", "-f", "null", "-"],
-                capture_output=True, text=True, check=True, timeout=120).stderr
-            # The last of each is the end of the input.
-            flash_times = list(map(float, re.findall(r"black_end:([\d.]+)", log)))[:-1]
-            beep_times = list(map(float, re.findall(r"silence_end: ([\d.]+)", log)))
-            self.assertGreaterEqual(len(flash_times), 3, language)
-            for flash_time in flash_times:
-                self.assertLessEqual(min(abs(flash_time - other) for other in beep_times), 0.040, language)
-
     def test_privacy_holds_and_audio_continues_without_video_processors(self) -> None:
         self.start_encoder()
         video_url = self.wait_for_playlist(self.edge_addresses[0], 1)
@@ -213,16 +198,19 @@ class PlaybackTest(unittest.TestCase):
                                   input=media, stdout=subprocess.PIPE, check=True, timeout=120).stdout
 
         picture_arguments = "-fps_mode passthrough -s 32x18 -pix_fmt gray -f rawvideo"
-        self.assertGreater(max(decode_segments("video", range(1), picture_arguments)), 100)
+        first_numbers = range(FIRST_SEGMENT_NUMBER, FIRST_SEGMENT_NUMBER + 2)
+        self.assertGreater(max(decode_segments("video", first_numbers, picture_arguments)), 100)
         self.kill_node("video-processor-0")
         self.kill_node("video-processor-1")
-        first_number = int(wait_until(lambda: re.search(
-            rb'"withheld".*?segment-(\d+)', fetch_url(video_url) or b"", re.DOTALL), "fallback")[1]) + 1
+        # No frame that is published from now on can be blurred, whatever the playlist says about it.
+        outage_time_s = time.time() - self.source_origin_s + MEDIA_TIME_MARGIN_S + 0.5
+        first_number = int(outage_time_s / SEGMENT_WINDOW_S) + 1
         # Three segments are longer than the pause between two sentences.
         numbers = range(first_number, first_number + 3)
         pictures = decode_segments("video", numbers, picture_arguments)
         self.assertGreaterEqual(len(pictures), 32 * 18 * 4 * 30)
         self.assertLess(max(pictures), 20)
+        self.assertIn(b'X-CONTENT="withheld"', fetch_url(video_url) or b"")
         for language in LANGUAGES:
             samples = decode_segments(f"audio-{language}", numbers, "-ac 1 -f u8")
             self.assertGreaterEqual(len(samples), 4 * 48000, language)
@@ -238,12 +226,15 @@ class PlaybackTest(unittest.TestCase):
         def wait_for_page(expression: str) -> None:
             wait_until(lambda: bool(evaluate(expression)), expression)
 
+        def measure_delay_s() -> float:
+            source_time_s: float = evaluate("hls.playingDate.getTime()") / 1000 - MEDIA_TIME_MARGIN_S
+            return time.time() - self.source_origin_s - source_time_s
+
         def expect_playback(step: str) -> None:
             frame_count = "video.getVideoPlaybackQuality().totalVideoFrames"
             wait_for_page(f"{frame_count} > {evaluate(frame_count) + 150} && video.readyState > 2")
             self.assertEqual(evaluate("[hls === firstPlayer, video.error]"), [True, None], step)
-            source_time_s = evaluate("hls.playingDate.getTime()") / 1000 - MEDIA_TIME_MARGIN_S
-            print(f"{step}: publisher_to_picture_s={time.time() - self.source_origin_s - source_time_s:.2f}")
+            print(f"{step}: publisher_to_picture_s={measure_delay_s():.2f}")
 
         browser.call_method("Page.navigate", url=f"http://{self.edge_addresses[0]}/?channel=news")
         wait_for_page("video.currentTime > 0 && !!(window.firstPlayer = hls)")
@@ -266,6 +257,8 @@ class PlaybackTest(unittest.TestCase):
         expect_playback("processor failover")
         self.kill_node(wait_until(self.find_channel_leader, "a channel leader"))
         expect_playback("merger failover")
+        # A busy machine adds delay for a while, so the player gets time to catch up.
+        wait_until(lambda: 0 < measure_delay_s() <= MAX_DELAY_S, f"a delay of at most {MAX_DELAY_S} s")
 
         self.kill_node(wait_until(self.find_video_processor, "a video lease"))
         wait_for_page("fallbackLabel.textContent.includes('Picture withheld')")

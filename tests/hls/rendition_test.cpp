@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <random>
 #include <regex>
 
 #include "hls/playlist.h"
@@ -10,6 +11,28 @@ namespace {
 
 using Kind = NamedRendition::Kind;
 using testing::HasSubstr;
+
+Bundle make_bundle(BundleIndex index, Duration time, Duration duration, bool is_keyframe) {
+  const Unit frame{.flags = is_keyframe ? unit_flags::keyframe : uint8_t{0},
+                   .timestamp = SourceTime(time),
+                   .duration_us = static_cast<uint32_t>(duration.count())};
+  return {.index = index, .video = {.frames = {{.unit = frame}}}};
+}
+
+void expect_valid_timeline(const Rendition& rendition) {
+  uint64_t expected_number = rendition.get_segments().at(0).number;
+  Duration expected_start = rendition.get_segments()[0].parts[0].span.start;
+  for (const Rendition::Segment& segment : rendition.get_segments()) {
+    ASSERT_EQ(segment.number, expected_number++);
+    ASSERT_LE(round<std::chrono::seconds>(segment.get_duration()), Rendition::target_duration);
+    for (const Rendition::Part& part : segment.parts) {
+      ASSERT_EQ(part.span.start, std::exchange(expected_start, part.span.end));
+      ASSERT_GT(part.span.end, part.span.start);
+      ASSERT_LE(part.span.end - part.span.start, Rendition::part_target_duration);
+    }
+  }
+  ASSERT_EQ(rendition.get_next_part_id(), expected_start.count());
+}
 
 class RenditionTest : public testing::Test {
  protected:
@@ -50,11 +73,29 @@ class RenditionTest : public testing::Test {
     return frames;
   }
 
+  /// Each frame's timestamp equals the duration of the samples before it.
+  void expect_continuous_audio(int sample_rate, Duration duration) const {
+    const std::vector<DecodedFrame> frames = decode_track(Kind::audio);
+    const double frame_duration_us = 1024e6 / sample_rate;
+    for (size_t index = 0; index < frames.size(); ++index) {
+      ASSERT_NEAR((frames[index].time - frames[0].time).count(), index * frame_duration_us, 50) << index;
+    }
+    EXPECT_LT(abs(frames.at(0).time), 100ms);
+    EXPECT_LT(abs(frames.back().time - duration), 120ms);
+  }
+
   void withhold_video(size_t first_index, size_t end_index) {
     for (size_t index = first_index; index < end_index; ++index) {
       Unit& frame = bundles[index].video.frames[0].unit;
       frame.flags = unit_flags::fallback | unit_flags::withheld;
       frame.payload = {};
+    }
+  }
+  void insert_gap(size_t first_index, Duration duration) {
+    for (Bundle& bundle : std::span(bundles).subspan(first_index)) {
+      for (auto* units : {&bundle.video.frames, &bundle.audio.packets, &bundle.audio.captions}) {
+        for (OutputUnit& output : *units) output.unit.timestamp += duration;
+      }
     }
   }
   void add_caption(size_t index, Duration time, std::string_view text) {
@@ -68,23 +109,27 @@ class RenditionTest : public testing::Test {
 
 TEST_F(RenditionTest, SegmentsDoNotDependOnWhereAnEdgeStarted) {
   for (const int keyframe_interval : {30, 60, 250}) {
-    bundles = generate_bundles(directory, 34, "-bf 2 -g " + std::to_string(keyframe_interval));
+    bundles = generate_bundles(directory, 30, "-bf 2 -g " + std::to_string(keyframe_interval));
     withhold_video(450, 510);
     for (size_t index = 600; index < 640; ++index) bundles[index].video.frames.clear();
     for (size_t index = 200; index < 420; ++index) bundles[index].audio.packets.clear();
     for (size_t index = 20; index < bundles.size(); index += 100) add_caption(index, index * 33ms, "text");
+    insert_gap(170, 45ms);
+    insert_gap(560, 5s);
 
     for (const Kind kind : {Kind::video, Kind::audio, Kind::captions}) {
       const NamedRendition expected = package_bundles(kind);
-      for (BundleIndex first_index = 64; first_index <= 640; first_index += 64) {
+      const std::deque<Rendition::Segment>& expected_segments = expected.rendition.get_segments();
+      for (BundleIndex first_index = 1; first_index <= 600; first_index += 55) {
         const NamedRendition later = package_bundles(kind, first_index);
-        ASSERT_GE(later.rendition.get_segments().size(), 3);
+        ASSERT_GE(later.rendition.get_segments().size(), 2);
         for (const Rendition::Segment& segment : later.rendition.get_segments()) {
-          const Rendition::Segment& expected_segment = expected.rendition.get_segments().at(segment.number);
+          const Rendition::Segment& expected_segment =
+              expected_segments.at(segment.number - expected_segments.front().number);
           ASSERT_EQ(segment.header_id, expected_segment.header_id);
           ASSERT_TRUE(std::ranges::equal(segment.parts, expected_segment.parts,
                                          [](const auto& left, const auto& right) {
-                                           return left.id == right.id &&
+                                           return left.get_id() == right.get_id() &&
                                                   left.content.data == right.content.data;
                                          }))
               << keyframe_interval << " " << first_index << " " << segment.number;
@@ -94,18 +139,63 @@ TEST_F(RenditionTest, SegmentsDoNotDependOnWhereAnEdgeStarted) {
   }
 }
 
+TEST_F(RenditionTest, DurationsFollowTheSpecificationAtEveryFrameRate) {
+  for (const double frame_rate : {15.0, 20.0, 23.976, 24.0, 25.0, 29.97, 30.0, 50.0, 59.94, 60.0, 120.0}) {
+    SCOPED_TRACE(frame_rate);
+    const size_t keyframe_interval = std::lround(2 * frame_rate);
+    Rendition rendition(make_caption_packager(), 0);
+    for (size_t index = 0; index < 15 * keyframe_interval; ++index) {
+      // RTMP rounds timestamps to milliseconds.
+      rendition.add_bundle(make_bundle(index, std::lround(index * 1000 / frame_rate) * 1ms,
+                                       Duration(1s) / std::lround(frame_rate),
+                                       index % keyframe_interval == 0));
+    }
+    expect_valid_timeline(rendition);
+    for (const Rendition::Segment& segment : rendition.get_segments()) {
+      const double start_s = (segment.parts[0].span.start - to_media_time({})) / 1.0s;
+      EXPECT_NEAR(std::remainder(start_s, keyframe_interval / frame_rate), 0, 0.002) << "not at a keyframe";
+      for (const Rendition::Part& part : std::span(segment.parts).first(segment.parts.size() - 1)) {
+        EXPECT_GE(part.span.end - part.span.start, 0.85 * Rendition::part_target_duration);
+      }
+    }
+  }
+}
+
+TEST_F(RenditionTest, NoInputExceedsTheTargetDurations) {
+  std::mt19937 random(1);
+  Rendition rendition(make_caption_packager(), 0);
+  Duration time{};
+  for (BundleIndex index = 0; index < 20'000; ++index) {
+    const Duration max_step = random() % 2000 == 0 ? 200s : random() % 100 == 0 ? 6s : 120ms;
+    time += 1us + Duration(random()) % max_step;
+    if (rendition.add_bundle(make_bundle(index, time, Duration(random()) % 300ms, random() % 30 == 0))) {
+      ASSERT_NO_FATAL_FAILURE(expect_valid_timeline(rendition)) << index;
+    }
+  }
+}
+
+TEST_F(RenditionTest, TimelineThatHardlyAdvancesIsRefused) {
+  for (BundleIndex index = 0; index < 3000; ++index)
+    bundles.push_back(make_bundle(index, index * 1us, 1us, true));
+  EXPECT_THAT([&] { package_bundles(Kind::captions); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("max_segment_bundle_count")));
+}
+
+TEST_F(RenditionTest, GapOfTheTimelineIsMarked) {
+  bundles = generate_bundles(directory, 4, "-bf 0 -g 60");
+  insert_gap(60, 6s);
+  EXPECT_EQ(decode_track(Kind::video).size(), 120);
+  const std::string playlist = write_media_playlist(package_bundles(Kind::video), {}, "");
+  EXPECT_THAT(playlist, HasSubstr("#EXT-X-GAP\n#EXTINF:2.25000,\nsegment-5.m4s\n"));
+  EXPECT_THAT(playlist, HasSubstr(",GAP=YES\n"));
+}
+
 TEST_F(RenditionTest, FramesKeepTheirPresentationTimesWithBFrames) {
   bundles = generate_bundles(directory, 5, "-bf 3 -g 60");
   const std::vector<DecodedFrame> frames = decode_track(Kind::video);
   ASSERT_EQ(frames.size(), 150);
   for (size_t index = 0; index < frames.size(); ++index) {
     EXPECT_NEAR(frames[index].time.count(), index * 1e6 / 30, 20);
-  }
-  const NamedRendition video = package_bundles(Kind::video);
-  for (const Rendition::Segment& segment : video.rendition.get_segments()) {
-    for (const Rendition::Part& part : segment.parts) {
-      EXPECT_LE(part.span.end - part.span.start, Rendition::part_target_duration);
-    }
   }
 }
 
@@ -131,9 +221,10 @@ TEST_F(RenditionTest, FallbackSpanDecodesFromItsHiddenPrefix) {
     EXPECT_EQ(frames[index + 20].checksum, raw_frames[index].checksum);
     EXPECT_EQ(frames[index + 20].time, raw_frames[index].time);
   }
-  EXPECT_THAT(write_media_playlist(package_bundles(Kind::video), {}, ""),
-              HasSubstr(R"(ID="track-14",CLASS="tracksplit.fallback",START-DATE="1970-01-01T00:00:10.466Z",)"
-                        R"(DURATION=0.233,X-CONTENT="unprocessed")"));
+  EXPECT_THAT(
+      write_media_playlist(package_bundles(Kind::video), {}, ""),
+      HasSubstr(R"(ID="track-10533333",CLASS="tracksplit.fallback",START-DATE="1970-01-01T00:00:10.533Z",)"
+                R"(DURATION=0.267,X-CONTENT="unprocessed")"));
 }
 
 TEST_F(RenditionTest, WithheldVideoBecomesAConstantPicture) {
@@ -150,10 +241,28 @@ TEST_F(RenditionTest, WithheldVideoBecomesAConstantPicture) {
 
 TEST_F(RenditionTest, MissingAudioBecomesSilence) {
   bundles = generate_bundles(directory, 6, "-bf 0 -g 60");
+  for (const size_t index : {5, 11, 12, 16}) bundles[index].audio.packets.clear();
   for (size_t index = 28; index < 148; ++index) bundles[index].audio.packets.clear();
-  EXPECT_NEAR(decode_track(Kind::audio).size(), 6 * 44'100 / 1024.0, 3);
+  insert_gap(20, 100ms);
+  expect_continuous_audio(44'100, 6100ms);
   for (Bundle& bundle : bundles) bundle.audio.packets.clear();
-  EXPECT_NEAR(decode_track(Kind::audio).size(), 6 * 48'000 / 1024.0, 1);
+  expect_continuous_audio(48'000, 6100ms);
+}
+
+TEST_F(RenditionTest, AudioClockDriftDoesNotAccumulate) {
+  const std::vector<Bundle> original = generate_bundles(directory, 6, "-bf 0 -g 60");
+  for (const double speed : {0.95, 1.05}) {
+    bundles = original;
+    for (Bundle& bundle : bundles) {
+      for (auto* units : {&bundle.video.frames, &bundle.audio.packets}) {
+        for (OutputUnit& output : *units) {
+          output.unit.timestamp =
+              SourceTime(round<Duration>(output.unit.timestamp.time_since_epoch() * speed));
+        }
+      }
+    }
+    expect_continuous_audio(44'100, round<Duration>(6s * speed));
+  }
 }
 
 TEST_F(RenditionTest, CaptionsStayTextAndEndOnSchedule) {
@@ -162,7 +271,7 @@ TEST_F(RenditionTest, CaptionsStayTextAndEndOnSchedule) {
   add_caption(4, 150ms, "next");
   const std::string cues = join_parts(package_bundles(Kind::captions).rendition);
   EXPECT_THAT(cues, testing::StartsWith("00:00:10.100 --> 00:00:10.150\n&lt;b&gt;a --&gt; b  c &amp;\n\n"
-                                        "00:00:10.150 --> 00:00:10.233\nnext\n\n00:00:10.233 --> "));
+                                        "00:00:10.150 --> 00:00:10.266\nnext\n\n00:00:10.266 --> "));
   EXPECT_THAT(cues, testing::EndsWith(" --> 00:00:13.150\nnext\n\n"));
 }
 

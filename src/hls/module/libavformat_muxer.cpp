@@ -34,7 +34,7 @@ std::pair<int, int> parse_picture_size(std::span<const uint8_t> keyframe) {
   codec->codec_id = AV_CODEC_ID_H264;
   parser->flags |= PARSER_FLAG_COMPLETE_FRAMES;
   std::vector<uint8_t> padded(keyframe.size() + AV_INPUT_BUFFER_PADDING_SIZE);
-  std::ranges::copy(keyframe, padded.begin());
+  std::copy_n(keyframe.data(), keyframe.size(), padded.data());
   uint8_t* frame = nullptr;
   int frame_size = 0;
   av_parser_parse2(parser.get(), codec.get(), &frame, &frame_size, padded.data(), keyframe.size(), 0, 0, 0);
@@ -74,7 +74,7 @@ class FragmentWriter {
     int64_t previous_decode_time = -1;
     for (const MediaSample& sample : samples) {
       check_result(av_new_packet(packet.get(), sample.data.size()), "allocating a packet");
-      std::ranges::copy(sample.data, packet->data);
+      std::copy_n(sample.data.data(), sample.data.size(), packet->data);
       packet->dts = previous_decode_time =
           std::max(convert_time(sample.decode_time), previous_decode_time + 1);
       packet->pts = std::max(convert_time(sample.presentation_time), packet->dts);
@@ -106,7 +106,7 @@ class FragmentWriter {
     codec.extradata =
         static_cast<uint8_t*>(av_mallocz(format.configuration.size() + AV_INPUT_BUFFER_PADDING_SIZE));
     codec.extradata_size = format.configuration.size();
-    std::ranges::copy(format.configuration, codec.extradata);
+    std::copy_n(format.configuration.data(), format.configuration.size(), codec.extradata);
     if (format.sample_rate == 0) {
       codec.codec_type = AVMEDIA_TYPE_VIDEO;
       codec.codec_id = AV_CODEC_ID_H264;

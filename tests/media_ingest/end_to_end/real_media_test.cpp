@@ -10,6 +10,7 @@
 #include "launcher/cluster.h"
 #include "media_ingest/clip/ffmpeg_process.h"
 #include "media_ingest/clip/flash_and_beep.h"
+#include "media_ingest/end_to_end/hls_recording.h"
 #include "net/event_loop.h"
 
 namespace tracksplit {
@@ -58,6 +59,7 @@ struct Recording {
   PerSource<size_t> unit_counts;
   PerSource<std::vector<Unit>> playable_units;
   bool is_finished = false;
+  ClipAnalysis analysis;
   Viewer viewer;
 };
 
@@ -79,9 +81,15 @@ class RealMediaTest : public testing::Test {
     return encoders.emplace_back(format_clip_arguments(clip, url));
   }
 
+  void start_hls_recording() {
+    const std::string address = cluster.get_node("edge-0").other_addresses.at("--http-listen");
+    hls.emplace(fmt::format("http://{}/live/{}/index.m3u8", address, channel_name), recordings.size());
+  }
+
   bool run_until(const std::function<bool()>& condition) {
     const Instant deadline = loop.now() + 120s;
     const PeriodicTimer timer(loop, 20ms, [&] {
+      if (!hls && recordings.front().unit_counts.video != 0) start_hls_recording();
       if (condition() || loop.now() > deadline) loop.stop();
     });
     loop.run();
@@ -122,10 +130,10 @@ class RealMediaTest : public testing::Test {
   /// Every output has each frame once, decodes without error, and has its flashes on its beeps.
   void expect_synchronized_outputs(std::optional<size_t> frame_count) {
     wait_for_end();
-    for (const Recording& recording : recordings) {
+    for (Recording& recording : recordings) {
       SCOPED_TRACE(recording.language);
       EXPECT_EQ(recording.unit_counts.video, frame_count.value_or(recordings.front().unit_counts.video));
-      const ClipAnalysis analysis = analyze_clip(recording.playable_units);
+      const ClipAnalysis& analysis = recording.analysis = analyze_clip(recording.playable_units);
       EXPECT_EQ(analysis.errors, "");
       // A withheld frame may hide a flash, but nothing hides a beep.
       const size_t withheld_count = recording.unit_counts.video - recording.playable_units.video.size();
@@ -134,6 +142,30 @@ class RealMediaTest : public testing::Test {
       EXPECT_LE(analysis.get_max_skew(), max_skew);
       fmt::print("{}: flash_count={} max_skew_us={} withheld_frame_count={}\n", recording.language,
                  analysis.flash_times.size(), analysis.get_max_skew().count(), withheld_count);
+    }
+    expect_synchronized_hls();
+  }
+
+  /// The same for HLS, which has a black frame for each withheld one, and loses no beep.
+  void expect_synchronized_hls() {
+    ASSERT_TRUE(run_until([&] { return hls && !hls->is_running(); }));
+    EXPECT_EQ(hls->get_errors(), "");
+    size_t language_index = 0;
+    for (const Recording& recording : recordings) {
+      SCOPED_TRACE("HLS in " + recording.language);
+      const PerSource<std::vector<Unit>> units = hls->read_units(language_index++);
+      // Audio that has no frame adds black ones.
+      EXPECT_GE(units.video.size(), recording.unit_counts.video);
+      for (const Source source : all_sources) {
+        EXPECT_EQ(std::ranges::adjacent_find(units[source], std::greater_equal(), &Unit::timestamp),
+                  units[source].end());
+      }
+      const ClipAnalysis analysis = analyze_clip(units);
+      EXPECT_EQ(analysis.errors, "");
+      EXPECT_EQ(analysis.flash_times.size(), recording.analysis.flash_times.size());
+      EXPECT_EQ(analysis.beep_times.size(), recording.analysis.beep_times.size());
+      EXPECT_LE(analysis.get_max_skew(), max_skew);
+      fmt::print("{} over HLS: max_skew_us={}\n", recording.language, analysis.get_max_skew().count());
     }
   }
 
@@ -149,6 +181,7 @@ class RealMediaTest : public testing::Test {
        .enable_gateways = true}};
   EventLoop loop;
   std::list<Recording> recordings;
+  std::optional<HlsRecording> hls;
   std::list<FfmpegProcess> encoders;
 };
 
@@ -200,8 +233,8 @@ TEST_F(RealMediaTest, VoiceOverDoesNotShiftTheOriginalAudio) {
                                             "apad=pad_dur=1.5,aloop=-1:999999,aresample=48000[speech];"
                                             "[in][speech]amix=normalize=0:duration=first"});
   expect_synchronized_outputs(14 * frame_rate);
-  const ClipAnalysis translated = analyze_clip(recordings.front().playable_units);
-  const ClipAnalysis untranslated = analyze_clip(recordings.back().playable_units);
+  const ClipAnalysis translated = recordings.front().analysis;
+  const ClipAnalysis untranslated = recordings.back().analysis;
   ASSERT_EQ(translated.beep_times.size(), 14);
   ASSERT_EQ(untranslated.beep_times.size(), 14);
   // A voice-over attenuates the original audio.
