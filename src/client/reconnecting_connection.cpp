@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <limits>
 
 namespace tracksplit {
 namespace {
@@ -20,15 +19,15 @@ constexpr Duration max_retry_after = 60s;
 constexpr Duration stable_connection_age = 2s;
 constexpr Duration failed_address_expiry = 5s;
 constexpr uint8_t max_redirect_count = 4;
-/// Asks a server to serve the client itself.
-constexpr uint8_t no_redirect = std::numeric_limits<uint8_t>::max();
+constexpr size_t max_earlier_attempt_count = 3;
 
 }  // namespace
 
 ReconnectingConnection::ReconnectingConnection(Runtime& runtime, std::vector<std::string> addresses,
-                                               Handlers handlers)
+                                               Handlers handlers, Attempts attempts)
     : runtime_(runtime),
       handlers_(std::move(handlers)),
+      attempts_(attempts),
       timer_(runtime.create_timer([this] { connection_ == nullptr ? open() : check_idle_timeout(); })) {
   set_addresses(std::move(addresses));
   address_ = addresses_.front();
@@ -52,10 +51,9 @@ void ReconnectingConnection::retry(const Error& cause) {
   close();
   if (follow_redirect(cause.redirect)) return timer_->start_at(runtime_.now());
 
-  address_index_ = (address_index_ + 1) % addresses_.size();
-  if (addresses_[address_index_] == address_) address_index_ = (address_index_ + 1) % addresses_.size();
-  address_ = addresses_[address_index_];
-
+  // A server that refuses to serve the client itself may know a better one next time.
+  if (redirect_count_ == redirect_counts::declined && !has_failed_recently(address_)) redirect_count_ = 0;
+  advance_address();
   Duration delay{};
   if (failure_count_ != 0) {
     delay = std::min(min_backoff * (1 << std::min(failure_count_ - 1, 8U)), max_backoff);
@@ -76,6 +74,7 @@ void ReconnectingConnection::reconnect_after(Duration delay) {
 
 void ReconnectingConnection::close() {
   timer_->cancel();
+  earlier_attempts_.clear();
   if (connection_ == nullptr) return;
   connection_.reset();
   if (accept_time_ && runtime_.now() - *accept_time_ >= stable_connection_age) {
@@ -86,15 +85,19 @@ void ReconnectingConnection::close() {
 
 void ReconnectingConnection::set_reading_paused(bool is_paused) {
   if (std::exchange(is_reading_paused_, is_paused) == is_paused || connection_ == nullptr) return;
+  earlier_attempts_.clear();
   connection_->set_reading_paused(is_paused);
   restart_idle_timeout();
 }
 
 void ReconnectingConnection::open() {
   accept_time_.reset();
+  has_answer_ = false;
   connection_ = runtime_.connect(address_);
-  connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
-                             .on_close = [this](const std::string& reason) { handle_failure(reason); }});
+  const Connection& opened = *connection_;
+  connection_->set_handlers(
+      {.on_frame = [this, &opened](const Frame& frame) { handle_frame(opened, frame); },
+       .on_close = [this, &opened](const std::string& reason) { handle_close(opened, reason); }});
   if (is_reading_paused_) connection_->set_reading_paused(true);
   const auto counted = idle_timeout_counts_.find(address_);
   const uint32_t timeout_count = counted == idle_timeout_counts_.end() ? 0 : counted->second;
@@ -104,7 +107,41 @@ void ReconnectingConnection::open() {
   handlers_.on_open();
 }
 
-void ReconnectingConnection::handle_frame(const Frame& frame) {
+void ReconnectingConnection::advance_address() {
+  // If every address has failed recently, the loop ends at the one after the current index.
+  for (size_t count = 0; count <= addresses_.size(); ++count) {
+    address_index_ = (address_index_ + 1) % addresses_.size();
+    const std::string& address = addresses_[address_index_];
+    if (address != address_ && !has_failed_recently(address)) break;
+  }
+  if (addresses_[address_index_] == address_) address_index_ = (address_index_ + 1) % addresses_.size();
+  address_ = addresses_[address_index_];
+}
+
+bool ReconnectingConnection::can_hedge() const {
+  const size_t attempt_count = earlier_attempts_.size() + 1;
+  return attempts_ == Attempts::hedged && !has_answer_ && attempt_count <= max_earlier_attempt_count &&
+         (attempt_count < addresses_.size() || std::ranges::count(addresses_, address_) == 0);
+}
+
+void ReconnectingConnection::hedge_attempt() {
+  record_failure();
+  earlier_attempts_.push_back({std::move(connection_), address_});
+  advance_address();
+  open();
+}
+
+void ReconnectingConnection::handle_frame(const Connection& connection, const Frame& frame) {
+  if (!std::exchange(has_answer_, true)) {
+    for (Attempt& attempt : earlier_attempts_) {
+      if (attempt.connection.get() != &connection) continue;
+      connection_ = std::move(attempt.connection);
+      address_ = std::move(attempt.address);
+    }
+    earlier_attempts_.clear();
+    failure_times_.erase(address_);
+    restart_idle_timeout();
+  }
   if (frame.type == Heartbeat::type) return;
   if (frame.type != Error::type) return handlers_.on_frame(frame);
   const auto error = decode<Error>(frame.body);
@@ -112,11 +149,22 @@ void ReconnectingConnection::handle_frame(const Frame& frame) {
   handlers_.on_loss(error, true);
 }
 
+void ReconnectingConnection::handle_close(const Connection& connection, const std::string& reason) {
+  if (&connection == connection_.get()) return handle_failure(reason);
+  std::erase_if(earlier_attempts_,
+                [&](const Attempt& attempt) { return attempt.connection.get() == &connection; });
+}
+
+void ReconnectingConnection::record_failure() {
+  std::erase_if(failure_times_, [&](const auto& item) { return !has_failed_recently(item.first); });
+  failure_times_[address_] = runtime_.now();
+  if (accept_time_) redirect_count_ = redirect_counts::after_failure;
+}
+
 void ReconnectingConnection::handle_failure(const std::string& reason) {
   const Error cause{.code = ErrorCode::unavailable, .message = fmt::format("{}: {}", address_, reason)};
   close();
-  std::erase_if(failure_times_, [&](const auto& item) { return !has_failed_recently(item.first); });
-  failure_times_[address_] = runtime_.now();
+  record_failure();
   handlers_.on_loss(cause, false);
 }
 
@@ -125,7 +173,7 @@ void ReconnectingConnection::restart_idle_timeout() {
   last_receive_time_ = connection_->get_last_receive_time();
   silence_start_ = runtime_.get_observed_time();
   stall_total_ = runtime_.now() - silence_start_;
-  timer_->start_at(runtime_.now() + idle_timeout_);
+  timer_->start_at(runtime_.now() + get_silence_limit());
 }
 
 // The timer is not restarted per frame: it fires about once per timeout and looks at the last receive time.
@@ -137,8 +185,12 @@ void ReconnectingConnection::check_idle_timeout() {
     silence_start_ = std::min(receive_time - stall_total_, observed_time);
   }
   stall_total_ = runtime_.now() - observed_time;
-  const Duration remaining = silence_start_ + idle_timeout_ - observed_time;
+  const Duration remaining = silence_start_ + get_silence_limit() - observed_time;
   if (remaining > 0us) return timer_->start_at(runtime_.now() + remaining);
+  if (can_hedge()) {
+    ++idle_timeout_counts_[address_];
+    return hedge_attempt();
+  }
   close();
   ++idle_timeout_counts_[address_];
   handle_failure(fmt::format("no data for {} ms", idle_timeout_ / 1ms));
@@ -150,11 +202,12 @@ bool ReconnectingConnection::has_failed_recently(const std::string& address) con
 }
 
 bool ReconnectingConnection::follow_redirect(const std::string& redirect) {
-  if (redirect.empty() || redirect == address_ || redirect_count_ >= max_redirect_count) return false;
+  const uint8_t count = redirect_count_ == redirect_counts::after_failure ? 0 : redirect_count_;
+  if (redirect.empty() || redirect == address_ || count >= max_redirect_count) return false;
   if (has_failed_recently(redirect)) {
-    redirect_count_ = no_redirect;
+    redirect_count_ = redirect_counts::declined;
   } else {
-    ++redirect_count_;
+    redirect_count_ = count + 1;
     address_ = redirect;
   }
   return true;

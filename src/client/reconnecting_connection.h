@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "net/runtime.h"
 #include "protocol/client_messages.h"
@@ -22,8 +23,16 @@ class ReconnectingConnection {
     std::function<void(const Error& cause, bool is_from_server)> on_loss;
   };
 
+  enum class Attempts : uint8_t {
+    sequential,
+    /// While a server has not answered, the request also goes to the next ones, and the first to answer wins.
+    /// Only for requests without side effects.
+    hedged,
+  };
+
   /// Throws std::invalid_argument if `addresses` is empty.
-  ReconnectingConnection(Runtime& runtime, std::vector<std::string> addresses, Handlers handlers);
+  ReconnectingConnection(Runtime& runtime, std::vector<std::string> addresses, Handlers handlers,
+                         Attempts attempts = Attempts::sequential);
   ReconnectingConnection(const ReconnectingConnection&) = delete;
   ReconnectingConnection& operator=(const ReconnectingConnection&) = delete;
 
@@ -49,13 +58,25 @@ class ReconnectingConnection {
   /// Whether the current connection, or the one just lost, was accepted.
   bool is_accepted() const { return accept_time_.has_value(); }
   const std::string& get_address() const { return address_; }
+  /// For WatchRequest::redirect_count.
   uint8_t get_redirect_count() const { return redirect_count_; }
   /// Retries since the last stable connection, redirects aside.
   uint32_t get_failure_count() const { return failure_count_; }
 
  private:
+  struct Attempt {
+    std::unique_ptr<Connection> connection;
+    std::string address;
+  };
+
   void open();
-  void handle_frame(const Frame& frame);
+  void advance_address();
+  bool can_hedge() const;
+  Duration get_silence_limit() const { return can_hedge() ? idle_timeout_ / 2 : idle_timeout_; }
+  void hedge_attempt();
+  void handle_frame(const Connection& connection, const Frame& frame);
+  void handle_close(const Connection& connection, const std::string& reason);
+  void record_failure();
   void handle_failure(const std::string& reason);
   void restart_idle_timeout();
   void check_idle_timeout();
@@ -66,7 +87,11 @@ class ReconnectingConnection {
   Runtime& runtime_;
   std::vector<std::string> addresses_;
   Handlers handlers_;
+  Attempts attempts_;
   std::unique_ptr<Connection> connection_;
+  bool has_answer_ = false;
+  /// Opened before `connection_`, and still without an answer.
+  std::vector<Attempt> earlier_attempts_;
   /// The idle timeout while connected, and the backoff otherwise.
   std::unique_ptr<Timer> timer_;
 

@@ -21,7 +21,8 @@ class Viewer::Impl {
                     {.on_open = [this] { send_request(); },
                      .on_frame = [this](const Frame& frame) { handle_frame(frame); },
                      .on_loss = [this](const Error& cause,
-                                       bool is_from_server) { handle_loss(cause, is_from_server); }}) {}
+                                       bool is_from_server) { handle_loss(cause, is_from_server); }},
+                    ReconnectingConnection::Attempts::hedged) {}
 
   void set_reading_paused(bool is_paused) { connection_.set_reading_paused(is_paused); }
   void set_addresses(std::vector<std::string> addresses) { connection_.set_addresses(std::move(addresses)); }

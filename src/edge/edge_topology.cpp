@@ -16,10 +16,10 @@ uint64_t mix_bits(uint64_t value) {
 
 }  // namespace
 
-const NodeEntry* EdgeTopology::find_root(const std::string& channel_name) {
+const NodeEntry* EdgeTopology::find_ranked_edge(const std::string& channel_name, size_t rank) {
   if (!has_trees()) return nullptr;
   const Ranking ranking = rank_edges(channel_name);
-  return ranking.own_rank == 0 ? nullptr : directory_.find_node(ranking.edges.front());
+  return ranking.own_rank <= rank ? nullptr : directory_.find_node(ranking.edges[rank]);
 }
 
 const NodeEntry* EdgeTopology::find_parent(const std::string& channel_name) {

@@ -18,8 +18,9 @@ class EdgeTopology {
 
   /// False while there are so few edges that each subscribes to the mergers itself.
   bool has_trees() { return get_edges().size() > options_.max_direct_edge_count; }
-  /// Null if this edge is the root, or if there are no trees.
-  const NodeEntry* find_root(const std::string& channel_name);
+  /// Rank 0 is the root, and rank 1 replaces it when it is marked down. Null if this edge has that rank or a
+  /// lower one, or if there are no trees.
+  const NodeEntry* find_ranked_edge(const std::string& channel_name, size_t rank);
   const NodeEntry* find_parent(const std::string& channel_name);
   /// These choose at random, and return null if there is none.
   const NodeEntry* choose_child(const std::string& channel_name);

@@ -98,6 +98,8 @@ void FeedPool::handle_link_up(Link& link) {
   if (link.get_peer_role() != Role::edge) return leaders_.handle_link_up(link);
   for (const auto& [key, route] : routes_) {
     if (route->relay == link.get_peer()) open_subscription(*route, link);
+    if (route->awaited_relay == link.get_peer() && route->feed->get_cache() == nullptr)
+      follow_relay(*route, link);
   }
 }
 
@@ -116,7 +118,14 @@ Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange>
                                         .next_relay_check_time = now + relay_check_interval,
                                         .last_use_time = now});
   const NodeEntry* parent = range ? nullptr : topology_.find_parent(channel.name);
-  parent != nullptr ? follow_relay(*route, dial_relay(*parent)) : follow_leader(*route);
+  Link* parent_link = parent != nullptr ? &dial_relay(*parent) : nullptr;
+  if (parent_link != nullptr && parent_link->is_up()) {
+    follow_relay(*route, *parent_link);
+  } else {
+    // A live parent answers one round trip before the leader does, and a dead one costs no timeout.
+    follow_leader(*route);
+    if (parent != nullptr) route->awaited_relay = parent->id;
+  }
   return *route->feed;
 }
 
@@ -147,7 +156,7 @@ void FeedPool::follow_relay(Route& route, Link& link) {
   stop_following(route);
   route.relay = link.get_peer();
   route.relay_accept_deadline = runtime_.get_observed_time() + relay_accept_timeout;
-  if (link.is_up()) open_subscription(route, link);
+  open_subscription(route, link);
 }
 
 void FeedPool::bypass_relay(Route& route) {
@@ -159,7 +168,7 @@ void FeedPool::bypass_relay(Route& route) {
 void FeedPool::stop_following(Route& route) {
   close_subscription(route);
   if (std::exchange(route.is_tracking_leader, false)) leaders_.untrack(route.feed->get_channel());
-  route.relay = NodeId::none;
+  route.relay = route.awaited_relay = NodeId::none;
   route.relay_accept_deadline.reset();
 }
 

@@ -48,6 +48,8 @@ class FeedPool {
     std::string channel_name;
     /// None while the feed follows the leader.
     NodeId relay = NodeId::none;
+    /// The parent of a new feed, while its link is connecting and the feed tries the leader too.
+    NodeId awaited_relay = NodeId::none;
     bool is_tracking_leader = false;
     /// The open subscription, if `link` is set.
     LinkId link = LinkId::none;

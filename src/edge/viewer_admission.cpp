@@ -13,6 +13,10 @@ constexpr Duration max_loop_lag = 150ms;
 constexpr float spread_utilization = 0.7F;
 constexpr Duration min_retry_delay = 500ms;
 
+bool is_first_request(const WatchRequest& request) {
+  return request.redirect_count == 0 || request.redirect_count == redirect_counts::after_failure;
+}
+
 }  // namespace
 
 ViewerAdmission::ViewerAdmission(Runtime& runtime, const FeedPool& feeds, EdgeTopology& topology,
@@ -56,10 +60,14 @@ Error ViewerAdmission::make_redirect(std::string reason) {
 }
 
 const NodeEntry* ViewerAdmission::find_better_edge(const WatchRequest& request, ChannelId channel) {
-  if (!topology_.has_trees() || request.redirect_count >= max_redirect_count) return nullptr;
+  if (!topology_.has_trees() || (!is_first_request(request) && request.redirect_count >= max_redirect_count))
+    return nullptr;
   // A viewer that was redirected has either been sent down the tree or has failed to reach its target.
-  if (request.redirect_count == 0 && feeds_.find_live_feed(channel) == nullptr) {
-    if (const NodeEntry* root = topology_.find_root(request.channel)) return root;
+  if (is_first_request(request) && feeds_.find_live_feed(channel) == nullptr) {
+    // The directory lists a failed root for seconds. Its viewers gather on the next edge, so that the leader
+    // gains one subscriber instead of one per edge that they try.
+    const size_t rank = request.redirect_count == redirect_counts::after_failure ? 1 : 0;
+    if (const NodeEntry* edge = topology_.find_ranked_edge(request.channel, rank)) return edge;
   }
   const auto found = viewer_counts_by_channel_.find(request.channel);
   const bool is_hot =
@@ -73,7 +81,7 @@ Error ViewerAdmission::refuse_for_capacity(const WatchRequest& request, std::str
   Error error = make_redirect("this edge has reached its limit of " + std::move(reason));
   error.code = ErrorCode::capacity_exhausted;
   // One more edge is worth a try. If that is full too, further redirects would only add load to all of them.
-  if (error.redirect.empty() || request.redirect_count != 0) {
+  if (error.redirect.empty() || !is_first_request(request)) {
     error.redirect.clear();
     // The random part keeps refused viewers from returning together.
     error.retry_after =

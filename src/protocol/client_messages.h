@@ -130,6 +130,15 @@ struct Cursor {
   bool operator==(const Cursor&) const = default;
 };
 
+/// Values of WatchRequest::redirect_count that are not counts.
+namespace redirect_counts {
+/// The viewer's edge has just failed. It was probably the channel's root, so the viewer asks for the next
+/// one.
+inline constexpr uint8_t after_failure = 254;
+/// Asks the edge to serve the viewer itself.
+inline constexpr uint8_t declined = 255;
+}  // namespace redirect_counts
+
 struct WatchRequest {
   static constexpr MessageType type = 20;
   std::string channel;

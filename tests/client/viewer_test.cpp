@@ -96,6 +96,42 @@ TEST_F(ViewerTest, LeavesSilentEdgeAndDeclinesRedirectBackToIt) {
   EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
 }
 
+TEST_F(ViewerTest, ReportsTheFailureOfItsEdgeToTheNextOne) {
+  start_viewer();
+  first.connection.reset();
+  simulation.run_for(5ms);
+  ASSERT_EQ(second.requests.size(), 1);
+  EXPECT_EQ(second.requests[0].redirect_count, redirect_counts::after_failure);
+}
+
+TEST_F(ViewerTest, HedgesAnUnansweredRequest) {
+  ScriptedEdge third{simulation, "third"};
+  start_viewer({.addresses = {"first:1", "second:1", "third:1"}});
+  second.host.pause();
+  first.connection.reset();
+  simulation.run_for(190ms);
+  EXPECT_TRUE(third.requests.empty());
+  simulation.run_for(50ms);
+  EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
+  second.host.resume();
+  simulation.run_for(1s);
+  EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
+  EXPECT_EQ(second.connection, nullptr);
+}
+
+TEST_F(ViewerTest, KeepsAnEarlierAttemptThatAnswersFirst) {
+  ScriptedEdge third{simulation, "third"};
+  start_viewer({.addresses = {"first:1", "second:1", "third:1"}});
+  second.host.pause();
+  third.host.pause();
+  first.host.pause();
+  simulation.run_for(950ms);
+  second.host.resume();
+  simulation.run_for(5ms);
+  EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
+  EXPECT_EQ(second.requests.size(), 1);
+}
+
 TEST_F(ViewerTest, OwnPauseIsNoTimeout) {
   start_viewer();
   viewer->set_reading_paused(true);

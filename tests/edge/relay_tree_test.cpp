@@ -57,6 +57,24 @@ TEST_F(RelayTreeTest, LargeAudienceSpreadsWhileTheMergerKeepsOneSubscriber) {
   expect_all_live(50ms);
 }
 
+TEST_F(RelayTreeTest, ViewersOfASilentRootGatherOnOneEdgeAfterOneTimeout) {
+  add_viewers(4);
+  EdgeNode& root = find_root();
+  root.host->pause();
+  simulation.run_for(1500ms);
+  // The paused root still counts its viewers.
+  EXPECT_EQ(count_edges_with("/item_count"), 2);
+  expect_all_live(520ms);
+}
+
+TEST_F(RelayTreeTest, ViewersResumeAlthoughTheirNextEdgesAreSilentToo) {
+  add_viewers(4);
+  for (size_t index = 0; index < 4; ++index) edges[index].host->pause();
+  find_root().host->pause();
+  simulation.run_for(3s);
+  expect_all_live(1800ms);
+}
+
 TEST_F(RelayTreeTest, ChildrenBypassAPausedRootAndReturnToIt) {
   add_viewers(100);
   EdgeNode& root = find_root();

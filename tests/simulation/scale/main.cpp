@@ -1,10 +1,12 @@
-// Measures the control plane of a large simulated cluster under churn. See docs/simulation.md.
+// Measures the control plane and the viewers' gaps of a large simulated cluster under churn. See
+// docs/simulation.md.
 
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 
 #include "client/publisher.h"
+#include "client/viewer.h"
 #include "coordinator/coordinator.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/cluster/source_generator.h"
@@ -17,9 +19,12 @@ struct Arguments {
   size_t node_count = 1000;
   size_t channel_count = 10'000;
   int unit_interval_ms = 500;
+  size_t viewers_per_channel = 0;
+  int network_delay_ms = 0;
   int step_duration_s = 8;
   uint64_t seed = 1;
-  std::vector<std::string> groups{"idle", "video", "audio", "merger", "merger-join", "control", "zone"};
+  std::vector<std::string> groups{"idle",        "video",   "audio", "merger",
+                                  "merger-join", "control", "zone",  "silent"};
 };
 
 constexpr size_t channels_per_client_host = 100;
@@ -54,6 +59,9 @@ class ScaleRun {
       coordinator_hosts_.push_back(&node->host);
       node->host.start_measuring_cpu_time();
     }
+    NetworkOptions& network = simulation_.get_network().get_options();
+    network.min_delay += std::chrono::milliseconds(arguments.network_delay_ms);
+    network.max_delay += std::chrono::milliseconds(arguments.network_delay_ms);
     simulation_.get_network().add_frame_observer(std::bind_front(&ScaleRun::count_frame, this));
     cluster_.add_entry_observer([this](NodeId, ChannelId channel, LogIndex index, const LogEntry& entry) {
       meter_.record_synced_entry(channel, index, entry);
@@ -65,8 +73,8 @@ class ScaleRun {
     fmt::print(
         "| step | seconds | held tracks / replicas / leaders | moved tracks / replicas / leaders | fallbacks "
         "| control messages / node / s | control bytes / node / s | heartbeats / node / s | coordinator "
-        "cores |\n"
-        "| --- | --- | --- | --- | --- | --- | --- | --- | --- |\n");
+        "cores | longest gap, ms |\n"
+        "| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |\n");
     measure_step("start all nodes", {}, [this] { return cluster_.is_ready(); });
     start_channels();
     measure_step("start all channels", {},
@@ -79,6 +87,10 @@ class ScaleRun {
   }
 
  private:
+  struct TimedViewer {
+    std::optional<Viewer> viewer;
+    std::optional<Duration> last_bundle_time;
+  };
   struct Channel {
     std::optional<Publisher> publisher;
     std::optional<SourceGenerator> generator;
@@ -112,6 +124,11 @@ class ScaleRun {
     }
     if (is_selected("zone"))
       measure_failure("kill 5% of the nodes, in one zone", choose_zone_nodes(arguments_.node_count / 20));
+    if (is_selected("silent")) {
+      measure_power_loss("cut the power of an edge", {&choose_node(Role::edge)});
+      measure_power_loss("cut the power of 5% of the nodes, in one zone",
+                         choose_zone_nodes(arguments_.node_count / 20));
+    }
   }
 
   /// Control traffic is everything to or from a coordinator. Heartbeats are counted on all links.
@@ -130,9 +147,11 @@ class ScaleRun {
     for (size_t index = 0; index < arguments_.channel_count; ++index) {
       if (index % channels_per_client_host == 0) host = &simulation_.add_host(fmt::format("client{}", index));
       Channel& channel = channels_.emplace_back();
-      const auto start_sources = [this, &channel, host, rate](ChannelId, const std::string&) {
+      const std::string name = fmt::format("channel{}", index);
+      const auto start_sources = [this, &channel, host, rate, name](ChannelId, const std::string&) {
         if (channel.generator) return;
         ++accepted_count_;
+        for (size_t count = 0; count < arguments_.viewers_per_channel; ++count) start_viewer(*host, name);
         const Duration phase = simulation_.get_random().draw_duration(0us, rate.unit_interval);
         channel.generator.emplace(*host, PerSource<SourceRate>{rate, rate},
                                   SourceOptions{.keyframe_interval = 2s, .send_lag = {phase, phase}},
@@ -143,7 +162,7 @@ class ScaleRun {
       channel.publisher.emplace(
           *host,
           PublisherOptions{.addresses = cluster_.list_client_addresses(Role::ingest),
-                           .channel = {.name = fmt::format("channel{}", index), .rates = {rate, rate}}},
+                           .channel = {.name = name, .rates = {rate, rate}}},
           Publisher::Handlers{.on_accepted = start_sources,
                               .on_outcome =
                                   [this](const Unit&, UnitOutcome outcome, std::optional<RejectReason>) {
@@ -156,6 +175,23 @@ class ScaleRun {
                                       fmt::print("a publisher failed: {}\n", error.value_or(Error{}).message);
                                   }});
     }
+  }
+
+  void start_viewer(SimulatedRuntime& host, const std::string& channel_name) {
+    TimedViewer& timed = viewers_.emplace_back();
+    timed.viewer.emplace(host,
+                         ViewerOptions{.addresses = cluster_.list_client_addresses(Role::edge),
+                                       .channel = channel_name,
+                                       .language = "es"},
+                         Viewer::Handlers{.on_bundle = [this, &timed](const Bundle&) {
+                           record_gap(timed);
+                           timed.last_bundle_time = simulation_.get_time();
+                         }});
+  }
+
+  void record_gap(const TimedViewer& timed) {
+    if (timed.last_bundle_time)
+      longest_gap_ = std::max(longest_gap_, simulation_.get_time() - *timed.last_bundle_time);
   }
 
   std::vector<SimulatedNode*> list_running_nodes(Role role) {
@@ -202,6 +238,11 @@ class ScaleRun {
     measure_step(name, count_holdings(nodes));
   }
 
+  void measure_power_loss(const std::string& name, const std::vector<SimulatedNode*>& nodes) {
+    for (SimulatedNode* node : nodes) SimulatedCluster::cut_power(*node);
+    measure_step(name, count_holdings(nodes));
+  }
+
   void measure_drain(const std::string& name, SimulatedNode& node) {
     const PlacementMeter::Counts held = count_holdings({&node});
     node.process->service->drain(
@@ -236,12 +277,15 @@ class ScaleRun {
     const double node_seconds = seconds * static_cast<double>(arguments_.node_count);
     const Traffic traffic = std::exchange(traffic_, {});
     const PlacementMeter::Counts moved = meter_.take_moves();
-    fmt::print("| {} | {:.1f} | {} / {} / {} | {} / {} / {} | {} | {:.1f} | {:.0f} | {:.0f} | {:.3f} |\n",
-               name, seconds, held.track_count, held.replica_count, held.leader_count, moved.track_count,
-               moved.replica_count, moved.leader_count, moved.fallback_count,
-               traffic.control_message_count / node_seconds, traffic.control_size / node_seconds,
-               traffic.heartbeat_count / node_seconds,
-               std::chrono::duration<double>(sum_coordinator_cpu_time() - start_cpu_time).count() / seconds);
+    for (const TimedViewer& timed : viewers_) record_gap(timed);
+    fmt::print(
+        "| {} | {:.1f} | {} / {} / {} | {} / {} / {} | {} | {:.1f} | {:.0f} | {:.0f} | {:.3f} | {} |\n", name,
+        seconds, held.track_count, held.replica_count, held.leader_count, moved.track_count,
+        moved.replica_count, moved.leader_count, moved.fallback_count,
+        traffic.control_message_count / node_seconds, traffic.control_size / node_seconds,
+        traffic.heartbeat_count / node_seconds,
+        std::chrono::duration<double>(sum_coordinator_cpu_time() - start_cpu_time).count() / seconds,
+        std::exchange(longest_gap_, {}) / 1ms);
     std::fflush(stdout);
   }
 
@@ -256,6 +300,8 @@ class ScaleRun {
   SimulatedCluster cluster_;
   std::vector<const SimulatedRuntime*> coordinator_hosts_;
   std::deque<Channel> channels_;
+  std::deque<TimedViewer> viewers_;
+  Duration longest_gap_{};
   PlacementMeter meter_;
   Traffic traffic_;
   size_t accepted_count_ = 0;
@@ -277,6 +323,10 @@ int main(int argument_count, char** argument_values) {
       ->check(CLI::Range(1, 50'000));
   app.add_option("--unit-interval-ms", arguments.unit_interval_ms, "Time between the units of a source")
       ->check(CLI::Range(20, 1000));
+  app.add_option("--viewers-per-channel", arguments.viewers_per_channel, "Viewers whose gaps are measured")
+      ->check(CLI::Range(0, 1000));
+  app.add_option("--network-delay-ms", arguments.network_delay_ms, "Added to each one-way delay")
+      ->check(CLI::Range(0, 50));
   app.add_option("--step-duration-s", arguments.step_duration_s, "Simulated time after each event")
       ->check(CLI::Range(1, 600));
   app.add_option("--seed", arguments.seed, "Fixes all delays and choices");
