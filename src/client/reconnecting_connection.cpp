@@ -12,6 +12,8 @@ namespace {
 constexpr Duration min_idle_timeout = 400ms;
 constexpr uint32_t max_idle_timeout_doubling_count = 3;
 constexpr Duration max_extra_silence = 10s;
+/// TCP's minimum retransmission timeout; after a longer silence it acknowledges every segment.
+constexpr Duration min_burst_interval = 200ms;
 constexpr Duration min_backoff = 20ms;
 constexpr Duration max_backoff = 500ms;
 constexpr Duration max_retry_after = 60s;
@@ -43,6 +45,7 @@ void ReconnectingConnection::mark_accepted(Duration extra_silence) {
   if (!accept_time_) {
     accept_time_ = runtime_.now();
     idle_timeout_ += std::clamp(extra_silence, 0us, max_extra_silence);
+    if (extra_silence >= min_burst_interval) connection_->delay_acknowledgements();
   }
   redirect_count_ = 0;
 }

@@ -51,6 +51,8 @@ void read_event_loops(const ConfigTable& root, std::map<Role, EventLoopOptions>&
 void read_edge(const ConfigTable& table, EdgeOptions& options) {
   table.read("max_viewer_count", options.max_viewer_count, 1);
   table.read("write_interval_ms", options.write_interval, 0us, max_write_interval);
+  table.read("max_adaptive_write_interval_ms", options.max_adaptive_write_interval, 0us,
+             adaptive_write_interval_limit);
   table.read("congestion_control", options.transport.congestion_control);
   table.read("cache_duration_s", options.cache_duration, 1s, 60s);
   table.read("max_replay_count", options.max_replay_count, 1, 4096);

@@ -12,9 +12,6 @@ namespace {
 /// Beyond either limit, released bundles are evicted even if new viewers then wait for the next join point.
 constexpr size_t max_byte_count = 64 * 1024 * 1024;
 constexpr size_t max_entry_count = 8192;
-constexpr size_t max_joined_size = 256 * 1024;
-/// For fewer viewers, the copy costs more than it saves.
-constexpr size_t min_joined_request_count = 24;
 constexpr size_t audio_offset = frame_header_size + sizeof(BundleIndex);
 
 Bytes withhold_pictures(const Bytes& encoded_video) {
@@ -33,7 +30,7 @@ Bytes encode_frame_prefix(BundleIndex index, const Bytes& audio, size_t video_si
   Bytes prefix = Bytes::allocate(audio_offset + audio.size());
   std::memcpy(prefix.get_writable_data(), &header, frame_header_size);
   std::memcpy(prefix.get_writable_data() + frame_header_size, &index, sizeof index);
-  std::ranges::copy(audio, prefix.get_writable_data() + audio_offset);
+  std::copy_n(audio.data(), audio.size(), prefix.get_writable_data() + audio_offset);
   return prefix;
 }
 
@@ -95,9 +92,7 @@ bool BundleCache::release_bundles(size_t output_index, Instant now) {
     entry.last_release_time = now;
     if (entry.is_join_point) output.join_point = output.released_end;
   }
-  if (output.released_end == previous_end) return false;
-  output.joined_frames.clear();
-  return true;
+  return output.released_end != previous_end;
 }
 
 std::optional<Instant> BundleCache::get_next_release_time() const {
@@ -121,23 +116,14 @@ void BundleCache::evict_bundles(Instant now, Duration duration) {
   }
 }
 
-const Bytes* BundleCache::find_joined_frames(size_t output_index, BundleRange range) const {
-  auto& candidates = outputs_[output_index].joined_frames;
-  auto joined = std::ranges::find(candidates, range, &JoinedFrames::range);
-  if (joined == candidates.end()) {
-    if (candidates.size() < candidates.capacity()) candidates.push_back({.range = range});
-    return nullptr;
-  }
-  if (++joined->request_count != min_joined_request_count)
-    return joined->frames.empty() ? nullptr : &joined->frames;
-  ByteQueue frames;
+SharedFramesPointer BundleCache::collect_frames(size_t output_index, BundleRange range) const {
+  auto frames = std::make_shared<SharedFrames>();
+  frames->slices.reserve(2 * (range.end - range.first));
   for (BundleIndex index = range.first; index < range.end; ++index) {
-    frames.append_shared(get_entry(index).frame_prefixes[output_index]);
-    frames.append_shared(get_entry(index).video);
-    if (frames.size() > max_joined_size) return nullptr;
+    frames->append(get_entry(index).frame_prefixes[output_index]);
+    frames->append(get_entry(index).video);
   }
-  joined->frames = frames.take_all();
-  return &joined->frames;
+  return frames;
 }
 
 BundleIndex BundleCache::get_complete_end() const {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "net/shared_frames.h"
 #include "protocol/stream_messages.h"
 
 namespace tracksplit {
@@ -54,25 +55,17 @@ class BundleCache {
   /// Where a new viewer of the output starts; empty if the cache has no join point.
   std::optional<BundleIndex> find_join_point(size_t output_index) const;
   const Entry& get_entry(BundleIndex index) const { return entries_[index - first_index_]; }
-  /// Returns the output's Bundle frames in the released `range` as one buffer, or null unless several viewers
-  /// have asked for that range. One reference and one iovec then replace two of each per bundle.
-  const Bytes* find_joined_frames(size_t output_index, BundleRange range) const;
+  /// Returns the output's Bundle frames in the cached `range`, in two slices each.
+  SharedFramesPointer collect_frames(size_t output_index, BundleRange range) const;
   size_t get_byte_count() const { return byte_count_; }
 
  private:
   static constexpr BundleIndex no_join_point = UINT64_MAX;
 
-  struct JoinedFrames {
-    BundleRange range;
-    size_t request_count = 0;
-    Bytes frames;
-  };
   struct Output {
     BundleIndex received_end = 0;
     BundleIndex released_end = 0;
     BundleIndex join_point = no_join_point;
-    /// The ranges that viewers have asked for since the last release.
-    mutable boost::container::static_vector<JoinedFrames, 16> joined_frames;
   };
 
   BundleIndex first_index_;

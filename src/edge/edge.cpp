@@ -31,11 +31,18 @@ class Edge::Impl {
         feeds_(runtime, directory, links_, topology_, options_),
         relay_(runtime, directory, feeds_),
         admission_(runtime, feeds_, topology_, options_),
-        context_{runtime, directory,  options_,
-                 feeds_,  admission_, [this](uint64_t id) { sessions_.erase(id); }},
+        write_groups_(runtime, options_),
+        context_{runtime,
+                 directory,
+                 options_,
+                 feeds_,
+                 admission_,
+                 write_groups_,
+                 [this](uint64_t id) { sessions_.erase(id); }},
         listener_(runtime.listen_for_clients(options_.client_listen_address, [this](auto connection) {
           accept_viewer(std::move(connection));
         })) {
+    listener_->set_transport_options(options_.transport);
     const NodeOptions& node = options_.node;
     directory.start({.id = directory.get_self_id(),
                      .role = Role::edge,
@@ -87,28 +94,31 @@ class Edge::Impl {
     const FeedPool::Statistics feeds = feeds_.get_statistics();
     const ViewerCounters& viewers = context_.counters;
     const bool is_registered = directory_.find_node(directory_.get_self_id()) != nullptr;
-    return nlohmann::json{{"name", options_.node.name},
-                          {"role", "edge"},
-                          {"node_id", to_integer(directory_.get_self_id())},
-                          {"is_ready", is_registered && !admission_.is_draining()},
-                          {"item_count", admission_.get_viewer_count()},
-                          {"client_address", options_.node.get_advertised_address(get_client_address())},
-                          {"counters",
-                           {{"admitted_viewer_count", viewers.admitted_viewer_count},
-                            {"refused_viewer_count", viewers.refused_viewer_count},
-                            {"slow_viewer_count", viewers.slow_viewer_count},
-                            {"cut_off_viewer_count", viewers.cut_off_viewer_count},
-                            {"sent_bundle_count", viewers.sent_bundle_count},
-                            {"subscription_count", feeds.subscription_count},
-                            {"relay_failure_count", feeds.relay_failure_count}}},
-                          {"gauges",
-                           {{"connection_count", sessions_.size()},
-                            {"live_feed_count", feeds.live_feed_count},
-                            {"replay_feed_count", feeds.replay_feed_count},
-                            {"relayed_feed_count", feeds.relayed_feed_count},
-                            {"relay_subscriber_count", relay_.get_subscriber_count()},
-                            {"cached_bytes", feeds.cached_byte_count},
-                            {"utilization", runtime_.get_utilization()}}}}
+    return nlohmann::json{
+        {"name", options_.node.name},
+        {"role", "edge"},
+        {"node_id", to_integer(directory_.get_self_id())},
+        {"is_ready", is_registered && !admission_.is_draining()},
+        {"item_count", admission_.get_viewer_count()},
+        {"client_address", options_.node.get_advertised_address(get_client_address())},
+        {"counters",
+         {{"admitted_viewer_count", viewers.admitted_viewer_count},
+          {"refused_viewer_count", viewers.refused_viewer_count},
+          {"slow_viewer_count", viewers.slow_viewer_count},
+          {"cut_off_viewer_count", viewers.cut_off_viewer_count},
+          {"sent_bundle_count", viewers.sent_bundle_count + write_groups_.get_sent_bundle_count()},
+          {"group_write_count", write_groups_.get_write_count()},
+          {"subscription_count", feeds.subscription_count},
+          {"relay_failure_count", feeds.relay_failure_count}}},
+        {"gauges",
+         {{"connection_count", sessions_.size()},
+          {"live_feed_count", feeds.live_feed_count},
+          {"replay_feed_count", feeds.replay_feed_count},
+          {"relayed_feed_count", feeds.relayed_feed_count},
+          {"relay_subscriber_count", relay_.get_subscriber_count()},
+          {"cached_bytes", feeds.cached_byte_count},
+          {"write_interval_ms", write_groups_.get_write_interval() / 1ms},
+          {"utilization", runtime_.get_utilization()}}}}
         .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }
 
@@ -137,7 +147,6 @@ class Edge::Impl {
       ++context_.counters.refused_viewer_count;
       return connection->send(admission_.make_redirect("this edge has too many connections"));
     }
-    connection->set_transport_options(options_.transport);
     add_session(std::move(connection), ViewerOrigin::network);
   }
 
@@ -172,6 +181,7 @@ class Edge::Impl {
   FeedPool feeds_;
   RelayServer relay_;
   ViewerAdmission admission_;
+  WriteGroupPool write_groups_;
   ViewerContext context_;
   std::map<uint64_t, std::unique_ptr<ViewerSession>> sessions_;
   uint64_t next_session_id_ = 0;

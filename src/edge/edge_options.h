@@ -7,6 +7,11 @@ namespace tracksplit {
 
 /// Well below the shortest cache_duration, because held bundles wait in the cache.
 inline constexpr Duration max_write_interval = 500ms;
+/// Viewers are not told about adaptive coalescing, so it must stay well within their idle timeout.
+inline constexpr Duration adaptive_write_interval_limit = 105ms;
+inline constexpr Duration viewer_heartbeat_interval = 100ms;
+/// A viewer's connection is given no further bundle while this much is queued.
+inline constexpr size_t max_viewer_queue_size = 256 * 1024;
 
 /// docs/edge.md explains how these act together.
 struct EdgeOptions {
@@ -19,6 +24,8 @@ struct EdgeOptions {
   /// viewers per core, but adds up to this much delay, so it is off by default. Set it to 350 ms where
   /// processor time costs more than delay (journal/edge-send-path.md).
   Duration write_interval{};
+  /// While the event loop is nearly saturated, the write interval grows up to this. Zero disables that.
+  Duration max_adaptive_write_interval = adaptive_write_interval_limit;
   /// For viewers' sockets. BBR costs a sixth more processor time per write than CUBIC.
   TransportOptions transport{.max_unsent_size = 128 * 1024, .congestion_control = "cubic"};
   /// How long bundles stay cached after their release, and so how far a viewer may fall behind.

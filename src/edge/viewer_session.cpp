@@ -7,9 +7,7 @@ namespace tracksplit {
 namespace {
 
 constexpr size_t max_request_size = 16 * 1024;
-constexpr size_t max_queued_size = 256 * 1024;
 constexpr Duration handshake_timeout = 5s;
-constexpr Duration heartbeat_interval = 100ms;
 /// Session timers expire on multiples of this, so that thousands of them share few wake-ups.
 constexpr Duration timer_resolution = 10ms;
 /// A channel that its publisher has just opened may not be in this edge's directory view yet.
@@ -38,13 +36,23 @@ ViewerSession::ViewerSession(ViewerContext& context, uint64_t id, std::unique_pt
 }
 
 ViewerSession::~ViewerSession() {
+  leave_write_group();
   if (is_admitted_) context_.admission.release_viewer(request_.channel);
 }
 
 void ViewerSession::handle_feed_change() {
-  const auto previous_wait = std::pair(is_blocked_, hold_deadline_);
+  const bool was_blocked = is_blocked_;
   advance();
-  if (previous_wait != std::pair(is_blocked_, hold_deadline_)) schedule_timer();
+  if (was_blocked != is_blocked_) schedule_timer();
+}
+
+void ViewerSession::handle_group_exit(BundleIndex next_bundle, Instant last_send_time) {
+  write_group_ = nullptr;
+  next_bundle_ = next_bundle;
+  last_send_time_ = last_send_time;
+  feed_->attach_to_output(*this, output_index_);
+  advance();
+  schedule_timer();
 }
 
 void ViewerSession::close(const Error& error) {
@@ -96,8 +104,8 @@ void ViewerSession::handle_timer() {
         return context_.on_finished(id_);
   }
   const bool is_waiting = state_ == State::awaiting_channel ||
-                          (state_ == State::watching && !is_blocked_ && hold_deadline_ == not_holding);
-  if (is_waiting && now - last_send_time_ >= heartbeat_interval) {
+                          (state_ == State::watching && !is_blocked_ && write_group_ == nullptr);
+  if (is_waiting && now - last_send_time_ >= viewer_heartbeat_interval) {
     if (connection_->get_queued_size() == 0) connection_->send(Heartbeat{});
     last_send_time_ = now;
   }
@@ -105,6 +113,7 @@ void ViewerSession::handle_timer() {
 }
 
 void ViewerSession::schedule_timer() {
+  if (write_group_ != nullptr) return;
   const Instant now = context_.runtime.now();
   Instant deadline = now + timer_resolution;
   if (state_ == State::closing && !is_accepted_) {
@@ -112,10 +121,9 @@ void ViewerSession::schedule_timer() {
     return timer_->start_at(now);
   }
   if (state_ == State::awaiting_request) {
-    deadline = now + heartbeat_interval;
+    deadline = now + viewer_heartbeat_interval;
   } else if (state_ == State::watching && !is_blocked_) {
-    if (hold_deadline_ != not_holding) return timer_->start_at(hold_deadline_);
-    deadline = last_send_time_ + heartbeat_interval;
+    deadline = last_send_time_ + viewer_heartbeat_interval;
   }
   timer_->start_at(deadline +
                    (timer_resolution - deadline.time_since_epoch() % timer_resolution) % timer_resolution);
@@ -190,10 +198,11 @@ bool ViewerSession::read_feed() {
     if (!is_accepted_ && !accept_request()) {
       return state_ == State::watching && status.is_abandoned && move_to_successor();
     }
-    const BundleIndex released_end = cache->get_released_end(output_index_);
-    if (hold_bundles(released_end)) return false;
-    send_bundles(released_end);
+    const bool has_sent = send_bundles(cache->get_released_end(output_index_));
     if (is_blocked_) return false;
+    // Only after a write, so that a group never holds a viewer's first bundle.
+    if (has_sent && !is_internal_) join_write_group();
+    if (write_group_ != nullptr) return false;
     if (feed_->get_range() && *next_bundle_ >= feed_->get_range()->end) return true;
     if (*next_bundle_ < cache->get_received_end(output_index_)) return false;
     if (feed_->is_ended()) {
@@ -229,7 +238,7 @@ bool ViewerSession::select_feed() {
     close({.code = ErrorCode::capacity_exhausted,
            .message =
                fmt::format("this edge has reached max_replay_count={}", context_.options.max_replay_count),
-           .retry_after = heartbeat_interval});
+           .retry_after = viewer_heartbeat_interval});
     return false;
   }
   attach_to(*feed);
@@ -279,38 +288,17 @@ bool ViewerSession::accept_request() {
   if (!next_bundle_) return false;
   is_accepted_ = true;
   attach_to(*feed_);
-  // The first write is not held.
-  hold_deadline_ = context_.runtime.now();
   connection_->send(WatchAccepted{.cursor = {channel_, *next_bundle_},
                                   .format = feed_->get_format(),
                                   .write_interval = context_.options.write_interval});
   return true;
 }
 
-bool ViewerSession::hold_bundles(BundleIndex end) {
-  const Duration write_interval = context_.options.write_interval;
-  if (write_interval == 0us || is_internal_ || *next_bundle_ >= end || is_blocked_ || feed_->get_range())
-    return false;
-  // A write leaves with the last bundle of a group, so it never waits for a timer. The id shifts the groups,
-  // so that each bundle causes an equal share of the writes.
-  const BundleIndex group_size = 1 + write_interval / feed_->get_frame_interval();
-  if ((*next_bundle_ + id_) / group_size != (end + id_) / group_size) return false;
-  const Instant now = context_.runtime.now();
-  if (hold_deadline_ == not_holding) hold_deadline_ = now + write_interval;
-  return now < hold_deadline_;
-}
-
-void ViewerSession::send_bundles(BundleIndex end) {
-  hold_deadline_ = not_holding;
+bool ViewerSession::send_bundles(BundleIndex end) {
   const BundleCache& cache = *feed_->get_cache();
   BundleIndex& index = *next_bundle_;
   const BundleIndex first_index = index;
-  const auto can_send = [&] { return index < end && connection_->get_queued_size() < max_queued_size; };
-  if (const Bytes* frames = can_send() ? cache.find_joined_frames(output_index_, {index, end}) : nullptr) {
-    connection_->send_encoded(*frames);
-    index = end;
-  }
-  for (; can_send(); ++index) {
+  for (; index < end && connection_->get_queued_size() < max_viewer_queue_size; ++index) {
     const BundleCache::Entry& entry = cache.get_entry(index);
     connection_->send_encoded(entry.frame_prefixes[output_index_]);
     connection_->send_encoded(entry.video);
@@ -318,17 +306,29 @@ void ViewerSession::send_bundles(BundleIndex end) {
   if (index != first_index) last_send_time_ = context_.runtime.now();
   context_.counters.sent_bundle_count += index - first_index;
   is_blocked_ = index < end;
+  return index != first_index;
+}
+
+void ViewerSession::join_write_group() {
+  write_group_ = context_.write_groups.add_member(*this, *connection_, *feed_, output_index_);
+  if (write_group_ == nullptr) return;
+  unlink();
+  timer_->cancel();
+}
+
+void ViewerSession::leave_write_group() {
+  if (write_group_ != nullptr) std::exchange(write_group_, nullptr)->remove_member(*this);
 }
 
 void ViewerSession::attach_to(Feed& feed) {
   feed_ = &feed;
   is_blocked_ = false;
-  hold_deadline_ = not_holding;
   transition_time_ = context_.runtime.get_observed_time();
   is_accepted_ ? feed.attach_to_output(*this, output_index_) : feed.attach(*this);
 }
 
 void ViewerSession::start_closing() {
+  leave_write_group();
   unlink();
   feed_ = nullptr;
   state_ = State::closing;

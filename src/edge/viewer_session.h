@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/viewer_admission.h"
+#include "edge/write_group.h"
 
 namespace tracksplit {
 
@@ -21,26 +22,27 @@ struct ViewerContext {
   const EdgeOptions& options;
   FeedPool& feeds;
   ViewerAdmission& admission;
+  WriteGroupPool& write_groups;
   /// Must destroy the session with this id.
   std::function<void(uint64_t id)> on_finished;
   ViewerCounters counters;
 };
 
 /// One viewer's connection. The viewer is a cursor into a feed: its backlog stays in the shared cache, and it
-/// is too slow when the cache evicts its next bundle.
-class ViewerSession final : public FeedReader {
+/// is too slow when the cache evicts its next bundle. While it keeps up, a WriteGroup serves it.
+class ViewerSession final : public FeedReader, public WriteGroup::Member {
  public:
   ViewerSession(ViewerContext& context, uint64_t id, std::unique_ptr<Connection> connection,
                 ViewerOrigin origin);
   ~ViewerSession() override;
 
   void handle_feed_change() override;
+  void handle_group_exit(BundleIndex next_bundle, Instant last_send_time) override;
   /// Sends `error` after the queued output and finishes later. Does nothing if the session is closing.
   void close(const Error& error);
 
  private:
   enum class State : uint8_t { awaiting_request, awaiting_channel, watching, closing };
-  static constexpr Instant not_holding = Instant::max();
 
   void handle_frame(const Frame& frame);
   void handle_timer();
@@ -57,21 +59,22 @@ class ViewerSession final : public FeedReader {
 
   const ChannelEntry* find_successor() const;
   bool accept_request();
-  /// Returns true if the unsent bundles below `end` should wait to share a write with the next one.
-  bool hold_bundles(BundleIndex end);
-  void send_bundles(BundleIndex end);
+  /// Returns whether it sent any.
+  bool send_bundles(BundleIndex end);
+  void join_write_group();
+  void leave_write_group();
   void attach_to(Feed& feed);
   void start_closing();
   void close_as_too_slow();
 
-  // The members that each bundle touches come first.
   ViewerContext& context_;
   std::unique_ptr<Connection> connection_;
   Feed* feed_ = nullptr;
   /// Empty until the join point is known.
   std::optional<BundleIndex> next_bundle_;
   Instant last_send_time_;
-  Instant hold_deadline_ = not_holding;
+  /// While set, the session is detached from its feed, its timer is stopped and next_bundle_ is stale.
+  WriteGroup* write_group_ = nullptr;
   uint64_t id_;
   size_t output_index_ = 0;
   State state_ = State::awaiting_request;

@@ -83,7 +83,6 @@ class HttpServer::Session {
         socket_(std::move(socket)),
         timeout_timer_(server.loop_.create_timer([this] { destroy(); })),
         advance_timer_(server.loop_.create_timer([this] { advance(); })) {
-    apply_transport_options(socket_.get(), server.options_.transport);
     if (server.options_.tls != nullptr) tls_.emplace(*server.options_.tls, "");
     server.loop_.get_poller().add(socket_.get(), EPOLLIN, [this](uint32_t events) {
       (events & ~EPOLLOUT) == 0 || read_input() ? advance() : destroy();
@@ -200,7 +199,9 @@ HttpServer::HttpServer(EventLoop& loop, const std::string& address, Handler hand
             if (sessions_.size() >= options_.max_connection_count) return;
             const RequestId id{++last_id_};
             sessions_[id] = std::make_unique<Session>(*this, id, std::move(socket));
-          })) {}
+          })) {
+  listener_->set_transport_options(options_.transport);
+}
 
 HttpServer::~HttpServer() = default;
 

@@ -13,18 +13,22 @@ namespace tracksplit {
 /// index order, so one that starts late or is preempted delays little.
 class ForkJoinPool {
  public:
+  /// `thread_index` is below the thread count, and no two concurrent calls have the same.
+  using Task = std::function<void(size_t index, size_t thread_index)>;
+
   /// `thread_count` includes the caller. The other threads start on first use.
   explicit ForkJoinPool(size_t thread_count) : thread_count_(thread_count) {}
 
   /// Calls `task` once for each index below `count`, and returns when all calls have. `task` must not throw.
-  void run_tasks(size_t count, const std::function<void(size_t)>& task);
+  void run_tasks(size_t count, const Task& task);
+  size_t get_thread_count() const { return thread_count_; }
 
  private:
-  void run_worker(const std::stop_token& stop);
-  void run_batches();
+  void run_worker(const std::stop_token& stop, size_t thread_index);
+  void run_batches(size_t thread_index);
 
   const size_t thread_count_;
-  const std::function<void(size_t)>* task_ = nullptr;
+  const Task* task_ = nullptr;
   size_t task_count_ = 0;
   std::atomic<size_t> next_index_ = 0;
 

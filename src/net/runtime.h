@@ -9,6 +9,7 @@
 #include <memory>
 #include <string>
 
+#include "net/shared_frames.h"
 #include "net/transport_options.h"
 #include "protocol/frame.h"
 
@@ -44,12 +45,18 @@ class Connection {
     output_.append_shared(bytes);
     schedule_flush();
   }
+  /// Like send_encoded, but cheaper when many connections send the same `frames` one after another.
+  /// get_queued_size may not count them before the end of the iteration.
+  virtual void send_shared(const SharedFramesPointer& frames) {
+    for (const Bytes& slice : frames->slices) send_encoded(slice);
+  }
   size_t get_queued_size() const { return output_.size(); }
 
   /// While paused, no frame is delivered and the peer eventually blocks.
   virtual void set_reading_paused(bool is_paused) = 0;
-  /// For accepted connections; only TCP has such options.
-  virtual void set_transport_options(const TransportOptions& /*options*/) {}
+  /// For input that comes in bursts more than 200 ms apart, whose segments TCP would otherwise acknowledge
+  /// one by one.
+  virtual void delay_acknowledgements() {}
   /// When the last byte arrived, even of an incomplete frame; the creation time before that.
   virtual Instant get_last_receive_time() const = 0;
 
@@ -68,6 +75,8 @@ class Listener {
   virtual ~Listener() = default;
   /// "host:port" with the port that was actually bound.
   virtual std::string get_address() const = 0;
+  /// For the connections that it accepts from now on; only TCP has such options.
+  virtual void set_transport_options(const TransportOptions& /*options*/) {}
 };
 
 /// A restartable one-shot timer. Destroying it cancels it.

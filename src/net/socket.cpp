@@ -112,11 +112,12 @@ std::string get_local_address(int socket) {
   return format_address(address);
 }
 
-void apply_transport_options(int socket, const TransportOptions& options) {
-  setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &options.max_unsent_size,
+void apply_transport_options(int listening_socket, const TransportOptions& options) {
+  setsockopt(listening_socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &options.max_unsent_size,
              sizeof options.max_unsent_size);
   const std::string& algorithm = options.congestion_control;
-  if (!algorithm.empty()) setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
+  if (!algorithm.empty())
+    setsockopt(listening_socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
 }
 
 int send_queue(int socket, ByteQueue& output) {
@@ -125,7 +126,7 @@ int send_queue(int socket, ByteQueue& output) {
     msghdr message{.msg_iov = vectors.data()};
     size_t offered_size = 0;
     for (const Bytes& slice : output.get_slices()) {
-      vectors[message.msg_iovlen++] = {const_cast<uint8_t*>(slice.data()), slice.size()};
+      vectors[message.msg_iovlen++] = to_iovec(slice);
       offered_size += slice.size();
       if (message.msg_iovlen == vectors.size()) break;
     }

@@ -50,9 +50,11 @@ int check_system_call(int result, const std::string& operation);
 UniqueDescriptor start_connect(const SocketAddress& address);
 UniqueDescriptor create_listening_socket(const std::string& address);
 std::string get_local_address(int socket);
-/// An option that the kernel refuses keeps the system's default.
-void apply_transport_options(int socket, const TransportOptions& options);
+/// Accepted sockets inherit the options. Setting them later is not the same: a socket that starts with BBR
+/// keeps its pacing timer. An option that the kernel refuses keeps the system's default.
+void apply_transport_options(int listening_socket, const TransportOptions& options);
 
+inline iovec to_iovec(const Bytes& bytes) { return {const_cast<uint8_t*>(bytes.data()), bytes.size()}; }
 /// Sends and consumes as much of `output` as `socket` accepts. Returns zero or the errno of a failure.
 int send_queue(int socket, ByteQueue& output);
 

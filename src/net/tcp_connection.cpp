@@ -1,5 +1,8 @@
 #include "net/tcp_connection.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <system_error>
 
 namespace tracksplit {
@@ -16,9 +19,17 @@ constexpr size_t max_ciphertext_size = 128 * 1024;
 }  // namespace
 
 void TcpContext::flush_connections() {
+  shared_writes.perform_writes(write_threads);
+  for (SharedWriteBatch::Write& write : shared_writes.get_writes()) {
+    if (write.connection == nullptr || write.sent_size == shared_writes.get_frames(write).size) continue;
+    // The flush below finds out whether the socket is full or has failed.
+    write.connection->schedule_flush();
+    write.connection->requeue_shared_write(write);
+  }
+  shared_writes.clear();
   // Flushing runs no handler and touches only its own connection, so the list does not change meanwhile and
   // several threads can share it.
-  write_threads.run_tasks(dirty_connections.size(), [this](size_t index) {
+  write_threads.run_tasks(dirty_connections.size(), [this](size_t index, size_t /*thread_index*/) {
     TcpConnection* connection = dirty_connections[index];
     if (connection == nullptr) return;
     connection->dirty_index_ = TcpConnection::not_dirty;
@@ -53,15 +64,19 @@ TcpConnection::TcpConnection(TcpContext& context, const std::string& address, co
 
 TcpConnection::~TcpConnection() { close_transport(); }
 
+void TcpConnection::send_shared(const SharedFramesPointer& frames) {
+  if (state_ != State::open || tls_ != nullptr || !output_.empty() || find_shared_write() != nullptr)
+    return Connection::send_shared(frames);
+  shared_write_index_ = context_.shared_writes.add_write(*this, socket_.get(), frames);
+}
+
 void TcpConnection::set_reading_paused(bool is_paused) {
   if (std::exchange(is_paused_, is_paused) == is_paused || state_ != State::open) return;
   update_events();
   if (!is_paused) defer([this] { deliver_frames(); });
 }
 
-void TcpConnection::set_transport_options(const TransportOptions& options) {
-  apply_transport_options(socket_.get(), options);
-}
+void TcpConnection::delay_acknowledgements() { is_delaying_acknowledgements_ = true; }
 
 void TcpConnection::schedule_flush() {
   if (state_ == State::closed) return output_.consume(output_.size());
@@ -73,6 +88,7 @@ void TcpConnection::schedule_flush() {
 void TcpConnection::close_transport() {
   const State previous_state = std::exchange(state_, State::closed);
   if (dirty_index_ != not_dirty) context_.dirty_connections[std::exchange(dirty_index_, not_dirty)] = nullptr;
+  if (SharedWriteBatch::Write* write = find_shared_write()) requeue_shared_write(*write);
   deferred_task_.reset();
   on_resolved_.reset();
   if (socket_.is_open()) {
@@ -87,6 +103,21 @@ void TcpConnection::close_transport() {
     socket_ = {};
   }
   output_.consume(output_.size());
+}
+
+SharedWriteBatch::Write* TcpConnection::find_shared_write() {
+  const std::span writes = context_.shared_writes.get_writes();
+  const bool is_found = shared_write_index_ < writes.size() && writes[shared_write_index_].connection == this;
+  return is_found ? &writes[shared_write_index_] : nullptr;
+}
+
+void TcpConnection::requeue_shared_write(SharedWriteBatch::Write& write) {
+  ByteQueue output;
+  for (const Bytes& slice : context_.shared_writes.get_frames(write).slices) output.append_shared(slice);
+  output.consume(write.sent_size);
+  for (const Bytes& slice : output_.get_slices()) output.append_shared(slice);
+  output_ = std::move(output);
+  write.connection = nullptr;
 }
 
 void TcpConnection::connect_to(const SocketAddress& address) {
@@ -130,6 +161,11 @@ void TcpConnection::read_input() {
   if (deferred_task_ != nullptr) {
     deferred_task_.reset();
     if (!deliver_frames()) return;
+  }
+  if (is_delaying_acknowledgements_) {
+    // The kernel forgets this whenever its acknowledgement timer expires.
+    const int is_quick = 0;
+    setsockopt(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof is_quick);
   }
   size_t total_size = 0;
   for (bool is_full = true; is_full && !is_paused_;) {

@@ -4,6 +4,7 @@
 #include "net/framed_connection.h"
 #include "net/lingering_sockets.h"
 #include "net/resolver.h"
+#include "net/shared_write_batch.h"
 #include "net/tls.h"
 
 namespace tracksplit {
@@ -17,6 +18,7 @@ struct TcpContext {
   Resolver resolver;
   LingeringSockets lingering_sockets;
   ForkJoinPool write_threads;
+  SharedWriteBatch shared_writes{write_threads.get_thread_count()};
   /// Connections with new output; null where one has been closed since.
   std::vector<TcpConnection*> dirty_connections;
   /// All connections read into one block, one after another, so that retained frames pack it densely and an
@@ -36,8 +38,9 @@ class TcpConnection final : public FramedConnection {
   TcpConnection(TcpContext& context, const std::string& address, const TlsContext* tls);
   ~TcpConnection() override;
 
+  void send_shared(const SharedFramesPointer& frames) override;
   void set_reading_paused(bool is_paused) override;
-  void set_transport_options(const TransportOptions& options) override;
+  void delay_acknowledgements() override;
   Instant get_last_receive_time() const override { return last_receive_time_; }
 
  private:
@@ -48,6 +51,10 @@ class TcpConnection final : public FramedConnection {
   void schedule_flush() override;
   void close_transport() override;
 
+  /// Returns null unless this connection has a write in the current batch.
+  SharedWriteBatch::Write* find_shared_write();
+  /// Puts the unsent part of `write` before the queued output, and cancels the write.
+  void requeue_shared_write(SharedWriteBatch::Write& write);
   void connect_to(const SocketAddress& address);
   void attach_socket(UniqueDescriptor socket);
   /// Runs `task` from the loop unless the connection closes first; it replaces an earlier task.
@@ -69,6 +76,9 @@ class TcpConnection final : public FramedConnection {
   std::unique_ptr<TlsSession> tls_;
   State state_ = State::connecting;
   bool is_write_blocked_ = false;
+  bool is_delaying_acknowledgements_ = false;
+  /// Valid only if the write at this index belongs to this connection.
+  size_t shared_write_index_ = 0;
   size_t dirty_index_ = not_dirty;
   Instant last_receive_time_;
   std::unique_ptr<Timer> deferred_task_;

@@ -15,6 +15,9 @@ class TcpListener final : public Listener {
   ~TcpListener() override;
 
   std::string get_address() const override { return get_local_address(socket_.get()); }
+  void set_transport_options(const TransportOptions& options) override {
+    apply_transport_options(socket_.get(), options);
+  }
 
  private:
   void accept_connections();

@@ -270,15 +270,6 @@ TEST_F(ViewerSessionTest, SlowViewerIsToldSoAndDelaysNoOther) {
   EXPECT_LT(fast.get_longest_gap(), 50ms);
 }
 
-TEST_F(ViewerSessionTest, WriteIntervalCoalescesBundles) {
-  const EdgeNode& coalescing_edge = add_edge({.write_interval = 490ms});
-  const Recording& recording = add_viewer({.addresses = {coalescing_edge.address}});
-  simulation.run_for(5s);
-  EXPECT_NEAR(recording.get_longest_gap() / 1ms, 520, 2);
-  EXPECT_GE(recording.get_next_bundle() + 13, channel.released_ends[0]);
-  EXPECT_THAT(recording.interruptions, IsEmpty());
-}
-
 TEST_F(ViewerSessionTest, CutOffEdgeSendsItsViewersElsewhere) {
   const EdgeNode& other_edge = add_edge();
   const Recording& recording = add_viewer();

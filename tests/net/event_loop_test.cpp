@@ -1,13 +1,15 @@
 #include "net/event_loop.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <thread>
 
-#include "net/socket.h"
+#include "net/tcp_listener.h"
 #include "protocol/client_messages.h"
 
 namespace tracksplit {
@@ -66,6 +68,55 @@ TEST_F(EventLoopTest, DeliversQueuedOutputInOrderAfterTheSenderIsDestroyed) {
   ASSERT_EQ(servers[0].messages.size(), message_count);
   for (size_t index = 0; index < message_count; ++index)
     ASSERT_TRUE(servers[0].messages[index].message == make_text(index));
+}
+
+SharedFramesPointer make_shared_frames(const std::string& text) {
+  ByteQueue output;
+  write_frame(output, Error{.message = text});
+  auto frames = std::make_shared<SharedFrames>();
+  for (const Bytes& slice : output.get_slices()) frames->append(slice);
+  return frames;
+}
+
+TEST_F(EventLoopTest, SharedFramesKeepTheirOrderThroughPartialWritesAndClosing) {
+  listener->set_transport_options({.max_unsent_size = 16 * 1024});
+  for (int count = 0; count < 12; ++count) connect_and_accept();
+  clients[0].connection->set_reading_paused(true);
+  clients[1].connection->delay_acknowledgements();
+  std::vector<std::string> expected_texts;
+  for (size_t index = 0; index < 140; index += 7) {
+    ASSERT_TRUE(run_until([&] { return clients[1].messages.size() == expected_texts.size(); }));
+    const SharedFramesPointer frames = make_shared_frames(expected_texts.emplace_back(make_text(index)));
+    for (Recorder& server : servers) server.connection->send_shared(frames);
+    if (index % 2 == 0) continue;
+    const SharedFramesPointer second_frames = make_shared_frames(expected_texts.emplace_back("shared"));
+    const Error message{.message = expected_texts.emplace_back("queued")};
+    for (Recorder& server : servers) {
+      server.connection->send_shared(second_frames);
+      server.connection->send(message);
+    }
+  }
+  servers.clear();
+  clients[0].connection->set_reading_paused(false);
+  for (const Recorder& client : clients) {
+    ASSERT_TRUE(run_until([&] { return client.close_reason.has_value(); }));
+    EXPECT_TRUE(std::ranges::equal(client.messages, expected_texts, {}, &Error::message));
+  }
+}
+
+TEST_F(EventLoopTest, AcceptedSocketsStartWithTheListenersCongestionControl) {
+  std::string algorithm;
+  TcpListener tcp_listener(loop, loop.get_poller(), "127.0.0.1:0", [&](UniqueDescriptor socket) {
+    std::array<char, 16> name{};
+    socklen_t size = name.size() - 1;
+    getsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+    algorithm = name.data();
+  });
+  // Every kernel offers Reno to every user, and none has it as its default.
+  tcp_listener.set_transport_options({.congestion_control = "reno"});
+  const auto connection = loop.connect(tcp_listener.get_address());
+  ASSERT_TRUE(run_until([&] { return !algorithm.empty(); }));
+  EXPECT_EQ(algorithm, "reno");
 }
 
 TEST_F(EventLoopTest, FramingErrorsReachTheSenderDespiteUnreadInputAndSpareOtherConnections) {
