@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstring>
 #include <deque>
 
 #include "core/byte_chain.h"
+#include "core/prefetch.h"
 
 namespace tracksplit {
 
@@ -25,6 +27,11 @@ class ByteQueue {
   }
   /// Appends a reference to `bytes`, whatever its size.
   void append_shared(const Bytes& bytes);
+
+  /// Starts loading the memory that the next appends write.
+  void prefetch_end() const {
+    prefetch_bytes(chunk_.data() + chunk_used_, std::min<size_t>(chunk_.size() - chunk_used_, 192));
+  }
 
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/check.h"
+#include "core/prefetch.h"
 
 namespace tracksplit {
 
@@ -49,6 +50,16 @@ class SlidingWindow {
     for (; first_ < ordinal; ++first_) std::destroy_at(get_slot(first_));
   }
   void pop_front() { drop_before(first_ + 1); }
+
+  /// Starts loading the slots of the ordinals in [first, end), whether or not they hold values.
+  void prefetch_slots(uint64_t first, uint64_t end) const {
+    if (slots_ == nullptr) return;
+    for (uint64_t ordinal = first; ordinal != end; ++ordinal)
+      prefetch_bytes(get_slot(ordinal), sizeof(Value));
+  }
+  void prefetch_front() const { prefetch_slots(first_, first_ + 1); }
+  /// The last value and the slot after it.
+  void prefetch_back() const { prefetch_slots(end_ - 1, end_ + 1); }
 
  private:
   Value* get_slot(uint64_t ordinal) const { return slots_ + (ordinal & (capacity_ - 1)); }

@@ -21,6 +21,8 @@ class Assignment {
   Position get_next_position() const { return next_position_; }
   std::optional<Position> get_first_position() const { return first_position_; }
 
+  void prefetch_members() const { send_times_.prefetch_back(); }
+
   /// Counts this lease among its processor's planned moves until start_processing.
   void start_warming();
   /// `position` must not have been sent yet.

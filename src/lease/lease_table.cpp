@@ -1,6 +1,7 @@
 #include "lease/lease_table.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "core/checksum.h"
 
@@ -39,6 +40,22 @@ LeaseTable::LeaseTable(LeaseContext& context, ChannelId channel, Term term, cons
         config.input ? tracks_[*config.input].deadline_delay + downstream_margin : failover_budget;
     tracks_[index].deadline_delay = upstream + config.stage.max_latency;
     (config.input ? tracks_[*config.input].downstream_tracks : source_readers_[config.source]) |= 1U << index;
+    if (config.input) upstream_tracks_ |= 1U << *config.input;
+  }
+}
+
+void LeaseTable::prefetch_tracks(TrackSet tracks, size_t depth) const {
+  for (; tracks != 0; tracks &= tracks - 1) {
+    const auto index = static_cast<TrackIndex>(std::countr_zero(tracks));
+    const Track& track = tracks_[index];
+    if (depth == 0) {
+      prefetch_object(track);
+    } else if (track.current && depth == 1) {
+      prefetch_object(*track.current);
+      buffers_.prefetch_track(index);
+    } else if (track.current) {
+      track.current->prefetch_members();
+    }
   }
 }
 
@@ -359,7 +376,7 @@ bool LeaseTable::scatter_track(TrackIndex index) {
 
 void LeaseTable::tick() {
   // The end of the stream brings no input, but each lease must be flushed.
-  if (state_.get_input().is_ended) pending_tracks_ = ~TrackSet{0} >> (max_track_count - tracks_.size());
+  if (state_.get_input().is_ended) pending_tracks_ = get_all_tracks();
   scatter();
   for (size_t index = 0; index < tracks_.size(); ++index) tick_track(index);
   for (const Source source : all_sources) {

@@ -75,13 +75,15 @@ class LeaseTable {
   bool scatter();
   void tick();
 
-  /// Starts loading what handling a result of track `index` reads.
-  void prefetch_track(TrackIndex index) const {
-    if (index >= tracks_.size() || tracks_[index].current == nullptr) return;
-    prefetch(*tracks_[index].current);
-    prefetch(tracks_[index]);
-    buffers_.prefetch_track(index);
+  /// Starts loading the state of `tracks`. Each depth, from 0 to 2, follows the pointers of the one before.
+  void prefetch_tracks(TrackSet tracks, size_t depth) const;
+  /// The tracks whose state a result of track `index` may change.
+  TrackSet get_dependent_tracks(TrackIndex index) const {
+    const TrackSet track = index < tracks_.size() ? 1U << index : 0;
+    return (upstream_tracks_ & track) != 0 ? get_all_tracks() & ~(1U << video_track) : track;
   }
+  TrackSet get_source_readers(Source source) const { return source_readers_[source]; }
+  TrackSet get_all_tracks() const { return ~TrackSet{0} >> (max_track_count - tracks_.size()); }
 
   void handle(NodeId processor, WorkResult message);
   void handle(NodeId processor, const LeaseAccepted& message);
@@ -133,6 +135,8 @@ class LeaseTable {
   /// these.
   TrackSet pending_tracks_ = 0;
   PerSource<TrackSet> source_readers_;
+  /// The tracks that another track reads.
+  TrackSet upstream_tracks_ = 0;
   /// When each undecided unit was admitted, or when this term began for the units that it inherited.
   PerSource<SlidingWindow<Instant>> admission_times_;
   std::deque<LeaseMove> recent_moves_;

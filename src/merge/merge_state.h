@@ -39,6 +39,13 @@ class MergeState {
   const OutputProgress& get_outputs() const { return outputs_.get_progress(); }
   const TrackLease& get_lease(TrackIndex track) const { return leases_[track]; }
 
+  void prefetch_members() const {
+    buffers_.prefetch_members();
+    outputs_.prefetch_members();
+    prefetch_elements(leases_);
+  }
+  void prefetch_next_bundle() const { outputs_.prefetch_next_bundle(buffers_); }
+
   bool is_checkpoint_due() const;
   /// Returns the record to append as the next entry.
   CheckpointRecord create_checkpoint() const;

@@ -53,6 +53,14 @@ PerSource<Position> OutputMerger::get_bundle_start(BundleIndex bundle) const {
   return bundle == bundle_ends_.get_first() ? progress_.slowest_positions : bundle_ends_[bundle - 1];
 }
 
+void OutputMerger::prefetch_next_bundle(const TrackBuffers& buffers) const {
+  if (bundle_ends_.empty()) return;
+  prefetch_elements(config_.outputs);
+  for (const Source source : all_sources) {
+    buffers.prefetch_positions(source, progress_.slowest_positions[source], bundle_ends_.front()[source]);
+  }
+}
+
 void OutputMerger::plan_bundles(const TrackBuffers& buffers, const InputState& input) {
   if (final_bundle_ || progress_.is_finished) return;
   const PerSource<SourceTime> gap_until{input.sources.video.gap_until, input.sources.audio.gap_until};

@@ -53,6 +53,14 @@ class OutputMerger {
   /// The first position of `source` that some output still needs.
   Position get_first_needed_position(Source source) const;
 
+  void prefetch_members() const {
+    prefetch_elements(progress_.outputs);
+    bundle_ends_.prefetch_front();
+    bundle_ends_.prefetch_back();
+  }
+  /// Starts loading what the release of the slowest output's next bundle reads.
+  void prefetch_next_bundle(const TrackBuffers& buffers) const;
+
   /// Pairs the units that have arrived.
   void plan_bundles(const TrackBuffers& buffers, const InputState& input);
   void release_bundles(const TrackBuffers& buffers, std::vector<Release>& releases);

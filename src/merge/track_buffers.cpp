@@ -39,6 +39,13 @@ void TrackBuffers::drop_before(Source source, Position position) {
   }
 }
 
+void TrackBuffers::prefetch_positions(Source source, Position first, Position end) const {
+  units_[source].prefetch_slots(first, end);
+  for (size_t track = 0; track < decisions_.size(); ++track) {
+    if ((track == video_track) == (source == Source::video)) decisions_[track].prefetch_slots(first, end);
+  }
+}
+
 Position TrackBuffers::get_min_watermark(Source source) const {
   Position watermark = units_[source].get_end();
   for (size_t track = 0; track < decisions_.size(); ++track) {

@@ -19,10 +19,17 @@ class TrackBuffers {
   void add_decision(const DecisionRecord& record);
   void drop_before(Source source, Position position);
 
-  void prefetch_track(TrackIndex track) const {
-    prefetch(decisions_[track]);
-    __builtin_prefetch(&config_.tracks[track].source);
+  void prefetch_members() const {
+    prefetch_elements(decisions_);
+    for (const Source source : all_sources) units_[source].prefetch_back();
   }
+  /// Starts loading what the next decision of `track` reads and writes.
+  void prefetch_track(TrackIndex track) const {
+    decisions_[track].prefetch_back();
+    prefetch_object(config_.tracks[track].source);
+  }
+  /// Starts loading the units of `source` in [first, end) and all decisions on them.
+  void prefetch_positions(Source source, Position first, Position end) const;
 
   const UnitWindows& get_units() const { return units_; }
   Position get_watermark(TrackIndex track) const { return decisions_[track].get_end(); }

@@ -19,6 +19,22 @@ ChannelLeader::ChannelLeader(LeaseContext& context, Replica& replica, PlayoutClo
   leases_.tick();
 }
 
+void ChannelLeader::prefetch(const ChannelAccess& access, size_t depth) const {
+  using Kind = ChannelAccess::Kind;
+  if (depth == 0) {
+    outputs_.prefetch_members();
+    if (access.kind != Kind::result) input_.prefetch_members();
+    if (access.kind != Kind::replication) state_.prefetch_members();
+  }
+  if (access.kind == Kind::unit) leases_.prefetch_tracks(leases_.get_source_readers(access.source), depth);
+  if (access.kind == Kind::tick) leases_.prefetch_tracks(leases_.get_all_tracks(), depth);
+  if (access.kind == Kind::result) {
+    leases_.prefetch_tracks(leases_.get_dependent_tracks(access.track), depth);
+    // Video is usually the slowest track, so its result releases a bundle.
+    if (access.track == video_track && depth == 1) state_.prefetch_next_bundle();
+  }
+}
+
 void ChannelLeader::append(Record record) {
   clock_.observe_record(state_.get_config(), record, runtime_.now());
   // Nobody waits for a decision unless it releases a bundle.

@@ -7,6 +7,15 @@
 
 namespace tracksplit {
 
+/// What the merger is about to do with a channel, which decides the state to prefetch.
+struct ChannelAccess {
+  enum class Kind : uint8_t { replication, unit, result, tick };
+
+  Kind kind = Kind::replication;
+  Source source = Source::video;
+  TrackIndex track = 0;
+};
+
 /// A channel's work during one term at its leader. The state runs ahead of the commit index, so that
 /// processing overlaps replication; acknowledgements and output wait for the commit.
 class ChannelLeader {
@@ -25,10 +34,8 @@ class ChannelLeader {
   /// The last bundle of every output is committed.
   bool is_finished() const { return finish_index_ && *finish_index_ <= replica_.get_commit_index(); }
 
-  void prefetch_track(TrackIndex track) const {
-    prefetch(state_);
-    leases_.prefetch_track(track);
-  }
+  /// Starts loading what `access` reads. Each depth, from 0 to 2, follows the pointers of the one before.
+  void prefetch(const ChannelAccess& access, size_t depth) const;
 
   /// Logs and scatters what has arrived. Returns false if a replay is waiting for its link.
   bool process_input(bool can_admit);

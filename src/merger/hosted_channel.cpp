@@ -23,6 +23,13 @@ HostedChannel::~HostedChannel() {
   if (report_) directory_.withdraw_report(get_id());
 }
 
+void HostedChannel::prefetch(const ChannelAccess& access, size_t depth) const {
+  if (depth == 0) return prefetch_object(*this);
+  if (depth == 1) replica_.prefetch_members();
+  if (leader_ == nullptr) return;
+  depth == 1 ? prefetch_object(*leader_) : leader_->prefetch(access, depth - 2);
+}
+
 void HostedChannel::update_entry(const ChannelEntry& entry) {
   replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring});
   is_stopping_ = entry.state == ChannelState::stopping;

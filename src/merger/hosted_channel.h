@@ -39,6 +39,10 @@ class HostedChannel {
   void handle_peer_down(NodeId peer);
   void tick();
 
+  /// Starts loading what `access` reads. Each depth follows the pointers of the one before.
+  void prefetch(const ChannelAccess& access, size_t depth) const;
+  static constexpr size_t prefetch_depth_count = 5;
+
   struct FlushResult {
     /// Flush again when the store has synced it.
     WriteTicket ticket = 0;

@@ -34,6 +34,11 @@ class InputStream {
   /// Viewers of an earlier incarnation move to this one and expect its timeline to go on.
   void mark_continuation() { is_continuation_ = true; }
   bool has_publisher() const { return publisher_.has_value(); }
+  void prefetch_members() const {
+    if (!publisher_) return;
+    publisher_->waiting_units.prefetch_front();
+    publisher_->uncommitted.prefetch_back();
+  }
 
  private:
   struct Publisher {

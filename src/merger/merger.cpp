@@ -15,7 +15,8 @@ namespace {
 constexpr Duration tick_interval = 20ms;
 constexpr Duration overload_tick_delay = 10ms;
 constexpr Duration throttle_retry_delay = 1ms;
-constexpr size_t result_batch_size = 32;
+/// Bounds the memory of queued messages, and keeps them in the CPU's cache.
+constexpr size_t max_queued_message_count = 256;
 /// A draining merger leaves after this long even if its replicas have found no other node.
 constexpr Duration drain_timeout = 20s;
 
@@ -73,12 +74,28 @@ class Merger::Impl {
 
  private:
   struct Slot {
-    std::unique_ptr<HostedChannel> channel;
     bool is_flush_pending = false;
     WriteTicket awaited_ticket = 0;
     Instant last_tick_time;
     Duration tick_interval{};
+    std::optional<HostedChannel> channel;
   };
+
+  /// One of the messages that make up nearly all traffic. Such messages are handled in batches, in order.
+  struct QueuedMessage {
+    Slot* slot = nullptr;
+    NodeId peer = NodeId::none;
+    /// Valid only for an InputUnit: a dialed link may be hung up without a callback.
+    Link* link = nullptr;
+    ChannelAccess access;
+    std::variant<WorkResult, InputUnit, Append, AppendReply> message;
+  };
+
+  static void prefetch_slot(const Slot* slot, const ChannelAccess& access, size_t depth) {
+    if (slot == nullptr) return;
+    if (depth == 0) prefetch_object(slot->is_flush_pending);
+    slot->channel->prefetch(access, depth);
+  }
 
   Slot* find_slot(ChannelId id) {
     const auto found = slot_index_.find(id);
@@ -90,7 +107,7 @@ class Merger::Impl {
     Slot* slot = find_slot(id);
     if (slot == nullptr) return nullptr;
     schedule_flush(*slot);
-    return slot->channel.get();
+    return &*slot->channel;
   }
 
   ChannelLeader* touch_leader(ChannelId id) {
@@ -105,24 +122,26 @@ class Merger::Impl {
   }
 
   void flush_channels() {
-    handle_queued_results();
-    // A flush may schedule another, so the queue can grow during the loop.
-    for (size_t index = 0; index < flush_queue_.size(); ++index) {
-      if (index + 1 < flush_queue_.size()) prefetch(*flush_queue_[index + 1]->channel);
-      Slot& slot = *flush_queue_[index];
-      slot.is_flush_pending = false;
-      const auto [ticket, is_throttled, next_tick_interval] = slot.channel->flush();
-      slot.tick_interval = next_tick_interval;
-      if (ticket > slot.awaited_ticket) {
-        slot.awaited_ticket = ticket;
-        sync_waiters_.push_back({ticket, slot.channel->get_id()});
-      }
-      if (is_throttled) throttled_channels_.push_back(slot.channel->get_id());
-    }
+    handle_queued_messages();
+    // A flush may schedule another, so the queue can grow meanwhile.
+    for_each_prefetched(
+        flush_queue_, 3, [](const Slot* slot, size_t depth) { prefetch_slot(slot, {}, depth); },
+        [this](size_t index) { flush_channel(*flush_queue_[index]); });
     flush_queue_.clear();
     if (!throttled_channels_.empty() && !throttle_timer_->is_running()) {
       throttle_timer_->start_at(runtime_.now() + throttle_retry_delay);
     }
+  }
+
+  void flush_channel(Slot& slot) {
+    slot.is_flush_pending = false;
+    const auto [ticket, is_throttled, next_tick_interval] = slot.channel->flush();
+    slot.tick_interval = next_tick_interval;
+    if (ticket > slot.awaited_ticket) {
+      slot.awaited_ticket = ticket;
+      sync_waiters_.emplace_back(ticket, slot.channel->get_id());
+    }
+    if (is_throttled) throttled_channels_.push_back(slot.channel->get_id());
   }
 
   void retry_throttled_channels() {
@@ -141,7 +160,7 @@ class Merger::Impl {
   void tick() {
     const Duration delay = runtime_.now() - std::exchange(last_tick_time_, runtime_.now()) - tick_interval;
     mean_tick_delay_ += (std::min(delay, 4 * overload_tick_delay) - mean_tick_delay_) / 16;
-    handle_queued_results();
+    handle_queued_messages();
     video_pool_.tick();
     audio_pool_.tick();
     peers_.hang_up_unused_links();
@@ -152,11 +171,15 @@ class Merger::Impl {
     // Channels compete for catch-up slots and a congested store, so a fixed order would starve the last ones.
     const auto first_offset = static_cast<ptrdiff_t>(runtime_.generate_random() % (due_slots.size() + 1));
     std::ranges::rotate(due_slots, due_slots.begin() + first_offset);
-    for (Slot* slot : due_slots) {
-      slot->last_tick_time = runtime_.now();
-      slot->channel->tick();
-      schedule_flush(*slot);
-    }
+    for_each_prefetched(
+        due_slots, HostedChannel::prefetch_depth_count,
+        [](const Slot* slot, size_t depth) { prefetch_slot(slot, {ChannelAccess::Kind::tick}, depth); },
+        [&](size_t index) {
+          Slot& slot = *due_slots[index];
+          slot.last_tick_time = runtime_.now();
+          slot.channel->tick();
+          schedule_flush(slot);
+        });
     if (on_drained_ && (runtime_.now() >= drain_deadline_ || is_drained()))
       std::exchange(on_drained_, nullptr)();
   }
@@ -177,10 +200,9 @@ class Merger::Impl {
   HostedChannel& add_channel(StoredReplica stored) {
     const ChannelId id = stored.channel;
     Slot& slot = slots_[id];
-    slot.channel = std::make_unique<HostedChannel>(
-        replica_context_, lease_context_, directory_, std::move(stored),
-        HostedChannel::Handlers{.request_flush = [this, &slot] { schedule_flush(slot); },
-                                .on_leadership = [this, id] { announce_leadership(id); }});
+    slot.channel.emplace(replica_context_, lease_context_, directory_, std::move(stored),
+                         HostedChannel::Handlers{.request_flush = [this, &slot] { schedule_flush(slot); },
+                                                 .on_leadership = [this, id] { announce_leadership(id); }});
     slot_index_[id] = &slot;
     return *slot.channel;
   }
@@ -194,6 +216,7 @@ class Merger::Impl {
 
   /// Creates, updates or deletes the replica of `id` to match the directory.
   void follow_directory(ChannelId id) {
+    handle_queued_messages();
     const NodeId self = replica_context_.self;
     const ChannelEntry* entry = directory_.find_channel(id);
     HostedChannel* channel = touch_channel(id);
@@ -244,7 +267,7 @@ class Merger::Impl {
   }
 
   void handle_link_down(Link& link, LinkLoss loss) {
-    handle_queued_results();
+    handle_queued_messages();
     ProcessorPool* pool = find_pool(link);
     if (pool != nullptr) pool->handle_link_down(link.get_peer(), loss);
     if (loss == LinkLoss::closed) {
@@ -265,20 +288,21 @@ class Merger::Impl {
   }
 
   void handle_frame(Link& link, const Frame& frame) {
+    if (queue_frame(link, frame)) return;
+    handle_queued_messages();
     bool is_known = false;
     if (link.get_peer_role() == Role::merger) {
-      is_known = dispatch_frame<Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery,
-                                RecoveryAnswer, RecoveryFetch, RecoveryEntries>(
+      is_known = dispatch_frame<VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
+                                RecoveryFetch, RecoveryEntries>(
           frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); });
     } else if (ProcessorPool* pool = find_pool(link)) {
       is_known =
-          dispatch_frame<WorkResult, LeaseAccepted, LeaseRefused, LeaseWarm>(
+          dispatch_frame<LeaseAccepted, LeaseRefused, LeaseWarm>(
               frame, [&](auto message) { handle_lease(link.get_peer(), std::move(message)); }) ||
           dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
     } else {
-      is_known =
-          dispatch_frame<InputUnit, OpenInput, EndInput, Subscribe, CloseStream, WatchLeader, UnwatchLeader>(
-              frame, [&](auto message) { handle_stream(link, std::move(message)); });
+      is_known = dispatch_frame<OpenInput, EndInput, Subscribe, CloseStream, WatchLeader, UnwatchLeader>(
+          frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
     if (!is_known && !directory_.serve_cached_view(link, frame)) {
       throw ProtocolError(fmt::format("a merger does not accept message type={} on this link", frame.type));
@@ -289,40 +313,63 @@ class Merger::Impl {
   void handle_replication(NodeId peer, Message message) {
     if (HostedChannel* channel = touch_channel(message.channel)) {
       channel->handle_replication(peer, std::move(message));
-    } else if constexpr (std::is_same_v<Message, Append>) {
-      peers_.send(peer, AppendReply{.channel = message.channel, .round = message.round});
     }
   }
 
   template <class Message>
   void handle_lease(NodeId processor, const Message& message) {
-    handle_queued_results();
     if (ChannelLeader* leader = touch_leader(message.lease.channel))
       leader->get_leases().handle(processor, message);
   }
 
-  void handle_lease(NodeId processor, WorkResult result) {
-    if (queued_results_.empty()) flush_timer_->start_at(runtime_.now());
-    queued_results_.emplace_back(processor, std::move(result));
-    if (queued_results_.size() == result_batch_size) handle_queued_results();
+  /// Returns false if `frame` is of no type that is queued.
+  bool queue_frame(Link& link, const Frame& frame) {
+    using Kind = ChannelAccess::Kind;
+    const auto queue = [&](ChannelId id, ChannelAccess access, auto& message) {
+      if (queued_messages_.empty()) flush_timer_->start_at(runtime_.now());
+      queued_messages_.emplace_back(find_slot(id), link.get_peer(), &link, access, std::move(message));
+      if (queued_messages_.size() == max_queued_message_count) handle_queued_messages();
+    };
+    if (link.get_peer_role() == Role::merger) {
+      return dispatch_frame<Append, AppendReply>(frame,
+                                                 [&](auto message) { queue(message.channel, {}, message); });
+    }
+    if (find_pool(link) != nullptr) {
+      return dispatch_frame<WorkResult>(frame, [&](WorkResult result) {
+        queue(result.lease.channel, {.kind = Kind::result, .track = result.lease.track}, result);
+      });
+    }
+    return dispatch_frame<InputUnit>(frame, [&](InputUnit input) {
+      queue(input.stream.channel, {.kind = Kind::unit, .source = input.unit.source}, input);
+    });
   }
 
-  /// Each result reaches its track through a chain of cache misses. A first pass that only walks the chains
-  /// lets the CPU overlap them; see journal/merger-cpu.md.
-  void handle_queued_results() {
-    for (const auto& [processor, result] : queued_results_) {
-      const Slot* slot = find_slot(result.lease.channel);
-      const ChannelLeader* leader = slot == nullptr ? nullptr : slot->channel->get_leader();
-      if (leader != nullptr) leader->prefetch_track(result.lease.track);
+  void handle_queued_messages() {
+    for_each_prefetched(
+        queued_messages_, HostedChannel::prefetch_depth_count,
+        [](const QueuedMessage& item, size_t depth) { prefetch_slot(item.slot, item.access, depth); },
+        [this](size_t index) {
+          QueuedMessage& item = queued_messages_[index];
+          if (item.slot != nullptr) schedule_flush(*item.slot);
+          HostedChannel* channel = item.slot == nullptr ? nullptr : &*item.slot->channel;
+          std::visit([&](auto& message) { handle_queued(item, channel, std::move(message)); }, item.message);
+        });
+    queued_messages_.clear();
+  }
+
+  template <class Message>
+  void handle_queued(const QueuedMessage& item, HostedChannel* channel, Message&& message) {
+    ChannelLeader* leader = channel == nullptr ? nullptr : channel->get_leader();
+    if constexpr (std::is_same_v<Message, WorkResult>) {
+      if (leader != nullptr) return leader->get_leases().handle(item.peer, std::move(message));
+      ++lease_context_.counters.fenced_result_count;
+    } else if constexpr (std::is_same_v<Message, InputUnit>) {
+      if (leader != nullptr) leader->get_input().handle(*item.link, std::move(message));
+    } else if (channel != nullptr) {
+      channel->handle_replication(item.peer, std::move(message));
+    } else if constexpr (std::is_same_v<Message, Append>) {
+      peers_.send(item.peer, AppendReply{.channel = message.channel, .round = message.round});
     }
-    for (auto& [processor, result] : queued_results_) {
-      if (ChannelLeader* leader = touch_leader(result.lease.channel)) {
-        leader->get_leases().handle(processor, std::move(result));
-      } else {
-        ++lease_context_.counters.fenced_result_count;
-      }
-    }
-    queued_results_.clear();
   }
 
   template <class Message>
@@ -445,7 +492,7 @@ class Merger::Impl {
   std::map<ChannelId, Slot> slots_;
   absl::flat_hash_map<ChannelId, Slot*> slot_index_;
   std::set<std::pair<ChannelId, LinkId>> leader_watches_;
-  std::vector<std::pair<NodeId, WorkResult>> queued_results_;
+  std::vector<QueuedMessage> queued_messages_;
   std::vector<Slot*> flush_queue_;
   std::vector<std::pair<WriteTicket, ChannelId>> sync_waiters_;
   std::vector<ChannelId> throttled_channels_;

@@ -27,6 +27,7 @@ class OutputStreams {
   void close(const Link& link, const StreamKey& stream);
   void close_all(const Link& link);
   size_t size() const { return subscriptions_.size(); }
+  void prefetch_members() const { prefetch_elements(subscriptions_); }
 
  private:
   struct Subscription {

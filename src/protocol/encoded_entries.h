@@ -27,6 +27,7 @@ class EntryEncoder {
   void add_entry(const LogEntry& entry);
   uint32_t get_entry_count() const { return entry_count_; }
   size_t get_size() const { return queue_.size(); }
+  void prefetch_end() const { queue_.prefetch_end(); }
   /// Leaves the encoder empty.
   EncodedEntries take_entries();
 

@@ -66,10 +66,13 @@ void EntryCache::truncate(LogIndex index) {
   TRACKSPLIT_CHECK(index <= end_index_ || kept_blocks.empty());
   blocks_ = std::move(kept_blocks);
   end_index_ = index;
+  first_index_ = blocks_.empty() ? index : first_index_;
 }
 
 void EntryCache::drop_before(LogIndex index) {
-  while (!blocks_.empty() && blocks_.front().get_end_index() <= index) blocks_.pop_front();
+  for (; !blocks_.empty() && blocks_.front().get_end_index() <= index; blocks_.pop_front()) {
+    first_index_ = blocks_.front().get_end_index();
+  }
 }
 
 }  // namespace tracksplit

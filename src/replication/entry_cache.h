@@ -8,9 +8,9 @@ namespace tracksplit {
 /// The last entries of a log, in the blocks in which they were appended.
 class EntryCache {
  public:
-  explicit EntryCache(LogIndex first_index) : end_index_(first_index) {}
+  explicit EntryCache(LogIndex first_index) : first_index_(first_index), end_index_(first_index) {}
 
-  LogIndex get_first_index() const { return blocks_.empty() ? end_index_ : blocks_.front().first_index; }
+  LogIndex get_first_index() const { return first_index_; }
   LogIndex get_end_index() const { return end_index_ + open_block_.get_entry_count(); }
 
   void append(const LogEntry& entry);
@@ -21,6 +21,10 @@ class EntryCache {
   void truncate(LogIndex index);
   /// Removes the blocks that hold only entries before `index`.
   void drop_before(LogIndex index);
+  void prefetch_members() const {
+    blocks_.prefetch_back();
+    open_block_.prefetch_end();
+  }
 
  private:
   struct Block {
@@ -32,6 +36,7 @@ class EntryCache {
 
   void seal_open_block() const;
 
+  LogIndex first_index_;
   // Reads seal the open block, which does not change the content.
   mutable SlidingWindow<Block> blocks_;
   /// The end of blocks_.

@@ -55,6 +55,11 @@ class Replica {
   /// Writes and sends what is pending. Call it again when the store has synced the returned ticket.
   WriteTicket flush();
 
+  void prefetch_members() const {
+    log_.prefetch_members();
+    if (replicator_) replicator_->prefetch_members();
+  }
+
  private:
   /// The acknowledgement that a follower owes its leader.
   struct Acknowledgement {

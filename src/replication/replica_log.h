@@ -62,6 +62,13 @@ class ReplicaLog {
   bool is_state_synced() const { return store_.get_synced_ticket() >= state_ticket_; }
   LogIndex get_synced_index();
 
+  void prefetch_members() const {
+    cache_.prefetch_members();
+    prefetch_elements(term_starts_);
+    prefetch_elements(memberships_);
+    pending_writes_.prefetch_back();
+  }
+
  private:
   template <class Value>
   struct Indexed {

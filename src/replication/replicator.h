@@ -24,6 +24,8 @@ class Replicator {
   /// `peer` may have lost messages or entries, so its position must be found again.
   void restart_follower(NodeId peer);
 
+  void prefetch_members() const { prefetch_elements(followers_); }
+
   LogIndex get_synced_index(NodeId peer) const;
   /// `peer` receives each entry as it is appended, and has synced nearly all of them.
   bool is_caught_up(NodeId peer) const;
