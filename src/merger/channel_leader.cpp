@@ -37,8 +37,12 @@ void ChannelLeader::prefetch(const ChannelAccess& access, size_t depth) const {
 
 void ChannelLeader::append(Record record) {
   clock_.observe_record(state_.get_config(), record, runtime_.now());
-  // Nobody waits for a decision unless it releases a bundle.
-  if (!std::holds_alternative<DecisionRecord>(record)) replica_.request_commit();
+  // Only the publisher waits for a unit, and nobody for a decision, unless it releases a bundle.
+  if (std::holds_alternative<UnitRecord>(record)) {
+    replica_.request_batched_commit();
+  } else if (!std::holds_alternative<DecisionRecord>(record)) {
+    replica_.request_commit();
+  }
   apply_replica_entries();
   const LogEntry entry{replica_.get_term(), std::move(record)};
   replica_.append(entry);

@@ -182,9 +182,12 @@ WriteTicket Replica::flush() {
     replicator_->send_new_entries();
     log_.flush();
     has_written_since_tick_ = true;
+    last_write_time_ = context_.runtime.now();
   }
   if (is_leader()) {
-    advance_commit_index();
+    commit_index_ = compute_commit_index(log_.get_synced_index());
+    // A follower's reply causes a flush anyway, so this disk's sync matters only if it is the slower one.
+    if (compute_commit_index(log_.get_last_index()) == commit_index_) return 0;
   } else if (log_.is_state_synced()) {
     if (unsent_vote_ != NodeId::none) {
       context_.peers.send(std::exchange(unsent_vote_, NodeId::none),

@@ -32,6 +32,9 @@ class Replica {
   /// entries which nobody awaits share the messages and syncs of those that somebody does.
   void append(const LogEntry& entry);
   void request_commit() { is_commit_requested_ = true; }
+  /// Like request_commit, unless the event loop nears saturation and the last commit was recent. Commits are
+  /// most of a merger's work, so it then delays acknowledgements rather than viewers (journal/merger-cpu.md).
+  void request_batched_commit();
   /// Gives up the leadership and lets the other replicas campaign first.
   void resign() { become_follower(3s); }
 
@@ -91,7 +94,7 @@ class Replica {
 
   // replica_leadership.cpp
   void become_leader();
-  void advance_commit_index();
+  LogIndex compute_commit_index(LogIndex own_synced_index) const;
   void tick_leader();
   NodeId choose_successor() const;
 
@@ -112,6 +115,7 @@ class Replica {
   NodeId unsent_vote_ = NodeId::none;
   std::vector<NodeId> votes_;
 
+  Instant last_write_time_;
   Instant campaign_time_;
   /// When this replica last gained or lost a leader, itself included.
   Instant leader_change_time_;

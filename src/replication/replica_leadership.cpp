@@ -11,6 +11,10 @@ constexpr Duration min_tenure = 2s;
 /// A leader whose store stays congested this long admits nothing, so it hands over to a follower that can.
 constexpr Duration congestion_timeout = 150ms;
 constexpr Duration transfer_timeout = 300ms;
+/// The least time between batched commits grows from zero to the maximum over this range of loop utilization.
+constexpr float min_batching_utilization = 0.65F;
+constexpr float batching_utilization_range = 0.2F;
+constexpr Duration max_batching_interval = 40ms;
 
 }  // namespace
 
@@ -36,12 +40,19 @@ void Replica::handle(NodeId peer, const AppendReply& message) {
   }
 }
 
-void Replica::advance_commit_index() {
+void Replica::request_batched_commit() {
+  const float excess =
+      (context_.runtime.get_utilization() - min_batching_utilization) / batching_utilization_range;
+  const auto interval = std::chrono::duration_cast<Duration>(std::min(excess, 1.0F) * max_batching_interval);
+  if (context_.runtime.now() - last_write_time_ >= interval) request_commit();
+}
+
+LogIndex Replica::compute_commit_index(LogIndex own_synced_index) const {
   const LogIndex index = compute_quorum_index(get_quorum_membership(), [&](NodeId node) {
-    return node == context_.self ? log_.get_synced_index() : replicator_->get_synced_index(node);
+    return node == context_.self ? own_synced_index : replicator_->get_synced_index(node);
   });
   // An entry of an earlier term can be overwritten even after a majority holds it.
-  if (index > commit_index_ && log_.get_entry_term(index) == get_term()) commit_index_ = index;
+  return index > commit_index_ && log_.get_entry_term(index) == get_term() ? index : commit_index_;
 }
 
 uint32_t Replica::get_settled_placement_version() const {
