@@ -35,7 +35,8 @@ LogReplay::Status LogReplay::advance(LogIndex last_index, std::vector<Release>& 
     return Status::in_progress;
   }
 
-  if (chunk_.count == 0) chunk_ = log_.get_cached_suffix(first_index, chunk_size).entries;
+  // One block at a time, because decoding several together would copy them.
+  if (chunk_.count == 0) chunk_ = log_.get_cached_suffix(first_index, 1).entries;
   for (const LogEntry& entry : decode_entries(std::exchange(chunk_, {}))) {
     if (state_.get_next_index() > last_index) break;
     state_.apply(entry.record, releases);
