@@ -119,6 +119,8 @@ std::unique_ptr<Service> SimulatedCluster::create_service(SimulatedNode& node, S
           host, *process.directory,
           IngestOptions{.node = options, .client_listen_address = node.get_client_address()});
     case Role::merger:
+      // A busy merger batches commits and spaces out catch-up. Node ids are random, so a quarter are busy.
+      if (to_integer(node.data.id) % 8 == 1) host.set_utilization(0.85F);
       process.log_store.emplace(host, node.data.disk, options_.disk);
       process.log_store->set_entry_observer(
           [this, id = node.data.id](ChannelId channel, LogIndex index, const LogEntry& entry) {
