@@ -94,7 +94,7 @@ void WriteGroup::send_bundles(BundleIndex end) {
   size_t kept_count = 0;
   for (size_t index = 0; index < entries_.size(); ++index) {
     if (index + prefetch_distance < entries_.size())
-      prefetch(*entries_[index + prefetch_distance].connection);
+      prefetch_object(*entries_[index + prefetch_distance].connection);
     Entry entry = entries_[index];
     if (has_backlog(*entry.connection)) {
       slow_entries.push_back(entry);
