@@ -57,11 +57,6 @@ unsigned get_http_status(AdminOutcome outcome) {
   return statuses.at(std::min<size_t>(to_integer(outcome), statuses.size() - 1));
 }
 
-std::string get_header(const HttpRequest& request, const char* name) {
-  const auto found = request.headers.find(name);
-  return found == request.headers.end() ? "" : found->second;
-}
-
 /// Accepts "localhost" and numeric loopback addresses, with or without a port.
 bool is_loopback_host(std::string_view host) {
   if (host.starts_with("[::1]")) return true;
@@ -114,16 +109,16 @@ class AdminServer::Impl {
   }
 
   std::optional<HttpResponse> check_access(const HttpRequest& request) const {
-    const std::string host = get_header(request, "host");
+    const std::string host(request.get_header("host"));
     if (options_.check_token) {
       constexpr std::string_view scheme = "Bearer ";
-      const std::string authorization = get_header(request, "authorization");
+      const std::string authorization(request.get_header("authorization"));
       const std::string token = authorization.starts_with(scheme) ? authorization.substr(scheme.size()) : "";
       if (const auto refusal = options_.check_token("", token)) return make_error_response(401, *refusal);
     } else if (is_loopback_host(address_) && !is_loopback_host(host)) {
       // Without tokens, this check and the next keep web pages in the operator's browser away from the API.
       return make_error_response(403, "the Host header must be localhost or a loopback address");
-    } else if (const std::string origin = get_header(request, "origin");
+    } else if (const std::string origin(request.get_header("origin"));
                !origin.empty() && origin != "http://" + host) {
       return make_error_response(403, "requests from another origin are not allowed");
     }

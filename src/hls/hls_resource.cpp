@@ -27,6 +27,14 @@ HttpResponse make_response(const char* content_type, const char* cache_control, 
           .body = std::move(body)};
 }
 
+HttpResponse make_playlist_response(Bytes playlist, const HlsResource& resource) {
+  if (!resource.query.empty())
+    playlist = Bytes::copy_from(add_query_to_uris(playlist.as_text(), resource.query));
+  // A blocking request names its position, so its answer stays valid.
+  return make_response(playlist_type, resource.number ? "public, max-age=10" : "public, max-age=1",
+                       {std::move(playlist)});
+}
+
 HttpResponse make_media_response(const NamedRendition& named, std::vector<Bytes> body) {
   const char* content_type = named.kind == NamedRendition::Kind::video ? "video/mp4" : "audio/mp4";
   if (named.kind == NamedRendition::Kind::captions) {
@@ -53,9 +61,8 @@ std::optional<HttpResponse> get_multivariant_playlist(const HlsStream& stream, c
     if (!stream.is_ready(named)) return std::nullopt;
     if (named.rendition.get_segments().empty()) return make_hls_error(404, "the stream has ended");
   }
-  const std::string text =
-      write_multivariant_playlist(stream.get_incarnation(), stream.get_renditions(), resource.query);
-  return make_response(playlist_type, "public, max-age=1", {Bytes::copy_from(text)});
+  const std::string text = write_multivariant_playlist(stream.get_incarnation(), stream.get_renditions());
+  return make_playlist_response(Bytes::copy_from(text), resource);
 }
 
 std::optional<HttpResponse> get_media_playlist(const HlsStream& stream, const NamedRendition& named,
@@ -72,10 +79,7 @@ std::optional<HttpResponse> get_media_playlist(const HlsStream& stream, const Na
     const bool is_listed = resource.part_index ? *resource.part_index < last.parts.size() : last.is_complete;
     if (*resource.number > last.number || !is_listed) return std::nullopt;
   }
-  // A blocking request names its position, so its answer stays valid.
-  return make_response(
-      playlist_type, resource.number ? "public, max-age=10" : "public, max-age=1",
-      {Bytes::copy_from(write_media_playlist(named, stream.get_renditions(), resource.query))});
+  return make_playlist_response(stream.get_media_playlist(named), resource);
 }
 
 std::optional<HttpResponse> get_media_file(const NamedRendition& named, const HlsResource& resource) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "hls/hls_stream.h"
-#include "http/http_server.h"
+#include "http/http_message.h"
 
 namespace tracksplit {
 
@@ -22,8 +22,6 @@ struct HlsResource {
   std::optional<uint64_t> part_index;
   /// Appended to the URIs in a playlist.
   std::string query;
-
-  bool operator==(const HlsResource&) const = default;
 };
 
 /// An uncacheable plain-text response.

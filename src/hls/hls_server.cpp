@@ -52,7 +52,7 @@ std::optional<HttpResponse> HlsServer::route_request(HttpServer::RequestId id, c
         503, "this edge has reached max_hls_stream_count=" + std::to_string(options_.max_stream_count));
   }
   entry->last_request_time = loop_.now();
-  if (auto response = get_response(*entry, *resource)) return response;
+  if (auto response = get_hls_response(*entry->stream, *resource)) return response;
   // Requests of closed connections wait too, so the connection limit alone is no bound.
   if (waiting_request_count_ >= 2 * options_.http.max_connection_count) {
     return make_hls_error(503, "too many requests are waiting");
@@ -73,6 +73,10 @@ HlsServer::Entry* HlsServer::get_entry(const std::string& channel_name, ChannelI
       (!latest->stream->is_finished() || loop_.now() - latest->start_time < restart_interval)) {
     return latest;
   }
+  // Requests for names that are not live must not use up the limit.
+  if (entries_.size() >= options_.max_stream_count) {
+    std::erase_if(entries_, [](const auto& item) { return item.second.stream->get_error().has_value(); });
+  }
   if (entries_.size() >= options_.max_stream_count) return nullptr;
   Entry& entry = entries_.emplace(channel_name, Entry{.start_time = loop_.now()})->second;
   entry.stream = std::make_unique<HlsStream>(
@@ -81,23 +85,11 @@ HlsServer::Entry* HlsServer::get_entry(const std::string& channel_name, ChannelI
   return &entry;
 }
 
-std::optional<HttpResponse> HlsServer::get_response(Entry& entry, const HlsResource& resource) {
-  if (resource.type != HlsResource::Type::media_playlist) return get_hls_response(*entry.stream, resource);
-  const auto last = entry.last_playlists.find(resource.rendition_name);
-  if (last != entry.last_playlists.end() && last->second.first == resource) return last->second.second;
-  std::optional<HttpResponse> response = get_hls_response(*entry.stream, resource);
-  if (response && response->status == 200)
-    entry.last_playlists[resource.rendition_name] = {resource, *response};
-  return response;
-}
-
 void HlsServer::answer_waiting_requests(Entry& entry, const NamedRendition* changed) {
-  changed == nullptr ? entry.last_playlists.clear()
-                     : static_cast<void>(entry.last_playlists.erase(changed->name));
   waiting_request_count_ -= entry.waiting_requests.remove_if([&](const WaitingRequest& request) {
     const std::string& name = request.resource.rendition_name;
     if (changed != nullptr && !name.empty() && name != changed->name) return false;
-    const std::optional<HttpResponse> response = get_response(entry, request.resource);
+    const std::optional<HttpResponse> response = get_hls_response(*entry.stream, request.resource);
     if (response) http_.send_response(request.id, *response);
     return response.has_value();
   });

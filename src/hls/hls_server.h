@@ -4,6 +4,7 @@
 
 #include "directory/service.h"
 #include "hls/hls_resource.h"
+#include "http/http_server.h"
 
 namespace tracksplit {
 
@@ -35,9 +36,6 @@ class HlsServer {
     std::list<WaitingRequest> waiting_requests;
     Instant start_time;
     Instant last_request_time;
-    /// By rendition: the last playlist, and the position that it was asked for. Players at the live edge all
-    /// ask for the same one.
-    std::map<std::string, std::pair<HlsResource, HttpResponse>> last_playlists;
   };
 
   void handle_request(HttpServer::RequestId id, const HttpRequest& request);
@@ -45,7 +43,6 @@ class HlsServer {
   std::optional<HttpResponse> route_request(HttpServer::RequestId id, const HttpRequest& request);
   /// Returns null at max_stream_count.
   Entry* get_entry(const std::string& channel_name, ChannelId incarnation);
-  static std::optional<HttpResponse> get_response(Entry& entry, const HlsResource& resource);
   void answer_waiting_requests(Entry& entry, const NamedRendition* changed);
   void expire_entries();
 

@@ -37,6 +37,12 @@ bool HlsStream::is_ready(const NamedRendition& named) const {
          rendition.get_segments().front().is_complete;
 }
 
+const Bytes& HlsStream::get_media_playlist(const NamedRendition& named) const {
+  if (named.cached_playlist.empty())
+    named.cached_playlist = Bytes::copy_from(write_media_playlist(named, renditions_));
+  return named.cached_playlist;
+}
+
 std::unique_ptr<Connection> HlsStream::open_connection(const WatchRequest& request,
                                                        std::function<void(const Frame&)> on_frame) {
   std::unique_ptr<Connection> connection = source_.connect();
@@ -113,7 +119,9 @@ void HlsStream::add_bundle(size_t output_index, const Bundle& bundle) {
   for (const size_t index : {video_index, first_audio_index + output_index, captions_index}) {
     if (index == captions_index && output_index != 0) continue;
     NamedRendition& named = renditions_[index];
-    if (named.rendition.add_bundle(bundle) || bundle.index == live_index_) on_change_(&named);
+    if (!named.rendition.add_bundle(bundle) && bundle.index != live_index_) continue;
+    named.cached_playlist = {};
+    on_change_(&named);
   }
 }
 
@@ -122,6 +130,7 @@ void HlsStream::finish_output(size_t output_index) {
   renditions_[first_audio_index + output_index].rendition.finish();
   if (output_index == 0) renditions_[captions_index].rendition.finish();
   if (std::ranges::all_of(connections_, std::logical_not())) renditions_[video_index].rendition.finish();
+  for (const NamedRendition& named : renditions_) named.cached_playlist = {};
   on_change_(nullptr);
 }
 

@@ -30,6 +30,8 @@ class HlsStream {
   const std::vector<NamedRendition>& get_renditions() const { return renditions_; }
   /// The rendition has caught up with the live output and has a complete segment, or has finished.
   bool is_ready(const NamedRendition& named) const;
+  /// `named` must have a segment.
+  const Bytes& get_media_playlist(const NamedRendition& named) const;
   /// The incarnation has ended or has been replaced.
   bool is_finished() const { return !renditions_.empty() && renditions_.front().rendition.is_finished(); }
   /// A failed stream stays so; its replacement produces the same bytes.

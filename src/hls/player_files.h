@@ -2,7 +2,9 @@
 
 #include <optional>
 
-#include "http/http_server.h"
+#include <optional>
+
+#include "http/http_message.h"
 
 namespace tracksplit {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "http/http_server.h"
+#include "http/http_message.h"
 
 namespace tracksplit {
 namespace {
@@ -48,8 +48,7 @@ bool is_untranslated(const Rendition& rendition) {
   });
 }
 
-void write_segment(std::string& text, const NamedRendition& named, const Segment& segment, bool lists_parts,
-                   std::string_view query) {
+void write_segment(std::string& text, const NamedRendition& named, const Segment& segment, bool lists_parts) {
   const auto output = std::back_inserter(text);
   const bool has_gaps = named.kind != Kind::captions;
   fmt::format_to(output, "#EXT-X-PROGRAM-DATE-TIME:{}\n", format_date(segment.parts.front().span.start));
@@ -64,28 +63,28 @@ void write_segment(std::string& text, const NamedRendition& named, const Segment
                      (content.flags & unit_flags::withheld) != 0 ? "withheld" : "unprocessed");
     }
     if (!lists_parts) continue;
-    fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}{}\"{}{}\n", duration, part.get_id(),
-                   named.get_extension(), query, content.is_independent ? ",INDEPENDENT=YES" : "",
+    fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}{}\n", duration, part.get_id(),
+                   named.get_extension(), content.is_independent ? ",INDEPENDENT=YES" : "",
                    has_gaps && content.data.empty() ? ",GAP=YES" : "");
   }
   if (!segment.is_complete) return;
   if (has_gaps && get_size(segment) == 0) text += "#EXT-X-GAP\n";
-  fmt::format_to(output, "#EXTINF:{:.5f},\nsegment-{}.{}{}\n", to_seconds(segment.get_duration()),
-                 segment.number, named.get_extension(), query);
+  fmt::format_to(output, "#EXTINF:{:.5f},\nsegment-{}.{}\n", to_seconds(segment.get_duration()),
+                 segment.number, named.get_extension());
 }
 
 }  // namespace
 
-std::string write_multivariant_playlist(ChannelId incarnation, const std::vector<NamedRendition>& renditions,
-                                        std::string_view query) {
+std::string write_multivariant_playlist(ChannelId incarnation,
+                                        const std::vector<NamedRendition>& renditions) {
   std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
   const auto output = std::back_inserter(text);
   std::string video_uri;
   std::map<Kind, std::string> codecs;
   std::map<Kind, uint64_t> bit_rates;
   for (const NamedRendition& named : renditions) {
-    const std::string uri = fmt::format("{}/{}/playlist.m3u8{}", to_integer(incarnation),
-                                        encode_url_component(named.name), query);
+    const std::string uri =
+        fmt::format("{}/{}/playlist.m3u8", to_integer(incarnation), encode_url_component(named.name));
     const bool is_first =
         codecs.emplace(named.kind, named.rendition.get_segments().back().parts[0].content.codec).second;
     bit_rates[named.kind] = std::max(bit_rates[named.kind], get_peak_bit_rate(named.rendition));
@@ -112,8 +111,7 @@ std::string write_multivariant_playlist(ChannelId incarnation, const std::vector
   return text;
 }
 
-std::string write_media_playlist(const NamedRendition& named, const std::vector<NamedRendition>& renditions,
-                                 std::string_view query) {
+std::string write_media_playlist(const NamedRendition& named, const std::vector<NamedRendition>& renditions) {
   const Rendition& rendition = named.rendition;
   const std::deque<Segment>& segments = rendition.get_segments();
   const size_t first_index = segments.size() - std::min(segments.size(), Rendition::listed_segment_count + 1);
@@ -127,19 +125,37 @@ std::string write_media_playlist(const NamedRendition& named, const std::vector<
     const Segment& segment = segments[index];
     if (named.kind != Kind::captions &&
         (index == first_index || segment.header_id != segments[index - 1].header_id)) {
-      fmt::format_to(output, "#EXT-X-MAP:URI=\"init-{}.mp4{}\"\n", segment.header_id, query);
+      fmt::format_to(output, "#EXT-X-MAP:URI=\"init-{}.mp4\"\n", segment.header_id);
     }
-    write_segment(text, named, segment, index + detailed_segment_count >= segments.size(), query);
+    write_segment(text, named, segment, index + detailed_segment_count >= segments.size());
   }
   if (rendition.is_finished()) return text + "#EXT-X-ENDLIST\n";
 
-  fmt::format_to(output, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part-{}.{}{}\"\n", rendition.get_next_part_id(),
-                 named.get_extension(), query);
+  fmt::format_to(output, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part-{}.{}\"\n", rendition.get_next_part_id(),
+                 named.get_extension());
   for (const NamedRendition& other : renditions) {
     if (&other == &named || other.rendition.get_segments().empty()) continue;
     const Segment& last = other.rendition.get_segments().back();
-    fmt::format_to(output, "#EXT-X-RENDITION-REPORT:URI=\"../{}/playlist.m3u8{}\",LAST-MSN={},LAST-PART={}\n",
-                   encode_url_component(other.name), query, last.number, last.parts.size() - 1);
+    fmt::format_to(output, "#EXT-X-RENDITION-REPORT:URI=\"../{}/playlist.m3u8\",LAST-MSN={},LAST-PART={}\n",
+                   encode_url_component(other.name), last.number, last.parts.size() - 1);
+  }
+  return text;
+}
+
+std::string add_query_to_uris(std::string_view playlist, std::string_view query) {
+  constexpr std::string_view uri_prefix = "URI=\"";
+  std::string text;
+  while (!playlist.empty()) {
+    const std::string_view line = playlist.substr(0, playlist.find('\n') + 1);
+    playlist.remove_prefix(line.size());
+    size_t uri_end = line.size() - 1;
+    if (line.starts_with('#')) {
+      const size_t attribute = line.find(uri_prefix);
+      uri_end =
+          attribute == std::string_view::npos ? attribute : line.find('"', attribute + uri_prefix.size());
+    }
+    text += line.substr(0, uri_end);
+    if (uri_end != std::string_view::npos) text.append(query).append(line.substr(uri_end));
   }
   return text;
 }

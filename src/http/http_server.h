@@ -1,39 +1,13 @@
 #pragma once
 
-#include <map>
-#include <vector>
+#include <deque>
+#include <unordered_map>
 
+#include "http/http_message.h"
 #include "net/event_loop.h"
 #include "net/transport_options.h"
 
 namespace tracksplit {
-
-struct HttpRequest {
-  std::string method;
-  /// The percent-decoded segments of the path: "/a/b%2Fc" is {"a", "b/c"}.
-  std::vector<std::string> path;
-  /// Percent-decoded.
-  std::map<std::string, std::string> query;
-  /// Names are in lower case.
-  std::map<std::string, std::string> headers;
-  std::string body;
-};
-
-struct HttpResponse {
-  unsigned status = 200;
-  std::string content_type = "text/plain; charset=utf-8";
-  /// Sent as they are, so they must not contain a user's text.
-  std::vector<std::pair<std::string, std::string>> headers;
-  /// Concatenated without copying.
-  std::vector<Bytes> body;
-
-  static HttpResponse from_text(unsigned status, std::string_view text) {
-    return {.status = status, .body = {Bytes::copy_from(text)}};
-  }
-};
-
-/// Escapes all but the unreserved characters of RFC 3986.
-std::string encode_url_component(std::string_view text);
 
 struct HttpServerOptions {
   size_t max_connection_count = 1024;
@@ -64,12 +38,17 @@ class HttpServer {
  private:
   class Session;
 
+  void write_responses();
+
   EventLoop& loop_;
   Handler handler_;
   HttpServerOptions options_;
   /// A connection has one request at a time, so its id serves for each.
-  std::map<RequestId, std::unique_ptr<Session>> sessions_;
+  std::unordered_map<RequestId, std::unique_ptr<Session>> sessions_;
   uint64_t last_id_ = 0;
+  /// The sessions with a new response. Each is listed at most once.
+  std::deque<RequestId> answered_ids_;
+  std::unique_ptr<Timer> write_timer_;
   std::unique_ptr<Listener> listener_;
 };
 

@@ -87,9 +87,11 @@ class HlsServerTest : public testing::Test {
                           return std::vector<std::string>{"es", "fr"};
                         },
                     .get_released_end = [this](ChannelId) { return released_end; }},
-                   {.check_token = [](std::string_view, std::string_view token) {
-                     return token == "bad" ? std::optional<std::string>("invalid token") : std::nullopt;
-                   }}};
+                   {.check_token =
+                        [](std::string_view, std::string_view token) {
+                          return token == "bad" ? std::optional<std::string>("invalid token") : std::nullopt;
+                        },
+                    .max_stream_count = 3}};
 };
 
 TEST_F(HlsServerTest, PlaylistsCarryTheTokenAsText) {
@@ -131,6 +133,13 @@ TEST_F(HlsServerTest, BadRequestsAreRefusedAndNotCached) {
                 testing::AllOf(StartsWith(std::string("HTTP/1.1 ") + status), HasSubstr("no-store")))
         << target;
   }
+}
+
+TEST_F(HlsServerTest, UnknownChannelsDoNotUseUpTheStreamLimit) {
+  for (const std::string name : {"a", "b", "c", "d"}) {
+    EXPECT_THAT(fetch_url("/live/" + name + "/index.m3u8"), StartsWith("HTTP/1.1 404 "));
+  }
+  EXPECT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 200 "));
 }
 
 TEST_F(HlsServerTest, SyntheticChannelIsRefused) {

@@ -185,7 +185,7 @@ TEST_F(RenditionTest, GapOfTheTimelineIsMarked) {
   bundles = generate_bundles(directory, 4, "-bf 0 -g 60");
   insert_gap(60, 6s);
   EXPECT_EQ(decode_track(Kind::video).size(), 120);
-  const std::string playlist = write_media_playlist(package_bundles(Kind::video), {}, "");
+  const std::string playlist = write_media_playlist(package_bundles(Kind::video), {});
   EXPECT_THAT(playlist, HasSubstr("#EXT-X-GAP\n#EXTINF:2.25000,\nsegment-5.m4s\n"));
   EXPECT_THAT(playlist, HasSubstr(",GAP=YES\n"));
 }
@@ -222,7 +222,7 @@ TEST_F(RenditionTest, FallbackSpanDecodesFromItsHiddenPrefix) {
     EXPECT_EQ(frames[index + 20].time, raw_frames[index].time);
   }
   EXPECT_THAT(
-      write_media_playlist(package_bundles(Kind::video), {}, ""),
+      write_media_playlist(package_bundles(Kind::video), {}),
       HasSubstr(R"(ID="track-10533333",CLASS="tracksplit.fallback",START-DATE="1970-01-01T00:00:10.533Z",)"
                 R"(DURATION=0.267,X-CONTENT="unprocessed")"));
 }
@@ -235,8 +235,7 @@ TEST_F(RenditionTest, WithheldVideoBecomesAConstantPicture) {
   for (size_t index = 0; index < frames.size(); ++index) {
     EXPECT_EQ(frames[index].checksum == frames[20].checksum, index >= 20 && index < 60) << index;
   }
-  EXPECT_THAT(write_media_playlist(package_bundles(Kind::video), {}, ""),
-              HasSubstr(R"(X-CONTENT="withheld")"));
+  EXPECT_THAT(write_media_playlist(package_bundles(Kind::video), {}), HasSubstr(R"(X-CONTENT="withheld")"));
 }
 
 TEST_F(RenditionTest, MissingAudioBecomesSilence) {

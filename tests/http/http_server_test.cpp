@@ -39,7 +39,8 @@ class HttpServerTest : public testing::Test {
     const std::string text = request.query.contains("large")
                                  ? std::string(8'000'000, 'x') + "end"
                                  : fmt::format("{} {} {} {}", request.method, fmt::join(request.path, "|"),
-                                               request.query, request.body);
+                                               request.query, request.body) +
+                                       std::string(request.get_header("x-note"));
     loop_.post([this, id, text] { server_.send_response(id, HttpResponse::from_text(200, text)); });
   }
 
@@ -54,6 +55,12 @@ TEST_F(HttpServerTest, DecodesPathAndQuery) {
   EXPECT_THAT(exchange_text("GET /a%2Fb//c%zz%41?x=1%262&y HTTP/1.0\r\n\r\n"),
               EndsWith(R"(GET a/b|c%zzA {"x": "1&2", "y": ""} )"));
   EXPECT_EQ(encode_url_component("a/b \"\n~"), "a%2Fb%20%22%0A~");
+}
+
+TEST_F(HttpServerTest, FindsAHeaderInAnyCaseAndJoinsChunks) {
+  EXPECT_THAT(exchange_text("POST / HTTP/1.1\r\nX-Notes: other\r\nX-NOTE: a:b\r\nConnection: close\r\n"
+                            "Transfer-Encoding: chunked\r\n\r\n2\r\nbo\r\n2\r\ndy\r\n0\r\n\r\n"),
+              EndsWith("bodya:b"));
 }
 
 TEST_F(HttpServerTest, AnswersPipelinedRequestsInOrder) {
