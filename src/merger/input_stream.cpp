@@ -8,6 +8,9 @@ namespace tracksplit {
 namespace {
 
 constexpr Duration publisher_timeout = 60s;
+/// For an incarnation without a unit. The delayed request of a closed connection may have opened it, and
+/// viewers would wait on it for a publisher that never comes.
+constexpr Duration first_publisher_timeout = 5s;
 /// A source counts as silent after the other has run alone for this long; for longer if it has not started.
 constexpr Duration silence_timeout = 1s;
 constexpr Duration start_timeout = 3s;
@@ -48,6 +51,8 @@ void InputStream::handle(Link& link, const OpenInput& message) {
     link.send(CloseStream{message.stream, {code, text}});
   };
   const bool is_same_attempt = session.id == input_.session_id && session.attempt == highest_attempt_;
+  if (input_.is_ended && !has_unit() && session.resumed_incarnation == channel_)
+    return refuse(ErrorCode::incarnation_lost, "the incarnation ended before its first unit");
   if (session.id == input_.session_id) {
     if (session.attempt < highest_attempt_)
       return refuse(ErrorCode::replaced, "the session has a newer connection");
@@ -61,8 +66,7 @@ void InputStream::handle(Link& link, const OpenInput& message) {
     return refuse(ErrorCode::channel_ended, "the stream has ended");
   } else if (session.resumed_incarnation == channel_ || input_.has_replaced_session(session.id)) {
     return refuse(ErrorCode::replaced, "another publisher has taken the channel over");
-  } else if (is_continuation_ && session.first_sequence == PerSource<uint64_t>{} &&
-             !input_.sources.video.last_timestamp && !input_.sources.audio.last_timestamp) {
+  } else if (is_continuation_ && session.first_sequence == PerSource<uint64_t>{} && !has_unit()) {
     // Neither this log nor a restarted encoder knows where the earlier incarnation's timeline ended.
     disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
     end_stream();
@@ -208,7 +212,18 @@ void InputStream::acknowledge(LogIndex commit_index) {
 void InputStream::tick() {
   const Instant now = runtime_.get_observed_time();
   if (publisher_) last_publisher_time_ = now;
-  if (now - last_publisher_time_ > publisher_timeout) end_stream();
+  if (now - last_publisher_time_ > (has_unit() ? publisher_timeout : first_publisher_timeout)) end_stream();
+  if (!input_.is_ended && runtime_.now() - last_unit_time_ > publisher_timeout) log_gaps_after_last_units();
+}
+
+void InputStream::log_gaps_after_last_units() {
+  for (const Source source : all_sources) {
+    const std::optional<SourceTime> last_timestamp = input_.sources[source].last_timestamp;
+    if (!last_timestamp) continue;
+    const Source other = get_other_source(source);
+    const SourceTime until = *last_timestamp + max_skew + 1us;
+    if (until > input_.sources[other].gap_until) append_(GapRecord{other, until});
+  }
 }
 
 void InputStream::end_stream() {

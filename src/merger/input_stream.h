@@ -27,7 +27,7 @@ class InputStream {
   /// Logs the waiting units that the pacers allow.
   void admit_units();
   void acknowledge(LogIndex commit_index);
-  /// Ends the stream if its publisher has been away for too long.
+  /// Ends the stream if its publisher has been away for too long, and outputs the last units of a silent one.
   void tick();
   /// Ends the stream now. Units that are still waiting are not acknowledged.
   void end_stream();
@@ -67,6 +67,9 @@ class InputStream {
   /// Returns false if the unit ends the connection.
   bool admit_unit(Unit unit);
   void log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed);
+  /// Lets the last unit of each source form a bundle without a later unit of the other.
+  void log_gaps_after_last_units();
+  bool has_unit() const { return input_.sources.video.last_timestamp || input_.sources.audio.last_timestamp; }
   void queue_progress();
 
   Runtime& runtime_;

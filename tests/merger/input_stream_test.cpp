@@ -8,19 +8,61 @@
 namespace tracksplit {
 namespace {
 
+class InputStreamTest : public testing::Test {
+ protected:
+  void tick_for(Duration duration) {
+    const PeriodicTimer timer(host, 100ms, [this] { input.tick(); });
+    simulation.run_for(duration);
+  }
+
+  Simulation simulation;
+  SimulatedRuntime& host = simulation.add_host("merger");
+  Link link;
+  ChannelLogBuilder log;
+  InputStream input{host, ChannelId{2}, log.state, [this](Record record) { log.append(std::move(record)); }};
+};
+
+TEST_F(InputStreamTest, IncarnationWithoutAUnitEndsSoonAfterItsPublisherLeaves) {
+  input.handle(link, OpenInput{.session = {.id = 1}});
+  tick_for(20s);
+  input.close_all(link);
+  tick_for(4s);
+  EXPECT_FALSE(log.state.get_input().is_ended);
+  tick_for(2s);
+  EXPECT_TRUE(log.state.get_input().is_ended);
+}
+
+TEST_F(InputStreamTest, IncarnationWithAUnitWaitsAMinuteForItsPublisher) {
+  log.add_unit(Source::audio, 0s, 20ms);
+  tick_for(59s);
+  EXPECT_FALSE(log.state.get_input().is_ended);
+  tick_for(2s);
+  EXPECT_TRUE(log.state.get_input().is_ended);
+}
+
+TEST_F(InputStreamTest, LastUnitsOfASilentPublisherAreOutput) {
+  input.handle(link, OpenInput{.session = {.id = 1}});
+  log.add_unit(Source::video, 0s, 33ms, true);
+  log.add_unit(Source::video, 33ms, 33ms);
+  log.add_unit(Source::audio, 0s, 20ms);
+  log.process_all();
+  tick_for(59s);
+  EXPECT_EQ(log.get_bundles(0).size(), 1);
+  tick_for(2s);
+  EXPECT_EQ(log.get_bundles(0).size(), 2);
+  EXPECT_FALSE(log.state.get_input().is_ended);
+  const size_t record_count = log.records.size();
+  tick_for(2s);
+  EXPECT_EQ(log.records.size(), record_count);
+}
+
 /// An incarnation that continues a lost one, opened by the publisher of that one.
-class ContinuationTest : public testing::Test {
+class ContinuationTest : public InputStreamTest {
  protected:
   ContinuationTest() {
     input.mark_continuation();
     input.handle(link, OpenInput{.session = {.id = 1, .first_sequence = {90, 150}}});
   }
-
-  Simulation simulation;
-  Link link;
-  ChannelLogBuilder log;
-  InputStream input{simulation.add_host("merger"), ChannelId{2}, log.state,
-                    [this](Record record) { log.append(std::move(record)); }};
 };
 
 TEST_F(ContinuationTest, RestartedEncoderEndsItWhileItHasNoUnit) {
