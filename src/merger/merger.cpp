@@ -185,6 +185,7 @@ class Merger::Impl {
   }
 
   /// Without a spare merger the replicas cannot move, and giving up the leaderships is all that can be done.
+  /// The merger then stays only while a group might have no quorum without it.
   bool is_drained() const {
     const auto is_spare = [&](const auto& item) {
       return item.second.role == Role::merger && item.second.state == NodeState::up &&
@@ -193,8 +194,21 @@ class Merger::Impl {
     const bool has_spare =
         directory_.is_coordinator_reachable() && std::ranges::count_if(directory_.get_nodes(), is_spare) >= 3;
     return std::ranges::none_of(slots_, [&](const auto& item) {
-      return item.second.channel->get_replica().is_leader() || has_spare;
+      const Replica& replica = item.second.channel->get_replica();
+      return replica.is_leader() || has_spare || is_needed_for_quorum(replica.get_log().get_membership());
     });
+  }
+
+  bool is_needed_for_quorum(const Membership& membership) const {
+    const NodeId self = replica_context_.self;
+    if (!is_voter(membership, self)) return false;
+    // This merger counts as up until the coordinator lists its drain, so of two that drain together the later
+    // one sees the earlier.
+    const auto is_up = [&](NodeId node) {
+      const NodeEntry* entry = directory_.find_node(node);
+      return entry != nullptr && entry->state == NodeState::up;
+    };
+    return !directory_.is_coordinator_reachable() || is_up(self) || !is_quorum(membership, is_up);
   }
 
   HostedChannel& add_channel(StoredReplica stored) {
