@@ -55,7 +55,7 @@ class Viewer::Impl {
   }
 
   void handle(const WatchAccepted& accepted) {
-    if (has_been_accepted_ && accepted.cursor != options_.cursor &&
+    if (options_.cursor && accepted.cursor != options_.cursor &&
         accepted.cursor.incarnation <= options_.cursor->incarnation) {
       return reject_server(
           fmt::format("accepted at incarnation={} bundle={}, expected incarnation={} bundle={}",

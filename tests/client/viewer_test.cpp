@@ -191,6 +191,13 @@ TEST_F(ViewerTest, NeverDeliversBundleOutOfOrder) {
   EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
 }
 
+TEST_F(ViewerTest, NeverStartsAfterItsCursor) {
+  first.on_request = [this](const WatchRequest&) { first.send_bundles({}); };
+  start_viewer({.addresses = {"first:1", "second:1"}, .cursor = Cursor{ChannelId{5}, 3}});
+  EXPECT_THAT(causes, ElementsAre(HasSubstr("bundle=10, expected incarnation=5 bundle=3")));
+  EXPECT_THAT(indexes, ElementsAre(3, 4));
+}
+
 TEST_F(ViewerTest, FollowsNewerIncarnationButNotOlder) {
   start_viewer();
   first.connection->send(WatchAccepted{{ChannelId{6}, 0}});
