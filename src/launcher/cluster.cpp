@@ -20,6 +20,8 @@
 namespace tracksplit {
 namespace {
 
+constexpr Duration drain_exit_timeout = 2s;
+
 std::string read_log_end(const std::filesystem::path& path) {
   constexpr std::streamoff max_size = 3000;
   std::ifstream file(path, std::ios::ate);
@@ -41,6 +43,8 @@ class Cluster::Impl {
   struct Node {
     NodeInfo info;
     std::unique_ptr<ProcessGroup> processes;
+    /// It was drained, and has neither been restarted nor replaced.
+    bool is_vacant = false;
   };
 
   explicit Impl(ClusterOptions cluster_options) : options(std::move(cluster_options)) {
@@ -76,6 +80,16 @@ class Cluster::Impl {
         static_cast<int>(std::ranges::count(nodes, role, [](const Node& node) { return node.info.role; }));
     NodeInfo info = plan_node(options, role, index, zone_index.value_or(index % options.zone_count), *ports);
     info.tls = tls;
+    // Running nodes learn no new coordinator address, so a replacement takes over those of its predecessor.
+    const auto predecessor = std::ranges::find_if(nodes, [&](const Node& node) {
+      return role == Role::coordinator && node.info.role == role && node.is_vacant;
+    });
+    if (predecessor != nodes.end()) {
+      predecessor->is_vacant = false;
+      wait_for_exit(*predecessor);
+      info.peer_address = predecessor->info.peer_address;
+      info.other_addresses = predecessor->info.other_addresses;
+    }
     return nodes.emplace_back(Node{std::move(info)});
   }
 
@@ -90,7 +104,8 @@ class Cluster::Impl {
   std::vector<std::string> get_addresses(Role role, std::string NodeInfo::*address) const {
     std::vector<std::string> addresses;
     for (const Node& node : nodes) {
-      if (node.info.role == role) addresses.push_back(node.info.*address);
+      if (node.info.role == role && std::ranges::count(addresses, node.info.*address) == 0)
+        addresses.push_back(node.info.*address);
     }
     return addresses;
   }
@@ -108,6 +123,17 @@ class Cluster::Impl {
         .environment = std::move(environment),
         .log_path = node.info.log_path});
     node.info.state = ProcessState::running;
+    node.is_vacant = false;
+  }
+
+  /// Kills a draining node that has not exited within drain_exit_timeout.
+  void wait_for_exit(Node& node) {
+    const auto deadline = std::chrono::steady_clock::now() + drain_exit_timeout;
+    for (poll_exit(node); node.processes && std::chrono::steady_clock::now() < deadline; poll_exit(node))
+      std::this_thread::sleep_for(5ms);
+    if (!node.processes) return;
+    node.processes->kill_and_wait();
+    record_exit(node, *std::exchange(node.processes, nullptr));
   }
 
   void poll_exit(Node& node) {
@@ -257,6 +283,7 @@ void Cluster::drain_node(const std::string& name) {
   node.processes->sample_usage();
   node.processes->signal_leader(SIGTERM);
   node.info.state = ProcessState::draining;
+  node.is_vacant = true;
 }
 
 std::map<Role, ResourceUsage> Cluster::get_resource_usage() const {

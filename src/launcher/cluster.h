@@ -93,7 +93,8 @@ class Cluster {
   /// The node's own process, then its children; empty if it is stopped.
   std::vector<pid_t> get_process_ids(const std::string& name) const;
 
-  /// Starts a fresh node, by default in the next zone of its role.
+  /// Starts a fresh node, by default in the next zone of its role. A coordinator takes over the addresses of
+  /// a drained one, once that has exited.
   NodeInfo add_node(Role role, std::optional<int> zone_index = std::nullopt);
   /// Starts a stopped node on its data directory.
   void start_node(const std::string& name);

@@ -28,6 +28,17 @@ TEST(ClusterTest, PassesZonesAndProcessorLimits) {
   EXPECT_EQ(cluster.add_node(Role::merger).zone_index, 0);
 }
 
+TEST(ClusterTest, ReplacesADrainedCoordinatorAtItsAddress) {
+  Cluster cluster(make_probe_options());
+  ASSERT_TRUE(cluster.wait_until_ready());
+  const std::vector<std::string> addresses = cluster.get_peer_addresses(Role::coordinator);
+  cluster.drain_node("coordinator-0");
+  EXPECT_EQ(cluster.add_node(Role::coordinator).peer_address, addresses.front());
+  EXPECT_EQ(cluster.get_node("coordinator-0").state, ProcessState::stopped);
+  EXPECT_EQ(cluster.get_peer_addresses(Role::coordinator), addresses);
+  EXPECT_NE(cluster.add_node(Role::coordinator).peer_address, addresses.front());
+}
+
 TEST(ClusterTest, KeepsPortsAcrossRestartsAndApartFromOtherClusters) {
   const TemporaryDirectory directory;
   ClusterOptions options = make_probe_options();
