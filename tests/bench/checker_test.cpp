@@ -241,6 +241,17 @@ TEST(Checker, ReportsTrackThatStaysRawOnlyIfCapacityExists) {
   }
 }
 
+TEST(Checker, ExcusesFramesBeforeTheFirstKeyframeOfANewIncarnation) {
+  for (const bool has_changed_incarnation : {false, true}) {
+    VerifiedRun run;
+    run.ledger.record_outcome(Source::video, 0, UnitOutcome::acknowledged, std::nullopt);
+    if (has_changed_incarnation) run.ledger.record_incarnation_change();
+    run.ledger.record_outcome(Source::video, 1, UnitOutcome::rejected, RejectReason::missing_keyframe);
+    EXPECT_EQ(count_violations(run.recorder.measurements.violations),
+              (has_changed_incarnation ? ViolationCounts{} : ViolationCounts{{"unacked_unit", 1}}));
+  }
+}
+
 TEST(Checker, ReportsRefusalUnlessScenarioAllowsIt) {
   for (const bool may_be_refused : {false, true}) {
     VerifiedRun run(fmt::format("may_be_refused = {}", may_be_refused));

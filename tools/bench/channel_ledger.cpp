@@ -57,6 +57,11 @@ void ChannelLedger::record_delivery(size_t language_index, const Bundle& bundle)
   for (const OutputUnit& caption : bundle.audio.captions) record(output.captions, "caption", caption);
 }
 
+void ChannelLedger::record_viewer_error(size_t language_index, std::string_view cause) {
+  outputs_[language_index].missing_description =
+      fmt::format("were not delivered after the viewer got the error {:?}", cause);
+}
+
 void ChannelLedger::record_refusal(std::string_view cause) {
   if (channel_.get_group().may_be_refused) return;
   violations_.add(Violation::unexpected_refusal, channel_.get_name(), "{}", cause);
@@ -92,8 +97,7 @@ void ChannelLedger::check_completeness(const PerSource<uint64_t>& sent_counts) {
     }
     for (const Output& output : outputs_) {
       report_units(Violation::missing_unit, output.subject, track,
-                   acknowledged_[source].subtract(output.units[source]),
-                   "were acknowledged but not delivered");
+                   acknowledged_[source].subtract(output.units[source]), output.missing_description);
       report_units(Violation::divergent_history, output.subject, track,
                    rejected_[source].intersect(output.units[source]), "were rejected but delivered");
     }

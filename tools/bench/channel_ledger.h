@@ -15,6 +15,10 @@ class ChannelLedger {
   void record_outcome(Source source, uint64_t sequence, UnitOutcome outcome,
                       std::optional<RejectReason> reason);
   void record_delivery(size_t language_index, const Bundle& bundle);
+  /// The frames before the next keyframe belong to the outage, even if no earlier unit was lost in it.
+  void record_incarnation_change() { is_loss_excused_.video = true; }
+  /// The output's viewer got a final error, which the reports of its missing units then name.
+  void record_viewer_error(size_t language_index, std::string_view cause);
   /// The cluster refused the channel or never answered.
   void record_refusal(std::string_view cause);
   /// The cluster turned the publisher away after admitting it, which no scenario allows.
@@ -30,6 +34,7 @@ class ChannelLedger {
     std::string subject;
     PerSource<SequenceSet> units;
     SequenceSet captions;
+    std::string missing_description = "were acknowledged but not delivered";
   };
 
   /// Whether the scenario itself delayed the unit so much that the cluster may refuse it as late.

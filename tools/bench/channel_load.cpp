@@ -30,9 +30,11 @@ void ChannelLoad::start_publisher() {
                                     ? context_.token_signer->issue_token(
                                           TokenScope::publish, channel_.make_request().name, std::nullopt)
                                     : ""},
-      Publisher::Handlers{.on_accepted = std::bind_front(&ChannelLoad::handle_accepted, this),
-                          .on_outcome = std::bind_front(&ChannelLoad::handle_outcome, this),
-                          .on_finished = std::bind_front(&ChannelLoad::handle_publisher_finished, this)});
+      Publisher::Handlers{
+          .on_accepted = std::bind_front(&ChannelLoad::handle_accepted, this),
+          .on_outcome = std::bind_front(&ChannelLoad::handle_outcome, this),
+          .on_finished = std::bind_front(&ChannelLoad::handle_publisher_finished, this),
+          .on_interrupted = [this](const Error& cause) { last_interruption_ = cause.message; }});
 }
 
 void ChannelLoad::send_due_units() {
@@ -95,7 +97,8 @@ void ChannelLoad::handle_accepted(ChannelId incarnation, const std::string& addr
       verifiers_.emplace_back(recorder, ledger_, channel_, language, *admission_time_);
     }
   }
-  if (std::exchange(incarnation_, incarnation) == incarnation) return;
+  if (incarnation == incarnation_) return;
+  if (std::exchange(incarnation_, incarnation) != ChannelId::none) ledger_.record_incarnation_change();
   for (size_t language = 0; language < verifiers_.size(); ++language) start_viewer(language);
 }
 
@@ -183,7 +186,8 @@ void ChannelLoad::close() {
     ledger_.check_completeness(sent_counts_);
   } else if (publisher_ != nullptr) {
     ++measurements_.refused_channel_count;
-    ledger_.record_refusal("neither admitted nor refused by the end of the run");
+    ledger_.record_refusal(fmt::format("neither admitted nor refused by the end of the run: last_error={:?}",
+                                       last_interruption_));
   }
   for (OutputVerifier& verifier : verifiers_) verifier.close(context_.clock.now());
   timer_->cancel();

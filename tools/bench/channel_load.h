@@ -48,6 +48,7 @@ class ChannelLoad final : public LoadClient {
   ChannelId incarnation_ = ChannelId::none;
   std::optional<Duration> admission_time_;
   size_t open_viewer_count_ = 0;
+  std::string last_interruption_;
   bool is_started_ = false;
   bool is_abandoned_ = false;
   bool is_closed_ = false;

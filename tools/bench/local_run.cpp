@@ -4,9 +4,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/cluster_client.h"
 #include "bench/fault_observer.h"
 #include "bench/log_audit.h"
 #include "bench/report.h"
+#include "net/event_loop.h"
 
 namespace tracksplit::bench {
 namespace {
@@ -79,7 +81,8 @@ class LocalRun {
                                {.poll_cluster = [this] { poll_cluster(); },
                                 .sample_usage = [this](UsageSample& sample) { sample_usage(sample); },
                                 .on_stopping = [this] { count_moved_tracks(); },
-                                .has_active_faults = [this] { return !injector_.is_finished(); }});
+                                .has_active_faults = [this] { return !injector_.is_finished(); },
+                                .on_drain_stalled = [this] { declare_down_mergers_lost(); }});
     injector_.stop();
     record_.measurements = load_->finish();
     record_.faults = observer_.get_outcomes();
@@ -110,6 +113,23 @@ class LocalRun {
     const LeaseSnapshot leases = read_leases();
     const std::lock_guard lock(observer_mutex_);
     observer_.count_moved_tracks(leases, clock_.now());
+  }
+
+  /// A log that waits for a merger which never returns is output only once that merger is declared lost. This
+  /// is the operator's step, which otherwise follows the lost timeout.
+  void declare_down_mergers_lost() {
+    const std::vector<NodeInfo> mergers = cluster_.get_nodes(Role::merger);
+    EventLoop loop({.tls = mergers.front().tls});
+    ClusterClient client(loop, cluster_.get_peer_addresses(Role::coordinator));
+    for (const NodeInfo& merger : mergers) {
+      // The coordinator refuses this for a merger that is not down.
+      client.execute({AdminAction::remove_node, merger.name}, [&](const AdminResult& result) {
+        if (result.outcome == AdminOutcome::ok)
+          options_.print_line(fmt::format("the drain has stalled; declared {} lost", merger.name));
+        loop.stop();
+      });
+      loop.run();
+    }
   }
 
   void poll_cluster() {

@@ -17,8 +17,12 @@ constexpr Duration poll_interval = 5ms;
 /// Reads the synced records of one merger.
 class LogAudit::Tailer {
  public:
-  Tailer(std::string node_name, size_t node_index, std::filesystem::path directory)
-      : node_name_(std::move(node_name)), node_index_(node_index), directory_(std::move(directory)) {}
+  Tailer(std::string node_name, size_t node_index, std::filesystem::path directory,
+         storage::AlignedBuffer& buffer)
+      : node_name_(std::move(node_name)),
+        node_index_(node_index),
+        directory_(std::move(directory)),
+        buffer_(buffer) {}
 
   void poll(const SyncSource& take_sync_records, LogAuditChecker& checker) {
     const std::vector<SyncRecord> syncs = take_sync_records(node_name_);
@@ -73,7 +77,7 @@ class LogAudit::Tailer {
   const std::filesystem::path directory_;
   storage::SegmentId current_segment_;
   std::map<storage::SegmentId, storage::SegmentScanner> scanners_;
-  storage::AlignedBuffer buffer_{storage::AlignedBuffer::huge_page_size};
+  storage::AlignedBuffer& buffer_;
 };
 
 LogAudit::LogAudit(SyncSource take_sync_records)
@@ -84,7 +88,7 @@ LogAudit::~LogAudit() = default;
 
 void LogAudit::add_merger(const std::string& node_name, const std::filesystem::path& log_directory) {
   const std::lock_guard lock(mutex_);
-  tailers_.push_back(std::make_unique<Tailer>(node_name, tailers_.size(), log_directory));
+  tailers_.push_back(std::make_unique<Tailer>(node_name, tailers_.size(), log_directory, read_buffer_));
 }
 
 void LogAudit::record_ack(const AckedRange& ack) {

@@ -7,6 +7,7 @@
 
 #include "bench/log_audit_checker.h"
 #include "faults/sync_record.h"
+#include "storage/file.h"
 
 namespace tracksplit::bench {
 
@@ -42,6 +43,8 @@ class LogAudit {
   std::vector<AckedRange> acks_;
 
   std::mutex mutex_;
+  /// Shared, because a tailer outlives its merger.
+  storage::AlignedBuffer read_buffer_{storage::AlignedBuffer::huge_page_size};
   std::vector<std::unique_ptr<Tailer>> tailers_;
   LogAuditChecker checker_;
   std::exception_ptr error_;

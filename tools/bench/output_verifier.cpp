@@ -46,6 +46,7 @@ void OutputVerifier::handle_bundle(size_t incarnation_index, const Bundle& bundl
 }
 
 void OutputVerifier::handle_error(size_t incarnation_index, const Error& cause, bool is_final) {
+  if (is_final) ledger_.record_viewer_error(language_index_, cause.message);
   if (is_newest(incarnation_index)) meter_.handle_error(cause, is_final);
 }
 

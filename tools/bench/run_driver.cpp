@@ -18,6 +18,7 @@ constexpr Duration stopping_lead_time = 400ms;
 /// max_drain_time.
 constexpr Duration drain_idle_timeout = 15s;
 constexpr Duration max_drain_time = 120s;
+constexpr Duration drain_stall_time = 5s;
 /// The cluster holds the last units of an abandoned channel until it stops waiting for the publisher.
 constexpr Duration publisher_timeout = 60s;
 constexpr int64_t max_report_point_count = 60;
@@ -86,6 +87,7 @@ class Driver {
     const Duration last_due_time = find_last_due_time(plan_);
     Duration idle_since = last_due_time;
     uint64_t activity_count = 0;
+    bool has_stalled = false;
     for (LoadProgress progress = load_.get_progress(); progress.pending_client_count != 0;
          progress = load_.get_progress()) {
       const Duration now = clock_.now();
@@ -96,6 +98,10 @@ class Driver {
       if (now > idle_since + drain_idle_timeout || now > last_due_time + max_drain_time) {
         return options_.print_line(
             fmt::format("the drain timed out with {} unfinished clients", progress.pending_client_count));
+      }
+      if (!has_stalled && now > idle_since + drain_stall_time && hooks_.on_drain_stalled) {
+        has_stalled = true;
+        hooks_.on_drain_stalled();
       }
       wait_until(now + tick_interval);
     }

@@ -58,6 +58,8 @@ struct DriverHooks {
   std::function<void()> on_stopping;
   /// Whether a fault has yet to end, after which a stalled drain may continue.
   std::function<bool()> has_active_faults;
+  /// Runs once, if clients are unfinished and have made no progress for some seconds after the last fault.
+  std::function<void()> on_drain_stalled;
 };
 
 /// Blocks until the scenario's duration has passed and the load has drained or stalled. Each hook is

@@ -106,7 +106,12 @@ std::vector<SyncRecord> NodeControl::take_sync_records() {
   const uint64_t first_index = std::exchange(taken_sync_count_, shim_->sync_count.load());
   std::vector<SyncRecord> records;
   for (uint64_t index = first_index; index < taken_sync_count_; ++index) {
-    records.push_back(shim_->sync_records[index % sync_record_capacity]);
+    SyncRecord* record = &shim_->sync_records[index % sync_record_capacity];
+    records.push_back(*record);
+    // The ring outlives its node, so its pages would otherwise add up over every merger of a long run.
+    constexpr size_t block_record_count = sync_record_block_size / sizeof(SyncRecord);
+    if ((index + 1) % block_record_count == 0)
+      madvise(record + 1 - block_record_count, sync_record_block_size, MADV_REMOVE);
   }
   if (shim_->sync_count - first_index >= sync_record_capacity) {
     throw std::runtime_error(fmt::format("more than {} sync records have accumulated", sync_record_capacity));

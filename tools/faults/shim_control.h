@@ -24,6 +24,9 @@ enum class PartitionMode : uint8_t {
 inline constexpr int unsynced_undo_slot = 0;
 inline constexpr int undo_slot_count = 32;
 
+/// The injector frees the records that it has read in blocks of this many bytes, a multiple of any page size.
+inline constexpr size_t sync_record_block_size = 64 * 1024;
+
 /// All zeros is a valid value.
 struct ShimControl {
   // Constant while the node runs.
@@ -43,7 +46,7 @@ struct ShimControl {
 
   /// Written by the shim: record `n` is at index `n % sync_record_capacity`.
   std::atomic<uint64_t> sync_count;
-  SyncRecord sync_records[sync_record_capacity];
+  alignas(sync_record_block_size) SyncRecord sync_records[sync_record_capacity];
 };
 
 }  // namespace tracksplit
