@@ -6,6 +6,9 @@
 
 namespace tracksplit {
 
+/// Survivors skip the terms that only the lost replicas knew, which edges and processors may have seen.
+inline constexpr Term survivor_term_step = 1024;
+
 enum class ReplicaRole : uint8_t { follower, pre_candidate, candidate, leader };
 
 /// One node's member of a channel's Raft group. It has no callbacks: after any call its owner schedules

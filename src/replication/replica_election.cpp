@@ -12,8 +12,6 @@ constexpr Duration fast_retry_period = 500ms;
 /// one.
 constexpr Duration min_election_timeout = 200ms;
 constexpr Duration max_election_timeout = 4s;
-/// Survivors skip the terms that only the lost replicas knew, which edges and processors may have seen.
-constexpr Term survivor_term_step = 1024;
 
 /// Orders two equally current candidates, differently for each channel so that leaders spread out.
 uint64_t compute_rank(ChannelId channel, NodeId node) {

@@ -18,6 +18,10 @@ struct SimulatedDisk {
     std::deque<LogEntry> entries;
 
     LogIndex get_first_index() const { return state.base.last_removed.index + 1; }
+    EntryId get_last_entry() const {
+      const EntryId base = state.base.last_removed;
+      return entries.empty() ? base : EntryId{entries.back().term, base.index + entries.size()};
+    }
   };
 
   std::map<ChannelId, Replica> replicas;

@@ -84,6 +84,21 @@ TEST_F(CheckerTest, ReportsAMissingUnit) {
   EXPECT_THAT(watch(), ElementsAre("missing_unit"));
 }
 
+TEST_F(CheckerTest, ReportsAMissingUnitUnlessAllItsDisksAreLost) {
+  const EntryId surviving_end{1, last_index};
+  publish_unit(Source::video, 3);
+  log.record_disk_loss(channel, surviving_end);
+  ASSERT_THAT(watch(), IsEmpty());
+  publish_unit(Source::video, 4);
+  EXPECT_THAT(watch(), ElementsAre("missing_unit"));
+}
+
+TEST_F(CheckerTest, ExcusesNothingIfASurvivingDiskHasTheWholeLog) {
+  log.record_disk_loss(channel, {1, last_index});
+  bundles[1].audio.packets.clear();
+  EXPECT_THAT(watch(), ElementsAre("missing_unit"));
+}
+
 TEST_F(CheckerTest, ReportsADuplicateUnit) {
   bundles[2].audio.captions.insert(bundles[2].audio.captions.begin(), bundles[1].audio.captions[0]);
   EXPECT_THAT(watch(), ElementsAre("duplicate_unit", "timestamp_regression"));

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "net/status_query.h"
+#include "protocol/client_messages.h"
 #include "protocol/lease_messages.h"
 
 namespace tracksplit {
@@ -87,6 +88,73 @@ TEST_F(ClusterRunTest, StaleResultReachesTheMergerAndIsRejected) {
   run.finish_channels();
   EXPECT_TRUE(run.get_violations().empty()) << run.get_violations().front().detail;
   EXPECT_EQ(run.get_statistics().at("raw_bundles"), 0);
+}
+
+TEST_F(ClusterRunTest, TwoOfThreeMergersThatDrainTogetherKeepTheQuorum) {
+  ClusterRun run(create_plain_plan());
+  Simulation& simulation = run.get_simulation();
+  run.start_channels();
+  simulation.run_for(2s);
+  const std::vector<SimulatedNode*> mergers = run.get_cluster().list_nodes(Role::merger);
+  for (SimulatedNode* node : {mergers[0], mergers[1]}) {
+    node->host.post([&simulation, node] {
+      node->process->service->drain(
+          [&simulation, node] { simulation.schedule({}, [node] { SimulatedCluster::stop_node(*node); }); });
+    });
+  }
+  simulation.run_for(2s);
+  for (int count = 0; count < 2; ++count) run.get_cluster().add_node(Role::merger);
+  simulation.run_for(15s);
+
+  EXPECT_EQ(mergers[0]->process, nullptr);
+  EXPECT_EQ(mergers[1]->process, nullptr);
+  run.finish_channels();
+  EXPECT_TRUE(run.get_violations().empty()) << run.get_violations().front().detail;
+  EXPECT_EQ(run.get_statistics().at("incarnations"), 1);
+}
+
+TEST_F(ClusterRunTest, PublisherContinuesAfterItsEmptyIncarnationHasEnded) {
+  ClusterRun run(create_plain_plan());
+  Simulation& simulation = run.get_simulation();
+  // The acceptance reaches the publisher, but nothing from it reaches an ingest for 8 s.
+  bool is_cut_off = false;
+  simulation.get_network().add_frame_observer(
+      [&](const SimulatedRuntime& sender, const SimulatedRuntime&, const Frame& frame) {
+        if (frame.type != PublishRequest::type || std::exchange(is_cut_off, true)) return;
+        for (const SimulatedNode* ingest : run.get_cluster().list_nodes(Role::ingest))
+          simulation.get_network().block(sender, ingest->host);
+        simulation.schedule(250ms, [&] {
+          for (SimulatedNode* ingest : run.get_cluster().list_nodes(Role::ingest)) {
+            SimulatedCluster::kill_node(*ingest);
+            run.get_cluster().start_node(*ingest);
+          }
+        });
+      });
+  run.start_channels();
+  simulation.run_for(8s);
+  simulation.get_network().heal();
+  simulation.run_for(5s);
+  run.finish_channels();
+  EXPECT_TRUE(run.get_violations().empty()) << run.get_violations().front().detail;
+  EXPECT_EQ(run.get_statistics().at("incarnations"), 2);
+}
+
+TEST_F(ClusterRunTest, ViewerBehindTheRetentionIsToldSo) {
+  RunPlan plan = create_plain_plan();
+  plan.cluster.policy.retention = 2s;
+  ClusterRun run(plan);
+  run.start_channels();
+  run.get_simulation().run_for(2s);
+  for (SimulatedNode* edge : run.get_cluster().list_nodes(Role::edge)) SimulatedCluster::kill_node(*edge);
+  run.get_simulation().run_for(10s);
+  for (SimulatedNode* edge : run.get_cluster().list_nodes(Role::edge)) run.get_cluster().start_node(*edge);
+  run.get_simulation().run_for(5s);
+
+  // A viewer counts as expired only after the error cursor_expired.
+  const RunStatistics statistics = run.get_statistics();
+  EXPECT_EQ(statistics.at("viewers"), 4);
+  EXPECT_EQ(statistics.at("expired_viewers"), 4);
+  EXPECT_TRUE(run.get_violations().empty()) << run.get_violations().front().detail;
 }
 
 TEST_F(ClusterRunTest, DetectsADiskThatReportsSyncsEarly) {

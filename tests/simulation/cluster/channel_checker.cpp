@@ -43,7 +43,9 @@ void ChannelChecker::record_published_unit(const Unit& unit) {
 }
 
 void ChannelChecker::record_outcome(ChannelId incarnation, const Unit& unit, UnitOutcome outcome) {
-  source_units_.at(UnitKey(unit)).outcome = outcome;
+  SourceUnit& source = source_units_.at(UnitKey(unit));
+  source.outcome = outcome;
+  source.incarnation = incarnation;
   if (outcome == UnitOutcome::acknowledged && !log_.is_unit_replicated(incarnation, unit)) {
     violations_.add("under_replicated_ack", "channel={} source={} sequence={} is not synced on two disks",
                     to_integer(incarnation), to_integer(unit.source), unit.sequence);
@@ -54,7 +56,8 @@ void ChannelChecker::record_bundle(ViewerHistory& viewer, const Bundle& bundle) 
   const auto [known, is_first_delivery] =
       bundles_.try_emplace({viewer.incarnation, viewer.output_index, bundle.index}, bundle);
   const auto known_video = videos_.try_emplace({viewer.incarnation, bundle.index}, bundle.video).first;
-  if (known->second != bundle || known_video->second != bundle.video) {
+  if ((known->second != bundle || known_video->second != bundle.video) &&
+      !log_.has_lost_entries(viewer.incarnation)) {
     violations_.add("divergent_history", "channel={} output={} bundle={} differs between viewers",
                     to_integer(viewer.incarnation), viewer.output_index, bundle.index);
   }
@@ -87,7 +90,7 @@ void ChannelChecker::check_video(ViewerHistory& viewer, const Bundle& bundle, bo
                    reference.unit.sequence == sequence++ && source != source_units_.end() &&
                    reference.unit.payload == source->second.unit.payload;
   }
-  if (!is_decodable) {
+  if (!is_decodable && !log_.has_lost_entries(viewer.incarnation)) {
     violations_.add("undecodable_frame", "{} in bundle={} lacks its references",
                     describe_unit(video_track, frame.unit.sequence), bundle.index);
   }
@@ -110,18 +113,20 @@ void ChannelChecker::check_unit(ViewerHistory& viewer, TrackIndex track, const O
     const bool is_comparable =
         epoch != Epoch{} &&
         (track != config_.outputs[viewer.output_index].caption_track || chain[depth] == track);
-    if (is_comparable && std::exchange(viewer.highest_epochs[chain[depth]], epoch) > epoch) {
+    if (is_comparable && std::exchange(viewer.highest_epochs[chain[depth]], epoch) > epoch &&
+        !log_.has_lost_entries(viewer.incarnation)) {
       violations_.add("epoch_regression", "{} goes back to epoch {}.{}",
                       describe_unit(chain[depth], unit.sequence), epoch.term, epoch.counter);
     }
-    if (is_first_delivery && !log_.is_decision_replicated(viewer.incarnation, chain[depth], unit, epoch)) {
+    if (is_first_delivery && !log_.is_decision_durable(viewer.incarnation, chain[depth], unit, epoch)) {
       violations_.add("uncommitted_output", "{} was released before its decision reached two disks",
                       describe_unit(chain[depth], unit.sequence));
     }
   }
   if (!is_first_delivery) return;
   check_content(track, output, source->second);
-  if (!deliveries_.emplace(viewer.output_index, track, UnitKey(unit)).second) {
+  if (!deliveries_.emplace(viewer.output_index, track, UnitKey(unit)).second &&
+      !log_.has_lost_entries(viewer.incarnation)) {
     violations_.add("duplicate_unit", "{} is in two bundles of output={}",
                     describe_unit(track, unit.sequence), viewer.output_index);
   }
@@ -138,7 +143,7 @@ void ChannelChecker::check_timestamp(ViewerHistory& viewer, TrackIndex track, co
   const ViewerHistory::LastUnit current{unit.timestamp, viewer.incarnation, unit.duration_us};
   const auto [entry, is_first_unit] = viewer.last_units.try_emplace(track, current);
   const ViewerHistory::LastUnit last = std::exchange(entry->second, current);
-  if (!is_first_unit && last.timestamp >= current.timestamp) {
+  if (!is_first_unit && last.timestamp >= current.timestamp && !log_.has_lost_entries(last.incarnation)) {
     violations_.add("timestamp_regression", "{} is not later than the unit before it",
                     describe_unit(track, unit.sequence));
   }
@@ -175,7 +180,11 @@ void ChannelChecker::check_output_completeness(size_t output_index) const {
     for (const auto& [key, source] : source_units_) {
       if (key.source != config_.tracks[track].source) continue;
       const bool is_delivered = deliveries_.contains({output_index, track, key});
-      if (source.outcome == UnitOutcome::acknowledged && !is_delivered) {
+      // The survivors may put a packet or caption into an earlier bundle than the lost log did, which a
+      // viewer of that log has already passed.
+      const bool may_be_missing = track == video_track ? log_.is_unit_lost(source.incarnation, key)
+                                                       : log_.has_lost_entries(source.incarnation);
+      if (source.outcome == UnitOutcome::acknowledged && !is_delivered && !may_be_missing) {
         violations_.add("missing_unit", "{} is acknowledged but not in output={}",
                         describe_unit(track, key.sequence), output_index);
       } else if (source.outcome == UnitOutcome::rejected && is_delivered) {

@@ -26,7 +26,9 @@ struct ViewerHistory {
 };
 
 /// Compares what the viewers of one channel receive with what its publisher sent and was told. It recomputes
-/// each payload from the source and the epochs that the unit claims.
+/// each payload from the source and the epochs that the unit claims. In an incarnation that has lost
+/// committed entries with all their disks, a viewer may see the lost history up to its cursor and the
+/// survivors' after it.
 class ChannelChecker {
  public:
   ChannelChecker(ChannelConfig config, const LogChecker& log, Violations& violations);
@@ -45,6 +47,8 @@ class ChannelChecker {
     /// What a stage that reads the source derives its result from.
     uint64_t digest = 0;
     std::optional<UnitOutcome> outcome;
+    /// The incarnation that gave the outcome.
+    ChannelId incarnation = ChannelId::none;
   };
 
   void check_unit(ViewerHistory& viewer, TrackIndex track, const OutputUnit& output, bool is_first_delivery);

@@ -57,12 +57,6 @@ bool ChannelWorkload::is_finished() const {
   return is_publisher_finished_ && std::ranges::all_of(viewers_, &ViewerRecord::is_finished);
 }
 
-bool ChannelWorkload::has_viewer_without_publisher() const {
-  return !incarnations_.empty() && std::ranges::any_of(viewers_, [this](const ViewerRecord& record) {
-    return !record.is_finished && record.history.incarnation > *incarnations_.rbegin();
-  });
-}
-
 void ChannelWorkload::check_end_state() {
   if (!is_publisher_finished_) {
     violations_.add("stalled_publisher", "name={} has not finished: buffered_size={}", options_.request.name,

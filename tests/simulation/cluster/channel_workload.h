@@ -53,8 +53,6 @@ class ChannelWorkload {
   void end_stream();
   bool is_stream_ended() const { return stream_end_time_.has_value(); }
   bool is_finished() const;
-  /// True if a viewer is on an incarnation that only the delayed request of a closed connection opened.
-  bool has_viewer_without_publisher() const;
   /// Reports the clients that have not finished, or else the units that are missing from an output.
   void check_end_state();
 

@@ -10,8 +10,6 @@ constexpr Duration poll_interval = 50ms;
 constexpr Duration start_timeout = 10s;
 constexpr Duration recovery_timeout = 20s;
 constexpr Duration end_timeout = 20s;
-/// After this time a merger ends a stream that has no publisher.
-constexpr Duration absent_publisher_timeout = 60s;
 /// Promise 4.
 constexpr Duration max_resume_time = 2s;
 /// Above the longest frame interval plus the largest jitter of a plan, and below any failure timeout.
@@ -26,10 +24,7 @@ ClusterRun::ClusterRun(RunPlan plan)
       faults_(simulation_, cluster_, workloads_, plan_.faults) {
   cluster_.add_entry_observer(std::bind_front(&LogChecker::record_synced_entry, &log_checker_));
   if (plan_.faults.exceeds_durability_promise) {
-    // Viewers may have received the part of a log that no surviving disk holds.
-    violations_.tolerate({"missing_unit", "divergent_history", "duplicate_unit", "inconsistent_offset",
-                          "epoch_regression", "timestamp_regression", "uncommitted_output",
-                          "undecodable_frame"});
+    cluster_.set_wipe_observer([this](const SimulatedNode& node) { record_lost_entries(node); });
   }
   if (plan_.profile != FaultProfile::processors) return;
   simulation_.get_network().add_frame_observer(
@@ -90,8 +85,6 @@ void ClusterRun::finish_channels() {
   }
   const auto is_finished = [this] { return std::ranges::all_of(workloads_, &ChannelWorkload::is_finished); };
   wait_until(is_finished, end_timeout);
-  if (std::ranges::any_of(workloads_, &ChannelWorkload::has_viewer_without_publisher))
-    wait_until(is_finished, absent_publisher_timeout);
   if (!violations_.empty()) return;
   for (ChannelWorkload& workload : workloads_) workload.check_end_state();
 }
@@ -109,6 +102,8 @@ RunStatistics ClusterRun::get_statistics() const {
     statistics["unknown_units"] += workload.get_outcome_count(UnitOutcome::unknown);
     for (const auto& viewer : workload.get_viewers()) {
       statistics["viewers"] += 1;
+      statistics["viewers_of_truncated_logs"] +=
+          log_checker_.has_lost_entries(viewer.history.incarnation) ? 1 : 0;
       statistics["expired_viewers"] += viewer.has_expired ? 1 : 0;
       statistics["bundles"] += viewer.bundle_count;
       statistics["raw_bundles"] += viewer.raw_bundle_count;
@@ -124,6 +119,18 @@ bool ClusterRun::wait_until(const std::function<bool()>& condition, Duration tim
     simulation_.run_for(std::min(poll_interval, deadline - simulation_.get_time()));
   }
   return true;
+}
+
+void ClusterRun::record_lost_entries(const SimulatedNode& wiped_node) {
+  for (const auto& [channel, wiped_replica] : wiped_node.data.disk.replicas) {
+    EntryId surviving_end;
+    for (const SimulatedNode& node : cluster_.get_nodes()) {
+      const auto replica = node.data.disk.replicas.find(channel);
+      if (&node != &wiped_node && replica != node.data.disk.replicas.end())
+        surviving_end = std::max(surviving_end, replica->second.get_last_entry());
+    }
+    log_checker_.record_disk_loss(channel, surviving_end);
+  }
 }
 
 void ClusterRun::check_processor_isolation(const ChannelWorkload& workload) {

@@ -25,7 +25,17 @@ void LogChecker::record_synced_entry(NodeId node, ChannelId channel, LogIndex in
   ChannelRecord& record = channels_[channel];
   const auto [found, is_new] =
       record.terms[entry.term].entries.try_emplace(index, EntryRecord{sink.checksum, node});
-  if (is_new) return check_epochs(channel, index, entry);
+  const EntryId id{entry.term, index};
+  if (entry.term >= survivor_term_step || found->second.first_node != node)
+    record.last_durable_entry = std::max(record.last_durable_entry, id);
+  if (is_new) {
+    if (const auto* unit = std::get_if<UnitRecord>(&entry.record)) {
+      record.units.emplace(UnitKey(unit->unit), UnitCopy{unit->position, id});
+    } else if (const auto* decision = std::get_if<DecisionRecord>(&entry.record)) {
+      record.decisions[{decision->track, decision->position, decision->epoch}].push_back(id);
+    }
+    return check_epochs(channel, index, entry);
+  }
 
   EntryRecord& known = found->second;
   if (known.checksum != sink.checksum) {
@@ -33,11 +43,14 @@ void LogChecker::record_synced_entry(NodeId node, ChannelId channel, LogIndex in
                     to_integer(channel), entry.term, index, to_integer(known.first_node), to_integer(node));
     return;
   }
-  if (known.first_node == node || std::exchange(known.is_replicated, true)) return;
-  if (const auto* unit = std::get_if<UnitRecord>(&entry.record)) {
-    record.replicated_units.emplace(UnitKey(unit->unit), unit->position);
-  } else if (const auto* decision = std::get_if<DecisionRecord>(&entry.record)) {
-    record.replicated_decisions.emplace(decision->track, decision->position, decision->epoch);
+  known.is_replicated |= known.first_node != node;
+}
+
+void LogChecker::record_disk_loss(ChannelId channel, EntryId surviving_end) {
+  ChannelRecord& record = channels_[channel];
+  record.has_lost_entries |= record.last_durable_entry > surviving_end;
+  for (const auto& [key, copy] : record.units) {
+    if (copy.entry > surviving_end && record.is_replicated(copy.entry)) record.lost_units.insert(key);
   }
 }
 
@@ -64,18 +77,33 @@ void LogChecker::check_epochs(ChannelId channel, LogIndex index, const LogEntry&
   }
 }
 
-bool LogChecker::is_unit_replicated(ChannelId channel, const Unit& unit) const {
-  const auto found = channels_.find(channel);
-  return found != channels_.end() && found->second.replicated_units.contains(UnitKey(unit));
+bool LogChecker::has_lost_entries(ChannelId channel) const {
+  return channels_.contains(channel) && channels_.at(channel).has_lost_entries;
 }
 
-bool LogChecker::is_decision_replicated(ChannelId channel, TrackIndex track, const Unit& unit,
-                                        Epoch epoch) const {
-  const auto found = channels_.find(channel);
-  if (found == channels_.end()) return false;
-  const auto [first, end] = found->second.replicated_units.equal_range(UnitKey(unit));
-  return std::any_of(first, end, [&](const auto& entry) {
-    return found->second.replicated_decisions.contains({track, entry.second, epoch});
+bool LogChecker::is_unit_lost(ChannelId channel, UnitKey unit) const {
+  return channels_.contains(channel) && channels_.at(channel).lost_units.contains(unit);
+}
+
+bool LogChecker::is_unit_replicated(ChannelId channel, const Unit& unit) const {
+  if (!channels_.contains(channel)) return false;
+  const ChannelRecord& record = channels_.at(channel);
+  const auto [first, end] = record.units.equal_range(UnitKey(unit));
+  return std::any_of(first, end, [&](const auto& item) { return record.is_replicated(item.second.entry); });
+}
+
+bool LogChecker::is_decision_durable(ChannelId channel, TrackIndex track, const Unit& unit,
+                                     Epoch epoch) const {
+  if (!channels_.contains(channel)) return false;
+  const ChannelRecord& record = channels_.at(channel);
+  const auto is_durable = [&](EntryId entry) {
+    return record.is_replicated(entry) || record.has_survivor_term();
+  };
+  const auto [first, end] = record.units.equal_range(UnitKey(unit));
+  return std::any_of(first, end, [&](const auto& item) {
+    const auto decisions = record.decisions.find({track, item.second.position, epoch});
+    return is_durable(item.second.entry) && decisions != record.decisions.end() &&
+           std::ranges::any_of(decisions->second, is_durable);
   });
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/log_records.h"
+#include "replication/replica.h"
 #include "simulation/cluster/violations.h"
 
 namespace tracksplit {
@@ -27,9 +28,15 @@ class LogChecker {
   explicit LogChecker(Violations& violations) : violations_(violations) {}
 
   void record_synced_entry(NodeId node, ChannelId channel, LogIndex index, const LogEntry& entry);
+  /// One of several disks of `channel` is lost, and no other has a log that ends after `surviving_end`.
+  void record_disk_loss(ChannelId channel, EntryId surviving_end);
 
+  /// Whether every disk that held some possibly committed entry was lost, which the guarantees exclude.
+  bool has_lost_entries(ChannelId channel) const;
+  bool is_unit_lost(ChannelId channel, UnitKey unit) const;
   bool is_unit_replicated(ChannelId channel, const Unit& unit) const;
-  bool is_decision_replicated(ChannelId channel, TrackIndex track, const Unit& unit, Epoch epoch) const;
+  /// On two disks, or on one if the channel has lost a majority of its disks.
+  bool is_decision_durable(ChannelId channel, TrackIndex track, const Unit& unit, Epoch epoch) const;
   /// The number of terms with a logged entry, over all channels.
   size_t get_term_count() const;
 
@@ -44,11 +51,24 @@ class LogChecker {
     std::map<TrackIndex, Epoch> granted_epochs;
     std::map<TrackIndex, Epoch> valid_epochs;
   };
+  struct UnitCopy {
+    Position position = 0;
+    EntryId entry;
+  };
   struct ChannelRecord {
     std::map<Term, TermRecord> terms;
-    /// A unit has several positions if a term that logged it did not commit it.
-    std::multimap<UnitKey, Position> replicated_units;
-    std::set<std::tuple<TrackIndex, Position, Epoch>> replicated_decisions;
+    /// A unit has several copies if a term that logged it did not commit it.
+    std::multimap<UnitKey, UnitCopy> units;
+    std::map<std::tuple<TrackIndex, Position, Epoch>, std::vector<EntryId>> decisions;
+    /// The latest entry that may be committed.
+    EntryId last_durable_entry;
+    std::set<UnitKey> lost_units;
+    bool has_lost_entries = false;
+
+    bool is_replicated(EntryId entry) const {
+      return terms.at(entry.term).entries.at(entry.index).is_replicated;
+    }
+    bool has_survivor_term() const { return terms.rbegin()->first >= survivor_term_step; }
   };
 
   void check_epochs(ChannelId channel, LogIndex index, const LogEntry& entry);

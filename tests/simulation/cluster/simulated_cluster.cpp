@@ -90,6 +90,7 @@ void SimulatedCluster::stop_node(SimulatedNode& node) {
 }
 
 void SimulatedCluster::wipe_node(SimulatedNode& node) {
+  if (wipe_observer_) wipe_observer_(node);
   node.data = {.id = NodeId{simulation_.get_random().generate() | 1}};
 }
 

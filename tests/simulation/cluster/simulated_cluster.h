@@ -73,6 +73,10 @@ class SimulatedCluster {
   /// True once every running node has found itself in the directory.
   bool is_ready() const;
   void add_entry_observer(EntryObserver observer) { entry_observers_.push_back(std::move(observer)); }
+  /// `observer` sees each node just before its disk is wiped.
+  void set_wipe_observer(std::function<void(const SimulatedNode&)> observer) {
+    wipe_observer_ = std::move(observer);
+  }
 
   /// Creates and starts a node.
   SimulatedNode& add_node(Role role);
@@ -93,6 +97,7 @@ class SimulatedCluster {
   const SimulatedClusterOptions options_;
   MemoryStoreState metadata_;
   std::vector<EntryObserver> entry_observers_;
+  std::function<void(const SimulatedNode&)> wipe_observer_;
   std::deque<SimulatedNode> nodes_;
 };
 

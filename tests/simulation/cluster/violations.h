@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
 #include <string>
 #include <vector>
 
@@ -19,17 +18,15 @@ class Violations {
  public:
   template <class... Arguments>
   void add(const char* kind, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    if (violations_.size() == max_count || tolerated_kinds_.contains(kind)) return;
+    if (violations_.size() == max_count) return;
     violations_.push_back({kind, fmt::format(format, std::forward<Arguments>(arguments)...)});
     spdlog::error("violation {}: {}", kind, violations_.back().detail);
   }
-  void tolerate(std::set<std::string> kinds) { tolerated_kinds_ = std::move(kinds); }
   const std::vector<Violation>& get_all() const { return violations_; }
   bool empty() const { return violations_.empty(); }
 
  private:
   static constexpr size_t max_count = 8;
-  std::set<std::string> tolerated_kinds_;
   std::vector<Violation> violations_;
 };
 

@@ -26,6 +26,7 @@ struct Arguments {
   uint64_t max_failure_count = 20;
   std::optional<uint64_t> replayed_seed;
   bool logs_frames = false;
+  bool runs_only_disk_losses = false;
 };
 
 struct SeedResult {
@@ -88,7 +89,9 @@ int run_seeds(const Arguments& arguments) {
   while (true) {
     while (jobs.size() < arguments.job_count && started_count < arguments.seed_count &&
            failure_count < arguments.max_failure_count) {
-      jobs.insert(start_job(arguments.first_seed + started_count++));
+      const uint64_t seed = arguments.first_seed + started_count++;
+      if (!arguments.runs_only_disk_losses || create_run_plan(seed).faults.exceeds_durability_promise)
+        jobs.insert(start_job(seed));
     }
     if (jobs.empty()) break;
     int wait_status = 0;
@@ -138,6 +141,7 @@ int main(int argument_count, char** argument_values) {
   app.add_option("--max-failures", arguments.max_failure_count, "Start no seed after this many failures")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  app.add_flag("--disk-losses", arguments.runs_only_disk_losses, "Skip the seeds that lose at most one disk");
   auto* replay =
       app.add_option("--replay", arguments.replayed_seed, "Run only this seed, with the logs of all nodes");
   app.add_flag("--frames", arguments.logs_frames, "Also log every message")->needs(replay);
