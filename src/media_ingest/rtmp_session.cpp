@@ -1,5 +1,7 @@
 #include "media_ingest/rtmp_session.h"
 
+#include <algorithm>
+
 #include "media_ingest/amf.h"
 
 namespace tracksplit {
@@ -8,10 +10,9 @@ namespace {
 constexpr uint8_t rtmp_version = 3;
 constexpr size_t handshake_packet_size = 1536;
 constexpr uint32_t window_size = 5'000'000;
-/// Smaller than any window that an encoder waits for in practice.
-constexpr uint32_t acknowledgement_interval = 1'000'000;
 constexpr uint8_t dynamic_bandwidth_limit = 2;
 constexpr uint32_t media_stream_id = 1;
+constexpr uint64_t stream_begin_event = 0;
 constexpr uint64_t ping_request_event = 6;
 constexpr uint64_t ping_response_event = 7;
 /// A largest frame, and audio interleaved with it.
@@ -39,7 +40,7 @@ void RtmpSession::feed(ByteSpan input) {
     handle_message(*message);
   }
   pending_input_ = std::string(as_text(input));
-  if (received_size_ - acknowledged_size_ >= acknowledgement_interval) {
+  if (received_size_ - acknowledged_size_ >= acknowledgement_interval_) {
     acknowledged_size_ = received_size_;
     send_control(RtmpMessageType::acknowledgement, received_size_, 4);
   }
@@ -90,8 +91,13 @@ void RtmpSession::handle_message(const RtmpMessage& message) {
       return handle_command(reader.get_rest());
     case RtmpMessageType::user_control:
       if (reader.read_integer(2) == ping_request_event) {
-        send_control(RtmpMessageType::user_control, ping_response_event << 32 | reader.read_integer(4), 6);
+        send_user_control(ping_response_event, reader.read_integer(4));
       }
+      return;
+    case RtmpMessageType::window_size:
+      // An encoder may stop sending until its window is acknowledged.
+      acknowledgement_interval_ =
+          std::clamp<uint64_t>(reader.read_integer(4), 1, max_acknowledgement_interval);
       return;
     case RtmpMessageType::aggregate:
       throw MediaError("RTMP aggregate messages are not supported");
@@ -115,6 +121,7 @@ void RtmpSession::handle_command(ByteSpan body) {
     handlers_.on_publish(amf::read_string(reader));
     state_ = State::publishing;
     chunks_.set_max_buffered_size(max_buffered_size);
+    send_user_control(stream_begin_event, media_stream_id);
     send_status("status", "NetStream.Publish.Start", "Publishing.");
   } else if (name == "play") {
     throw MediaError("this port accepts only publishers; viewers use HLS on an edge");
@@ -128,6 +135,7 @@ void RtmpSession::handle_command(ByteSpan body) {
 void RtmpSession::send_connect_result(double transaction_id) {
   send_control(RtmpMessageType::window_size, window_size, 4);
   send_control(RtmpMessageType::set_peer_bandwidth, uint64_t{window_size} << 8 | dynamic_bandwidth_limit, 5);
+  send_user_control(stream_begin_event, 0);
   send_message(RtmpMessageType::amf0_command,
                encode_result(transaction_id) +
                    amf::encode_object({{"fmsVer", amf::encode_string("FMS/3,0,1,123")},
@@ -144,6 +152,10 @@ void RtmpSession::send_status(std::string_view level, std::string_view code, std
 
 void RtmpSession::send_message(RtmpMessageType type, std::string body, uint32_t stream_id) {
   write_rtmp_message(output_, {.type = type, .stream_id = stream_id, .body = std::move(body)});
+}
+
+void RtmpSession::send_user_control(uint64_t event, uint32_t value) {
+  send_control(RtmpMessageType::user_control, event << 32 | value, 6);
 }
 
 void RtmpSession::send_control(RtmpMessageType type, uint64_t value, size_t size) {

@@ -28,12 +28,16 @@ class RtmpSession {
  private:
   enum class State : uint8_t { awaiting_hello, awaiting_hello_echo, connected, publishing, ended };
 
+  /// Well below the bandwidth limit that this server announces.
+  static constexpr uint64_t max_acknowledgement_interval = 1'000'000;
+
   bool read_handshake(ByteSpan& input);
   void handle_message(const RtmpMessage& message);
   void handle_command(ByteSpan body);
   void send_connect_result(double transaction_id);
   void send_status(std::string_view level, std::string_view code, std::string_view description);
   void send_message(RtmpMessageType type, std::string body, uint32_t stream_id = 0);
+  void send_user_control(uint64_t event, uint32_t value);
   void send_control(RtmpMessageType type, uint64_t value, size_t size);
 
   Handlers handlers_;
@@ -46,6 +50,7 @@ class RtmpSession {
   TimestampUnwrapper timestamps_{32};
   uint64_t received_size_ = 0;
   uint64_t acknowledged_size_ = 0;
+  uint64_t acknowledgement_interval_ = max_acknowledgement_interval;
 };
 
 }  // namespace tracksplit

@@ -49,6 +49,17 @@ TEST(RtmpSessionTest, ConvertsTagsToAnnexBAndAdts) {
   EXPECT_TRUE(recording.is_ended);
 }
 
+TEST(RtmpSessionTest, AnnouncesTheStreamAndAcknowledgesTheEncodersWindow) {
+  RecordingSession recording;
+  // User Control on message stream 0, with the event Stream Begin for stream 1.
+  EXPECT_THAT(recording.session.take_output(), HasSubstr("\4\0\0\0\0\0\0\0\0\0\1"s));
+  const std::string frame = encode_message(RtmpMessageType::video, 0, encode_keyframe_tag(0x4000));
+  recording.feed(encode_message(RtmpMessageType::window_size, 0, "\0\0\x80\0"s) + frame);
+  EXPECT_EQ(recording.session.take_output(), "");
+  recording.feed(frame);
+  EXPECT_EQ(recording.session.take_output(), "\2\0\0\0\0\0\4\3\0\0\0\0\0\0\x80\0"s);
+}
+
 TEST(RtmpSessionTest, TimestampsPass24And32Bits) {
   RecordingSession recording;
   for (const uint32_t time : {0xfffffeU, 0xffffffU, 0x1000020U, 0x80000000U, 0xfffffff0U, 0x10U}) {

@@ -145,7 +145,7 @@ def start_channels(stack: ExitStack, rtmp_address: str, http_address: str, chann
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", help="the tracksplit executable")
-    parser.add_argument("--viewer-count", type=int, default=1200)
+    parser.add_argument("--viewer-count", type=int, default=900)
     parser.add_argument("--channel-count", type=int, default=2)
     parser.add_argument("--process-count", type=int, default=10, help="processes that run the viewers")
     parser.add_argument("--duration-s", type=float, default=10)

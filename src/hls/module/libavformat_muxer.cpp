@@ -61,8 +61,11 @@ class FragmentWriter {
     av_dict_set(&options, "use_editlist", "0", 0);
     av_dict_set_int(&options, "fragment_index", sequence_number, 0);
     const int result = avformat_write_header(context, &options);
+    // libavformat returns the options that it does not know, instead of failing.
+    const bool has_unknown_option = av_dict_count(options) != 0;
     av_dict_free(&options);
     check_result(result, "writing the header");
+    check_result(has_unknown_option ? AVERROR_OPTION_NOT_FOUND : 0, "configuring the muxer");
   }
 
   void write_samples(std::span<const MediaSample> samples) {
