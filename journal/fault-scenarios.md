@@ -35,5 +35,6 @@ start together, so their 5 ms frames queue on two cores.
   0.12% fallback) and `overload` (median 25 to 40 ms) missed their limits: eight cores are too few.
 - With a load average of 60 to 160 from builds, `cpu_bound`, `rebalance`, `constant_delay` and `control_plane_loss` each
   reported `late_resume`. One `rebalance` run, 39 s behind with 20 s of retention, also reported missing units. Viewers
-  that far behind lose their cursor, but we did not establish that this explains every missing unit. CI now runs the
-  scenarios one at a time.
+  that far behind lose their cursor, but we did not establish that this explains every missing unit. CI therefore runs no
+  build beside the scenarios, and `cpu_bound`, `overload` and `rebalance` alone. The others share the machine by their
+  declared cores, which are 2.4 to 4.2 times their mean use; one at a time, all took 16 minutes.

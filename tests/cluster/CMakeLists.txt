@@ -5,13 +5,12 @@ add_dependencies(cluster_test tracksplit)
 add_test(NAME cluster.links_no_media_library COMMAND ldd $<TARGET_FILE:tracksplit>)
 set_tests_properties(cluster.links_no_media_library PROPERTIES FAIL_REGULAR_EXPRESSION "lib(av|sw|opencv|srt|.*sphinx)")
 
-# A scenario is skipped on fewer than `core_count` cores. Each runs alone: its mergers already share one disk,
-# and the promise to resume within 2 s presumes a disk that keeps up.
+# A scenario is skipped on fewer than `core_count` cores. It also reserves that many in a parallel CTest run.
 function(add_scenario_test name core_count label)
   add_test(NAME scenario.${name}
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_scenario.sh $<TARGET_FILE:tracksplit>
                    ${PROJECT_SOURCE_DIR}/scenarios/${name}.toml ${core_count})
-  set_tests_properties(scenario.${name} PROPERTIES LABELS ${label} RUN_SERIAL ON SKIP_RETURN_CODE 77
+  set_tests_properties(scenario.${name} PROPERTIES LABELS ${label} PROCESSORS ${core_count} SKIP_RETURN_CODE 77
                                                    TIMEOUT 400)
 endfunction()
 
@@ -29,3 +28,7 @@ add_scenario_test(stale_worker 12 fault_scenario)
 add_scenario_test(storage_faults 8 fault_scenario)
 add_scenario_test(total_power_loss 8 fault_scenario)
 add_scenario_test(translation_failure 12 fault_scenario)
+
+# These saturate their processors or use most of the cores that they declare, so a neighbor would make them miss the
+# promise to resume within 2 s.
+set_tests_properties(scenario.smoke scenario.cpu_bound scenario.overload scenario.rebalance PROPERTIES RUN_SERIAL ON)

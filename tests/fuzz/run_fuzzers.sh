@@ -6,14 +6,21 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 
 duration_s=${1:-20}
+job_count=$(scripts/count_jobs.sh)
 cmake --preset release -B build/fuzz -DTRACKSPLIT_LINK_FUZZERS=ON \
   -DCMAKE_C_COMPILER=clang-16 -DCMAKE_CXX_COMPILER=clang++-16 \
   -DCMAKE_CXX_FLAGS_RELEASE='-O1 -g1 -fsanitize=fuzzer-no-link,address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS' >/dev/null
-cmake --build build/fuzz --parallel "${JOBS:-$(nproc)}" --target fuzzers
+cmake --build build/fuzz --parallel "$job_count" --target fuzzers
 
-for source in tests/fuzz/*_fuzzer.cpp; do
-  name=$(basename "$source" .cpp)
+run_fuzzer() {
+  local name status=0
+  name=$(basename "$1" .cpp)
   mkdir -p "build/fuzz/corpus/$name"
   "build/fuzz/$name" -max_total_time="$duration_s" -timeout=30 -verbosity=0 -print_final_stats=1 \
-    -artifact_prefix="build/fuzz/$name-" "build/fuzz/corpus/$name"
-done
+    -artifact_prefix="build/fuzz/$name-" "build/fuzz/corpus/$name" >"build/fuzz/$name.log" 2>&1 || status=1
+  tail --verbose --lines=+1 "build/fuzz/$name.log"
+  return "$status"
+}
+export duration_s
+export -f run_fuzzer
+printf '%s\n' tests/fuzz/*_fuzzer.cpp | xargs --max-procs="$job_count" -I {} bash -c 'run_fuzzer {}'
