@@ -79,6 +79,9 @@ PublisherOptions parse_stream_name(std::string_view text) {
                   .format = MediaFormat::h264_aac,
                   .rates = {.video = {.kbps = default_video_kbps}, .audio = audio_rate}}};
   if (options.channel.name.empty()) throw MediaError("the stream name has no channel");
+  // The channel is logged, and after such a typing error it would hold the token.
+  if (options.channel.name.find_first_of("&=") != std::string::npos)
+    throw MediaError("the channel in the stream name has '&' or '=': expected CHANNEL?key=value&key=value");
   for (const absl::string_view parameter : absl::StrSplit(query, '&', absl::SkipEmpty())) {
     const auto [key, value] = split_once(parameter, '=');
     apply_parameter(options, key, value);

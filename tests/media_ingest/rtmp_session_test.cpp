@@ -117,6 +117,10 @@ TEST(StreamNameTest, AcceptsEachSyntax) {
                            "#!::r=news?languages=es,fr&token=a", "news?video_kbps=-1", "news?color=red"}) {
     EXPECT_THROW(parse_stream_name(name), MediaError) << name;
   }
+  for (const char* name : {"news&token=secret", "news/token=secret"}) {
+    EXPECT_THAT([&] { parse_stream_name(name); },
+                ThrowsMessage<MediaError>(testing::Not(HasSubstr("secret"))));
+  }
 }
 
 }  // namespace
