@@ -133,8 +133,6 @@ class AdminServer::Impl {
     const std::string route = fmt::format("{} /{}", request.method, fmt::join(segments, "/"));
     if (route == "GET /v1/cluster") {
       cluster_.get_cluster(on_result);
-    } else if (route == "GET /v1/activity") {
-      cluster_.get_activity(on_result);
     } else if (route == "GET /v1/nodes") {
       cluster_.list_nodes(on_result);
     } else if (route == "POST /v1/nodes/{name}/drain") {

@@ -10,19 +10,22 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t shown_event_count = 10;
+constexpr size_t shown_name_count = 8;
 
 struct Column {
   const char* heading;
   const char* key;
   /// Numbers are multiplied by it and shown with one decimal, unless it is zero.
   double scale = 0;
+  /// Between the elements of an array.
+  const char* separator = ",";
 };
 
 /// Control characters are replaced, so that text from a node or a stage cannot drive the terminal.
-std::string format_value(const json& value) {
+std::string format_value(const json& value, const char* separator = ",") {
   if (value.is_array()) {
     std::string text;
-    for (const json& element : value) text += (text.empty() ? "" : ",") + format_value(element);
+    for (const json& element : value) text += (text.empty() ? "" : separator) + format_value(element);
     return text.empty() ? "-" : text;
   }
   if (value.is_number_float()) return fmt::format("{:.2f}", value.get<double>());
@@ -49,10 +52,19 @@ std::string format_table(const json& rows, const std::vector<Column>& columns) {
       const json value = rows[index].value(column.key, json());
       lines[index + 1] += column.scale != 0 && value.is_number()
                               ? fmt::format("{:.1f}", value.get<double>() * column.scale)
-                              : format_value(value);
+                              : format_value(value, column.separator);
     }
   }
   return fmt::format("{}\n", fmt::join(lines, "\n"));
+}
+
+/// Returns a line with the first of `names`, or nothing if there is none.
+std::string format_names(const char* heading, const json& names) {
+  if (names.empty()) return "";
+  const size_t count = std::min(names.size(), shown_name_count);
+  return fmt::format("  ! {}: {}{}\n", heading,
+                     format_value(json(names.begin(), names.begin() + static_cast<ptrdiff_t>(count))),
+                     count < names.size() ? fmt::format(" and {} more", names.size() - count) : "");
 }
 
 }  // namespace
@@ -68,6 +80,7 @@ std::string format_nodes(const json& body) {
                               {"ZONE", "zone"},
                               {"ITEMS", "item_count"},
                               {"REPLICAS", "replica_count"},
+                              {"RECOVERING", "recovering_replica_count"},
                               {"LOAD %", "pressure", 100},
                               {"PEER ADDRESS", "peer_address"},
                               {"CLIENT ADDRESS", "client_address"}});
@@ -81,9 +94,12 @@ std::string format_cluster(const json& cluster) {
   const json recent_events(events.end() - static_cast<ptrdiff_t>(std::min(events.size(), shown_event_count)),
                            events.end());
   return fmt::format(
-      "Channels: {} live, {} starting, {} under-replicated, {} moving\n\n{}\n{}\n{}\n{}",
+      "Channels: {} live, {} starting, {} in fallback, {} under-replicated, {} moving\n{}{}\n{}\n{}\n{}\n{}",
       format_field(gauges, "live_channel_count"), format_field(gauges, "starting_channel_count"),
-      format_field(gauges, "under_replicated_channel_count"), format_field(gauges, "moving_channel_count"),
+      cluster.at("fallback_channels").size(), format_field(gauges, "under_replicated_channel_count"),
+      format_field(gauges, "moving_channel_count"),
+      format_names("in fallback", cluster.at("fallback_channels")),
+      format_names("lagging", cluster.at("lagging_channels")),
       format_table(cluster.at("coordinators"),
                    {{"COORDINATOR", "name"}, {"STATE", "state"}, {"ADDRESS", "address"}}),
       format_table(pools, {{"POOL", "name"},
@@ -116,7 +132,7 @@ std::string format_channel_detail(const json& channel) {
   };
   append_table("tracks", {{"TRACK", "name"},
                           {"PROCESSOR", "processor"},
-                          {"EPOCH", "epoch"},
+                          {.heading = "EPOCH", .key = "epoch", .separator = "."},
                           {"WATERMARK S", "watermark_us", 1e-6},
                           {"LAG MS", "lag_us", 1e-3},
                           {"PENDING", "pending_count"},

@@ -14,14 +14,17 @@ std::string get_text(const json& object, const char* key) {
 
 std::string explain_fallback(const json& track, const char* pool_name, const json& pool) {
   const std::string reason = get_text(track, "last_fallback_reason");
+  const double reserved_cores = pool.value("reserved_cores", 0.0);
+  const double usable_cores = pool.value("usable_cores", 0.0);
+  const std::string pool_state = fmt::format("now node_count={} reserved_cores={:.2f} usable_cores={:.2f}",
+                                             pool.value("node_count", 0), reserved_cores, usable_cores);
   std::string text = "its results missed their deadline";
   if (reason == "stage_error") {
     text = "its stage failed";
   } else if (reason == "no_processor") {
-    text = fmt::format(
-        "no {} processor could take it (now node_count={} reserved_cores={:.2f} usable_cores={:.2f})",
-        pool_name, pool.value("node_count", 0), pool.value("reserved_cores", 0.0),
-        pool.value("usable_cores", 0.0));
+    text = fmt::format("no {} processor could take it ({})", pool_name, pool_state);
+  } else if (reserved_cores > usable_cores) {
+    text += fmt::format(", and the {} pool lacks capacity ({})", pool_name, pool_state);
   }
   const std::string lease_end = get_text(track, "last_lease_end");
   return lease_end.empty() ? text : fmt::format("{}; its last lease ended with: {}", text, lease_end);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/channel_diagnosis.h"
+#include "admin/merger_activity.h"
 #include "directory/control_link.h"
 #include "net/status_query.h"
 
@@ -14,9 +15,11 @@ using nlohmann::json;
 constexpr Duration status_timeout = 2s;
 constexpr Duration standby_timeout = 100ms;
 constexpr Duration request_timeout = 10s;
-constexpr size_t max_move_count = 200;
 
 bool is_leader(const json& status) { return status.is_object() && status.value("is_leader", false); }
+
+/// A query to a node that the coordinator knows to have failed would only wait for its timeout.
+bool is_running(const json& node) { return node.at("state") == "up" || node.at("state") == "draining"; }
 
 json describe_coordinator(const std::string& address, const json& status) {
   if (!status.is_object()) return {{"address", address}, {"name", nullptr}, {"state", "unreachable"}};
@@ -26,25 +29,6 @@ json describe_coordinator(const std::string& address, const json& status) {
   return {{"address", address}, {"name", status.value("name", "")}, {"state", state}};
 }
 
-json summarize_activity(std::vector<json> merger_statuses) {
-  json fallback_channels = json::array();
-  std::vector<json> moves;
-  for (json& status : merger_statuses) {
-    if (!status.is_object()) continue;
-    for (json& channel : status["channels"]) {
-      const auto is_in_fallback = [](const json& track) { return track.value("is_in_fallback", false); };
-      if (std::any_of(channel["tracks"].begin(), channel["tracks"].end(), is_in_fallback)) {
-        fallback_channels.push_back(channel["name"]);
-      }
-      for (json& move : channel["recent_moves"])
-        moves.emplace_back(std::move(move))["channel"] = channel["name"];
-    }
-  }
-  std::ranges::sort(moves, {}, [](const json& move) { return move.value("age_ms", int64_t{0}); });
-  moves.resize(std::min(moves.size(), max_move_count));
-  return {{"fallback_channels", std::move(fallback_channels)}, {"recent_moves", std::move(moves)}};
-}
-
 }  // namespace
 
 /// The connections of one step. Its timer ends it, at the timeout or as soon as it is complete.
@@ -52,7 +36,7 @@ class ClusterClient::Operation {
  public:
   std::unique_ptr<Timer> timer;
   std::vector<std::unique_ptr<StatusQuery>> queries;
-  std::vector<json> statuses;
+  Answers answers;
   size_t answer_count = 0;
   std::unique_ptr<LinkPool> links;
   std::optional<AdminReply> reply;
@@ -68,18 +52,26 @@ ClusterClient::ClusterClient(Runtime& runtime, std::vector<std::string> coordina
 ClusterClient::~ClusterClient() = default;
 
 void ClusterClient::get_cluster(const Handler& on_result) {
-  query_leader("", on_result, [on_result](json status) {
+  query_leader("", on_result, [this, on_result](json status) {
     json cluster;
     for (const char* key : {"cluster_id", "coordinators", "pools", "nodes", "counters", "gauges", "events"}) {
       cluster[key] = std::move(status[key]);
     }
-    on_result({.body = std::move(cluster)});
+    std::vector<std::string> addresses;
+    for (json& node : cluster["nodes"]) {
+      if (node["role"] == "merger" && is_running(node)) addresses.push_back(node["peer_address"]);
+    }
+    query_statuses(addresses, "!", [on_result, cluster = std::move(cluster)](Answers answers) mutable {
+      add_merger_activity(cluster, std::move(answers.statuses));
+      on_result({.body = std::move(cluster)});
+    });
   });
 }
 
 void ClusterClient::list_nodes(const Handler& on_result) {
-  query_leader("", on_result, [on_result](json status) {
-    on_result({.body = {{"nodes", std::move(status["nodes"])}}});
+  get_cluster([on_result](AdminResult result) {
+    if (result.outcome == AdminOutcome::ok) result.body = {{"nodes", std::move(result.body["nodes"])}};
+    on_result(std::move(result));
   });
 }
 
@@ -103,28 +95,19 @@ void ClusterClient::inspect_channel(const std::string& name, const Handler& on_r
       const auto is_listed = [&](const json& list) {
         return std::count(list.begin(), list.end(), node["name"]) != 0;
       };
-      if (node["state"] != "lost" && (is_listed(channel["replicas"]) || is_listed(channel["retiring"]))) {
+      if (!is_listed(channel["replicas"]) && !is_listed(channel["retiring"])) continue;
+      if (is_running(node)) {
         names.push_back(node["name"]);
         addresses.push_back(node["peer_address"]);
+      } else {
+        channel["members"].push_back({{"name", node["name"]}, {"state", node["state"]}});
       }
     }
-    query_statuses(addresses, name, [=, pools = status["pools"]](const std::vector<json>& statuses) mutable {
+    query_statuses(addresses, name, [=, pools = status["pools"]](const Answers& answers) mutable {
       for (size_t index = 0; index < names.size(); ++index)
-        add_replica_status(channel, names[index], statuses[index]);
+        add_replica_status(channel, names[index], answers.statuses[index]);
       channel["diagnosis"] = diagnose_channel(channel, pools);
       on_result({.body = std::move(channel)});
-    });
-  });
-}
-
-void ClusterClient::get_activity(const Handler& on_result) {
-  query_leader("", on_result, [this, on_result](json status) {
-    std::vector<std::string> addresses;
-    for (json& node : status["nodes"]) {
-      if (node["role"] == "merger" && node["is_connected"] == true) addresses.push_back(node["peer_address"]);
-    }
-    query_statuses(addresses, "!", [on_result](std::vector<json> statuses) {
-      on_result({.body = summarize_activity(std::move(statuses))});
     });
   });
 }
@@ -148,55 +131,57 @@ std::list<ClusterClient::Operation>::iterator ClusterClient::start_operation(
 }
 
 void ClusterClient::query_statuses(const std::vector<std::string>& addresses, const std::string& channel,
-                                   StatusesHandler on_done) {
+                                   std::function<void(Answers)> on_done) {
   const auto operation = start_operation(
       addresses.empty() ? 0us : status_timeout,
-      [on_done = std::move(on_done)](Operation& finished) { on_done(std::move(finished.statuses)); });
-  operation->statuses.resize(addresses.size());
+      [on_done = std::move(on_done)](Operation& finished) { on_done(std::move(finished.answers)); });
+  operation->answers.statuses.resize(addresses.size());
+  operation->answers.errors.resize(addresses.size(), "no answer in time");
   for (size_t index = 0; index < addresses.size(); ++index) {
-    operation->queries.push_back(query_status(runtime_, addresses[index], {channel}, status_timeout,
-                                              [this, operation, index](const StatusResult& result) {
-                                                json& status = operation->statuses[index];
-                                                if (result.json)
-                                                  status = json::parse(*result.json, nullptr, false);
-                                                if (++operation->answer_count == operation->statuses.size()) {
-                                                  operation->timer->start_at(runtime_.now());
-                                                } else if (is_leader(status)) {
-                                                  operation->timer->start_at(runtime_.now() +
-                                                                             standby_timeout);
-                                                }
-                                              }));
+    const auto on_answer = [this, operation, index](const StatusResult& result) {
+      json& status = operation->answers.statuses[index];
+      if (result.json) status = json::parse(*result.json, nullptr, false);
+      operation->answers.errors[index] = result.error;
+      if (++operation->answer_count == operation->queries.size()) {
+        operation->timer->start_at(runtime_.now());
+      } else if (is_leader(status)) {
+        operation->timer->start_at(runtime_.now() + standby_timeout);
+      }
+    };
+    operation->queries.push_back(
+        query_status(runtime_, addresses[index], {channel}, status_timeout, on_answer));
   }
 }
 
 void ClusterClient::query_leader(const std::string& channel, const Handler& on_result,
                                  LeaderHandler on_leader) {
-  query_statuses(
-      coordinator_addresses_, channel,
-      [this, channel, on_result, on_leader = std::move(on_leader)](std::vector<json> statuses) {
-        json coordinators = json::array();
-        std::vector<std::string> states;
-        std::vector<std::string> leader_addresses;
-        for (size_t index = 0; index < statuses.size(); ++index) {
-          coordinators.push_back(describe_coordinator(coordinator_addresses_[index], statuses[index]));
-          const std::string state = coordinators.back()["state"];
-          states.push_back(coordinator_addresses_[index] + " is " + state);
-          if (state == "standby") leader_addresses = {statuses[index].value("leader_address", "")};
-        }
-        const auto finish = [=](std::vector<json> candidates) {
-          const auto leader = std::ranges::find_if(candidates, is_leader);
-          if (leader == candidates.end()) {
-            return on_result(
-                make_admin_error(AdminOutcome::unavailable,
-                                 fmt::format("no coordinator is active: {}", fmt::join(states, ", "))));
-          }
-          (*leader)["coordinators"] = coordinators;
-          on_leader(std::move(*leader));
-        };
-        // The active coordinator may be missing from the list.
-        std::ranges::any_of(statuses, is_leader) ? finish(std::move(statuses))
-                                                 : query_statuses(leader_addresses, channel, finish);
-      });
+  const auto on_answers = [this, channel, on_result, on_leader = std::move(on_leader)](Answers answers) {
+    json coordinators = json::array();
+    std::vector<std::string> states;
+    std::vector<std::string> leader_addresses;
+    for (size_t index = 0; index < answers.statuses.size(); ++index) {
+      const json& status = answers.statuses[index];
+      coordinators.push_back(describe_coordinator(coordinator_addresses_[index], status));
+      const std::string state = coordinators.back()["state"];
+      states.push_back(coordinator_addresses_[index] + " is " + state);
+      if (state == "unreachable") states.back() += " (" + answers.errors[index] + ")";
+      if (state == "standby") leader_addresses = {status.value("leader_address", "")};
+    }
+    const auto finish = [=](Answers candidates) {
+      const auto leader = std::ranges::find_if(candidates.statuses, is_leader);
+      if (leader == candidates.statuses.end()) {
+        return on_result(
+            make_admin_error(AdminOutcome::unavailable,
+                             fmt::format("found no active coordinator: {}", fmt::join(states, ", "))));
+      }
+      (*leader)["coordinators"] = coordinators;
+      on_leader(std::move(*leader));
+    };
+    // The active coordinator may be missing from the list.
+    std::ranges::any_of(answers.statuses, is_leader) ? finish(std::move(answers))
+                                                     : query_statuses(leader_addresses, channel, finish);
+  };
+  query_statuses(coordinator_addresses_, channel, on_answers);
 }
 
 void ClusterClient::send_request(const std::string& address, const AdminRequest& request,

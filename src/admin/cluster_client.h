@@ -25,7 +25,7 @@ class ClusterClient {
   ClusterClient(Runtime& runtime, std::vector<std::string> coordinator_addresses);
   ~ClusterClient();
 
-  /// Coordinators, pools, nodes, gauges and recent events.
+  /// Coordinators, pools, nodes, gauges and recent events, and the disturbed channels of all mergers.
   void get_cluster(const Handler& on_result);
   /// `nodes`: every node in the directory.
   void list_nodes(const Handler& on_result);
@@ -33,20 +33,21 @@ class ClusterClient {
   void list_channels(const Handler& on_result);
   /// The latest incarnation with its replicas' states, its tracks and recent moves, and `diagnosis`.
   void inspect_channel(const std::string& name, const Handler& on_result);
-  /// `fallback_channels` and `recent_moves` across the cluster, from a bounded number of channels per merger.
-  void get_activity(const Handler& on_result);
   /// `message`, once the effect is committed.
   void execute(const AdminRequest& request, const Handler& on_result);
 
  private:
   class Operation;
-  using StatusesHandler = std::function<void(std::vector<nlohmann::json>)>;
+  /// In the order of the addresses. A node that does not answer has a null status and an error.
+  struct Answers {
+    std::vector<nlohmann::json> statuses;
+    std::vector<std::string> errors;
+  };
   using LeaderHandler = std::function<void(nlohmann::json leader_status)>;
 
-  /// Passes the statuses in the order of `addresses`; null for a node that does not answer. It stops waiting
-  /// for the others shortly after the active coordinator has answered.
+  /// Stops waiting for the other nodes shortly after the active coordinator has answered.
   void query_statuses(const std::vector<std::string>& addresses, const std::string& channel,
-                      StatusesHandler on_done);
+                      std::function<void(Answers)> on_done);
   /// Passes the status of the active coordinator, with `coordinators` added, or fails `on_result`.
   void query_leader(const std::string& channel, const Handler& on_result, LeaderHandler on_leader);
   void send_request(const std::string& address, const AdminRequest& request, const Handler& on_result);

@@ -36,7 +36,13 @@ void run_operation(const AdminFlags& flags, const Operation& operation, Formatte
   });
   loop.run();
   if (flags.prints_json) std::cout << result.body.dump(2, ' ', false, json::error_handler_t::replace) << '\n';
-  if (result.outcome != AdminOutcome::ok) throw std::runtime_error(result.body["error"].get<std::string>());
+  if (result.outcome != AdminOutcome::ok) {
+    auto message = result.body["error"].get<std::string>();
+    // A TLS port closes a plaintext connection without an answer.
+    if (!flags.loop.tls && message.find("closed by the peer") != std::string::npos)
+      message += "; a cluster with credentials needs --credentials";
+    throw std::runtime_error(message);
+  }
   if (!flags.prints_json) std::cout << format(result.body);
 }
 
@@ -103,10 +109,8 @@ void add_create_command(CLI::App& parent) {
   add_creation_option<double>(command, body, "--playout-delay-ms", "Default 0");
 }
 
-}  // namespace
-
 void add_status_command(CLI::App& app) {
-  add_operation(app, "status", "Show the coordinators, capacity and nodes of a cluster", nullptr,
+  add_operation(app, "status", "Show the disturbed channels, capacity and nodes of a cluster", nullptr,
                 make_query(&ClusterClient::get_cluster), format_cluster);
 }
 
@@ -131,6 +135,14 @@ void add_node_command(CLI::App& app) {
   add_operation(node, "remove",
                 "Remove a node that is down; a merger is declared lost, which cannot be undone", "Node name",
                 make_action(AdminAction::remove_node), format_message);
+}
+
+}  // namespace
+
+void add_admin_commands(CLI::App& app) {
+  add_status_command(app);
+  add_channel_command(app);
+  add_node_command(app);
 }
 
 }  // namespace tracksplit

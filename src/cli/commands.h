@@ -4,29 +4,23 @@
 
 namespace tracksplit {
 
-// Each function is defined in <name>_command.cpp and adds one subcommand with its callback. A callback sets
-// the exit status by throwing CLI::RuntimeError; any other exception is printed and gives status 1.
-// clang-format off
-#define TRACKSPLIT_COMMANDS(COMMAND) \
-  COMMAND(bench) \
-  COMMAND(edge) \
-  COMMAND(local) \
-  COMMAND(credentials) \
-  COMMAND(token) \
-  COMMAND(processor) \
-  COMMAND(merger) \
-  COMMAND(ingest) \
-  COMMAND(publish) \
-  COMMAND(watch) \
-  COMMAND(coordinator) \
-  COMMAND(status) \
-  COMMAND(channel) \
-  COMMAND(node) \
-  /* end of list */
-// clang-format on
+// Each function adds one command, or one group of commands, with its callback. A callback sets the exit
+// status by throwing CLI::RuntimeError; any other exception is printed and gives status 1.
 
-#define TRACKSPLIT_DECLARE_COMMAND(name) void add_##name##_command(CLI::App& app);
-TRACKSPLIT_COMMANDS(TRACKSPLIT_DECLARE_COMMAND)
-#undef TRACKSPLIT_DECLARE_COMMAND
+void add_local_command(CLI::App& app);
+void add_publish_command(CLI::App& app);
+void add_watch_command(CLI::App& app);
+
+void add_admin_commands(CLI::App& app);
+void add_credentials_command(CLI::App& app);
+void add_token_command(CLI::App& app);
+
+void add_coordinator_command(CLI::App& app);
+void add_ingest_command(CLI::App& app);
+void add_merger_command(CLI::App& app);
+void add_processor_command(CLI::App& app);
+void add_edge_command(CLI::App& app);
+
+void add_bench_command(CLI::App& app);
 
 }  // namespace tracksplit

@@ -8,7 +8,7 @@ namespace tracksplit {
 void add_credentials_command(CLI::App& app) {
   const auto request = std::make_shared<CredentialsRequest>();
   CLI::App* command =
-      app.add_subcommand("credentials", "Create the certificates and keys that nodes need beyond loopback.");
+      app.add_subcommand("credentials", "Create the certificates and keys that nodes need beyond loopback");
   command
       ->add_option("--authority", request->authority_directory,
                    "Directory of the cluster's authority; created on first use. Keep it off the nodes")

@@ -41,7 +41,7 @@ void run_edge(const EdgeFlags& flags) {
 
 void add_edge_command(CLI::App& app) {
   const auto flags = std::make_shared<EdgeFlags>();
-  CLI::App* command = app.add_subcommand("edge", "Run an edge node, which serves viewers.");
+  CLI::App* command = app.add_subcommand("edge", "Run an edge node, which serves viewers");
   add_node_flags(*command, flags->node);
   command->add_option("--client-listen", flags->client_listen_address, "HOST:PORT for viewers")
       ->capture_default_str();

@@ -16,6 +16,23 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+/// Adds the commands under the headings of the help text.
+void add_commands(CLI::App& app) {
+  using namespace tracksplit;
+  const std::pair<const char*, std::vector<void (*)(CLI::App&)>> groups[] = {
+      {"Use a cluster", {add_local_command, add_publish_command, add_watch_command}},
+      {"Operate a cluster", {add_admin_commands, add_credentials_command, add_token_command}},
+      {"Run a node",
+       {add_coordinator_command, add_ingest_command, add_merger_command, add_processor_command,
+        add_edge_command}},
+      {"Measure", {add_bench_command}}};
+  for (const auto& [heading, functions] : groups) {
+    // A command inherits the group that its parent has when it is added.
+    app.group(heading);
+    for (const auto add_command : functions) add_command(app);
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -26,8 +43,7 @@ int main(int argc, char** argv) {
                "tracksplit");
   app.set_version_flag("--version", TRACKSPLIT_VERSION);
   app.require_subcommand(1);
-#define TRACKSPLIT_ADD_COMMAND(name) tracksplit::add_##name##_command(app);
-  TRACKSPLIT_COMMANDS(TRACKSPLIT_ADD_COMMAND)
+  add_commands(app);
 
   try {
     app.parse(argc, argv);

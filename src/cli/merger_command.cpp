@@ -49,7 +49,7 @@ void run_merger(const MergerFlags& flags) {
 void add_merger_command(CLI::App& app) {
   const auto flags = std::make_shared<MergerFlags>();
   CLI::App* command =
-      app.add_subcommand("merger", "Run a merger node, which holds channel logs and merges outputs.");
+      app.add_subcommand("merger", "Run a merger node, which holds channel logs and merges outputs");
   add_node_flags(*command, flags->node);
   command
       ->add_option("--max-replicas", flags->merger.max_replica_count,

@@ -184,7 +184,7 @@ void run_publish(const PublishFlags& flags) {
 
 void add_publish_command(CLI::App& app) {
   const auto flags = std::make_shared<PublishFlags>();
-  CLI::App* command = app.add_subcommand("publish", "Publish synthetic channels until interrupted.");
+  CLI::App* command = app.add_subcommand("publish", "Publish synthetic channels until interrupted");
   command->option_defaults()->always_capture_default();
   command->add_option("channels", flags->channels, "Channel names")->required();
   command->add_option("--ingests", flags->ingests, "HOST:PORT of ingests, comma-separated")

@@ -35,7 +35,7 @@ void print_token(const TokenFlags& flags) {
 
 void add_token_command(CLI::App& app) {
   const auto flags = std::make_shared<TokenFlags>();
-  CLI::App* command = app.add_subcommand("token", "Print a publish, playback or admin token.");
+  CLI::App* command = app.add_subcommand("token", "Print a publish, playback or admin token");
   command->add_option("scope", flags->scope, "What the token allows")
       ->required()
       ->check(CLI::IsMember(scopes));

@@ -203,7 +203,7 @@ void run_watch(const WatchFlags& flags) {
 void add_watch_command(CLI::App& app) {
   const auto flags = std::make_shared<WatchFlags>();
   CLI::App* command =
-      app.add_subcommand("watch", "Watch a channel and print one line per second and language.");
+      app.add_subcommand("watch", "Watch a channel and print one line per second and language");
   command->option_defaults()->always_capture_default();
   command->add_option("channel", flags->channel, "Channel name")->required();
   command->add_option("--edges", flags->edges, "HOST:PORT of edges, comma-separated")

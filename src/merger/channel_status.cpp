@@ -53,27 +53,47 @@ json describe_track(const ChannelLeader& leader, TrackIndex index, const Directo
           {"last_lease_end", track.last_failure}};
 }
 
+json describe_move(const LeaseMove& move, const ChannelConfig& config, const Directory& directory,
+                   Instant now) {
+  return {{"track", config.tracks[move.track].name},
+          {"from", get_node_name(directory, move.from)},
+          {"to", get_node_name(directory, move.to)},
+          {"reason", move.reason},
+          {"age_ms", (now - move.time) / 1ms}};
+}
+
 }  // namespace
 
-json describe_disturbed_channels(std::vector<const HostedChannel*> channels, const Directory& directory,
-                                 Instant now) {
-  constexpr size_t max_channel_count = 20;
-  const auto get_disturbance_time = [](const HostedChannel* channel) {
-    const ChannelLeader* leader = channel->get_leader();
-    if (leader == nullptr) return Instant::min();
-    if (count_fallback_tracks(*leader) != 0) return Instant::max();
-    const auto& moves = leader->get_leases().get_recent_moves();
-    return moves.empty() ? Instant::min() : moves.back().time;
+json describe_disturbed_channels(const std::vector<const HostedChannel*>& led_channels,
+                                 const Directory& directory, Instant now) {
+  constexpr Duration max_normal_lag = 1s;
+  constexpr size_t max_move_group_count = 50;
+  struct MoveGroup {
+    const HostedChannel* channel = nullptr;
+    const LeaseMove* example = nullptr;
+    size_t track_count = 0;
   };
-  std::erase_if(channels, [&](const HostedChannel* channel) {
-    return get_disturbance_time(channel) == Instant::min();
-  });
-  std::ranges::stable_sort(channels, std::greater(), get_disturbance_time);
-  channels.resize(std::min(channels.size(), max_channel_count));
-  json descriptions = json::array();
-  for (const HostedChannel* channel : channels)
-    descriptions.push_back(describe_channel(*channel, directory, now));
-  return descriptions;
+  // The key is the second, the previous holder and the reason.
+  std::map<std::tuple<int64_t, NodeId, std::string_view>, MoveGroup, std::greater<>> move_groups;
+  json summary{{"fallback", json::array()}, {"lagging", json::array()}, {"moves", json::array()}};
+  for (const HostedChannel* channel : led_channels) {
+    const ChannelLeader& leader = *channel->get_leader();
+    const std::string& name = leader.get_state().get_config().request.name;
+    if (count_fallback_tracks(leader) != 0) summary["fallback"].push_back(name);
+    if (compute_watermark_lag(leader) > max_normal_lag) summary["lagging"].push_back(name);
+    for (const LeaseMove& move : leader.get_leases().get_recent_moves()) {
+      const int64_t second = move.time.time_since_epoch() / 1s;
+      ++move_groups.try_emplace({second, move.from, move.reason}, channel, &move).first->second.track_count;
+    }
+  }
+  for (const auto& [key, group] : move_groups) {
+    if (summary["moves"].size() == max_move_group_count) break;
+    const ChannelConfig& config = group.channel->get_replica().get_log().get_config();
+    json& move = summary["moves"].emplace_back(describe_move(*group.example, config, directory, now));
+    move["channel"] = config.request.name;
+    move["track_count"] = group.track_count;
+  }
+  return summary;
 }
 
 size_t count_fallback_tracks(const ChannelLeader& leader) {
@@ -110,11 +130,7 @@ json describe_channel(const HostedChannel& channel, const Directory& directory, 
   }
   status["recent_moves"] = json::array();
   for (const LeaseMove& move : leader->get_leases().get_recent_moves()) {
-    status["recent_moves"].push_back({{"track", log.get_config().tracks[move.track].name},
-                                      {"from", get_node_name(directory, move.from)},
-                                      {"to", get_node_name(directory, move.to)},
-                                      {"reason", move.reason},
-                                      {"age_ms", (now - move.time) / 1ms}});
+    status["recent_moves"].push_back(describe_move(move, log.get_config(), directory, now));
   }
   return status;
 }

@@ -9,8 +9,9 @@ namespace tracksplit {
 /// Describes a channel for operators. `now` is the observed time.
 nlohmann::json describe_channel(const HostedChannel& channel, const Directory& directory, Instant now);
 
-/// Describes the few led channels of `channels` that are in fallback or whose leases moved last.
-nlohmann::json describe_disturbed_channels(std::vector<const HostedChannel*> channels,
+/// Returns the names of the channels in `fallback` and `lagging`, and the latest lease `moves`, grouped by
+/// cause.
+nlohmann::json describe_disturbed_channels(const std::vector<const HostedChannel*>& led_channels,
                                            const Directory& directory, Instant now);
 
 size_t count_fallback_tracks(const ChannelLeader& leader);

@@ -458,8 +458,7 @@ class Merger::Impl {
       }
     }
     if (request.channel == "!") {
-      channels =
-          describe_disturbed_channels(std::move(led_channels), directory_, runtime_.get_observed_time());
+      channels = describe_disturbed_channels(led_channels, directory_, runtime_.get_observed_time());
     }
     nlohmann::json status{
         {"name", name_},

@@ -21,8 +21,8 @@ struct Hello {
 /// Sent instead of Hello by a tool that wants one StatusReply.
 struct StatusRequest {
   static constexpr MessageType type = 101;
-  /// Adds per-channel detail: for the channel of this name, or for all if it is "*". "!" selects a
-  /// merger's most recently disturbed channels: those in fallback, then those whose leases moved last.
+  /// Adds per-channel detail: for the channel of this name, or for all if it is "*". "!" makes a merger
+  /// summarize its disturbed channels instead.
   std::string channel;
 };
 

@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "admin/merger_activity.h"
 #include "admin/metrics_server.h"
 #include "cluster/command.h"
 #include "etcd/child_process.h"
@@ -35,6 +36,36 @@ Response fetch_url(const std::string& url, std::vector<std::string> options = {}
   options.insert(options.begin(), {"curl", "--silent", "--noproxy", "*", "--write-out", "%{http_code}", url});
   const std::string output = run_program(std::move(options));
   return {std::stoi(output.substr(output.size() - 3)), output.substr(0, output.size() - 3)};
+}
+
+/// Returns the paths in `value` that `schema` of the OpenAPI `document` lacks or gives another type.
+std::vector<std::string> find_schema_mismatches(const json& document, json schema, const json& value,
+                                                const json::json_pointer& path = json::json_pointer()) {
+  const auto resolve = [&](const json& object) {
+    return object.contains("$ref")
+               ? document.at(json::json_pointer(object["$ref"].get<std::string>().substr(1)))
+               : object;
+  };
+  schema = resolve(schema);
+  for (const json& part : schema.value("allOf", json::array())) schema.merge_patch(resolve(part));
+  const auto is_listed = [](const json& list, const json& item) {
+    return std::find(list.begin(), list.end(), item) != list.end();
+  };
+  const bool has_type = is_listed(schema["type"], value.type_name()) ||
+                        (value.is_number_integer() && is_listed(schema["type"], "integer"));
+  if (!has_type || (schema.contains("enum") && !is_listed(schema["enum"], value))) return {path.to_string()};
+  std::vector<std::string> paths;
+  if (!value.is_structured()) return paths;
+  for (const auto& [key, child] : value.items()) {
+    const json& child_schema = value.is_array()                     ? schema["items"]
+                               : schema["properties"].contains(key) ? schema["properties"][key]
+                                                                    : schema["additionalProperties"];
+    const json::json_pointer child_path = path / key;
+    if (child_schema.is_null()) return {child_path.to_string()};
+    std::ranges::move(find_schema_mismatches(document, child_schema, child, child_path),
+                      std::back_inserter(paths));
+  }
+  return paths;
 }
 
 class AdminTest : public testing::Test {
@@ -150,13 +181,25 @@ TEST_F(AdminTest, DrainsAndRemovesNodes) {
   EXPECT_TRUE(wait_for_command({"node", "list"}, " lost "));
 }
 
-TEST_F(AdminTest, CommandAndDashboardExplainAFallback) {
+TEST_F(AdminTest, CommandsApiAndDashboardExplainAFallback) {
   start_cluster();
   const Command publisher = start_publisher();
   ASSERT_TRUE(wait_for_command({"channel", "list"}, " live "));
   cluster_->kill_nodes({"video-processor-0", "audio-processor-0"});
   const std::string cause = "track video is in fallback: no video processor could take it";
   ASSERT_TRUE(wait_for_command({"channel", "inspect", "news"}, cause));
+  EXPECT_TRUE(wait_for_command({"status"}, "! in fallback: news"));
+
+  const json document = call_api("GET", "/openapi.json").parse();
+  for (const auto& [pattern, operations] : document["paths"].items()) {
+    if (!operations.contains("get")) continue;
+    const json& schema = operations["get"]["responses"]["200"]["content"]["application/json"]["schema"];
+    json body = call_api("GET", std::regex_replace(pattern, std::regex("\\{name\\}"), "news")).parse();
+    EXPECT_THAT(find_schema_mismatches(document, schema, body), testing::IsEmpty()) << pattern;
+    body["undocumented"] = 1;
+    EXPECT_THAT(find_schema_mismatches(document, schema, body), testing::Contains("/undocumented"))
+        << pattern;
+  }
 
   const TemporaryDirectory profile;
   std::vector<std::string> browser{"chromium",
@@ -175,8 +218,10 @@ TEST_F(AdminTest, CommandAndDashboardExplainAFallback) {
   const std::string page = run_program(browser);
   EXPECT_THAT(page, HasSubstr(cause));
   EXPECT_THAT(page, HasSubstr("video<b>raw</b>"));
+  EXPECT_THAT(page, HasSubstr(R"(In fallback</span><strong class="bad">1<)"));
   EXPECT_THAT(page, HasSubstr("<td>merger-2</td>"));
-  EXPECT_THAT(page, HasSubstr("audio-processor-0 → audio-processor-1"));
+  EXPECT_THAT(page,
+              testing::ContainsRegex("tracks left audio-processor-0|audio-processor-0 → audio-processor-1"));
 }
 
 TEST_F(AdminTest, CredentialsMakeTheAdminTokenRequired) {
@@ -194,6 +239,7 @@ TEST_F(AdminTest, CredentialsMakeTheAdminTokenRequired) {
   EXPECT_EQ(fetch_with_token({"publish", "news"}).status, 401);
   EXPECT_TRUE(wait_until([&] { return fetch_with_token({"admin"}).status == 200; }));
   EXPECT_TRUE(wait_for_command({"status", "--credentials", credentials}, "merger-0"));
+  EXPECT_TRUE(wait_for_command({"status"}, "needs --credentials"));
 }
 
 TEST_F(AdminTest, EveryNodeServesHealthAndTheAlertRulesNameRealMetrics) {
@@ -218,6 +264,27 @@ TEST_F(AdminTest, EveryNodeServesHealthAndTheAlertRulesNameRealMetrics) {
   const std::string url = "http://" + get_address("coordinator-2", "--metrics-listen");
   EXPECT_TRUE(wait_until([&] { return fetch_url(url + "/readyz").status == 503; }));
   EXPECT_EQ(fetch_url(url + "/healthz").status, 200);
+}
+
+TEST(MergerActivityTest, JoinsTheChannelsAndMovesOfAllMergers) {
+  const auto make_move = [](const char* from, int age_ms, int track_count) {
+    return json{
+        {"from", from}, {"reason", "connection closed"}, {"age_ms", age_ms}, {"track_count", track_count}};
+  };
+  const auto make_status = [](const char* name, const json& fallback_names, const json& moves) {
+    return json{{"name", name},
+                {"gauges", {{"recovering_replica_count", 2}}},
+                {"channels", {{"fallback", fallback_names}, {"lagging", json::array()}, {"moves", moves}}}};
+  };
+  json cluster{{"nodes", {{{"name", "first"}, {"is_connected", true}}}}};
+  add_merger_activity(
+      cluster,
+      {make_status("first", {"news", "talk"}, {make_move("a", 100, 5), make_move("a", 9000, 1)}), nullptr,
+       make_status("second", {"news", "shop"}, {make_move("b", 200, 3), make_move("a", 2000, 7)})});
+  EXPECT_EQ(cluster["fallback_channels"], json({"news", "shop", "talk"}));
+  EXPECT_EQ(cluster["recent_moves"],
+            json({make_move("a", 100, 12), make_move("b", 200, 3), make_move("a", 9000, 1)}));
+  EXPECT_EQ(cluster["nodes"][0]["recovering_replica_count"], 2);
 }
 
 TEST(MetricsFormatTest, UsesPrometheusNamesUnitsAndEscapes) {
