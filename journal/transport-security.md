@@ -46,3 +46,11 @@ their own order: X25519, P-256, P-384.
 What remains: TLS halves an edge's viewers per core and adds about 75 KB for each viewer, because each viewer needs
 its own ciphertext where plaintext shares one buffer. Handshakes still run on the event loop, so a surge of joins
 delays the viewers who are already watching.
+
+## The gateway's own connection
+
+The RTMP and SRT gateway publishes through an ingest's client port, at first as any client does, with a host check. On
+three systemd machines, an ingest whose advertised host was not in its certificate accepted ffmpeg's stream and published
+nothing, without a log line. A public certificate for the service's name would have failed the same way. Trusting such a
+certificate's issuer without a host check would accept any of the issuer's customers. So the gateway checks the cluster's
+authority if the ports use node certificates, and otherwise requires exactly the configured certificate.

@@ -14,14 +14,16 @@ struct IngestFlags {
   MediaGatewayOptions gateway;
 };
 
-/// Returns what a publisher needs to reach the client ports of this cluster, or null for plaintext.
-std::shared_ptr<const TlsContext> make_client_tls_context(const NodeRunner& runner) {
+/// Returns what the gateway needs to reach the ingests' client ports, or null for plaintext. It dials their
+/// advertised hosts, which the certificates need not hold, so neither context checks the host.
+std::shared_ptr<const TlsContext> make_gateway_tls_context(NodeRunner& runner) {
+  const EventLoopOptions& loop = runner.get_loop().get_options();
   const SecurityConfig& security = runner.get_config().security;
-  if (!security.is_client_tls_enabled) return nullptr;
-  if (!security.client_certificate.empty()) return std::make_shared<TlsContext>(TlsUsage::client, TlsFiles{});
-  const std::optional<TlsFiles> node_files = runner.get_tls_files();
-  if (!node_files) return nullptr;
-  return std::make_shared<TlsContext>(TlsUsage::client, TlsFiles{.authority = node_files->authority});
+  if (!loop.client_port_tls) return nullptr;
+  if (security.client_certificate.empty()) return loop.tls;
+  return std::make_shared<TlsContext>(
+      TlsUsage::pinned_client,
+      TlsFiles{.certificate = security.client_certificate, .key = security.client_key});
 }
 
 /// An ingest, and the gateway through which encoders reach it.
@@ -30,7 +32,7 @@ class IngestNode final : public Service {
   IngestNode(NodeRunner& runner, const IngestOptions& options, MediaGatewayOptions gateway_options)
       : ingest_(runner.get_loop(), runner.get_directory(), options) {
     if (gateway_options.rtmp_listen_address.empty() && gateway_options.srt_listen_address.empty()) return;
-    gateway_options.loop.tls = make_client_tls_context(runner);
+    gateway_options.loop.tls = make_gateway_tls_context(runner);
     gateway_options.ingest_address = ingest_.get_client_address();
     gateway_options.max_connection_count = options.max_connection_count;
     gateway_.emplace(std::move(gateway_options));
@@ -60,7 +62,7 @@ void run_ingest(const IngestFlags& flags) {
 
 void add_ingest_command(CLI::App& app) {
   const auto flags = std::make_shared<IngestFlags>();
-  CLI::App* command = app.add_subcommand("ingest", "Run an ingest node, which accepts publishers.");
+  CLI::App* command = app.add_subcommand("ingest", "Run an ingest node, which accepts publishers");
   add_node_flags(*command, flags->node);
   command->add_option("--client-listen", flags->client_listen_address, "HOST:PORT for publishers")
       ->capture_default_str();

@@ -101,6 +101,13 @@ TlsContext::TlsContext(TlsUsage usage, const TlsFiles& files)
   }
   if (usage == TlsUsage::server) return;
   SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  if (usage == TlsUsage::pinned_client) {
+    const auto is_pinned = [](X509_STORE_CTX* store, void* pinned) -> int {
+      return X509_cmp(X509_STORE_CTX_get0_cert(store), static_cast<X509*>(pinned)) == 0 ? 1 : 0;
+    };
+    SSL_CTX_set_cert_verify_callback(handle, is_pinned, SSL_CTX_get0_certificate(handle));
+    return;
+  }
   const bool uses_system_authorities = usage == TlsUsage::client && files.authority.empty();
   if ((uses_system_authorities ? SSL_CTX_set_default_verify_paths(handle)
                                : SSL_CTX_load_verify_file(handle, files.authority.c_str())) != 1) {

@@ -30,10 +30,11 @@ enum class TlsUsage : uint8_t {
   peer,
   /// A client port: it presents the certificate and asks for none.
   server,
-  /// A publisher or viewer: the server needs a certificate for the dialed host, from the authority or, if
-  /// none
-  /// is given, from one that the system trusts.
+  /// A publisher or viewer: the server needs a certificate for the dialed host, from the authority or,
+  /// without one, from one that the system trusts.
   client,
+  /// A node that dials client ports like its own: the server must present `certificate` itself.
+  pinned_client,
 };
 
 /// TLS 1.3 settings, shared by any number of sessions and threads.

@@ -124,6 +124,17 @@ TEST_F(TlsTest, AClientChecksTheServersHost) {
               HasSubstr("IP address mismatch"));
 }
 
+TEST_F(TlsTest, APinnedClientAcceptsOnlyItsOwnCertificateOnAnyHost) {
+  const EventLoopOptions client{.tls = make_context(TlsUsage::pinned_client, files_)};
+  const auto count_received = [&](const TlsFiles& server_files) {
+    return exchange({.client_port_tls = make_context(TlsUsage::server, server_files)}, client, {"hello"},
+                    "127.0.0.4")
+        .received_by_server.size();
+  };
+  EXPECT_EQ(count_received(files_), 1);
+  EXPECT_EQ(count_received(create_files("authority", "second", {"127.0.0.4"})), 0);
+}
+
 TEST_F(TlsTest, CredentialsArePrivateAndNeverReplaced) {
   EXPECT_EQ(std::filesystem::status(files_.key).permissions(), std::filesystem::perms(0600));
   EXPECT_FALSE(std::filesystem::exists(files_.key.parent_path() / "ca.key"));

@@ -5,12 +5,25 @@
 namespace tracksplit {
 namespace {
 
-TEST(SecureGatewayTest, EncoderNeedsThePublishToken) {
+/// The parameter says whether the client ports have a certificate of another authority.
+class SecureGatewayTest : public testing::TestWithParam<bool> {};
+
+TEST_P(SecureGatewayTest, EncoderNeedsThePublishToken) {
   const TemporaryDirectory directory;
   const std::string credentials = directory.get_path() / "node";
   expect_success({"credentials", "--authority", directory.get_path() / "authority", "--output", credentials});
+  std::string client_credentials = credentials;
+  std::string config_text;
+  if (GetParam()) {
+    client_credentials = directory.get_path() / "public";
+    expect_success(
+        {"credentials", "--authority", client_credentials + "-authority", "--output", client_credentials});
+    config_text = "[security]\nclient_certificate = '" + client_credentials + "/node.crt'\nclient_key = '" +
+                  client_credentials + "/node.key'";
+  }
   const std::string token_output = expect_success({"token", "publish", "news", "--credentials", credentials});
   Cluster cluster({.executable = get_built_program("tracksplit"),
+                   .config_text = config_text,
                    .node_counts = {{Role::coordinator, 1},
                                    {Role::ingest, 1},
                                    {Role::merger, 3},
@@ -29,10 +42,12 @@ TEST(SecureGatewayTest, EncoderNeedsThePublishToken) {
 
   const std::string token = token_output.substr(0, token_output.find('\n'));
   const FfmpegProcess encoder(format_clip_arguments({.duration_s = 120}, url + "?token=" + token));
-  Command viewer({"watch", "news", "--wait", "--json", "--ca-file", credentials + "/ca.crt", "--edges",
+  Command viewer({"watch", "news", "--wait", "--json", "--ca-file", client_credentials + "/ca.crt", "--edges",
                   cluster.get_node("edge-0").client_address});
   EXPECT_TRUE(viewer.wait_for_output("\"frame_count\""));
 }
+
+INSTANTIATE_TEST_SUITE_P(ClientCertificate, SecureGatewayTest, testing::Bool());
 
 }  // namespace
 }  // namespace tracksplit
