@@ -7,9 +7,10 @@ list_files() { git ls-files -z --cached --others --exclude-standard -- "$@"; }
 
 status=0
 list_files '*.cpp' '*.h' | xargs -0 clang-format-16 --dry-run --Werror || status=1
-list_files '*.sh' .ci/run deploy/debian/postinst | xargs -0 shellcheck --external-sources || status=1
+list_files '*.sh' .ci/run deploy/debian | xargs -0 shellcheck --external-sources || status=1
 list_files '*.py' | xargs -0 --no-run-if-empty flake8 || status=1
 list_files '*.py' | xargs -0 --no-run-if-empty mypy --strict --cache-dir build/mypy || status=1
+promtool check config --syntax-only deploy/monitoring/prometheus.yml || status=1
 promtool test rules tests/admin/alerts_test.yml || status=1
 
 # clang cannot read GCC's precompiled headers, so it gets a database without them.

@@ -64,6 +64,9 @@ TEST(LocalTest, RefusesBadRequestsAndKeepsServing) {
                   "--data-directory", directory.get_path() / "merger-0"},
                  1, "in use by another process");
   expect_failure({"publish", "news", "--pipeline", "missing", "--ingests", ingest}, 1, "missing");
+  for (const char* name : {"<script>alert(1)</script>", "../../news", "a/b", "news\x1b[2J"}) {
+    expect_failure({"publish", name, "--ingests", ingest}, 1, "channel name has byte");
+  }
   expect_failure({"watch", "absent", "--edges", cluster.get_cell("edge-0", 3)}, 1,
                  "no channel has the requested name");
   publish_and_watch(cluster, "news");
