@@ -129,11 +129,11 @@ void LeaseTable::grant_lease(TrackIndex index, std::unique_ptr<Assignment> assig
 bool LeaseTable::promote_standby(TrackIndex index) {
   Track& track = tracks_[index];
   if (!track.standby || !get_pool(index).is_healthy(track.standby->get_processor()) ||
-      track.standby->get_next_position() < buffers_.get_units().video.get_first()) {
+      track.standby->get_next_position() < buffers_.get_units()[get_config(index).source].get_first()) {
     return false;
   }
   ++context_.counters.failover_count;
-  track.standby->start_processing(buffers_.get_watermark(index));
+  if (!track.has_hedge()) track.standby->start_processing(buffers_.get_watermark(index));
   grant_lease(index, std::move(track.standby));
   return true;
 }
@@ -141,12 +141,33 @@ bool LeaseTable::promote_standby(TrackIndex index) {
 void LeaseTable::maintain_standby(TrackIndex index) {
   Track& track = tracks_[index];
   if (track.standby && !get_pool(index).is_healthy(track.standby->get_processor())) track.standby = nullptr;
-  if (track.standby || !track.current || get_time() < track.next_standby_time) return;
+  if (track.current) offer_standby(index, false);
+}
+
+void LeaseTable::offer_standby(TrackIndex index, bool is_failover) {
+  Track& track = tracks_[index];
+  if (track.standby || get_time() < track.next_standby_time) return;
   track.next_standby_time = get_time() + standby_retry_delay;
   const std::array excluded{track.current->get_node()};
-  ProcessorHandle processor = get_pool(index).choose_processor(
-      {.cost_microcores = get_config(index).cost_microcores, .allows_suspect = false, .excluded = excluded});
-  if (processor != nullptr) track.standby = offer_lease(index, std::move(processor), false);
+  const std::vector<NodeId> siblings = list_sibling_processors(index);
+  ProcessorHandle processor =
+      get_pool(index).choose_processor({.cost_microcores = get_config(index).cost_microcores,
+                                        .is_failover = is_failover,
+                                        .allows_suspect = false,
+                                        .excluded = excluded,
+                                        .avoided = siblings});
+  if (processor != nullptr) track.standby = offer_lease(index, std::move(processor), is_failover);
+}
+
+void LeaseTable::start_hedge(TrackIndex index) {
+  Track& track = tracks_[index];
+  const Position watermark = buffers_.get_watermark(index);
+  if (track.has_hedge() || !track.has_accepted_lease || watermark == buffers_.get_input_end(index)) return;
+  offer_standby(index, true);
+  if (!track.standby) return;
+  ++context_.counters.hedge_count;
+  track.standby->start_processing(watermark);
+  pending_tracks_ |= 1U << index;
 }
 
 bool LeaseTable::replace_lease(TrackIndex index, bool allows_suspect) {
@@ -179,6 +200,7 @@ void LeaseTable::handle_lease_end(TrackIndex index, std::string cause) {
   track.successor = nullptr;
   track.last_failure = std::move(cause);
   if (!needs_processor(index) || replace_lease(index, true)) return;
+  track.standby = nullptr;
   track.excluded.clear();
   track.next_offer_time = get_time() + (track.has_accepted_lease ? offer_retry_delay : 0us);
   if (get_pool(index).is_exhaustion_certain() && track.passthrough_reason == FallbackReason::none) {
@@ -216,6 +238,12 @@ void LeaseTable::decide_fallbacks(TrackIndex index) {
   }
 }
 
+bool LeaseTable::is_standby(NodeId processor, const LeaseKey& lease) const {
+  if (lease.track >= tracks_.size()) return false;
+  const Assignment* standby = tracks_[lease.track].standby.get();
+  return standby != nullptr && standby->get_epoch() == lease.epoch && standby->get_node() == processor;
+}
+
 Assignment* LeaseTable::find_assignment(NodeId processor, const LeaseKey& lease) {
   if (lease.track >= tracks_.size()) return nullptr;
   for (Assignment* assignment : {tracks_[lease.track].current.get(), tracks_[lease.track].successor.get()}) {
@@ -228,6 +256,12 @@ Assignment* LeaseTable::find_assignment(NodeId processor, const LeaseKey& lease)
 }
 
 void LeaseTable::handle(NodeId processor, WorkResult message) {
+  if (is_standby(processor, message.lease) && tracks_[message.lease.track].has_hedge()) {
+    Track& track = tracks_[message.lease.track];
+    track.last_failure = "processor silent";
+    // Otherwise this result is dropped, and the hedge could never supply it again.
+    if (!promote_standby(message.lease.track)) track.standby = nullptr;
+  }
   Assignment* assignment = find_assignment(processor, message.lease);
   if (assignment == nullptr) {
     ++context_.counters.fenced_result_count;
@@ -254,6 +288,8 @@ void LeaseTable::decide_results(TrackIndex index) {
     }
     std::optional<WorkResult> result = track.current->take_next_result();
     if (!result) return;
+    // A hedge can take over only at its first position.
+    if (track.has_hedge()) track.standby = nullptr;
     pending_tracks_ |= track.downstream_tracks;
     track.passthrough_reason = FallbackReason::none;
     // A lease must work for a while before the next failure counts as a first one again.
@@ -277,10 +313,7 @@ void LeaseTable::handle(NodeId processor, const LeaseAccepted& message) {
 }
 
 void LeaseTable::handle(NodeId processor, const LeaseRefused& message) {
-  if (message.lease.track == video_track) {
-    std::unique_ptr<Assignment>& standby = tracks_[video_track].standby;
-    if (standby && standby->get_epoch() == message.lease.epoch) return standby.reset();
-  }
+  if (is_standby(processor, message.lease)) return tracks_[message.lease.track].standby.reset();
   const Assignment* assignment = find_assignment(processor, message.lease);
   if (assignment == nullptr) return;
   const TrackIndex index = message.lease.track;
@@ -366,10 +399,13 @@ bool LeaseTable::scatter_track(TrackIndex index) {
   if (track.current->get_next_position() < units.get_first())
     return handle_lease_end(index, "slow replay"), false;
 
-  if (!track.current->send_input(buffers_, input_end, get_time())) return false;
   if (track.standby && track.standby->get_next_position() < units.get_first()) track.standby = nullptr;
-  // A standby stops at the watermark, because a unit that it has decoded can no longer be processed there.
-  if (track.standby) track.standby->send_input(buffers_, buffers_.get_watermark(index), get_time());
+  if (track.has_hedge()) is_complete &= track.standby->send_input(buffers_, input_end, get_time());
+  if (!track.current->send_input(buffers_, input_end, get_time())) return false;
+  // A warm standby stops at the watermark, because a unit that it has decoded can no longer be processed
+  // there.
+  if (track.standby && !track.has_hedge())
+    track.standby->send_input(buffers_, buffers_.get_watermark(index), get_time());
   if (state_.get_input().is_ended && input_end == units.get_end()) track.current->send_flush();
   return is_complete;
 }
@@ -417,6 +453,8 @@ void LeaseTable::tick_track(TrackIndex index) {
     get_pool(index).mark_suspect(processor);
     track.last_failure = "processor slow";
     if (replace_lease(index, false)) ++context_.counters.stall_count;
+  } else if (processor.is_quiet()) {
+    start_hedge(index);
   } else if (track.successor) {
     if (!track.successor->get_first_position() && now - track.move_start_time > warm_up_timeout) {
       get_pool(index).mark_suspect(track.successor->get_processor());

@@ -13,6 +13,7 @@ struct LeaseTotals {
   uint64_t fallback_count = 0;
   uint64_t failover_count = 0;
   uint64_t stall_count = 0;
+  uint64_t hedge_count = 0;
   uint64_t planned_move_count = 0;
 };
 
@@ -44,8 +45,9 @@ class LeaseTable {
     std::unique_ptr<Assignment> current;
     /// The target of a planned move. It takes over at its first position.
     std::unique_ptr<Assignment> successor;
-    /// Receives the decided units as decode-only input, and takes over when `current` fails. Every grant
-    /// releases it, so its epoch is always above the current one.
+    /// Takes over when `current` fails. Every grant releases it, so its epoch is always above the current
+    /// one. A warm standby receives the decided units as decode-only input. A hedge, which starts when the
+    /// current processor goes quiet, also processes the undecided ones, and takes over if it delivers first.
     std::unique_ptr<Assignment> standby;
     Instant next_standby_time;
     /// Processors that refused or failed since the last accepted offer.
@@ -64,6 +66,8 @@ class LeaseTable {
     /// One bit per track that reads this one.
     TrackSet downstream_tracks = 0;
     std::string last_failure = "start of term";
+
+    bool has_hedge() const { return standby && standby->get_first_position(); }
   };
 
   /// `append` logs a record and applies it to `state` before it returns.
@@ -103,6 +107,7 @@ class LeaseTable {
   ProcessorPool& get_pool(TrackIndex index) const { return *context_.pools[get_config(index).source]; }
   Instant get_time() const { return context_.runtime.get_observed_time(); }
   Assignment* find_assignment(NodeId processor, const LeaseKey& lease);
+  bool is_standby(NodeId processor, const LeaseKey& lease) const;
   /// True until the stream has ended and the track has decided every unit.
   bool needs_processor(TrackIndex index) const;
   bool is_new_track(TrackIndex index) const;
@@ -116,6 +121,8 @@ class LeaseTable {
   /// Returns false, with no change, if the track has no usable standby.
   bool promote_standby(TrackIndex index);
   void maintain_standby(TrackIndex index);
+  void offer_standby(TrackIndex index, bool is_failover);
+  void start_hedge(TrackIndex index);
   void handle_lease_end(TrackIndex index, std::string cause);
   void start_planned_move(TrackIndex index);
   void decide_results(TrackIndex index);

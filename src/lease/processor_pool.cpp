@@ -87,6 +87,10 @@ void ProcessorPool::mark_suspect(ProcessorView& processor) {
   processor.suspect_until = runtime_.get_observed_time() + suspicion_period;
 }
 
+bool ProcessorPool::has_quiet_processor() const {
+  return std::ranges::any_of(processors_, [](const auto& item) { return item.second->is_quiet(); });
+}
+
 void ProcessorPool::tick() {
   const Instant now = runtime_.get_observed_time();
   if (std::exchange(needs_wider_window_, false)) {
@@ -188,7 +192,7 @@ ProcessorHandle ProcessorPool::find_best(const PlacementRequest& request, uint32
   const ProcessorHandle* best = nullptr;
   std::tuple<bool, bool, bool, double> best_rank;
   for (const auto& [id, processor] : processors_) {
-    const bool is_suspect = now < processor->suspect_until;
+    const bool is_suspect = now < processor->suspect_until || processor->is_quiet();
     const bool is_previous = id == request.previous_holder;
     if (!is_usable(*processor) || (is_suspect && !request.allows_suspect) || contains(request.excluded, id) ||
         !(is_previous || (processor->is_candidate && has_room(*processor, request)))) {

@@ -30,6 +30,7 @@ struct ProcessorView {
   Instant suspect_until;
 
   bool is_up() const { return link != nullptr && link->is_up(); }
+  bool is_quiet() const { return is_up() && link->is_quiet(); }
   bool is_draining() const { return load.is_draining || entry.state == NodeState::draining; }
 };
 /// Each lease holds one, which keeps the link open.
@@ -71,6 +72,7 @@ class ProcessorPool {
   /// True if `processor` is up, not draining, and has not stalled recently.
   bool is_healthy(const ProcessorView& processor) const;
   void mark_suspect(ProcessorView& processor);
+  bool has_quiet_processor() const;
 
  private:
   void update_window();

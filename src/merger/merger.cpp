@@ -164,9 +164,13 @@ class Merger::Impl {
     video_pool_.tick();
     audio_pool_.tick();
     peers_.hang_up_unused_links();
+    const bool may_hedge = video_pool_.has_quiet_processor() || audio_pool_.has_quiet_processor();
     std::vector<Slot*> due_slots;
     for (auto& [id, slot] : slots_) {
-      if (runtime_.now() - slot.last_tick_time >= slot.tick_interval) due_slots.push_back(&slot);
+      if (runtime_.now() - slot.last_tick_time >= slot.tick_interval ||
+          (may_hedge && slot.channel->get_leader() != nullptr)) {
+        due_slots.push_back(&slot);
+      }
     }
     // Channels compete for catch-up slots and a congested store, so a fixed order would starve the last ones.
     const auto first_offset = static_cast<ptrdiff_t>(runtime_.generate_random() % (due_slots.size() + 1));
@@ -471,6 +475,7 @@ class Merger::Impl {
           {"fallback_count", counters.fallback_count},
           {"failover_count", counters.failover_count},
           {"stall_count", counters.stall_count},
+          {"hedge_count", counters.hedge_count},
           {"planned_move_count", counters.planned_move_count},
           {"leadership_count", leadership_count_}}},
         {"gauges",

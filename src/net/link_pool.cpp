@@ -22,6 +22,7 @@ struct ManagedLink final : Link {
   using Link::has_sent_;
   using Link::id_;
   using Link::is_dialed_;
+  using Link::is_quiet_;
   using Link::is_up_;
   using Link::peer_;
 
@@ -151,6 +152,7 @@ class LinkPool::Impl {
       return close_link(link, error.message);
     }
     if (!link.is_identified) return handle_first_frame(link, frame);
+    link.is_quiet_ = false;
     if (!link.is_up_) mark_up(link);
     // on_up may have hung up.
     if (link.is_up_ && frame.type != Heartbeat::type && handlers_.on_frame) handlers_.on_frame(link, frame);
@@ -187,6 +189,7 @@ class LinkPool::Impl {
 
   void mark_up(ManagedLink& link) {
     link.is_up_ = true;
+    link.is_quiet_ = false;
     link.silence_start = runtime_.get_observed_time();
     if (handlers_.on_up) handlers_.on_up(link);
   }
@@ -269,9 +272,11 @@ class LinkPool::Impl {
           std::max({link.silence_start, last_check_observed_time_, observed_time - (now - receive_time)});
     }
     const Duration silence = observed_time - link.silence_start;
+    const Duration quiet_timeout = std::min(2 * options_.heartbeat_interval, options_.silence_timeout);
+    link.is_quiet_ = silence >= quiet_timeout;
     if (silence < options_.silence_timeout) {
       if (!link.is_up_) mark_up(link);
-      return options_.silence_timeout - silence;
+      return (link.is_quiet_ ? options_.silence_timeout : quiet_timeout) - silence;
     }
     if (link.is_up_) {
       spdlog::info("peer is silent: peer={:x} timeout_ms={}", to_integer(link.get_peer()),

@@ -17,6 +17,8 @@ class Link {
   bool is_dialed() const { return is_dialed_; }
   /// The peer has identified itself and is not silent.
   bool is_up() const { return is_up_; }
+  /// The peer has missed two heartbeats: it may be failing, although the link still counts as up.
+  bool is_quiet() const { return is_quiet_; }
 
   /// Dropped if the link has no connection, or if the handshake fails. Queued in order while the peer is
   /// merely silent.
@@ -33,6 +35,7 @@ class Link {
   Hello peer_;
   bool is_dialed_ = false;
   bool is_up_ = false;
+  bool is_quiet_ = false;
   bool has_sent_ = false;
   std::unique_ptr<Connection> connection_;
 };

@@ -6,10 +6,16 @@
 namespace tracksplit {
 namespace {
 
-/// Kills the video processor of one channel at `kill_time`. Returns the longest gap at a viewer.
-Duration measure_failover_gap(bool has_video_standby, Duration decode_cpu, Duration kill_time,
-                              uint64_t seed) {
-  RunPlan plan{.seed = seed};
+struct FaultOutcome {
+  Duration longest_gap{};
+  bool has_moved = false;
+};
+
+/// Runs one channel for 4 s, and then calls `inject_fault` with the processor of its video track.
+FaultOutcome run_video_fault(bool has_video_standby, Duration decode_cpu,
+                             const std::function<void(ClusterRun&, SimulatedNode&)>& inject_fault) {
+  spdlog::set_level(spdlog::level::off);
+  RunPlan plan{.seed = 1};
   plan.cluster.has_video_standby = has_video_standby;
   const StageConfig audio = make_synthetic_stage_config({.delay = 20ms});
   const StageConfig video = make_synthetic_stage_config({.delay = 150ms, .decode_cpu = decode_cpu});
@@ -24,20 +30,41 @@ Duration measure_failover_gap(bool has_video_standby, Duration decode_cpu, Durat
     if (grant != nullptr && grant->track == video_track) holder = grant->processor;
   });
   run.start_channels();
-  run.get_simulation().run_for(kill_time);
-  SimulatedCluster::kill_node(*run.get_cluster().find_node(holder));
+  // At 4 s, the oldest undecided frame is more than 50 frames after its keyframe.
+  run.get_simulation().run_for(4s);
+  const NodeId first_holder = holder;
+  inject_fault(run, *run.get_cluster().find_node(holder));
   run.get_simulation().run_for(2s);
   run.finish_channels();
   EXPECT_TRUE(run.get_violations().empty()) << run.get_violations().front().detail;
   EXPECT_EQ(run.get_statistics().at("raw_bundles"), 0);
-  return run.get_workloads().front().get_viewers().front().longest_gap;
+  return {run.get_workloads().front().get_viewers().front().longest_gap, holder != first_holder};
+}
+
+FaultOutcome run_video_pause(Duration duration) {
+  return run_video_fault(false, 0us, [&](ClusterRun& run, SimulatedNode& node) {
+    node.host.pause();
+    run.get_simulation().run_for(duration);
+    node.host.resume();
+  });
 }
 
 TEST(StandbyTest, FailoverSkipsTheReplay) {
-  spdlog::set_level(spdlog::level::off);
-  // At 4 s, the oldest undecided frame is more than 50 frames after its keyframe.
-  const Duration cold_gap = measure_failover_gap(false, 2500us, 4s, 1);
-  EXPECT_LT(measure_failover_gap(true, 2500us, 4s, 1), cold_gap - 100ms);
+  const auto kill_node = [](ClusterRun&, SimulatedNode& node) { SimulatedCluster::kill_node(node); };
+  EXPECT_LT(run_video_fault(true, 2500us, kill_node).longest_gap,
+            run_video_fault(false, 2500us, kill_node).longest_gap - 100ms);
+}
+
+TEST(StandbyTest, HedgeOverlapsProcessingWithTheSilenceTimeout) {
+  const FaultOutcome outcome = run_video_pause(2s);
+  EXPECT_TRUE(outcome.has_moved);
+  EXPECT_LT(outcome.longest_gap, 300ms) << "without a hedge: 250 ms of silence and 150 ms of processing";
+}
+
+TEST(StandbyTest, HolderKeepsTheLeaseIfItDeliversBeforeTheHedge) {
+  const FaultOutcome outcome = run_video_pause(180ms);
+  EXPECT_FALSE(outcome.has_moved);
+  EXPECT_LT(outcome.longest_gap, 230ms);
 }
 
 TEST(StandbyTest, SeededFaultsCauseNoViolation) {
