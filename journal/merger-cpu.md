@@ -43,8 +43,23 @@ machine; memory that a guest has never touched is slow to fault in. mimalloc rai
 The 29 and 55 ms runs waited 24 and 99 s for the host's CPUs. Huge pages gain about 1% of merger CPU, which is within the
 noise: the TLB guess was wrong.
 
-**Not measured alone.** We built each of the first three changes separately, but the only machine at hand had a load of
-50 to 70 and every run stalled for seconds, so their individual gains are unknown.
+**Each change alone: no measurable gain.** Each variant below is `e2b17e8`, with its default batch interval and no huge
+pages, with one change undone; the third change is split into its two parts. `steady` cut to 18 s on an idle 32-core
+machine, in three rounds. The unmodified build ran first in each, and the others in varying order. No run had a violation
+or a fallback.
+
+| Undone | Merger cores | Mean against unmodified | Channels per core | Added delay p99, ms | Ack p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Nothing | 2.15, 2.02, 1.96 | | 62, 67, 69 | 8.5, 8.2, 8.0 | 6.7, 6.4, 6.2 |
+| mimalloc (`a1b0be2`) | 1.96, 2.11, 1.98 | -1% | 69, 64, 69 | 8.0, 8.4, 8.2 | 6.2, 6.6, 6.4 |
+| Replicating a decision only when needed (`56c2f25`) | 2.00, 2.06, 1.92 | -2% | 69, 67, 72 | 8.0, 8.2, 7.8 | 6.3, 6.4, 6.0 |
+| Visiting only tracks with new input (`f9d1f2c`) | 1.93, 2.06, 1.99 | -2% | 71, 66, 68 | 7.9, 8.6, 8.6 | 6.2, 6.9, 6.8 |
+| Longer tick intervals (`f9d1f2c`) | 1.91, 2.16, 1.86 | -3% | 71, 62, 73 | 8.0, 9.6, 7.9 | 6.1, 7.8, 6.1 |
+| All four | 2.18, 2.23, 2.05 | +6% | 64, 62, 68 | 8.5, 8.8, 8.1 | 6.7, 6.8, 6.3 |
+
+The unmodified build varies by 9% between runs, and every single variant's mean lies within its range, so a gain of a few
+percent would not show. Undoing all four cost the most merger CPU in every round, 1 to 11% more than the unmodified build,
+which is less than the 11 to 17% above. mimalloc adds about 27 MB to a merger's peak memory of 824 MB.
 
 **A wrong guess: CPU time shows the gain of a cheaper path.** With 700 small channels on three mergers, the prefetch
 change left merger CPU at 2.95 to 2.97 cores against 2.95 to 3.06, and only moved the median added delay from 10.3, 10.5
