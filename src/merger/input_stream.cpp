@@ -178,7 +178,9 @@ void InputStream::log_gap_of_other_source(Source source, SourceTime timestamp, D
   Duration& silence = activity_[other].silence;
   silence +=
       std::min(elapsed, std::max(max_silence_step, state_.get_config().request.rates[source].unit_interval));
-  const bool is_silent = silence > (other_state.has_session_unit ? silence_timeout : start_timeout);
+  // A source with a low rate is not silent between two of its units.
+  const bool is_silent = silence > std::max(other_state.has_session_unit ? silence_timeout : start_timeout,
+                                            2 * state_.get_config().request.rates[other].unit_interval);
   if (!is_silent && !other_state.last_timestamp) return;
   const SourceTime until = timestamp - (is_silent ? gap_margin : max_source_lag);
   if (until > other_state.get_end_time()) append_(GapRecord{other, until});

@@ -56,6 +56,32 @@ TEST_F(InputStreamTest, LastUnitsOfASilentPublisherAreOutput) {
   EXPECT_EQ(log.records.size(), record_count);
 }
 
+TEST(InputStreamRateTest, SourceWithALowRateIsNotSilentBetweenItsUnits) {
+  Simulation simulation;
+  Link link;
+  ChannelConfig config = ChannelLogBuilder::make_config();
+  config.request.rates.video.unit_interval = 2s;
+  ChannelLogBuilder log(config);
+  InputStream input(simulation.add_host("merger"), ChannelId{2}, log.state,
+                    [&log](Record record) { log.append(std::move(record)); });
+  input.handle(link, OpenInput{.session = {.id = 1}});
+  const auto send_unit = [&](Source source, uint64_t sequence, Duration timestamp) {
+    input.handle(link, InputUnit{.unit = {.source = source,
+                                          .flags = unit_flags::keyframe,
+                                          .sequence = sequence,
+                                          .timestamp = SourceTime(timestamp)}});
+    input.admit_units();
+  };
+  // Audio runs 300 ms ahead of video.
+  for (uint64_t packet = 0; packet < 300; ++packet) {
+    send_unit(Source::audio, packet, 20ms * packet);
+    if (packet % 100 == 15) send_unit(Source::video, packet / 100, 2s * (packet / 100));
+    simulation.run_for(20ms);
+  }
+  EXPECT_EQ(log.state.get_input().sources.video.next_sequence, 3);
+  EXPECT_TRUE(log.state.get_input().rejected.empty());
+}
+
 /// An incarnation that continues a lost one, opened by the publisher of that one.
 class ContinuationTest : public InputStreamTest {
  protected:
