@@ -10,6 +10,8 @@ constexpr Duration requery_interval = 300ms;
 constexpr Duration fetch_timeout = 500ms;
 /// The required entry may be unreachable, because the peer that reported it has crashed before syncing it.
 constexpr Duration stall_timeout = 1s;
+/// Steps over the terms that a voter has forgotten and that only a lost member knew besides.
+constexpr Term forgotten_term_step = 256;
 
 }  // namespace
 
@@ -99,6 +101,19 @@ std::optional<Term> Recovery::evaluate_answers() {
   const Membership& membership = get_most_current_membership();
   if (!is_round_open_ || membership.voters.empty()) return std::nullopt;
 
+  // A lost member may have committed entries with the others after they answered, so they answer again.
+  bool has_lost_member = false;
+  bool has_new_loss = false;
+  for (const NodeId node : list_members(membership)) {
+    if (!context_.peers.is_lost(node) || answers_.contains(node)) continue;
+    has_lost_member = true;
+    has_new_loss |= lost_members_.insert(node).second;
+  }
+  if (has_new_loss) {
+    start_round();
+    return std::nullopt;
+  }
+
   // A voter needs every member: its forgotten vote may be known only to a candidate, which can be a learner
   // in the other logs. A learner needs a peer with a current answer in every possible quorum.
   const auto is_unknown = [&](NodeId node) {
@@ -123,7 +138,7 @@ std::optional<Term> Recovery::evaluate_answers() {
   required_entry_ = source_ == NodeId::none ? log_.get_last_entry() : answers_.at(source_).last_entry;
   Term term = log_.get_state().term;
   for (const auto& [peer, answer] : answers_) term = std::max(term, answer.term);
-  return term;
+  return has_lost_member && is_voter(membership, context_.self) ? term + forgotten_term_step : term;
 }
 
 void Recovery::send_fetch(EntryId position) {

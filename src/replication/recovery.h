@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "replication/membership_change.h"
 #include "replication/replica_context.h"
@@ -44,6 +45,8 @@ class Recovery {
   uint64_t nonce_ = 0;
   bool is_round_open_ = false;
   std::map<NodeId, RecoveryAnswer> answers_;
+  /// Those whose loss was known when the round started.
+  std::set<NodeId> lost_members_;
   std::optional<EntryId> required_entry_;
   NodeId source_ = NodeId::none;
   Instant next_query_time_;

@@ -6,8 +6,9 @@
 
 namespace tracksplit {
 
-/// Survivors skip the terms that only the lost replicas knew, which edges and processors may have seen.
-inline constexpr Term survivor_term_step = 1024;
+/// Survivors skip the terms that only the lost replicas knew, which edges and processors may have seen. The
+/// step is far larger than that of a recovery, which those replicas may have taken several times.
+inline constexpr Term survivor_term_step = 65536;
 
 enum class ReplicaRole : uint8_t { follower, pre_candidate, candidate, leader };
 

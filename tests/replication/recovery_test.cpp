@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "directory/directory_client.h"
+#include "processor/self_directory.h"
 #include "simulation/simulated_log_store.h"
 #include "simulation/simulation.h"
 
@@ -24,7 +24,7 @@ struct RestartedReplica {
   SimulatedRuntime& host = simulation.add_host("merger");
   SimulatedDisk disk;
   SimulatedLogStore store{host, disk};
-  DirectoryClient directory{host, {.self_id = self, .coordinator_addresses = {"coordinator:1"}}};
+  SelfDirectory directory;
   LinkPool links{host, {self, Role::merger}, {}};
   PeerTable peers{host, links, directory};
   ReplicaContext context{host, store, peers, self};
@@ -41,8 +41,9 @@ class RecoveryTest : public testing::Test, protected RestartedReplica {
     return recovery.handle_answer(peer, message);
   }
 
-  /// An identical simulation draws the same number.
-  const uint64_t nonce = RestartedReplica().host.generate_random();
+  /// An identical simulation draws the same numbers.
+  RestartedReplica twin;
+  uint64_t nonce = twin.host.generate_random();
   Recovery recovery{context, log, placement};
   const RecoveryAnswer founder_answer{.term = 3,
                                       .is_recovered = true,
@@ -55,6 +56,17 @@ TEST_F(RecoveryTest, VoterAdoptsTheHighestTermOnceAllMembersHaveAnswered) {
   EXPECT_EQ(answer(lagging_peer, founder_answer), std::nullopt);
   EXPECT_EQ(answer(other_peer, founder_answer), 3);
   EXPECT_FALSE(recovery.is_complete());
+}
+
+// Before its loss, other_peer may have won a term with a vote that this replica has forgotten, and committed
+// entries with lagging_peer.
+TEST_F(RecoveryTest, LossOfAMemberNeedsNewAnswersAndSkipsTerms) {
+  EXPECT_EQ(answer(lagging_peer, founder_answer), std::nullopt);
+  directory.start({.id = other_peer, .state = NodeState::lost}, {});
+  EXPECT_EQ(recovery.evaluate_answers(), std::nullopt);
+  EXPECT_EQ(answer(lagging_peer, founder_answer), std::nullopt);
+  nonce = twin.host.generate_random();
+  EXPECT_EQ(answer(lagging_peer, founder_answer), 259);
 }
 
 // 1. The group replaces other_peer by successor, while lagging_peer receives nothing.
