@@ -16,6 +16,11 @@ constexpr Duration heartbeat_interval = 5s;
 /// Bounds the buffer when payloads are tiny.
 constexpr size_t max_buffered_unit_count = size_t{1} << 18;
 
+/// The publisher numbers its units itself, so a gap means that the log has lost acknowledged ones.
+bool is_incarnation_lost(ErrorCode code) {
+  return code == ErrorCode::incarnation_lost || code == ErrorCode::sequence_gap;
+}
+
 }  // namespace
 
 class Publisher::Impl {
@@ -147,7 +152,7 @@ class Publisher::Impl {
   void handle_loss(const Error& cause) {
     is_streaming_ = false;
     if (is_retryable(cause.code)) {
-      if (cause.code == ErrorCode::incarnation_lost) leave_incarnation();
+      if (is_incarnation_lost(cause.code)) leave_incarnation();
       connection_.retry(cause);
       notifications_.interruption = cause;
     } else {
@@ -159,8 +164,7 @@ class Publisher::Impl {
   bool is_retryable(ErrorCode code) const {
     // A channel that has been live waits for capacity; a new one takes the refusal as its answer.
     if (code == ErrorCode::capacity_exhausted) return has_been_accepted_;
-    return code == ErrorCode::unavailable || code == ErrorCode::incarnation_lost ||
-           code == ErrorCode::too_slow;
+    return code == ErrorCode::unavailable || is_incarnation_lost(code) || code == ErrorCode::too_slow;
   }
 
   void leave_incarnation() {

@@ -15,6 +15,7 @@ ChannelWorkload::ChannelWorkload(Simulation& simulation, SimulatedCluster& clust
     : simulation_(simulation),
       cluster_(cluster),
       options_(std::move(options)),
+      log_(log),
       violations_(violations),
       checker_(expand_request(options_.request, cluster.get_options().policy.pipelines,
                               cluster.get_options().policy.retention),
@@ -95,7 +96,12 @@ void ChannelWorkload::start_publisher() {
               },
           .on_finished = [this](const std::optional<Error>& error) { handle_publisher_end(error); },
           .on_interrupted =
-              [](const Error& cause) { spdlog::debug("publisher interrupted: {}", cause.message); },
+              [this](const Error& cause) {
+                spdlog::debug("publisher interrupted: {}", cause.message);
+                if (cause.code == ErrorCode::sequence_gap && !log_.has_lost_entries(current_incarnation_))
+                  violations_.add("protocol_error", "name={} publisher: {}", options_.request.name,
+                                  cause.message);
+              },
       });
 }
 

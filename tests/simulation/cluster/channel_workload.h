@@ -70,6 +70,7 @@ class ChannelWorkload {
   Simulation& simulation_;
   SimulatedCluster& cluster_;
   const WorkloadOptions options_;
+  const LogChecker& log_;
   Violations& violations_;
   ChannelChecker checker_;
   SimulatedRuntime& publisher_host_;

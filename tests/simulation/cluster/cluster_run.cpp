@@ -24,7 +24,7 @@ ClusterRun::ClusterRun(RunPlan plan)
       faults_(simulation_, cluster_, workloads_, plan_.faults) {
   cluster_.add_entry_observer(std::bind_front(&LogChecker::record_synced_entry, &log_checker_));
   if (plan_.faults.exceeds_durability_promise) {
-    cluster_.set_wipe_observer([this](const SimulatedNode& node) { record_lost_entries(node); });
+    cluster_.set_disk_loss_observer([this](const SimulatedNode& node) { record_lost_entries(node); });
   }
   if (plan_.profile != FaultProfile::processors) return;
   simulation_.get_network().add_frame_observer(
@@ -121,12 +121,12 @@ bool ClusterRun::wait_until(const std::function<bool()>& condition, Duration tim
   return true;
 }
 
-void ClusterRun::record_lost_entries(const SimulatedNode& wiped_node) {
-  for (const auto& [channel, wiped_replica] : wiped_node.data.disk.replicas) {
+void ClusterRun::record_lost_entries(const SimulatedNode& failed_node) {
+  for (const auto& [channel, lost_replica] : failed_node.data.disk.replicas) {
     EntryId surviving_end;
     for (const SimulatedNode& node : cluster_.get_nodes()) {
       const auto replica = node.data.disk.replicas.find(channel);
-      if (&node != &wiped_node && replica != node.data.disk.replicas.end())
+      if (&node != &failed_node && replica != node.data.disk.replicas.end())
         surviving_end = std::max(surviving_end, replica->second.get_last_entry());
     }
     log_checker_.record_disk_loss(channel, surviving_end);

@@ -30,7 +30,7 @@ class ClusterRun {
  private:
   /// Also returns, with true, once there is a violation.
   bool wait_until(const std::function<bool()>& condition, Duration timeout);
-  void record_lost_entries(const SimulatedNode& wiped_node);
+  void record_lost_entries(const SimulatedNode& failed_node);
   void check_processor_isolation(const ChannelWorkload& workload);
 
   const RunPlan plan_;

@@ -159,7 +159,7 @@ void FaultSchedule::inject_disk_loss(FaultKind kind) {
   const std::vector<SimulatedNode*> mergers = cluster_.list_nodes(Role::merger);
   const bool is_any_merger = kind == FaultKind::wipe && options_.exceeds_durability_promise;
   SimulatedNode& node = is_any_merger ? *random_.draw_element(mergers) : unreliable_merger_;
-  if (is_any_merger && holds_last_copy(node)) return;
+  if (options_.exceeds_durability_promise && holds_last_copy(node)) return;
   if (busy_hosts_.contains(node.host.get_name()) || (kind == FaultKind::rollback && disk_copies_.empty()))
     return;
   random_.draw_boolean(0.5) ? SimulatedCluster::kill_node(node) : SimulatedCluster::cut_power(node);
@@ -169,7 +169,7 @@ void FaultSchedule::inject_disk_loss(FaultKind kind) {
     cluster_.wipe_node(node);
     disk_copies_.clear();
   } else {
-    node.data = random_.draw_element(disk_copies_);
+    cluster_.roll_back_node(node, random_.draw_element(disk_copies_));
   }
 }
 

@@ -39,6 +39,8 @@ void LogChecker::record_synced_entry(NodeId node, ChannelId channel, LogIndex in
 
   EntryRecord& known = found->second;
   if (known.checksum != sink.checksum) {
+    // A survivor that is rolled back to before its own term leads that term again.
+    if (record.has_lost_entries && entry.term >= survivor_term_step) return;
     violations_.add("divergent_log", "channel={} term={} index={} differs between nodes {:x} and {:x}",
                     to_integer(channel), entry.term, index, to_integer(known.first_node), to_integer(node));
     return;

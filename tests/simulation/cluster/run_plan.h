@@ -13,6 +13,8 @@ enum class FaultProfile : uint8_t {
   mixed,
   /// Several mergers lose their disks. Output may be lost, but every channel must continue.
   disk_losses,
+  /// Any merger loses its disk, and one also has it rolled back.
+  wipes_and_rollbacks,
 };
 
 /// Everything about a run that its seed decides in advance.

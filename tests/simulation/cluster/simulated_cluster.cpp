@@ -89,8 +89,13 @@ void SimulatedCluster::stop_node(SimulatedNode& node) {
   node.host.crash();
 }
 
+void SimulatedCluster::roll_back_node(SimulatedNode& node, const SimulatedData& earlier_data) {
+  if (disk_loss_observer_) disk_loss_observer_(node);
+  node.data = earlier_data;
+}
+
 void SimulatedCluster::wipe_node(SimulatedNode& node) {
-  if (wipe_observer_) wipe_observer_(node);
+  if (disk_loss_observer_) disk_loss_observer_(node);
   node.data = {.id = NodeId{simulation_.get_random().generate() | 1}};
 }
 

@@ -73,9 +73,9 @@ class SimulatedCluster {
   /// True once every running node has found itself in the directory.
   bool is_ready() const;
   void add_entry_observer(EntryObserver observer) { entry_observers_.push_back(std::move(observer)); }
-  /// `observer` sees each node just before its disk is wiped.
-  void set_wipe_observer(std::function<void(const SimulatedNode&)> observer) {
-    wipe_observer_ = std::move(observer);
+  /// `observer` sees each node just before its disk is wiped or rolled back.
+  void set_disk_loss_observer(std::function<void(const SimulatedNode&)> observer) {
+    disk_loss_observer_ = std::move(observer);
   }
 
   /// Creates and starts a node.
@@ -88,6 +88,7 @@ class SimulatedCluster {
   static void stop_node(SimulatedNode& node);
   /// Gives a node that is down an empty data directory, and so a new identity.
   void wipe_node(SimulatedNode& node);
+  void roll_back_node(SimulatedNode& node, const SimulatedData& earlier_data);
 
  private:
   SimulatedNode& create_node(Role role);
@@ -97,7 +98,7 @@ class SimulatedCluster {
   const SimulatedClusterOptions options_;
   MemoryStoreState metadata_;
   std::vector<EntryObserver> entry_observers_;
-  std::function<void(const SimulatedNode&)> wipe_observer_;
+  std::function<void(const SimulatedNode&)> disk_loss_observer_;
   std::deque<SimulatedNode> nodes_;
 };
 
