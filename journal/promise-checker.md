@@ -26,5 +26,16 @@ profile 75% is in the kernel and 3% in checksums, so the audience verifies every
 - A comparison of batched and unbatched audience threads at machine loads up to 105 showed only noise: 0.70, 0.63 and 0.55
   cores against 0.63, 0.67 and 0.43. Polling was chosen on the [edge's measurements](edge-send-path.md) instead.
 
-**Open.** In the 30-minute soak the benchmark's own process grew from 85 to 269 MB and by 72 descriptors. The suspected
-cause is the state that the audit and the injector keep for each replaced node.
+## Memory in long runs
+
+In the 30-minute soak the benchmark's own process grew from 85 to 269 MB and by 72 descriptors. It kept a read buffer of
+at least 2 MiB and a ring of sync records of up to 8 MiB for every merger that it had ever started. The audit now shares
+one buffer, and the injector frees the records that it has read. With a merger replaced every 5 s (one run each):
+
+| | After 5 s | After 95 s |
+| --- | --- | --- |
+| Before | 22 MB | 55 MB |
+| After | 16 MB | 21 MB |
+
+Each replaced merger still costs about 0.2 MB and four descriptors, so the bound is the number of nodes that a scenario
+starts.
