@@ -1,12 +1,12 @@
 #include "merger/merger.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "merger/channel_status.h"
+#include "merger/message_batch.h"
 #include "replication/quorum.h"
 
 namespace tracksplit {
@@ -14,16 +14,12 @@ namespace {
 
 constexpr Duration tick_interval = 20ms;
 constexpr Duration overload_tick_delay = 10ms;
-constexpr Duration throttle_retry_delay = 1ms;
-/// Bounds the memory of queued messages, and keeps them in the CPU's cache.
-constexpr size_t max_queued_message_count = 256;
 /// A draining merger leaves after this long even if its replicas have found no other node.
 constexpr Duration drain_timeout = 20s;
 
 }  // namespace
 
-/// Routes messages to channels and batches their work: a channel that had any input is flushed once per loop
-/// iteration, so its entries share one append, one write and one acknowledgement.
+/// Routes messages and directory changes to the channels.
 class Merger::Impl {
  public:
   Impl(Runtime& runtime, Directory& directory, LogStore& store, const MergerOptions& options)
@@ -43,11 +39,11 @@ class Merger::Impl {
         audio_pool_(runtime, links_, directory, Role::audio_processor),
         replica_context_{runtime, store, peers_, directory.get_self_id()},
         lease_context_{runtime, {&video_pool_, &audio_pool_}, options.has_video_standby},
-        flush_timer_(runtime.create_timer([this] { flush_channels(); })),
-        throttle_timer_(runtime.create_timer([this] { retry_throttled_channels(); })),
+        channels_(replica_context_, lease_context_, directory,
+                  {.before_flush = [this] { batch_.handle_messages(); },
+                   .on_leadership = [this](ChannelId id) { announce_leadership(id); }}),
+        batch_(channels_, peers_, lease_context_.counters),
         tick_timer_(runtime, tick_interval, [this] { tick(); }) {
-    for (StoredReplica& stored : store.take_stored_replicas()) add_channel(std::move(stored));
-    store.set_sync_handler([this] { handle_sync(); });
     const std::string address = links_.listen(options.node.listen_address);
     directory.start({.id = directory.get_self_id(),
                      .role = Role::merger,
@@ -61,9 +57,6 @@ class Merger::Impl {
                      .on_channel_change = [this](ChannelId channel) { follow_directory(channel); },
                      .get_load = [this] { return get_load(); }});
   }
-  ~Impl() {
-    store_.set_sync_handler([] {});
-  }
 
   void drain(std::function<void()> on_drained) {
     replica_context_.is_draining = true;
@@ -73,117 +66,15 @@ class Merger::Impl {
   }
 
  private:
-  struct Slot {
-    bool is_flush_pending = false;
-    WriteTicket awaited_ticket = 0;
-    Instant last_tick_time;
-    Duration tick_interval{};
-    std::optional<HostedChannel> channel;
-  };
-
-  /// One of the messages that make up nearly all traffic. Such messages are handled in batches, in order.
-  struct QueuedMessage {
-    Slot* slot = nullptr;
-    NodeId peer = NodeId::none;
-    /// Valid only for an InputUnit: a dialed link may be hung up without a callback.
-    Link* link = nullptr;
-    ChannelAccess access;
-    std::variant<WorkResult, InputUnit, Append, AppendReply> message;
-  };
-
-  static void prefetch_slot(const Slot* slot, const ChannelAccess& access, size_t depth) {
-    if (slot == nullptr) return;
-    if (depth == 0) prefetch_object(slot->is_flush_pending);
-    slot->channel->prefetch(access, depth);
-  }
-
-  Slot* find_slot(ChannelId id) {
-    const auto found = slot_index_.find(id);
-    return found == slot_index_.end() ? nullptr : found->second;
-  }
-
-  /// Returns the channel, or null, and schedules its flush.
-  HostedChannel* touch_channel(ChannelId id) {
-    Slot* slot = find_slot(id);
-    if (slot == nullptr) return nullptr;
-    schedule_flush(*slot);
-    return &*slot->channel;
-  }
-
-  ChannelLeader* touch_leader(ChannelId id) {
-    HostedChannel* channel = touch_channel(id);
-    return channel == nullptr ? nullptr : channel->get_leader();
-  }
-
-  void schedule_flush(Slot& slot) {
-    if (std::exchange(slot.is_flush_pending, true)) return;
-    if (flush_queue_.empty()) flush_timer_->start_at(runtime_.now());
-    flush_queue_.push_back(&slot);
-  }
-
-  void flush_channels() {
-    handle_queued_messages();
-    // A flush may schedule another, so the queue can grow meanwhile.
-    for_each_prefetched(
-        flush_queue_, 3, [](const Slot* slot, size_t depth) { prefetch_slot(slot, {}, depth); },
-        [this](size_t index) { flush_channel(*flush_queue_[index]); });
-    flush_queue_.clear();
-    if (!throttled_channels_.empty() && !throttle_timer_->is_running()) {
-      throttle_timer_->start_at(runtime_.now() + throttle_retry_delay);
-    }
-  }
-
-  void flush_channel(Slot& slot) {
-    slot.is_flush_pending = false;
-    const auto [ticket, is_throttled, next_tick_interval] = slot.channel->flush();
-    slot.tick_interval = next_tick_interval;
-    if (ticket > slot.awaited_ticket) {
-      slot.awaited_ticket = ticket;
-      sync_waiters_.emplace_back(ticket, slot.channel->get_id());
-    }
-    if (is_throttled) throttled_channels_.push_back(slot.channel->get_id());
-  }
-
-  void retry_throttled_channels() {
-    for (const ChannelId id : std::exchange(throttled_channels_, {})) touch_channel(id);
-  }
-
-  void handle_sync() {
-    const WriteTicket synced_ticket = store_.get_synced_ticket();
-    std::erase_if(sync_waiters_, [&](const auto& waiter) {
-      if (waiter.first > synced_ticket) return false;
-      touch_channel(waiter.second);
-      return true;
-    });
-  }
-
   void tick() {
     const Duration delay = runtime_.now() - std::exchange(last_tick_time_, runtime_.now()) - tick_interval;
     mean_tick_delay_ += (std::min(delay, 4 * overload_tick_delay) - mean_tick_delay_) / 16;
-    handle_queued_messages();
+    batch_.handle_messages();
     video_pool_.tick();
     audio_pool_.tick();
     peers_.hang_up_unused_links();
-    const bool may_hedge = video_pool_.has_quiet_processor() || audio_pool_.has_quiet_processor();
-    std::vector<Slot*> due_slots;
-    for (auto& [id, slot] : slots_) {
-      if (runtime_.now() - slot.last_tick_time >= slot.tick_interval ||
-          (may_hedge && slot.channel->get_leader() != nullptr)) {
-        due_slots.push_back(&slot);
-      }
-    }
-    // Channels compete for catch-up slots and a congested store, so a fixed order would starve the last ones.
-    const auto first_offset = static_cast<ptrdiff_t>(runtime_.generate_random() % (due_slots.size() + 1));
-    std::ranges::rotate(due_slots, due_slots.begin() + first_offset);
-    for_each_prefetched(
-        due_slots, HostedChannel::prefetch_depth_count,
-        [](const Slot* slot, size_t depth) { prefetch_slot(slot, {ChannelAccess::Kind::tick}, depth); },
-        [&](size_t index) {
-          Slot& slot = *due_slots[index];
-          slot.last_tick_time = runtime_.now();
-          slot.channel->tick();
-          schedule_flush(slot);
-        });
+    // A hedge should start at once, not at its channel's next regular tick.
+    channels_.tick_channels(video_pool_.has_quiet_processor() || audio_pool_.has_quiet_processor());
     if (on_drained_ && (runtime_.now() >= drain_deadline_ || is_drained()))
       std::exchange(on_drained_, nullptr)();
   }
@@ -197,8 +88,8 @@ class Merger::Impl {
     };
     const bool has_spare =
         directory_.is_coordinator_reachable() && std::ranges::count_if(directory_.get_nodes(), is_spare) >= 3;
-    return std::ranges::none_of(slots_, [&](const auto& item) {
-      const Replica& replica = item.second.channel->get_replica();
+    return std::ranges::none_of(channels_.get_slots(), [&](const auto& item) {
+      const Replica& replica = item.second.channel.get_replica();
       return replica.is_leader() || has_spare || is_needed_for_quorum(replica.get_log().get_membership());
     });
   }
@@ -215,31 +106,14 @@ class Merger::Impl {
     return !directory_.is_coordinator_reachable() || is_up(self) || !is_quorum(membership, is_up);
   }
 
-  HostedChannel& add_channel(StoredReplica stored) {
-    const ChannelId id = stored.channel;
-    Slot& slot = slots_[id];
-    slot.channel.emplace(replica_context_, lease_context_, directory_, std::move(stored),
-                         HostedChannel::Handlers{.request_flush = [this, &slot] { schedule_flush(slot); },
-                                                 .on_leadership = [this, id] { announce_leadership(id); }});
-    slot_index_[id] = &slot;
-    return *slot.channel;
-  }
-
-  void remove_channel(ChannelId id) {
-    std::erase(flush_queue_, find_slot(id));
-    slot_index_.erase(id);
-    slots_.erase(id);
-    store_.remove_replica(id);
-  }
-
   /// Creates, updates or deletes the replica of `id` to match the directory.
   void follow_directory(ChannelId id) {
-    handle_queued_messages();
+    batch_.handle_messages();
     const NodeId self = replica_context_.self;
     const ChannelEntry* entry = directory_.find_channel(id);
-    HostedChannel* channel = touch_channel(id);
+    HostedChannel* channel = channels_.touch_channel(id);
     if (entry == nullptr) {
-      if (channel != nullptr && directory_.is_channel_removed(id)) remove_channel(id);
+      if (channel != nullptr && directory_.is_channel_removed(id)) channels_.remove_channel(id);
       return;
     }
     const bool is_listed = contains_node(entry->replicas, self) || contains_node(entry->retiring, self);
@@ -251,13 +125,13 @@ class Merger::Impl {
       if (entry->state == ChannelState::starting) {
         state.base.membership = {.voters = entry->replicas, .placement_version = entry->placement_version};
       }
-      channel = &add_channel(ReplicaLog::create(store_, id, *entry->config, state));
+      channel = &channels_.add_channel(ReplicaLog::create(store_, id, *entry->config, state));
       channel->update_entry(*entry);
       channel->tick();
     } else if (is_listed) {
       channel->update_entry(*entry);
     } else if (channel->is_removed_by(*entry)) {
-      remove_channel(id);
+      channels_.remove_channel(id);
     }
   }
 
@@ -268,8 +142,8 @@ class Merger::Impl {
     // Stored replicas of channels that were removed while this node was down get no event of their own.
     if (node != replica_context_.self) return;
     std::vector<ChannelId> ids;
-    ids.reserve(slots_.size());
-    for (const auto& [id, slot] : slots_) ids.push_back(id);
+    ids.reserve(channels_.get_slots().size());
+    for (const auto& [id, slot] : channels_.get_slots()) ids.push_back(id);
     for (const ChannelId id : ids) follow_directory(id);
   }
 
@@ -281,21 +155,21 @@ class Merger::Impl {
   void handle_link_up(Link& link) {
     if (ProcessorPool* pool = find_pool(link)) pool->handle_link_up(link.get_peer());
     if (link.get_peer_role() != Role::merger || !link.is_dialed()) return;
-    for (auto& [id, slot] : slots_) slot.channel->handle_peer_up(link.get_peer());
+    for (auto& [id, slot] : channels_.get_slots()) slot.channel.handle_peer_up(link.get_peer());
   }
 
   void handle_link_down(Link& link, LinkLoss loss) {
-    handle_queued_messages();
+    batch_.handle_messages();
     ProcessorPool* pool = find_pool(link);
     if (pool != nullptr) pool->handle_link_down(link.get_peer(), loss);
     if (loss == LinkLoss::closed) {
       std::erase_if(leader_watches_, [&](const auto& watch) { return watch.second == link.get_id(); });
     }
-    for (auto& [id, slot] : slots_) {
-      schedule_flush(slot);
-      ChannelLeader* leader = slot.channel->get_leader();
+    for (auto& [id, slot] : channels_.get_slots()) {
+      channels_.schedule_flush(slot);
+      ChannelLeader* leader = slot.channel.get_leader();
       if (link.get_peer_role() == Role::merger) {
-        slot.channel->handle_peer_down(link.get_peer());
+        slot.channel.handle_peer_down(link.get_peer());
       } else if (leader != nullptr && pool != nullptr) {
         leader->get_leases().handle_link_down(link.get_peer(), loss);
       } else if (leader != nullptr && loss == LinkLoss::closed) {
@@ -306,8 +180,8 @@ class Merger::Impl {
   }
 
   void handle_frame(Link& link, const Frame& frame) {
-    if (queue_frame(link, frame)) return;
-    handle_queued_messages();
+    if (batch_.add_frame(link, frame)) return;
+    batch_.handle_messages();
     bool is_known = false;
     if (link.get_peer_role() == Role::merger) {
       is_known = dispatch_frame<VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
@@ -329,70 +203,20 @@ class Merger::Impl {
 
   template <class Message>
   void handle_replication(NodeId peer, Message message) {
-    if (HostedChannel* channel = touch_channel(message.channel)) {
+    if (HostedChannel* channel = channels_.touch_channel(message.channel)) {
       channel->handle_replication(peer, std::move(message));
     }
   }
 
   template <class Message>
   void handle_lease(NodeId processor, const Message& message) {
-    if (ChannelLeader* leader = touch_leader(message.lease.channel))
+    if (ChannelLeader* leader = channels_.touch_leader(message.lease.channel))
       leader->get_leases().handle(processor, message);
-  }
-
-  /// Returns false if `frame` is of no type that is queued.
-  bool queue_frame(Link& link, const Frame& frame) {
-    using Kind = ChannelAccess::Kind;
-    const auto queue = [&](ChannelId id, ChannelAccess access, auto& message) {
-      if (queued_messages_.empty()) flush_timer_->start_at(runtime_.now());
-      queued_messages_.emplace_back(find_slot(id), link.get_peer(), &link, access, std::move(message));
-      if (queued_messages_.size() == max_queued_message_count) handle_queued_messages();
-    };
-    if (link.get_peer_role() == Role::merger) {
-      return dispatch_frame<Append, AppendReply>(frame,
-                                                 [&](auto message) { queue(message.channel, {}, message); });
-    }
-    if (find_pool(link) != nullptr) {
-      return dispatch_frame<WorkResult>(frame, [&](WorkResult result) {
-        queue(result.lease.channel, {.kind = Kind::result, .track = result.lease.track}, result);
-      });
-    }
-    return dispatch_frame<InputUnit>(frame, [&](InputUnit input) {
-      queue(input.stream.channel, {.kind = Kind::unit, .source = input.unit.source}, input);
-    });
-  }
-
-  void handle_queued_messages() {
-    for_each_prefetched(
-        queued_messages_, HostedChannel::prefetch_depth_count,
-        [](const QueuedMessage& item, size_t depth) { prefetch_slot(item.slot, item.access, depth); },
-        [this](size_t index) {
-          QueuedMessage& item = queued_messages_[index];
-          if (item.slot != nullptr) schedule_flush(*item.slot);
-          HostedChannel* channel = item.slot == nullptr ? nullptr : &*item.slot->channel;
-          std::visit([&](auto& message) { handle_queued(item, channel, std::move(message)); }, item.message);
-        });
-    queued_messages_.clear();
-  }
-
-  template <class Message>
-  void handle_queued(const QueuedMessage& item, HostedChannel* channel, Message&& message) {
-    ChannelLeader* leader = channel == nullptr ? nullptr : channel->get_leader();
-    if constexpr (std::is_same_v<Message, WorkResult>) {
-      if (leader != nullptr) return leader->get_leases().handle(item.peer, std::move(message));
-      ++lease_context_.counters.fenced_result_count;
-    } else if constexpr (std::is_same_v<Message, InputUnit>) {
-      if (leader != nullptr) leader->get_input().handle(*item.link, std::move(message));
-    } else if (channel != nullptr) {
-      channel->handle_replication(item.peer, std::move(message));
-    } else if constexpr (std::is_same_v<Message, Append>) {
-      peers_.send(item.peer, AppendReply{.channel = message.channel, .round = message.round});
-    }
   }
 
   template <class Message>
   void handle_stream(Link& link, Message message) {
-    ChannelLeader* leader = touch_leader(message.stream.channel);
+    ChannelLeader* leader = channels_.touch_leader(message.stream.channel);
     if (leader == nullptr) {
       if constexpr (std::is_same_v<Message, OpenInput> || std::is_same_v<Message, Subscribe>) {
         link.send(
@@ -412,7 +236,7 @@ class Merger::Impl {
 
   void handle_stream(Link& link, WatchLeader message) {
     leader_watches_.emplace(message.channel, link.get_id());
-    if (touch_leader(message.channel) != nullptr) send_leader_notice(link, message.channel);
+    if (channels_.touch_leader(message.channel) != nullptr) send_leader_notice(link, message.channel);
   }
 
   void handle_stream(Link& link, UnwatchLeader message) {
@@ -428,7 +252,8 @@ class Merger::Impl {
   }
 
   void send_leader_notice(Link& link, ChannelId id) {
-    link.send(LeaderNotice{id, find_slot(id)->channel->get_replica().get_term(), replica_context_.self});
+    link.send(
+        LeaderNotice{id, channels_.find_slot(id)->channel.get_replica().get_term(), replica_context_.self});
   }
 
   NodeLoad get_load() const {
@@ -436,8 +261,8 @@ class Merger::Impl {
     // pressure above 90%.
     const float lateness =
         std::min(std::chrono::duration<float>(mean_tick_delay_) / overload_tick_delay, 1.0F);
-    const auto is_led = [](const auto& item) { return item.second.channel->get_leader() != nullptr; };
-    return {static_cast<uint32_t>(std::ranges::count_if(slots_, is_led)),
+    const auto is_led = [](const auto& item) { return item.second.channel.get_leader() != nullptr; };
+    return {static_cast<uint32_t>(std::ranges::count_if(channels_.get_slots(), is_led)),
             store_.is_congested() ? 1.0F : runtime_.get_utilization() * (0.9F + 0.1F * lateness)};
   }
 
@@ -448,8 +273,8 @@ class Merger::Impl {
     size_t fallback_track_count = 0;
     Duration max_lag{};
     std::vector<const HostedChannel*> led_channels;
-    for (const auto& [id, slot] : slots_) {
-      const HostedChannel& channel = *slot.channel;
+    for (const auto& [id, slot] : channels_.get_slots()) {
+      const HostedChannel& channel = slot.channel;
       if (channel.get_replica().is_recovering()) ++recovering_count;
       if (const ChannelLeader* leader = channel.get_leader()) {
         max_lag = std::max(max_lag, compute_watermark_lag(*leader));
@@ -479,7 +304,7 @@ class Merger::Impl {
           {"planned_move_count", counters.planned_move_count},
           {"leadership_count", leadership_count_}}},
         {"gauges",
-         {{"replica_count", slots_.size()},
+         {{"replica_count", channels_.get_slots().size()},
           {"recovering_replica_count", recovering_count},
           {"fallback_track_count", fallback_track_count},
           {"max_watermark_lag_us", max_lag.count()},
@@ -506,22 +331,15 @@ class Merger::Impl {
   ReplicaContext replica_context_;
   LeaseContext lease_context_;
 
-  /// Ordered, so that iteration is deterministic; slot_index_ serves the lookups of the data path.
-  std::map<ChannelId, Slot> slots_;
-  absl::flat_hash_map<ChannelId, Slot*> slot_index_;
+  ChannelScheduler channels_;
+  MessageBatch batch_;
   std::set<std::pair<ChannelId, LinkId>> leader_watches_;
-  std::vector<QueuedMessage> queued_messages_;
-  std::vector<Slot*> flush_queue_;
-  std::vector<std::pair<WriteTicket, ChannelId>> sync_waiters_;
-  std::vector<ChannelId> throttled_channels_;
   uint64_t leadership_count_ = 0;
   Instant last_tick_time_ = runtime_.now();
   Duration mean_tick_delay_{};
 
   std::function<void()> on_drained_;
   Instant drain_deadline_;
-  std::unique_ptr<Timer> flush_timer_;
-  std::unique_ptr<Timer> throttle_timer_;
   PeriodicTimer tick_timer_;
 };
 
