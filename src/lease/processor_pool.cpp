@@ -5,8 +5,12 @@
 namespace tracksplit {
 namespace {
 
-constexpr size_t min_window_size = 12;
-constexpr size_t window_overlap = 3;
+/// A window grows from the minimum to the preferred size as long as at most `max_window_overlap` mergers
+/// share a processor: each link costs heartbeats, and the fewer tracks it carries, the fewer messages batch.
+constexpr size_t min_window_size = 6;
+constexpr size_t preferred_window_size = 12;
+constexpr size_t min_window_overlap = 3;
+constexpr size_t max_window_overlap = 12;
 constexpr Duration window_shrink_delay = 60s;
 constexpr Duration connect_timeout = 500ms;
 constexpr Duration suspicion_period = 10s;
@@ -51,6 +55,12 @@ ProcessorHandle count_offer(ProcessorHandle processor, const PlacementRequest& r
 }
 
 }  // namespace
+
+size_t compute_window_size(size_t processor_count, size_t merger_count) {
+  return std::max(
+      std::clamp(max_window_overlap * processor_count / merger_count, min_window_size, preferred_window_size),
+      min_window_overlap * processor_count / merger_count);
+}
 
 ProcessorPool::ProcessorPool(Runtime& runtime, LinkPool& links, const Directory& directory, Role role)
     : runtime_(runtime), links_(links), directory_(directory), role_(role) {}
@@ -134,7 +144,7 @@ void ProcessorPool::update_window() {
   }
 
   merger_count = std::max<size_t>(merger_count, 1);
-  const size_t size = window_scale_ * std::max(min_window_size, window_overlap * pool.size() / merger_count);
+  const size_t size = window_scale_ * compute_window_size(pool.size(), merger_count);
   size_t offset = 0;
   // The coordinator's `down` is only a hint, so such a node is dialed too, without counting toward the size.
   for (size_t up_count = 0; offset < pool.size() && up_count < size; ++offset) {

@@ -48,6 +48,9 @@ struct PlacementRequest {
   std::span<const NodeId> avoided;
 };
 
+/// How many processors of a pool a merger works with while they have room. `merger_count` must be positive.
+size_t compute_window_size(size_t processor_count, size_t merger_count);
+
 /// The video or audio processors that one merger works with. Each merger takes a window of the pool, so that
 /// messages batch and the number of links per node does not grow with the cluster.
 class ProcessorPool {
