@@ -88,7 +88,7 @@ void ViewerSession::handle_timer() {
   switch (state_) {
     case State::awaiting_request:
       if (state_age < handshake_timeout) break;
-      close({.code = ErrorCode::invalid_request,
+      close({.code = ErrorCode::unavailable,
              .message = fmt::format("no WatchRequest within timeout_s={}", handshake_timeout / 1s)});
       break;
     case State::awaiting_channel:

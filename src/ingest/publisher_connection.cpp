@@ -227,7 +227,8 @@ void PublisherConnection::check_state_timeout() {
   if (pending_error_) {
     if (now - last_frame_time_ >= pending_error_timeout) close_with_error(*pending_error_);
   } else if (state_ == State::awaiting_request && state_age >= request_timeout) {
-    close_with_error({.code = ErrorCode::invalid_request,
+    // Not final: the publisher of a live channel may just have been paused while it reconnected.
+    close_with_error({.code = ErrorCode::unavailable,
                       .message = fmt::format("no PublishRequest within {} s", request_timeout / 1s)});
   } else if (state_ == State::awaiting_directory && state_age >= directory_timeout) {
     redirect(fmt::format("this ingest does not know incarnation={}",

@@ -126,7 +126,9 @@ TEST_F(ViewerSessionTest, RefusalsNameTheirCause) {
 TEST_F(ViewerSessionTest, BadConnectionsGetAnErrorAndAffectNoViewer) {
   const Recording& recording = add_viewer();
   const WatchRequest request{.channel = "news", .language = "es"};
-  EXPECT_THAT(receive_error()->message, testing::HasSubstr("no WatchRequest"));
+  const Error timeout_error = receive_error().value();
+  EXPECT_THAT(timeout_error.message, testing::HasSubstr("no WatchRequest"));
+  EXPECT_EQ(timeout_error.code, ErrorCode::unavailable);
   EXPECT_EQ(receive_error(PublishEnd{})->code, ErrorCode::malformed_message);
   EXPECT_EQ(receive_error(request, request)->code, ErrorCode::malformed_message);
   EXPECT_EQ(receive_error(WatchRequest{.channel = std::string(20'000, 'x')})->code,

@@ -142,7 +142,7 @@ TEST_F(IngestValidationTest, ProtectedChannelNeedsItsToken) {
 }
 
 TEST_F(IngestValidationTest, SilentConnectionsTimeOut) {
-  expect_error(connect_client(), ErrorCode::invalid_request, "no PublishRequest within 5 s");
+  expect_error(connect_client(), ErrorCode::unavailable, "no PublishRequest within 5 s");
   expect_error(open_channel("news"), ErrorCode::unavailable, "no message for 30 s");
 }
 
