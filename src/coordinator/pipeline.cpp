@@ -200,7 +200,8 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
   validate_languages(languages);
   validate_track_count(pipeline, languages.size());
 
-  ChannelConfig config{.request = request, .retention = retention};
+  // Viewers read a bundle only after the playout delay.
+  ChannelConfig config{.request = request, .retention = retention + request.playout_delay};
   std::map<std::string, TrackIndex> first_tracks;
   const auto get_track = [&](const std::string& stage_name, size_t language_index) {
     const size_t offset = find_stage(pipeline, stage_name)->is_per_language ? language_index : 0;

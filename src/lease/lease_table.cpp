@@ -12,6 +12,8 @@ namespace {
 constexpr Duration failover_budget = 800ms;
 /// Lets a stage process a unit that its upstream stage passed through at the last moment.
 constexpr Duration downstream_margin = 100ms;
+/// However long its stage may take, a track that has no reachable processor must resume within 2 s.
+constexpr Duration max_unserved_time = 1200ms;
 constexpr Duration offer_retry_delay = 100ms;
 /// Each failed attempt holds the output for a failover budget, so attempts become rarer.
 constexpr Duration min_failure_retry_delay = 500ms;
@@ -434,8 +436,10 @@ void LeaseTable::tick_track(TrackIndex index) {
 
   const Position watermark = buffers_.get_watermark(index);
   const auto& times = admission_times_[get_config(index).source];
+  if (track.current && track.current->get_processor().is_up()) track.last_served_time = now;
   if (watermark < buffers_.get_input_end(index) && times.contains(watermark) &&
-      now > times[watermark] + track.deadline_delay) {
+      now > std::min(times[watermark] + track.deadline_delay,
+                     std::max(times[watermark], track.last_served_time) + max_unserved_time)) {
     if (track.current) track.last_failure = "deadline missed";
     start_passthrough(index, track.current ? FallbackReason::deadline : FallbackReason::no_processor);
   }

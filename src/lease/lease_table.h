@@ -53,6 +53,8 @@ class LeaseTable {
     /// Processors that refused or failed since the last accepted offer.
     std::vector<NodeId> excluded;
     Instant next_offer_time;
+    /// When its lease was last held by a reachable processor.
+    Instant last_served_time;
     /// Set after a lease has missed a deadline or failed in its stage; the next such failure waits longer.
     Duration retry_delay{};
     Instant move_start_time;

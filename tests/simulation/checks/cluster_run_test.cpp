@@ -7,6 +7,7 @@
 #include "net/status_query.h"
 #include "protocol/client_messages.h"
 #include "protocol/lease_messages.h"
+#include "stage/synthetic_work.h"
 
 namespace tracksplit {
 namespace {
@@ -137,6 +138,41 @@ TEST_F(ClusterRunTest, PublisherContinuesAfterItsEmptyIncarnationHasEnded) {
   run.finish_channels();
   EXPECT_TRUE(run.get_violations().empty()) << run.get_violations().front().detail;
   EXPECT_EQ(run.get_statistics().at("incarnations"), 2);
+}
+
+TEST_F(ClusterRunTest, StageWithLongBurstsResumesInTimeWithoutAProcessor) {
+  RunPlan plan = create_plain_plan();
+  const StageConfig audio_stage = make_synthetic_stage_config({.delay = 20ms});
+  const StageConfig video_stage = make_synthetic_stage_config(
+      {.delay = 150ms, .burst_delay = 3s, .burst_duration = 1ms, .burst_mean_interval = 1h});
+  plan.cluster.policy.pipelines = {make_default_pipeline(
+      "synthetic", MediaFormat::synthetic, {video_stage, audio_stage, audio_stage, audio_stage})};
+  ClusterRun run(plan);
+  run.start_channels();
+  run.get_simulation().run_for(2s);
+  for (SimulatedNode* node : run.get_cluster().list_nodes(Role::video_processor)) node->host.pause();
+  run.get_simulation().run_for(6s);
+  for (const auto& viewer : run.get_workloads().front().get_viewers()) {
+    EXPECT_TRUE(viewer.is_last_bundle_raw);
+    EXPECT_LT(viewer.longest_gap, 2s);
+  }
+}
+
+TEST_F(ClusterRunTest, ViewerResumesWithAPlayoutDelayAboveTheRetention) {
+  RunPlan plan = create_plain_plan();
+  plan.cluster.policy.retention = 2s;
+  plan.workloads.front().request.playout_delay = 5s;
+  ClusterRun run(plan);
+  run.start_channels();
+  run.get_simulation().run_for(10s);
+  for (SimulatedNode* edge : run.get_cluster().list_nodes(Role::edge)) {
+    SimulatedCluster::kill_node(*edge);
+    run.get_cluster().start_node(*edge);
+  }
+  run.get_simulation().run_for(5s);
+  run.finish_channels();
+  EXPECT_TRUE(run.get_violations().empty()) << run.get_violations().front().detail;
+  EXPECT_EQ(run.get_statistics().at("expired_viewers"), 0);
 }
 
 TEST_F(ClusterRunTest, ViewerBehindTheRetentionIsToldSo) {
