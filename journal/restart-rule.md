@@ -43,3 +43,28 @@ while a learner is dead waits until the leader drops that learner or it is decla
 | 2 terms, 2 rollbacks in sequence | 76 million | 4 min |
 | 3 terms, 1 rollback | 213 million | 12 min |
 | 2 terms, 1 rollback and 1 further restart at any time | 487 million | 30 min |
+
+## Lost and re-created members
+
+The code had rules for both before the model did. With them added, the model confirmed the survivor rule and
+`created_placement_version`, and found two defects in a rollback that overlaps a loss:
+
+1. A is rolled back and forgets its vote for C, which leads. B answers before it hears of that term. C is lost, so A
+   proceeds and wins the same term with B. A voter that lacks a lost member's answer now skips 256 terms.
+2. B answers, then stores an entry that C commits, and C is lost. A proceeds on the old answer and elects a leader
+   without that entry. A loss now starts a new round.
+
+The first fix used the survivors' step of 1,024. The simulator then found a survivor whose term was below the one that
+the lost voters had reached with three such steps, so edges ignored it (1 seed in 1,000 with several lost disks). The
+survivors' step is now 65,536.
+
+The first invariant required an entry for as long as any disk held it. That is too strong: a learner can receive it
+after it has answered, and then both disks of its commit can fail. The model now tracks the disks that a commit counted.
+
+| Bounds (2 terms, `FIRST_FOLLOWER=2`) | States | Time, on a busy machine |
+| --- | --- | --- |
+| 2 losses (the test suite) | 1.3 million | 9 s |
+| 1 re-creation, then 1 rollback | 15 million | 87 s |
+| 1 loss and 1 rollback | 69 million | 6 min |
+
+With the rollback also allowed before the re-creation, the search was stopped after 200 s without a result.

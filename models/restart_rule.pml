@@ -1,4 +1,4 @@
-/* The restart rule of src/replication, together with a membership change. See README.md.
+/* The restart and survivor rules of src/replication, together with a membership change. See README.md.
  *
  * Nodes 0, 1 and 2 are the voters, and node 3 replaces node 2. A request and its reply are one step. What
  * the sender learned (a vote, an acknowledgement, an answer) stays valid for it however the peer changes
@@ -16,11 +16,27 @@
 #ifndef MAX_RESTART_COUNT
 #define MAX_RESTART_COUNT 0
 #endif
+/* Nodes that stop for good and are declared lost. Above zero, MAX_TERM must be below SURVIVOR_TERM. */
+#ifndef MAX_LOST_COUNT
+#define MAX_LOST_COUNT 0
+#endif
+/* Whether the directory may list node 2 again after its removal, which creates an empty replica there. */
+#ifndef MAY_RECREATE
+#define MAY_RECREATE 0
+#endif
+/* Shortens a search with MAY_RECREATE to the rollbacks that follow the re-creation. */
+#ifndef ROLLS_BACK_LAST
+#define ROLLS_BACK_LAST 0
+#endif
 
 #define NODE_COUNT 4
+#define ALL_NODES 15
 #define OLD_VOTERS 7
 #define NEW_VOTERS 11
+#define LEAVING_NODE 2
 #define JOINING_NODE 3
+/* Stands for every term that is reached by skipping terms. */
+#define SURVIVOR_TERM 3
 #define get_bit(node) (1 << (node))
 #define is_majority(nodes, voters) (((nodes) & (voters) & (((nodes) & (voters)) - 1)) != 0)
 
@@ -30,7 +46,7 @@
 #define REMOVING_LEARNER 2 /* The new voters, and node 2 as a learner. */
 #define CHANGED 3
 #define UNCHANGED 4        /* The founding membership, in force in an empty log. */
-#define NO_MEMBERSHIP 5    /* The empty log of node 3. */
+#define NO_MEMBERSHIP 5    /* The empty log of a replica that was added to the running channel. */
 #define uses_old_voters(membership) ((membership) <= JOINT || (membership) == UNCHANGED)
 #define uses_new_voters(membership) ((membership) >= JOINT && (membership) <= CHANGED)
 #define get_voters(membership) (uses_old_voters(membership) * OLD_VOTERS | uses_new_voters(membership) * NEW_VOTERS)
@@ -48,11 +64,12 @@
 #define get_prefix(entries, count) ((entries) & ((1 << 4 * (count)) - 1))
 #define get_entry(node, index) ((log[node] << 4 >> 4 * (index)) & 15)
 #define get_membership(node) \
-  ((get_entry(node, length[node]) & 3) + (length[node] == 0) * (UNCHANGED + ((node) == JOINING_NODE)))
+  ((get_entry(node, length[node]) & 3) + \
+   (length[node] == 0) * (UNCHANGED + ((node) == JOINING_NODE || (recreated_nodes & get_bit(node)) != 0)))
 /* Orders logs as EntryId does: by the last term, then by the last index. */
 #define get_last_entry(node) ((get_entry(node, length[node]) >> 2) * 8 + length[node])
 
-mtype = {follower, candidate, leader, querying, catching_up};
+mtype = {follower, candidate, leader, querying, catching_up, lost};
 #define is_recovering(node) (role[node] == querying || role[node] == catching_up)
 
 /* Durable state. */
@@ -60,16 +77,22 @@ int log[NODE_COUNT];
 byte length[NODE_COUNT];
 byte term[NODE_COUNT];
 bool has_voted[NODE_COUNT];
+/* Their created_placement_version is above the placement version of every membership. */
+byte recreated_nodes;
+byte lost_nodes;
 
 /* Volatile state. */
 mtype role[NODE_COUNT];
 byte votes[NODE_COUNT];
 byte matched_index[NODE_COUNT * NODE_COUNT];
 byte commit_index[NODE_COUNT];
+/* Candidates and leaders that follow the survivor rule. Any node may not know of a loss yet. */
+byte survivor_nodes;
 
 /* The answers of the current recovery round, as sets of nodes and as maxima. */
 byte answered[NODE_COUNT];
 byte answered_as_recovered[NODE_COUNT];
+byte answered_as_recreated[NODE_COUNT];
 byte highest_term[NODE_COUNT];
 byte required_entry[NODE_COUNT];
 byte best_membership[NODE_COUNT];
@@ -78,24 +101,32 @@ byte best_membership[NODE_COUNT];
 int committed_log;
 byte committed_length;
 byte committed_term;
+/* By committed index: the intact disks among those that its commit counted, or that have recovered it since. */
+byte holders[8];
 byte terms_with_leader;
 byte rollback_count;
 byte restart_count;
+byte lost_count;
+/* Allows the election that follows. */
+bool has_skipped_terms;
 byte rolled_back_nodes;
 
 hidden byte log_index;
+hidden byte first_new_index;
 hidden byte nodes;
 hidden byte membership;
 
 inline clear_leadership(node) {
   votes[node] = 0;
   commit_index[node] = 0;
+  survivor_nodes = survivor_nodes & ~get_bit(node);
   for (log_index : 0 .. NODE_COUNT - 1) { matched_index[node * NODE_COUNT + log_index] = 0 }
 }
 
 inline clear_answers(node) {
   answered[node] = 0;
   answered_as_recovered[node] = 0;
+  answered_as_recreated[node] = 0;
   highest_term[node] = 0;
   best_membership[node] = NO_MEMBERSHIP
 }
@@ -133,6 +164,19 @@ inline copy_entry(source, target) {
   fi
 }
 
+#define get_holder_bit(node) \
+  ((get_prefix(log[node], log_index) == get_prefix(committed_log, log_index)) << (node))
+
+inline add_holders(first_index, candidates) {
+#if MAX_LOST_COUNT > 0
+  for (log_index : first_index .. committed_length) {
+    holders[log_index] = holders[log_index] |
+                         (candidates) & (get_holder_bit(0) | get_holder_bit(1) | get_holder_bit(2) | get_holder_bit(3))
+  }
+#endif
+  skip
+}
+
 /* Recovery */
 
 inline start_round(node) {
@@ -152,6 +196,7 @@ inline finish_recovery_if_complete(node) {
     printf("node %d has recovered\n", node);
     role[node] = follower;
     required_entry[node] = 0;
+    add_holders(1, rolled_back_nodes & get_bit(node));
     rolled_back_nodes = rolled_back_nodes & ~get_bit(node)
   :: else
   fi
@@ -169,14 +214,36 @@ inline finish_recovery_if_complete(node) {
 #else
 #define may_skip_answers(node) ((get_voters(membership) & get_bit(node)) == 0)
 #endif
+/* A member that is lost or was created again cannot tell that it was replaced, so the nodes of the directory
+ * must answer too. A directory that shows either event also lists node 3. */
+#ifdef WITHOUT_CREATED_VERSION
+#define get_known_recreated_nodes(node) 0
+#else
+#define get_known_recreated_nodes(node) (answered_as_recreated[node] | recreated_nodes & get_bit(node))
+#endif
+#ifdef WITHOUT_ANSWERS_AFTER_LOSS
+#define may_be_obsolete(node) ((get_members(membership) & get_known_recreated_nodes(node)) != 0)
+#else
+#define may_be_obsolete(node) ((get_members(membership) & (lost_nodes | get_known_recreated_nodes(node))) != 0)
+#endif
 
 inline evaluate_answers(node) {
   membership = best_membership[node];
+  nodes = (may_be_obsolete(node) -> ALL_NODES : get_required_nodes(membership));
   if
   :: membership != NO_MEMBERSHIP &&
-     ((get_required_nodes(membership) & ~(answered[node] | get_bit(node))) == 0 ||
+     ((nodes & ~(answered[node] | lost_nodes | get_bit(node))) == 0 ||
       (may_skip_answers(node) && !has_any_majority(~answered_as_recovered[node], membership))) ->
     observe_term(node, highest_term[node]);
+#ifndef WITHOUT_SKIPPED_TERMS
+    /* Only the lost member may have known of a term that this voter has forgotten. */
+    if
+    :: (get_voters(membership) & get_bit(node)) != 0 && (get_members(membership) & lost_nodes & ~answered[node]) != 0 ->
+      observe_term(node, MAX_TERM);
+      has_skipped_terms = true
+    :: else
+    fi;
+#endif
 #ifdef WITHOUT_CAST_VOTE
     has_voted[node] = false;
 #else
@@ -193,6 +260,7 @@ inline query_peer(node, peer) {
   printf("node %d queries node %d\n", node, peer);
   answered[node] = answered[node] | get_bit(peer);
   answered_as_recovered[node] = answered_as_recovered[node] | (!is_recovering(peer)) << peer;
+  answered_as_recreated[node] = answered_as_recreated[node] | recreated_nodes & get_bit(peer);
   highest_term[node] = (term[peer] > highest_term[node] -> term[peer] : highest_term[node]);
   if
   :: get_last_entry(peer) > required_entry[node] || best_membership[node] == NO_MEMBERSHIP ->
@@ -222,7 +290,60 @@ inline restart_node(node, kept_length) {
 #endif
 }
 
+/* Lost nodes */
+
+/* An entry is outside the promise once every disk that its commit counted has failed. */
+inline forget_lost_entries(node) {
+#if MAX_LOST_COUNT > 0
+  for (log_index : length[node] + 1 .. committed_length) { holders[log_index] = holders[log_index] & ~get_bit(node) }
+  do
+  :: committed_length > 0 && holders[committed_length] == 0 ->
+    assert(lost_count + rollback_count > 1);
+    committed_length--;
+    committed_log = get_prefix(committed_log, committed_length)
+  :: else -> break
+  od;
+#endif
+  skip
+}
+
+inline erase_node(node) {
+  log[node] = 0;
+  length[node] = 0;
+  term[node] = 0;
+  has_voted[node] = false;
+  required_entry[node] = 0;
+  clear_leadership(node);
+  clear_answers(node)
+}
+
+#define is_survivor(node) ((survivor_nodes & get_bit(node)) != 0)
+#define has_lost_majority(node) (get_membership(node) != NO_MEMBERSHIP && !is_quorum(~lost_nodes, get_membership(node)))
+#define get_surviving_voters(node) ((get_voters(get_membership(node)) | get_bit(node)) & ~lost_nodes)
+#define count_nodes(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+/* Without a majority no two quorums intersect, so every node that may hold a more current log must agree. */
+#ifdef WITHOUT_SURVIVOR_ELECTORS
+#define get_survivor_electors(node) get_surviving_voters(node)
+#else
+#define get_survivor_electors(node) (ALL_NODES & ~lost_nodes)
+#endif
+#define get_electors(node) (is_survivor(node) -> get_survivor_electors(node) : get_voters(get_membership(node)))
+#define has_won(node) \
+  (is_survivor(node) -> (get_survivor_electors(node) & ~votes[node]) == 0 \
+                      : is_quorum(votes[node], get_membership(node)))
+#define can_commit(node, set) \
+  (is_survivor(node) -> 2 * count_nodes((set) & get_surviving_voters(node)) > count_nodes(get_surviving_voters(node)) \
+                      : is_quorum(set, get_membership(node)))
+
 /* Election and replication */
+
+inline start_campaign(node, new_term) {
+  clear_leadership(node);
+  term[node] = new_term;
+  has_voted[node] = true;
+  role[node] = candidate;
+  votes[node] = get_bit(node)
+}
 
 inline request_vote(node, peer) {
   printf("node %d requests the vote of node %d for term=%d\n", node, peer, term[node]);
@@ -248,13 +369,14 @@ inline become_leader(node) {
 }
 
 #define has_matched(node, peer) ((matched_index[node * NODE_COUNT + peer] >= log_index) << peer)
+#define get_matched_nodes(node) \
+  (get_bit(node) | has_matched(node, 0) | has_matched(node, 1) | has_matched(node, 2) | has_matched(node, 3))
 
 inline advance_commit_index(node) {
   for (log_index : commit_index[node] + 1 .. length[node]) {
-    nodes = get_bit(node) | has_matched(node, 0) | has_matched(node, 1) | has_matched(node, 2) |
-            has_matched(node, 3);
+    nodes = get_matched_nodes(node);
     if
-    :: get_entry(node, log_index) >> 2 == term[node] && is_quorum(nodes, get_membership(node)) ->
+    :: get_entry(node, log_index) >> 2 == term[node] && can_commit(node, nodes) ->
       commit_index[node] = log_index
     :: else
     fi
@@ -267,8 +389,11 @@ inline advance_commit_index(node) {
   :: log_index > committed_length ->
     printf("node %d commits index=%d\n", node, log_index);
     committed_log = get_prefix(log[node], log_index);
+    nodes = get_matched_nodes(node);
+    first_new_index = committed_length + 1;
     committed_length = log_index;
-    committed_term = term[node]
+    committed_term = term[node];
+    add_holders(first_new_index, nodes)
   :: else
   fi
 }
@@ -278,6 +403,7 @@ inline replicate_entry(node, peer) {
   observe_term(peer, term[node]);
   role[peer] = (role[peer] == candidate -> follower : role[peer]);
   votes[peer] = 0;
+  survivor_nodes = survivor_nodes & ~get_bit(peer);
   copy_entry(node, peer);
   matched_index[node * NODE_COUNT + peer] = log_index;
   finish_recovery_if_complete(peer);
@@ -285,23 +411,26 @@ inline replicate_entry(node, peer) {
 }
 
 #define PEER_ACTIONS(peer) \
-  :: d_step { role[self] == querying && (answered[self] & get_bit(peer)) == 0 -> query_peer(self, peer) } \
+  :: d_step { role[self] == querying && ((answered[self] | lost_nodes) & get_bit(peer)) == 0 -> \
+              query_peer(self, peer) } \
   :: d_step { role[self] == catching_up && get_last_entry(peer) > get_last_entry(self) -> \
               fetch_entry(self, peer) } \
-  :: d_step { role[self] == candidate && (get_voters(get_membership(self)) & get_bit(peer)) != 0 && \
+  :: d_step { role[self] == candidate && (get_electors(self) & ~lost_nodes & get_bit(peer)) != 0 && \
               !is_recovering(peer) && term[peer] <= term[self] -> request_vote(self, peer) } \
   :: d_step { role[self] == leader && role[peer] != querying && term[peer] <= term[self] && \
-              (get_members(get_membership(self)) & get_bit(peer)) != 0 -> replicate_entry(self, peer) }
+              (get_members(get_membership(self)) & ~lost_nodes & get_bit(peer)) != 0 -> \
+              replicate_entry(self, peer) }
 
 /* The disk returns to a prefix of its log, and forgets every later term and its vote. */
 #define ROLLBACK_ACTION(kept_length) \
   :: d_step { rollback_count < MAX_ROLLBACK_COUNT && (rolled_back_nodes & ~get_bit(self)) == 0 && \
-              kept_length <= length[self] -> \
+              role[self] != lost && kept_length <= length[self] && (!ROLLS_BACK_LAST || recreated_nodes != 0) -> \
               rollback_count++; \
               rolled_back_nodes = get_bit(self); \
               term[self] = get_entry(self, kept_length) >> 2; \
               has_voted[self] = false; \
-              restart_node(self, kept_length) }
+              restart_node(self, kept_length); \
+              forget_lost_entries(self) }
 
 proctype run_replica(byte self) {
 end:
@@ -310,18 +439,56 @@ end:
   PEER_ACTIONS((self + 2) % NODE_COUNT)
   PEER_ACTIONS((self + 3) % NODE_COUNT)
   :: d_step {
-    !is_recovering(self) && (get_voters(get_membership(self)) & get_bit(self)) != 0 && term[self] < MAX_TERM ->
-    clear_leadership(self);
-    term[self]++;
-    has_voted[self] = true;
-    role[self] = candidate;
-    votes[self] = get_bit(self)
+    !is_recovering(self) && (get_voters(get_membership(self)) & ~lost_nodes & get_bit(self)) != 0 &&
+    term[self] < MAX_TERM + has_skipped_terms ->
+    start_campaign(self, term[self] + 1)
   }
-  :: d_step { role[self] == candidate && is_quorum(votes[self], get_membership(self)) -> become_leader(self) }
+  :: d_step { role[self] == candidate && has_won(self) -> become_leader(self) }
+#if MAX_LOST_COUNT > 0
   :: d_step {
-    /* The next step of the change. A leader never starts its own removal. */
+    lost_count < MAX_LOST_COUNT && role[self] != lost ->
+    printf("node %d is lost\n", self);
+    lost_count++;
+    lost_nodes = lost_nodes | get_bit(self);
+    role[self] = lost;
+    erase_node(self);
+#ifndef WITH_ANSWERS_FROM_BEFORE_LOSS
+    /* Since they answered, its peers may have received entries that it has committed. */
+    for (log_index : 0 .. NODE_COUNT - 1) {
+      if
+      :: role[log_index] == querying && (answered[log_index] & get_bit(self)) == 0 -> start_round(log_index)
+      :: else
+      fi
+    }
+#endif
+    forget_lost_entries(self)
+  }
+  :: d_step { role[self] == querying && lost_nodes != 0 -> evaluate_answers(self) }
+  :: d_step {
+    /* The most current log may be a learner's, so any member campaigns. */
+    !is_recovering(self) && role[self] != lost && has_lost_majority(self) && term[self] < SURVIVOR_TERM ->
+#ifdef WITHOUT_SKIPPED_TERMS
+    start_campaign(self, term[self] + 1);
+#else
+    start_campaign(self, SURVIVOR_TERM);
+#endif
+    survivor_nodes = survivor_nodes | get_bit(self)
+  }
+  :: d_step { role[self] == leader && is_survivor(self) -> advance_commit_index(self) }
+#endif
+#if MAY_RECREATE
+  :: d_step {
+    self == LEAVING_NODE && role[self] != lost && recreated_nodes == 0 &&
+    (committed_log << 4 >> 4 * committed_length & 3) == CHANGED ->
+    recreated_nodes = get_bit(self);
+    erase_node(self);
+    restart_node(self, 0)
+  }
+#endif
+  :: d_step {
+    /* The next step of the change. A leader never starts its own removal, and survivors change nothing. */
     role[self] == leader && commit_index[self] == length[self] && get_membership(self) != CHANGED &&
-    (self != 2 || get_membership(self) != ADDING_LEARNER) ->
+    !is_survivor(self) && (self != LEAVING_NODE || get_membership(self) != ADDING_LEARNER) ->
 #ifdef WITHOUT_REMOVING_LEARNER
     append_entry(self, get_membership(self) + 1 + (get_membership(self) == JOINT));
 #else
@@ -330,7 +497,7 @@ end:
     advance_commit_index(self)
   }
   :: d_step {
-    restart_count < MAX_RESTART_COUNT ->
+    restart_count < MAX_RESTART_COUNT && role[self] != lost ->
     restart_count++;
     restart_node(self, length[self])
   }
@@ -350,7 +517,11 @@ end:
   od
 }
 
-/* Node 0 leads term 1 and has committed the addition of the learner, which has just been created. */
+/* Node 0 leads term 1 and has committed the addition of the learner, which has just been created. With
+ * the entry on the leaving node, voter 1 has not heard of the learner. */
+#ifndef FIRST_FOLLOWER
+#define FIRST_FOLLOWER 1
+#endif
 init {
   atomic {
     d_step {
@@ -360,10 +531,10 @@ init {
         has_voted[log_index] = true
       }
       append_entry(0, ADDING_LEARNER);
-      append_entry(1, ADDING_LEARNER);
+      append_entry(FIRST_FOLLOWER, ADDING_LEARNER);
       role[0] = leader;
       terms_with_leader = get_bit(1);
-      matched_index[1] = 1;
+      matched_index[FIRST_FOLLOWER] = 1;
       advance_commit_index(0);
       restart_node(JOINING_NODE, 0)
     }

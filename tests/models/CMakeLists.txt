@@ -10,3 +10,10 @@ add_model_test(FailsWithoutCastVote violation -DWITHOUT_CAST_VOTE)
 add_model_test(FailsWithoutLearnerAnswers violation -DWITHOUT_LEARNER_ANSWERS)
 add_model_test(FailsWithoutRemovingLearner violation -DWITHOUT_REMOVING_LEARNER)
 add_model_test(FailsIfAVoterSkipsAnswers violation -DWITH_VOTER_SKIPPING_ANSWERS)
+
+set(survivor_bounds -DFIRST_FOLLOWER=2 -DMAX_LOST_COUNT=2 -DMAX_ROLLBACK_COUNT=0)
+add_model_test(SurvivorRuleIsSafe safe ${survivor_bounds})
+add_model_test(FailsWithoutSurvivorElectors violation ${survivor_bounds} -DWITHOUT_SURVIVOR_ELECTORS)
+add_model_test(FailsWithoutSkippedTerms violation ${survivor_bounds} -DWITHOUT_SKIPPED_TERMS)
+add_model_test(FailsWithoutCreatedVersion violation -DFIRST_FOLLOWER=2 -DMAY_RECREATE -DROLLS_BACK_LAST
+               -DWITHOUT_CREATED_VERSION)
