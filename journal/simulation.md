@@ -46,11 +46,17 @@ again. Three bugs were replies that a leader gave from its own state without pro
 - A viewer that waited for an expired channel counted as stalled.
 - A request delayed on a closed connection can open an incarnation after its stream has ended (3 in 100,000).
   Viewers follow it and wait for the merger's 60 s publisher timeout, which the 20 s limit did not allow for. The
-  limit is now extended in that case only. The wait itself remains.
+  limit was first extended in that case. Now an incarnation without a unit ends after 5 s, and the extension is gone.
+  The coordinator cannot refuse such a request instead: it looks like the retry of a publisher whose new incarnation
+  ended before it was accepted.
 - When several disks are wiped, viewers may already hold a part of the log that no survivor has. They then saw
   holes, repeated units, falling epochs and timestamps, and once a frame paired with audio 67 ms away. Those runs
-  are outside the promise and no longer check these. They also never wipe the last copy of a log: that ends the
-  publisher with `channel_ended`, and it does not start a new incarnation by itself.
+  first dropped eight checks altogether. With only the differing bundles and the lost units excused, 6 of about 1,000
+  failed, so the exemption now covers only an incarnation that really lost a committed entry. They never wipe the last
+  copy of a log: that ends the publisher with `channel_ended`, and it does not start a new incarnation by itself.
+- Adding rollbacks to those runs stopped the publisher with `sequence_gap` in 5 of about 500: the log had lost
+  acknowledged units with both disks. The publisher now continues on a new incarnation. Anywhere else that error is
+  still a violation.
 
 ## Planted bugs
 
