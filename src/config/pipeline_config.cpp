@@ -39,6 +39,8 @@ PipelineStage read_stage(const ConfigTable& table) {
       table.reject("cpu_us", "is required");
     if (!table.read("max_latency_ms", stage.config.max_latency, 1ms, max_stage_time))
       table.reject("max_latency_ms", "is required");
+    table.read("cpu_per_megapixel_us", stage.cpu_per_megapixel, 0us, max_stage_time);
+    table.read("max_megapixels_per_second", stage.max_megapixels_per_second);
     table.read_json("parameters", stage.config.parameters);
     // Raw video is withheld unless the configuration says that it may be shown.
     stage.config.privacy = stage.source == Source::video;

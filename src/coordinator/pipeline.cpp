@@ -7,6 +7,7 @@
 #include <set>
 #include <stdexcept>
 
+#include "core/pipeline_selector.h"
 #include "stage/media_stage_configs.h"
 #include "stage/synthetic_work.h"
 
@@ -22,6 +23,8 @@ constexpr Duration min_unit_interval = 2ms;
 constexpr PerSource<uint32_t> max_source_kbps{.video = 200'000, .audio = 10'000};
 constexpr Duration max_playout_delay = 30s;
 constexpr Duration max_stage_latency = 60s;
+/// For a request that declares none.
+constexpr PictureSize default_picture_size{.width = 1280, .height = 720};
 
 template <class... Arguments>
 void require(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -76,6 +79,11 @@ const PipelineStage* find_stage(const PipelineConfig& pipeline, const std::strin
   return found == pipeline.stages.end() ? nullptr : &*found;
 }
 
+bool reads_transcribe_stage(const PipelineConfig& pipeline, const PipelineStage& stage) {
+  const PipelineStage* input = find_stage(pipeline, stage.input);
+  return input != nullptr && input->config.kind == transcribe_stage_kind;
+}
+
 size_t count_tracks(const PipelineConfig& pipeline, size_t language_count) {
   size_t track_count = 0;
   for (const PipelineStage& stage : pipeline.stages)
@@ -102,6 +110,13 @@ void validate_stages(const PipelineConfig& pipeline) {
             "video stage \"{}\" can neither have an input nor run per language", stage.name);
     require(stage.is_per_language || stage.supported_languages.empty(),
             "stage \"{}\" has supported_languages but does not run per language", stage.name);
+    require(stage.source == Source::video ||
+                (stage.cpu_per_megapixel == 0us && stage.max_megapixels_per_second == 0),
+            "audio stage \"{}\" can have neither cpu_per_megapixel_us nor max_megapixels_per_second",
+            stage.name);
+    require(!reads_transcripts(stage.config) || reads_transcribe_stage(pipeline, stage),
+            "stage \"{}\" of kind \"{}\" needs an input of kind \"{}\"", stage.name, stage.config.kind,
+            transcribe_stage_kind);
     size_t depth = 1;
     if (!stage.input.empty()) {
       const PipelineStage* input = find_stage(pipeline, stage.input);
@@ -127,19 +142,30 @@ void validate_output(const PipelineConfig& pipeline, std::string_view field, con
           stage_name);
 }
 
-const PipelineConfig& select_pipeline(const ChannelRequest& request,
+const PipelineConfig& select_pipeline(const std::string& name, MediaFormat format,
                                       const std::vector<PipelineConfig>& pipelines) {
-  if (request.pipeline.empty()) {
-    const auto found = std::ranges::find(pipelines, request.format, &PipelineConfig::format);
-    require(found != pipelines.end(), "no pipeline is configured for format={}", to_integer(request.format));
+  if (name.empty()) {
+    const auto found = std::ranges::find(pipelines, format, &PipelineConfig::format);
+    require(found != pipelines.end(), "no pipeline is configured for format={}", to_integer(format));
     return *found;
   }
-  validate_name("pipeline name", request.pipeline, max_identifier_size, "-_");
-  const auto found = std::ranges::find(pipelines, request.pipeline, &PipelineConfig::name);
-  require(found != pipelines.end(), "pipeline \"{}\" is not configured", request.pipeline);
-  require(found->format == request.format, "pipeline \"{}\" takes format={}, not format={}", request.pipeline,
-          to_integer(found->format), to_integer(request.format));
+  validate_name("pipeline name", name, max_identifier_size, "-_");
+  const auto found = std::ranges::find(pipelines, name, &PipelineConfig::name);
+  require(found != pipelines.end(), "pipeline \"{}\" is not configured", name);
+  require(found->format == format, "pipeline \"{}\" takes format={}, not format={}", name,
+          to_integer(found->format), to_integer(format));
   return *found;
+}
+
+/// Returns the stage's CPU time for one picture, and refuses video that it cannot process in real time.
+Duration compute_picture_cost(const PipelineStage& stage, PictureSize size, const SourceRate& rate) {
+  const double megapixels = static_cast<double>(size.get_pixel_count()) / 1e6;
+  const double frame_rate = rate.is_present() ? 1.0s / rate.unit_interval : 0;
+  require(stage.max_megapixels_per_second == 0 || megapixels * frame_rate <= stage.max_megapixels_per_second,
+          "picture_size={} at frame_rate={:.0f} is {:.0f} megapixels per second, above "
+          "max_megapixels_per_second={} of stage \"{}\": lower the resolution or the frame rate",
+          size.format(), frame_rate, megapixels * frame_rate, stage.max_megapixels_per_second, stage.name);
+  return stage.config.cpu_per_unit + duration_cast<Duration>(stage.cpu_per_megapixel * megapixels);
 }
 
 uint64_t compute_cost_microcores(const StageConfig& stage, const SourceRate& rate) {
@@ -167,11 +193,21 @@ PipelineConfig make_synthetic_pipeline() {
 }
 
 PipelineConfig make_media_pipeline() {
-  PipelineConfig pipeline = make_default_pipeline(
-      "media", MediaFormat::h264_aac,
-      {get_face_blur_config(), get_denoise_config(), get_captions_config(), get_translate_config()});
-  pipeline.stages.back().supported_languages = {"es"};
-  return pipeline;
+  return {.name = "media",
+          .format = MediaFormat::h264_aac,
+          .stages = {{.name = "video",
+                      .source = Source::video,
+                      .config = get_face_blur_config(),
+                      .cpu_per_megapixel = face_blur_cpu_per_megapixel,
+                      .max_megapixels_per_second = face_blur_max_megapixels_per_second},
+                     {.name = "denoise", .config = get_denoise_config()},
+                     {.name = "transcribe", .input = "denoise", .config = get_transcribe_config()},
+                     {.name = "captions", .input = "transcribe", .config = get_captions_config()},
+                     {.name = "translate",
+                      .input = "transcribe",
+                      .is_per_language = true,
+                      .config = get_translate_config(),
+                      .supported_languages = {"es"}}}};
 }
 
 void validate_pipeline(const PipelineConfig& pipeline) {
@@ -194,7 +230,8 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
                              Duration retention) {
   validate_name("channel name", request.name, max_channel_name_size, "-_.");
   validate_rates(request);
-  const PipelineConfig& pipeline = select_pipeline(request, pipelines);
+  const PipelineSelector selector = PipelineSelector::parse(request.pipeline);
+  const PipelineConfig& pipeline = select_pipeline(selector.name, request.format, pipelines);
   const std::vector<std::string>& languages =
       request.languages.empty() ? pipeline.languages : request.languages;
   validate_languages(languages);
@@ -216,10 +253,17 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
         TrackConfig& track = config.tracks.emplace_back();
         track.name = stage.is_per_language ? stage.name + "." + languages[index] : stage.name;
         track.source = source;
-        if (!stage.input.empty()) track.input = get_track(stage.input, index);
         const bool is_supported = stage.supported_languages.empty() ||
                                   std::ranges::count(stage.supported_languages, languages[index]) != 0;
         track.stage = is_supported ? stage.config : get_untranslated_config();
+        // An untranslated language needs no transcript, so a failure of that stage must not delay it.
+        const bool skips_input = !is_supported && reads_transcribe_stage(pipeline, stage);
+        const std::string& input = skips_input ? find_stage(pipeline, stage.input)->input : stage.input;
+        if (!input.empty()) track.input = get_track(input, index);
+        if (source == Source::video) {
+          track.stage.cpu_per_unit = compute_picture_cost(
+              stage, selector.picture_size.value_or(default_picture_size), request.rates.video);
+        }
         track.cost_microcores = compute_cost_microcores(track.stage, request.rates[source]);
       }
     }

@@ -16,6 +16,10 @@ struct PipelineStage {
   StageConfig config;
   /// Empty allows all. The track of any other language passes its input on, marked as untranslated.
   std::vector<std::string> supported_languages;
+  /// Video only: added to `config.cpu_per_unit` for each million pixels of a picture.
+  Duration cpu_per_megapixel{};
+  /// Video only: the most that one track processes in real time, or zero for no limit.
+  uint32_t max_megapixels_per_second = 0;
 };
 
 struct PipelineConfig {
@@ -45,7 +49,7 @@ PipelineConfig make_default_pipeline(std::string name, MediaFormat format, const
 /// The default graph with the default synthetic work, named "synthetic".
 PipelineConfig make_synthetic_pipeline();
 
-/// The default graph with the bundled stages for H.264 and AAC, named "media".
+/// The bundled stages for H.264 and AAC, named "media": the default graph with "transcribe" after "denoise".
 PipelineConfig make_media_pipeline();
 
 /// Throws std::invalid_argument that names the defective stage or field.

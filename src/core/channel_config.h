@@ -28,7 +28,7 @@ struct SourceRate {
 /// What a publisher asks for. The coordinator expands it into a ChannelConfig.
 struct ChannelRequest {
   std::string name;
-  /// A pipeline of the cluster configuration; empty selects the default for `format`.
+  /// A PipelineSelector: a pipeline of the cluster configuration, or empty for the default of `format`.
   std::string pipeline;
   MediaFormat format = MediaFormat::synthetic;
   /// Empty selects the pipeline's languages.

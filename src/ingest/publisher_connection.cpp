@@ -130,12 +130,9 @@ void PublisherConnection::resume_channel() {
 
 void PublisherConnection::attach_channel(ChannelId channel) {
   const ChannelEntry* entry = context_.directory.find_channel(channel);
-  if (entry != nullptr && entry->config && entry->config->request.format != request_.channel.format) {
-    return close_with_error(
-        {.code = ErrorCode::invalid_request,
-         .message =
-             fmt::format("format={} cannot take over the live channel, which has format={}",
-                         to_integer(request_.channel.format), to_integer(entry->config->request.format))});
+  if (entry != nullptr && entry->config) {
+    if (const auto error = validate_takeover(request_.channel, entry->config->request))
+      return close_with_error(*error);
   }
   set_state(State::awaiting_leader);
   stream_.emplace(channel, request_.session);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/checksum.h"
+#include "core/pipeline_selector.h"
 
 namespace tracksplit {
 namespace {
@@ -47,6 +48,22 @@ std::optional<Error> validate_request(const PublishRequest& request) {
   const uint64_t first_sequence = std::max(session.first_sequence.video, session.first_sequence.audio);
   if (first_sequence > max_first_sequence) {
     return make_error(code, "session.first_sequence={} exceeds {}", first_sequence, max_first_sequence);
+  }
+  return std::nullopt;
+}
+
+std::optional<Error> validate_takeover(const ChannelRequest& request, const ChannelRequest& live_request) {
+  constexpr ErrorCode code = ErrorCode::invalid_request;
+  if (request.format != live_request.format) {
+    return make_error(code, "format={} cannot take over the live channel, which has format={}",
+                      to_integer(request.format), to_integer(live_request.format));
+  }
+  const std::optional<PictureSize> size = PipelineSelector::parse(request.pipeline).picture_size;
+  const std::optional<PictureSize> live_size = PipelineSelector::parse(live_request.pipeline).picture_size;
+  if (size && live_size && size->get_pixel_count() > live_size->get_pixel_count()) {
+    return make_error(
+        code, "picture_size={} cannot take over the live channel, which was admitted for picture_size={}",
+        size->format(), live_size->format());
   }
   return std::nullopt;
 }

@@ -9,6 +9,9 @@ namespace tracksplit {
 /// Checks what the ingest itself relies on; the coordinator checks the channel's rates and languages.
 std::optional<Error> validate_request(const PublishRequest& request);
 
+/// Checks that `request` fits the live channel that was admitted for `live_request`.
+std::optional<Error> validate_takeover(const ChannelRequest& request, const ChannelRequest& live_request);
+
 /// Checks the units of one connection.
 class UnitValidator {
  public:

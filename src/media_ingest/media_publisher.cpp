@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "media_ingest/picture_size.h"
+
 namespace tracksplit {
 namespace {
 
@@ -36,15 +38,29 @@ MediaPublisher::MediaPublisher(Runtime& runtime, PublisherOptions options)
       close_timer_(runtime.create_timer([this] { handle_close_timeout(); })) {}
 
 void MediaPublisher::add_frame(MediaFrame frame) {
+  if (frame.source == Source::video && frame.is_keyframe) check_picture_size(frame.payload);
   if (builder_) return builder_->add_frame(std::move(frame));
   first_frames_.push_back(std::move(frame));
+  const ptrdiff_t video_frame_count = std::ranges::count(first_frames_, Source::video, &MediaFrame::source);
   if (first_frames_.size() >= max_first_frame_count ||
-      std::ranges::count(first_frames_, Source::video, &MediaFrame::source) >= measured_frame_count) {
+      (has_keyframe_ && video_frame_count >= measured_frame_count)) {
     start_publishing();
   }
 }
 
+void MediaPublisher::check_picture_size(ByteSpan keyframe) {
+  const std::optional<PictureSize> size = parse_picture_size(keyframe);
+  if (!std::exchange(has_keyframe_, true)) picture_size_ = size;
+  if (size && picture_size_ && size->get_pixel_count() > picture_size_->get_pixel_count()) {
+    throw MediaError(fmt::format("picture_size={} exceeds picture_size={}, with which the stream started",
+                                 size->format(), picture_size_->format()));
+  }
+}
+
 void MediaPublisher::start_publishing() {
+  PipelineSelector selector = PipelineSelector::parse(options_.channel.pipeline);
+  if (picture_size_) selector.picture_size = picture_size_;
+  options_.channel.pipeline = selector.format();
   const Duration frame_interval = estimate_frame_interval(first_frames_);
   options_.channel.rates.video.unit_interval = frame_interval;
   publisher_.emplace(

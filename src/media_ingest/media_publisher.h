@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/publisher.h"
+#include "core/pipeline_selector.h"
 #include "media_ingest/unit_builder.h"
 
 namespace tracksplit {
@@ -9,7 +10,7 @@ namespace tracksplit {
 /// deliver the last units and to end the channel if the encoder does not come back.
 class MediaPublisher {
  public:
-  /// `options` needs no video frame interval: that is measured from the first frames.
+  /// `options` needs no video frame interval or picture size: those come from the first frames.
   MediaPublisher(Runtime& runtime, PublisherOptions options);
 
   /// Throws MediaError.
@@ -23,6 +24,8 @@ class MediaPublisher {
   bool is_finished() const { return is_finished_; }
 
  private:
+  /// Admission reserves for the first size, so a larger one is refused.
+  void check_picture_size(ByteSpan keyframe);
   void start_publishing();
   void publish_unit(Unit unit);
   void handle_close_timeout();
@@ -30,6 +33,9 @@ class MediaPublisher {
   Runtime& runtime_;
   PublisherOptions options_;
   std::vector<MediaFrame> first_frames_;
+  bool has_keyframe_ = false;
+  /// Of the first keyframe.
+  std::optional<PictureSize> picture_size_;
   std::optional<UnitBuilder> builder_;
   std::optional<Publisher> publisher_;
   std::unique_ptr<Timer> close_timer_;

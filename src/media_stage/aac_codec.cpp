@@ -6,38 +6,24 @@
 #include <optional>
 #include <stdexcept>
 
+#include "aac/adts.h"
+
 namespace tracksplit {
 namespace {
 
-constexpr size_t adts_header_size = 7;
-constexpr std::array adts_sample_rates{96000, 88200, 64000, 48000, 44100, 32000, 24000,
-                                       22050, 16000, 12000, 11025, 8000,  7350};
-/// By channel configuration. Configuration 0 describes its channels in the payload and is not supported.
-constexpr std::array adts_channel_counts{0, 1, 2, 3, 4, 5, 6, 8};
-
-std::optional<SampleFormat> parse_adts_format(std::span<const uint8_t> packet) {
-  if (packet.size() < adts_header_size || packet[0] != 0xff || (packet[1] & 0xf6) != 0xf0)
-    return std::nullopt;
-  const size_t rate_index = (packet[2] >> 2) & 0xf;
-  const int channel_count = adts_channel_counts[(packet[2] & 1) << 2 | packet[3] >> 6];
-  if (rate_index >= adts_sample_rates.size() || channel_count == 0) return std::nullopt;
-  return SampleFormat{AV_SAMPLE_FMT_FLTP, adts_sample_rates[rate_index], channel_count};
+/// Channel configuration 0 describes its channels in the payload and is not supported.
+std::optional<SampleFormat> parse_sample_format(std::span<const uint8_t> packet) {
+  const std::optional<AdtsHeader> header = parse_adts_header(packet);
+  if (!header || header->format.get_channel_count() == 0) return std::nullopt;
+  return SampleFormat{AV_SAMPLE_FMT_FLTP, header->format.get_sample_rate(),
+                      header->format.get_channel_count()};
 }
 
-std::vector<uint8_t> make_adts_frame(const AVCodecContext& encoder, const AVPacket& packet) {
-  const size_t rate_index =
-      std::ranges::find(adts_sample_rates, encoder.sample_rate) - adts_sample_rates.begin();
-  const size_t configuration =
-      std::ranges::find(adts_channel_counts, encoder.ch_layout.nb_channels) - adts_channel_counts.begin();
-  const size_t size = adts_header_size + packet.size;
-  // MPEG-4, no CRC, AAC-LC, variable bitrate, one raw data block.
-  const uint64_t header = 0xfff1'4000'001f'fcULL | rate_index << 34 | configuration << 30 | size << 13;
-  std::vector<uint8_t> frame(size);
-  for (size_t index = 0; index < adts_header_size; ++index) {
-    frame[index] = static_cast<uint8_t>(header >> 8 * (adts_header_size - 1 - index));
-  }
-  std::copy_n(packet.data, packet.size, frame.begin() + adts_header_size);
-  return frame;
+AacFormat get_aac_format(const AVCodecContext& encoder) {
+  const auto& rates = AacFormat::sample_rates;
+  return {.sample_rate_index =
+              static_cast<uint8_t>(std::ranges::find(rates, encoder.sample_rate) - rates.begin()),
+          .channel_configuration = static_cast<uint8_t>(std::min(encoder.ch_layout.nb_channels, 7))};
 }
 
 AudioBlock make_block(int sample_rate, int channel_count) {
@@ -49,7 +35,7 @@ AudioBlock make_block(int sample_rate, int channel_count) {
 }  // namespace
 
 AudioBlock AacDecoder::decode_block(std::span<const uint8_t> payload) {
-  const std::optional<SampleFormat> format = parse_adts_format(payload);
+  const std::optional<SampleFormat> format = parse_sample_format(payload);
   if (format && *format != format_) {
     format_ = *format;
     decoder_ = open_decoder("aac");
@@ -114,8 +100,9 @@ void AacEncoder::encode_block(const AudioBlock& block,
   for (size_t index = 0; index < block.channels.size(); ++index) {
     std::memcpy(frame->extended_data[index], block.channels[index].data(), sizeof block.channels[index]);
   }
-  encode_frame(*encoder_, *frame,
-               [&](const AVPacket& packet) { on_packet(make_adts_frame(*encoder_, packet)); });
+  encode_frame(*encoder_, *frame, [&](const AVPacket& packet) {
+    on_packet(build_adts_frame(get_aac_format(*encoder_), {packet.data, static_cast<size_t>(packet.size)}));
+  });
 }
 
 }  // namespace tracksplit

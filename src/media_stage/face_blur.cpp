@@ -12,13 +12,25 @@ constexpr Duration detection_hold_time = 600ms;
 constexpr double region_margin = 0.3;
 /// A region keeps only this many samples across.
 constexpr int blur_cell_count = 5;
-constexpr double same_face_overlap = 0.85;
-constexpr double cascade_scale_step = 1.2;
-/// Low, because a missed face costs more than a needless blur.
-constexpr int cascade_neighbor_count = 1;
+/// Two regions are of the same face if they share this much of the smaller one.
+constexpr double same_face_overlap = 0.5;
 constexpr int thumbnail_size = 32;
 /// A mean luma difference above this is a cut, after which new faces must not wait for the next interval.
 constexpr double cut_threshold = 12;
+
+/// Several times faster than cv::INTER_AREA, which is not vectorized for such ratios.
+cv::Mat average_cells(const cv::Mat& image) {
+  cv::Mat_<uint8_t> cells(std::min(blur_cell_count, image.rows), std::min(blur_cell_count, image.cols));
+  for (int row = 0; row < cells.rows; ++row) {
+    for (int column = 0; column < cells.cols; ++column) {
+      const cv::Mat cell =
+          image(cv::Range(row * image.rows / cells.rows, (row + 1) * image.rows / cells.rows),
+                cv::Range(column * image.cols / cells.cols, (column + 1) * image.cols / cells.cols));
+      cells(row, column) = cv::saturate_cast<uint8_t>(cv::sum(cell)[0] / static_cast<double>(cell.total()));
+    }
+  }
+  return cells;
+}
 
 void blur_region(AVFrame& picture, const cv::Rect& region) {
   for (int index = 0; index < color_plane_count; ++index) {
@@ -26,62 +38,73 @@ void blur_region(AVFrame& picture, const cv::Rect& region) {
     const int divisor = index == 0 ? 1 : 2;
     const cv::Rect area = cv::Rect(region.tl() / divisor, region.br() / divisor) & cv::Rect({}, plane.size());
     if (area.empty()) continue;
-    cv::Mat cells;
-    cv::resize(plane(area), cells, {blur_cell_count, blur_cell_count}, 0, 0, cv::INTER_AREA);
-    cv::resize(cells, plane(area), area.size(), 0, 0, cv::INTER_LINEAR);
+    cv::resize(average_cells(plane(area)), plane(area), area.size(), 0, 0, cv::INTER_LINEAR);
   }
+}
+
+template <class Item>
+void erase_expired(std::deque<Item>& items, SourceTime timestamp) {
+  while (!items.empty() && timestamp - items.front().timestamp > detection_hold_time) items.pop_front();
 }
 
 }  // namespace
 
 FaceBlur::FaceBlur(StageParameters& parameters)
-    : detection_size_(parameters.take_integer("detection_size", 480, 64, 4096)),
-      detection_interval_(parameters.take_integer("detection_interval_ms", 90, 0, 500) * 1ms) {
-  // The node's cores are shared out by reservation, so OpenCV must not start a thread for each.
-  cv::setNumThreads(0);
-  const std::string path =
-      parameters.take_text("cascade_file", "/usr/share/opencv4/lbpcascades/lbpcascade_frontalface.xml");
-  if (!cascade_.load(path)) throw std::runtime_error("cannot load cascade_file=" + path);
-}
+    : detector_(parameters),
+      detection_interval_(parameters.take_integer("detection_interval_ms", 0, 0, 500) * 1ms) {}
 
-void FaceBlur::blur_faces(AVFrame& picture, SourceTime timestamp) {
+void FaceBlur::observe_picture(const AVFrame& picture, SourceTime timestamp) {
   const cv::Mat luma = get_plane(picture, 0);
   if (std::exchange(picture_size_, luma.size()) != luma.size()) {
+    last_thumbnail_.release();
+    unexamined_pictures_.clear();
     detections_.clear();
-    detected_thumbnail_.release();
   }
   cv::Mat thumbnail;
   cv::resize(luma, thumbnail, {thumbnail_size, thumbnail_size}, 0, 0, cv::INTER_LINEAR);
   if (is_detection_due(thumbnail, timestamp)) {
-    detect_faces(luma, timestamp);
-    detected_thumbnail_ = thumbnail;
-    detection_time_ = timestamp;
+    last_thumbnail_ = thumbnail;
+    last_detection_time_ = timestamp;
+    unexamined_pictures_.push_back({.timestamp = timestamp, .image = detector_.reduce_picture(luma)});
   }
-  while (!detections_.empty() && timestamp - detections_.front().timestamp > detection_hold_time)
-    detections_.pop_front();
-  for (const Detection& detection : detections_) blur_region(picture, detection.region);
+  erase_expired(unexamined_pictures_, timestamp);
+  erase_expired(detections_, timestamp);
+}
+
+void FaceBlur::blur_faces(AVFrame& picture, SourceTime timestamp) {
+  observe_picture(picture, timestamp);
+  for (const ReducedPicture& reduced : std::exchange(unexamined_pictures_, {})) add_detections(reduced);
+  for (const cv::Rect& region : merge_regions()) blur_region(picture, region);
 }
 
 bool FaceBlur::is_detection_due(const cv::Mat& thumbnail, SourceTime timestamp) const {
-  return detected_thumbnail_.empty() || timestamp - detection_time_ >= detection_interval_ ||
-         cv::norm(thumbnail, detected_thumbnail_, cv::NORM_L1) > cut_threshold * thumbnail.total();
+  return last_thumbnail_.empty() || timestamp - last_detection_time_ >= detection_interval_ ||
+         cv::norm(thumbnail, last_thumbnail_, cv::NORM_L1) > cut_threshold * thumbnail.total();
 }
 
-void FaceBlur::detect_faces(const cv::Mat& luma, SourceTime timestamp) {
-  const double scale = std::min(1.0, static_cast<double>(detection_size_) / std::max(luma.cols, luma.rows));
-  cv::Mat reduced;
-  cv::resize(luma, reduced, {}, scale, scale, cv::INTER_AREA);
-  std::vector<cv::Rect> faces;
-  cascade_.detectMultiScale(reduced, faces, cascade_scale_step, cascade_neighbor_count);
-  for (const cv::Rect2d face : faces) {
+void FaceBlur::add_detections(const ReducedPicture& picture) {
+  const double scale = static_cast<double>(picture_size_.width) / picture.image.cols;
+  for (const cv::Rect2d face : detector_.find_faces(picture.image)) {
     const cv::Point2d margin(face.width * region_margin, face.height * region_margin);
-    const cv::Rect region = cv::Rect2d((face.tl() - margin) / scale, (face.br() + margin) / scale);
-    // An earlier region of the same face is replaced, so that a still face is blurred once.
-    std::erase_if(detections_, [&](const Detection& earlier) {
-      return (earlier.region & region).area() >= same_face_overlap * earlier.region.area();
-    });
-    detections_.push_back({.timestamp = timestamp, .region = region});
+    detections_.push_back({.timestamp = picture.timestamp,
+                           .region = cv::Rect2d((face.tl() - margin) * scale, (face.br() + margin) * scale)});
   }
+}
+
+std::vector<cv::Rect> FaceBlur::merge_regions() const {
+  std::vector<cv::Rect> regions;
+  for (const Detection& detection : detections_) {
+    const cv::Rect& region = detection.region;
+    const auto same_face = std::ranges::find_if(regions, [&](const cv::Rect& other) {
+      return (region & other).area() >= same_face_overlap * std::min(region.area(), other.area());
+    });
+    if (same_face == regions.end()) {
+      regions.push_back(region);
+    } else {
+      *same_face |= region;
+    }
+  }
+  return regions;
 }
 
 }  // namespace tracksplit

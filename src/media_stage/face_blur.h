@@ -1,39 +1,45 @@
 #pragma once
 
 #include <deque>
-#include <opencv2/objdetect.hpp>
-#include <optional>
 
 #include "core/time.h"
+#include "media_stage/face_detector.h"
 #include "media_stage/picture.h"
-#include "media_stage/stage_parameters.h"
 
 namespace tracksplit {
 
-/// Finds frontal faces with an OpenCV cascade and blurs them.
+/// Blurs the regions in which a face has been detected recently. Timestamps must increase.
 class FaceBlur {
  public:
-  /// Throws if the cascade cannot be loaded: a privacy stage must not pass pictures on unexamined.
   explicit FaceBlur(StageParameters& parameters);
 
+  /// Records a picture that is not output, so that its faces stay blurred in the following ones.
+  void observe_picture(const AVFrame& picture, SourceTime timestamp);
   void blur_faces(AVFrame& picture, SourceTime timestamp);
 
  private:
+  struct ReducedPicture {
+    SourceTime timestamp;
+    cv::Mat image;
+  };
   struct Detection {
     SourceTime timestamp;
     cv::Rect region;
   };
 
   bool is_detection_due(const cv::Mat& thumbnail, SourceTime timestamp) const;
-  void detect_faces(const cv::Mat& luma, SourceTime timestamp);
+  void add_detections(const ReducedPicture& picture);
+  /// Returns the detections' regions, with those that mostly overlap replaced by their bounding box.
+  std::vector<cv::Rect> merge_regions() const;
 
-  const int detection_size_;
+  FaceDetector detector_;
   const Duration detection_interval_;
-  cv::CascadeClassifier cascade_;
-  /// The picture of the last detection, reduced.
-  cv::Mat detected_thumbnail_;
-  SourceTime detection_time_;
   cv::Size picture_size_;
+  /// Of the last picture that was due for detection.
+  cv::Mat last_thumbnail_;
+  SourceTime last_detection_time_;
+  /// Detection waits for an output picture, so that a replay pays only for the pictures that affect it.
+  std::deque<ReducedPicture> unexamined_pictures_;
   std::deque<Detection> detections_;
 };
 

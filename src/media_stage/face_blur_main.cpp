@@ -15,6 +15,10 @@ class FaceBlurStage final : public VideoFilterStage {
         overlay_(start.parameters) {}
 
  private:
+  void observe_picture(const AVFrame& picture, SourceTime timestamp) override {
+    face_blur_.observe_picture(picture, timestamp);
+  }
+
   void filter_picture(AVFrame& picture, SourceTime timestamp) override {
     face_blur_.blur_faces(picture, timestamp);
     overlay_.draw_overlay(picture);

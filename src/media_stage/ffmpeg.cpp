@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <array>
+#include <cstring>
 
 namespace tracksplit {
 namespace {
@@ -65,7 +65,7 @@ void decode_packet(AVCodecContext& decoder, std::span<const uint8_t> payload, in
   if (payload.empty()) return;
   const auto packet = own_allocation(av_packet_alloc());
   check_ffmpeg_call(av_new_packet(packet.get(), static_cast<int>(payload.size())), "allocate a packet");
-  std::ranges::copy(payload, packet->data);
+  std::memcpy(packet->data, payload.data(), payload.size());
   packet->pts = presentation_time;
   avcodec_send_packet(&decoder, packet.get());
   receive_frames(decoder, on_frame);

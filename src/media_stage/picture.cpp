@@ -7,6 +7,10 @@ FfmpegPointer<AVFrame> convert_picture(const AVFrame& source, AVPixelFormat form
   picture->format = format;
   picture->width = source.width;
   picture->height = source.height;
+  picture->sample_aspect_ratio = source.sample_aspect_ratio;
+  picture->colorspace = source.colorspace;
+  picture->color_primaries = source.color_primaries;
+  picture->color_trc = source.color_trc;
   check_ffmpeg_call(av_frame_get_buffer(picture.get(), 0), "allocate a picture");
   if (source.format == format) {
     check_ffmpeg_call(av_frame_copy(picture.get(), &source), "copy a picture");

@@ -27,7 +27,7 @@ Decoder load_decoder(const std::string& model_directory) {
   const std::unique_ptr<cmd_ln_t, decltype(&cmd_ln_free_r)> config(
       cmd_ln_init(nullptr, ps_args(), TRUE, "-hmm", acoustic_model.c_str(), "-lm", language_model.c_str(),
                   "-dict", dictionary.c_str(), "-fwdflat", "no", "-bestpath", "no", "-maxhmmpf", "3000",
-                  nullptr),
+                  "-wbeam", "1e-15", nullptr),
       cmd_ln_free_r);
   Decoder decoder(config == nullptr ? nullptr : ps_init(config.get()), ps_free);
   if (decoder == nullptr)
@@ -37,9 +37,8 @@ Decoder load_decoder(const std::string& model_directory) {
 
 }  // namespace
 
-SpeechRecognizer::SpeechRecognizer(StageParameters& parameters, TextHandler on_text)
+SpeechRecognizer::SpeechRecognizer(StageParameters& parameters)
     : model_directory_(parameters.take_text("model_directory", "/usr/share/pocketsphinx/model/en-us")),
-      on_text_(std::move(on_text)),
       thread_([this](const std::stop_token& stop) {
         try {
           recognize_until_stopped(stop);
@@ -69,6 +68,14 @@ void SpeechRecognizer::add_audio(const AudioBlock& block) {
   if (queued_samples_.size() >= chunk_sample_count) change_signal_.notify_all();
 }
 
+std::optional<Transcript> SpeechRecognizer::take_transcript() {
+  const std::lock_guard lock(mutex_);
+  if (transcripts_.empty()) return std::nullopt;
+  Transcript transcript = std::move(transcripts_.front());
+  transcripts_.pop_front();
+  return transcript;
+}
+
 bool SpeechRecognizer::take_samples(const std::stop_token& stop, std::span<int16_t> samples) {
   std::unique_lock lock(mutex_);
   change_signal_.wait(lock, stop, [&] { return queued_samples_.size() >= samples.size(); });
@@ -85,7 +92,8 @@ void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
   const Decoder decoder = load_decoder(model_directory_);
   const auto report_text = [&](bool is_final) {
     const char* const text = ps_get_hyp(decoder.get(), nullptr);
-    if (text != nullptr && *text != '\0') on_text_(text, is_final);
+    const std::lock_guard lock(mutex_);
+    if (text != nullptr && *text != '\0') transcripts_.push_back({.text = text, .is_final = is_final});
   };
   ps_start_utt(decoder.get());
   int utterance_chunk_count = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -12,9 +13,23 @@ struct TranslatorConfig {
   std::string voice;
 };
 
-/// Translates one English utterance with `apertium` and returns it spoken by `espeak-ng`, as mono samples at
-/// `sample_rate`. Throws std::runtime_error if either program is missing or fails.
-std::vector<float> speak_translation(const TranslatorConfig& config, const std::string& text,
-                                     int sample_rate);
+/// Translates English with Apertium and speaks the result with eSpeak NG. One thread may use it at a time.
+class SpeechTranslator {
+ public:
+  explicit SpeechTranslator(TranslatorConfig config);
+  ~SpeechTranslator();
+
+  /// Returns mono samples at `sample_rate`. The first call starts Apertium, which then keeps running, because
+  /// its start costs far more than an utterance. Throws std::runtime_error if a program is missing or fails.
+  std::vector<float> speak_translation(const std::string& text, int sample_rate);
+
+ private:
+  class FilterProcess;
+
+  std::string translate_text(std::string text);
+
+  const TranslatorConfig config_;
+  std::unique_ptr<FilterProcess> apertium_;
+};
 
 }  // namespace tracksplit

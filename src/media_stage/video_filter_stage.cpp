@@ -9,9 +9,9 @@ namespace {
 
 /// H.264 reorders at most 16 frames, so more pending units mean that the stream cannot be decoded.
 constexpr size_t max_pending_unit_count = 17;
-/// The default limit: 2.8 Mbit/s for 720p at 30 frames/s.
-constexpr double default_bits_per_pixel = 0.1;
-constexpr int microseconds_per_second = 1'000'000;
+/// An HLS segment must start with a keyframe. Above 2 s, so that 60 frames at 29.97 frames/s need no second
+/// one.
+constexpr Duration max_keyframe_interval = 2010ms;
 constexpr double max_frame_rate = 120;
 
 /// Prefers the rate that the stream declares: frame durations vary with the rounding of timestamps, and every
@@ -25,11 +25,7 @@ int get_nominal_frame_rate(const AVCodecContext& decoder, Duration frame_duratio
 }  // namespace
 
 VideoFilterStage::VideoFilterStage(StageStart& start, ResultWriter write_result)
-    : write_result_(std::move(write_result)),
-      preset_(start.parameters.take_text("preset", "superfast")),
-      max_kbps_(start.parameters.take_integer("max_kbps", 0, 0, 100'000)),
-      encoder_thread_count_(start.parameters.take_integer("encoder_thread_count", 2, 1, 16)),
-      decoder_(open_decoder("h264")) {}
+    : write_result_(std::move(write_result)), decoder_(open_decoder("h264")), encoder_(start.parameters) {}
 
 void VideoFilterStage::process(const Unit& unit) {
   if (!unit.has_flag(unit_flags::decode_only)) {
@@ -71,6 +67,12 @@ void VideoFilterStage::handle_decoded_picture(FfmpegPointer<AVFrame> picture) {
         last_picture_ != nullptr && unit.timestamp - SourceTime(Duration(last_picture_->pts)) <= distance;
     write_picture(is_last_nearer ? *last_picture_ : *picture);
   }
+  if (!last_keyframe_time_) {
+    // The comparison saves a copy of each picture of a replay.
+    observe_picture(
+        picture->format == AV_PIX_FMT_YUV420P ? *picture : *convert_picture(*picture, AV_PIX_FMT_YUV420P),
+        presentation_time);
+  }
   last_picture_ = std::move(picture);
 }
 
@@ -82,59 +84,22 @@ void VideoFilterStage::write_picture(const AVFrame& source) {
   filter_picture(*picture, unit.timestamp);
 
   wait_for_encoder();
-  if (encoder_ == nullptr || encoder_->width != source.width || encoder_->height != source.height) {
-    open_h264_encoder(source, picture->color_range, unit.duration);
-  }
-  encoding_ = std::async(std::launch::async,
-                         [this, unit, picture = std::move(picture)] { encode_picture(*picture, unit); });
+  const bool is_keyframe = unit.is_keyframe || !last_keyframe_time_ ||
+                           unit.timestamp - *last_keyframe_time_ > max_keyframe_interval;
+  if (is_keyframe) last_keyframe_time_ = unit.timestamp;
+  picture->pts = unit.timestamp.time_since_epoch().count();
+  picture->pict_type = is_keyframe ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
+  encoding_ = std::async(std::launch::async, [this, picture = std::move(picture),
+                                              frame_rate = get_nominal_frame_rate(*decoder_, unit.duration)] {
+    encoder_.encode_picture(*picture, frame_rate, [this](const AVPacket& packet) {
+      write_result_({packet.data, static_cast<size_t>(packet.size)},
+                    (packet.flags & AV_PKT_FLAG_KEY) != 0 ? unit_flags::keyframe : 0);
+    });
+  });
 }
 
 void VideoFilterStage::wait_for_encoder() {
   if (encoding_.valid()) encoding_.get();
-}
-
-void VideoFilterStage::encode_picture(AVFrame& picture, const PendingUnit& unit) {
-  picture.pts = unit.timestamp.time_since_epoch().count();
-  picture.pict_type = unit.is_keyframe ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
-  int packet_count = 0;
-  encode_frame(*encoder_, picture, [&](const AVPacket& packet) {
-    ++packet_count;
-    write_result_({packet.data, static_cast<size_t>(packet.size)},
-                  (packet.flags & AV_PKT_FLAG_KEY) != 0 ? unit_flags::keyframe : 0);
-  });
-  if (packet_count != 1)
-    throw std::runtime_error(
-        fmt::format("the encoder returned packet_count={} for one picture", packet_count));
-}
-
-void VideoFilterStage::open_h264_encoder(const AVFrame& source, AVColorRange color_range,
-                                         Duration frame_duration) {
-  const int nominal_rate = get_nominal_frame_rate(*decoder_, frame_duration);
-  encoder_ = open_encoder("libx264", [&](AVCodecContext& encoder) {
-    encoder.width = source.width;
-    encoder.height = source.height;
-    encoder.pix_fmt = AV_PIX_FMT_YUV420P;
-    encoder.sample_aspect_ratio = source.sample_aspect_ratio;
-    encoder.color_range = color_range;
-    encoder.colorspace = source.colorspace;
-    encoder.color_primaries = source.color_primaries;
-    encoder.color_trc = source.color_trc;
-    encoder.time_base = {1, microseconds_per_second};
-    encoder.framerate = {nominal_rate, 1};
-    encoder.max_b_frames = 0;
-    encoder.thread_count = encoder_thread_count_;
-    // Slice threads add no delay; frame threads would.
-    encoder.thread_type = FF_THREAD_SLICE;
-    encoder.rc_max_rate =
-        max_kbps_ != 0 ? int64_t{1000} * max_kbps_
-                       : std::llround(default_bits_per_pixel * source.width * source.height * nominal_rate);
-    encoder.rc_buffer_size = static_cast<int>(encoder.rc_max_rate);
-    set_codec_option(encoder, "preset", preset_.c_str());
-    set_codec_option(encoder, "tune", "zerolatency");
-    set_codec_option(encoder, "crf", "21");
-    set_codec_option(encoder, "forced-idr", "1");
-    set_codec_option(encoder, "x264-params", "keyint=infinite:scenecut=0:stitchable=1");
-  });
 }
 
 }  // namespace tracksplit

@@ -8,27 +8,42 @@
 namespace tracksplit {
 
 inline constexpr std::string_view untranslated_stage_kind = "untranslated";
+inline constexpr std::string_view transcribe_stage_kind = "transcribe";
 
 /// A bundled stage that has had no input for this long stops waiting for the units that it looks ahead to.
 inline constexpr Duration media_stage_idle_timeout = 400ms;
 inline constexpr Duration media_stage_max_latency = media_stage_idle_timeout + 100ms;
 
-/// Reserves for 720p; larger pictures need a larger `cpu_per_unit`.
+/// Decoding and encoding; detection takes the same time at every picture size.
+inline constexpr Duration face_blur_cpu_per_megapixel = 10ms;
+/// 1080p at 60 frames/s. Decoding and detection share one thread, which sets the limit.
+inline constexpr uint32_t face_blur_max_megapixels_per_second = 126;
+
 inline StageConfig get_face_blur_config() {
-  return {.kind = "face_blur", .cpu_per_unit = 26ms, .max_latency = media_stage_max_latency, .privacy = true};
+  return {.kind = "face_blur", .cpu_per_unit = 4ms, .max_latency = media_stage_max_latency, .privacy = true};
 }
 
 inline StageConfig get_denoise_config() {
   return {.kind = "denoise", .cpu_per_unit = 900us, .max_latency = media_stage_max_latency};
 }
 
+inline StageConfig get_transcribe_config() {
+  return {.kind = std::string(transcribe_stage_kind),
+          .cpu_per_unit = 4ms,
+          .max_latency = media_stage_max_latency};
+}
+
 inline StageConfig get_captions_config() {
-  return {.kind = "captions", .cpu_per_unit = 5ms, .max_latency = media_stage_max_latency};
+  return {.kind = "captions", .cpu_per_unit = 50us, .max_latency = media_stage_max_latency};
 }
 
 /// Translates English into Spanish.
 inline StageConfig get_translate_config() {
-  return {.kind = "translate", .cpu_per_unit = 7500us, .max_latency = media_stage_max_latency};
+  return {.kind = "translate", .cpu_per_unit = 700us, .max_latency = media_stage_max_latency};
+}
+
+inline bool reads_transcripts(const StageConfig& stage) {
+  return stage.kind == get_captions_config().kind || stage.kind == get_translate_config().kind;
 }
 
 /// For a language that has no translator.

@@ -36,6 +36,48 @@ TEST(PipelineTest, PerLanguageStagesChainWithinTheirLanguage) {
   EXPECT_EQ(config.tracks.at(mix.input.value()).name, "translate.pt-BR");
 }
 
+ChannelConfig expand_media_request(const std::string& pipeline, int frame_rate) {
+  PipelineConfig media = make_media_pipeline();
+  media.stages[0].config.cpu_per_unit = 996us;
+  media.stages[0].cpu_per_megapixel = 10ms;
+  ChannelRequest request = make_request("news");
+  request.pipeline = pipeline;
+  request.format = MediaFormat::h264_aac;
+  request.rates.video.unit_interval = Duration(1s) / frame_rate;
+  return expand_request(request, {media}, 30s);
+}
+
+TEST(PipelineTest, VideoCostFollowsPictureSizeAndFrameRate) {
+  const std::tuple<const char*, int, double> cases[] = {
+      {"@1000x500", 25, 0.15}, {"media@1000x500", 50, 0.3}, {"@2000x1000", 50, 1.05}, {"", 25, 0.2554}};
+  for (const auto& [pipeline, frame_rate, expected_cores] : cases) {
+    EXPECT_NEAR(expand_media_request(pipeline, frame_rate).tracks[0].cost_microcores, expected_cores * 1e6,
+                100)
+        << pipeline;
+  }
+}
+
+TEST(PipelineTest, VideoBeyondRealTimeOrWithAMalformedSizeIsRefused) {
+  EXPECT_NO_THROW(expand_media_request("@1920x1080", 60));
+  EXPECT_THAT(
+      [] { expand_media_request("@3840x2160", 30); },
+      ThrowsMessage<std::invalid_argument>(HasSubstr("picture_size=3840x2160 at frame_rate=30 is 249")));
+  for (const char* pipeline : {"@", "@1280", "@0x720", "@1280x", "@1280x720p", "@70000x1", "@-1x5"}) {
+    EXPECT_THROW(expand_media_request(pipeline, 30), std::invalid_argument) << pipeline;
+  }
+}
+
+TEST(PipelineTest, OnlyCaptionsAndTranslatedLanguagesDependOnTheTranscript) {
+  const ChannelConfig config = expand_media_request("", 30);
+  const auto get_input_name = [&](TrackIndex track) {
+    return config.tracks.at(config.tracks.at(track).input.value()).name;
+  };
+  EXPECT_EQ(get_input_name(config.outputs.at(0).audio_track), "transcribe");
+  EXPECT_EQ(get_input_name(config.outputs.at(1).caption_track.value()), "transcribe");
+  EXPECT_EQ(get_input_name(config.outputs.at(1).audio_track), "denoise");
+  EXPECT_EQ(config.tracks.at(config.outputs.at(1).audio_track).stage.kind, "untranslated");
+}
+
 TEST(PipelineTest, InvalidRequestNamesItsField) {
   const std::pair<void (*)(ChannelRequest&), const char*> cases[] = {
       {[](ChannelRequest& request) { request.name = ""; }, "channel name has 0 bytes"},
@@ -66,6 +108,9 @@ TEST(PipelineTest, InvalidPipelineNamesItsStage) {
       {[](PipelineConfig& pipeline) { pipeline.stages[2].name = "denoise"; }, "defined twice"},
       {[](PipelineConfig& pipeline) { pipeline.stages[0].source = Source::audio; }, "video_stage_count=0"},
       {[](PipelineConfig& pipeline) { pipeline.stages[3].config.kind = ""; }, "\"translate\" has no kind"},
+      {[](PipelineConfig& pipeline) { pipeline.stages[3].config.kind = "translate"; },
+       "needs an input of kind \"transcribe\""},
+      {[](PipelineConfig& pipeline) { pipeline.stages[1].cpu_per_megapixel = 1ms; }, "cpu_per_megapixel_us"},
       {[](PipelineConfig& pipeline) { pipeline.audio_output = "video"; }, "audio_output \"video\""}};
   for (const auto& [edit, expected] : cases) {
     PipelineConfig pipeline = make_synthetic_pipeline();

@@ -3,6 +3,7 @@
 #include "core/check.h"
 #include "core/checksum.h"
 #include "ingest/validation.h"
+#include "media_ingest/picture_size.h"
 #include "media_ingest/unit_builder.h"
 
 namespace tracksplit {
@@ -11,7 +12,10 @@ namespace tracksplit {
 class CheckedUnitBuilder {
  public:
   FrameHandler get_frame_handler() {
-    return [this](MediaFrame frame) { builder_.add_frame(std::move(frame)); };
+    return [this](MediaFrame frame) {
+      if (frame.source == Source::video) parse_picture_size(frame.payload);
+      builder_.add_frame(std::move(frame));
+    };
   }
 
  private:

@@ -1,3 +1,4 @@
+#include "ingest/validation.h"
 #include "ingest/fake_cluster.h"
 
 namespace tracksplit {
@@ -46,6 +47,14 @@ class IngestValidationTest : public FakeClusterTest {
 
   std::deque<RawClient> clients;
 };
+
+TEST(TakeoverValidation, RefusesALargerPictureThanTheAdmittedOne) {
+  EXPECT_FALSE(validate_takeover({.pipeline = "@720x1280"}, {.pipeline = "@1280x720"}));
+  EXPECT_FALSE(validate_takeover({.pipeline = "@1920x1080"}, {}));
+  EXPECT_EQ(validate_takeover({.pipeline = "@1920x1080"}, {.pipeline = "media@1280x720"}).value().message,
+            "picture_size=1920x1080 cannot take over the live channel, which was admitted for "
+            "picture_size=1280x720");
+}
 
 TEST_F(IngestValidationTest, InvalidUnitIsRefusedAfterEarlierUnitsAreAcknowledged) {
   const std::vector<std::tuple<std::function<void(Unit&)>, ErrorCode, std::string>> cases{

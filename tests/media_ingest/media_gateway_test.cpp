@@ -141,6 +141,22 @@ TEST_F(MediaGatewayTest, CheckIgnoresSoundBelowTheBeepFrequency) {
   EXPECT_LE(analysis.get_max_skew(), 10ms);
 }
 
+TEST_F(MediaGatewayTest, RequestDeclaresThePictureSize) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"1920x1080", ""},
+      {"322x182", "-profile:v baseline"},
+      {"321x181", "-pix_fmt yuv444p -x264-params cqm=jvt"},
+      {"720x484", "-flags +ildct -x264-params cqm4=6,12,19,26,12,19,26,31,19,26,31,35,26,31,35,39"}};
+  for (const auto& [size, arguments] : cases) {
+    const ClipOptions clip{.duration_s = 0.3,
+                           .is_real_time = false,
+                           .extra_arguments = fmt::format("-s {} {}", size, arguments)};
+    publish_clip(clip, get_rtmp_url(fmt::format("{0}?pipeline=shop", size)));
+    ASSERT_TRUE(run_until([&, size = size] { return request.channel.name == size; }));
+    EXPECT_EQ(request.channel.pipeline, fmt::format("shop@{}", size));
+  }
+}
+
 TEST_F(MediaGatewayTest, RtmpEncoderIsToldUnsupportedCodec) {
   EXPECT_THAT(publish_clip({.duration_s = 60, .extra_arguments = "-c:a libmp3lame"}, get_rtmp_url()),
               HasSubstr("unsupported audio codec MP3"));

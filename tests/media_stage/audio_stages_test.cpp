@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "media_stage/clip.h"
+#include "media_stage/transcript.h"
 
 namespace tracksplit {
 namespace {
@@ -111,23 +112,52 @@ TEST(Denoise, SurvivesDamagedPacketsAndAFormatChange) {
   EXPECT_EQ(measure_lag(expected, clips.decode_audio({output.begin() + first_count, output.end()}), 40), 0);
 }
 
-TEST(Captions, TranscribesSpeechAndIsEmptyInSilence) {
+/// Returns `input` with `transcript` in the unit at `index`.
+std::vector<Unit> add_transcript(std::vector<Unit> input, size_t index, const Transcript& transcript) {
+  input.at(index).payload = embed_transcript(input[index].payload, transcript).value();
+  return input;
+}
+
+TEST(Transcribe, GivesCaptionsForSpeechAndLeavesTheAudioUnchanged) {
   const ClipDirectory clips;
+  const std::vector<Unit> input = generate_speech(clips);
+  const std::vector<Unit> transcribed = process_units(make_stage_offer("transcribe", Source::audio), input);
+  EXPECT_TRUE(clips.decode_audio(transcribed) == clips.decode_audio(input));
   std::vector<std::string> lines;
-  for (const Unit& unit :
-       process_units(make_stage_offer("captions", Source::audio), generate_speech(clips))) {
+  for (const Unit& unit : process_units(make_stage_offer("captions", Source::audio), transcribed)) {
     if (!unit.payload.empty()) lines.emplace_back(unit.payload.as_text());
   }
   ASSERT_THAT(lines, testing::SizeIs(testing::AllOf(testing::Ge(1), testing::Le(4))));
   EXPECT_THAT(lines.back(), HasSubstr("welcome"));
 }
 
-TEST(Translate, SpeaksAfterTheUtterance) {
+TEST(Transcript, KeepsItsLastWordsAndOnlyPrintableText) {
   const ClipDirectory clips;
-  const std::vector<Unit> input = generate_speech(clips);
-  const std::vector<Unit> output = process_units(make_stage_offer("translate", Source::audio), input);
-  EXPECT_LT(get_rms(std::span<const float>(clips.decode_audio(input)).subspan(4 * 48000)), 0.0001);
-  EXPECT_GT(get_rms(std::span<const float>(clips.decode_audio(output)).subspan(4 * 48000)), 0.005);
+  const Bytes packet = generate_chirps(clips, 48000, 2).at(10).payload;
+  const auto round_trip = [&](const Transcript& transcript) {
+    return extract_transcript(embed_transcript(packet, transcript).value());
+  };
+  EXPECT_EQ(round_trip({"a\n\xff b", true}), (Transcript{"a b", true}));
+  EXPECT_EQ(round_trip({"first " + std::string(250, 'x')}), Transcript{std::string(250, 'x')});
+  EXPECT_EQ(extract_transcript(packet), std::nullopt);
+  EXPECT_FALSE(embed_transcript(packet.slice(0, 9), {"text"}));
+}
+
+TEST(Translate, SpeaksEachFinalTranscriptAndNoPartialOne) {
+  const ClipDirectory clips;
+  // A translation takes at most 8 s of audio, however fast the units arrive, and the self-test comes first.
+  constexpr size_t window_packet_count = 500;
+  std::vector<Unit> input = clips.generate_units("-f lavfi -i anullsrc=r=48000:cl=mono:d=43 -c:a aac");
+  input = add_transcript(input, 0, {"good morning", false});
+  input = add_transcript(input, 2 * window_packet_count, {"good [morning ^$ \\", true});
+  input = add_transcript(input, 3 * window_packet_count, {"thank you", true});
+  const std::vector<float> samples =
+      clips.decode_audio(process_units(make_stage_offer("translate", Source::audio), input));
+  for (size_t index = 0; index < 4; ++index) {
+    constexpr size_t window_size = window_packet_count * packet_sample_count;
+    EXPECT_EQ(get_rms(std::span(samples).subspan(index * window_size, window_size)) > 0.002, index >= 2)
+        << index;
+  }
 }
 
 TEST(AudioStages, NameTheCauseOfAFailure) {
@@ -141,11 +171,13 @@ TEST(AudioStages, NameTheCauseOfAFailure) {
   EXPECT_THAT(get_reason("denoise", R"({"suppression_db": 0})"),
               HasSubstr("suppression_db=0 is not an integer from 1"));
   EXPECT_THAT(get_reason("face_blur", "{}"), HasSubstr("needs h264_aac video"));
-  EXPECT_THAT(get_reason("captions", R"({"model_directory": "/absent"})"),
+  EXPECT_THAT(get_reason("transcribe", R"({"model_directory": "/absent"})"),
               HasSubstr("model_directory=/absent"));
   EXPECT_THAT(get_reason("translate", R"({"translators": {}})"), HasSubstr("no entry for language=es"));
   EXPECT_THAT(get_reason("translate", R"({"translators": {"es": {"mode": "absent"}}})"),
-              HasSubstr("apertium"));
+              HasSubstr("apertium mode=absent is not installed"));
+  EXPECT_THAT(get_reason("translate", R"({"translators": {"es": {"mode": "eng-spa", "voice": "absent"}}})"),
+              HasSubstr("voice=absent"));
   EXPECT_THAT(get_failure_reason(make_stage_offer("denoise", Source::audio), {Unit{}}),
               HasSubstr("not ADTS"));
 }

@@ -2,8 +2,11 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <opencv2/imgproc.hpp>
+#include <opencv2/objdetect.hpp>
 
 #include "media_stage/clip.h"
+#include "media_stage/lbp_cascade.h"
 
 namespace tracksplit {
 namespace {
@@ -52,6 +55,27 @@ std::string draw_portrait() {
     }
   }
   return picture;
+}
+
+/// Returns the portrait with a band over its mouth and one eye, in which the detector finds no face.
+std::string draw_covered_portrait() {
+  std::string picture = draw_portrait();
+  for (int y = 0; y < height; ++y) {
+    for (int x = 85; x < 150; ++x) picture[y * width + x] = 120;
+  }
+  return picture;
+}
+
+std::vector<Unit> encode_pictures(const ClipDirectory& clips, const std::vector<std::string>& pictures) {
+  clips.write_file("frames.gray", fmt::format("{}", fmt::join(pictures, "")));
+  return clips.generate_units(
+      fmt::format("-f rawvideo -pix_fmt gray -s {}x{} -r 30 -i frames.gray -c:v libx264 -pix_fmt yuv420p "
+                  "-crf 15 -sc_threshold 0",
+                  width, height));
+}
+
+int get_eye_contrast(const std::string& picture) {
+  return std::abs(get_luma(picture, 73, 94) - get_luma(picture, 73, 80));
 }
 
 class PictureOrder : public testing::TestWithParam<std::string> {};
@@ -103,28 +127,89 @@ TEST(FaceBlur, RepeatsAPictureForADamagedFrame) {
   EXPECT_EQ(get_picture_index(pictures[keyframe_interval + 5]), keyframe_interval + 5);
 }
 
-TEST(FaceBlur, BlursAFaceFromTheFrameOfItsCutAndNothingElse) {
+TEST(FaceBlur, BlursAFaceFromItsFirstFrameAndNothingElse) {
   const ClipDirectory clips;
-  const std::string portrait = draw_portrait();
-  std::string frames(width * height, '\x20');
-  for (int index = 0; index < 30; ++index) frames += portrait;
-  clips.write_file("frames.gray", frames);
-  const std::vector<Unit> input = clips.generate_units(fmt::format(
-      "-f rawvideo -pix_fmt gray -s {}x{} -r 30 -i frames.gray -c:v libx264 -pix_fmt yuv420p -crf 15", width,
-      height));
-  const auto get_eye_contrast = [](const std::string& picture) {
-    return get_luma(picture, 73, 94) - get_luma(picture, 73, 80);
-  };
-  ASSERT_GT(get_eye_contrast(clips.decode_video(input, width, height).at(1)), 100);
-  const auto pictures =
-      clips.decode_video(process_units(make_stage_offer("face_blur", Source::video), input), width, height);
-  ASSERT_EQ(pictures.size(), 31);
-  for (size_t index = 1; index < pictures.size(); ++index) {
-    EXPECT_LT(std::abs(get_eye_contrast(pictures[index])), 25) << index;
-    EXPECT_GT(std::abs(get_luma(pictures[index], 284, 84) - get_luma(pictures[index], 292, 84)), 100)
-        << index;
+  // The second case, for OpenCV's own evaluator, relies on the detection of a cut.
+  const std::pair<std::string, nlohmann::json> cases[] = {
+      {draw_covered_portrait(), nlohmann::json::object()},
+      {std::string(width * height, '\x20'),
+       {{"detection_interval_ms", 90},
+        {"cascade_file", "/usr/share/opencv4/haarcascades/haarcascade_frontalface_alt2.xml"}}}};
+  for (const auto& [first_picture, parameters] : cases) {
+    std::vector<std::string> source(31, draw_portrait());
+    source[0] = first_picture;
+    const std::vector<Unit> input = encode_pictures(clips, source);
+    ASSERT_GT(get_eye_contrast(clips.decode_video(input, width, height).at(1)), 100);
+    const auto pictures = clips.decode_video(
+        process_units(make_stage_offer("face_blur", Source::video, parameters), input), width, height);
+    ASSERT_EQ(pictures.size(), source.size());
+    for (size_t index = 1; index < pictures.size(); ++index) {
+      EXPECT_LT(get_eye_contrast(pictures[index]), 25) << index;
+      EXPECT_GT(std::abs(get_luma(pictures[index], 284, 84) - get_luma(pictures[index], 292, 84)), 100)
+          << index;
+    }
   }
 }
+
+TEST(FaceBlur, KeepsAnUndetectedFaceBlurredAcrossAFailover) {
+  const ClipDirectory clips;
+  constexpr size_t failover_position = 12;
+  std::vector<std::string> source(10, draw_portrait());
+  source.resize(40, draw_covered_portrait());
+  const std::vector<Unit> input = encode_pictures(clips, source);
+  std::vector<Unit> output = input;
+  process_units(make_stage_offer("face_blur", Source::video), input, {0, failover_position, input.size()},
+                output);
+  const auto pictures = clips.decode_video({output.begin() + failover_position, output.end()}, width, height);
+  for (size_t index = 0; index < 15; ++index) EXPECT_LT(get_eye_contrast(pictures.at(index)), 25) << index;
+  // The last detection has expired, which shows that the covered face is not detected.
+  EXPECT_GT(get_eye_contrast(pictures.back()), 100);
+}
+
+TEST(FaceBlur, InsertsKeyframesInALongGroupOfPictures) {
+  const ClipDirectory clips;
+  const std::vector<Unit> input =
+      clips.generate_units("-f lavfi -i color=s=64x64:r=10:d=5 -c:v libx264 -g 250");
+  const std::vector<Unit> output = process_units(make_stage_offer("face_blur", Source::video), input);
+  for (size_t index = 0; index < output.size(); ++index) {
+    EXPECT_EQ(output[index].has_flag(unit_flags::keyframe), index % 21 == 0) << index;
+  }
+}
+
+#ifdef __x86_64__
+TEST(LbpCascade, AcceptsEveryWindowThatOpenCvAcceptsAndFewOthers) {
+  if (!cv::checkHardwareSupport(CV_CPU_AVX2)) GTEST_SKIP() << "the CPU lacks AVX2";
+  std::string pixels = draw_portrait();
+  const cv::Mat portrait = cv::Mat(height, width, CV_8UC1, pixels.data())({30, 20, 120, 130});
+  cv::RNG random(1);
+  size_t expected_count = 0;
+  size_t actual_count = 0;
+  for (const std::string name : {"frontalface", "profileface"}) {
+    const std::string path = "/usr/share/opencv4/lbpcascades/lbpcascade_" + name + ".xml";
+    cv::CascadeClassifier reference(path);
+    LbpCascade cascade = LbpCascade::load(path).value();
+    for (int index = 0; index < 100; ++index) {
+      // Tiles put faces at the edges, and random sizes cover every remainder of the lane count.
+      cv::Mat image;
+      cv::resize(cv::repeat(portrait, random.uniform(1, 4), random.uniform(1, 6)), image,
+                 {random.uniform(1, 300), random.uniform(1, 200)});
+      cv::Mat noise(image.size(), CV_8UC1);
+      random.fill(noise, cv::RNG::UNIFORM, 0, 30);
+      image += noise;
+      std::vector<cv::Rect> expected;
+      reference.detectMultiScale(image, expected, 1.2, 0);
+      std::vector<cv::Rect> actual = cascade.find_windows(image, 1.2);
+      for (cv::Rect& window : actual) window &= cv::Rect({}, image.size());
+      for (const cv::Rect& window : expected) ASSERT_THAT(actual, testing::Contains(window)) << name << index;
+      expected_count += expected.size();
+      actual_count += actual.size();
+    }
+  }
+  EXPECT_GT(expected_count, 200);
+  // OpenCV skips the window after each one that the first stage rejects.
+  EXPECT_LT(actual_count, expected_count * 3 / 2);
+}
+#endif
 
 TEST(FaceBlur, DrawsTheOverlays) {
   const ClipDirectory clips;

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "media_stage/audio_block.h"
+#include "media_stage/speech_translator.h"
+
+namespace tracksplit {
+
+/// Speaks translations over audio, which keeps its timing and is attenuated meanwhile. Translation runs on
+/// another thread, so it does not delay the audio.
+class VoiceOver {
+ public:
+  explicit VoiceOver(TranslatorConfig config);
+
+  /// Skips `text` if too many utterances are waiting.
+  void add_utterance(std::string text);
+  /// Blocks if a translation has taken several seconds of audio, and throws if one has failed.
+  void mix_speech(AudioBlock& block);
+
+ private:
+  void start_translation(std::string text, int sample_rate);
+  void advance_translations(int sample_rate);
+
+  SpeechTranslator translator_;
+  std::deque<std::string> utterances_;
+  std::future<std::vector<float>> translation_;
+  /// Of `translation_`; speech for another rate than the audio's is discarded.
+  int translation_sample_rate_ = 0;
+  /// The samples that have been mixed since `translation_` started.
+  int translation_delay_sample_count_ = 0;
+  std::deque<float> speech_;
+  float gain_ = 1;
+};
+
+}  // namespace tracksplit
