@@ -114,7 +114,7 @@ void WriteGroup::send_bundles(BundleIndex end) {
   hold_deadline_.reset();
   last_send_time_ = pool_.runtime_.now();
   timer_->start_at(last_send_time_ + viewer_heartbeat_interval);
-  release_members(std::move(slow_entries));
+  release_members(slow_entries);
 }
 
 void WriteGroup::send_heartbeats() {
@@ -127,7 +127,7 @@ void WriteGroup::send_heartbeats() {
   timer_->start_at(now + viewer_heartbeat_interval);
 }
 
-void WriteGroup::release_members(std::vector<Entry> entries) {
+void WriteGroup::release_members(const std::vector<Entry>& entries) {
   // This comes first, because the members may join a group again.
   const Instant last_send_time = last_send_time_;
   if (entries_.empty()) pool_.destroy_group(*this);

@@ -59,7 +59,7 @@ class WriteGroup final : public FeedReader {
   void send_bundles(BundleIndex end);
   void send_heartbeats();
   /// Hands `entries`, which have left `entries_`, back to their sessions. Destroys the group if it is empty.
-  void release_members(std::vector<Entry> entries);
+  void release_members(const std::vector<Entry>& entries);
 
   WriteGroupPool& pool_;
   Feed& feed_;
