@@ -13,14 +13,6 @@ constexpr size_t max_member_count = 256;
 constexpr size_t max_write_size = 1024 * 1024;
 constexpr size_t prefetch_distance = 8;
 
-/// A little more than a frame at 30 frames/s.
-constexpr Duration write_interval_step = 35ms;
-/// The loop's utilization takes about this long to follow a step.
-constexpr Duration adjustment_interval = 500ms;
-/// A step changes the number of writes by a factor of at most two, so these cannot oscillate.
-constexpr float high_utilization = 0.75F;
-constexpr float low_utilization = 0.35F;
-
 bool is_healthy(const Feed& feed) {
   return !feed.get_range() && !feed.get_error() && !feed.is_ended() && feed.get_status() == FeedStatus{};
 }
@@ -30,19 +22,6 @@ bool has_backlog(const Connection& connection) {
 }
 
 }  // namespace
-
-WriteIntervalController::WriteIntervalController(Runtime& runtime, const EdgeOptions& options)
-    : runtime_(runtime),
-      options_(options),
-      interval_(options.write_interval),
-      timer_(runtime, adjustment_interval, [this] { adjust_interval(); }) {}
-
-void WriteIntervalController::adjust_interval() {
-  const float utilization = runtime_.get_utilization();
-  if (utilization > high_utilization) interval_ += write_interval_step;
-  if (utilization < low_utilization) interval_ -= write_interval_step;
-  interval_ = std::max(options_.write_interval, std::min(interval_, options_.max_adaptive_write_interval));
-}
 
 WriteGroup::WriteGroup(WriteGroupPool& pool, Feed& feed, size_t output_index, uint64_t phase)
     : pool_(pool),

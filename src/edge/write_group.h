@@ -3,27 +3,10 @@
 #include <list>
 #include <map>
 
-#include "edge/edge_options.h"
 #include "edge/feed.h"
+#include "edge/write_interval_controller.h"
 
 namespace tracksplit {
-
-/// An edge's time between two writes to a viewer: `write_interval`, or up to `max_adaptive_write_interval`
-/// while the event loop is busy.
-class WriteIntervalController {
- public:
-  WriteIntervalController(Runtime& runtime, const EdgeOptions& options);
-
-  Duration get_interval() const { return interval_; }
-
- private:
-  void adjust_interval();
-
-  Runtime& runtime_;
-  const EdgeOptions& options_;
-  Duration interval_;
-  PeriodicTimer timer_;
-};
 
 class WriteGroupPool;
 

@@ -63,7 +63,6 @@ TEST_F(WriteGroupTest, BusyEdgeCoalescesUntilItHasSpareTime) {
   EXPECT_NEAR(measure_bundles_per_write(edge), 1, 0.01);
   edge.host->set_utilization(0.9F);
   simulation.run_for(2s);
-  edge.host->set_utilization(0.5F);
   EXPECT_NEAR(measure_bundles_per_write(edge), 3, 0.1);
   edge.host->set_utilization(0.1F);
   simulation.run_for(2s);
