@@ -15,6 +15,7 @@ The 66 passed. `planned_removals` and `extreme_sources` keep the combinations th
 | One frame a second, audio ahead | Frames were rejected as late | The silence timeout is at least two unit intervals |
 | Playout delay above the retention, and an edge fails | Cursors had expired before they were read | The delay is added to the retention |
 | A stage that declares 1.5 s bursts loses its only processor | 2.4 s of silence | Fallback after 1.2 s without a reachable processor |
+| An edge can receive but not send, and a channel changes its leader | Its viewers froze for 5 s: the heartbeats still arrived, and its new subscription was lost | A node tells a peer that it finds silent. The edge then redirects the viewers of feeds that have stopped: 4,936 to 291 ms |
 | One merger is dead for good and another restarts | The benchmark gave up after 15 s; the lost timeout is 10 min | It declares the dead merger lost, as an operator would |
 | A new incarnation follows a quiet publisher | The checker blamed the frames before the first keyframe | They belong to the outage |
 

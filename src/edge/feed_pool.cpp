@@ -17,6 +17,8 @@ constexpr Duration relay_check_interval = 2s;
 constexpr Duration cut_off_timeout = 100ms;
 /// Precedes cut_off_timeout for links that have just been dialed.
 constexpr Duration link_handshake_timeout = 200ms;
+/// An edge that receives but cannot send keeps a feed that still makes progress.
+constexpr Duration one_way_idle_timeout = 250ms;
 /// A reachable majority would have replaced a dead leader by then, so the fault is on the way to this edge.
 constexpr Duration unreachable_leader_timeout = 2s;
 /// A replaced incarnation that is still finishing its output is silent for at most a unit's deadline.
@@ -278,11 +280,17 @@ bool FeedPool::is_cut_off(Route& route, const ChannelEntry& channel) {
   const size_t reachable_count = leaders_.count_reachable_members(channel.id);
   if (reachable_count == 0) return now - route.last_reachable_time >= cut_off_timeout;
   route.last_reachable_time = now;
+  const auto is_reachable = [this](NodeId merger) {
+    const Link* link = links_.find_dialed(merger);
+    return link != nullptr && link->is_up_both_ways();
+  };
+  if (route.feed->get_idle_time() >= one_way_idle_timeout &&
+      std::ranges::none_of(channel.replicas, is_reachable) &&
+      std::ranges::none_of(channel.retiring, is_reachable))
+    return true;
   const NodeId leader = leaders_.get_announced_leader(channel.id);
   if (leader == NodeId::none || reachable_count <= channel.replicas.size() / 2) return false;
-  const Link* link = links_.find_dialed(leader);
-  return (link == nullptr || !link->is_up()) &&
-         leaders_.get_leaderless_time(channel.id) >= unreachable_leader_timeout;
+  return !is_reachable(leader) && leaders_.get_leaderless_time(channel.id) >= unreachable_leader_timeout;
 }
 
 }  // namespace tracksplit

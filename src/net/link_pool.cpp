@@ -23,6 +23,7 @@ struct ManagedLink final : Link {
   using Link::id_;
   using Link::is_dialed_;
   using Link::is_quiet_;
+  using Link::is_silent_to_peer_;
   using Link::is_up_;
   using Link::peer_;
 
@@ -139,7 +140,7 @@ class LinkPool::Impl {
 
   static void detach_connection(ManagedLink& link) {
     link.connection_.reset();
-    link.is_identified = link.is_up_ = false;
+    link.is_identified = link.is_up_ = link.is_silent_to_peer_ = false;
   }
 
   void handle_frame(ManagedLink& link, const Frame& frame) {
@@ -153,9 +154,14 @@ class LinkPool::Impl {
     }
     if (!link.is_identified) return handle_first_frame(link, frame);
     link.is_quiet_ = false;
-    if (!link.is_up_) mark_up(link);
+    if (!link.is_up_) end_silence(link);
     // on_up may have hung up.
-    if (link.is_up_ && frame.type != Heartbeat::type && handlers_.on_frame) handlers_.on_frame(link, frame);
+    if (!link.is_up_ || frame.type == Heartbeat::type) return;
+    if (frame.type == SilenceReport::type) {
+      link.is_silent_to_peer_ = decode<SilenceReport>(frame.body).is_silent;
+    } else if (handlers_.on_frame) {
+      handlers_.on_frame(link, frame);
+    }
   }
 
   void handle_first_frame(ManagedLink& link, const Frame& frame) {
@@ -192,6 +198,11 @@ class LinkPool::Impl {
     link.is_quiet_ = false;
     link.silence_start = runtime_.get_observed_time();
     if (handlers_.on_up) handlers_.on_up(link);
+  }
+
+  void end_silence(ManagedLink& link) {
+    link.send(SilenceReport{.is_silent = false});
+    mark_up(link);
   }
 
   void report_loss(ManagedLink& link, LinkLoss loss) const {
@@ -275,12 +286,13 @@ class LinkPool::Impl {
     const Duration quiet_timeout = std::min(2 * options_.heartbeat_interval, options_.silence_timeout);
     link.is_quiet_ = silence >= quiet_timeout;
     if (silence < options_.silence_timeout) {
-      if (!link.is_up_) mark_up(link);
+      if (!link.is_up_) end_silence(link);
       return (link.is_quiet_ ? options_.silence_timeout : quiet_timeout) - silence;
     }
     if (link.is_up_) {
       spdlog::info("peer is silent: peer={:x} timeout_ms={}", to_integer(link.get_peer()),
                    options_.silence_timeout / 1ms);
+      link.send(SilenceReport{.is_silent = true});
       report_loss(link, LinkLoss::silent);
     } else if (silence >= options_.close_timeout) {
       close_link(link, "silence timeout");

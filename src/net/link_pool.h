@@ -19,6 +19,8 @@ class Link {
   bool is_up() const { return is_up_; }
   /// The peer has missed two heartbeats: it may be failing, although the link still counts as up.
   bool is_quiet() const { return is_quiet_; }
+  /// The link is up, and the peer has not reported this node as silent.
+  bool is_up_both_ways() const { return is_up_ && !is_silent_to_peer_; }
 
   /// Dropped if the link has no connection, or if the handshake fails. Queued in order while the peer is
   /// merely silent.
@@ -36,6 +38,7 @@ class Link {
   bool is_dialed_ = false;
   bool is_up_ = false;
   bool is_quiet_ = false;
+  bool is_silent_to_peer_ = false;
   bool has_sent_ = false;
   std::unique_ptr<Connection> connection_;
 };

@@ -31,4 +31,11 @@ struct StatusReply {
   std::string json;
 };
 
+/// Sent when the peer falls silent and when that silence ends. A node that can receive but not send learns of
+/// its fault only from this.
+struct SilenceReport {
+  static constexpr MessageType type = 103;
+  bool is_silent = false;
+};
+
 }  // namespace tracksplit

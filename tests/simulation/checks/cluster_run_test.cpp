@@ -175,6 +175,28 @@ TEST_F(ClusterRunTest, ViewerResumesWithAPlayoutDelayAboveTheRetention) {
   EXPECT_EQ(run.get_statistics().at("expired_viewers"), 0);
 }
 
+TEST_F(ClusterRunTest, ViewersLeaveAnEdgeThatCannotSendWhenTheLeaderChanges) {
+  for (const size_t edge_index : {0, 1}) {
+    ClusterRun run(create_plain_plan());
+    NodeId leader = NodeId::none;
+    run.get_cluster().add_entry_observer([&](NodeId, ChannelId, LogIndex, const LogEntry& entry) {
+      if (const auto* start = std::get_if<TermStartRecord>(&entry.record)) leader = start->leader;
+    });
+    run.start_channels();
+    run.get_simulation().run_for(2s);
+    const SimulatedNode* edge = run.get_cluster().list_nodes(Role::edge).at(edge_index);
+    for (const SimulatedNode& node : run.get_cluster().get_nodes())
+      run.get_simulation().get_network().block(edge->host, node.host);
+    SimulatedCluster::kill_node(*run.get_cluster().find_node(leader));
+    run.get_simulation().run_for(8s);
+    for (const auto& viewer : run.get_workloads().front().get_viewers()) {
+      EXPECT_FALSE(viewer.is_finished);
+      EXPECT_GT(viewer.last_bundle_time, run.get_simulation().get_time() - 1s);
+      EXPECT_LT(viewer.longest_gap, 1s) << "edge_index=" << edge_index;
+    }
+  }
+}
+
 TEST_F(ClusterRunTest, ViewerBehindTheRetentionIsToldSo) {
   RunPlan plan = create_plain_plan();
   plan.cluster.policy.retention = 2s;
