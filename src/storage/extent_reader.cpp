@@ -6,15 +6,6 @@
 #include <algorithm>
 
 namespace tracksplit::storage {
-namespace {
-
-/// A peer that was down needs every replica's records, and so nearly every block (journal/log-reads.md).
-constexpr size_t miss_count_per_prefetch = 48;
-constexpr size_t max_counted_segment_count = 4096;
-/// A commit waits behind at most a few reads of this size.
-constexpr size_t prefetch_chunk_size = size_t{256} << 10;
-
-}  // namespace
 
 std::vector<LogEntry> ExtentReader::read_extent(SegmentId segment, const Extent& extent) {
   const auto path = directory_ / format_segment_name(segment);
@@ -46,7 +37,7 @@ ExtentReader::StoredRecord ExtentReader::read_record(const File& file, SegmentId
   std::array<uint8_t, 1024> buffer{};
   std::span<uint8_t> prefix = buffer;
   if (!file.read_cached_at(offset, buffer)) {
-    count_cache_miss(file, segment);
+    prefetcher_.count_cache_miss(segment);
     prefix = file.read_at(offset, buffer);
   }
   RecordHeader header;
@@ -62,21 +53,6 @@ ExtentReader::StoredRecord ExtentReader::read_record(const File& file, SegmentId
     throw FormatError(fmt::format("checksum mismatch in the record at offset {}", offset));
   }
   return {header, bytes.slice(sizeof header, header.body_size)};
-}
-
-void ExtentReader::count_cache_miss(const File& file, SegmentId segment) {
-  if (miss_counts_.size() > max_counted_segment_count) miss_counts_.clear();
-  if (++miss_counts_[segment.sequence] < miss_count_per_prefetch) return;
-  miss_counts_.erase(segment.sequence);
-  file.advise(POSIX_FADV_NORMAL);
-  try {
-    std::vector<uint8_t> chunk(prefetch_chunk_size);
-    for (size_t offset = 0; !file.read_at(offset, chunk).empty();) offset += chunk.size();
-  } catch (const std::system_error& error) {
-    // The bad sector may hold nothing that is needed.
-    spdlog::warn("prefetch stopped: {}", error.what());
-  }
-  file.advise(POSIX_FADV_RANDOM);
 }
 
 }  // namespace tracksplit::storage

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "storage/file.h"
 #include "storage/replica_index.h"
+#include "storage/segment_prefetcher.h"
 
 namespace tracksplit::storage {
 
@@ -22,11 +21,9 @@ class ExtentReader {
   };
 
   StoredRecord read_record(const File& file, SegmentId segment, size_t offset);
-  /// Loads the whole segment into the page cache once its misses have cost as much as that does.
-  void count_cache_miss(const File& file, SegmentId segment);
 
   const std::filesystem::path directory_;
-  absl::flat_hash_map<SegmentSequence, size_t> miss_counts_;
+  SegmentPrefetcher prefetcher_{directory_};
 };
 
 }  // namespace tracksplit::storage

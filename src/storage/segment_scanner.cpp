@@ -6,6 +6,12 @@
 #include <algorithm>
 
 namespace tracksplit::storage {
+namespace {
+
+/// Other processes on the same disk wait behind the reads in flight for each of their syncs.
+constexpr size_t max_read_size = size_t{256} << 10;
+
+}  // namespace
 
 SegmentScanner::SegmentScanner(const std::filesystem::path& directory, SegmentId segment)
     : segment_(segment), file_(directory / format_segment_name(segment), O_RDONLY | O_DIRECT) {}
@@ -39,7 +45,14 @@ std::vector<RecordView> SegmentScanner::read_next(size_t end_offset, AlignedBuff
 
 std::span<const uint8_t> SegmentScanner::read_blocks(std::span<uint8_t> buffer) const {
   try {
-    return file_.read_at(offset_, buffer);
+    size_t size = 0;
+    for (size_t read_size = max_read_size; read_size == max_read_size && size < buffer.size();
+         size += read_size) {
+      read_size =
+          file_.read_at(offset_ + size, buffer.subspan(size, std::min(max_read_size, buffer.size() - size)))
+              .size();
+    }
+    return buffer.first(size);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::io_error) throw;
   }

@@ -1,0 +1,44 @@
+#include "storage/segment_prefetcher.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "storage/file.h"
+
+namespace tracksplit::storage {
+namespace {
+
+constexpr size_t miss_count_per_prefetch = 256;
+constexpr size_t max_counted_segment_count = 4096;
+constexpr size_t chunk_size = size_t{128} << 10;
+/// The pause after each read, as a multiple of the time that the read took.
+constexpr int pause_factor = 6;
+constexpr std::chrono::nanoseconds max_pause = 50ms;
+
+}  // namespace
+
+void SegmentPrefetcher::count_cache_miss(SegmentId segment) {
+  if (miss_counts_.size() > max_counted_segment_count) miss_counts_.clear();
+  if (++miss_counts_[segment.sequence] != miss_count_per_prefetch) return;
+  tasks_.post([this, segment] { load_segment(segment); });
+}
+
+void SegmentPrefetcher::load_segment(SegmentId segment) const {
+  try {
+    const File file(directory_ / format_segment_name(segment), O_RDONLY);
+    // The kernel's read-ahead would not pause.
+    file.advise(POSIX_FADV_RANDOM);
+    std::vector<uint8_t> chunk(chunk_size);
+    for (size_t offset = 0; !is_stopping_; offset += chunk.size()) {
+      const auto start_time = std::chrono::steady_clock::now();
+      if (file.read_at(offset, chunk).empty()) return;
+      std::this_thread::sleep_for(
+          std::min(pause_factor * (std::chrono::steady_clock::now() - start_time), max_pause));
+    }
+  } catch (const std::system_error& error) {
+    // Retention may have removed the segment, and a bad sector may hold nothing that is needed.
+    spdlog::debug("prefetch stopped: {}", error.what());
+  }
+}
+
+}  // namespace tracksplit::storage

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "storage/disk_thread.h"
+#include "storage/segment_format.h"
+
+namespace tracksplit::storage {
+
+/// Loads a whole segment into the page cache once single reads from it have cost as much as that does: a peer
+/// that was down needs nearly every block. It uses a small share of the disk's time, on a thread of its own,
+/// so that neither commits nor other reads wait for it. See journal/log-reads.md.
+class SegmentPrefetcher {
+ public:
+  explicit SegmentPrefetcher(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  ~SegmentPrefetcher() { is_stopping_ = true; }
+
+  void count_cache_miss(SegmentId segment);
+
+ private:
+  void load_segment(SegmentId segment) const;
+
+  const std::filesystem::path directory_;
+  absl::flat_hash_map<SegmentSequence, size_t> miss_counts_;
+  std::atomic<bool> is_stopping_ = false;
+  DiskTaskQueue tasks_{"wal-prefetch"};
+};
+
+}  // namespace tracksplit::storage
