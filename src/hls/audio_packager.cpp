@@ -17,8 +17,6 @@ constexpr Duration max_grid_shift = 20ms;
 constexpr Duration max_packet_lead = max_skew + max_grid_shift;
 /// A packet's slot depends on earlier packets only within such a period, which bounds the packager's memory.
 constexpr Duration hysteresis_period = 2s;
-/// Only the start of a gap in the timeline becomes silence. Players seek across the rest.
-constexpr Duration max_silent_gap = 500ms;
 
 /// Chromium plays audio by its sample count, so every missing or surplus sample would shift it against the
 /// video for good. The track therefore has exactly one frame in each slot of a grid from time zero: a packet
@@ -40,10 +38,7 @@ class AudioPackager final : public Packager {
         add_packet(packet.unit, input.span.end);
       }
     }
-    if (!input.bundles.empty()) last_bundle_end_ = input.span.end;
-    if (input.span.start < last_bundle_end_ + max_silent_gap) {
-      add_silence(format_.get_frame_count(input.span.end - max_packet_lead));
-    }
+    add_silence(format_.get_frame_count(input.span.end - max_packet_lead));
 
     const std::array configuration{
         static_cast<uint8_t>(format_.object_type << 3 | format_.sample_rate_index >> 1),
@@ -115,7 +110,6 @@ class AudioPackager final : public Packager {
   const CmafMuxer& muxer_;
   AacFormat format_;
   std::optional<Packet> last_packet_;
-  Duration last_bundle_end_{};
   /// These two belong to the current part.
   std::vector<MediaSample> samples_;
   int64_t next_slot_ = 0;

@@ -31,7 +31,7 @@ struct PartInput {
 };
 
 struct PackagedPart {
-  /// Empty for a gap in a CMAF track.
+  /// Empty if the part has no sample or cue.
   Bytes data;
   /// If the part starts a CMAF segment: its initialization section and RFC 6381 codec name.
   Bytes header;

@@ -50,7 +50,6 @@ bool is_untranslated(const Rendition& rendition) {
 
 void write_segment(std::string& text, const NamedRendition& named, const Segment& segment, bool lists_parts) {
   const auto output = std::back_inserter(text);
-  const bool has_gaps = named.kind != Kind::captions;
   fmt::format_to(output, "#EXT-X-PROGRAM-DATE-TIME:{}\n", format_date(segment.parts.front().span.start));
   for (const Rendition::Part& part : segment.parts) {
     const auto& [span, content] = part;
@@ -63,12 +62,10 @@ void write_segment(std::string& text, const NamedRendition& named, const Segment
                      (content.flags & unit_flags::withheld) != 0 ? "withheld" : "unprocessed");
     }
     if (!lists_parts) continue;
-    fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}{}\n", duration, part.get_id(),
-                   named.get_extension(), content.is_independent ? ",INDEPENDENT=YES" : "",
-                   has_gaps && content.data.empty() ? ",GAP=YES" : "");
+    fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}\n", duration, part.get_id(),
+                   named.get_extension(), content.is_independent ? ",INDEPENDENT=YES" : "");
   }
   if (!segment.is_complete) return;
-  if (has_gaps && get_size(segment) == 0) text += "#EXT-X-GAP\n";
   fmt::format_to(output, "#EXTINF:{:.5f},\nsegment-{}.{}\n", to_seconds(segment.get_duration()),
                  segment.number, named.get_extension());
 }

@@ -21,6 +21,8 @@ static_assert(2 * Rendition::window_duration - window_margin + max_bundle_durati
               Rendition::target_duration + 500ms);
 /// Filling a longer gap would push all media out of the retained segments anyway.
 constexpr Duration max_filled_gap = retained_segment_count * Rendition::window_duration;
+/// Bounds the work for a timeline that consists of gaps, to that of a stream with one frame a second.
+constexpr Duration gap_budget_per_bundle = 1s;
 /// Bounds the memory for a timeline that hardly advances.
 constexpr size_t max_segment_bundle_count = 2048;
 
@@ -69,11 +71,17 @@ void Rendition::start_timeline(Duration time, Duration warmup_duration) {
   segments_.clear();
   segment_number_ = time / window_duration;
   segment_bundle_count_ = 0;
+  gap_budget_ = max_filled_gap;
   warmup_end_ = time + warmup_duration;
   pending_part_ = {.span = {time, time}, .starts_segment = true};
 }
 
 void Rendition::advance_timeline(MediaSpan span, bool is_random_access) {
+  const Duration gap = std::max(span.start - pending_part_.span.end, 0us);
+  gap_budget_ = std::min<Duration>(gap_budget_ + gap_budget_per_bundle, 2 * max_filled_gap) - gap;
+  if (gap_budget_ < 0s) {
+    throw std::runtime_error(fmt::format("the timeline has gaps of more than {} s per frame", gap_budget_per_bundle / 1s));
+  }
   while (span.start >= get_latest_segment_start(*segment_number_ + 1)) {
     start_segment(get_latest_segment_start(*segment_number_ + 1));
   }

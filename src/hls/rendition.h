@@ -55,7 +55,8 @@ class Rendition {
   /// Completes what cannot hold a bundle with `span`.
   void advance_timeline(MediaSpan span, bool is_random_access);
   void start_segment(Duration time);
-  /// Extends the timeline to `time` without media.
+  /// Extends the timeline to `time` without bundles. The packager fills such parts, because hls.js stalls at a
+  /// part that is marked as a gap.
   void fill_gap(Duration time);
   void complete_part();
   void complete_segment();
@@ -67,6 +68,8 @@ class Rendition {
   size_t segment_bundle_count_ = 0;
   /// No segment that starts earlier is kept.
   Duration warmup_end_{};
+  /// How much more of gaps may be filled.
+  Duration gap_budget_{};
   PartInput pending_part_;
   std::deque<Segment> segments_;
   bool has_changed_ = false;

@@ -23,8 +23,10 @@ constexpr uint8_t odd_black_frame[] = {
 
 /// Decode times precede timestamps by this much, because a raw B-frame is presented before its timestamp.
 constexpr Duration reorder_delay = 150ms;
-/// Shorter outages leave a gap, because a black frame also costs the frames up to the next keyframe.
+/// Shorter outages hold the last picture, because a black frame also costs the frames up to the next
+/// keyframe.
 constexpr Duration min_black_outage = 500ms;
+constexpr Duration max_bridged_outage = 2 * min_black_outage;
 /// MP4 fragments cannot hide frames, so decode-only ones are played this much faster than real time.
 constexpr int hidden_frame_speedup = 500;
 /// At least one tick of the 90 kHz timescale.
@@ -53,7 +55,10 @@ class VideoPackager final : public Packager {
       part.header = Bytes::copy_from(muxer_.write_header({.configuration = keyframe_}));
       part.codec = get_codec_name(part.header);
     };
-    if (input.bundles.empty()) describe_start();
+    if (input.bundles.empty()) {
+      fill_gap(input.span);
+      describe_start();
+    }
     for (const Bundle& bundle : input.bundles) {
       add_bundle(bundle);
       if (!bundle.video.frames.empty()) part.flags |= bundle.video.frames.back().unit.flags;
@@ -86,15 +91,35 @@ class VideoPackager final : public Packager {
     state_ == State::awaiting_keyframe ? add_black_frame(bundle.index, *span) : add_frames(frames, *span);
   }
 
-  void add_black_frame(BundleIndex index, MediaSpan span) {
+  void fill_gap(MediaSpan span) {
+    if (span.end - video_end_.value_or(span.end) >= min_black_outage) state_ = State::awaiting_keyframe;
+    if (state_ != State::awaiting_keyframe) return;
+    const Duration middle = span.start + (span.end - span.start) / 2;
+    add_black_frame(0, {span.start, middle});
+    add_black_frame(1, {middle, span.end});
+  }
+
+  /// A frame after a short outage is decoded where the previous one ended. Otherwise a browser would find a
+  /// hole in its buffer, and stall or skip the audio too.
+  MediaSpan advance_decode_time(MediaSpan span) {
+    const Duration previous_end = std::exchange(sample_end_, span.end).value_or(span.start);
+    const bool is_bridged = span.start - previous_end <= max_bridged_outage;
+    return {(is_bridged ? std::min(previous_end, span.start) : span.start) - reorder_delay,
+            span.end - reorder_delay};
+  }
+
+  void add_black_frame(uint64_t index, MediaSpan span) {
     keyframe_ = Bytes::copy_from(even_black_frame);
+    const MediaSpan decode_span = advance_decode_time(span);
     samples_.push_back({.data = index % 2 == 0 ? std::span<const uint8_t>(even_black_frame) : odd_black_frame,
-                        .decode_time = span.start - reorder_delay,
+                        .decode_time = decode_span.start,
                         .presentation_time = span.start,
-                        .duration = span.end - span.start});
+                        .duration = decode_span.end - decode_span.start});
   }
 
   void add_frames(const std::vector<OutputUnit>& frames, MediaSpan span) {
+    if (frames.empty()) return;
+    const MediaSpan decode_span = advance_decode_time(span);
     int64_t later_frame_count = std::ssize(frames);
     for (const OutputUnit& frame : frames) {
       --later_frame_count;
@@ -107,9 +132,9 @@ class VideoPackager final : public Packager {
       }
       samples_.push_back(
           {.data = unit.payload,
-           .decode_time = span.start - reorder_delay - later_frame_count * hidden_frame_duration,
+           .decode_time = decode_span.start - later_frame_count * hidden_frame_duration,
            .presentation_time = presentation_time,
-           .duration = later_frame_count == 0 ? unit.get_duration() : hidden_frame_duration,
+           .duration = later_frame_count == 0 ? decode_span.end - decode_span.start : hidden_frame_duration,
            .is_keyframe = unit.has_flag(unit_flags::keyframe)});
     }
   }
@@ -118,7 +143,9 @@ class VideoPackager final : public Packager {
   State state_ = State::unknown;
   /// The source of the parameter sets.
   Bytes keyframe_ = Bytes::copy_from(even_black_frame);
+  /// Of the last frame of the input, and of the last sample, which may be black.
   std::optional<Duration> video_end_;
+  std::optional<Duration> sample_end_;
   /// The start of the current fallback span. Earlier frames have been shown already, in processed form.
   Duration first_shown_time_ = Duration::min();
   std::vector<MediaSample> samples_;

@@ -97,12 +97,12 @@ class PlaybackTest(unittest.TestCase):
         self.addCleanup(process.terminate)
         return process
 
-    def start_encoder(self) -> None:
+    def start_encoder(self, *output_arguments: str) -> "subprocess.Popen[str]":
         encoder = self.start_process([
             "ffmpeg", "-v", "error", "-progress", "pipe:1",
             "-re", "-f", "lavfi", "-i", "testsrc2=s=480x270:r=30", "-re", "-f", "lavfi", "-i", SPEECH_SOURCE,
             "-t", "300", "-c:v", "libx264", "-preset", "veryfast", "-tune", "zerolatency", "-g", "60",
-            "-c:a", "aac", "-ar", "48000",
+            "-c:a", "aac", "-ar", "48000", *output_arguments,
             "-f", "flv", f"rtmp://{self.rtmp_address}/live/news"])
         # The wall-clock time of source timestamp zero.
         self.source_origin_s = float("inf")
@@ -116,6 +116,7 @@ class PlaybackTest(unittest.TestCase):
         reader.start()
         self.addCleanup(reader.join)
         self.addCleanup(encoder.terminate)
+        return encoder
 
     def start_nginx(self) -> str:
         with socket.create_server(("127.0.0.1", 0)) as probe:
@@ -148,8 +149,12 @@ class PlaybackTest(unittest.TestCase):
         return None
 
     def test_cache_serves_a_valid_stream_while_an_edge_dies(self) -> None:
-        self.start_encoder()
+        # This keyframe interval is the default of x264 and OBS.
+        self.start_encoder("-g", "250")
         first_url = self.wait_for_playlist(self.edge_addresses[0], 3)
+        first_parts = re.findall(rb"DATE-TIME.*\n(?:.*DATERANGE.*\n)?(#EXT-X-PART:.*)",
+                                 fetch_url(first_url) or b"")
+        self.assertEqual({part.rpartition(b",")[2] for part in first_parts}, {b"INDEPENDENT=YES"})
         # The second edge has not packaged the channel yet, and gets its past from another merger.
         self.kill_node(wait_until(self.find_channel_leader, "a channel leader"))
         self.wait_for_playlist(self.edge_addresses[1], 3)
@@ -217,8 +222,7 @@ class PlaybackTest(unittest.TestCase):
             self.assertGreater(max(samples) - min(samples), 20, language)
 
     def test_browser_plays_switches_language_and_survives_failures(self) -> None:
-        self.start_encoder()
-        self.wait_for_playlist(self.edge_addresses[0], 2)
+        first_encoder = self.start_encoder()
         browser = Chromium(self.directory / "profile")
         self.addCleanup(browser.close)
         evaluate = browser.evaluate_expression
@@ -237,7 +241,14 @@ class PlaybackTest(unittest.TestCase):
             print(f"{step}: publisher_to_picture_s={measure_delay_s():.2f}")
 
         browser.call_method("Page.navigate", url=f"http://{self.edge_addresses[0]}/?channel=news")
-        wait_for_page("video.currentTime > 0 && !!(window.firstPlayer = hls)")
+        wait_for_page("video.currentTime > 0")
+        first_encoder.terminate()
+        wait_for_page("statusLabel.textContent == 'The stream has ended.'")
+        # Like an encoder on a congested link, the next one drops some video, and later both sources.
+        both_sources = "not(between(t,19,20.4))"
+        self.start_encoder("-vf", f"select='not(between(t,13,13.45))*{both_sources}'",
+                           "-af", f"aselect='{both_sources}'", "-fps_mode", "passthrough")
+        wait_for_page("statusLabel.textContent == 'Live' && !!(window.firstPlayer = hls)")
         expect_playback("start")
 
         self.assertEqual(evaluate("[...languageSelect.options].map((option) => option.text)"),

@@ -181,13 +181,32 @@ TEST_F(RenditionTest, TimelineThatHardlyAdvancesIsRefused) {
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("max_segment_bundle_count")));
 }
 
-TEST_F(RenditionTest, GapOfTheTimelineIsMarked) {
+TEST_F(RenditionTest, ShortOutageLeavesNoHoleInTheVideo) {
   bundles = generate_bundles(directory, 4, "-bf 0 -g 60");
-  insert_gap(60, 6s);
-  EXPECT_EQ(decode_track(Kind::video).size(), 120);
-  const std::string playlist = write_media_playlist(package_bundles(Kind::video), {});
-  EXPECT_THAT(playlist, HasSubstr("#EXT-X-GAP\n#EXTINF:2.25000,\nsegment-5.m4s\n"));
-  EXPECT_THAT(playlist, HasSubstr(",GAP=YES\n"));
+  for (size_t index = 46; index < 60; ++index) bundles[index].video.frames.clear();
+  insert_gap(84, 400ms);
+  const std::vector<DecodedFrame> frames = decode_track(Kind::video);
+  ASSERT_EQ(frames.size(), 106);
+  EXPECT_EQ(frames[46].time, 2s);
+  // The columns are the stream, the decode time, and the presentation time, in 90 kHz.
+  const std::string packets = directory.run_ffmpeg("-copyts -i track.mp4 -c copy -f framecrc -");
+  EXPECT_THAT(packets, testing::ContainsRegex("\n0, +1024500, +1080000,"));
+}
+
+TEST_F(RenditionTest, LongGapBecomesBlackFramesAndSilence) {
+  bundles = generate_bundles(directory, 4, "-bf 0 -g 60");
+  insert_gap(60, 3s);
+  expect_continuous_audio(44'100, 7s);
+  const std::vector<DecodedFrame> frames = decode_track(Kind::video);
+  for (size_t index = 1; index < frames.size(); ++index) {
+    EXPECT_LE(frames[index].time - frames[index - 1].time, 500ms);
+    EXPECT_EQ(frames[index].checksum == frames.at(60).checksum, frames[index].time >= 2s && frames[index].time < 5s);
+  }
+}
+
+TEST_F(RenditionTest, TimelineOfGapsIsRefused) {
+  for (BundleIndex index = 0; index < 20; ++index) bundles.push_back(make_bundle(index, index * 8s, 33ms, true));
+  EXPECT_THAT([&] { package_bundles(Kind::captions); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr("gaps")));
 }
 
 TEST_F(RenditionTest, FramesKeepTheirPresentationTimesWithBFrames) {

@@ -11,6 +11,7 @@ const channel = parameters.get('channel');
 const token = parameters.get('token');
 
 let hls = null;
+let hasEnded = false;
 let retryTimer = null;
 let selectedLanguage = parameters.get('language');
 // The latest playlists of the video and of the selected language, for their fallback marks.
@@ -19,6 +20,7 @@ let playlists = {};
 function startPlayback() {
   hls?.destroy();
   playlists = {};
+  hasEnded = false;
   hls = new Hls({
     backBufferLength: 30,
     // After a stall, playback catches up slowly, or jumps if it is far behind.
@@ -30,7 +32,10 @@ function startPlayback() {
   hls.on(Hls.Events.AUDIO_TRACKS_UPDATED, (_, { audioTracks }) => listLanguages(audioTracks));
   // hls.js applies its own default after this event.
   hls.on(Hls.Events.SUBTITLE_TRACKS_UPDATED, () => setTimeout(applyCaptionChoice));
-  hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => { playlists.video = details; });
+  hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
+    playlists.video = details;
+    if (!details.live && !hasEnded) waitForNextIncarnation();
+  });
   hls.on(Hls.Events.AUDIO_TRACK_LOADED, (_, { details }) => { playlists.audio = details; });
   hls.on(Hls.Events.ERROR, (_, error) => { if (error.fatal) retryPlayback(describeError(error)); });
   hls.attachMedia(video);
@@ -45,7 +50,7 @@ function getPlaylistUrl() {
 function retryPlayback(reason) {
   statusLabel.textContent = reason;
   clearTimeout(retryTimer);
-  retryTimer = setTimeout(startPlayback, RETRY_DELAY_MS * (1 + Math.random()));
+  retryTimer = setTimeout(startPlayback, getRetryDelayMs());
 }
 
 function describeError(error) {
@@ -57,17 +62,27 @@ function describeError(error) {
   return texts[error.response?.code] ?? `Reconnecting (${error.details})…`;
 }
 
-// A channel that continues does so as a new incarnation, under other URLs.
+// A channel that continues does so as a new incarnation, under other URLs. The wait starts when the playlist
+// ends, because the video element never ends if the last part is a gap.
 async function waitForNextIncarnation() {
+  const endedPlayer = hls;
+  hasEnded = true;
   statusLabel.textContent = 'The stream has ended.';
-  const endedUri = hls.levels[0].uri;
   for (;;) {
-    await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS * (1 + Math.random())));
+    await new Promise((resolve) => setTimeout(resolve, getRetryDelayMs()));
     const response = await fetch(getPlaylistUrl()).catch(() => null);
-    if (!response?.ok) continue;
-    const uri = (await response.text()).trim().split('\n').pop();
-    if (new URL(uri, response.url).href !== endedUri) return startPlayback();
+    const uri = response?.ok && (await response.text()).trim().split('\n').pop();
+    if (hls !== endedPlayer) return;
+    if (uri && new URL(uri, response.url).href !== hls.levels[0].uri) return startPlayback();
   }
+}
+
+function getRetryDelayMs() {
+  return RETRY_DELAY_MS * (1 + Math.random());
+}
+
+function showPlaybackState(text) {
+  if (!hasEnded) statusLabel.textContent = text;
 }
 
 function listLanguages(tracks) {
@@ -99,9 +114,8 @@ languageSelect.addEventListener('change', () => {
   hls.audioTrack = languageSelect.selectedIndex;
 });
 captionsCheckbox.addEventListener('change', applyCaptionChoice);
-video.addEventListener('playing', () => { statusLabel.textContent = 'Live'; });
-video.addEventListener('waiting', () => { statusLabel.textContent = 'Buffering…'; });
-video.addEventListener('ended', waitForNextIncarnation);
+video.addEventListener('playing', () => showPlaybackState('Live'));
+video.addEventListener('waiting', () => showPlaybackState('Buffering…'));
 video.addEventListener('timeupdate', showFallback);
 
 if (token) Object.assign(tokenInput, { value: token, disabled: false });
