@@ -1,25 +1,50 @@
 # HLS segments that are equal on every edge
 
 **Problem:** a cache must be able to change edges at any request, so segment numbers and bytes cannot depend on when an
-edge started. Numbers must also be consecutive.
+edge started. Numbers must be consecutive, and the target duration must never change.
 
 | Option | Verdict |
 | --- | --- |
 | Count keyframes | Needs a counter in the merger's replicated state |
-| Number by source time | A gap in the timeline skips numbers |
 | Fixed ranges of bundles | Almost no segment starts at a keyframe |
-| The first keyframe in each range of 64 bundles, or else its last bundle | Chosen: it needs no history and no look-ahead |
+| The first keyframe in each range of 64 bundles | Built first. A range has no bounded duration, so the target duration depended on the first bundle that an edge saw, and grew with every gap |
+| The first keyframe in each 2.25 s of media time | Chosen. We first rejected it because a gap skips numbers; filling the gaps solves that |
+
+No rule of the packager can start segments at keyframes that are 8 s apart (the default of x264) and keep them short. The
+video stage encodes anyway, so it adds keyframes. Parts of 250 ms held five frames at 24 frames/s, 83% of their target;
+270 ms gives the required 85% at every usual rate.
 
 Each part gets a fresh libavformat muxer with `frag_discont`, so no muxer state can differ. The packagers remember at most
-4 s, and an edge publishes nothing from its first 4 s. The test that compares ten starting points found one leak of history:
+4 s, and an edge publishes nothing from its first 4 s. The test that compares starting points found one leak of history:
 a late caption expired relative to its part's start, which differs before an edge's first segment.
 
-- Withheld video as `EXT-X-GAP` would make players skip the audio too, so it becomes a constant black IDR frame.
-- Captions in whole segments would arrive after playback has passed them, so they have parts as well. hls.js 1.7.5 loads them.
+## What players do
+
+ffmpeg follows timestamps, and showed none of the first three faults. They appeared when Chromium's output was measured,
+with a Web Audio analyser for the beep and `requestVideoFrameCallback` for the flash.
+
+| Input | First result in Chromium with hls.js 1.7.5 | Change | Then |
+| --- | --- | --- | --- |
+| 70 ms of audio lost every 2 s | Audio ran ahead by each loss: about 700 ms after 20 s | Packets on a grid, silence in the holes | 7 to 19 ms throughout |
+| 420 ms of video dropped, as `GAP=YES` | Stalled for good | An empty part, and the next frame's decode time continues the last | Every flash shown, no stall |
+| 1.35 s of both dropped, as `GAP=YES` | Stalled for good; a 5 s gap that covered whole segments recovered | Black frames and silence; no gap tags at all | Plays on |
+| The stream ends on a gap | No `ended` event, so the page never loaded the next broadcast | The page watches for `EXT-X-ENDLIST` | Loads it |
+
+- The grid costs skew: the flash-and-beep tests measure 4 to 10 ms over HLS, against 0.4 ms in the bundles.
+- ffmpeg 5.1 skips a second `moov`, so after a change from 48 to 44.1 kHz it drifts by 81 ms a second. One timescale for
+  all rates would repair the timestamps but not the pitch, so we did not build it.
+- Captions in whole segments would arrive after playback has passed them, so they have parts as well.
 - A playlist that was served during an edge's catch-up was up to 2 s stale. Requests now wait for the latest bundle.
 - With hls.js's defaults, a language switch twice left the picture over 4 s behind the encoder (load average about 90).
   With a limit on the latency it stayed at 1.4 s (load 30), also through processor and merger failures.
 
-Cost, at a load average of 70 to 84: one 720p channel with one viewer took 0.013 cores. 400 scripted viewers took 0.090 to
-0.109 cores for about 3,700 requests a second, or 23 µs each. They made 9 requests a second each, half of what a player
-does, so the 2,400 viewers per core in the manual are extrapolated.
+## Each check can fail
+
+| Planted fault | Result |
+| --- | --- |
+| The audio packager adds 50 ms | Flash and beep over HLS: 48 ms |
+| The process id in each fragment | The cache test finds different bytes |
+| The player holds back 2.4 s | The browser test times out at a delay of 2.6 s |
+| The merger passes raw video on | Both privacy tests still pass, because the edge withholds it too |
+| The merger and the edge pass it on | Both privacy tests fail |
+| The RTMP chunk reader ignores the end of its input | The fuzzer stops it |
