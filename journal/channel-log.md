@@ -7,7 +7,7 @@ cost a few hundred milliseconds.
 
 | Option | Finding |
 | --- | --- |
-| NATS JetStream | Stalls 4.1 to 8.6 s when a leader fails and holds 3 synced channels per core (earlier peer measurement) |
+| NATS JetStream | Stalls for seconds when a leader fails, and holds 11 synced channels per core at an ack p99 of 700 ms ([measured](jetstream.md)) |
 | Debian's libraft 0.15 | Judged from its interface, not run. One group per `struct raft`, each with its own heartbeats and storage callbacks; no hook for withholding a vote after a restart; entries are owned buffers, so payloads are copied |
 | Our own Raft | About 1,200 lines. Chosen: the restart rule, shared heartbeats and zero-copy entries all change the core |
 

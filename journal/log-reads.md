@@ -37,3 +37,29 @@ drained (two alternations, machine load 27 to 30), the median added delay fell f
 p99 from 67 and 52 ms to 44 and 23 ms. But some viewers then stalled for 6 to 7 s and ran 20 s late. The likely cause, not
 traced, is that a subscription's replay shares the one read thread and waited behind the prefetches. The change was
 dropped. It would need the prefetch on a thread of its own.
+
+## The prefetch on its own thread
+
+`peak_churn` cut to 50 s with only its merger faults (kill at 22 s, restart at 32 s, drain at 42 s), on an idle machine.
+The figure is the typical p99 of added delay in the three seconds of repair after the kill; it is 11 to 13 ms before.
+The unpaced variant ran twice and the others once.
+
+| Prefetch | Repair chunks | p99 during repair, ms | Run's p99.9, ms |
+| --- | --- | --- | --- |
+| On the read thread, unpaced | Unpaced | 21 to 23; 19 to 21 | 141; 112 |
+| None | Unpaced | 11 to 12 | 70 |
+| None | One per 10 ms | 12 to 13 | 136 |
+| Own thread, pauses of 3 times the read | Unpaced | 12 to 13 | 102 |
+| Own thread, pauses of 8 times the read | One per 10 ms | 12 to 13 | 112 |
+
+The prefetch was the whole cause: one channel's catch-up made five mergers read all their segments at once, five times
+the bytes that the new replicas needed. The guess that the copies themselves needed pacing was wrong. The prefetch stays,
+for logs with many small records, with pauses of six times the read and only after 256 misses, which cost as much as
+reading the segment. No viewer stalled.
+
+**The price** is slower repair. `log_benchmark` now reads 25,000 entries/s from a cold cache instead of 150,000 (machine
+load 80, so part of that is noise). Replicas catch up one after another, so repair still converges.
+
+**The restart.** Every variant still had a p99 of 21 to 58 ms for the second in which the killed merger restarted: its
+scan kept four reads of 16 MiB in flight on the disk that all mergers share. It now reads 256 KiB at a time, and a restart
+takes 1.3 s instead of 0.75 s for 840 MiB.
