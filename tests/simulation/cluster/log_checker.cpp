@@ -23,8 +23,14 @@ void LogChecker::record_synced_entry(NodeId node, ChannelId channel, LogIndex in
   ChecksumSink sink;
   encode(sink, entry.record);
   ChannelRecord& record = channels_[channel];
-  const auto [found, is_new] =
-      record.terms[entry.term].entries.try_emplace(index, EntryRecord{sink.checksum, node});
+  TermRecord& term = record.terms[entry.term];
+  const auto [found, is_new] = term.entries.try_emplace(index, EntryRecord{sink.checksum, node});
+  // A survivor that is rolled back to before its own term leads that term again.
+  if (record.has_lost_entries && entry.term >= survivor_term_step) {
+    const bool is_second_start =
+        is_new && term.entries.size() > 1 && std::holds_alternative<TermStartRecord>(entry.record);
+    term.is_led_twice |= is_second_start || found->second.checksum != sink.checksum;
+  }
   const EntryId id{entry.term, index};
   if (entry.term >= survivor_term_step || found->second.first_node != node)
     record.last_durable_entry = std::max(record.last_durable_entry, id);
@@ -34,13 +40,13 @@ void LogChecker::record_synced_entry(NodeId node, ChannelId channel, LogIndex in
     } else if (const auto* decision = std::get_if<DecisionRecord>(&entry.record)) {
       record.decisions[{decision->track, decision->position, decision->epoch}].push_back(id);
     }
-    return check_epochs(channel, index, entry);
+    if (!term.is_led_twice) check_epochs(channel, index, entry);
+    return;
   }
 
   EntryRecord& known = found->second;
   if (known.checksum != sink.checksum) {
-    // A survivor that is rolled back to before its own term leads that term again.
-    if (record.has_lost_entries && entry.term >= survivor_term_step) return;
+    if (term.is_led_twice) return;
     violations_.add("divergent_log", "channel={} term={} index={} differs between nodes {:x} and {:x}",
                     to_integer(channel), entry.term, index, to_integer(known.first_node), to_integer(node));
     return;

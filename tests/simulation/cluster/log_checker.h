@@ -50,6 +50,7 @@ class LogChecker {
     std::map<LogIndex, EntryRecord> entries;
     std::map<TrackIndex, Epoch> granted_epochs;
     std::map<TrackIndex, Epoch> valid_epochs;
+    bool is_led_twice = false;
   };
   struct UnitCopy {
     Position position = 0;
