@@ -47,6 +47,10 @@ What remains: TLS halves an edge's viewers per core and adds about 75 KB for eac
 its own ciphertext where plaintext shares one buffer. Handshakes still run on the event loop, so a surge of joins
 delays the viewers who are already watching.
 
+Repeated with `scenarios/tls_cost.toml` on 18 reserved cores, as plain / TLS: 26.5 / 20.5, 25.5 / 19.4 and 23.2 / 18.5
+channels per core; 2,496 / 1,260, 2,460 / 1,273 and 2,362 / 1,265 viewers per core; join p99 15 / 42, 28 / 44 and
+17 / 40 ms. The X25519 joins of about a second above did not recur.
+
 ## The gateway's own connection
 
 The RTMP and SRT gateway publishes through an ingest's client port, at first as any client does, with a host check. On
