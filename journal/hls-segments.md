@@ -45,6 +45,5 @@ with a Web Audio analyser for the beep and `requestVideoFrameCallback` for the f
 | The audio packager adds 50 ms | Flash and beep over HLS: 48 ms |
 | The process id in each fragment | The cache test finds different bytes |
 | The player holds back 2.4 s | The browser test times out at a delay of 2.6 s |
-| The merger passes raw video on | Both privacy tests still pass, because the edge withholds it too |
-| The merger and the edge pass it on | Both privacy tests fail |
-| The RTMP chunk reader ignores the end of its input | The fuzzer stops it |
+| The edge passes raw video on | The native and the HLS privacy test both fail |
+| The RTMP chunk reader ignores the end of its input | The fuzzer aborts within its 20 s |
