@@ -80,7 +80,8 @@ void Rendition::advance_timeline(MediaSpan span, bool is_random_access) {
   const Duration gap = std::max(span.start - pending_part_.span.end, 0us);
   gap_budget_ = std::min<Duration>(gap_budget_ + gap_budget_per_bundle, 2 * max_filled_gap) - gap;
   if (gap_budget_ < 0s) {
-    throw std::runtime_error(fmt::format("the timeline has gaps of more than {} s per frame", gap_budget_per_bundle / 1s));
+    throw std::runtime_error(
+        fmt::format("the timeline has gaps of more than {} s per frame", gap_budget_per_bundle / 1s));
   }
   while (span.start >= get_latest_segment_start(*segment_number_ + 1)) {
     start_segment(get_latest_segment_start(*segment_number_ + 1));

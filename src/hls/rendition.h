@@ -55,8 +55,8 @@ class Rendition {
   /// Completes what cannot hold a bundle with `span`.
   void advance_timeline(MediaSpan span, bool is_random_access);
   void start_segment(Duration time);
-  /// Extends the timeline to `time` without bundles. The packager fills such parts, because hls.js stalls at a
-  /// part that is marked as a gap.
+  /// Extends the timeline to `time` without bundles. The packager fills such parts, because hls.js stalls at
+  /// a part that is marked as a gap.
   void fill_gap(Duration time);
   void complete_part();
   void complete_segment();

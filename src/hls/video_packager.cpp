@@ -79,9 +79,10 @@ class VideoPackager final : public Packager {
     if (!span) return;
     const std::vector<OutputUnit>& frames = bundle.video.frames;
     if (bundle.index == 0) state_ = State::awaiting_keyframe;
+    // Also if the gap got no black frame, because that depends on where parts began.
+    detect_outage(span->start);
     if (!frames.empty() || !video_end_) video_end_ = span->end;
-    if (frames.empty() ? span->end - *video_end_ >= min_black_outage
-                       : frames.back().unit.has_flag(unit_flags::withheld)) {
+    if (!frames.empty() && frames.back().unit.has_flag(unit_flags::withheld)) {
       state_ = State::awaiting_keyframe;
     } else if (is_random_access_point(bundle)) {
       state_ = State::decodable;
@@ -91,8 +92,12 @@ class VideoPackager final : public Packager {
     state_ == State::awaiting_keyframe ? add_black_frame(bundle.index, *span) : add_frames(frames, *span);
   }
 
+  void detect_outage(Duration time) {
+    if (time - video_end_.value_or(time) >= min_black_outage) state_ = State::awaiting_keyframe;
+  }
+
   void fill_gap(MediaSpan span) {
-    if (span.end - video_end_.value_or(span.end) >= min_black_outage) state_ = State::awaiting_keyframe;
+    detect_outage(span.end);
     if (state_ != State::awaiting_keyframe) return;
     const Duration middle = span.start + (span.end - span.start) / 2;
     add_black_frame(0, {span.start, middle});

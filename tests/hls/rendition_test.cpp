@@ -115,6 +115,7 @@ TEST_F(RenditionTest, SegmentsDoNotDependOnWhereAnEdgeStarted) {
     for (size_t index = 200; index < 420; ++index) bundles[index].audio.packets.clear();
     for (size_t index = 20; index < bundles.size(); index += 100) add_caption(index, index * 33ms, "text");
     insert_gap(170, 45ms);
+    insert_gap(290, 560ms);
     insert_gap(560, 5s);
 
     for (const Kind kind : {Kind::video, Kind::audio, Kind::captions}) {
@@ -200,13 +201,16 @@ TEST_F(RenditionTest, LongGapBecomesBlackFramesAndSilence) {
   const std::vector<DecodedFrame> frames = decode_track(Kind::video);
   for (size_t index = 1; index < frames.size(); ++index) {
     EXPECT_LE(frames[index].time - frames[index - 1].time, 500ms);
-    EXPECT_EQ(frames[index].checksum == frames.at(60).checksum, frames[index].time >= 2s && frames[index].time < 5s);
+    EXPECT_EQ(frames[index].checksum == frames.at(60).checksum,
+              frames[index].time >= 2s && frames[index].time < 5s);
   }
 }
 
 TEST_F(RenditionTest, TimelineOfGapsIsRefused) {
-  for (BundleIndex index = 0; index < 20; ++index) bundles.push_back(make_bundle(index, index * 8s, 33ms, true));
-  EXPECT_THAT([&] { package_bundles(Kind::captions); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr("gaps")));
+  for (BundleIndex index = 0; index < 20; ++index)
+    bundles.push_back(make_bundle(index, index * 8s, 33ms, true));
+  EXPECT_THAT([&] { package_bundles(Kind::captions); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("gaps")));
 }
 
 TEST_F(RenditionTest, FramesKeepTheirPresentationTimesWithBFrames) {
