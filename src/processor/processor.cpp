@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "processor/lease_runner.h"
+#include "processor/utilization_meter.h"
+#include "stage/program_launcher.h"
 
 namespace tracksplit {
 namespace {
@@ -42,6 +44,7 @@ class Processor::Impl {
         options_(std::move(options)),
         capacity_microcores_(executor.get_core_count() * microcores_per_core),
         environment_{.runtime = runtime, .executor = executor, .launcher = options_.launcher},
+        program_meter_(runtime.now(), executor.get_core_count()),
         links_(runtime, {.node = directory.get_self_id(), .role = get_role(options_.pool)},
                {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
                 .on_up = [this](Link& link) { handle_link_up(link); },
@@ -243,9 +246,17 @@ class Processor::Impl {
     for (const auto& [id, link] : merger_links_) link->send(get_load_message());
   }
 
+  /// Includes the stage programs, so that admission stops if they cost more than their pipeline declares.
+  float measure_work_utilization() {
+    if (options_.launcher != nullptr) program_meter_.add_busy_time(options_.launcher->take_cpu_time());
+    return std::min(
+        environment_.executor.measure_utilization() + program_meter_.measure_utilization(runtime_.now()),
+        1.0F);
+  }
+
   NodeLoad measure_load() {
     return {.item_count = static_cast<uint32_t>(leases_.size()),
-            .pressure = std::max(runtime_.get_utilization(), environment_.executor.measure_utilization())};
+            .pressure = std::max(runtime_.get_utilization(), measure_work_utilization())};
   }
 
   void finish_drain() {
@@ -288,7 +299,7 @@ class Processor::Impl {
           {"pending_unit_count", pending_unit_count},
           {"merger_link_count", merger_links_.size()},
           {"loop_utilization", runtime_.get_utilization()},
-          {"work_utilization", environment_.executor.measure_utilization()}}}};
+          {"work_utilization", measure_work_utilization()}}}};
     if (!request.channel.empty()) status["leases"] = std::move(leases);
     return status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }
@@ -298,6 +309,7 @@ class Processor::Impl {
   const ProcessorOptions options_;
   const uint64_t capacity_microcores_;
   const StageEnvironment environment_;
+  UtilizationMeter program_meter_;
   LinkPool links_;
   std::map<LinkId, Link*> merger_links_;
   std::map<ChannelId, ChannelTerm> terms_;

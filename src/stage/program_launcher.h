@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <vector>
 
 #include "net/runtime.h"
@@ -44,6 +45,8 @@ class ProgramLauncher {
 
   /// Throws std::invalid_argument if `kind` has no program, and std::system_error if that cannot start.
   std::unique_ptr<StageProgram> start_program(const std::string& kind);
+  /// Returns the CPU time of the running programs since the previous call, without their child processes.
+  std::chrono::nanoseconds take_cpu_time();
   Poller& get_poller() { return poller_; }
 
  private:
@@ -56,6 +59,8 @@ class ProgramLauncher {
   Runtime& runtime_;
   Poller& poller_;
   const std::vector<std::filesystem::path> directories_;
+  /// The running programs, with their CPU time at the last call of take_cpu_time.
+  std::map<pid_t, std::chrono::nanoseconds> cpu_times_;
   std::vector<pid_t> killed_process_ids_;
   std::unique_ptr<Timer> reap_timer_;
 };

@@ -38,6 +38,14 @@ TEST(ExternalStage, AnswersLiveUnitsAfterDecodeOnlyUnits) {
   EXPECT_TRUE(harness.results[1].payload.empty());
 }
 
+TEST(ExternalStage, ReportsTheProgramsCpuTimeOnce) {
+  StageHarness harness(TEST_PROGRAM_DIRECTORY, make_scripted_offer("compute"));
+  harness.stage->submit(0, make_unit("abc"));
+  ASSERT_TRUE(harness.wait_for_results(1));
+  EXPECT_GE(harness.take_program_cpu_time(), 200ms);
+  EXPECT_LT(harness.take_program_cpu_time(), 200ms);
+}
+
 TEST(ExternalStage, CarriesPayloadsLargerThanTheSocketBuffer) {
   StageHarness harness(TEST_PROGRAM_DIRECTORY, make_scripted_offer("reverse"));
   const Bytes payload = generate_payload(1, max_payload_size);

@@ -45,6 +45,8 @@ class StageHarness final : private Stage::Listener, private WorkExecutor {
            results.size() >= result_count;
   }
 
+  std::chrono::nanoseconds take_program_cpu_time() { return launcher_.take_cpu_time(); }
+
   /// Returns the reason of the failure, or an empty string after the timeout.
   std::string wait_for_failure() {
     return run_until([&] { return failure.has_value(); }) ? *failure : "";
