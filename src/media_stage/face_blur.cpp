@@ -12,8 +12,8 @@ constexpr Duration detection_hold_time = 600ms;
 constexpr double region_margin = 0.3;
 /// A region keeps only this many samples across.
 constexpr int blur_cell_count = 5;
-/// Two regions are of the same face if they share this much of the smaller one.
-constexpr double same_face_overlap = 0.5;
+/// Two regions are merged if they share this much of their bounding box, which then covers little else.
+constexpr double same_face_overlap = 0.7;
 constexpr int thumbnail_size = 32;
 /// A mean luma difference above this is a cut, after which new faces must not wait for the next interval.
 constexpr double cut_threshold = 12;
@@ -96,7 +96,7 @@ std::vector<cv::Rect> FaceBlur::merge_regions() const {
   for (const Detection& detection : detections_) {
     const cv::Rect& region = detection.region;
     const auto same_face = std::ranges::find_if(regions, [&](const cv::Rect& other) {
-      return (region & other).area() >= same_face_overlap * std::min(region.area(), other.area());
+      return (region & other).area() >= same_face_overlap * (region | other).area();
     });
     if (same_face == regions.end()) {
       regions.push_back(region);

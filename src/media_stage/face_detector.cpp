@@ -42,6 +42,16 @@ cv::Mat FaceDetector::reduce_picture(const cv::Mat& luma) const {
 }
 
 std::vector<cv::Rect> FaceDetector::find_faces(const cv::Mat& image) {
+  // Small windows are two pixels apart. Shifting them between calls keeps a still face from staying between
+  // two.
+  const int phase = call_count_++ % 4;
+  const cv::Point offset(std::min(phase % 2, image.cols - 1), std::min(phase / 2, image.rows - 1));
+  std::vector<cv::Rect> faces = run_cascade(image(cv::Rect(offset, cv::Point(image.size()))));
+  for (cv::Rect& face : faces) face += offset;
+  return faces;
+}
+
+std::vector<cv::Rect> FaceDetector::run_cascade(const cv::Mat& image) {
   std::vector<cv::Rect> faces;
 #ifdef __x86_64__
   if (lbp_cascade_) {

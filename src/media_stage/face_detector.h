@@ -19,7 +19,10 @@ class FaceDetector {
   std::vector<cv::Rect> find_faces(const cv::Mat& image);
 
  private:
+  std::vector<cv::Rect> run_cascade(const cv::Mat& image);
+
   const int detection_size_;
+  uint8_t call_count_ = 0;
   cv::CascadeClassifier classifier_;
   /// Replaces `classifier_` for the cascades that it supports.
   std::optional<LbpCascade> lbp_cascade_;

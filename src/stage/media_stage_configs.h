@@ -15,7 +15,7 @@ inline constexpr Duration media_stage_idle_timeout = 400ms;
 inline constexpr Duration media_stage_max_latency = media_stage_idle_timeout + 100ms;
 
 /// Decoding and encoding; detection takes the same time at every picture size.
-inline constexpr Duration face_blur_cpu_per_megapixel = 10ms;
+inline constexpr Duration face_blur_cpu_per_megapixel = 11ms;
 /// 1080p at 60 frames/s. Decoding and detection share one thread, which sets the limit.
 inline constexpr uint32_t face_blur_max_megapixels_per_second = 126;
 
@@ -24,12 +24,12 @@ inline StageConfig get_face_blur_config() {
 }
 
 inline StageConfig get_denoise_config() {
-  return {.kind = "denoise", .cpu_per_unit = 900us, .max_latency = media_stage_max_latency};
+  return {.kind = "denoise", .cpu_per_unit = 700us, .max_latency = media_stage_max_latency};
 }
 
 inline StageConfig get_transcribe_config() {
   return {.kind = std::string(transcribe_stage_kind),
-          .cpu_per_unit = 4ms,
+          .cpu_per_unit = 4300us,
           .max_latency = media_stage_max_latency};
 }
 

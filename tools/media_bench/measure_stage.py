@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import re
+import statistics
 import struct
 import subprocess
 import sys
@@ -69,10 +70,14 @@ def run_stage(program: str, source: str, clip: Path, parameters: Any, result_pat
 
 
 def compare_video(clip: Path, result_path: Path) -> dict[str, float]:
-    log = run_program("ffmpeg", "-r", 30, "-i", result_path, "-r", 30, "-i", clip, "-an", "-lavfi",
-                      "[0]split[a][b];[1]split[c][d];[a][c]psnr;[b][d]ssim", "-f", "null", "-")
+    # A pixel counts as changed, by a blur or an overlay, if its luma differs by more than 12.
+    graph = ("[0]split=3[a][b][c];[1]split=3[d][e][f];[a][d]psnr;[b][e]ssim;[c][f]blend=difference,"
+             "lutyuv=y='gt(val,12)*100',signalstats,metadata=print:key=lavfi.signalstats.YAVG")
+    log = run_program("ffmpeg", "-r", 30, "-i", result_path, "-r", 30, "-i", clip, "-an", "-lavfi", graph,
+                      "-f", "null", "-")
     return {"psnr_db": round(float(re.findall(r"average:(\S+)", log)[0]), 2),
-            "ssim": round(float(re.findall(r"All:(\S+)", log)[0]), 4)}
+            "ssim": round(float(re.findall(r"All:(\S+)", log)[0]), 4),
+            "changed_percent": round(statistics.mean(map(float, re.findall(r"YAVG=(\S+)", log))), 1)}
 
 
 def main() -> None:
@@ -82,7 +87,7 @@ def main() -> None:
     parser.add_argument("clip", type=Path)
     parser.add_argument("--parameters", type=json.loads, default={}, help="a JSON object")
     parser.add_argument("--output", type=Path, help="receives the concatenated results")
-    parser.add_argument("--compare", action="store_true", help="report PSNR and SSIM against the clip")
+    parser.add_argument("--compare", action="store_true", help="compare the resulting video with the clip")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         result_path = options.output or Path(name, "result.h264")
