@@ -71,11 +71,19 @@ void ChannelLedger::record_eviction(std::string_view cause) {
   violations_.add(Violation::unexpected_refusal, channel_.get_name(), "refused after admission: {}", cause);
 }
 
+SequenceSet ChannelLedger::find_missing_captions(const Output& output) const {
+  const SequenceSet missing = output.units.audio.subtract(output.captions);
+  // A late caption travels in the next bundle, and a stream that stays open without units has none.
+  const bool stays_open = channel_.is_abandoned() && !channel_.get_outages().back().drops_connection;
+  const bool is_only_tail = missing.get_ranges().size() == 1 && !output.captions.empty() &&
+                            missing.get_ranges().front().first == output.captions.get_ranges().back().end;
+  return stays_open && is_only_tail ? SequenceSet{} : missing;
+}
+
 bool ChannelLedger::is_delivered() const {
   return std::ranges::all_of(outputs_, [this](const Output& output) {
     return acknowledged_.video.subtract(output.units.video).empty() &&
-           acknowledged_.audio.subtract(output.units.audio).empty() &&
-           output.units.audio.subtract(output.captions).empty();
+           acknowledged_.audio.subtract(output.units.audio).empty() && find_missing_captions(output).empty();
   });
 }
 
@@ -103,8 +111,8 @@ void ChannelLedger::check_completeness(const PerSource<uint64_t>& sent_counts) {
     }
   }
   for (const Output& output : outputs_) {
-    report_units(Violation::missing_unit, output.subject, "caption",
-                 output.units.audio.subtract(output.captions), "did not follow their audio");
+    report_units(Violation::missing_unit, output.subject, "caption", find_missing_captions(output),
+                 "did not follow their audio");
   }
 }
 

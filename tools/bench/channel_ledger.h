@@ -39,6 +39,7 @@ class ChannelLedger {
 
   /// Whether the scenario itself delayed the unit so much that the cluster may refuse it as late.
   bool is_sent_late(Source source, uint64_t sequence) const;
+  SequenceSet find_missing_captions(const Output& output) const;
   void report_units(Violation kind, std::string_view subject, std::string_view track,
                     const SequenceSet& units, std::string_view problem);
 
