@@ -68,3 +68,17 @@ after it has answered, and then both disks of its commit can fail. The model now
 | 1 loss and 1 rollback | 69 million | 6 min |
 
 With the rollback also allowed before the re-creation, the search was stopped after 200 s without a result.
+
+## An election that nobody could win
+
+One seed in 80,000 left a log without a leader for good, after a single wipe. While {A, B, C} changed to {B, C, D}, leader
+B sent the final membership only to A and was lost. C and D still had the joint membership and needed A's vote. A refused,
+because its log was more current, and could not campaign, because that log made it a learner.
+
+| Option | Outcome |
+| --- | --- |
+| Let A campaign while its demotion is uncommitted, as standard Raft does | Not built. It brings back case 3 above: A may be alone in knowing a forgotten vote after the others have dropped it |
+| A votes for any candidate | The model finds a leader without a committed entry |
+| A votes for a candidate that holds what was committed before the demotion | Chosen. That candidate also needs a majority of the new voters, and they hold every later commit |
+
+The model checks only safety, so it could not have found this. The simulator's progress check did.

@@ -348,8 +348,18 @@ inline start_campaign(node, new_term) {
 inline request_vote(node, peer) {
   printf("node %d requests the vote of node %d for term=%d\n", node, peer, term[node]);
   observe_term(peer, term[node]);
+  /* A demoted voter cannot campaign, so it requires only what was committed before its demotion. */
+  log_index = length[peer];
+  do
+  :: peer == LEAVING_NODE && !is_survivor(node) && get_membership(peer) == REMOVING_LEARNER &&
+     (get_entry(peer, log_index) & 3) == REMOVING_LEARNER -> log_index--
+  :: else -> break
+  od;
+#ifdef WITH_DEMOTED_VOTER_IGNORING_LOGS
+  log_index = (log_index < length[peer] -> 0 : log_index);
+#endif
   if
-  :: !has_voted[peer] && get_last_entry(node) >= get_last_entry(peer) ->
+  :: !has_voted[peer] && get_last_entry(node) >= (get_entry(peer, log_index) >> 2) * 8 + log_index ->
     has_voted[peer] = true;
     votes[node] = votes[node] | get_bit(peer)
   :: else

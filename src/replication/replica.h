@@ -89,6 +89,7 @@ class Replica {
 
   // replica_election.cpp
   bool can_campaign() const;
+  bool is_candidate_current(const VoteRequest& request) const;
   bool should_grant_pre_vote(NodeId peer, const VoteRequest& request) const;
   void delay_campaign(Duration min_delay);
   Term get_campaign_term() const;

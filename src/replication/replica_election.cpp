@@ -84,9 +84,20 @@ void Replica::count_votes() {
   }
 }
 
+// A voter that the latest entries demote cannot campaign, yet a candidate that lacks them may need its vote.
+// That candidate has the joint membership, so it also needs a majority of the new voters, and they hold
+// whatever was committed since. Survivors, whose terms reveal them, have no such majority.
+bool Replica::is_candidate_current(const VoteRequest& request) const {
+  if (request.last_entry >= log_.get_last_entry()) return true;
+  const LogIndex index = log_.get_membership_index();
+  const bool is_demoted = index > log_.get_base_index() && !is_voter(log_.get_membership(), context_.self) &&
+                          is_voter(log_.get_membership_at(index - 1), context_.self);
+  const bool is_survivor = request.term >= log_.get_last_entry().term + survivor_term_step / 2;
+  return is_demoted && !is_survivor && request.last_entry >= log_.get_commit_before_membership();
+}
+
 bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) const {
-  if (has_live_leader() || request.term <= get_term() || request.last_entry < log_.get_last_entry())
-    return false;
+  if (has_live_leader() || request.term <= get_term() || !is_candidate_current(request)) return false;
   // Two followers that campaign together would split the vote, so at first the lower-ranked one yields.
   const bool is_tie = role_ != ReplicaRole::follower && request.last_entry == log_.get_last_entry() &&
                       context_.runtime.get_observed_time() - leader_change_time_ < fast_retry_period;
@@ -111,7 +122,7 @@ void Replica::handle(NodeId peer, const VoteRequest& message) {
     observe_term(message.term);
     const NodeId voted_for = log_.get_state().voted_for;
     if (message.term == get_term() && (voted_for == NodeId::none || voted_for == peer) &&
-        message.last_entry >= log_.get_last_entry()) {
+        is_candidate_current(message)) {
       log_.set_term(get_term(), peer);
       unsent_vote_ = peer;
       return yield_to_peer();

@@ -59,6 +59,15 @@ LogIndex ReplicaLog::get_membership_index() const {
   return memberships_.empty() ? get_base_index() : memberships_.back().index;
 }
 
+EntryId ReplicaLog::get_commit_before_membership() const {
+  const Term term = get_entry_term(get_membership_index());
+  LogIndex index = memberships_.size() < 2 ? get_base_index() : memberships_[memberships_.size() - 2].index;
+  for (const auto& start : term_starts_) {
+    if (start.value == term) index = std::max(index, start.index);
+  }
+  return {term, index};
+}
+
 std::optional<LogIndex> ReplicaLog::find_checkpoint(BundleIndex bundle, LogIndex max_index) const {
   for (const auto& [index, checkpoint] : checkpoints_ | std::views::reverse) {
     if (index <= max_index && checkpoint.next_bundle <= bundle && checkpoint.replay_from > get_base_index()) {

@@ -35,6 +35,10 @@ class ReplicaLog {
   const Membership& get_membership() const { return get_membership_at(get_last_index()); }
   /// The index of the entry that holds get_membership(), or the base.
   LogIndex get_membership_index() const;
+  const Membership& get_membership_at(LogIndex index) const;
+  /// What its leader had committed when it appended the latest membership: the previous membership, and the
+  /// start of its own term.
+  EntryId get_commit_before_membership() const;
   /// Returns the latest checkpoint up to `max_index` from which a replay releases `bundle`, zero for the
   /// start of the log, or nothing if retention has removed that bundle.
   std::optional<LogIndex> find_checkpoint(BundleIndex bundle, LogIndex max_index) const;
@@ -76,7 +80,6 @@ class ReplicaLog {
     Value value;
   };
 
-  const Membership& get_membership_at(LogIndex index) const;
   void index_entry(LogIndex index, const LogEntry& entry);
   void truncate_from(LogIndex index);
   void reset(LogBase base);

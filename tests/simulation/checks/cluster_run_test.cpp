@@ -197,6 +197,44 @@ TEST_F(ClusterRunTest, ViewersLeaveAnEdgeThatCannotSendWhenTheLeaderChanges) {
   }
 }
 
+TEST_F(ClusterRunTest, ElectsALeaderIfOnlyTheDemotedVoterHasTheFinalMembership) {
+  RunPlan plan = create_plain_plan();
+  plan.cluster.disk = {.min_sync_latency = 5ms, .max_sync_latency = 5ms};
+  ClusterRun run(plan);
+  Simulation& simulation = run.get_simulation();
+  SimulatedCluster& cluster = run.get_cluster();
+  SimulatedNode* leaving = cluster.list_nodes(Role::merger).front();
+  SimulatedNode* leader = nullptr;
+  size_t joint_copy_count = 0;
+  bool is_leader_killed = false;
+  cluster.add_entry_observer([&](NodeId node, ChannelId, LogIndex, const LogEntry& entry) {
+    if (const auto* start = std::get_if<TermStartRecord>(&entry.record))
+      leader = cluster.find_node(start->leader);
+    const auto* membership = std::get_if<Membership>(&entry.record);
+    if (membership == nullptr || is_leader_killed) return;
+    // Once the joint membership is on all four disks, the leader's entries reach only the leaving voter.
+    if (!membership->outgoing_voters.empty() && ++joint_copy_count == 4) {
+      for (const SimulatedNode* merger : cluster.list_nodes(Role::merger)) {
+        if (merger != leaving) simulation.get_network().block(leader->host, merger->host);
+      }
+    } else if (membership->outgoing_voters.empty() && joint_copy_count == 4 && node == leaving->data.id) {
+      is_leader_killed = true;
+      simulation.schedule({}, [leader] { SimulatedCluster::cut_power(*leader); });
+    }
+  });
+  run.start_channels();
+  simulation.run_for(2s);
+  cluster.add_node(Role::merger);
+  simulation.run_for(1s);
+  leaving->host.post([leaving] { leaving->process->service->drain([] {}); });
+  simulation.run_for(10s);
+
+  ASSERT_TRUE(is_leader_killed);
+  run.finish_channels();
+  EXPECT_TRUE(run.get_violations().empty()) << run.get_violations().front().detail;
+  EXPECT_EQ(run.get_statistics().at("incarnations"), 1);
+}
+
 TEST_F(ClusterRunTest, ViewerBehindTheRetentionIsToldSo) {
   RunPlan plan = create_plain_plan();
   plan.cluster.policy.retention = 2s;
