@@ -20,7 +20,7 @@ inline constexpr Duration face_blur_cpu_per_megapixel = 11ms;
 inline constexpr uint32_t face_blur_max_megapixels_per_second = 126;
 
 inline StageConfig get_face_blur_config() {
-  return {.kind = "face_blur", .cpu_per_unit = 4ms, .max_latency = media_stage_max_latency, .privacy = true};
+  return {.kind = "face_blur", .cpu_per_unit = 5ms, .max_latency = media_stage_max_latency, .privacy = true};
 }
 
 inline StageConfig get_denoise_config() {
