@@ -4,7 +4,7 @@ namespace tracksplit {
 namespace {
 
 /// Below either of these, copying for each socket is cheaper (journal/edge-send-path.md).
-constexpr size_t min_splice_size = 32 * 1024;
+constexpr size_t min_splice_size = 16 * 1024;
 constexpr size_t min_splice_write_count = 6;
 
 }  // namespace
