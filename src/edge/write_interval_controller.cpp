@@ -13,7 +13,7 @@ constexpr Duration settling_time = 500ms;
 constexpr float high_utilization = 0.8F;
 /// A step at most doubles the number of writes, so from here it cannot saturate the loop.
 constexpr float low_utilization = 0.35F;
-constexpr Duration min_probe_delay = 500ms;
+constexpr Duration min_probe_delay = settling_time;
 constexpr Duration max_probe_delay = 16s;
 /// Saturation this soon after a probe counts as its failure.
 constexpr Duration probe_duration = 2s;
@@ -24,6 +24,7 @@ WriteIntervalController::WriteIntervalController(Runtime& runtime, const EdgeOpt
     : runtime_(runtime),
       options_(options),
       interval_(options.write_interval),
+      last_sample_time_(runtime.now()),
       last_change_time_(runtime.now()),
       last_unsaturated_time_(runtime.now()),
       probe_delay_(min_probe_delay),
@@ -33,14 +34,14 @@ void WriteIntervalController::adjust_interval() {
   const Instant now = runtime_.now();
   const float utilization = runtime_.get_utilization();
   const Duration change_age = now - last_change_time_;
-  if (utilization <= high_utilization) last_unsaturated_time_ = now;
-  if (change_age < settling_time) return;
+  const Duration loop_lag = now - std::exchange(last_sample_time_, now) - sampling_interval;
   if (utilization > high_utilization) {
-    if (now - last_unsaturated_time_ < settling_time) return;
-    const bool has_probe_failed = std::exchange(is_probing_, false) && change_age < probe_duration;
-    if (has_probe_failed) probe_delay_ = std::min(4 * probe_delay_, max_probe_delay);
-    return change_interval(interval_step);
+    // Bundles are late already, so holding them costs little.
+    if (loop_lag > interval_step) return increase_interval(options_.max_adaptive_write_interval);
+    if (std::min(change_age, now - last_unsaturated_time_) >= settling_time) increase_interval(interval_step);
+    return;
   }
+  last_unsaturated_time_ = now;
   const bool is_idle = utilization < low_utilization;
   if (is_idle || (interval_ == options_.write_interval && change_age >= probe_duration))
     probe_delay_ = min_probe_delay;
@@ -49,6 +50,13 @@ void WriteIntervalController::adjust_interval() {
   if (interval_ == options_.write_interval || change_age < probe_delay_) return;
   is_probing_ = true;
   change_interval(-interval_step);
+}
+
+void WriteIntervalController::increase_interval(Duration increase) {
+  const bool has_probe_failed =
+      std::exchange(is_probing_, false) && runtime_.now() - last_change_time_ < probe_duration;
+  if (has_probe_failed) probe_delay_ = std::min(4 * probe_delay_, max_probe_delay);
+  change_interval(increase);
 }
 
 void WriteIntervalController::change_interval(Duration change) {

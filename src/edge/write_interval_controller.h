@@ -14,11 +14,13 @@ class WriteIntervalController {
 
  private:
   void adjust_interval();
+  void increase_interval(Duration increase);
   void change_interval(Duration change);
 
   Runtime& runtime_;
   const EdgeOptions& options_;
   Duration interval_;
+  Instant last_sample_time_;
   Instant last_change_time_;
   Instant last_unsaturated_time_;
   /// How long an interval is kept before a shorter one is tried.

@@ -26,6 +26,16 @@ TEST_F(WriteIntervalControllerTest, ShortBurstChangesNothing) {
   EXPECT_EQ(run_at_utilization(1, 400ms), 0us);
 }
 
+TEST_F(WriteIntervalControllerTest, LateLoopCoalescesAtOnceOnlyIfItIsBusy) {
+  for (const float utilization : {0.5F, 0.9F}) {
+    host.pause();
+    run_at_utilization(utilization, 200ms);
+    host.resume();
+    EXPECT_EQ(run_at_utilization(utilization, 10ms),
+              utilization > 0.8F ? options.max_adaptive_write_interval : 0us);
+  }
+}
+
 TEST_F(WriteIntervalControllerTest, IntervalReturnsToZeroAlthoughOtherWorkKeepsTheLoopBusy) {
   EXPECT_EQ(run_at_utilization(1, 5s), options.max_adaptive_write_interval);
   EXPECT_EQ(run_at_utilization(0.6F, 2s), 0us);
