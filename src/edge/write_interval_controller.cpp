@@ -11,6 +11,8 @@ constexpr Duration sampling_interval = 100ms;
 /// The loop's utilization takes about this long to follow a step, or to forget a burst.
 constexpr Duration settling_time = 500ms;
 constexpr float high_utilization = 0.8F;
+/// With less lag, a step would add more delay than it removes.
+constexpr Duration high_lag = 8ms;
 /// A step at most doubles the number of writes, so from here it cannot saturate the loop.
 constexpr float low_utilization = 0.35F;
 constexpr Duration min_probe_delay = settling_time;
@@ -24,7 +26,6 @@ WriteIntervalController::WriteIntervalController(Runtime& runtime, const EdgeOpt
     : runtime_(runtime),
       options_(options),
       interval_(options.write_interval),
-      last_sample_time_(runtime.now()),
       last_change_time_(runtime.now()),
       last_unsaturated_time_(runtime.now()),
       probe_delay_(min_probe_delay),
@@ -34,10 +35,10 @@ void WriteIntervalController::adjust_interval() {
   const Instant now = runtime_.now();
   const float utilization = runtime_.get_utilization();
   const Duration change_age = now - last_change_time_;
-  const Duration loop_lag = now - std::exchange(last_sample_time_, now) - sampling_interval;
-  if (utilization > high_utilization) {
+  if (utilization > high_utilization && runtime_.get_lag() > high_lag) {
     // Bundles are late already, so holding them costs little.
-    if (loop_lag > interval_step) return increase_interval(options_.max_adaptive_write_interval);
+    if (runtime_.get_lag() > interval_step / 2)
+      return increase_interval(options_.max_adaptive_write_interval);
     if (std::min(change_age, now - last_unsaturated_time_) >= settling_time) increase_interval(interval_step);
     return;
   }

@@ -20,7 +20,6 @@ class WriteIntervalController {
   Runtime& runtime_;
   const EdgeOptions& options_;
   Duration interval_;
-  Instant last_sample_time_;
   Instant last_change_time_;
   Instant last_unsaturated_time_;
   /// How long an interval is kept before a shorter one is tried.

@@ -13,7 +13,7 @@ namespace tracksplit {
 namespace {
 
 constexpr Duration tick_interval = 20ms;
-constexpr Duration overload_tick_delay = 10ms;
+constexpr Duration overload_lag = 10ms;
 /// A draining merger leaves after this long even if its replicas have found no other node.
 constexpr Duration drain_timeout = 20s;
 
@@ -67,8 +67,6 @@ class Merger::Impl {
 
  private:
   void tick() {
-    const Duration delay = runtime_.now() - std::exchange(last_tick_time_, runtime_.now()) - tick_interval;
-    mean_tick_delay_ += (std::min(delay, 4 * overload_tick_delay) - mean_tick_delay_) / 16;
     batch_.handle_messages();
     video_pool_.tick();
     audio_pool_.tick();
@@ -257,10 +255,8 @@ class Merger::Impl {
   }
 
   NodeLoad get_load() const {
-    // A busy loop fills its core with small batches long before it is overloaded, so only late ticks take the
-    // pressure above 90%.
-    const float lateness =
-        std::min(std::chrono::duration<float>(mean_tick_delay_) / overload_tick_delay, 1.0F);
+    // Only a loop that falls behind takes the pressure above 90%.
+    const float lateness = std::min(std::chrono::duration<float>(runtime_.get_lag()) / overload_lag, 1.0F);
     const auto is_led = [](const auto& item) { return item.second.channel.get_leader() != nullptr; };
     return {static_cast<uint32_t>(std::ranges::count_if(channels_.get_slots(), is_led)),
             store_.is_congested() ? 1.0F : runtime_.get_utilization() * (0.9F + 0.1F * lateness)};
@@ -335,8 +331,6 @@ class Merger::Impl {
   MessageBatch batch_;
   std::set<std::pair<ChannelId, LinkId>> leader_watches_;
   uint64_t leadership_count_ = 0;
-  Instant last_tick_time_ = runtime_.now();
-  Duration mean_tick_delay_{};
 
   std::function<void()> on_drained_;
   Instant drain_deadline_;

@@ -21,6 +21,8 @@ constexpr Duration max_wait_time = 25ms;
 /// The time beyond its wait that an iteration may take before the excess counts as a stall.
 constexpr Duration stall_threshold = 20ms;
 constexpr Duration utilization_window = 100ms;
+/// One long pause must not look like lasting overload.
+constexpr Duration max_lag_sample = 40ms;
 
 Instant read_clock() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
 
@@ -77,14 +79,18 @@ struct EventLoop::Impl {
   }
 
   void record_busy_time(Instant idle_start) {
-    window_busy_time += idle_start - now;
+    const Duration busy_time = idle_start - now;
+    window_busy_time += busy_time;
+    // The events that arrive during an iteration wait for half of it on average.
+    window_wait_sum += busy_time.count() * std::min(busy_time / 2, max_lag_sample);
     const Duration window_length = idle_start - window_start;
     if (window_length < utilization_window) return;
     const float sample =
         static_cast<float>(window_busy_time.count()) / static_cast<float>(window_length.count());
     utilization = utilization + (sample - utilization) / 4;
+    lag += (window_wait_sum / window_length.count() - lag) / 4;
     window_start = idle_start;
-    window_busy_time = {};
+    window_busy_time = window_wait_sum = {};
   }
 
   const EventLoopOptions options;
@@ -101,6 +107,8 @@ struct EventLoop::Impl {
   Instant observed_time = now;
   Instant window_start = now;
   Duration window_busy_time{};
+  Duration window_wait_sum{};
+  Duration lag{};
   std::atomic<float> utilization = 0;
 };
 
@@ -144,6 +152,8 @@ Instant EventLoop::get_observed_time() const {
 uint64_t EventLoop::generate_random() { return impl_->random_generator(); }
 
 float EventLoop::get_utilization() const { return impl_->utilization; }
+
+Duration EventLoop::get_lag() const { return impl_->lag; }
 
 std::string EventLoop::get_process_status() const {
   const ProcessUsage usage = read_process_usage(getpid());

@@ -49,6 +49,7 @@ class EventLoop final : public Runtime {
   Instant get_observed_time() const override;
   uint64_t generate_random() override;
   float get_utilization() const override;
+  Duration get_lag() const override;
   std::string get_process_status() const override;
   std::unique_ptr<Connection> connect(const std::string& address) override;
   std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept) override;

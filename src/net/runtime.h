@@ -103,6 +103,9 @@ class Runtime {
   virtual uint64_t generate_random() = 0;
   /// Recent share of time that this loop was busy, from 0 to 1.
   virtual float get_utilization() const = 0;
+  /// How long a recent event waited, on average, for the iteration in progress. A busy loop fills its core
+  /// with small batches long before it is overloaded, so only this shows that it falls behind.
+  virtual Duration get_lag() const = 0;
   /// A JSON object with the resource usage of this process, for status replies.
   virtual std::string get_process_status() const { return "{}"; }
 

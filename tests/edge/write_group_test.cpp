@@ -62,6 +62,7 @@ TEST_F(WriteGroupTest, BusyEdgeCoalescesUntilItHasSpareTime) {
   simulation.run_for(1s);
   EXPECT_NEAR(measure_bundles_per_write(edge), 1, 0.01);
   edge.host->set_utilization(0.9F);
+  edge.host->set_lag(10ms);
   simulation.run_for(2s);
   EXPECT_NEAR(measure_bundles_per_write(edge), 3, 0.1);
   edge.host->set_utilization(0.1F);
@@ -74,6 +75,7 @@ TEST_F(WriteGroupTest, BusyEdgeCoalescesUntilItHasSpareTime) {
 TEST_F(WriteGroupTest, BusyEdgeWritesAtOnceIfAdaptationIsDisabled) {
   const EdgeNode& edge = add_edge({.max_adaptive_write_interval = 0us});
   edge.host->set_utilization(0.9F);
+  edge.host->set_lag(10ms);
   add_viewer();
   simulation.run_for(2s);
   EXPECT_NEAR(measure_bundles_per_write(edge), 1, 0.01);

@@ -9,8 +9,9 @@ namespace {
 
 class WriteIntervalControllerTest : public testing::Test {
  protected:
-  Duration run_at_utilization(float utilization, Duration duration) {
+  Duration run_at_utilization(float utilization, Duration duration, Duration lag = 10ms) {
     host.set_utilization(utilization);
+    host.set_lag(lag);
     simulation.run_for(duration);
     return controller.get_interval();
   }
@@ -21,6 +22,10 @@ class WriteIntervalControllerTest : public testing::Test {
   WriteIntervalController controller{host, options};
 };
 
+TEST_F(WriteIntervalControllerTest, BusyLoopThatKeepsUpChangesNothing) {
+  EXPECT_EQ(run_at_utilization(1, 5s, 2ms), 0us);
+}
+
 TEST_F(WriteIntervalControllerTest, ShortBurstChangesNothing) {
   EXPECT_EQ(run_at_utilization(0.7F, 2s), 0us);
   EXPECT_EQ(run_at_utilization(1, 400ms), 0us);
@@ -28,10 +33,7 @@ TEST_F(WriteIntervalControllerTest, ShortBurstChangesNothing) {
 
 TEST_F(WriteIntervalControllerTest, LateLoopCoalescesAtOnceOnlyIfItIsBusy) {
   for (const float utilization : {0.5F, 0.9F}) {
-    host.pause();
-    run_at_utilization(utilization, 200ms);
-    host.resume();
-    EXPECT_EQ(run_at_utilization(utilization, 10ms),
+    EXPECT_EQ(run_at_utilization(utilization, 110ms, 30ms),
               utilization > 0.8F ? options.max_adaptive_write_interval : 0us);
   }
 }

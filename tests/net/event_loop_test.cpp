@@ -238,6 +238,19 @@ TEST_F(EventLoopTest, ObservedTimeExcludesAStopSignal) {
   EXPECT_GE(get_stalled_time() - initial_stalled_time, 400ms);
 }
 
+TEST(EventLoopLagTest, RisesWithTheLengthOfIterations) {
+  EventLoop loop;
+  EXPECT_EQ(loop.get_lag(), 0us);
+  int iteration_count = 0;
+  const PeriodicTimer timer(loop, 1us, [&] {
+    std::this_thread::sleep_for(50ms);
+    if (++iteration_count == 16) loop.stop();
+  });
+  loop.run();
+  EXPECT_GT(loop.get_lag(), 10ms);
+  EXPECT_LE(loop.get_lag(), 40ms);
+}
+
 TEST(EventLoopBatchingTest, SpacesIterationsByTheBatchInterval) {
   EventLoop loop({.batch_interval = 5ms, .min_batch_utilization = 0});
   std::vector<Instant> times;

@@ -34,6 +34,7 @@ class SimulatedRuntime final : public Runtime {
   void resume();
   bool is_paused() const { return is_paused_; }
   void set_utilization(float utilization) { utilization_ = utilization; }
+  void set_lag(Duration lag) { lag_ = lag; }
   void start_measuring_cpu_time() { measures_cpu_time_ = true; }
   /// Real processor time of this host's iterations. It never affects the simulation.
   std::chrono::nanoseconds get_cpu_time() const { return cpu_time_; }
@@ -42,6 +43,7 @@ class SimulatedRuntime final : public Runtime {
   Instant get_observed_time() const override { return now() - stalled_time_; }
   uint64_t generate_random() override { return random_.generate(); }
   float get_utilization() const override { return utilization_; }
+  Duration get_lag() const override { return lag_; }
   std::unique_ptr<Connection> connect(const std::string& address) override;
   /// Port 0 binds a fresh port under this host's name; any other address is bound literally.
   std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept) override;
@@ -78,6 +80,7 @@ class SimulatedRuntime final : public Runtime {
   Instant pause_time_;
   Duration stalled_time_{};
   float utilization_ = 0;
+  Duration lag_{};
   bool measures_cpu_time_ = false;
   std::chrono::nanoseconds cpu_time_{};
 };
