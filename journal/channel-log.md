@@ -18,7 +18,8 @@ become per-channel operations inside a shared log. We kept one group per channel
 liveness comes from the link between two nodes, so a channel sends a heartbeat only when idle. In the merger's profile
 under `steady`, the per-group functions (`Replica`, `Replicator`, `ReplicaLog::flush`, `get_synced_index`) are each
 below 1% of samples, and wake-ups and page faults are over 20%. The profile does not point at the grouping, so the
-per-triple variant was not built.
+per-triple variant was not built. With 2,000 small channels the commits of each group do matter, and
+[batching them under load](merger-cpu.md) removes up to 80 of the 110 a second without sharing a log.
 
 ## Followers store, only the leader applies
 

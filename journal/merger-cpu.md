@@ -71,9 +71,36 @@ median delay was 10 ms.
 batches grow. On `all_channels` it raised channels per core from 160 to 191, but also the median added delay from 31, 30
 and 26 ms to 51, 46 and 48 ms. Most of the cost is per message and does not amortize, so at 85% load a wait of 1.5 ms
 forces iterations of 10 ms, on every one of a frame's hops. It is removed; the pressure that a merger reports now passes
-90% only when its ticks run late.
+90% only when its loop lags.
 
 **Catch-up under saturation.** On a contended machine, replica repair after a merger's death pushed the surviving loops
 over the edge and delay grew to 13 s. Catch-up chunks are now spaced out as utilization passes 75%.
+
+## Fewer and overlapped cache misses
+
+With 2,000 channels the loops were still full, and the profile flat. Each pair below ran side by side on halves of the
+machine, and then with the halves swapped: 700 small channels on three mergers, a batch interval of 3 ms, machine load 80
+to 110.
+
+| Change | Merger cores before | After | Verdict |
+| --- | --- | --- | --- |
+| Reference counts without atomics | 1.82, 1.84 | 1.91, 1.83 | No gain; dropped |
+| Huge pages | 1.77, 1.79 | 1.67, 1.70 | 5%; still off, for the stalls above |
+| Encode each entry once; followers keep bytes | 1.79, 1.82 | 1.74, 1.76 | 3%, and 17% less memory |
+| Prefetch five pointer levels ahead, for all frequent messages, ticks and flushes | 1.90, 1.75 | 1.61, 1.61 | 12% |
+| No wake-up for the leader's own sync unless it is the slower one | 1.54, 1.51 | 1.51, 1.65 | Within the noise |
+
+- Encoding once was expected to gain 18%, its share of the profile. The time only moved to whichever function touched the
+  same cold memory next.
+- **The earlier prefetch pass had never run.** GCC deletes a call to a function whose only effect is
+  `__builtin_prefetch`, as the disassembly showed. An empty `asm volatile` keeps it. Prefetching is now a fifth of the
+  profile, so smaller objects are the next step.
+- GCC 12 compiles `std::ranges::copy` of constant bytes to a loop over single bytes. That had slowed `Bytes::copy_from`
+  and the edge's joined buffers.
+
+**Commits are most of the visits.** A channel commits 110 times a second, each with seven visits on three replicas,
+against 410 visits for units and results. Only the 30 commits that release a bundle delay a viewer. From 65% to 85%
+utilization, units therefore wait up to 40 ms for a shared commit. The price is an acknowledgement p99 of 77 to 106 ms in
+`all_channels`; `steady` stays below the threshold.
 
 **What remains.** A merger is one event loop, so it uses about one core however many the machine has. Run more mergers.
