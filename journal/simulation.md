@@ -19,6 +19,11 @@ Seeds 1 to 100,000 pass at commit 3282886: 8 minutes with 12 jobs on a shared ma
 An earlier commit also passed 1,000 seeds under ASan and UBSan. The rarest bug so far appeared once in over 70,000
 seeds, so 100,000 is not saturation, and the 300 of the test suite catch only gross mistakes.
 
+With the stricter checks of several lost disks, 61,999 of seeds 1 to 62,000 passed at the commit "Let a demoted voter elect
+a candidate with the joint membership". **Open:** in seed 47428 all three disks of a channel fail, two wiped and one rolled
+back. The last replica waits for a former member that has deleted its own, so the old incarnation never ends and its pinned
+viewers wait. The publisher continues on a new one. The check still reports it.
+
 ## Bugs that it found
 
 The frequencies are those of the sweep that found each.
