@@ -70,6 +70,11 @@ class LeaseTable {
     std::string last_failure = "start of term";
 
     bool has_hedge() const { return standby && standby->get_first_position(); }
+    void release_assignments() {
+      current = nullptr;
+      successor = nullptr;
+      standby = nullptr;
+    }
   };
 
   /// `append` logs a record and applies it to `state` before it returns.
@@ -113,9 +118,15 @@ class LeaseTable {
   /// True until the stream has ended and the track has decided every unit.
   bool needs_processor(TrackIndex index) const;
   bool is_new_track(TrackIndex index) const;
+  void decide_results(TrackIndex index);
+  void start_passthrough(TrackIndex index, FallbackReason reason);
+  void decide_fallbacks(TrackIndex index);
+  bool scatter_track(TrackIndex index);
+  void tick_track(TrackIndex index);
+
+  // lease_table_placement.cpp
   /// The processors of the channel's other languages, so that one failure touches one output.
   std::vector<NodeId> list_sibling_processors(TrackIndex index) const;
-
   std::unique_ptr<Assignment> offer_lease(TrackIndex index, ProcessorHandle processor, bool is_failover);
   void grant_lease(TrackIndex index, std::unique_ptr<Assignment> assignment);
   /// Replaces the track's lease, if any. Returns false, with no change, if no other processor can take it.
@@ -126,12 +137,9 @@ class LeaseTable {
   void offer_standby(TrackIndex index, bool is_failover);
   void start_hedge(TrackIndex index);
   void handle_lease_end(TrackIndex index, std::string cause);
+  /// Retries a missing lease, or reacts to a holder that is silent, slow, quiet, draining or overloaded.
+  void maintain_lease(TrackIndex index, Instant now);
   void start_planned_move(TrackIndex index);
-  void decide_results(TrackIndex index);
-  void start_passthrough(TrackIndex index, FallbackReason reason);
-  void decide_fallbacks(TrackIndex index);
-  bool scatter_track(TrackIndex index);
-  void tick_track(TrackIndex index);
 
   LeaseContext& context_;
   ChannelId channel_;
