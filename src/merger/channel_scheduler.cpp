@@ -33,7 +33,7 @@ ChannelScheduler::~ChannelScheduler() {
   replica_context_.store.set_sync_handler([] {});
 }
 
-HostedChannel& ChannelScheduler::add_channel(StoredReplica stored) {
+HostedChannel& ChannelScheduler::add_channel(StoredReplica&& stored) {
   const ChannelId id = stored.channel;
   HostedChannel::Handlers handlers{.request_flush = [this, id] { touch_channel(id); },
                                    .on_leadership = [this, id] { handlers_.on_leadership(id); }};

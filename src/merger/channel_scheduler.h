@@ -35,7 +35,7 @@ class ChannelScheduler {
                    Handlers handlers);
   ~ChannelScheduler();
 
-  HostedChannel& add_channel(StoredReplica stored);
+  HostedChannel& add_channel(StoredReplica&& stored);
   /// Also removes its replica from the store.
   void remove_channel(ChannelId id);
 

@@ -1,5 +1,7 @@
 #include "merger/message_batch.h"
 
+#include <spdlog/spdlog.h>
+
 namespace tracksplit {
 namespace {
 
@@ -40,7 +42,13 @@ void MessageBatch::handle_messages() {
       [this](size_t index) {
         Item& item = items_[index];
         if (item.slot != nullptr) channels_.schedule_flush(*item.slot);
-        std::visit([&](auto& message) { handle_message(item, std::move(message)); }, item.message);
+        try {
+          std::visit([&](auto& message) { handle_message(item, std::move(message)); }, item.message);
+        } catch (const ProtocolError& error) {
+          // The entries of an Append are decoded only here, outside the frame handler of its link.
+          spdlog::warn("dropped a malformed message: peer={:x} error={}", to_integer(item.peer),
+                       error.what());
+        }
       });
   items_.clear();
 }

@@ -7,6 +7,7 @@
 #include "net/status_query.h"
 #include "protocol/client_messages.h"
 #include "protocol/lease_messages.h"
+#include "protocol/replication_messages.h"
 #include "stage/synthetic_work.h"
 
 namespace tracksplit {
@@ -89,6 +90,33 @@ TEST_F(ClusterRunTest, StaleResultReachesTheMergerAndIsRejected) {
   run.finish_channels();
   EXPECT_TRUE(run.get_violations().empty()) << run.get_violations().front().detail;
   EXPECT_EQ(run.get_statistics().at("raw_bundles"), 0);
+}
+
+TEST_F(ClusterRunTest, FollowerDropsAnAppendWhoseEntriesAreMalformed) {
+  ClusterRun run(create_plain_plan());
+  Simulation& simulation = run.get_simulation();
+  Append append;
+  std::string follower_address;
+  simulation.get_network().add_frame_observer(
+      [&](const SimulatedRuntime&, const SimulatedRuntime& receiver, const Frame& frame) {
+        dispatch_frame<Append>(frame, [&](Append observed) {
+          append = std::move(observed);
+          follower_address = receiver.get_name() + ":7000";
+        });
+      });
+  run.start_channels();
+  simulation.run_for(2s);
+
+  LinkPool peer(simulation.add_host("peer"), {NodeId{1}, Role::merger}, {});
+  Link& link = peer.dial(NodeId::none, follower_address);
+  simulation.run_for(100ms);
+  ASSERT_TRUE(link.is_up());
+  append.suffix.entries = {.count = 1, .has_structural_entry = true};
+  link.send(append);
+  simulation.run_for(1s);
+
+  run.finish_channels();
+  EXPECT_TRUE(run.get_violations().empty()) << run.get_violations().front().detail;
 }
 
 TEST_F(ClusterRunTest, TwoOfThreeMergersThatDrainTogetherKeepTheQuorum) {
