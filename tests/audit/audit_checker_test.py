@@ -185,7 +185,8 @@ class CheckerTest(unittest.TestCase):
                 self.assertIn(expected_kind, find_violation_kinds(record))
 
     def test_every_kind_has_an_alteration(self) -> None:
-        source = "".join(path.read_text() for path in Path(__file__).parent.glob("check*.py"))
+        source = "".join(Path(__file__).with_name(name).read_text()
+                         for name in ("checker.py", "check_publishers.py"))
         self.assertEqual(set(re.findall(r'Violation\("(\w+)"', source)), {kind for kind, _ in ALTERATIONS})
 
 

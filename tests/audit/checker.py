@@ -2,21 +2,29 @@
 
 from collections import Counter
 from collections.abc import Hashable, Iterator
-from itertools import pairwise
+from itertools import pairwise, product
 
+import media_decoder
+from check_hls import HlsHistory
+from check_media import TRANSLATED_LANGUAGE, check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
-from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, KEYFRAME, LANGUAGES, VIDEO, Bundle,
-                      Cursor, EndOfStream, Epoch, OutputUnit, Progress, Unit, WatchAccepted, WatchRequest,
-                      compute_crc32c)
-from record import Client, Interval, Record, TimedFault
+from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, KEYFRAME, LANGUAGES, MAX_SKEW_US, VIDEO,
+                      Bundle, Cursor, EndOfStream, Epoch, OutputUnit, Progress, Unit, WatchAccepted,
+                      WatchRequest, compute_crc32c)
+from record import Client, EncoderSession, Interval, Record, TimedFault
 
-MAX_SKEW_US = 40_000
 MAX_RESUME_S = 2.0
 
 
 def list_shown_units(bundle: Bundle) -> tuple[OutputUnit, ...]:
     return bundle.video_frames[-1:] + bundle.audio_packets
+
+
+def list_track_units(bundle: Bundle, language: str) -> list[tuple[str, OutputUnit]]:
+    tracks = (("video", bundle.video_frames[-1:]), (language, bundle.audio_packets),
+              ("captions", bundle.captions))
+    return [(track, output) for track, outputs in tracks for output in outputs]
 
 
 def is_fallback(output: OutputUnit) -> bool:
@@ -28,6 +36,7 @@ class Checker:
         self.record = record
         self.channel_capacity = channel_capacity
         self.history = SourceHistory()
+        self.hls = HlsHistory()
         # For each (channel, incarnation, language), the first version seen of each bundle.
         self.outputs: dict[tuple[str, int, str], dict[int, Bundle]] = {}
         self.end_indexes: dict[tuple[str, int, str], int] = {}
@@ -50,9 +59,13 @@ class Checker:
             add_violations(client.name, self.check_viewer(client))
             for fault in self.record.timed_faults:
                 add_violations(f"{client.name}, {fault.name}", self.check_resume(client, fault))
-        expected_outputs = {(*key, language) for key in self.history.units for language in LANGUAGES}
-        for key in sorted(expected_outputs | self.outputs.keys()):
-            add_violations(key, self.check_output(*key))
+        for response in self.record.http_responses:
+            add_violations("HLS", self.hls.add_response(response))
+        incarnations = {*self.history.units, *(key[:2] for key in self.outputs)}
+        for key in sorted((*key, language) for key in incarnations for language in LANGUAGES):
+            add_violations(key, self.check_bundles(*key))
+            is_real = key[0] in self.record.real_channels
+            add_violations(key, self.check_real_output(*key) if is_real else self.check_output(*key))
         add_violations("admission", self.check_admission())
         return violations
 
@@ -75,7 +88,9 @@ class Checker:
             if isinstance(message, EndOfStream):
                 if self.end_indexes.setdefault(key, cursor.next_bundle) != cursor.next_bundle:
                     yield Violation("divergent_end", f"{cursor} other_end={self.end_indexes[key]}")
-                if not request.is_pinned and cursor.incarnation not in self.history.ended_incarnations:
+                # For a real channel, the encoder's frame count shows an early end.
+                if not (request.is_pinned or client.channel in self.record.real_channels
+                        or cursor.incarnation in self.history.ended_incarnations):
                     yield Violation("early_end", f"{cursor} is in no incarnation that its publisher ended")
                 continue
             self.counts["received_bundles"] += 1
@@ -90,21 +105,53 @@ class Checker:
                 last_timestamps_us[unit.source] = unit.timestamp_us
             cursor = Cursor(cursor.incarnation, message.bundle_index + 1)
 
-    def check_output(self, channel: str, incarnation: int, language: str) -> Iterator[Violation]:
+    def check_bundles(self, channel: str, incarnation: int, language: str) -> Iterator[Violation]:
+        """The checks that need no knowledge of the source."""
         key = (channel, incarnation, language)
         bundles = self.outputs.get(key, {})
-        sent_units = self.history.units.get((channel, incarnation), {})
         if key not in self.end_indexes or sorted(bundles) != list(range(self.end_indexes[key])):
             yield Violation("incomplete_output", f"{len(bundles)=} end_index={self.end_indexes.get(key)}")
         reference_bundles = self.outputs.get((channel, incarnation, LANGUAGES[0]), {})
-        occurrences: Counter[UnitKey] = Counter()
-        caption_occurrences: Counter[UnitKey] = Counter()
         last_epochs: dict[tuple[str, int], Epoch] = {}
-        previous_frame: OutputUnit | None = None
+        # The media pipeline has a transcribe stage before the captions and the translation.
+        stage_counts = {"video": 1}
+        if channel in self.record.real_channels:
+            stage_counts |= {"captions": 3, TRANSLATED_LANGUAGE: 3}
         for index, bundle in sorted(bundles.items()):
             found: list[Violation] = []
             if reference_bundles.get(index, bundle).video_frames != bundle.video_frames:
                 found.append(Violation("divergent_video", f"differs from language={LANGUAGES[0]}"))
+            for frame, packet in product(bundle.video_frames[-1:], bundle.audio_packets):
+                if abs(skew_us := packet.unit.timestamp_us - frame.unit.timestamp_us) > MAX_SKEW_US:
+                    found.append(Violation("skew", f"{skew_us=}"))
+            for track, output in list_track_units(bundle, language):
+                found += check_epochs(track, output, stage_counts.get(track, 2), last_epochs)
+            yield from (Violation(kind, f"bundle {index}: {evidence}") for kind, evidence in found)
+
+    def check_real_output(self, channel: str, incarnation: int, language: str) -> Iterator[Violation]:
+        output = self.outputs.get((channel, incarnation, language), {})
+        bundles = [output[index] for index in sorted(output)]
+        frames, packets = list_units(bundles, VIDEO), list_units(bundles, AUDIO)
+        content = media_decoder.decode_units([frame for frame in frames if frame.payload], packets)
+        incarnations = [key[1] for key in self.outputs if key[0] == channel]
+        sessions = [session for session in self.record.encoder_sessions if session.channel == channel]
+        yield from check_media_output(language, bundles, content, sessions or [EncoderSession(channel, None)],
+                                      incarnation == min(incarnations), incarnation == max(incarnations))
+        root = f"/live/{channel}/{incarnation}/"
+        yield from self.hls.check_audio(f"{root}audio-{language}/", frames)
+        if language == LANGUAGES[0]:
+            yield from self.hls.check_video(f"{root}video/", frames, content)
+        self.counts.update(real_units=len(frames) + len(packets), beeps=len(content.beep_times),
+                           withheld_frames=len(frames) - len(content.pictures))
+
+    def check_output(self, channel: str, incarnation: int, language: str) -> Iterator[Violation]:
+        bundles = self.outputs.get((channel, incarnation, language), {})
+        sent_units = self.history.units.get((channel, incarnation), {})
+        occurrences: Counter[UnitKey] = Counter()
+        caption_occurrences: Counter[UnitKey] = Counter()
+        previous_frame: OutputUnit | None = None
+        for index, bundle in sorted(bundles.items()):
+            found: list[Violation] = []
             for frame in bundle.video_frames[-1:]:
                 found += check_frame(bundle, previous_frame, sent_units)
                 previous_frame = frame
@@ -115,12 +162,8 @@ class Checker:
                 caption_occurrences[caption_key] += 1
                 if not occurrences[caption_key] or caption_occurrences[caption_key] > 1:
                     found.append(Violation("wrong_caption", f"{caption.unit[:6]} is repeated or lacks audio"))
-            for track, outputs in (("video", bundle.video_frames[-1:]), (language, bundle.audio_packets),
-                                   ("captions", bundle.captions)):
-                for output in outputs:
-                    found += check_epochs(track, output, last_epochs)
-                    sent = sent_units.get(get_unit_key(output.unit))
-                    found += self.check_unit(track, channel, output, sent)
+            for track, output in list_track_units(bundle, language):
+                found += self.check_unit(track, channel, output, sent_units.get(get_unit_key(output.unit)))
             yield from (Violation(kind, f"bundle {index}: {evidence}") for kind, evidence in found)
         for unit_key, sent in sent_units.items():
             self.counts["acknowledged_unit_checks"] += sent.outcome == ACKNOWLEDGED
@@ -201,10 +244,9 @@ class Checker:
                 yield Violation("excess_admission", f"count={len(channels)} capacity={self.channel_capacity}")
 
 
-def check_epochs(track: str, output: OutputUnit,
+def check_epochs(track: str, output: OutputUnit, stage_count: int,
                  last_epochs: dict[tuple[str, int], Epoch]) -> Iterator[Violation]:
-    if len(output.epochs) != (1 if track == "video" else 2) or output.unit.source != (
-            VIDEO if track == "video" else AUDIO):
+    if len(output.epochs) != stage_count or output.unit.source != (VIDEO if track == "video" else AUDIO):
         yield Violation("wrong_track", f"{track} {output.unit[:4]} {output.epochs}")
     for stage_index, epoch in enumerate(output.epochs):
         if epoch != FALLBACK_EPOCH:
@@ -216,11 +258,8 @@ def check_epochs(track: str, output: OutputUnit,
 
 def check_frame(bundle: Bundle, previous: OutputUnit | None,
                 sent_units: dict[UnitKey, SourceUnit]) -> Iterator[Violation]:
-    """Checks the pairing of the bundle's frame, and that a decoder has the frames that it depends on."""
+    """Checks that a decoder has the frames that the bundle's frame depends on."""
     frame = bundle.video_frames[-1]
-    for packet in bundle.audio_packets:
-        if abs(skew_us := packet.unit.timestamp_us - frame.unit.timestamp_us) > MAX_SKEW_US:
-            yield Violation("skew", f"{skew_us=}")
     reference = previous.unit if previous and previous.epochs == frame.epochs else None
     for output in bundle.video_frames:
         unit, sent = output.unit, sent_units.get(get_unit_key(output.unit))

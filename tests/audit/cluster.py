@@ -10,6 +10,8 @@ import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
+from shim import CONNECTED, Shim
+
 VIDEO_PROCESSOR_COUNT = 3
 MAX_VIDEO_TRACKS = 5
 # Admission keeps the largest processor of a pool free.
@@ -36,6 +38,12 @@ class Node:
         self.log_path = directory / f"{name}.log"
         self.command = [*command, "--name", name, "--data-directory", str(self.data_directory)]
         self.process: subprocess.Popen[bytes] | None = None
+        self.shim: Shim | None = None
+
+    def load_shim(self) -> None:
+        peer_port = int(self.command[self.command.index("--listen") + 1].rpartition(":")[2])
+        self.shim = Shim(Path(self.command[0]), self.data_directory, peer_port)
+        self.command[:0] = self.shim.command_prefix
 
     def start_process(self) -> None:
         assert self.process is None, self.name
@@ -55,6 +63,19 @@ class Node:
         if process:
             await asyncio.to_thread(process.wait)
 
+    async def cut_power(self) -> int:
+        assert self.shim
+        await self.kill_process()
+        return await asyncio.to_thread(self.shim.drop_unsynced_changes)
+
+    def set_partition_mode(self, mode: int) -> None:
+        assert self.shim and self.process
+        self.shim.set_partition_mode(mode)
+        # etcd bypasses the shim. Stopped, it is as silent to the other members as if cut off.
+        if self.name.startswith("coordinator"):
+            self.send_signal(signal.SIGCONT if mode == CONNECTED else signal.SIGSTOP)
+            self.process.send_signal(signal.SIGCONT)
+
     async def take_snapshot(self) -> None:
         self.send_signal(signal.SIGSTOP)
         assert self.process
@@ -65,6 +86,8 @@ class Node:
 
     async def erase_data(self) -> None:
         await asyncio.to_thread(shutil.rmtree, self.data_directory)
+        if self.shim:
+            self.shim.clear_undo_logs()
 
     async def restore_snapshot(self) -> None:
         await self.erase_data()
@@ -82,6 +105,8 @@ class Cluster:
                              "--coordinators", ",".join(coordinator_addresses)]
         self.ingest_ports = [self.reserve_port() for _ in range(2)]
         self.edge_ports = [self.reserve_port() for _ in range(2)]
+        self.encoder_ports: dict[str, list[int]] = {}
+        self.http_ports: list[int] = []
 
         def add_node(group: str, role: str, *flags: str, address: str = "") -> None:
             nodes = self.nodes.setdefault(group, [])
@@ -101,6 +126,19 @@ class Cluster:
         for role, ports in (("ingest", self.ingest_ports), ("edge", self.edge_ports)):
             for port in ports:
                 add_node(role, role, f"--client-listen=127.0.0.1:{port}")
+
+    def enable_media(self) -> None:
+        """Adds the RTMP, SRT and HTTP ports, and loads the fault shim into every node."""
+        for node in self.nodes["ingest"]:
+            for protocol in ("rtmp", "srt"):
+                port = self.reserve_port()
+                self.encoder_ports.setdefault(protocol, []).append(port)
+                node.command.append(f"--{protocol}-listen=127.0.0.1:{port}")
+        for node in self.nodes["edge"]:
+            self.http_ports.append(self.reserve_port())
+            node.command.append(f"--http-listen=127.0.0.1:{self.http_ports[-1]}")
+        for node in self.list_nodes():
+            node.load_shim()
 
     def reserve_port(self) -> int:
         """The socket stays bound, so that no other program is given the port while its node is down."""

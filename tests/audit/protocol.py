@@ -7,7 +7,8 @@ from functools import cache
 from typing import Any, NamedTuple
 
 VIDEO, AUDIO = 0, 1
-KEYFRAME, DECODE_ONLY, FALLBACK = 0x01, 0x02, 0x04
+KEYFRAME, DECODE_ONLY, FALLBACK, WITHHELD, UNTRANSLATED = 0x01, 0x02, 0x04, 0x08, 0x10
+MAX_SKEW_US = 40_000
 MISSING_KEYFRAME = 2
 UNIT_INTERVALS_US = (33_333, 20_000)
 LANGUAGES = ("es", "fr", "de", "ja")

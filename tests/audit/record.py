@@ -41,9 +41,26 @@ class TimedFault(NamedTuple):
     has_spare_processor: bool = True
 
 
+class EncoderSession(NamedTuple):
+    """One run of ffmpeg. `frame_count` is known only if it ended without an error."""
+
+    channel: str
+    frame_count: int | None
+
+
+class HttpResponse(NamedTuple):
+    path: str
+    status: int
+    cache_control: str
+    body: bytes
+
+
 @dataclass
 class Record:
     publishers: list[Client] = field(default_factory=list)
     viewers: list[Client] = field(default_factory=list)
     timed_faults: list[TimedFault] = field(default_factory=list)
     client_stalls: list[Interval] = field(default_factory=list)
+    real_channels: set[str] = field(default_factory=set)
+    encoder_sessions: list[EncoderSession] = field(default_factory=list)
+    http_responses: list[HttpResponse] = field(default_factory=list)

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from checker import Checker
 from cluster import CHANNEL_CAPACITY, Cluster
+from media_scenario import MediaScenario
 from record import Record
 from scenario import Scenario
 
@@ -23,7 +24,7 @@ EXAMPLES_PER_KIND = 4
 async def run_scenario(cluster: Cluster, record: Record, seed: int, round_count: int) -> None:
     try:
         async with asyncio.TaskGroup() as tasks:
-            scenario = Scenario(cluster, record, seed, tasks)
+            scenario = (MediaScenario if cluster.http_ports else Scenario)(cluster, record, seed, tasks)
             stall_recorder = tasks.create_task(scenario.record_client_stalls())
             await scenario.run_steps(round_count)
             stall_recorder.cancel()
@@ -40,6 +41,8 @@ def report_violations(record: Record) -> int:
         if kinds[kind] <= EXAMPLES_PER_KIND:
             print(f"VIOLATION {kind}: {evidence}")
     print(f"incarnation_count={len(checker.history.units)} {dict(checker.counts)}")
+    print(f"encoder_session_count={len(record.encoder_sessions)} hls_file_count={len(checker.hls.files)} "
+          f"http_statuses={dict(Counter(response.status for response in record.http_responses))}")
     print(f"longest_gaps_s={checker.longest_gaps_s}")
     print(f"violations={dict(kinds)}")
     return kinds.total()
@@ -50,6 +53,7 @@ def main() -> int:
     parser.add_argument("program", type=Path, help="the tracksplit binary")
     parser.add_argument("--seed", type=int, default=1, help="selects the faults and the merger count")
     parser.add_argument("--round-count", type=int, default=1, help="repetitions of the overlapping faults")
+    parser.add_argument("--media", action="store_true", help="adds real channels, partitions and power loss")
     parser.add_argument("--output-directory", type=Path, help="receives the nodes' logs and record.pickle")
     arguments = parser.parse_args()
     # The record only grows, and collections over it would stall the clients.
@@ -59,6 +63,8 @@ def main() -> int:
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="tracksplit-audit-")))
         cluster = Cluster(arguments.program.resolve(), directory, (4, 5, 3)[arguments.seed % 3], cleanup)
+        if arguments.media:
+            cluster.enable_media()
         try:
             asyncio.run(run_scenario(cluster, record, arguments.seed, arguments.round_count))
             is_complete = True

@@ -290,13 +290,16 @@ class Scenario:
         await self.wait_until_empty("end of stream", lambda: [
             each.client.name for each in [*self.publishers.values(), *self.viewers] if not each.is_finished])
 
-    async def run_steps(self, round_count: int) -> None:
+    async def start_workload(self) -> None:
         for node in self.cluster.list_nodes():
             node.start_process()
         for channel in CHANNELS:
             self.start_publisher(channel)
             self.live_viewers += [self.start_viewer(WatchRequest(channel, each)) for each in LANGUAGES]
         await self.wait_for_processed_output()
+
+    async def run_steps(self, round_count: int) -> None:
+        await self.start_workload()
         await self.send_invalid_inputs()
         await self.overload_cluster()
         for source in (VIDEO, AUDIO):

@@ -1,0 +1,104 @@
+"""Checks the HLS responses of all edges against each other, and their content against the native output."""
+
+import re
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator
+from datetime import datetime
+from itertools import groupby
+from typing import NamedTuple
+
+import media_decoder
+from check_media import check_beeps
+from check_publishers import Violation
+from media_decoder import BLACK_INDEX, Content
+from protocol import WITHHELD, Unit
+from record import HttpResponse
+
+MEDIA_TIME_MARGIN_US = 10_000_000
+MAX_SEGMENT_DURATION_S = 4.5
+MAX_PART_DURATION_S = 0.27
+# Dates and their durations are rounded to milliseconds.
+MAX_TIME_ERROR_US = 2_000
+
+
+class Segment(NamedTuple):
+    header_name: str
+    date: str
+    duration_s: float
+
+
+class HlsHistory:
+    """Keys that are called `rendition` are URL paths that end in a slash."""
+
+    def __init__(self) -> None:
+        self.files: dict[str, bytes] = {}
+        self.segments: defaultdict[str, dict[int, Segment]] = defaultdict(dict)
+        self.withheld_spans_us: defaultdict[str, set[tuple[float, float]]] = defaultdict(set)
+
+    def add_response(self, response: HttpResponse) -> Iterator[Violation]:
+        path, status, cache_control, body = response
+        if status != 200:
+            # The client requests only listed files, so only a playlist may be unknown.
+            is_expected = status == 503 or (status == 404 and path.endswith(".m3u8"))
+            if not is_expected or "no-store" not in cache_control:
+                yield Violation("hls_error", f"{path} {status=} {cache_control=} {body!r:.200}")
+        elif path.endswith("playlist.m3u8"):
+            yield from self.add_playlist(path.removesuffix("playlist.m3u8"), body.decode())
+        elif not path.endswith(".m3u8") and self.files.setdefault(path, body) != body:
+            yield Violation("hls_divergent_file", path)
+
+    def add_playlist(self, rendition: str, playlist: str) -> Iterator[Violation]:
+        header_name, date, duration_s = "", "", 0.0
+        for line in playlist.splitlines():
+            if match := re.match(r'#EXT-X-MAP:URI="(.*)"', line):
+                header_name = match[1]
+            elif match := re.match(r"#EXT-X-PROGRAM-DATE-TIME:(.*)", line):
+                date = match[1]
+            elif match := re.search(r'START-DATE="(.*)",DURATION=([\d.]+),X-CONTENT="withheld"', line):
+                start_s = datetime.fromisoformat(match[1]).timestamp()
+                self.withheld_spans_us[rendition].add((start_s * 1e6, (start_s + float(match[2])) * 1e6))
+            elif match := re.match(r"#EXT(INF:|-X-PART:DURATION=)([\d.]+)", line):
+                duration_s = float(match[2])
+                if duration_s > (MAX_SEGMENT_DURATION_S if match[1] == "INF:" else MAX_PART_DURATION_S):
+                    yield Violation("hls_wrong_duration", f"{rendition} {date} {line}")
+            elif match := re.match(r"segment-(\d+)", line):
+                segment = Segment(header_name, date, duration_s)
+                if (known := self.segments[rendition].setdefault(int(match[1]), segment)) != segment:
+                    yield Violation("hls_changed_segment", f"{rendition}{line} {segment} {known=}")
+
+    def decode_rendition(self, rendition: str) -> Content:
+        """Returns the content in source time. Missing files leave gaps, which the callers report."""
+        contents = []
+        segments = self.segments[rendition]
+        for header_name, numbers in groupby(sorted(segments), lambda number: segments[number].header_name):
+            names = [header_name, *(f"segment-{number}.m4s" for number in numbers)]
+            data = b"".join(self.files.get(rendition + name, b"") for name in names)
+            contents.append(media_decoder.decode_fragments(data, rendition.endswith("/video/")))
+        return Content(
+            {time - MEDIA_TIME_MARGIN_US: index
+             for each in contents for time, index in each.pictures.items()},
+            [time - MEDIA_TIME_MARGIN_US for each in contents for time in each.beep_times],
+            [error for each in contents for error in each.errors])
+
+    def check_video(self, rendition: str, frames: list[Unit], native: Content) -> Iterator[Violation]:
+        content = self.decode_rendition(rendition)
+        yield from (Violation("decoder_error", f"{rendition} {error}") for error in content.errors)
+        for first, second, problem in ((native, content, "missing"), (content, native, "not in the output")):
+            times = sorted(second.pictures)
+            for time, index in first.pictures.items():
+                nearby_times = times[bisect_left(times, time - MAX_TIME_ERROR_US):
+                                     bisect_left(times, time + MAX_TIME_ERROR_US)]
+                if index != BLACK_INDEX and index not in map(second.pictures.get, nearby_times):
+                    yield Violation("hls_wrong_picture", f"{rendition} {time=} {index=} is {problem}")
+        for frame in frames:
+            time = frame.timestamp_us + MEDIA_TIME_MARGIN_US
+            if frame.flags & WITHHELD and not any(start - MAX_TIME_ERROR_US <= time <= end + MAX_TIME_ERROR_US
+                                                  for start, end in self.withheld_spans_us[rendition]):
+                yield Violation("hls_unmarked_fallback", f"{rendition} {frame[:4]}")
+
+    def check_audio(self, rendition: str, frames: list[Unit]) -> Iterator[Violation]:
+        content = self.decode_rendition(rendition)
+        yield from (Violation("decoder_error", f"{rendition} {error}") for error in content.errors)
+        for kind, evidence in check_beeps(frames, content):
+            yield Violation(kind, f"{rendition} {evidence}")

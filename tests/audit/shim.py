@@ -1,0 +1,70 @@
+"""Partitions and power loss, through the fault shim. The layouts are those of tools/faults/*.h."""
+
+import os
+import shutil
+import struct
+from pathlib import Path
+
+CONNECTED, ONE_WAY, TWO_WAY = range(3)
+CONTROL_HEADER = struct.Struct("<4096s4096sH2xII")
+# Sparse, and larger than the shim's ring of sync records.
+CONTROL_FILE_SIZE = 1 << 30
+UNDO_RANGE = struct.Struct("<3Q")
+UNDO_HEADER = struct.Struct("<B7x4Q")
+RESTORE_CONTENT, REMOVE_ENTRY, RENAME_ENTRY = range(3)
+
+
+class Shim:
+    def __init__(self, program: Path, data_directory: Path, peer_port: int) -> None:
+        self.data_directory = data_directory
+        self.control_path = Path(f"{data_directory}.control")
+        self.undo_directory = Path(f"{data_directory}.undo/0")
+        self.undo_directory.mkdir(parents=True)
+        self.control_path.write_bytes(
+            CONTROL_HEADER.pack(bytes(data_directory), bytes(self.undo_directory.parent), peer_port, 0, 1))
+        os.truncate(self.control_path, CONTROL_FILE_SIZE)
+        self.command_prefix = ["env", f"LD_PRELOAD={program.with_name('libtracksplit_fault_shim.so')}",
+                               f"TRACKSPLIT_FAULT_CONTROL={self.control_path}"]
+
+    def set_partition_mode(self, mode: int) -> None:
+        with self.control_path.open("r+b") as control:
+            os.pwrite(control.fileno(), bytes([mode]), CONTROL_HEADER.size)
+
+    def clear_undo_logs(self) -> None:
+        shutil.rmtree(self.undo_directory)
+        self.undo_directory.mkdir()
+
+    def drop_unsynced_changes(self) -> int:
+        """Returns the number of reverted changes. The node must be down."""
+        change_count = self.revert_changes(self.data_directory) if self.data_directory.exists() else 0
+        self.clear_undo_logs()
+        return change_count
+
+    def read_undo_records(self, path: Path) -> list[tuple[int, int, int, Path, bytes]]:
+        log_path = self.undo_directory / str(path.lstat().st_ino)
+        log = log_path.read_bytes() if log_path.exists() else b""
+        base, begin, end = UNDO_RANGE.unpack_from(log.ljust(UNDO_RANGE.size, b"\0"))
+        body = log[UNDO_RANGE.size:][begin - base:end - base]
+        records = []
+        while body:
+            kind, offset, file_size, path_size, data_size = UNDO_HEADER.unpack_from(body)
+            body = body[UNDO_HEADER.size:]
+            entry_path, data = Path(body[:path_size].decode()), body[path_size:path_size + data_size]
+            records.append((kind, offset, file_size, entry_path, data))
+            body = body[path_size + data_size:]
+        return records
+
+    def revert_changes(self, path: Path) -> int:
+        records = self.read_undo_records(path)
+        for kind, offset, file_size, entry_path, data in reversed(records):
+            if kind == RESTORE_CONTENT:
+                with path.open("r+b") as file:
+                    os.pwrite(file.fileno(), data, offset)
+                    file.truncate(file_size)
+            elif kind == REMOVE_ENTRY and entry_path.is_dir():
+                shutil.rmtree(entry_path)
+            elif kind == REMOVE_ENTRY:
+                entry_path.unlink(missing_ok=True)
+            elif os.path.exists(data):
+                os.rename(data, entry_path)
+        return len(records) + sum(map(self.revert_changes, list(path.iterdir()) if path.is_dir() else []))
