@@ -67,8 +67,7 @@ PipelineConfig read_pipeline(const ConfigTable& table) {
 }
 
 PipelineConfig read_synthetic_pipeline(const ConfigTable& work) {
-  return make_default_pipeline(
-      "synthetic", MediaFormat::synthetic,
+  return make_synthetic_pipeline(
       {.video = read_synthetic_stage(work.get_table("video"), Source::video),
        .denoise = read_synthetic_stage(work.get_table("denoise"), Source::audio),
        .captions = read_synthetic_stage(work.get_table("captions"), Source::audio),

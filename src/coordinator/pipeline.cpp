@@ -175,10 +175,10 @@ uint64_t compute_cost_microcores(const StageConfig& stage, const SourceRate& rat
 
 }  // namespace
 
-PipelineConfig make_default_pipeline(std::string name, MediaFormat format, const DefaultStages& stages) {
+PipelineConfig make_synthetic_pipeline(const DefaultStages& stages) {
   return {
-      .name = std::move(name),
-      .format = format,
+      .name = "synthetic",
+      .format = MediaFormat::synthetic,
       .stages = {
           {.name = "video", .source = Source::video, .config = stages.video},
           {.name = "denoise", .config = stages.denoise},
@@ -188,8 +188,7 @@ PipelineConfig make_default_pipeline(std::string name, MediaFormat format, const
 
 PipelineConfig make_synthetic_pipeline() {
   const StageConfig audio = make_synthetic_stage_config(default_audio_work);
-  return make_default_pipeline("synthetic", MediaFormat::synthetic,
-                               {make_synthetic_stage_config(default_video_work), audio, audio, audio});
+  return make_synthetic_pipeline({make_synthetic_stage_config(default_video_work), audio, audio, audio});
 }
 
 PipelineConfig make_media_pipeline() {

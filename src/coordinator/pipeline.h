@@ -44,9 +44,9 @@ struct DefaultStages {
   StageConfig translate;
 };
 
-PipelineConfig make_default_pipeline(std::string name, MediaFormat format, const DefaultStages& stages);
-
-/// The default graph with the default synthetic work, named "synthetic".
+/// The default graph, named "synthetic".
+PipelineConfig make_synthetic_pipeline(const DefaultStages& stages);
+/// The same with the default synthetic work.
 PipelineConfig make_synthetic_pipeline();
 
 /// The bundled stages for H.264 and AAC, named "media": the default graph with "transcribe" after "denoise".

@@ -173,8 +173,8 @@ TEST_F(ClusterRunTest, StageWithLongBurstsResumesInTimeWithoutAProcessor) {
   const StageConfig audio_stage = make_synthetic_stage_config({.delay = 20ms});
   const StageConfig video_stage = make_synthetic_stage_config(
       {.delay = 150ms, .burst_delay = 3s, .burst_duration = 1ms, .burst_mean_interval = 1h});
-  plan.cluster.policy.pipelines = {make_default_pipeline(
-      "synthetic", MediaFormat::synthetic, {video_stage, audio_stage, audio_stage, audio_stage})};
+  plan.cluster.policy.pipelines = {
+      make_synthetic_pipeline({video_stage, audio_stage, audio_stage, audio_stage})};
   ClusterRun run(plan);
   run.start_channels();
   run.get_simulation().run_for(2s);

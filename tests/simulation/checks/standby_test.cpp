@@ -19,8 +19,7 @@ FaultOutcome run_video_fault(bool has_video_standby, Duration decode_cpu,
   plan.cluster.has_video_standby = has_video_standby;
   const StageConfig audio = make_synthetic_stage_config({.delay = 20ms});
   const StageConfig video = make_synthetic_stage_config({.delay = 150ms, .decode_cpu = decode_cpu});
-  plan.cluster.policy.pipelines = {
-      make_default_pipeline("synthetic", MediaFormat::synthetic, {video, audio, audio, audio})};
+  plan.cluster.policy.pipelines = {make_synthetic_pipeline({video, audio, audio, audio})};
   plan.workloads.push_back({.request = {.name = "news", .rates = {{33'333us, 100}, {20ms, 16}}},
                             .source = {.keyframe_interval = 2s}});
   ClusterRun run(plan);

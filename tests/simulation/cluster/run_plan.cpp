@@ -15,8 +15,7 @@ PipelineConfig draw_pipeline(Random& random, bool has_jitter) {
     return make_synthetic_stage_config(
         {.seed = random.generate() >> 32, .delay = delay, .jitter = has_jitter ? delay / 2 : 0us});
   };
-  return make_default_pipeline(
-      "synthetic", MediaFormat::synthetic,
+  return make_synthetic_pipeline(
       {draw_stage(draw_one_of(random, {10ms, 150ms})), draw_stage(20ms), draw_stage(20ms), draw_stage(20ms)});
 }
 
