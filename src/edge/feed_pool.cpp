@@ -21,6 +21,8 @@ constexpr Duration link_handshake_timeout = 200ms;
 constexpr Duration one_way_idle_timeout = 250ms;
 /// A reachable majority would have replaced a dead leader by then, so the fault is on the way to this edge.
 constexpr Duration unreachable_leader_timeout = 2s;
+/// The coordinator would have marked a dead majority as down by then.
+constexpr Duration unreachable_majority_timeout = 6s;
 /// A replaced incarnation that is still finishing its output is silent for at most a unit's deadline.
 constexpr Duration abandon_timeout = 1500ms;
 /// Once it has ended, all its output exists and is worth a failover.
@@ -288,9 +290,21 @@ bool FeedPool::is_cut_off(Route& route, const ChannelEntry& channel) {
       std::ranges::none_of(channel.replicas, is_reachable) &&
       std::ranges::none_of(channel.retiring, is_reachable))
     return true;
+  const Duration leaderless_time = leaders_.get_leaderless_time(channel.id);
+  if (reachable_count <= channel.replicas.size() / 2) {
+    const auto is_up = [this](NodeId merger) {
+      const NodeEntry* node = directory_.find_node(merger);
+      return node != nullptr && node->state == NodeState::up;
+    };
+    return leaderless_time >= unreachable_majority_timeout && directory_.is_coordinator_reachable() &&
+           std::cmp_greater(std::ranges::count_if(channel.replicas, is_up), channel.replicas.size() / 2);
+  }
+  if (leaderless_time < unreachable_leader_timeout) return false;
+  // Only a leader announces itself, so any replica that this edge cannot reach may be the leader.
   const NodeId leader = leaders_.get_announced_leader(channel.id);
-  if (leader == NodeId::none || reachable_count <= channel.replicas.size() / 2) return false;
-  return !is_reachable(leader) && leaders_.get_leaderless_time(channel.id) >= unreachable_leader_timeout;
+  return (leader != NodeId::none && !is_reachable(leader)) ||
+         !std::ranges::all_of(channel.replicas, is_reachable) ||
+         !std::ranges::all_of(channel.retiring, is_reachable);
 }
 
 }  // namespace tracksplit

@@ -293,6 +293,36 @@ TEST_F(ViewerSessionTest, EdgeThatCannotReachOnlyTheLeaderSendsItsViewersElsewhe
   expect_live(recording);
 }
 
+TEST_F(ViewerSessionTest, EdgeThatHasNeverHeardTheLeaderSendsItsViewersElsewhere) {
+  const EdgeNode& other_edge = add_edge();
+  simulation.get_network().partition(*edge.host, *merger_hosts[0]);
+  const Recording& recording = add_viewer();
+  simulation.run_for(3s);
+  ASSERT_EQ(recording.address, other_edge.address);
+  expect_live(recording);
+}
+
+TEST_F(ViewerSessionTest, EdgeThatCannotHearANewLeaderSendsItsViewersElsewhere) {
+  const EdgeNode& other_edge = add_edge();
+  const Recording& recording = add_viewer();
+  simulation.run_for(1s);
+  simulation.get_network().partition(*edge.host, *merger_hosts[1]);
+  simulation.run_for(1s);
+  elect_leader(channel, 1);
+  simulation.run_for(3s);
+  ASSERT_EQ(recording.address, other_edge.address);
+  expect_live(recording);
+}
+
+TEST_F(ViewerSessionTest, EdgeThatReachesOnlyOneFollowerSendsItsViewersElsewhere) {
+  const EdgeNode& other_edge = add_edge();
+  for (const size_t index : {0, 1}) simulation.get_network().partition(*edge.host, *merger_hosts[index]);
+  const Recording& recording = add_viewer();
+  simulation.run_for(7s);
+  ASSERT_EQ(recording.address, other_edge.address);
+  expect_live(recording);
+}
+
 TEST_F(ViewerSessionTest, ViewersWaitWhileTheChannelHasNoLeader) {
   add_edge();
   const Recording& recording = add_viewer();
