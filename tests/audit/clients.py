@@ -16,6 +16,9 @@ from record import Client, Event
 GOP_FRAME_COUNT = 30
 # Payloads repeat with these periods, so that the checker can compare the results for equal inputs.
 PAYLOAD_PERIODS = (GOP_FRAME_COUNT, 7)
+POPULAR_CHANNEL = "popular"
+# An edge splices a write of at least 16 KiB that goes to at least six viewers.
+LARGE_KEYFRAME_SIZE = 17_000
 RETRIED_VIEWER_ERRORS = (ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN_CHANNEL, ErrorCode.CAPACITY_EXHAUSTED,
                          ErrorCode.TOO_SLOW)
 CONNECTION_FAILURES = (OSError, asyncio.IncompleteReadError)
@@ -23,7 +26,9 @@ CONNECTION_FAILURES = (OSError, asyncio.IncompleteReadError)
 
 @cache
 def make_payload(channel: str, source: int, phase: int) -> bytes:
-    return random.Random(f"{channel}/{source}/{phase}").randbytes((400, 60)[source] + phase)
+    is_large = (channel, source, phase) == (POPULAR_CHANNEL, VIDEO, 0)
+    size = LARGE_KEYFRAME_SIZE if is_large else (400, 60)[source] + phase
+    return random.Random(f"{channel}/{source}/{phase}").randbytes(size)
 
 
 def make_unit(channel: str, session_index: int, source: int, sequence: int) -> Unit:

@@ -137,6 +137,11 @@ class Cluster:
         for node in self.nodes["edge"]:
             self.http_ports.append(self.reserve_port())
             node.command.append(f"--http-listen=127.0.0.1:{self.http_ports[-1]}")
+        # One edge writes each bundle at once, and the other holds several for each write.
+        edge = self.nodes["edge"][-1]
+        config_path = edge.data_directory.with_suffix(".toml")
+        config_path.write_text(CONFIG + "[edge]\nwrite_interval_ms = 70\n")
+        edge.command[edge.command.index("--config") + 1] = str(config_path)
         for node in self.list_nodes():
             node.load_shim()
 

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Sequence
 
-from clients import Viewer
+from clients import POPULAR_CHANNEL, Viewer
 from cluster import Cluster, Node
 from media_clients import Encoder, HlsFollower
 from protocol import AUDIO, LANGUAGES, VIDEO, WatchAccepted, WatchRequest
@@ -17,6 +17,7 @@ PARTITION_MODES = {"partition": TWO_WAY, "one_way_partition": ONE_WAY}
 SHORT_PAUSE_RANGE_S = (0.1, 0.3)
 # Output that was in flight during a fault is shorter than this, so it cannot pass for a recovery.
 RECOVERY_DURATION_US = 1_000_000
+POPULAR_VIEWER_COUNT = 16
 
 
 class MediaScenario(Scenario):
@@ -88,6 +89,9 @@ class MediaScenario(Scenario):
     async def run_steps(self, round_count: int) -> None:
         """With `round_count` zero, only a few faults and no time limits: the short run for a busy machine."""
         await self.start_workload()
+        self.start_publisher(POPULAR_CHANNEL)
+        for _ in range(POPULAR_VIEWER_COUNT):
+            self.start_viewer(WatchRequest(POPULAR_CHANNEL, LANGUAGES[0]))
         for follower in self.followers:
             follower.start()
         for encoder in self.encoders:

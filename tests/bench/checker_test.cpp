@@ -252,6 +252,16 @@ TEST(Checker, ExcusesFramesBeforeTheFirstKeyframeOfANewIncarnation) {
   }
 }
 
+TEST(Checker, ExcusesOnlyTheLastCaptionsOfAStreamThatStaysOpen) {
+  for (const size_t bundle_count : {10, 90}) {
+    VerifiedRun run;
+    run.plan.channels.front().add_outage({.start = 6s, .end = unbounded_time});
+    auto bundles = run.make_bundles();
+    for (Bundle& bundle : std::span(bundles).last(bundle_count)) bundle.audio.captions.clear();
+    EXPECT_EQ(run.check(bundles).contains("missing_unit"), bundle_count == 90);
+  }
+}
+
 TEST(Checker, ReportsRefusalUnlessScenarioAllowsIt) {
   for (const bool may_be_refused : {false, true}) {
     VerifiedRun run(fmt::format("may_be_refused = {}", may_be_refused));

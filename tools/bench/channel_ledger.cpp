@@ -7,6 +7,8 @@ namespace {
 
 /// A unit is sent in time if the scenario holds it back for no longer than this.
 constexpr Duration max_timely_send_lag = 500ms;
+/// A caption is at most this far behind its audio, even if its processor fails.
+constexpr Duration max_caption_lag = 2s;
 
 }  // namespace
 
@@ -72,12 +74,16 @@ void ChannelLedger::record_eviction(std::string_view cause) {
 }
 
 SequenceSet ChannelLedger::find_missing_captions(const Output& output) const {
-  const SequenceSet missing = output.units.audio.subtract(output.captions);
+  SequenceSet missing = output.units.audio.subtract(output.captions);
   // A late caption travels in the next bundle, and a stream that stays open without units has none.
   const bool stays_open = channel_.is_abandoned() && !channel_.get_outages().back().drops_connection;
   const bool is_only_tail = missing.get_ranges().size() == 1 && !output.captions.empty() &&
                             missing.get_ranges().front().first == output.captions.get_ranges().back().end;
-  return stays_open && is_only_tail ? SequenceSet{} : missing;
+  if (!stays_open || !is_only_tail) return missing;
+  const auto [first, end] = missing.get_ranges().front();
+  const Duration tail_duration =
+      channel_.get_timestamp(Source::audio, end - 1) - channel_.get_timestamp(Source::audio, first);
+  return tail_duration <= max_caption_lag ? SequenceSet{} : missing;
 }
 
 bool ChannelLedger::is_delivered() const {

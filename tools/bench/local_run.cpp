@@ -115,10 +115,21 @@ class LocalRun {
     observer_.count_moved_tracks(leases, clock_.now());
   }
 
+  size_t count_merger_faults() {
+    const std::lock_guard lock(observer_mutex_);
+    size_t fault_count = 0;
+    for (const FaultOutcome& outcome : observer_.get_outcomes()) {
+      for (const std::string& name : outcome.targets) fault_count += name.starts_with("merger-") ? 1 : 0;
+    }
+    return fault_count;
+  }
+
   /// A log that waits for a merger which never returns is output only once that merger is declared lost. This
   /// is the operator's step, which otherwise follows the lost timeout.
   void declare_down_mergers_lost() {
     const std::vector<NodeInfo> mergers = cluster_.get_nodes(Role::merger);
+    // One failed merger leaves every log a quorum, so a stall would be the cluster's defect.
+    if (count_merger_faults() < 2) return;
     EventLoop loop({.tls = mergers.front().tls});
     ClusterClient client(loop, cluster_.get_peer_addresses(Role::coordinator));
     for (const NodeInfo& merger : mergers) {

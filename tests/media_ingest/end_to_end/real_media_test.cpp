@@ -127,21 +127,25 @@ class RealMediaTest : public testing::Test {
     return holder;
   }
 
+  static void expect_synchronized_clip(const Recording& recording, const ClipAnalysis& analysis) {
+    EXPECT_EQ(analysis.errors, "");
+    // A withheld frame may hide a flash, but nothing hides a beep.
+    const size_t withheld_count = recording.unit_counts.video - recording.playable_units.video.size();
+    EXPECT_GE(analysis.flash_times.size() + withheld_count, analysis.beep_times.size());
+    EXPECT_FALSE(analysis.flash_times.empty());
+    EXPECT_LE(analysis.get_max_skew(), max_skew);
+    fmt::print("{}: flash_count={} max_skew_us={} withheld_frame_count={}\n", recording.language,
+               analysis.flash_times.size(), analysis.get_max_skew().count(), withheld_count);
+  }
+
   /// Every output has each frame once, decodes without error, and has its flashes on its beeps.
   void expect_synchronized_outputs(std::optional<size_t> frame_count) {
     wait_for_end();
     for (Recording& recording : recordings) {
       SCOPED_TRACE(recording.language);
       EXPECT_EQ(recording.unit_counts.video, frame_count.value_or(recordings.front().unit_counts.video));
-      const ClipAnalysis& analysis = recording.analysis = analyze_clip(recording.playable_units);
-      EXPECT_EQ(analysis.errors, "");
-      // A withheld frame may hide a flash, but nothing hides a beep.
-      const size_t withheld_count = recording.unit_counts.video - recording.playable_units.video.size();
-      EXPECT_GE(analysis.flash_times.size() + withheld_count, analysis.beep_times.size());
-      EXPECT_FALSE(analysis.flash_times.empty());
-      EXPECT_LE(analysis.get_max_skew(), max_skew);
-      fmt::print("{}: flash_count={} max_skew_us={} withheld_frame_count={}\n", recording.language,
-                 analysis.flash_times.size(), analysis.get_max_skew().count(), withheld_count);
+      recording.analysis = analyze_clip(recording.playable_units);
+      expect_synchronized_clip(recording, recording.analysis);
     }
     expect_synchronized_hls();
   }
@@ -162,6 +166,7 @@ class RealMediaTest : public testing::Test {
       }
       const ClipAnalysis analysis = analyze_clip(units);
       EXPECT_EQ(analysis.errors, "");
+      EXPECT_GE(analysis.flash_times.size(), 3);
       EXPECT_EQ(analysis.flash_times.size(), recording.analysis.flash_times.size());
       EXPECT_EQ(analysis.beep_times.size(), recording.analysis.beep_times.size());
       EXPECT_LE(analysis.get_max_skew(), max_skew);
@@ -227,18 +232,43 @@ INSTANTIATE_TEST_SUITE_P(Encoders, FlashAndBeepTest,
                          testing::Combine(testing::Values("rtmp", "srt"), testing::Values(0, 2)));
 
 TEST_F(RealMediaTest, VoiceOverDoesNotShiftTheOriginalAudio) {
+  constexpr int64_t max_duration_s = 120;
   // The recognizer cannot hear the beep, so only speech makes the Spanish output mix in a translation.
-  start_encoder("rtmp", {.duration_s = 14,
+  start_encoder("rtmp", {.duration_s = max_duration_s,
                          .extra_arguments = "-af flite=text=welcome-to-the-show:voice=slt,volume=0.3,"
                                             "apad=pad_dur=1.5,aloop=-1:999999,aresample=48000[speech];"
                                             "[in][speech]amix=normalize=0:duration=first"});
-  expect_synchronized_outputs(14 * frame_rate);
-  const ClipAnalysis translated = recordings.front().analysis;
-  const ClipAnalysis untranslated = recordings.back().analysis;
-  ASSERT_EQ(translated.beep_times.size(), 14);
-  ASSERT_EQ(untranslated.beep_times.size(), 14);
+  // Recognition and translation have a low priority, so on a busy machine the voice-over starts later.
+  int64_t duration_s = 14;
+  const auto analyze_start = [&](const Recording& recording) {
+    const SourceTime end{std::chrono::seconds(duration_s)};
+    EXPECT_TRUE(run_until([&] { return recording.last_timestamps.video > end; }));
+    PerSource<std::vector<Unit>> units = recording.playable_units;
+    for (const Source source : all_sources)
+      std::erase_if(units[source], [&](const Unit& unit) { return unit.timestamp >= end; });
+    return analyze_clip(units);
+  };
   // A voice-over attenuates the original audio.
-  EXPECT_LT(std::ranges::min(translated.beep_amplitudes), std::ranges::min(untranslated.beep_amplitudes) / 2);
+  const auto has_voice_over = [&] {
+    const std::vector<int> translated = analyze_start(recordings.front()).beep_amplitudes;
+    const std::vector<int> untranslated = analyze_start(recordings.back()).beep_amplitudes;
+    return !translated.empty() && !untranslated.empty() &&
+           std::ranges::min(translated) < std::ranges::min(untranslated) / 2;
+  };
+  while (!has_voice_over()) {
+    duration_s += 7;
+    ASSERT_LT(duration_s, max_duration_s) << "no voice-over";
+  }
+  for (const Recording& recording : recordings) {
+    SCOPED_TRACE(recording.language);
+    const ClipAnalysis analysis = analyze_start(recording);
+    EXPECT_EQ(analysis.beep_times.size(), duration_s);
+    expect_synchronized_clip(recording, analysis);
+    // The margin covers RTMP's rounding to milliseconds.
+    const Duration last_frame_time = recording.last_timestamps.video.time_since_epoch() + 2ms;
+    EXPECT_EQ(recording.unit_counts.video, last_frame_time * frame_rate / 1s + 1);
+  }
+  fmt::print("voice-over within duration_s={}\n", duration_s);
 }
 
 TEST_F(RealMediaTest, WithoutVideoProcessorsPictureIsWithheldAndAudioContinues) {

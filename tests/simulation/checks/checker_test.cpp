@@ -157,6 +157,16 @@ TEST_F(CheckerTest, ReportsAnAcknowledgementFromOneDisk) {
   EXPECT_THAT(watch(), Contains("under_replicated_ack"));
 }
 
+TEST_F(CheckerTest, OneDiskIsDurableOnlyInARunThatAllowsSurvivors) {
+  const Unit unit{.sequence = 3};
+  log.record_synced_entry(first_node, channel, ++last_index, {survivor_term_step, UnitRecord{3, unit}});
+  log.record_synced_entry(first_node, channel, ++last_index,
+                          {survivor_term_step, DecisionRecord{.position = 3}});
+  EXPECT_FALSE(log.is_decision_durable(channel, video_track, unit, {}));
+  log.allow_survivor_terms();
+  EXPECT_TRUE(log.is_decision_durable(channel, video_track, unit, {}));
+}
+
 TEST_F(CheckerTest, ReportsTwoLogsInOneTerm) {
   log.record_synced_entry(NodeId{3}, channel, 1, {1, EndRecord{}});
   EXPECT_THAT(watch(), ElementsAre("divergent_log"));

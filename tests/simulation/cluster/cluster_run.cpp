@@ -24,6 +24,7 @@ ClusterRun::ClusterRun(RunPlan plan)
       faults_(simulation_, cluster_, workloads_, plan_.faults) {
   cluster_.add_entry_observer(std::bind_front(&LogChecker::record_synced_entry, &log_checker_));
   if (plan_.faults.exceeds_durability_promise) {
+    log_checker_.allow_survivor_terms();
     cluster_.set_disk_loss_observer([this](const SimulatedNode& node) { record_lost_entries(node); });
   }
   if (plan_.profile != FaultProfile::processors) return;

@@ -27,6 +27,8 @@ class LogChecker {
  public:
   explicit LogChecker(Violations& violations) : violations_(violations) {}
 
+  /// For a run that may lose a majority of a channel's disks. In any other, one disk is never enough.
+  void allow_survivor_terms() { are_survivor_terms_allowed_ = true; }
   void record_synced_entry(NodeId node, ChannelId channel, LogIndex index, const LogEntry& entry);
   /// One of several disks of `channel` is lost, and no other has a log that ends after `surviving_end`.
   void record_disk_loss(ChannelId channel, EntryId surviving_end);
@@ -75,6 +77,7 @@ class LogChecker {
   void check_epochs(ChannelId channel, LogIndex index, const LogEntry& entry);
 
   Violations& violations_;
+  bool are_survivor_terms_allowed_ = false;
   std::map<ChannelId, ChannelRecord> channels_;
 };
 
