@@ -12,6 +12,8 @@
 #include <memory>
 #include <system_error>
 
+#include "net/experiment.h"
+
 namespace tracksplit {
 namespace {
 
@@ -116,7 +118,7 @@ void apply_transport_options(int listening_socket, const TransportOptions& optio
   setsockopt(listening_socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &options.max_unsent_size,
              sizeof options.max_unsent_size);
   const std::string& algorithm = options.congestion_control;
-  if (!algorithm.empty())
+  if (!algorithm.empty() && read_experiment_setting("EDGE_LISTENER_CUBIC", 1) != 0)
     setsockopt(listening_socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
 }
 

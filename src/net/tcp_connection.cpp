@@ -5,6 +5,8 @@
 
 #include <system_error>
 
+#include "net/experiment.h"
+
 namespace tracksplit {
 namespace {
 
@@ -76,7 +78,9 @@ void TcpConnection::set_reading_paused(bool is_paused) {
   if (!is_paused) defer([this] { deliver_frames(); });
 }
 
-void TcpConnection::delay_acknowledgements() { is_delaying_acknowledgements_ = true; }
+void TcpConnection::delay_acknowledgements() {
+  is_delaying_acknowledgements_ = read_experiment_setting("EDGE_DELAYS_ACKS", 1) != 0;
+}
 
 void TcpConnection::schedule_flush() {
   if (state_ == State::closed) return output_.consume(output_.size());
