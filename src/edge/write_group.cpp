@@ -3,13 +3,12 @@
 #include <algorithm>
 
 #include "core/prefetch.h"
-#include "net/experiment.h"
 
 namespace tracksplit {
 namespace {
 
 /// One group's write takes a few milliseconds, and sharing more saves nothing.
-const size_t max_member_count = read_experiment_setting("EDGE_GROUP_SIZE", 256);
+constexpr size_t max_member_count = 256;
 /// A larger backlog, as after a stall, is sent by the sessions in smaller parts.
 constexpr size_t max_write_size = 1024 * 1024;
 constexpr size_t prefetch_distance = 8;

@@ -1,1 +1,1 @@
-add_component(net tracksplit_protocol OpenSSL::SSL uring)
+add_component(net tracksplit_protocol OpenSSL::SSL)

@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
-#include "net/experiment.h"
-
 namespace tracksplit {
 namespace {
 
-const size_t batch_size = read_experiment_setting("EDGE_BATCH_SIZE", 8);
+constexpr size_t batch_size = 8;
 /// For socket writes, this is about 1 ms of work, against some 30 us for waking a thread.
-const size_t min_task_count_per_thread = read_experiment_setting("EDGE_WRITES_PER_THREAD", 96);
+constexpr size_t min_task_count_per_thread = 96;
 
 }  // namespace
 

@@ -12,8 +12,6 @@
 #include <memory>
 #include <system_error>
 
-#include "net/experiment.h"
-
 namespace tracksplit {
 namespace {
 
@@ -118,7 +116,7 @@ void apply_transport_options(int listening_socket, const TransportOptions& optio
   setsockopt(listening_socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &options.max_unsent_size,
              sizeof options.max_unsent_size);
   const std::string& algorithm = options.congestion_control;
-  if (!algorithm.empty() && read_experiment_setting("EDGE_LISTENER_CUBIC", 1) != 0)
+  if (!algorithm.empty())
     setsockopt(listening_socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
 }
 

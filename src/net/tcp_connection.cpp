@@ -5,8 +5,6 @@
 
 #include <system_error>
 
-#include "net/experiment.h"
-
 namespace tracksplit {
 namespace {
 
@@ -78,9 +76,7 @@ void TcpConnection::set_reading_paused(bool is_paused) {
   if (!is_paused) defer([this] { deliver_frames(); });
 }
 
-void TcpConnection::delay_acknowledgements() {
-  is_delaying_acknowledgements_ = read_experiment_setting("EDGE_DELAYS_ACKS", 1) != 0;
-}
+void TcpConnection::delay_acknowledgements() { is_delaying_acknowledgements_ = true; }
 
 void TcpConnection::schedule_flush() {
   if (state_ == State::closed) return output_.consume(output_.size());

@@ -1,11 +1,7 @@
 #include "net/tcp_listener.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
-
-#include "net/experiment.h"
 
 namespace tracksplit {
 namespace {
@@ -43,8 +39,6 @@ void TcpListener::accept_connections() {
         refuse_connections(errno);
       return;
     }
-    if (read_experiment_setting("EDGE_LISTENER_CUBIC", 1) == 0)
-      setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, "cubic", 5);
     (*on_accept)(std::move(socket));
   }
 }
