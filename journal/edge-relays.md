@@ -28,3 +28,5 @@ partition cost 1,014 ms, so the wait after the links fall silent was then cut fr
 
 Old cursors first had a design of one subscription per viewer. Shared ranges of 64 bundles replaced it before it was built:
 when an edge dies, thousands of viewers arrive with nearly the same cursor.
+
+A dead root still cost its viewers two timeouts in a row. [The scaling journal](scaling.md#silent-edges) has the fixes and their gains.
