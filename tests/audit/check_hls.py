@@ -22,6 +22,14 @@ MAX_PART_DURATION_S = 0.27
 MAX_TIME_ERROR_US = 2_000
 
 
+def list_required_frames(frames: list[Unit], is_replaced: bool) -> list[Unit]:
+    """HLS follows a new incarnation at once, so the old one may lack its open segment and later output."""
+    if not is_replaced:
+        return frames
+    return [frame for frame in frames
+            if frame.timestamp_us < frames[-1].timestamp_us - MAX_SEGMENT_DURATION_S * 1e6]
+
+
 class Segment(NamedTuple):
     header_name: str
     date: str
@@ -84,7 +92,9 @@ class HlsHistory:
     def check_video(self, rendition: str, frames: list[Unit], native: Content) -> Iterator[Violation]:
         content = self.decode_rendition(rendition)
         yield from (Violation("decoder_error", f"{rendition} {error}") for error in content.errors)
-        for first, second, problem in ((native, content, "missing"), (content, native, "not in the output")):
+        required = Content({frame.timestamp_us: native.pictures[frame.timestamp_us] for frame in frames
+                            if frame.timestamp_us in native.pictures})
+        for first, second, problem in ((required, content, "missing"), (content, native, "unexpected")):
             times = sorted(second.pictures)
             for time, index in first.pictures.items():
                 nearby_times = times[bisect_left(times, time - MAX_TIME_ERROR_US):

@@ -86,16 +86,18 @@ def check_beeps(frames: list[Unit], content: Content) -> Iterator[Violation]:
                 yield Violation("content_skew", f"{frame[:4]} {skew_us=}")
 
 
-def check_content(frames: list[Unit], content: Content) -> Iterator[Violation]:
+def check_content(frames: list[Unit], content: Content, is_replaced: bool) -> Iterator[Violation]:
     for error in content.errors:
         yield Violation("decoder_error", error)
     for index, frame in enumerate(frames):
         picture_index = content.pictures.get(frame.timestamp_us)
         if frame.payload and picture_index != frame.sequence:
-            # A connection that is cut before its B-frames leaves a later picture in their place.
+            # A stream that is cut among reordered frames lacks some pictures, and shows a neighbor instead.
             following = frames[index + 1:index + 1 + REORDER_FRAME_COUNT]
-            is_cut = any(unit.sequence < frame.sequence for unit in following)
-            if not (is_cut and 0 < (picture_index or 0) - frame.sequence <= REORDER_FRAME_COUNT):
+            is_cut = any(unit.sequence < frame.sequence for unit in following) or (
+                is_replaced and len(following) < REORDER_FRAME_COUNT)
+            is_neighbor = abs((picture_index or 0) - frame.sequence) <= REORDER_FRAME_COUNT
+            if not (is_cut and is_neighbor):
                 yield Violation("wrong_picture", f"{frame[:4]} {picture_index=}")
     yield from check_beeps(frames, content)
 
@@ -117,4 +119,4 @@ def check_media_output(language: str, bundles: list[Bundle], content: Content, s
         yield Violation("missing_unit", f"the output ends with {[unit[:4] for unit in frames[-1:]]} "
                                         f"frame_count={sessions[-1].frame_count}")
     yield from check_keyframes([frame for bundle in bundles for frame in bundle.video_frames[-1:]])
-    yield from check_content(frames, content)
+    yield from check_content(frames, content, not is_last_incarnation)

@@ -5,7 +5,7 @@ from collections.abc import Hashable, Iterator
 from itertools import pairwise, product
 
 import media_decoder
-from check_hls import HlsHistory
+from check_hls import HlsHistory, list_required_frames
 from check_media import TRANSLATED_LANGUAGE, check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
@@ -138,9 +138,10 @@ class Checker:
         yield from check_media_output(language, bundles, content, sessions or [EncoderSession(channel, None)],
                                       incarnation == min(incarnations), incarnation == max(incarnations))
         root = f"/live/{channel}/{incarnation}/"
-        yield from self.hls.check_audio(f"{root}audio-{language}/", frames)
+        hls_frames = list_required_frames(frames, incarnation != max(incarnations))
+        yield from self.hls.check_audio(f"{root}audio-{language}/", hls_frames)
         if language == LANGUAGES[0]:
-            yield from self.hls.check_video(f"{root}video/", frames, content)
+            yield from self.hls.check_video(f"{root}video/", hls_frames, content)
         self.counts.update(real_units=len(frames) + len(packets), beeps=len(content.beep_times),
                            withheld_frames=len(frames) - len(content.pictures))
 

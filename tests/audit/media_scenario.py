@@ -9,7 +9,7 @@ from cluster import Cluster, Node
 from media_clients import Encoder, HlsFollower
 from protocol import AUDIO, LANGUAGES, VIDEO, WatchAccepted, WatchRequest
 from record import Interval, Record, TimedFault
-from scenario import POOLS, Scenario
+from scenario import OUTAGE_DURATION_S, POOLS, PROGRESS_TIMEOUT_S, Scenario
 from shim import CONNECTED, ONE_WAY, TWO_WAY
 
 PARTITION_MODES = {"partition": TWO_WAY, "one_way_partition": ONE_WAY}
@@ -72,12 +72,22 @@ class MediaScenario(Scenario):
             for action in ("pause", "kill", *PARTITION_MODES):
                 await self.fail_one_processor(action, source)
 
+    async def lose_real_quorum(self) -> None:
+        """Keeps two replicas of a real channel down beyond the quorum timeout."""
+        cursor = self.random.choice(self.media_viewers).request.cursor
+        assert cursor
+        async with asyncio.timeout(PROGRESS_TIMEOUT_S):
+            nodes = (await self.cluster.list_replicas(cursor.incarnation))[:2]
+        await self.inject_fault("kill", nodes, OUTAGE_DURATION_S)
+        await self.wait_for_processed_output()
+
     async def run_round(self) -> None:
         await self.pause_briefly(list(self.cluster.nodes))
         steps = [(action, all_mergers) for all_mergers in (False, True)
                  for action in ("pause", "kill", "power_loss", "wipe", "rollback", *PARTITION_MODES)]
         for action, all_mergers in self.random.sample(steps, len(steps)):
             await self.overlap_faults(action, all_mergers)
+        await self.lose_real_quorum()
         await self.inject_fault("power_loss", self.cluster.list_nodes(), 0.2)
         await self.wait_for_processed_output()
 

@@ -40,7 +40,7 @@ def report_violations(record: Record) -> int:
         kinds[kind] += 1
         if kinds[kind] <= EXAMPLES_PER_KIND:
             print(f"VIOLATION {kind}: {evidence}")
-    print(f"incarnation_count={len(checker.history.units)} {dict(checker.counts)}")
+    print(f"incarnation_count={len({key[:2] for key in checker.outputs})} {dict(checker.counts)}")
     print(f"encoder_session_count={len(record.encoder_sessions)} hls_file_count={len(checker.hls.files)} "
           f"http_statuses={dict(Counter(response.status for response in record.http_responses))}")
     print(f"longest_gaps_s={checker.longest_gaps_s}")

@@ -1,0 +1,48 @@
+# Auditing real channels
+
+**Problem.** The black-box audit covered only synthetic channels, under signals and disk copies. Nothing independent checked
+the RTMP and SRT gateway, the media stages or HLS, and it had no partition, power loss or pause short enough to end during
+a hedge. ffmpeg sees no acknowledgement, and the stages re-encode, so the synthetic checker's byte comparison does not apply.
+
+| Decision | Alternative | Why |
+| --- | --- | --- |
+| Each picture shows its index as 16 bars | A flash per second, as in `real_media_test` | A flash checks one frame in 30. Bars survive re-encoding and show any repeated, stale or shifted picture |
+| Compare HLS with the decoded native output | Decode HLS alone | It also finds a picture that native viewers were refused |
+| Drive the existing fault shim from Python | Network namespaces | It needs no privileges, and it can drop unsynced writes |
+| No time limits in the CTest run | The 2 s limit | It must pass on a busy machine. It took 46 s at a load of 44 |
+
+## Results
+
+Five runs with real channels, on 14 shared cores at a load of 12 to 44, showed no lost, repeated, stale or exposed unit. The
+longest gap after a processor fault was 417 ms.
+
+Two documented limits came from violations. Both concern the end of an incarnation that has lost its quorum:
+
+- HLS follows the new incarnation at once, so the last 3 to 30 pictures of the old one were only readable by cursor. The
+  checker now requires a replaced incarnation in HLS up to 4.5 s before its end. Removing an earlier segment from a real
+  record still gives 60 violations.
+- With B-frames, the last unit repeated the picture before it, because its own picture came later in decode order.
+
+**Wrong guess.** The first runs never reached the edge's splice path: `strace` showed no such call, because no write was
+large enough. One channel now has 17 kB keyframes and 16 viewers.
+
+## Review of changed checks
+
+| Change | Finding | Now |
+| --- | --- | --- |
+| The benchmark declares dead mergers lost when a drain stalls | It would also have hidden a stall after a single failure | Only after two merger faults |
+| The last captions of an open stream are excused | Any number of them | At most 2 s |
+| The simulator accepts a decision on one disk after a survivor's election | In every profile, so a wrong survivor election would excuse itself | Only in runs that exceed the durability promise |
+| The HLS alignment test moved into `real_media_test` | It needed one flash instead of three | Three |
+| The HLS privacy test selects segments by the kill time | It skips at least the first 0.5 s, but no longer trusts the playlist's mark | Unchanged; the audit checks every frame |
+| A quarter of the simulated mergers are busy; even seeds above 1,000 of one profile add rollbacks | Existing seeds run differently, with no check relaxed | Unchanged |
+
+## The missing voice-over
+
+`VoiceOverDoesNotShiftTheOriginalAudio` failed once at a load of 88. Ten busy loops beside it on two cores reproduced that.
+The recognizer's thread has nice 5 and got as little as 2.5% of a core. Once it was 5 s behind it blocked the stage, and the
+stage's process was replaced every few seconds, each time loading the model again. So the 14 s clip was a hidden speed limit.
+
+The test now streams until it hears the voice-over, for at most 120 s. Under the same load it passed after 77 s. Loading the
+model before lowering the priority gave 42 s in one run; that is no evidence of a cure, and it was not kept. Dropping audio
+instead of blocking would end the restarts, but would lose captions without a fallback mark; it was not tried.
