@@ -178,6 +178,8 @@ TEST(FaceBlur, InsertsKeyframesInALongGroupOfPictures) {
 
 #ifdef __x86_64__
 TEST(LbpCascade, AcceptsEveryWindowThatOpenCvAcceptsAndFewOthers) {
+  // As in the stage. ThreadSanitizer cannot see the synchronization of OpenCV's thread pool.
+  cv::setNumThreads(0);
   if (!cv::checkHardwareSupport(CV_CPU_AVX2)) GTEST_SKIP() << "the CPU lacks AVX2";
   std::string pixels = draw_portrait();
   const cv::Mat portrait = cv::Mat(height, width, CV_8UC1, pixels.data())({30, 20, 120, 130});

@@ -27,8 +27,7 @@ inline constexpr int undo_slot_count = 32;
 /// The injector frees the records that it has read in blocks of this many bytes, a multiple of any page size.
 inline constexpr size_t sync_record_block_size = 64 * 1024;
 
-/// All zeros is a valid value.
-struct ShimControl {
+struct ShimHeader {
   // Constant while the node runs.
   char data_directory[PATH_MAX];
   /// Holds one subdirectory of undo logs for each slot, named by its index.
@@ -46,7 +45,13 @@ struct ShimControl {
 
   /// Written by the shim: record `n` is at index `n % sync_record_capacity`.
   std::atomic<uint64_t> sync_count;
-  alignas(sync_record_block_size) SyncRecord sync_records[sync_record_capacity];
+};
+
+/// All zeros is a valid value.
+struct ShimControl : ShimHeader {
+  /// Starts the records at a block boundary. alignas would demand more than the page alignment of mmap.
+  char padding[sync_record_block_size - sizeof(ShimHeader)];
+  SyncRecord sync_records[sync_record_capacity];
 };
 
 }  // namespace tracksplit
