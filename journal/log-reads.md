@@ -63,3 +63,15 @@ load 80, so part of that is noise). Replicas catch up one after another, so repa
 **The restart.** Every variant still had a p99 of 21 to 58 ms for the second in which the killed merger restarted: its
 scan kept four reads of 16 MiB in flight on the disk that all mergers share. It now reads 256 KiB at a time, and a restart
 takes 1.3 s instead of 0.75 s for 840 MiB.
+
+## Viewers' reads must not be paced
+
+One series of `peak_churn` ran on a host that withheld about 40% of the CPU time. With the paced prefetch, some channels
+fell 20 s behind in all three runs, past the retention time, with 310,000 to 530,000 violations; `baseline` did so in one
+of three. `all_channels` had 1.3 to 2.3 million. Their kinds were not recorded. The suspect is a subscription that has
+dropped out of memory and replays from disk more slowly than the channel advances. Such reads now trigger the earlier,
+unpaced prefetch.
+
+**The cause is not proven.** With 30 busy loops beside `peak_churn` cut to 34 s, the longest gap was 19.7 s before any of
+these changes, 8.5 and 4.1 s with all reads paced, 6.5 s without hedged leases, 3.2 s with none paced, and 3.9 and 1.7 s now.
+Wherever the kinds were recorded under such contention, the only one was `late_resume`.

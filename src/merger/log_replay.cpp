@@ -25,13 +25,14 @@ LogReplay::Status LogReplay::advance(LogIndex last_index, std::vector<Release>& 
 
   if (chunk_.count == 0 && !log_.is_cached(first_index)) {
     is_reading_ = true;
-    log_.read(first_index, chunk_size, [this, lifetime = std::weak_ptr(lifetime_)](LogSuffix suffix) {
-      if (lifetime.expired()) return;
-      is_reading_ = false;
-      has_failed_ = suffix.entries.count == 0;
-      chunk_ = std::move(suffix.entries);
-      on_readable_();
-    });
+    log_.read(first_index, chunk_size, ReadPriority::urgent,
+              [this, lifetime = std::weak_ptr(lifetime_)](LogSuffix suffix) {
+                if (lifetime.expired()) return;
+                is_reading_ = false;
+                has_failed_ = suffix.entries.count == 0;
+                chunk_ = std::move(suffix.entries);
+                on_readable_();
+              });
     return Status::in_progress;
   }
 

@@ -113,10 +113,11 @@ void Replica::finish_recovery_if_complete() {
 void Replica::handle(NodeId peer, const RecoveryFetch& message) {
   const LogIndex first_index =
       std::max(log_.find_possible_match(message.position).index, log_.get_base_index()) + 1;
-  log_.read(first_index, replication_chunk_size, [this, peer, nonce = message.nonce](LogSuffix suffix) {
-    context_.peers.send(peer, RecoveryEntries{log_.get_channel(), nonce, get_term(), log_.get_last_entry(),
-                                              std::move(suffix)});
-  });
+  log_.read(first_index, replication_chunk_size, ReadPriority::urgent,
+            [this, peer, nonce = message.nonce](LogSuffix suffix) {
+              context_.peers.send(peer, RecoveryEntries{log_.get_channel(), nonce, get_term(),
+                                                        log_.get_last_entry(), std::move(suffix)});
+            });
 }
 
 void Replica::handle(NodeId, RecoveryEntries message) {

@@ -95,9 +95,10 @@ LogSuffix ReplicaLog::get_cached_suffix(LogIndex first_index, size_t max_size) c
   return suffix;
 }
 
-void ReplicaLog::read(LogIndex first_index, size_t max_size, SuffixHandler on_read) const {
+void ReplicaLog::read(LogIndex first_index, size_t max_size, ReadPriority priority,
+                      SuffixHandler on_read) const {
   if (is_cached(first_index)) return on_read(get_cached_suffix(first_index, max_size));
-  store_.read(channel_, first_index, max_size,
+  store_.read(channel_, first_index, max_size, priority,
               [suffix = get_empty_suffix(first_index), counter = std::weak_ptr(truncation_count_),
                expected_count = *truncation_count_,
                on_read = std::move(on_read)](const std::vector<LogEntry>& entries) mutable {

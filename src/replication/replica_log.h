@@ -47,7 +47,7 @@ class ReplicaLog {
   bool is_cached(LogIndex index) const { return index >= cache_.get_first_index(); }
   /// Passes on about `max_size` bytes of entries from `first_index`, which must follow the base: at once if
   /// they are cached, otherwise later, with no entry if the log has changed or the disk cannot be read.
-  void read(LogIndex first_index, size_t max_size, SuffixHandler on_read) const;
+  void read(LogIndex first_index, size_t max_size, ReadPriority priority, SuffixHandler on_read) const;
   /// Returns cached entries from `first_index`, which may be one past the end.
   LogSuffix get_cached_suffix(LogIndex first_index, size_t max_size) const;
   /// Returns the suffix without entries that starts at `first_index`.

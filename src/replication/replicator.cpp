@@ -109,7 +109,7 @@ void Replicator::continue_catch_up(Follower& follower) {
   if (follower.catch_up_slot == nullptr || !context_.peers.try_start_catch_up_chunk()) return;
 
   follower.is_reading = true;
-  log_.read(follower.next_index, replication_chunk_size,
+  log_.read(follower.next_index, replication_chunk_size, ReadPriority::background,
             [this, lifetime = std::weak_ptr(lifetime_), node = follower.node,
              round = follower.round](LogSuffix suffix) {
               Follower* reader = lifetime.expired() ? nullptr : find_follower(node);

@@ -7,14 +7,15 @@
 
 namespace tracksplit::storage {
 
-std::vector<LogEntry> ExtentReader::read_extent(SegmentId segment, const Extent& extent) {
+std::vector<LogEntry> ExtentReader::read_extent(SegmentId segment, const Extent& extent,
+                                                ReadPriority priority) {
   const auto path = directory_ / format_segment_name(segment);
   try {
     const File file(path, O_RDONLY);
     file.advise(POSIX_FADV_RANDOM);
     std::vector<LogEntry> entries(extent.entry_count);
     for (LogAddress address = extent.last_record;;) {
-      const auto [header, body] = read_record(file, segment, get_offset(address));
+      const auto [header, body] = read_record(file, segment, get_offset(address), priority);
       LogIndex index = header.first_index;
       for (LogEntry& entry : decode_entries(body, header.entry_count)) {
         if (index >= extent.first_index && index < extent.get_end_index()) {
@@ -32,12 +33,13 @@ std::vector<LogEntry> ExtentReader::read_extent(SegmentId segment, const Extent&
   }
 }
 
-ExtentReader::StoredRecord ExtentReader::read_record(const File& file, SegmentId segment, size_t offset) {
+ExtentReader::StoredRecord ExtentReader::read_record(const File& file, SegmentId segment, size_t offset,
+                                                     ReadPriority priority) {
   // Most records fit, which saves a second read.
   std::array<uint8_t, 1024> buffer{};
   std::span<uint8_t> prefix = buffer;
   if (!file.read_cached_at(offset, buffer)) {
-    prefetcher_.count_cache_miss(segment);
+    prefetcher_.count_cache_miss(segment, priority);
     prefix = file.read_at(offset, buffer);
   }
   RecordHeader header;

@@ -12,7 +12,7 @@ class ExtentReader {
   explicit ExtentReader(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   /// Logs the cause and returns no entries if any of them is unreadable.
-  std::vector<LogEntry> read_extent(SegmentId segment, const Extent& extent);
+  std::vector<LogEntry> read_extent(SegmentId segment, const Extent& extent, ReadPriority priority);
 
  private:
   struct StoredRecord {
@@ -20,7 +20,7 @@ class ExtentReader {
     Bytes body;
   };
 
-  StoredRecord read_record(const File& file, SegmentId segment, size_t offset);
+  StoredRecord read_record(const File& file, SegmentId segment, size_t offset, ReadPriority priority);
 
   const std::filesystem::path directory_;
   SegmentPrefetcher prefetcher_{directory_};

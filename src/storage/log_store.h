@@ -36,6 +36,13 @@ struct StoredReplica {
 /// Orders the writes of one store: a write is durable once get_synced_ticket() has reached its ticket.
 using WriteTicket = uint64_t;
 
+enum class ReadPriority : uint8_t {
+  /// Repairs a replica of a channel that is running, and yields the disk to commits.
+  background,
+  /// A viewer or a channel waits for it.
+  urgent,
+};
+
 /// The durable logs of all replicas on a node. Calls never block; callbacks run on the caller's Runtime and
 /// never inside a call. Writes become durable in call order. A failed write or sync terminates the process.
 class LogStore {
@@ -58,7 +65,8 @@ class LogStore {
 
   /// Reads synced entries from `first_index`: at least one, and about `max_size` bytes at most. The result
   /// reflects the log at the time of this call.
-  virtual void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadHandler on_read) = 0;
+  virtual void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority priority,
+                    ReadHandler on_read) = 0;
 
   virtual WriteTicket get_synced_ticket() const = 0;
   /// `on_synced` runs whenever get_synced_ticket() has advanced.

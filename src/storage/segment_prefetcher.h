@@ -7,23 +7,24 @@
 
 namespace tracksplit::storage {
 
-/// Loads a whole segment into the page cache once single reads from it have cost as much as that does: a peer
-/// that was down needs nearly every block. It uses a small share of the disk's time, on a thread of its own,
-/// so that neither commits nor other reads wait for it. See journal/log-reads.md.
+/// Loads a whole segment into the page cache after many single reads from it: a peer that was down needs
+/// nearly every block. For background reads it uses a small share of the disk's time, so that commits do not
+/// wait for it. See journal/log-reads.md.
 class SegmentPrefetcher {
  public:
   explicit SegmentPrefetcher(std::filesystem::path directory) : directory_(std::move(directory)) {}
   ~SegmentPrefetcher() { is_stopping_ = true; }
 
-  void count_cache_miss(SegmentId segment);
+  void count_cache_miss(SegmentId segment, ReadPriority priority);
 
  private:
-  void load_segment(SegmentId segment) const;
+  void load_segment(SegmentId segment, ReadPriority priority) const;
 
   const std::filesystem::path directory_;
-  absl::flat_hash_map<SegmentSequence, size_t> miss_counts_;
+  absl::flat_hash_map<std::pair<SegmentSequence, ReadPriority>, size_t> miss_counts_;
   std::atomic<bool> is_stopping_ = false;
-  DiskTaskQueue tasks_{"wal-prefetch"};
+  DiskTaskQueue background_tasks_{"wal-prefetch"};
+  DiskTaskQueue urgent_tasks_{"wal-replay"};
 };
 
 }  // namespace tracksplit::storage

@@ -90,7 +90,8 @@ void WriteAheadLog::remove_replica(ChannelId channel) {
   if (replicas_.erase(channel) != 0) write_removal(channel);
 }
 
-void WriteAheadLog::read(ChannelId channel, LogIndex first_index, size_t max_size, ReadHandler on_read) {
+void WriteAheadLog::read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority priority,
+                         ReadHandler on_read) {
   std::vector<std::pair<SegmentId, Extent>> extents;
   bool is_synced = true;
   if (const auto found = replicas_.find(channel); found != replicas_.end()) {
@@ -103,10 +104,10 @@ void WriteAheadLog::read(ChannelId channel, LogIndex first_index, size_t max_siz
       extents.emplace_back(segments_.get_segment_id(extent.last_record), extent);
     }
   }
-  auto task = [this, extents = std::move(extents), on_read = std::move(on_read)]() mutable {
+  auto task = [this, priority, extents = std::move(extents), on_read = std::move(on_read)]() mutable {
     std::vector<LogEntry> entries;
     for (const auto& [segment, extent] : extents) {
-      auto extent_entries = extent_reader_.read_extent(segment, extent);
+      auto extent_entries = extent_reader_.read_extent(segment, extent, priority);
       if (extent_entries.empty()) {
         ++damaged_range_count_;
         break;
@@ -252,7 +253,8 @@ void WriteAheadLog::start_relocation() {
   }
   is_relocating_ = true;
   post_read_task_after_sync([this, reads = std::move(reads)]() mutable {
-    for (ExtentRead& read : reads) read.entries = extent_reader_.read_extent(read.segment, read.extent);
+    for (ExtentRead& read : reads)
+      read.entries = extent_reader_.read_extent(read.segment, read.extent, ReadPriority::background);
     post_to_runtime([this, reads = std::move(reads)] { finish_relocation(reads); });
   });
 }

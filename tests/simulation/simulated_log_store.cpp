@@ -57,7 +57,8 @@ void SimulatedLogStore::remove_replica(ChannelId channel) {
   enqueue_write({.kind = Write::Kind::remove, .channel = channel});
 }
 
-void SimulatedLogStore::read(ChannelId channel, LogIndex first_index, size_t max_size, ReadHandler on_read) {
+void SimulatedLogStore::read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority,
+                             ReadHandler on_read) {
   std::vector<LogEntry> entries;
   const auto found = disk_.replicas.find(channel);
   if (found != disk_.replicas.end() && first_index >= found->second.get_first_index()) {

@@ -56,7 +56,8 @@ class SimulatedLogStore final : public LogStore {
   WriteTicket write_state(ChannelId channel, const ReplicaState& state) override;
   WriteTicket append(ChannelId channel, LogIndex first_index, const EncodedEntries& entries) override;
   void remove_replica(ChannelId channel) override;
-  void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadHandler on_read) override;
+  void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority priority,
+            ReadHandler on_read) override;
   WriteTicket get_synced_ticket() const override { return synced_ticket_; }
   void set_sync_handler(std::function<void()> on_synced) override { on_synced_ = std::move(on_synced); }
   bool is_congested() const override { return options_.is_congested; }

@@ -73,7 +73,7 @@ class LogFixture : public testing::Test {
 
   std::vector<LogEntry> read_entries(ChannelId channel, LogIndex first_index, size_t max_size) {
     std::optional<std::vector<LogEntry>> result;
-    log->read(channel, first_index, max_size,
+    log->read(channel, first_index, max_size, ReadPriority::urgent,
               [&](std::vector<LogEntry> entries) { result = std::move(entries); });
     wait_until([&] { return result.has_value(); });
     return *result;

@@ -72,7 +72,8 @@ TEST_F(WriteAheadLogTest, ReadReflectsTheLogAtTheCall) {
   wait_for_sync(append_entries(first_channel, 1, make_entries(1, 5)));
   append_entries(first_channel, 6, make_entries(6, 1));
   std::vector<LogEntry> entries;
-  log->read(first_channel, 2, 1 << 20, [&](std::vector<LogEntry> result) { entries = std::move(result); });
+  log->read(first_channel, 2, 1 << 20, ReadPriority::urgent,
+            [&](std::vector<LogEntry> result) { entries = std::move(result); });
   append_entries(first_channel, 3, make_entries(50, 2));
   wait_until([&] { return !entries.empty(); });
   EXPECT_TRUE(is_same_encoding(entries, make_entries(2, 5)));
@@ -96,7 +97,7 @@ TEST_F(WriteAheadLogTest, StoresAnEntryThatExceedsASegment) {
 
 TEST_F(WriteAheadLogTest, RunsNoCallbackAfterDestruction) {
   log->set_sync_handler([] { FAIL(); });
-  log->read(first_channel, 1, 1, [](const std::vector<LogEntry>&) { FAIL(); });
+  log->read(first_channel, 1, 1, ReadPriority::urgent, [](const std::vector<LogEntry>&) { FAIL(); });
   append_entries(first_channel, 1, make_entries(1, 1));
   EXPECT_EQ(reopen_log()[0].last_index, 1);
   wait_for_sync(log->write_state(first_channel, make_state(2)));

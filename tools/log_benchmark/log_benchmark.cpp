@@ -135,12 +135,13 @@ void measure_restart_and_reads(EventLoop& loop, const WriteAheadLogOptions& opti
   size_t entry_count = 0;
   for (const StoredReplica& replica : replicas) {
     for (LogIndex index = replica.state.base.last_removed.index + 1; index <= replica.last_index;) {
-      log.read(replica.channel, index, 512 << 10, [&](const std::vector<LogEntry>& entries) {
-        if (entries.empty()) throw std::runtime_error(fmt::format("entry {} is unreadable", index));
-        index += entries.size();
-        entry_count += entries.size();
-        loop.stop();
-      });
+      log.read(replica.channel, index, 512 << 10, ReadPriority::background,
+               [&](const std::vector<LogEntry>& entries) {
+                 if (entries.empty()) throw std::runtime_error(fmt::format("entry {} is unreadable", index));
+                 index += entries.size();
+                 entry_count += entries.size();
+                 loop.stop();
+               });
       loop.run();
     }
   }

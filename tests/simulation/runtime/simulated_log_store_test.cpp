@@ -19,7 +19,7 @@ class SimulatedLogStoreTest : public testing::Test {
   }
   size_t count_readable_entries(LogIndex first_index) {
     size_t count = SIZE_MAX;
-    store->read(channel, first_index, 1 << 20,
+    store->read(channel, first_index, 1 << 20, ReadPriority::urgent,
                 [&](const std::vector<LogEntry>& entries) { count = entries.size(); });
     simulation.run_for(10ms);
     return count;
