@@ -79,8 +79,8 @@ void check_recovery(const std::filesystem::path& directory) {
     LogIndex index = stored.state.base.last_removed.index + 1;
     TRACKSPLIT_CHECK(stored.structural_entries.size() == stored.last_index + 1 - index);
     for (const Extent& extent : log.replicas.at(stored.channel)->find_extents(index, SIZE_MAX)) {
-      for (const LogEntry& entry :
-           ExtentReader(directory).read_extent(segments.get_segment_id(extent.last_record), extent)) {
+      for (const LogEntry& entry : ExtentReader(directory).read_extent(
+               segments.get_segment_id(extent.last_record), extent, ReadPriority::urgent)) {
         TRACKSPLIT_CHECK(entry.term == index++);
       }
     }
