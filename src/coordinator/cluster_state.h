@@ -7,8 +7,6 @@
 
 namespace tracksplit {
 
-inline constexpr size_t replication_factor = 3;
-
 /// What one replica of a channel needs of its merger.
 struct ReplicaDemand {
   int64_t kbps = 0;

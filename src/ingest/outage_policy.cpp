@@ -1,5 +1,7 @@
 #include "ingest/outage_policy.h"
 
+#include "protocol/directory_entries.h"
+
 namespace tracksplit {
 namespace {
 
@@ -7,7 +9,7 @@ namespace {
 constexpr Duration isolation_timeout = 200ms;
 /// Longer than an election, which resolves the usual case: the leader really has failed.
 constexpr Duration disputed_leader_timeout = 700ms;
-/// A new log needs a quorum of its own.
+/// With fewer, the whole cluster counts as down.
 constexpr size_t min_merger_count = 2;
 
 }  // namespace
@@ -23,6 +25,8 @@ OutageAction OutagePolicy::decide_action(const OutageView& view) {
     excused_time_ = view.leaderless_time;
   }
   if (view.leaderless_time - excused_time_ < quorum_loss_timeout_) return OutageAction::wait;
+  // That log is about to commit, whereas a new one could not even be placed.
+  if (view.has_elected_leader && view.running_merger_count < replication_factor) return OutageAction::wait;
   return view.disputed_replica_count == 0 ? OutageAction::abandon_incarnation
                                           : OutageAction::redirect_publisher;
 }

@@ -15,6 +15,9 @@ struct OutageView {
   size_t disputed_replica_count = 0;
   /// The last announced leader is one of the disputed replicas.
   bool is_leader_disputed = false;
+  /// A leader is reachable and has not refused the stream. It has a quorum, but may be waiting for a lagging
+  /// replica before it can commit.
+  bool has_elected_leader = false;
   /// Mergers that the directory lists as up, whether they hold the channel or not.
   size_t running_merger_count = 0;
 };
@@ -23,7 +26,7 @@ enum class OutageAction : uint8_t {
   wait,
   /// The fault may be this ingest's. Another one may do better, and moving loses nothing.
   redirect_publisher,
-  /// The log has no quorum, and a new one can be placed.
+  /// The log cannot commit, although the cluster as a whole is running.
   abandon_incarnation,
 };
 

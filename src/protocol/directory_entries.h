@@ -7,6 +7,8 @@
 
 namespace tracksplit {
 
+inline constexpr size_t replication_factor = 3;
+
 enum class NodeState : uint8_t {
   up,
   /// Being removed on purpose: it keeps working until its work has moved.

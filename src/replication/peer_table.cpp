@@ -3,7 +3,8 @@
 namespace tracksplit {
 namespace {
 
-constexpr long catch_up_slot_count = 2;
+constexpr long background_slot_count = 2;
+constexpr long urgent_slot_count = 16;
 constexpr float busy_utilization = 0.75F;
 constexpr Duration max_chunk_spacing = 60ms;
 constexpr Duration unused_link_timeout = 10s;
@@ -26,10 +27,13 @@ bool PeerTable::is_lost(NodeId node) const {
   return entry != nullptr && entry->state == NodeState::lost;
 }
 
-std::shared_ptr<void> PeerTable::acquire_catch_up_slot(NodeId node) {
+std::shared_ptr<void> PeerTable::acquire_catch_up_slot(NodeId node, ReadPriority priority) {
   const auto found = peers_.find(node);
-  if (found == peers_.end() || found->second.catch_up_slots.use_count() > catch_up_slot_count) return nullptr;
-  return found->second.catch_up_slots;
+  if (found == peers_.end()) return nullptr;
+  const bool is_urgent = priority == ReadPriority::urgent;
+  const std::shared_ptr<void>& slots =
+      is_urgent ? found->second.urgent_slots : found->second.background_slots;
+  return slots.use_count() > (is_urgent ? urgent_slot_count : background_slot_count) ? nullptr : slots;
 }
 
 bool PeerTable::try_start_catch_up_chunk() {

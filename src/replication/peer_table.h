@@ -4,6 +4,7 @@
 
 #include "directory/directory.h"
 #include "net/link_pool.h"
+#include "storage/log_store.h"
 
 namespace tracksplit {
 
@@ -29,9 +30,10 @@ class PeerTable {
 
   /// Limits how many channels copy old entries to `node` at once, so that live entries keep their latency
   /// and each copy finishes soon. The slot is free again when the returned pointer is destroyed.
-  std::shared_ptr<void> acquire_catch_up_slot(NodeId node);
+  /// Each priority has its own slots, so a stalled channel never waits for the repair of a running one.
+  std::shared_ptr<void> acquire_catch_up_slot(NodeId node, ReadPriority priority);
 
-  /// Spaces the chunks of all channels further apart as the event loop nears saturation.
+  /// Spaces the background chunks of all channels further apart as the event loop nears saturation.
   bool try_start_catch_up_chunk();
 
   void update_address(NodeId node);
@@ -41,7 +43,8 @@ class PeerTable {
   struct Peer {
     Link* link = nullptr;
     Instant last_use_time;
-    std::shared_ptr<void> catch_up_slots = std::make_shared<char>();
+    std::shared_ptr<void> background_slots = std::make_shared<char>();
+    std::shared_ptr<void> urgent_slots = std::make_shared<char>();
   };
 
   Runtime& runtime_;

@@ -95,6 +95,13 @@ void Replicator::stream_entries(Follower& follower) {
   }
 }
 
+ReadPriority Replicator::get_catch_up_priority(const Follower& follower) const {
+  const Membership& membership = log_.get_membership();
+  const bool can_commit =
+      is_quorum(membership, [&](NodeId node) { return node == context_.self || is_caught_up(node); });
+  return !can_commit && is_voter(membership, follower.node) ? ReadPriority::urgent : ReadPriority::background;
+}
+
 void Replicator::continue_catch_up(Follower& follower) {
   if (follower.is_reading || follower.has_chunk_in_flight) return;
   follower.next_index = std::max(follower.next_index, log_.get_base_index() + 1);
@@ -104,12 +111,15 @@ void Replicator::continue_catch_up(Follower& follower) {
     follower.catch_up_slot = nullptr;
     return stream_entries(follower);
   }
-  if (follower.catch_up_slot == nullptr)
-    follower.catch_up_slot = context_.peers.acquire_catch_up_slot(follower.node);
-  if (follower.catch_up_slot == nullptr || !context_.peers.try_start_catch_up_chunk()) return;
+  const ReadPriority priority = get_catch_up_priority(follower);
+  if (std::exchange(follower.slot_priority, priority) != priority || follower.catch_up_slot == nullptr) {
+    follower.catch_up_slot = context_.peers.acquire_catch_up_slot(follower.node, priority);
+  }
+  if (follower.catch_up_slot == nullptr) return;
+  if (priority == ReadPriority::background && !context_.peers.try_start_catch_up_chunk()) return;
 
   follower.is_reading = true;
-  log_.read(follower.next_index, replication_chunk_size, ReadPriority::background,
+  log_.read(follower.next_index, replication_chunk_size, priority,
             [this, lifetime = std::weak_ptr(lifetime_), node = follower.node,
              round = follower.round](LogSuffix suffix) {
               Follower* reader = lifetime.expired() ? nullptr : find_follower(node);

@@ -49,6 +49,7 @@ class Replicator {
     bool is_reading = false;
     Instant last_send_time;
     std::shared_ptr<void> catch_up_slot;
+    ReadPriority slot_priority = ReadPriority::background;
     /// Set while the last chunk awaits its acknowledgement.
     bool has_chunk_in_flight = false;
   };
@@ -58,6 +59,8 @@ class Replicator {
   void rewind(Follower& follower, Mode mode, LogIndex next_index);
   void send_suffix(Follower& follower, LogSuffix suffix);
   void stream_entries(Follower& follower);
+  /// Urgent if nothing can commit until a lagging voter has caught up.
+  ReadPriority get_catch_up_priority(const Follower& follower) const;
   void continue_catch_up(Follower& follower);
 
   ReplicaContext& context_;

@@ -165,7 +165,11 @@ TEST_F(LogAuditTest, CountsSyncsOfAMissingFile) {
     const std::lock_guard lock(mutex);
     syncs["first"] = {{0, 4096, "00000000001-00000000.v1.wal"}, {0, 10, "identity"}};
   }
-  EXPECT_EQ(audit.finish().unreadable_sync_count, 1);
+  audit.record_ack({channel, Source::video, 0, 3, make_time(1)});
+  const LogAuditResult result = audit.finish();
+  EXPECT_EQ(result.unreadable_sync_count, 1);
+  EXPECT_EQ(result.unverified_unit_count, 3);
+  EXPECT_EQ(get_count(result, Violation::under_replicated_ack), 0);
 }
 
 }  // namespace

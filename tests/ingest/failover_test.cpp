@@ -204,6 +204,18 @@ TEST_F(IngestFailoverTest, QuorumLossMovesToNewIncarnation) {
   EXPECT_LE(max_outcome_gap, 5200ms);
 }
 
+TEST_F(IngestFailoverTest, LaggingQuorumOnlyDelaysIfNoNewIncarnationCanBePlaced) {
+  start_publisher(addresses);
+  state.is_withholding_acks = state.is_leader_uncommitted = true;
+  crash_merger(0);
+  state.nodes[get_merger_id(0)].state = NodeState::down;
+  elect_merger(1);
+  simulation.run_for(8s);
+  state.is_withholding_acks = state.is_leader_uncommitted = false;
+  elect_merger(1);
+  expect_complete_stream(9s);
+}
+
 // A new incarnation would apply offset 0, which can precede the timeline of an earlier session.
 TEST_F(IngestFailoverTest, SessionWithoutAcknowledgementWaitsForQuorum) {
   state.is_withholding_acks = true;

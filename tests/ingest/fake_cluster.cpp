@@ -61,7 +61,9 @@ void FakeMerger::handle(Link& link, const OpenInput& message) {
     log.session_id = session.id;
     log.progress = {.next_sequence = session.first_sequence};
   }
-  if (find_log(link, message.stream) != nullptr) link.send(InputProgress{message.stream, log.progress});
+  if (find_log(link, message.stream) != nullptr && !state_.is_leader_uncommitted) {
+    link.send(InputProgress{message.stream, log.progress});
+  }
 }
 
 void FakeMerger::handle(Link& link, const InputUnit& message) {

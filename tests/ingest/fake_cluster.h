@@ -33,6 +33,8 @@ struct FakeClusterState {
   ChannelId last_lost_channel = ChannelId::none;
   /// The leader logs units without acknowledging them.
   bool is_withholding_acks = false;
+  /// The leader has committed nothing in its term, so it does not answer OpenInput either.
+  bool is_leader_uncommitted = false;
 };
 
 class FakeDirectory final : public Directory {

@@ -218,9 +218,12 @@ class LocalRun {
       const LogAuditResult result = audit_.finish();
       record_.measurements.violations.merge(result.violations);
       record_.audited_unit_count = result.checked_unit_count;
-      if (result.unreadable_sync_count != 0) {
-        options_.print_line(
-            fmt::format("the log audit could not read {} syncs", result.unreadable_sync_count));
+      if (result.unverified_unit_count != 0) {
+        record_.failures.push_back(
+            fmt::format("the log audit could not verify {} acknowledged units: the data of {} syncs was gone "
+                        "before it was "
+                        "read, as happens when the audit lags by more than retention_s",
+                        result.unverified_unit_count, result.unreadable_sync_count));
       }
     } catch (const std::exception& error) {
       record_.failures.push_back(fmt::format("the log audit failed: {}", error.what()));

@@ -43,7 +43,13 @@ class LogAudit::Tailer {
 
     const uint64_t end_offset = std::ranges::max(syncs, {}, &SyncRecord::end_offset).end_offset;
     auto sync = syncs.begin();
-    for (const storage::RecordView& record : scanner->second.read_next(end_offset, buffer_)) {
+    const size_t start_offset = scanner->second.get_offset();
+    const std::vector<storage::RecordView> records = scanner->second.read_next(end_offset, buffer_);
+    // An open file that was recycled meanwhile holds another segment's records.
+    if (records.empty() && scanner->second.get_offset() > start_offset) {
+      return checker.count_unreadable_syncs(syncs.size());
+    }
+    for (const storage::RecordView& record : records) {
       if (record.header.kind != storage::RecordKind::append) continue;
       while (sync->end_offset <= storage::get_offset(record.address) && sync + 1 != syncs.end()) ++sync;
       const Instant sync_time(Duration(sync->completion_time_ns / 1000));

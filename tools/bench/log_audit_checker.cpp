@@ -103,6 +103,10 @@ void LogAuditChecker::check_ack(const AckedRange& ack) {
     ++result_.checked_unit_count;
     const auto found = units.find(sequence);
     if (found != units.end() && has_two_copies(found->second, ack.receive_time)) continue;
+    if (result_.unreadable_sync_count != 0) {
+      ++result_.unverified_unit_count;
+      continue;
+    }
     result_.violations.add(Violation::under_replicated_ack, format_subject(ack.incarnation),
                            "{} sequence={} was not synced on two disks when it was acknowledged",
                            ack.source == Source::video ? "video" : "audio", sequence);

@@ -25,8 +25,10 @@ struct LogAuditResult {
   ViolationLog violations;
   uint64_t checked_unit_count = 0;
   uint64_t checked_decision_count = 0;
-  /// Syncs whose file was gone before the audit could open it. Their units may be reported as violations.
+  /// Syncs whose data was deleted or overwritten before the audit could read it.
   uint64_t unreadable_sync_count = 0;
+  /// Acknowledged units for which the audit found no two copies after such a sync. They fail the run.
+  uint64_t unverified_unit_count = 0;
 };
 
 /// The rules of LogAudit, without I/O. It keeps a unit only until its acknowledgement is judged.
