@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 namespace tracksplit {
@@ -13,7 +14,8 @@ using nlohmann::json;
 double get_number(const json& value) {
   constexpr double max_value = 1e9;
   const auto number = value.get<double>();
-  if (number < 0 || number > max_value) throw std::invalid_argument("expected a number from 0 to 1e9");
+  if (std::isnan(number) || number < 0 || number > max_value)
+    throw std::invalid_argument("expected a number from 0 to 1e9");
   return number;
 }
 

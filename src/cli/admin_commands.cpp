@@ -1,12 +1,12 @@
 // The operator's commands: status, channel and node.
 
-#include <iostream>
-
 #include "admin/admin_text.h"
 #include "admin/channel_creation.h"
 #include "admin/cluster_client.h"
+#include "cli/address_flags.h"
+#include "cli/client_security.h"
 #include "cli/commands.h"
-#include "cli/tls_flags.h"
+#include "cli/standard_output.h"
 #include "config/default_addresses.h"
 
 namespace tracksplit {
@@ -35,15 +35,11 @@ void run_operation(const AdminFlags& flags, const Operation& operation, Formatte
     loop.stop();
   });
   loop.run();
-  if (flags.prints_json) std::cout << result.body.dump(2, ' ', false, json::error_handler_t::replace) << '\n';
+  if (flags.prints_json) print_output(result.body.dump(2, ' ', false, json::error_handler_t::replace) + '\n');
   if (result.outcome != AdminOutcome::ok) {
-    auto message = result.body["error"].get<std::string>();
-    // A TLS port closes a plaintext connection without an answer.
-    if (!flags.loop.tls && message.find("closed by the peer") != std::string::npos)
-      message += "; a cluster with credentials needs --credentials";
-    throw std::runtime_error(message);
+    throw std::runtime_error(add_tls_hint(result.body["error"], flags.loop, "--credentials"));
   }
-  if (!flags.prints_json) std::cout << format(result.body);
+  if (!flags.prints_json) print_output(format(result.body));
 }
 
 /// `name_help` describes the positional argument; null if the command has none.
@@ -52,9 +48,7 @@ CLI::App& add_operation(CLI::App& parent, const char* command_name, const char* 
   const auto flags = std::make_shared<AdminFlags>();
   CLI::App& command = *parent.add_subcommand(command_name, description);
   if (name_help != nullptr) command.add_option("name", flags->name, name_help)->required();
-  command.add_option("--coordinators", flags->coordinators, "HOST:PORT of coordinators, comma-separated")
-      ->delimiter(',')
-      ->allow_extra_args(false)
+  add_address_list_option(command, "--coordinators", flags->coordinators, "HOST:PORT of coordinators")
       ->envname("TRACKSPLIT_COORDINATORS")
       ->capture_default_str();
   add_peer_tls_flags(command, flags->loop);

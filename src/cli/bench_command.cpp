@@ -10,7 +10,9 @@
 #include "bench/node_config.h"
 #include "bench/report.h"
 #include "bench/shard_run.h"
+#include "cli/address_flags.h"
 #include "cli/commands.h"
+#include "cli/standard_output.h"
 
 namespace tracksplit {
 namespace {
@@ -140,7 +142,7 @@ void run_bench_merge(const BenchFlags& flags, const bench::RunPlan& plan) {
 }
 
 void run_bench_config(const BenchFlags& flags, const bench::RunPlan& plan) {
-  std::cout << bench::make_node_config(plan.scenario, flags.node_config_path);
+  print_output(bench::make_node_config(plan.scenario, flags.node_config_path));
 }
 
 CLI::App& add_scenario_command(CLI::App& app, const std::string& name, const std::string& description,
@@ -185,8 +187,8 @@ void add_timeline_option(CLI::App& command, BenchFlags& flags) {
 
 void add_shard_options(CLI::App& command, BenchFlags& flags) {
   bench::ShardRunOptions& options = flags.shard_options;
-  command.add_option("--coordinators", options.coordinators, "Peer addresses of the coordinators")
-      ->delimiter(',')
+  add_address_list_option(command, "--coordinators", options.coordinators,
+                          "Peer addresses of the coordinators")
       ->required();
   command
       .add_option("--start-time", flags.start_time_s,
@@ -203,11 +205,10 @@ void add_shard_options(CLI::App& command, BenchFlags& flags) {
       ->check(CLI::PositiveNumber);
   command.add_option("--first-audience-shard", options.shard.first_audience_index,
                      "Earlier shards carry no audience");
-  command
-      .add_option("--ingests", options.endpoints.ingests, "Client addresses to use instead of all ingests")
-      ->delimiter(',');
-  command.add_option("--edges", options.endpoints.edges, "Client addresses to use instead of all edges")
-      ->delimiter(',');
+  add_address_list_option(command, "--ingests", options.endpoints.ingests,
+                          "Client addresses to use instead of all ingests");
+  add_address_list_option(command, "--edges", options.endpoints.edges,
+                          "Client addresses to use instead of all edges");
 }
 
 }  // namespace

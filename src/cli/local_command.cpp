@@ -1,12 +1,13 @@
 #include <fmt/format.h>
 
 #include <csignal>
-#include <fstream>
 #include <iostream>
 
 #include "cli/commands.h"
+#include "cli/standard_output.h"
 #include "config/config.h"
 #include "launcher/cluster.h"
+#include "launcher/node_command.h"
 
 namespace tracksplit {
 namespace {
@@ -19,7 +20,10 @@ struct LocalFlags {
                                          {Role::audio_processor, 2},
                                          {Role::edge, 1}},
                          .enable_gateways = true};
+  /// Those that the command line gives.
+  std::map<Role, std::optional<int>> node_counts;
   std::string config_path;
+  std::vector<std::string> stage_directories;
   bool use_free_ports = false;
 };
 
@@ -43,7 +47,7 @@ class StopSignals {
 
 void print_addresses(const Cluster& cluster) {
   constexpr const char* row_format = "{:<19} {:>8}  {:<16} {}\n";
-  std::cout << fmt::format(row_format, "NODE", "PID", "PEER ADDRESS", "CLIENT ADDRESSES");
+  std::string text = fmt::format(row_format, "NODE", "PID", "PEER ADDRESS", "CLIENT ADDRESSES");
   for (const NodeInfo& node : cluster.get_nodes()) {
     std::string addresses = node.client_address;
     for (const auto& [flag, address] : node.other_addresses) {
@@ -52,17 +56,33 @@ void print_addresses(const Cluster& cluster) {
           fmt::format("{}{}={}", addresses.empty() ? "" : " ", flag.substr(2, flag.rfind('-') - 2), address);
     }
     const std::vector<pid_t> ids = cluster.get_process_ids(node.name);
-    std::cout << fmt::format(row_format, node.name, ids.empty() ? 0 : ids.front(), node.peer_address,
-                             addresses);
+    text += fmt::format(row_format, node.name, ids.empty() ? 0 : ids.front(), node.peer_address, addresses);
   }
-  std::cout << "Data and logs: " << cluster.get_directory().string()
-            << "\nThe cluster is ready. Ctrl-C stops it." << std::endl;
+  print_output(fmt::format("{}Data and logs: {}\nThe cluster is ready. Ctrl-C stops it.\n", text,
+                           cluster.get_directory().string()));
+}
+
+/// Raises the node counts to those of an earlier run, whose channels would otherwise lack their mergers.
+void add_stored_nodes(ClusterOptions& options) {
+  if (options.directory.empty()) return;
+  for (auto& [role, count] : options.node_counts) {
+    while (std::filesystem::exists(options.directory / get_node_name(role, count))) ++count;
+  }
 }
 
 void run_local_cluster(LocalFlags flags) {
   if (!flags.config_path.empty()) {
-    read_config(ConfigTable::parse_file(flags.config_path));
-    std::getline(std::ifstream(flags.config_path), flags.cluster.config_text, '\0');
+    flags.cluster.config_text = read_config_file(flags.config_path);
+    read_config(ConfigTable::parse_text(flags.cluster.config_text, flags.config_path));
+  }
+  add_stored_nodes(flags.cluster);
+  for (const auto& [role, count] : flags.node_counts) {
+    if (count) flags.cluster.node_counts[role] = *count;
+  }
+  for (const std::string& directory : flags.stage_directories) {
+    for (const Role role : {Role::video_processor, Role::audio_processor}) {
+      flags.cluster.extra_arguments[role].push_back("--stage-directory=" + directory);
+    }
   }
   flags.cluster.use_default_ports = !flags.use_free_ports;
   const StopSignals signals;
@@ -87,8 +107,10 @@ void add_local_command(CLI::App& app) {
   command->add_flag("--free-ports", flags->use_free_ports,
                     "Use free ports instead of the defaults, to run several clusters");
   const auto add_count_option = [&](const std::string& flag, Role role, int min_count) {
-    command->add_option(flag, flags->cluster.node_counts[role], "Number of nodes")
-        ->capture_default_str()
+    command
+        ->add_option(flag, flags->node_counts[role],
+                     "Number of nodes; by default also all that --data-directory holds")
+        ->default_str(std::to_string(flags->cluster.node_counts[role]))
         ->check(CLI::Range(min_count, 200));
   };
   add_count_option("--ingests", Role::ingest, 1);
@@ -98,6 +120,10 @@ void add_local_command(CLI::App& app) {
   add_count_option("--edges", Role::edge, 1);
   command->add_option("--processor-cores", flags->cluster.processor_cores, "Work threads of each processor")
       ->check(CLI::Range(1, 1024));
+  command
+      ->add_option("--stage-directory", flags->stage_directories,
+                   "A directory with your own tracksplit-stage-KIND programs")
+      ->check(CLI::ExistingDirectory);
   command->callback([flags] { run_local_cluster(*flags); });
 }
 

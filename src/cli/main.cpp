@@ -51,6 +51,11 @@ int main(int argc, char** argv) {
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
+    // CLI11 reports a misspelled command or flag as a missing one.
+    const std::vector<std::string> unknown_arguments = app.remaining(true);
+    if (dynamic_cast<const CLI::RequiredError*>(&error) != nullptr && !unknown_arguments.empty()) {
+      std::cerr << "Unknown argument: " << unknown_arguments.front() << '\n';
+    }
     return app.exit(error) == 0 ? 0 : usage_exit_status;
   } catch (const std::exception& error) {
     std::cerr << "tracksplit: " << error.what() << '\n';

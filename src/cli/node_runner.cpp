@@ -5,11 +5,14 @@
 #include <csignal>
 
 #include "admin/metrics_server.h"
+#include "cli/address_flags.h"
 #include "cli/data_directory.h"
+#include "cli/join_diagnosis.h"
 #include "cli/node_security.h"
 #include "core/logging.h"
 #include "directory/directory_client.h"
 #include "net/event_loop.h"
+#include "net/socket.h"
 #include "security/credentials.h"
 
 namespace tracksplit {
@@ -26,6 +29,15 @@ std::string validate_identifier(const std::string& value) {
              : "expected 1 to 64 letters, digits, '-', '_' or '.'";
 }
 
+/// Otherwise other machines would dial the wildcard address, and reach themselves.
+void require_advertised_host(const NodeOptions& node) {
+  const std::string resolved = format_address(resolve_address(node.listen_address));
+  if (node.advertised_host.empty() && (resolved.starts_with("0.0.0.0:") || resolved.starts_with("[::]:"))) {
+    throw std::runtime_error(fmt::format("--listen {} needs --advertise-host, the host that other nodes dial",
+                                         node.listen_address));
+  }
+}
+
 }  // namespace
 
 void add_node_flags(CLI::App& command, NodeFlags& flags) {
@@ -38,15 +50,22 @@ void add_node_flags(CLI::App& command, NodeFlags& flags) {
       ->check(validate_identifier);
   command.add_option("--listen", flags.node.listen_address, "HOST:PORT for other nodes")
       ->capture_default_str();
-  command.add_option("--advertise-host", flags.node.advertised_host,
-                     "Host that others dial, if not the bound one");
+  command
+      .add_option("--advertise-host", flags.node.advertised_host,
+                  "Host that others dial, if not the bound one")
+      ->check([](const std::string& host) {
+        const bool has_port = host.find(':') != std::string::npos && host.find(':') == host.rfind(':');
+        return host.empty() || (!has_port && validate_address(host + ":0").empty())
+                   ? std::string()
+                   : fmt::format("expected a host without a port, not {:?}", host);
+      });
   command.add_option("--metrics-listen", flags.metrics_listen_address,
                      "HOST:PORT for /metrics, /healthz and /readyz");
   command.add_option("--data-directory", flags.data_directory, "Created if missing; one for each node")
       ->required();
-  command.add_option("--coordinators", flags.coordinators, "The --listen addresses of all coordinators")
-      ->required()
-      ->delimiter(',');
+  add_address_list_option(command, "--coordinators", flags.coordinators,
+                          "The --listen addresses of all coordinators")
+      ->required();
   command.add_option("--config", flags.config_path, "TOML configuration file");
   CLI::Option* credentials =
       command
@@ -65,9 +84,11 @@ void add_node_flags(CLI::App& command, NodeFlags& flags) {
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
   command.parse_complete_callback([&command, &flags] {
     for (const CLI::Option* option : command.get_options()) {
-      if (option->get_name().ends_with("listen") && !option->empty() && !option->as<std::string>().empty()) {
-        flags.listen_addresses[option->get_name()] = option->as<std::string>();
-      }
+      const std::string flag = option->get_name();
+      if (!flag.ends_with("listen") || option->empty() || option->as<std::string>().empty()) continue;
+      const std::string& address = flags.listen_addresses[flag] = option->as<std::string>();
+      if (const std::string error = validate_address(address); !error.empty())
+        throw CLI::ValidationError(flag, error);
     }
   });
 }
@@ -96,6 +117,7 @@ NodeRunner::NodeRunner(const NodeFlags& flags, Role role) {
   configure_logging(flags.node.name, flags.log_level,
                     flags.log_format == "json" ? LogFormat::json : LogFormat::text);
   require_secure_listeners(flags);
+  require_advertised_host(flags.node);
   impl_ = std::make_unique<Impl>(flags, role);
   spdlog::info("starting: version={} name={} node_id={}", TRACKSPLIT_VERSION, flags.node.name,
                to_integer(get_node_id()));
@@ -146,6 +168,8 @@ void NodeRunner::run(Service& service) {
                     impl_->directory ? impl_->directory->get_self().peer_address : flags.node.listen_address,
                     get_tls_files());
   }
+  std::optional<JoinDiagnosis> join_diagnosis;
+  if (impl_->directory) join_diagnosis.emplace(loop, *impl_->directory, impl_->flags.coordinators);
   spdlog::info("running");
   loop.run();
   spdlog::info("stopping");

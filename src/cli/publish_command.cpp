@@ -3,10 +3,12 @@
 #include <csignal>
 #include <list>
 
+#include "cli/address_flags.h"
+#include "cli/client_security.h"
 #include "cli/commands.h"
-#include "cli/tls_flags.h"
 #include "client/publisher.h"
 #include "config/default_addresses.h"
+#include "core/logging.h"
 #include "net/event_loop.h"
 #include "stage/synthetic_payload.h"
 
@@ -54,6 +56,9 @@ class SyntheticChannel {
     publisher_.finish();
   }
 
+  /// Every attempt so far has failed, so there is no stream to end.
+  bool is_unconnected() const { return is_interrupted_ && !start_time_; }
+
  private:
   ChannelRequest make_request() const {
     return {.name = name_,
@@ -71,7 +76,9 @@ class SyntheticChannel {
             .on_interrupted =
                 [this](const Error& cause) {
                   if (!std::exchange(is_interrupted_, true))
-                    spdlog::warn("{}: {}; retrying", name_, cause.message);
+                    spdlog::warn(
+                        "{}: {}; retrying", name_,
+                        start_time_ ? cause.message : add_tls_hint(cause.message, flags_.loop, "--ca-file"));
                 }};
   }
 
@@ -149,6 +156,7 @@ class SyntheticChannel {
 };
 
 void run_publish(const PublishFlags& flags) {
+  configure_logging("publish", "info", LogFormat::text);
   EventLoop loop(flags.loop);
   size_t finished_count = 0;
   size_t success_count = 0;
@@ -171,7 +179,9 @@ void run_publish(const PublishFlags& flags) {
   bool is_stopping = false;
   for (const int signal_number : {SIGINT, SIGTERM}) {
     loop.on_signal(signal_number, [&] {
-      if (std::exchange(is_stopping, true)) return loop.stop();
+      if (std::exchange(is_stopping, true) ||
+          std::ranges::all_of(channels, &SyntheticChannel::is_unconnected))
+        return loop.stop();
       for (SyntheticChannel& channel : channels) channel.finish();
       exit_timer->start_at(loop.now() + finish_timeout);
     });
@@ -187,14 +197,12 @@ void add_publish_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("publish", "Publish synthetic channels until interrupted");
   command->option_defaults()->always_capture_default();
   command->add_option("channels", flags->channels, "Channel names")->required();
-  command->add_option("--ingests", flags->ingests, "HOST:PORT of ingests, comma-separated")
-      ->delimiter(',')
-      ->allow_extra_args(false);
+  add_address_list_option(*command, "--ingests", flags->ingests, "HOST:PORT of ingests");
   command->add_option("--languages", flags->languages, "Output languages; default: those of the pipeline")
       ->delimiter(',')
       ->allow_extra_args(false);
   command->add_option("--pipeline", flags->pipeline, "A pipeline of the cluster configuration");
-  command->add_option("--token", flags->token, "Publish token")->envname("TRACKSPLIT_TOKEN");
+  add_token_option(*command, flags->token, "Publish token");
   command->add_option("--duration-s", flags->duration_s, "End the streams after this time; 0 runs on")
       ->check(CLI::Range(0.0, 1e9));
   command->add_option("--frame-rate", flags->frame_rate, "Video frames per second")

@@ -1,6 +1,5 @@
-#include <iostream>
-
 #include "cli/commands.h"
+#include "cli/standard_output.h"
 #include "security/credentials.h"
 
 namespace tracksplit {
@@ -25,10 +24,8 @@ void print_token(const TokenFlags& flags) {
   if (flags.lifetime_s)
     expiry = std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now()) +
              std::chrono::seconds(*flags.lifetime_s);
-  std::cout << Credentials(flags.credentials_directory)
-                   .load_token_signer()
-                   .issue_token(scope, flags.channel, expiry)
-            << '\n';
+  const TokenSigner signer = Credentials(flags.credentials_directory).load_token_signer();
+  print_output(signer.issue_token(scope, flags.channel, expiry) + '\n');
 }
 
 }  // namespace

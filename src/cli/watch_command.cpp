@@ -1,15 +1,17 @@
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
 #include <list>
 #include <nlohmann/json.hpp>
 
+#include "cli/address_flags.h"
+#include "cli/client_security.h"
 #include "cli/commands.h"
-#include "cli/tls_flags.h"
+#include "cli/standard_output.h"
 #include "client/viewer.h"
 #include "config/default_addresses.h"
 #include "core/checksum.h"
+#include "core/logging.h"
 #include "net/event_loop.h"
 
 namespace tracksplit {
@@ -46,10 +48,11 @@ double to_milliseconds(Duration duration) { return duration / 1.0ms; }
 class OutputMonitor {
  public:
   OutputMonitor(Runtime& runtime, const WatchFlags& flags, const std::string& language,
-                std::function<void()> on_finished)
+                std::function<void(const std::string&)> print_line, std::function<void()> on_finished)
       : runtime_(runtime),
         flags_(flags),
         language_(language),
+        print_line_(std::move(print_line)),
         viewer_(runtime,
                 {.addresses = flags.edges,
                  .channel = flags.channel,
@@ -69,8 +72,7 @@ class OutputMonitor {
   void print_report() {
     if (is_finished_ || !last_bundle_time_) return;
     record_gap();
-    fmt::print("{}\n", flags_.is_json ? format_json() : format_line());
-    std::fflush(stdout);
+    print_line_(flags_.is_json ? format_json() : format_line());
     interval_ = {};
   }
 
@@ -95,7 +97,10 @@ class OutputMonitor {
   }
 
   void warn_once(const Error& cause) {
-    if (!std::exchange(is_interrupted_, true)) spdlog::warn("{}: {}; retrying", language_, cause.message);
+    if (std::exchange(is_interrupted_, true)) return;
+    spdlog::warn("{}: {}; retrying", language_,
+                 incarnation_ != ChannelId::none ? cause.message
+                                                 : add_tls_hint(cause.message, flags_.loop, "--ca-file"));
   }
 
   void record_gap() {
@@ -167,6 +172,7 @@ class OutputMonitor {
   Runtime& runtime_;
   const WatchFlags& flags_;
   std::string language_;
+  std::function<void(const std::string&)> print_line_;
   IntervalStatistics interval_;
   ChannelId incarnation_ = ChannelId::none;
   SourceTime timestamp_;
@@ -179,12 +185,20 @@ class OutputMonitor {
 };
 
 void run_watch(const WatchFlags& flags) {
-  // Standard output carries only the reports.
-  spdlog::set_default_logger(spdlog::stderr_color_mt("watch"));
+  configure_logging("watch", "info", LogFormat::text);
   EventLoop loop(flags.loop);
+  std::exception_ptr output_error;
+  const auto print_line = [&](const std::string& line) {
+    try {
+      print_output(line + '\n');
+    } catch (const std::system_error&) {
+      output_error = std::current_exception();
+      loop.stop();
+    }
+  };
   std::list<OutputMonitor> monitors;
   for (const std::string& language : flags.languages) {
-    monitors.emplace_back(loop, flags, language, [&] {
+    monitors.emplace_back(loop, flags, language, print_line, [&] {
       if (std::ranges::all_of(monitors, &OutputMonitor::is_finished)) loop.stop();
     });
   }
@@ -195,6 +209,7 @@ void run_watch(const WatchFlags& flags) {
   if (flags.duration_s > 0) exit_timer->start_at(loop.now() + duration_cast<Duration>(flags.duration_s * 1s));
   for (const int signal_number : {SIGINT, SIGTERM}) loop.on_signal(signal_number, [&] { loop.stop(); });
   loop.run();
+  if (output_error) std::rethrow_exception(output_error);
   if (!std::ranges::all_of(monitors, &OutputMonitor::is_successful)) throw CLI::RuntimeError(1);
 }
 
@@ -206,13 +221,11 @@ void add_watch_command(CLI::App& app) {
       app.add_subcommand("watch", "Watch a channel and print one line per second and language");
   command->option_defaults()->always_capture_default();
   command->add_option("channel", flags->channel, "Channel name")->required();
-  command->add_option("--edges", flags->edges, "HOST:PORT of edges, comma-separated")
-      ->delimiter(',')
-      ->allow_extra_args(false);
+  add_address_list_option(*command, "--edges", flags->edges, "HOST:PORT of edges");
   command->add_option("--languages", flags->languages, "Outputs to watch, comma-separated")
       ->delimiter(',')
       ->allow_extra_args(false);
-  command->add_option("--token", flags->token, "Playback token")->envname("TRACKSPLIT_TOKEN");
+  add_token_option(*command, flags->token, "Playback token");
   command->add_option("--duration-s", flags->duration_s, "Stop after this time; 0 watches to the end")
       ->check(CLI::Range(0.0, 1e9));
   command->add_flag("--wait", flags->should_wait, "Wait for the channel if it does not exist yet");

@@ -53,12 +53,16 @@ struct ConfigTable::Impl {
   }
 };
 
-ConfigTable ConfigTable::parse_file(const std::string& path) {
+std::string read_config_file(const std::string& path) {
   std::ifstream file(path);
   std::string text;
   for (std::string line; std::getline(file, line);) text += line + '\n';
   if (!file.eof()) throw ConfigError(fmt::format("{}: cannot read the file: {}", path, std::strerror(errno)));
-  return parse_text(text, path);
+  return text;
+}
+
+ConfigTable ConfigTable::parse_file(const std::string& path) {
+  return parse_text(read_config_file(path), path);
 }
 
 ConfigTable ConfigTable::parse_text(std::string_view text, const std::string& source_name) {

@@ -18,6 +18,9 @@ class ConfigError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// Throws ConfigError. `path` may be a pipe, so each file must be read only once.
+std::string read_config_file(const std::string& path);
+
 /// A view of one table of a TOML document that remembers which keys were read. Each `read` leaves `value`
 /// unchanged and returns false if `key` is absent, and throws ConfigError for a wrong type or range.
 class ConfigTable {

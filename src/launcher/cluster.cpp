@@ -58,7 +58,8 @@ class Cluster::Impl {
           fmt::format("directory {} is in use by another cluster", options.directory.string()));
     }
     if (!(std::ofstream(get_config_path(options)) << options.config_text << std::flush)) {
-      throw std::runtime_error("cannot write " + get_config_path(options).string());
+      throw std::system_error(errno, std::generic_category(),
+                              "cannot write " + get_config_path(options).string());
     }
     if (!options.credentials_directory.empty()) {
       tls = Credentials(options.credentials_directory).make_tls_context(TlsUsage::peer);

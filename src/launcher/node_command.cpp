@@ -38,19 +38,27 @@ std::string get_node_name_prefix(Role role) {
   return prefixes[to_integer(role)];
 }
 
+std::string get_node_name(Role role, int index) {
+  return fmt::format("{}-{}", get_node_name_prefix(role), index);
+}
+
 NodeInfo plan_node(const ClusterOptions& options, Role role, int index, int zone_index,
                    PortAllocator& ports) {
-  NodeInfo node{.name = fmt::format("{}-{}", get_node_name_prefix(role), index),
-                .role = role,
-                .zone_index = zone_index};
+  NodeInfo node{.name = get_node_name(role, index), .role = role, .zone_index = zone_index};
   node.data_directory = options.directory / node.name;
   node.log_path = options.directory / (node.name + ".log");
 
   const auto allocate_address = [&](std::string_view flag, std::optional<uint16_t> default_port, int count) {
-    const bool is_default = options.use_default_ports && default_port && index < count;
-    return get_loopback_address(
-        ports.get_port(fmt::format("{}{}", node.name, flag),
-                       is_default ? std::optional<uint16_t>(*default_port + index) : std::nullopt));
+    if (!options.use_default_ports || !default_port || index >= count) {
+      return get_loopback_address(ports.get_port(fmt::format("{}{}", node.name, flag)));
+    }
+    const uint16_t port = *default_port + index;
+    if (!ports.reserve_port(port)) {
+      throw std::runtime_error(
+          fmt::format("port {} for {} of {} is in use by another process; stop it, or pass --free-ports",
+                      port, flag, node.name));
+    }
+    return get_loopback_address(port);
   };
   node.peer_address = allocate_address(
       "--listen", role == Role::coordinator ? std::optional(default_ports::coordinator) : std::nullopt,
@@ -97,7 +105,7 @@ std::vector<std::string> make_node_command(const ClusterOptions& options, const 
 }
 
 std::filesystem::path get_config_path(const ClusterOptions& options) {
-  return options.directory / "tracksplit.toml";
+  return options.directory / "generated-config.toml";
 }
 
 }  // namespace tracksplit

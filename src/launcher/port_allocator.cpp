@@ -36,20 +36,24 @@ PortAllocator::PortAllocator(std::filesystem::path path) : path_(std::move(path)
   next_port_ = static_cast<int>(random() % port_count) / block_size * block_size;
 }
 
-uint16_t PortAllocator::get_port(const std::string& key, std::optional<uint16_t> requested_port) {
+uint16_t PortAllocator::get_port(const std::string& key) {
   const auto found = ports_.find(key);
   const bool is_new = found == ports_.end();
-  const uint16_t port = !is_new ? found->second : requested_port ? *requested_port : find_free_port();
-  if (!reserve_block(port / block_size) || !is_port_free(port)) {
+  const uint16_t port = is_new ? find_free_port() : found->second;
+  if (!reserve_port(port)) {
     throw std::runtime_error(fmt::format("port {} for {} is in use by another process", port, key));
   }
   if (is_new) {
     ports_[key] = port;
     if (!(std::ofstream(path_, std::ios::app) << key << ' ' << port << std::endl)) {
-      throw std::runtime_error("cannot write " + path_.string());
+      throw std::system_error(errno, std::generic_category(), "cannot write " + path_.string());
     }
   }
   return port;
+}
+
+bool PortAllocator::reserve_port(uint16_t port) {
+  return reserve_block(port / block_size) && is_port_free(port);
 }
 
 bool PortAllocator::reserve_block(int block_index) {
@@ -68,7 +72,7 @@ uint16_t PortAllocator::find_free_port() {
     const auto port = static_cast<uint16_t>(first_port + next_port_++ % port_count);
     const bool is_assigned =
         std::ranges::any_of(ports_, [&](const auto& entry) { return entry.second == port; });
-    if (!is_assigned && reserve_block(port / block_size) && is_port_free(port)) return port;
+    if (!is_assigned && reserve_port(port)) return port;
   }
   throw std::runtime_error(fmt::format("no free port from {} to {}", first_port, end_port - 1));
 }

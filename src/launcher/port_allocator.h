@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <map>
-#include <optional>
 #include <string>
 
 #include "net/socket.h"
@@ -16,9 +15,10 @@ class PortAllocator {
   /// Loads and saves the assignments at `path`.
   explicit PortAllocator(std::filesystem::path path);
 
-  /// Returns the port that `key` had before, or else `requested_port`, or else a free one. Throws if the port
-  /// is in use.
-  uint16_t get_port(const std::string& key, std::optional<uint16_t> requested_port = std::nullopt);
+  /// Returns the port that `key` had before, or else a free one. Throws if the port is in use.
+  uint16_t get_port(const std::string& key);
+  /// Reserves `port` without saving an assignment. Returns false if it is in use.
+  bool reserve_port(uint16_t port);
 
  private:
   bool reserve_block(int block_index);

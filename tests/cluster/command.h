@@ -11,11 +11,12 @@
 
 namespace tracksplit {
 
-/// One run of the tracksplit program.
+/// One run of a program.
 class Command {
  public:
-  explicit Command(std::vector<std::string> arguments, std::vector<std::string> environment = {}) {
-    arguments.insert(arguments.begin(), get_built_program("tracksplit"));
+  explicit Command(std::vector<std::string> arguments, std::vector<std::string> environment = {},
+                   const std::string& program = get_built_program("tracksplit")) {
+    arguments.insert(arguments.begin(), program);
     processes_.emplace(
         ProcessOptions{std::move(arguments), std::move(environment), directory_.get_path() / "output"});
   }
@@ -49,6 +50,13 @@ inline void expect_failure(const std::vector<std::string>& arguments, int expect
   Command command(arguments, environment);
   EXPECT_EQ(command.wait_for_exit(), expected_status) << command.get_output();
   EXPECT_THAT(command.get_output(), testing::HasSubstr(expected_text));
+}
+
+/// Runs `script` in bash with the program as $0, and expects `expected_status`. Returns the output.
+inline std::string run_shell(const std::string& script, int expected_status) {
+  Command command({"-o", "pipefail", "-c", script, get_built_program("tracksplit")}, {}, "/bin/bash");
+  EXPECT_EQ(command.wait_for_exit(), expected_status) << script << '\n' << command.get_output();
+  return command.get_output();
 }
 
 /// Returns the output.

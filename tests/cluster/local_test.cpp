@@ -6,8 +6,10 @@ namespace {
 /// `tracksplit local` and the table that it prints.
 class LocalCluster : public Command {
  public:
-  explicit LocalCluster(const std::filesystem::path& directory)
-      : Command({"local", "--free-ports", "--data-directory", directory}) {}
+  explicit LocalCluster(const std::filesystem::path& directory, const std::string& shell_arguments = "")
+      : Command({"-c", R"(exec "$0" local --free-ports --data-directory "$1" )" + shell_arguments,
+                 get_built_program("tracksplit"), directory},
+                {}, "/bin/bash") {}
 
   testing::AssertionResult wait_until_ready() { return wait_for_output("The cluster is ready"); }
 
@@ -69,9 +71,55 @@ TEST(LocalTest, RefusesBadRequestsAndKeepsServing) {
   }
   expect_failure({"watch", "absent", "--edges", cluster.get_cell("edge-0", 3)}, 1,
                  "no channel has the requested name");
+  expect_failure({"channel", "create", "news", "--frame-rate", "nan", "--coordinators",
+                  cluster.get_cell("coordinator-0", 2)},
+                 1, "frame_rate");
   publish_and_watch(cluster, "news");
   EXPECT_THAT(expect_success({"status", "--coordinators", cluster.get_cell("coordinator-0", 2)}),
               testing::HasSubstr("merger-2"));
+}
+
+TEST(LocalTest, CommandsFailWhenTheirOutputCannotBeWritten) {
+  const TemporaryDirectory directory;
+  LocalCluster cluster(directory.get_path());
+  ASSERT_TRUE(cluster.wait_until_ready());
+  const Command publisher({"publish", "news", "--ingests", cluster.get_cell("ingest-0", 3)});
+  EXPECT_THAT(
+      run_shell(R"("$0" watch news --wait --edges )" + cluster.get_cell("edge-0", 3) + " | head -1", 1),
+      testing::HasSubstr("cannot write to standard output: Broken pipe"));
+  EXPECT_THAT(
+      run_shell(R"("$0" status >/dev/full --coordinators )" + cluster.get_cell("coordinator-0", 2), 1),
+      testing::HasSubstr("No space left on device"));
+}
+
+TEST(LocalTest, KeepsTheUsersFilesAndRestartsAllStoredNodes) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path own_config_path = directory.get_path() / "tracksplit.toml";
+  std::ofstream(own_config_path) << "# Not given as --config.\n";
+  for (const char* arguments : {"--mergers 4", ""}) {
+    LocalCluster cluster(directory.get_path(), arguments);
+    ASSERT_TRUE(cluster.wait_until_ready());
+    EXPECT_THAT(cluster.get_output(), testing::HasSubstr("merger-3"));
+    cluster.get_processes().signal_leader(SIGINT);
+    EXPECT_EQ(cluster.wait_for_exit(), 0);
+  }
+  EXPECT_EQ(read_text_file(own_config_path), "# Not given as --config.\n");
+}
+
+TEST(LocalTest, PassesAConfigurationFromAPipeAndAStageDirectoryToTheNodes) {
+  const TemporaryDirectory directory;
+  LocalCluster cluster(directory.get_path(), R"(--stage-directory /usr/bin --config <(echo '
+      [[pipelines]]
+      name = "italian"
+      languages = ["it"]
+      audio_output = "audio"
+      caption_output = ""
+      stages = [{name = "video", source = "video", kind = "synthetic"}, {name = "audio", kind = "synthetic"}]'))");
+  ASSERT_TRUE(cluster.wait_until_ready());
+  expect_success({"publish", "news", "--pipeline", "italian", "--duration-s", "0.1", "--ingests",
+                  cluster.get_cell("ingest-0", 3)});
+  EXPECT_THAT(read_text_file("/proc/" + cluster.get_cell("audio-processor-0", 1) + "/cmdline"),
+              testing::HasSubstr("--stage-directory=/usr/bin"));
 }
 
 }  // namespace

@@ -29,7 +29,18 @@ TEST_F(NodeCommandTest, BadArgumentsNameTheirCause) {
   expect_failure({}, 2, "subcommand");
   expect_failure({"merger"}, 2, "--name");
   expect_failure(make_arguments("merger", "../x"), 2, "--name: expected 1 to 64 letters");
-  expect_failure(make_arguments("merger", "m", {"--listen", "127.0.0.1"}), 1, "127.0.0.1");
+  expect_failure({"stauts"}, 2, "Unknown argument: stauts");
+  expect_failure({"channel", "lsit"}, 2, "Unknown argument: lsit");
+  expect_failure(make_arguments("merger", "m", {"--listen", "127.0.0.1"}), 2, "--listen: expected HOST:PORT");
+  expect_failure(make_arguments("merger", "m", {"--advertise-host", "localhost:7430"}), 2,
+                 "--advertise-host: expected a host without a port");
+  for (const char* address :
+       {"localhost", "localhost:65536", "localhost:1\r", " localhost:1", "http://localhost:1"}) {
+    expect_failure(make_arguments("merger", "m", {"--coordinators", address}), 2,
+                   "--coordinators: expected HOST:PORT");
+    expect_failure({"watch", "news", "--edges", address}, 2, "--edges: expected HOST:PORT");
+    expect_failure({"publish", "news", "--ingests", address}, 2, "--ingests: expected HOST:PORT");
+  }
   const std::string config_path = directory_.get_path() / "site.toml";
   std::ofstream(config_path) << "[cluster]\nretension_s = 5\n";
   expect_failure(make_arguments("merger", "m", {"--config", config_path}), 1,
@@ -56,6 +67,25 @@ TEST_F(NodeCommandTest, AListenerBeyondLoopbackNeedsCredentials) {
                  "--listen 0.0.0.0:0 is beyond loopback");
   expect_failure(make_arguments("edge", "e", {"--client-listen", "[::]:0"}), 1,
                  "--client-listen [::]:0 is beyond loopback");
+}
+
+TEST_F(NodeCommandTest, AWildcardListenerNeedsAnAdvertisedHost) {
+  expect_failure(make_arguments("merger", "m", {"--listen", "0.0.0.0:0", "--insecure"}), 1,
+                 "--listen 0.0.0.0:0 needs --advertise-host");
+}
+
+TEST_F(NodeCommandTest, ANodeLogsWhyItHasNotJoined) {
+  Command node(make_arguments("merger", "m"));
+  EXPECT_TRUE(node.wait_for_output("coordinator=" + get_loopback_address(ports_.get_port("coordinator")) +
+                                   " cause=\"connect failed"));
+}
+
+TEST_F(NodeCommandTest, AnInterruptEndsAPublisherThatNeverConnectedWithoutWaiting) {
+  Command publisher({"publish", "news", "--ingests", get_loopback_address(ports_.get_port("ingest"))});
+  ASSERT_TRUE(publisher.wait_for_output("retrying"));
+  publisher.get_processes().signal_leader(SIGINT);
+  EXPECT_EQ(publisher.wait_for_exit(), 1);
+  EXPECT_THAT(publisher.get_output(), testing::Not(testing::HasSubstr("no acknowledgement")));
 }
 
 }  // namespace

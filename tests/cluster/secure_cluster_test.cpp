@@ -51,8 +51,12 @@ TEST_F(SecureClusterTest, ServesOnlyClientsWithTheRightToken) {
   expect_failure(publish, 1, "not valid", make_environment(playback_token));
   expect_failure(watch, 1, "playback token is missing", make_environment(""));
 
-  Command viewer(watch, make_environment(playback_token));
-  Command publisher(publish, make_environment(publish_token));
+  EXPECT_TRUE(Command(watch).wait_for_output("needs --ca-file"));
+  EXPECT_TRUE(Command(publish).wait_for_output("needs --ca-file"));
+
+  // As read from files with either line ending.
+  Command viewer(watch, make_environment(playback_token + "\n"));
+  Command publisher(publish, make_environment(publish_token + "\r\n"));
   expect_watched_until_interrupt(publisher, viewer);
   for (const NodeInfo& node : cluster_.get_nodes()) {
     for (const std::string& token : {publish_token, playback_token})

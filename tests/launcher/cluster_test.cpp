@@ -2,6 +2,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include "launcher/port_allocator.h"
 #include "launcher/probe_cluster.h"
 #include "launcher/temporary_directory.h"
 
@@ -55,6 +56,16 @@ TEST(ClusterTest, KeepsPortsAcrossRestartsAndApartFromOtherClusters) {
   cluster.emplace(options);
   EXPECT_TRUE(cluster->wait_until_ready());
   EXPECT_EQ(cluster->get_peer_addresses(Role::merger), addresses);
+}
+
+TEST(PortAllocatorTest, AReservedPortIsExclusiveAndIsNotSaved) {
+  const TemporaryDirectory directory;
+  PortAllocator first(directory.get_path() / "first");
+  const uint16_t port = first.get_port("node");
+  PortAllocator second(directory.get_path() / "second");
+  EXPECT_FALSE(second.reserve_port(port));
+  EXPECT_TRUE(first.reserve_port(port));
+  EXPECT_EQ(read_text_file(directory.get_path() / "first"), "node " + std::to_string(port) + "\n");
 }
 
 TEST(ClusterTest, CountsTheCpuTimeOfKilledAndDrainedProcesses) {

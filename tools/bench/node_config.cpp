@@ -31,9 +31,10 @@ toml::table& get_section(toml::table& config, std::string_view name) {
 std::string make_node_config(const Scenario& scenario, const std::string& base_path) {
   toml::table config;
   if (!base_path.empty()) {
+    const std::string base_text = read_config_file(base_path);
     // This reports a mistake with its line in the user's file.
-    read_config(ConfigTable::parse_file(base_path));
-    config = toml::parse_file(base_path);
+    read_config(ConfigTable::parse_text(base_text, base_path));
+    config = toml::parse(base_text);
   }
   get_section(config, "cluster").insert_or_assign("retention_s", to_seconds(scenario.cluster.retention));
   if (scenario.cluster.edge_write_interval > 0us) {

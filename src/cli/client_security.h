@@ -1,6 +1,6 @@
 #pragma once
 
-// TLS for the commands that are not nodes.
+// TLS and tokens for the commands that are not nodes.
 
 #include <CLI/CLI.hpp>
 
@@ -22,6 +22,13 @@ inline void add_client_tls_flags(CLI::App& command, EventLoopOptions& options) {
       ->envname("TRACKSPLIT_CA_FILE");
 }
 
+/// Drops the line ending that a token keeps when it is read from a file.
+inline void add_token_option(CLI::App& command, std::string& token, const std::string& description) {
+  command.add_option("--token", token, description)
+      ->envname("TRACKSPLIT_TOKEN")
+      ->transform([](const std::string& text) { return text.substr(0, text.find_last_not_of(" \r\n") + 1); });
+}
+
 /// For a command that connects to peer ports.
 inline void add_peer_tls_flags(CLI::App& command, EventLoopOptions& options) {
   const auto enable_tls = [&options](const std::string& directory) {
@@ -31,6 +38,13 @@ inline void add_peer_tls_flags(CLI::App& command, EventLoopOptions& options) {
       .add_option_function<std::string>("--credentials", enable_tls,
                                         "A node's credentials, for a cluster that uses them")
       ->envname("TRACKSPLIT_CREDENTIALS");
+}
+
+/// A TLS port closes a plaintext connection without an answer, so that `error_message` should name `flag`.
+inline std::string add_tls_hint(const std::string& error_message, const EventLoopOptions& options,
+                                const std::string& flag) {
+  if (options.tls || error_message.find("closed by the peer") == std::string::npos) return error_message;
+  return error_message + "; a cluster with credentials needs " + flag;
 }
 
 }  // namespace tracksplit

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "directory/directory.h"
+#include "net/status_query.h"
+
+namespace tracksplit {
+
+/// Logs once what each coordinator answers, if the node has not joined a cluster soon after its start. The
+/// directory client retries silently, which would hide a wrong address or foreign credentials.
+class JoinDiagnosis {
+ public:
+  JoinDiagnosis(Runtime& runtime, const Directory& directory, std::vector<std::string> coordinator_addresses);
+  JoinDiagnosis(const JoinDiagnosis&) = delete;
+  JoinDiagnosis& operator=(const JoinDiagnosis&) = delete;
+
+ private:
+  void query_coordinators();
+
+  Runtime& runtime_;
+  const Directory& directory_;
+  std::vector<std::string> coordinator_addresses_;
+  std::unique_ptr<Timer> timer_;
+  std::vector<std::unique_ptr<StatusQuery>> queries_;
+};
+
+}  // namespace tracksplit
