@@ -21,7 +21,8 @@ std::string explain_fallback(const json& track, const char* pool_name, const jso
   std::string text = "its results missed their deadline";
   if (reason == "stage_error") {
     text = "its stage failed";
-  } else if (reason == "no_processor") {
+  } else if (reason == "no_processor" || reason.empty()) {
+    // There is no reason until a unit has fallen back, as in a channel that cannot start.
     text = fmt::format("no {} processor could take it ({})", pool_name, pool_state);
   } else if (reserved_cores > usable_cores) {
     text += fmt::format(", and the {} pool lacks capacity ({})", pool_name, pool_state);

@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(tracksplit ${sources})
 target_compile_definitions(tracksplit PRIVATE TRACKSPLIT_VERSION="${PROJECT_VERSION}")
 target_precompile_headers(tracksplit PRIVATE <CLI/CLI.hpp> <spdlog/spdlog.h>)
-target_link_libraries(tracksplit PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(tracksplit PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json OpenSSL::Crypto)
 foreach(component IN ITEMS admin bench config coordinator directory edge etcd hls ingest launcher media_ingest merger
                            processor security stage storage)
   target_link_libraries(tracksplit PRIVATE tracksplit_${component})

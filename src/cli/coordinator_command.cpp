@@ -1,6 +1,7 @@
 #include "admin/admin_server.h"
 #include "cli/commands.h"
 #include "cli/node_runner.h"
+#include "cli/node_security.h"
 #include "coordinator/coordinator.h"
 #include "etcd/etcd_member.h"
 #include "etcd/etcd_store.h"
@@ -17,6 +18,11 @@ struct CoordinatorFlags {
 
 void run_coordinator(const CoordinatorFlags& flags) {
   NodeRunner runner(flags.node, Role::coordinator);
+  // The other members would refuse this one, and the cluster would run without etcd's redundancy.
+  if (const std::optional<TlsFiles> tls = runner.get_tls_files()) {
+    require_certified_host(*tls,
+                           runner.get_node_options().get_advertised_address(flags.etcd.peer_listen_address));
+  }
   std::optional<EtcdMember> member;
   EtcdStore store(runner.get_loop(), flags.etcd.client_listen_address, runner.get_tls_files());
   // The peer port is bound first, so that a second process on the same ports fails before it touches etcd.

@@ -10,7 +10,7 @@ constexpr Duration status_timeout = 2s;
 
 }  // namespace
 
-JoinDiagnosis::JoinDiagnosis(Runtime& runtime, const Directory& directory,
+JoinDiagnosis::JoinDiagnosis(Runtime& runtime, const Directory* directory,
                              std::vector<std::string> coordinator_addresses)
     : runtime_(runtime),
       directory_(directory),
@@ -20,13 +20,14 @@ JoinDiagnosis::JoinDiagnosis(Runtime& runtime, const Directory& directory,
 }
 
 void JoinDiagnosis::query_coordinators() {
-  if (directory_.is_coordinator_reachable()) return;
+  if (directory_ != nullptr && directory_->is_coordinator_reachable()) return;
   for (const std::string& address : coordinator_addresses_) {
-    queries_.push_back(query_status(runtime_, address, {}, status_timeout, [&](const StatusResult& result) {
-      if (directory_.is_coordinator_reachable()) return;
-      spdlog::warn("not registered with a coordinator yet; retrying: coordinator={} cause=\"{}\"", address,
-                   result.json ? "it answers, but has not accepted this node" : result.error);
-    }));
+    queries_.push_back(
+        query_status(runtime_, address, {}, status_timeout, [address](const StatusResult& result) {
+          if (result.json) return;
+          spdlog::warn("cannot reach a coordinator; retrying: coordinator={} cause=\"{}\"", address,
+                       result.error);
+        }));
   }
 }
 

@@ -5,11 +5,12 @@
 
 namespace tracksplit {
 
-/// Logs once what each coordinator answers, if the node has not joined a cluster soon after its start. The
-/// directory client retries silently, which would hide a wrong address or foreign credentials.
+/// Logs once, soon after the start, why coordinators cannot be reached. The roles retry silently, which would
+/// hide a wrong address or foreign credentials.
 class JoinDiagnosis {
  public:
-  JoinDiagnosis(Runtime& runtime, const Directory& directory, std::vector<std::string> coordinator_addresses);
+  /// `directory` is null on a coordinator. Any other node logs nothing if it has registered.
+  JoinDiagnosis(Runtime& runtime, const Directory* directory, std::vector<std::string> coordinator_addresses);
   JoinDiagnosis(const JoinDiagnosis&) = delete;
   JoinDiagnosis& operator=(const JoinDiagnosis&) = delete;
 
@@ -17,7 +18,7 @@ class JoinDiagnosis {
   void query_coordinators();
 
   Runtime& runtime_;
-  const Directory& directory_;
+  const Directory* directory_;
   std::vector<std::string> coordinator_addresses_;
   std::unique_ptr<Timer> timer_;
   std::vector<std::unique_ptr<StatusQuery>> queries_;

@@ -168,8 +168,8 @@ void NodeRunner::run(Service& service) {
                     impl_->directory ? impl_->directory->get_self().peer_address : flags.node.listen_address,
                     get_tls_files());
   }
-  std::optional<JoinDiagnosis> join_diagnosis;
-  if (impl_->directory) join_diagnosis.emplace(loop, *impl_->directory, impl_->flags.coordinators);
+  const JoinDiagnosis join_diagnosis(loop, impl_->directory ? &*impl_->directory : nullptr,
+                                     impl_->flags.coordinators);
   spdlog::info("running");
   loop.run();
   spdlog::info("stopping");

@@ -1,5 +1,7 @@
 #include "cli/node_security.h"
 
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
 #include <spdlog/spdlog.h>
 
 #include "net/socket.h"
@@ -20,6 +22,22 @@ void require_secure_listeners(const NodeFlags& flags) {
     }
     spdlog::warn("anyone who can reach this address is trusted: flag={} address={}", flag, address);
   }
+}
+
+void require_certified_host(const TlsFiles& files, const std::string& address) {
+  std::string host = address.substr(0, address.rfind(':'));
+  std::erase_if(host, [](char character) { return character == '[' || character == ']'; });
+  const std::unique_ptr<BIO, decltype(&BIO_free_all)> file(BIO_new_file(files.certificate.c_str(), "r"),
+                                                           BIO_free_all);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+      file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
+  if (certificate && (X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
+                      X509_check_host(certificate.get(), host.data(), host.size(), 0, nullptr) == 1)) {
+    return;
+  }
+  throw std::runtime_error(
+      fmt::format("the certificate {} is not valid for host {}; issue one with that host in --hosts",
+                  files.certificate.string(), host));
 }
 
 EventLoopOptions make_loop_options(const NodeFlags& flags, const Config& config, Role role) {

@@ -7,6 +7,9 @@ namespace tracksplit {
 /// Throws if a listener is beyond loopback and `flags` have neither credentials nor --insecure.
 void require_secure_listeners(const NodeFlags& flags);
 
+/// Throws unless the node's certificate in `files` is valid for the host of `address`, which is HOST:PORT.
+void require_certified_host(const TlsFiles& files, const std::string& address);
+
 /// Returns the options of `role` in `config`, with the TLS contexts that `flags` and `config` call for.
 EventLoopOptions make_loop_options(const NodeFlags& flags, const Config& config, Role role);
 

@@ -51,6 +51,25 @@ TEST_F(BenchCommand, InvalidInputIsRefusedBeforeTheClusterStarts) {
                  "cannot write");
 }
 
+TEST_F(BenchCommand, LoadsTheShimFromAPathWithSpaces) {
+  const std::filesystem::path directory = get_path("my programs");
+  std::filesystem::create_directory(directory);
+  for (const char* name : {"tracksplit", "libtracksplit_fault_shim.so"})
+    std::filesystem::copy(get_built_program(name), directory);
+  // Without the shim, the log audit sees no sync and reports every acknowledgement.
+  Command bench({"bench", write_scenario("")}, {}, directory / "tracksplit");
+  ASSERT_TRUE(bench.wait_for_output("violation_count="));
+  bench.wait_for_exit();
+  EXPECT_THAT(bench.get_output(), testing::Not(HasSubstr("under_replicated_ack")));
+}
+
+TEST_F(BenchCommand, ReadsNodeSettingsFromAPipe) {
+  EXPECT_THAT(run_shell(R"(echo 'edge.relay_fanout = 5' | "$0" bench-config --node-config /dev/stdin ')" +
+                            write_scenario("") + "'",
+                        0),
+              HasSubstr("relay_fanout = 5"));
+}
+
 TEST_F(BenchCommand, MissedLimitFailsRunThatKeepsEveryPromise) {
   const std::string scenario = write_scenario(
       "[[faults]]\nat_s = 3\naction = 'kill'\nrole = 'publisher'\nduration_s = 0.3\n"

@@ -114,12 +114,27 @@ TEST(LocalTest, PassesAConfigurationFromAPipeAndAStageDirectoryToTheNodes) {
       languages = ["it"]
       audio_output = "audio"
       caption_output = ""
-      stages = [{name = "video", source = "video", kind = "synthetic"}, {name = "audio", kind = "synthetic"}]'))");
+      stages = [{name = "video", source = "video", kind = "synthetic"}, {name = "audio", kind = "synthetic"}]
+      [[pipelines]]
+      name = "incomplete"
+      audio_output = "audio"
+      caption_output = ""
+      stages = [{name = "video", source = "video", kind = "synthetic"},
+                {name = "audio", kind = "absent", cpu_us = 1, max_latency_ms = 100}]'))");
   ASSERT_TRUE(cluster.wait_until_ready());
   expect_success({"publish", "news", "--pipeline", "italian", "--duration-s", "0.1", "--ingests",
                   cluster.get_cell("ingest-0", 3)});
-  EXPECT_THAT(read_text_file("/proc/" + cluster.get_cell("audio-processor-0", 1) + "/cmdline"),
-              testing::HasSubstr("--stage-directory=/usr/bin"));
+
+  const Command publisher(
+      {"publish", "talk", "--pipeline", "incomplete", "--ingests", cluster.get_cell("ingest-0", 3)});
+  std::string diagnosis;
+  ASSERT_TRUE(wait_until([&] {
+    Command inspect({"channel", "inspect", "talk", "--coordinators", cluster.get_cell("coordinator-0", 2)});
+    inspect.wait_for_exit();
+    diagnosis = inspect.get_output();
+    return diagnosis.find("no program tracksplit-stage-absent in [/usr/bin,") != std::string::npos;
+  })) << diagnosis;
+  EXPECT_THAT(diagnosis, testing::HasSubstr("no audio processor could take it"));
 }
 
 }  // namespace

@@ -80,6 +80,16 @@ TEST_F(NodeCommandTest, ANodeLogsWhyItHasNotJoined) {
                                    " cause=\"connect failed"));
 }
 
+TEST_F(NodeCommandTest, ACoordinatorNeedsItsHostInItsCertificate) {
+  const std::string credentials = directory_.get_path() / "credentials";
+  expect_success(
+      {"credentials", "--authority", directory_.get_path() / "authority", "--output", credentials});
+  expect_failure(make_arguments("coordinator", "c",
+                                {"--credentials", credentials, "--listen", "127.0.0.2:0",
+                                 "--etcd-client-listen", "127.0.0.2:0", "--etcd-peer-listen", "127.0.0.2:0"}),
+                 1, "is not valid for host 127.0.0.2");
+}
+
 TEST_F(NodeCommandTest, AnInterruptEndsAPublisherThatNeverConnectedWithoutWaiting) {
   Command publisher({"publish", "news", "--ingests", get_loopback_address(ports_.get_port("ingest"))});
   ASSERT_TRUE(publisher.wait_for_output("retrying"));

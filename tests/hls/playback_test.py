@@ -240,7 +240,8 @@ class PlaybackTest(unittest.TestCase):
             self.assertEqual(evaluate("[hls === firstPlayer, video.error]"), [True, None], step)
             print(f"{step}: publisher_to_picture_s={measure_delay_s():.2f}")
 
-        browser.call_method("Page.navigate", url=f"http://{self.edge_addresses[0]}/?channel=news")
+        # Phone keyboards append a space.
+        browser.call_method("Page.navigate", url=f"http://{self.edge_addresses[0]}/?channel=news+")
         wait_for_page("video.currentTime > 0")
         first_encoder.terminate()
         wait_for_page("statusLabel.textContent == 'The stream has ended.'")

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "faults/disk_faults.h"
+#include "launcher/open_file.h"
 
 namespace tracksplit {
 namespace {
@@ -17,6 +18,12 @@ std::filesystem::path find_shim() {
   }
   throw std::runtime_error(
       fmt::format("{} is neither in {} nor in its ../lib/tracksplit", file_name, directory.string()));
+}
+
+/// The dynamic loader splits LD_PRELOAD at spaces and colons, and ignores what it cannot open.
+std::string get_preload_path() {
+  static const UniqueDescriptor shim = open_file(find_shim(), O_RDONLY);
+  return get_shared_path(shim);
 }
 
 }  // namespace
@@ -42,7 +49,7 @@ std::vector<std::string> NodeControl::get_environment() const {
   const char* sanitizer_options = std::getenv("ASAN_OPTIONS");
   environment.push_back(fmt::format("ASAN_OPTIONS=verify_asan_link_order=0:{}",
                                     sanitizer_options != nullptr ? sanitizer_options : ""));
-  environment.push_back("LD_PRELOAD=" + find_shim().string());
+  environment.push_back("LD_PRELOAD=" + get_preload_path());
   environment.push_back(fmt::format("{}={}", shim_control_variable, shim_.get_path()));
   return environment;
 }

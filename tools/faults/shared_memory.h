@@ -9,6 +9,11 @@
 
 namespace tracksplit {
 
+/// Returns a path by which other processes of this user can open `file` while it is open here.
+inline std::string get_shared_path(const UniqueDescriptor& file) {
+  return "/proc/" + std::to_string(getpid()) + "/fd/" + std::to_string(file.get());
+}
+
 /// A zero-filled `Value` in an anonymous file that other processes of this user can map by its path.
 template <class Value>
 class SharedMemory {
@@ -23,9 +28,7 @@ class SharedMemory {
   SharedMemory& operator=(const SharedMemory&) = delete;
   ~SharedMemory() { munmap(value_, sizeof(Value)); }
 
-  std::string get_path() const {
-    return "/proc/" + std::to_string(getpid()) + "/fd/" + std::to_string(file_.get());
-  }
+  std::string get_path() const { return get_shared_path(file_); }
   Value* operator->() const { return value_; }
 
  private:

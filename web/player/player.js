@@ -7,7 +7,7 @@ const [video, channelInput, tokenInput, languageSelect, captionsCheckbox, fallba
   'video', 'channel', 'token', 'language', 'captions', 'fallback', 'status',
 ].map((id) => document.getElementById(id));
 const parameters = new URLSearchParams(location.search);
-const channel = parameters.get('channel');
+const channel = parameters.get('channel')?.trim();
 const token = parameters.get('token');
 
 let hls = null;
