@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <future>
 #include <map>
 
 #include "storage/segment_scanner.h"
@@ -11,52 +12,61 @@ namespace {
 
 /// Short, because one large read would delay the commits that share the disk.
 constexpr Duration poll_interval = 5ms;
+/// After a longer poll the audit reads several logs at once, so that it stays within the retention time.
+constexpr Duration max_serial_poll_time = 250ms;
 
 }  // namespace
 
 /// Reads the synced records of one merger.
 class LogAudit::Tailer {
  public:
-  Tailer(std::string node_name, size_t node_index, std::filesystem::path directory,
-         storage::AlignedBuffer& buffer)
-      : node_name_(std::move(node_name)),
+  Tailer(LogAudit& audit, std::string node_name, size_t node_index, std::filesystem::path directory)
+      : audit_(audit),
+        node_name_(std::move(node_name)),
         node_index_(node_index),
-        directory_(std::move(directory)),
-        buffer_(buffer) {}
+        directory_(std::move(directory)) {}
 
-  void poll(const SyncSource& take_sync_records, LogAuditChecker& checker) {
-    const std::vector<SyncRecord> syncs = take_sync_records(node_name_);
+  void poll(storage::AlignedBuffer& buffer) {
+    const std::vector<SyncRecord> syncs = audit_.take_sync_records_(node_name_);
     for (auto first = syncs.begin(); first != syncs.end();) {
       const std::string name = first->file_name;
       const auto end =
           std::find_if(first, syncs.end(), [&](const auto& sync) { return sync.file_name != name; });
-      if (const auto segment = storage::parse_segment_name(name)) read_syncs(*segment, {first, end}, checker);
+      const auto segment = storage::parse_segment_name(name);
+      if (segment && !read_syncs(*segment, {first, end}, buffer)) {
+        const std::lock_guard lock(audit_.checker_mutex_);
+        audit_.checker_.count_unreadable_syncs(end - first);
+      }
       first = end;
     }
   }
 
  private:
-  void read_syncs(storage::SegmentId segment, std::span<const SyncRecord> syncs, LogAuditChecker& checker) {
+  /// Returns false if the data of `syncs` is gone.
+  bool read_syncs(storage::SegmentId segment, std::span<const SyncRecord> syncs,
+                  storage::AlignedBuffer& buffer) {
     if (segment != current_segment_) open_segments_from(segment);
     const auto scanner = scanners_.find(segment);
-    if (scanner == scanners_.end()) return checker.count_unreadable_syncs(syncs.size());
+    if (scanner == scanners_.end()) return false;
 
-    const uint64_t end_offset = std::ranges::max(syncs, {}, &SyncRecord::end_offset).end_offset;
-    auto sync = syncs.begin();
     const size_t start_offset = scanner->second.get_offset();
-    const std::vector<storage::RecordView> records = scanner->second.read_next(end_offset, buffer_);
+    const uint64_t end_offset = std::ranges::max(syncs, {}, &SyncRecord::end_offset).end_offset;
+    const std::vector<storage::RecordView> records = scanner->second.read_next(end_offset, buffer);
     // An open file that was recycled meanwhile holds another segment's records.
-    if (records.empty() && scanner->second.get_offset() > start_offset) {
-      return checker.count_unreadable_syncs(syncs.size());
-    }
+    if (records.empty() && scanner->second.get_offset() > start_offset) return false;
+
+    auto sync = syncs.begin();
     for (const storage::RecordView& record : records) {
       if (record.header.kind != storage::RecordKind::append) continue;
       while (sync->end_offset <= storage::get_offset(record.address) && sync + 1 != syncs.end()) ++sync;
       const Instant sync_time(Duration(sync->completion_time_ns / 1000));
-      checker.add_synced_entries(node_index_, record.header.channel, record.header.first_index,
-                                 decode_entries(Bytes::copy_from(record.body), record.header.entry_count),
-                                 sync_time);
+      const std::vector<LogEntry> entries =
+          decode_entries(Bytes::copy_from(record.body), record.header.entry_count);
+      const std::lock_guard lock(audit_.checker_mutex_);
+      audit_.checker_.add_synced_entries(node_index_, record.header.channel, record.header.first_index,
+                                         entries, sync_time);
     }
+    return true;
   }
 
   /// Also opens the segments that the merger will write next, so that a wipe cannot take unread syncs away.
@@ -78,12 +88,12 @@ class LogAudit::Tailer {
 
   static constexpr size_t max_open_count = 4;
 
+  LogAudit& audit_;
   const std::string node_name_;
   const size_t node_index_;
   const std::filesystem::path directory_;
   storage::SegmentId current_segment_;
   std::map<storage::SegmentId, storage::SegmentScanner> scanners_;
-  storage::AlignedBuffer& buffer_;
 };
 
 LogAudit::LogAudit(SyncSource take_sync_records)
@@ -94,7 +104,7 @@ LogAudit::~LogAudit() = default;
 
 void LogAudit::add_merger(const std::string& node_name, const std::filesystem::path& log_directory) {
   const std::lock_guard lock(mutex_);
-  tailers_.push_back(std::make_unique<Tailer>(node_name, tailers_.size(), log_directory, read_buffer_));
+  tailers_.push_back(std::make_unique<Tailer>(*this, node_name, tailers_.size(), log_directory));
 }
 
 void LogAudit::record_ack(const AckedRange& ack) {
@@ -112,11 +122,30 @@ void LogAudit::catch_up() {
   }
   if (error_) return;
   try {
-    for (const auto& tailer : tailers_) tailer->poll(take_sync_records_, checker_);
+    poll_tailers();
     for (const AckedRange& ack : acks) checker_.check_ack(ack);
   } catch (...) {
     error_ = std::current_exception();
   }
+}
+
+void LogAudit::poll_tailers() {
+  const size_t reader_count = is_lagging_ ? max_reader_count : 1;
+  while (read_buffers_.size() < reader_count)
+    read_buffers_.emplace_back(storage::AlignedBuffer::huge_page_size);
+  const auto start_time = std::chrono::steady_clock::now();
+  std::atomic<size_t> next_index = 0;
+  const auto run_reader = [&](size_t reader_index) {
+    for (size_t index = next_index++; index < tailers_.size(); index = next_index++) {
+      tailers_[index]->poll(read_buffers_[reader_index]);
+    }
+  };
+  std::vector<std::future<void>> readers;
+  for (size_t index = 1; index < reader_count; ++index)
+    readers.push_back(std::async(std::launch::async, run_reader, index));
+  run_reader(0);
+  for (std::future<void>& reader : readers) reader.get();
+  is_lagging_ = std::chrono::steady_clock::now() - start_time > max_serial_poll_time;
 }
 
 LogAuditResult LogAudit::finish() {

@@ -35,7 +35,11 @@ class LogAudit {
  private:
   class Tailer;
 
+  /// The threads that read while the audit lags.
+  static constexpr size_t max_reader_count = 4;
+
   void run_polls(const std::stop_token& stop_token);
+  void poll_tailers();
 
   const SyncSource take_sync_records_;
 
@@ -43,9 +47,12 @@ class LogAudit {
   std::vector<AckedRange> acks_;
 
   std::mutex mutex_;
-  /// Shared, because a tailer outlives its merger.
-  storage::AlignedBuffer read_buffer_{storage::AlignedBuffer::huge_page_size};
+  /// One per reader thread. A tailer has none, because it outlives its merger.
+  std::vector<storage::AlignedBuffer> read_buffers_;
+  bool is_lagging_ = false;
   std::vector<std::unique_ptr<Tailer>> tailers_;
+  /// Orders the readers of one poll, which runs under `mutex_`.
+  std::mutex checker_mutex_;
   LogAuditChecker checker_;
   std::exception_ptr error_;
   std::jthread thread_;
