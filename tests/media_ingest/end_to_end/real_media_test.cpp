@@ -1,6 +1,7 @@
 // ffmpeg publishes to a cluster of real processes with the real stages, and decodes what viewers receive.
 
 #include <gmock/gmock.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <list>
@@ -127,15 +128,22 @@ class RealMediaTest : public testing::Test {
     return holder;
   }
 
-  static void expect_synchronized_clip(const Recording& recording, const ClipAnalysis& analysis) {
-    EXPECT_EQ(analysis.errors, "");
-    // A withheld frame may hide a flash, but nothing hides a beep.
-    const size_t withheld_count = recording.unit_counts.video - recording.playable_units.video.size();
-    EXPECT_GE(analysis.flash_times.size() + withheld_count, analysis.beep_times.size());
-    EXPECT_FALSE(analysis.flash_times.empty());
-    EXPECT_LE(analysis.get_max_skew(), max_skew);
-    fmt::print("{}: flash_count={} max_skew_us={} withheld_frame_count={}\n", recording.language,
-               analysis.flash_times.size(), analysis.get_max_skew().count(), withheld_count);
+  /// Ends the stream cleanly, shortly after a beep, so that the end cannot separate one from its flash.
+  void stop_encoder_after_beep(FfmpegProcess& encoder) {
+    const auto is_after_beep = [&] { return encoder.read_frame_count() % frame_rate > 2 * frame_rate / 3; };
+    bool is_interrupted = false;
+    ASSERT_TRUE(run_until([&] {
+      if (is_interrupted || !encoder.is_running()) return true;
+      if (!is_after_beep()) return false;
+      // While the encoder is stopped, its position cannot change between the check and the signal.
+      siginfo_t state{};
+      EXPECT_EQ(kill(encoder.get_id(), SIGSTOP), 0);
+      EXPECT_EQ(waitid(P_PID, encoder.get_id(), &state, WSTOPPED | WEXITED | WNOWAIT), 0);
+      is_interrupted = is_after_beep() && kill(encoder.get_id(), SIGINT) == 0;
+      EXPECT_EQ(kill(encoder.get_id(), SIGCONT), 0);
+      return is_interrupted;
+    }));
+    ASSERT_TRUE(run_until([&] { return !encoder.is_running(); }));
   }
 
   /// Every output has each frame once, decodes without error, and has its flashes on its beeps.
@@ -144,8 +152,15 @@ class RealMediaTest : public testing::Test {
     for (Recording& recording : recordings) {
       SCOPED_TRACE(recording.language);
       EXPECT_EQ(recording.unit_counts.video, frame_count.value_or(recordings.front().unit_counts.video));
-      recording.analysis = analyze_clip(recording.playable_units);
-      expect_synchronized_clip(recording, recording.analysis);
+      const ClipAnalysis& analysis = recording.analysis = analyze_clip(recording.playable_units);
+      EXPECT_EQ(analysis.errors, "");
+      // A withheld frame may hide a flash, but nothing hides a beep.
+      const size_t withheld_count = recording.unit_counts.video - recording.playable_units.video.size();
+      EXPECT_GE(analysis.flash_times.size() + withheld_count, analysis.beep_times.size());
+      EXPECT_FALSE(analysis.flash_times.empty());
+      EXPECT_LE(analysis.get_max_skew(), max_skew);
+      fmt::print("{}: flash_count={} max_skew_us={} withheld_frame_count={}\n", recording.language,
+                 analysis.flash_times.size(), analysis.get_max_skew().count(), withheld_count);
     }
     expect_synchronized_hls();
   }
@@ -231,13 +246,21 @@ TEST_P(FlashAndBeepTest, StayAlignedWhileNodesAreKilledAndPaused) {
 INSTANTIATE_TEST_SUITE_P(Encoders, FlashAndBeepTest,
                          testing::Combine(testing::Values("rtmp", "srt"), testing::Values(0, 2)));
 
+/// A voice-over attenuates the original audio.
+bool has_voice_over(const ClipAnalysis& translated, const ClipAnalysis& untranslated) {
+  return !translated.beep_amplitudes.empty() && !untranslated.beep_amplitudes.empty() &&
+         std::ranges::min(translated.beep_amplitudes) < std::ranges::min(untranslated.beep_amplitudes) / 2;
+}
+
 TEST_F(RealMediaTest, VoiceOverDoesNotShiftTheOriginalAudio) {
   constexpr int64_t max_duration_s = 120;
   // The recognizer cannot hear the beep, so only speech makes the Spanish output mix in a translation.
-  start_encoder("rtmp", {.duration_s = max_duration_s,
-                         .extra_arguments = "-af flite=text=welcome-to-the-show:voice=slt,volume=0.3,"
-                                            "apad=pad_dur=1.5,aloop=-1:999999,aresample=48000[speech];"
-                                            "[in][speech]amix=normalize=0:duration=first"});
+  FfmpegProcess& encoder =
+      start_encoder("rtmp", {.duration_s = max_duration_s,
+                             .extra_arguments = "-progress - -stats_period 0.02 "
+                                                "-af flite=text=welcome-to-the-show:voice=slt,volume=0.3,"
+                                                "apad=pad_dur=1.5,aloop=-1:999999,aresample=48000[speech];"
+                                                "[in][speech]amix=normalize=0:duration=first"});
   // Recognition and translation have a low priority, so on a busy machine the voice-over starts later.
   int64_t duration_s = 14;
   const auto analyze_start = [&](const Recording& recording) {
@@ -248,27 +271,19 @@ TEST_F(RealMediaTest, VoiceOverDoesNotShiftTheOriginalAudio) {
       std::erase_if(units[source], [&](const Unit& unit) { return unit.timestamp >= end; });
     return analyze_clip(units);
   };
-  // A voice-over attenuates the original audio.
-  const auto has_voice_over = [&] {
-    const std::vector<int> translated = analyze_start(recordings.front()).beep_amplitudes;
-    const std::vector<int> untranslated = analyze_start(recordings.back()).beep_amplitudes;
-    return !translated.empty() && !untranslated.empty() &&
-           std::ranges::min(translated) < std::ranges::min(untranslated) / 2;
-  };
-  while (!has_voice_over()) {
+  while (!has_voice_over(analyze_start(recordings.front()), analyze_start(recordings.back()))) {
     duration_s += 7;
     ASSERT_LT(duration_s, max_duration_s) << "no voice-over";
   }
-  for (const Recording& recording : recordings) {
-    SCOPED_TRACE(recording.language);
-    const ClipAnalysis analysis = analyze_start(recording);
-    EXPECT_EQ(analysis.beep_times.size(), duration_s);
-    expect_synchronized_clip(recording, analysis);
-    // The margin covers RTMP's rounding to milliseconds.
-    const Duration last_frame_time = recording.last_timestamps.video.time_since_epoch() + 2ms;
-    EXPECT_EQ(recording.unit_counts.video, last_frame_time * frame_rate / 1s + 1);
-  }
   fmt::print("voice-over within duration_s={}\n", duration_s);
+  ASSERT_NO_FATAL_FAILURE(stop_encoder_after_beep(encoder));
+  const size_t frame_count = encoder.read_frame_count();
+  EXPECT_GE(frame_count, duration_s * frame_rate);
+  expect_synchronized_outputs(frame_count);
+  // The beeps are in the middle of each second.
+  for (const Recording& recording : recordings)
+    EXPECT_EQ(recording.analysis.beep_times.size(), (frame_count + frame_rate / 2) / frame_rate);
+  EXPECT_TRUE(has_voice_over(recordings.front().analysis, recordings.back().analysis));
 }
 
 TEST_F(RealMediaTest, WithoutVideoProcessorsPictureIsWithheldAndAudioContinues) {
