@@ -18,9 +18,7 @@ longest gap after a processor fault was 417 ms.
 
 Two documented limits came from violations. Both concern the end of an incarnation that has lost its quorum:
 
-- HLS follows the new incarnation at once, so the last 3 to 30 pictures of the old one were only readable by cursor. The
-  checker now requires a replaced incarnation in HLS up to 4.5 s before its end. Removing an earlier segment from a real
-  record still gives 60 violations.
+- HLS follows the new incarnation at once, so the last 3 to 30 pictures of the old one were only readable by cursor.
 - With B-frames, the last unit repeated the picture before it, because its own picture came later in decode order.
 
 **Wrong guess.** The first runs never reached the edge's splice path: `strace` showed no such call, because no write was
@@ -35,7 +33,22 @@ large enough. One channel now has 17 kB keyframes and 16 viewers.
 | The simulator accepts a decision on one disk after a survivor's election | In every profile, so a wrong survivor election would excuse itself | Only in runs that exceed the durability promise |
 | The HLS alignment test moved into `real_media_test` | It needed one flash instead of three | Three |
 | The HLS privacy test selects segments by the kill time | It skips at least the first 0.5 s, but no longer trusts the playlist's mark | Unchanged; the audit checks every frame |
+| The voice-over test streams until it hears the voice-over | It lost the HLS check, the clean end, the encoder's errors and the exact frame count. Withheld frames after the analysed prefix could excuse missing flashes in it | It stops the encoder cleanly after the detection, and runs every original check on the whole stream, against ffmpeg's own frame count |
+| HLS may lack the last 4.5 s of a replaced incarnation | For any incarnation but the last, and it also excused shifted beeps and missing marks | Only absent trailing output, at most 1 s, after a recorded quorum loss |
+| A unit at a cut may show a neighboring picture | Also without B-frames, an earlier one at any reconnect, and none at all up to sequence 2 | Only with B-frames; an earlier one only as a repeat at a recorded quorum loss |
 | A quarter of the simulated mergers are busy; even seeds above 1,000 of one profile add rollbacks | Existing seeds run differently, with no check relaxed | Unchanged |
+
+Four runs with a lost quorum (seeds 4, 6, 7 and 10, load up to 33) sized the narrower exemptions. Seed 6 showed two things:
+
+- HLS seemed to lack 48 pictures, 45 of which native viewers had before the outage. No successor could start for 7.5 s, so
+  both edges dropped the stream and then answered 404 instead of ending its playlists. The 4.5 s had hidden that. The
+  checker had decoded only complete segments; it now decodes the parts of the open one too. The 404 stays, and is
+  documented: an edge that is cut off does not know where the incarnation ended, and a last segment that it completed could
+  differ from another edge's file of the same name.
+- A false `content_skew`: the audio ended 142 ms into a beep, and the decoder reported a beep only once silence followed.
+  It now appends silence, so that beep is measured too.
+
+Where the playlists did end, they lacked 0 to 5 pictures, all released after the replacement.
 
 ## The missing voice-over
 

@@ -4,6 +4,7 @@ add_test(NAME audit.cluster COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run_a
 set_tests_properties(audit.cluster PROPERTIES LABELS fault_scenario PROCESSORS 4 TIMEOUT 900)
 
 add_test(NAME audit.media_checker COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/media_checker_test.py)
+add_test(NAME audit.quorum_loss COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/quorum_loss_test.py)
 
 add_test(NAME audit.media
          COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run_audit.py $<TARGET_FILE:tracksplit> --media --round-count 0)

@@ -12,7 +12,8 @@ import media_decoder
 from check_media import check_beeps
 from check_publishers import Violation
 from media_decoder import BLACK_INDEX, Content
-from protocol import WITHHELD, Unit
+from protocol import MAX_SKEW_US, WITHHELD, Unit
+from quorum_loss import LostIncarnation
 from record import HttpResponse
 
 MEDIA_TIME_MARGIN_US = 10_000_000
@@ -20,14 +21,7 @@ MAX_SEGMENT_DURATION_S = 4.5
 MAX_PART_DURATION_S = 0.27
 # Dates and their durations are rounded to milliseconds.
 MAX_TIME_ERROR_US = 2_000
-
-
-def list_required_frames(frames: list[Unit], is_replaced: bool) -> list[Unit]:
-    """HLS follows a new incarnation at once, so the old one may lack its open segment and later output."""
-    if not is_replaced:
-        return frames
-    return [frame for frame in frames
-            if frame.timestamp_us < frames[-1].timestamp_us - MAX_SEGMENT_DURATION_S * 1e6]
+MAX_ABSENT_DURATION_US = 1_000_000
 
 
 class Segment(NamedTuple):
@@ -36,12 +30,22 @@ class Segment(NamedTuple):
     duration_s: float
 
 
+class OpenSegment(NamedTuple):
+    """The parts that a playlist lists after its last complete segment."""
+
+    previous_number: int
+    part_names: list[str]
+    header_name: str
+
+
 class HlsHistory:
     """Keys that are called `rendition` are URL paths that end in a slash."""
 
     def __init__(self) -> None:
         self.files: dict[str, bytes] = {}
         self.segments: defaultdict[str, dict[int, Segment]] = defaultdict(dict)
+        self.open_segments: dict[str, OpenSegment] = {}
+        self.ended_renditions: set[str] = set()
         self.withheld_spans_us: defaultdict[str, set[tuple[float, float]]] = defaultdict(set)
 
     def add_response(self, response: HttpResponse) -> Iterator[Violation]:
@@ -58,6 +62,7 @@ class HlsHistory:
 
     def add_playlist(self, rendition: str, playlist: str) -> Iterator[Violation]:
         header_name, date, duration_s = "", "", 0.0
+        previous_number = -1
         for line in playlist.splitlines():
             if match := re.match(r'#EXT-X-MAP:URI="(.*)"', line):
                 header_name = match[1]
@@ -71,27 +76,53 @@ class HlsHistory:
                 if duration_s > (MAX_SEGMENT_DURATION_S if match[1] == "INF:" else MAX_PART_DURATION_S):
                     yield Violation("hls_wrong_duration", f"{rendition} {date} {line}")
             elif match := re.match(r"segment-(\d+)", line):
-                segment = Segment(header_name, date, duration_s)
+                segment, previous_number = Segment(header_name, date, duration_s), int(match[1])
                 if (known := self.segments[rendition].setdefault(int(match[1]), segment)) != segment:
                     yield Violation("hls_changed_segment", f"{rendition}{line} {segment} {known=}")
+        part_names = re.findall(r'#EXT-X-PART:.*URI="(.*?)"', playlist.rpartition("\nsegment-")[2])
+        open_segment = OpenSegment(previous_number, part_names, header_name)
+        self.open_segments[rendition] = max(self.open_segments.get(rendition, open_segment), open_segment)
+        if "#EXT-X-ENDLIST" in playlist:
+            self.ended_renditions.add(rendition)
 
     def decode_rendition(self, rendition: str) -> Content:
         """Returns the content in source time. Missing files leave gaps, which the callers report."""
         contents = []
-        segments = self.segments[rendition]
-        for header_name, numbers in groupby(sorted(segments), lambda number: segments[number].header_name):
-            names = [header_name, *(f"segment-{number}.m4s" for number in numbers)]
+        files = [(segment.header_name, f"segment-{number}.m4s")
+                 for number, segment in sorted(self.segments[rendition].items())]
+        if open_segment := self.open_segments.get(rendition):
+            files += [(open_segment.header_name, name) for name in open_segment.part_names]
+        for header_name, group in groupby(files, lambda file: file[0]):
+            names = [header_name, *(name for _, name in group)]
             data = b"".join(self.files.get(rendition + name, b"") for name in names)
             contents.append(media_decoder.decode_fragments(data, rendition.endswith("/video/")))
         return Content(
             {time - MEDIA_TIME_MARGIN_US: index
              for each in contents for time, index in each.pictures.items()},
             [time - MEDIA_TIME_MARGIN_US for each in contents for time in each.beep_times],
-            [error for each in contents for error in each.errors])
+            [error for each in contents for error in each.errors],
+            max((each.audio_end_time for each in contents), default=0) - MEDIA_TIME_MARGIN_US)
 
-    def check_video(self, rendition: str, frames: list[Unit], native: Content) -> Iterator[Violation]:
+    def is_truncation_allowed(self, rendition: str, end_time_us: float, frames: list[Unit],
+                              lost: LostIncarnation | None) -> bool:
+        """Whether the frames after `end_time_us` may be absent, which only a lost quorum allows.
+
+        HLS lacks the output that the incarnation released after its replacement. An edge that was cut off
+        meanwhile does not end the playlist, and so also lacks the open part.
+        """
+        if lost is None or not frames:
+            return False
+        open_part_duration_us = 0 if rendition in self.ended_renditions else MAX_PART_DURATION_S * 1e6
+        return end_time_us >= max(lost.released_timestamp_us - open_part_duration_us,
+                                  frames[-1].timestamp_us - MAX_ABSENT_DURATION_US)
+
+    def check_video(self, rendition: str, frames: list[Unit], native: Content,
+                    lost: LostIncarnation | None) -> Iterator[Violation]:
         content = self.decode_rendition(rendition)
         yield from (Violation("decoder_error", f"{rendition} {error}") for error in content.errors)
+        end_time_us = max(content.pictures, default=float("-inf")) + MAX_TIME_ERROR_US
+        if self.is_truncation_allowed(rendition, end_time_us, frames, lost):
+            frames = [frame for frame in frames if frame.timestamp_us <= end_time_us]
         required = Content({frame.timestamp_us: native.pictures[frame.timestamp_us] for frame in frames
                             if frame.timestamp_us in native.pictures})
         for first, second, problem in ((required, content, "missing"), (content, native, "unexpected")):
@@ -107,8 +138,11 @@ class HlsHistory:
                                                   for start, end in self.withheld_spans_us[rendition]):
                 yield Violation("hls_unmarked_fallback", f"{rendition} {frame[:4]}")
 
-    def check_audio(self, rendition: str, frames: list[Unit]) -> Iterator[Violation]:
+    def check_audio(self, rendition: str, frames: list[Unit],
+                    lost: LostIncarnation | None) -> Iterator[Violation]:
         content = self.decode_rendition(rendition)
         yield from (Violation("decoder_error", f"{rendition} {error}") for error in content.errors)
-        for kind, evidence in check_beeps(frames, content):
+        end_time_us = content.audio_end_time + MAX_SKEW_US
+        is_truncated = self.is_truncation_allowed(rendition, end_time_us, frames, lost)
+        for kind, evidence in check_beeps(frames, content, is_truncated):
             yield Violation(kind, f"{rendition} {evidence}")

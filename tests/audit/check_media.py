@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from check_publishers import Violation
 from media_clients import BEEP_FRAME_PHASE, FRAME_RATE
-from media_decoder import Content
+from media_decoder import BLACK_INDEX, MIN_BEEP_DURATION_S, Content
 from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, KEYFRAME, MAX_SKEW_US, UNTRANSLATED,
                       VIDEO, WITHHELD, Bundle, OutputUnit, Unit, compute_crc32c)
 from record import EncoderSession
@@ -17,6 +17,7 @@ FRAME_INTERVAL_US = 1e6 / FRAME_RATE
 MAX_TIMESTAMP_ERRORS_US = (1_100, 11_000)
 MAX_KEYFRAME_INTERVAL_US = 2_100_000
 REORDER_FRAME_COUNT = 2
+BEEP_INTERVAL_US = 1_000_000
 # A beep is expected only if the frames this far around it exist, so that no restart has cut it.
 BEEP_MARGIN_FRAME_COUNT = 9
 
@@ -75,35 +76,53 @@ def check_keyframes(frames: list[OutputUnit]) -> Iterator[Violation]:
         previous_epochs = epochs
 
 
-def check_beeps(frames: list[Unit], content: Content) -> Iterator[Violation]:
-    """The source has a beep at every frame whose index is BEEP_FRAME_PHASE modulo the frame rate."""
+def check_beeps(frames: list[Unit], content: Content, is_truncated: bool = False) -> Iterator[Violation]:
+    """The source has a beep at every frame whose index is BEEP_FRAME_PHASE modulo the frame rate.
+
+    With `is_truncated`, a beep that the end of the audio cuts off may be absent, but not shifted.
+    """
     for before, frame, after in zip(frames, frames[BEEP_MARGIN_FRAME_COUNT:],
                                     frames[2 * BEEP_MARGIN_FRAME_COUNT:]):
         if (frame.sequence % FRAME_RATE == BEEP_FRAME_PHASE
                 and after.sequence - before.sequence == 2 * BEEP_MARGIN_FRAME_COUNT):
             skew_us = min((time - frame.timestamp_us for time in content.beep_times), key=abs, default=None)
+            is_absent = skew_us is None or abs(skew_us) > BEEP_INTERVAL_US / 2
+            detection_time = frame.timestamp_us + MAX_SKEW_US + MIN_BEEP_DURATION_S * 1e6
+            if is_truncated and is_absent and content.audio_end_time < detection_time:
+                continue
             if skew_us is None or abs(skew_us) > MAX_SKEW_US:
                 yield Violation("content_skew", f"{frame[:4]} {skew_us=}")
 
 
-def check_content(frames: list[Unit], content: Content, is_replaced: bool) -> Iterator[Violation]:
+def is_reordering_substitute(frames: list[Unit], index: int, content: Content, has_lost_quorum: bool) -> bool:
+    """Whether `frames[index]` shows the substitute for a picture that a cut among B-frames has lost."""
+    frame = frames[index]
+    picture_index = content.pictures.get(frame.timestamp_us, BLACK_INDEX)
+    if picture_index == BLACK_INDEX or abs(picture_index - frame.sequence) > REORDER_FRAME_COUNT:
+        return False
+    following = frames[index + 1:index + 1 + REORDER_FRAME_COUNT]
+    is_at_quorum_loss = has_lost_quorum and len(following) < REORDER_FRAME_COUNT
+    if picture_index > frame.sequence:
+        return is_at_quorum_loss or any(unit.sequence < frame.sequence for unit in following)
+    return (is_at_quorum_loss and index > 0
+            and picture_index == content.pictures.get(frames[index - 1].timestamp_us))
+
+
+def check_content(frames: list[Unit], content: Content, has_b_frames: bool,
+                  has_lost_quorum: bool) -> Iterator[Violation]:
     for error in content.errors:
         yield Violation("decoder_error", error)
     for index, frame in enumerate(frames):
         picture_index = content.pictures.get(frame.timestamp_us)
-        if frame.payload and picture_index != frame.sequence:
-            # A stream that is cut among reordered frames lacks some pictures, and shows a neighbor instead.
-            following = frames[index + 1:index + 1 + REORDER_FRAME_COUNT]
-            is_cut = any(unit.sequence < frame.sequence for unit in following) or (
-                is_replaced and len(following) < REORDER_FRAME_COUNT)
-            is_neighbor = abs((picture_index or 0) - frame.sequence) <= REORDER_FRAME_COUNT
-            if not (is_cut and is_neighbor):
-                yield Violation("wrong_picture", f"{frame[:4]} {picture_index=}")
+        if frame.payload and picture_index != frame.sequence and not (
+                has_b_frames and is_reordering_substitute(frames, index, content, has_lost_quorum)):
+            yield Violation("wrong_picture", f"{frame[:4]} {picture_index=}")
     yield from check_beeps(frames, content)
 
 
 def check_media_output(language: str, bundles: list[Bundle], content: Content, sessions: list[EncoderSession],
-                       is_first_incarnation: bool, is_last_incarnation: bool) -> Iterator[Violation]:
+                       is_first_incarnation: bool, is_last_incarnation: bool,
+                       has_lost_quorum: bool) -> Iterator[Violation]:
     audio_counts: Counter[int] = Counter()
     for bundle in bundles:
         yield from check_marks(language, bundle)
@@ -119,4 +138,4 @@ def check_media_output(language: str, bundles: list[Bundle], content: Content, s
         yield Violation("missing_unit", f"the output ends with {[unit[:4] for unit in frames[-1:]]} "
                                         f"frame_count={sessions[-1].frame_count}")
     yield from check_keyframes([frame for bundle in bundles for frame in bundle.video_frames[-1:]])
-    yield from check_content(frames, content, not is_last_incarnation)
+    yield from check_content(frames, content, any(each.has_b_frames for each in sessions), has_lost_quorum)

@@ -5,13 +5,14 @@ from collections.abc import Hashable, Iterator
 from itertools import pairwise, product
 
 import media_decoder
-from check_hls import HlsHistory, list_required_frames
+from check_hls import HlsHistory
 from check_media import TRANSLATED_LANGUAGE, check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
 from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, KEYFRAME, LANGUAGES, MAX_SKEW_US, VIDEO,
                       Bundle, Cursor, EndOfStream, Epoch, OutputUnit, Progress, Unit, WatchAccepted,
                       WatchRequest, compute_crc32c)
+from quorum_loss import find_lost_incarnation
 from record import Client, EncoderSession, Interval, Record, TimedFault
 
 MAX_RESUME_S = 2.0
@@ -135,13 +136,14 @@ class Checker:
         content = media_decoder.decode_units([frame for frame in frames if frame.payload], packets)
         incarnations = [key[1] for key in self.outputs if key[0] == channel]
         sessions = [session for session in self.record.encoder_sessions if session.channel == channel]
+        lost = find_lost_incarnation(self.record, channel, incarnation)
         yield from check_media_output(language, bundles, content, sessions or [EncoderSession(channel, None)],
-                                      incarnation == min(incarnations), incarnation == max(incarnations))
+                                      incarnation == min(incarnations), incarnation == max(incarnations),
+                                      lost is not None)
         root = f"/live/{channel}/{incarnation}/"
-        hls_frames = list_required_frames(frames, incarnation != max(incarnations))
-        yield from self.hls.check_audio(f"{root}audio-{language}/", hls_frames)
+        yield from self.hls.check_audio(f"{root}audio-{language}/", frames, lost)
         if language == LANGUAGES[0]:
-            yield from self.hls.check_video(f"{root}video/", hls_frames, content)
+            yield from self.hls.check_video(f"{root}video/", frames, content, lost)
         self.counts.update(real_units=len(frames) + len(packets), beeps=len(content.beep_times),
                            withheld_frames=len(frames) - len(content.pictures))
 

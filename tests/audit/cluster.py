@@ -158,14 +158,16 @@ class Cluster:
     def list_nodes(self) -> list[Node]:
         return [node for nodes in self.nodes.values() for node in nodes]
 
-    async def list_replicas(self, incarnation: int) -> list[Node]:
-        """Returns the mergers of `incarnation`, once a coordinator answers and none of them is changing."""
+    async def get_replica_sets(self, incarnation: int) -> dict[int, list[Node]]:
+        """Returns the mergers of every incarnation, once none of those of `incarnation` is changing."""
         mergers = {node.name: node for node in self.nodes["merger"]}
         while True:
             result = await asyncio.to_thread(lambda: subprocess.run(self.list_command, capture_output=True))
-            for entry in json.loads(result.stdout)["channels"] if result.returncode == 0 else []:
+            entries = json.loads(result.stdout)["channels"] if result.returncode == 0 else []
+            for entry in entries:
                 if entry["incarnation"] == incarnation and all(entry["replicas"]) and not entry["retiring"]:
-                    return [mergers[name] for name in entry["replicas"]]
+                    return {each["incarnation"]: [mergers[name] for name in each["replicas"] if name]
+                            for each in entries}
             await asyncio.sleep(0.2)
 
     def check_processes(self) -> None:

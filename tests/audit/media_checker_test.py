@@ -52,8 +52,8 @@ def make_output(source: int, flags: int, sequence: int, payload: bytes, stage_co
     return OutputUnit(unit, (FALLBACK_EPOCH if flags & FALLBACK else EPOCH,) * stage_count, flags & FALLBACK)
 
 
-def make_bundles(language: str, audio_delay_ms: int = 0) -> list[Bundle]:
-    payloads = re.split(b"(?=\0\0\0\1\x09)", encode_video("-f h264"))[1:]
+def make_bundles(language: str, audio_delay_ms: int = 0, video_arguments: str = "") -> list[Bundle]:
+    payloads = re.split(b"(?=\0\0\0\1\x09)", encode_video(f"{video_arguments} -f h264"))[1:]
     frames = [make_output(VIDEO, KEYFRAME * (index % 30 == 0), index, payload, 1)
               for index, payload in enumerate(payloads)]
     frames.append(make_output(VIDEO, FALLBACK | WITHHELD, WITHHELD_INDEX, b"", 1))

@@ -13,6 +13,8 @@ BLACK_INDEX = -1
 AAC_PACKET_SAMPLE_COUNT = 1024
 # Shorter sounds in the beep's band are the clicks of a splice.
 MIN_BEEP_DURATION_S = 0.05
+# Appended silence ends a beep that lasts until the end of the audio, which would otherwise not be reported.
+PADDING_DURATION_S = 0.1
 
 
 class Content(NamedTuple):
@@ -21,6 +23,7 @@ class Content(NamedTuple):
     pictures: dict[int, int] = {}
     beep_times: Sequence[int] = ()
     errors: Sequence[str] = ()
+    audio_end_time: int = 0
 
 
 @cache
@@ -42,15 +45,17 @@ def decode_video(data: bytes, input_format: str) -> tuple[list[int], list[int], 
     return [0 if time == "NOPTS" else int(time) for time in times], indexes, errors
 
 
-def decode_audio(data: bytes, input_format: str) -> tuple[list[float], int, list[str]]:
-    """Returns the start of each beep in seconds, the sample rate, and the decoder's errors."""
+def decode_audio(data: bytes, input_format: str) -> tuple[list[float], float, int, list[str]]:
+    """Returns the start of each beep and the end in seconds, the sample rate, and the decoder's errors."""
     band_pass = f"bandpass=f={BEEP_FREQUENCY_HZ}:t=h:w=600,"
-    _, log, errors = run_ffmpeg(data, input_format,
-                                f"-af {band_pass * 3}silencedetect=n=-44dB:d=0.02 -f null")
+    _, log, errors = run_ffmpeg(
+        data, input_format,
+        f"-af apad=pad_dur={PADDING_DURATION_S},{band_pass * 3}silencedetect=n=-44dB:d=0.02 -f null")
+    padded_end_s = max(map(float, re.findall(r"silence_end: ([\d.]+)", log)), default=0)
     sounds = re.findall(r"silence_end: ([\d.]+).*?silence_start: ([\d.]+)", log, re.DOTALL)
     sample_rate = re.search(r"(\d+) Hz", log)
     return ([float(start) for start, end in sounds if float(end) - float(start) > MIN_BEEP_DURATION_S],
-            int(sample_rate[1]) if sample_rate else 0, errors)
+            padded_end_s - PADDING_DURATION_S, int(sample_rate[1]) if sample_rate else 0, errors)
 
 
 def decode_units(frames: list[Unit], packets: list[Unit]) -> Content:
@@ -59,8 +64,8 @@ def decode_units(frames: list[Unit], packets: list[Unit]) -> Content:
         [], [], [])
     if len(indexes) != len(frames):
         errors = [*errors, f"picture_count={len(indexes)} frame_count={len(frames)}"]
-    starts_s, sample_rate, audio_errors = decode_audio(
-        b"".join(unit.payload for unit in packets), "aac") if packets else ([], 0, [])
+    starts_s, _, sample_rate, audio_errors = decode_audio(
+        b"".join(unit.payload for unit in packets), "aac") if packets else ([], 0, 0, [])
     positions = [divmod(round(start_s * sample_rate), AAC_PACKET_SAMPLE_COUNT) for start_s in starts_s]
     return Content(dict(zip((unit.timestamp_us for unit in frames), indexes)),
                    [packets[index].timestamp_us + offset * 10**6 // sample_rate
@@ -75,5 +80,6 @@ def decode_fragments(data: bytes, is_video: bool) -> Content:
         if times != sorted(set(times)):
             errors = [*errors, "the pictures' times do not strictly increase"]
         return Content(dict(zip(times, indexes)), errors=errors)
-    starts_s, _, errors = decode_audio(data, "mp4")
-    return Content(beep_times=[round(start_s * 1e6) for start_s in starts_s], errors=errors)
+    starts_s, end_s, _, errors = decode_audio(data, "mp4")
+    return Content(beep_times=[round(start_s * 1e6) for start_s in starts_s], errors=errors,
+                   audio_end_time=round(end_s * 1e6))

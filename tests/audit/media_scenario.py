@@ -8,7 +8,7 @@ from clients import POPULAR_CHANNEL, Viewer
 from cluster import Cluster, Node
 from media_clients import Encoder, HlsFollower
 from protocol import AUDIO, LANGUAGES, VIDEO, WatchAccepted, WatchRequest
-from record import Interval, Record, TimedFault
+from record import Interval, QuorumLoss, Record, TimedFault
 from scenario import OUTAGE_DURATION_S, POOLS, PROGRESS_TIMEOUT_S, Scenario
 from shim import CONNECTED, ONE_WAY, TWO_WAY
 
@@ -18,6 +18,7 @@ SHORT_PAUSE_RANGE_S = (0.1, 0.3)
 # Output that was in flight during a fault is shorter than this, so it cannot pass for a recovery.
 RECOVERY_DURATION_US = 1_000_000
 POPULAR_VIEWER_COUNT = 16
+QUORUM_SIZE = 2
 
 
 class MediaScenario(Scenario):
@@ -77,9 +78,15 @@ class MediaScenario(Scenario):
         cursor = self.random.choice(self.media_viewers).request.cursor
         assert cursor
         async with asyncio.timeout(PROGRESS_TIMEOUT_S):
-            nodes = (await self.cluster.list_replicas(cursor.incarnation))[:2]
+            replica_sets = await self.cluster.get_replica_sets(cursor.incarnation)
+        nodes = replica_sets[cursor.incarnation][:2]
+        start = time.monotonic()
         await self.inject_fault("kill", nodes, OUTAGE_DURATION_S)
         await self.wait_for_processed_output()
+        self.record.quorum_losses += [
+            QuorumLoss(incarnation, Interval(start, time.monotonic()))
+            for incarnation, replicas in replica_sets.items()
+            if len(set(replicas) - set(nodes)) < QUORUM_SIZE]
 
     async def run_round(self) -> None:
         await self.pause_briefly(list(self.cluster.nodes))

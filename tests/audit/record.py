@@ -41,11 +41,19 @@ class TimedFault(NamedTuple):
     has_spare_processor: bool = True
 
 
+class QuorumLoss(NamedTuple):
+    """The scenario killed a majority of the replicas of `incarnation`. `interval` lasts until recovery."""
+
+    incarnation: int
+    interval: Interval
+
+
 class EncoderSession(NamedTuple):
     """One run of ffmpeg. `frame_count` is known only if it ended without an error."""
 
     channel: str
     frame_count: int | None
+    has_b_frames: bool = False
 
 
 class HttpResponse(NamedTuple):
@@ -60,6 +68,7 @@ class Record:
     publishers: list[Client] = field(default_factory=list)
     viewers: list[Client] = field(default_factory=list)
     timed_faults: list[TimedFault] = field(default_factory=list)
+    quorum_losses: list[QuorumLoss] = field(default_factory=list)
     client_stalls: list[Interval] = field(default_factory=list)
     real_channels: set[str] = field(default_factory=set)
     encoder_sessions: list[EncoderSession] = field(default_factory=list)

@@ -224,7 +224,7 @@ class Scenario:
         incarnation = publisher.request.resumed_incarnation
         for _ in range(OUTAGE_ATTEMPT_COUNT):
             async with asyncio.timeout(PROGRESS_TIMEOUT_S):
-                nodes = (await self.cluster.list_replicas(incarnation))[:2]
+                nodes = (await self.cluster.get_replica_sets(incarnation))[incarnation][:2]
             outage = self.tasks.create_task(self.inject_fault("kill", nodes, OUTAGE_DURATION_S))
             await asyncio.sleep(0.5)
             for restarted_channel in restarted_channels:
