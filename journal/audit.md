@@ -48,7 +48,8 @@ Four runs with a lost quorum (seeds 4, 6, 7 and 10, load up to 33) sized the nar
 - A false `content_skew`: the audio ended 142 ms into a beep, and the decoder reported a beep only once silence followed.
   It now appends silence, so that beep is measured too.
 
-Where the playlists did end, they lacked 0 to 5 pictures, all released after the replacement.
+Where the playlists did end, they lacked 0 to 5 pictures, all released after the replacement. Three more runs (seeds 6, 13
+and 15, load up to 45) passed the narrower checks, and lacked 2 to 7 pictures.
 
 ## The missing voice-over
 
@@ -56,6 +57,7 @@ Where the playlists did end, they lacked 0 to 5 pictures, all released after the
 The recognizer's thread has nice 5 and got as little as 2.5% of a core. Once it was 5 s behind it blocked the stage, and the
 stage's process was replaced every few seconds, each time loading the model again. So the 14 s clip was a hidden speed limit.
 
-The test now streams until it hears the voice-over, for at most 120 s. Under the same load it passed after 77 s. Loading the
+The test now streams until it hears the voice-over, for at most 120 s. Under the same load it passed once after 77 s,
+and failed once with no voice-over in 120 s, when the two cores also ran other work. The starvation is not cured. Loading the
 model before lowering the priority gave 42 s in one run; that is no evidence of a cure, and it was not kept. Dropping audio
 instead of blocking would end the restarts, but would lose captions without a fallback mark; it was not tried.
