@@ -8,6 +8,9 @@
 #include <algorithm>
 #include <fstream>
 #include <random>
+#include <thread>
+
+#include "core/time.h"
 
 namespace tracksplit {
 namespace {
@@ -16,6 +19,8 @@ constexpr int block_size = 32;
 constexpr int first_port = 10240;
 constexpr int end_port = 32768;
 constexpr int port_count = end_port - first_port;
+/// After its launcher is killed, a node such as an etcd member keeps its ports until it has finished exiting.
+constexpr Duration release_timeout = 3s;
 
 bool is_port_free(uint16_t port) {
   const UniqueDescriptor probe(check_system_call(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
@@ -40,7 +45,9 @@ uint16_t PortAllocator::get_port(const std::string& key) {
   const auto found = ports_.find(key);
   const bool is_new = found == ports_.end();
   const uint16_t port = is_new ? find_free_port() : found->second;
-  if (!reserve_port(port)) {
+  const auto deadline = std::chrono::steady_clock::now() + release_timeout;
+  for (; !reserve_port(port); std::this_thread::sleep_for(10ms)) {
+    if (std::chrono::steady_clock::now() < deadline) continue;
     throw std::runtime_error(fmt::format("port {} for {} is in use by another process", port, key));
   }
   if (is_new) {

@@ -15,7 +15,7 @@ class PortAllocator {
   /// Loads and saves the assignments at `path`.
   explicit PortAllocator(std::filesystem::path path);
 
-  /// Returns the port that `key` had before, or else a free one. Throws if the port is in use.
+  /// Returns the port that `key` had before, or else a free one. Throws if the port stays in use.
   uint16_t get_port(const std::string& key);
   /// Reserves `port` without saving an assignment. Returns false if it is in use.
   bool reserve_port(uint16_t port);

@@ -68,6 +68,18 @@ TEST(PortAllocatorTest, AReservedPortIsExclusiveAndIsNotSaved) {
   EXPECT_EQ(read_text_file(directory.get_path() / "first"), "node " + std::to_string(port) + "\n");
 }
 
+TEST(PortAllocatorTest, WaitsForAnExitingProcessToReleaseASavedPort) {
+  const TemporaryDirectory directory;
+  PortAllocator ports(directory.get_path() / "ports");
+  const uint16_t port = ports.get_port("node");
+  UniqueDescriptor listener = create_listening_socket("127.0.0.1:" + std::to_string(port));
+  const std::jthread closer([&] {
+    std::this_thread::sleep_for(50ms);
+    listener = {};
+  });
+  EXPECT_EQ(ports.get_port("node"), port);
+}
+
 TEST(ClusterTest, CountsTheCpuTimeOfKilledAndDrainedProcesses) {
   Cluster cluster(make_probe_options());
   ASSERT_TRUE(cluster.wait_until_ready());
