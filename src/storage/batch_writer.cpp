@@ -13,6 +13,7 @@ namespace {
 constexpr size_t batch_buffer_size = AlignedBuffer::huge_page_size;
 constexpr size_t max_free_buffer_count = 3;
 constexpr Duration slow_commit_threshold = 250ms;
+constexpr Duration buffering_duration = 1s;
 
 Instant read_clock() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
 
@@ -45,6 +46,8 @@ LogAddress BatchWriter::add_record(const RecordHeader& header, std::span<const B
   for (const Bytes& slice : body) cursor = std::copy_n(slice.data(), slice.size(), cursor);
   return end_address_ - size;
 }
+
+void BatchWriter::extend_buffered_writes() { buffering_end_time_ = read_clock() + buffering_duration; }
 
 uint8_t* BatchWriter::reserve_record(size_t size) {
   if (pending_batches_.empty() || pending_batches_.back().size + size > pending_batches_.back().max_size) {
@@ -109,11 +112,17 @@ void BatchWriter::run_commits() {
 
 bool BatchWriter::commit_batches(std::span<Batch> batches) {
   const Instant start_time = read_clock();
-  if (get_offset(batches.front().address) == 0) {
+  const bool starts_segment = get_offset(batches.front().address) == 0;
+  if (starts_segment) {
     const auto path = pool_.take_next_segment();
     if (!path) return false;
-    file_ = File(*path, O_WRONLY | O_DIRECT);
+    path_ = *path;
     segment_.sequence = get_sequence(batches.front().address);
+  }
+  // Batches fill whole blocks and each is synced before the next, so both kinds of write can share a file.
+  const bool is_buffered = start_time < buffering_end_time_.load();
+  if (std::exchange(is_file_buffered_, is_buffered) != is_buffered || starts_segment) {
+    file_ = File(path_, is_buffered ? O_WRONLY : O_WRONLY | O_DIRECT);
   }
   const Instant write_start_time = read_clock();
   size_t record_size_sum = 0;

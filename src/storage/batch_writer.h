@@ -19,6 +19,10 @@ class BatchWriter {
   /// Wakes the commit thread. Calling it once after many records puts them in one batch.
   void request_commit() { condition_.notify_one(); }
 
+  /// For the next second, writes stay in the page cache. That doubles the commit thread's CPU time, but a
+  /// replica is read back several times faster (journal/log-reads.md).
+  void extend_buffered_writes();
+
   /// The end of the last record. Only for the thread that adds records, as is get_unsynced_size().
   LogAddress get_end_address() const { return end_address_; }
   size_t get_unsynced_size() const { return added_size_ - get_synced_size(); }
@@ -54,7 +58,9 @@ class BatchWriter {
 
   // Owned by the commit thread.
   SegmentId segment_;
+  std::filesystem::path path_;
   File file_;
+  bool is_file_buffered_ = false;
 
   std::mutex mutex_;
   std::condition_variable condition_;
@@ -62,6 +68,7 @@ class BatchWriter {
   std::vector<AlignedBuffer> free_buffers_;
   bool is_stopping_ = false;
 
+  std::atomic<Instant> buffering_end_time_{Instant()};
   std::atomic<LogAddress> synced_address_;
   std::atomic<uint64_t> synced_size_ = 0;
   std::atomic<uint64_t> sync_count_ = 0;

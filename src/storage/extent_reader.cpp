@@ -39,7 +39,7 @@ ExtentReader::StoredRecord ExtentReader::read_record(const File& file, SegmentId
   std::array<uint8_t, 1024> buffer{};
   std::span<uint8_t> prefix = buffer;
   if (!file.read_cached_at(offset, buffer)) {
-    prefetcher_.count_cache_miss(segment, priority);
+    if (priority == ReadPriority::urgent) prefetcher_.count_cache_miss(segment);
     prefix = file.read_at(offset, buffer);
   }
   RecordHeader header;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/file.h"
+#include "storage/log_store.h"
 #include "storage/replica_index.h"
 #include "storage/segment_prefetcher.h"
 

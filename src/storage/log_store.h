@@ -37,7 +37,7 @@ struct StoredReplica {
 using WriteTicket = uint64_t;
 
 enum class ReadPriority : uint8_t {
-  /// Repairs a replica of a channel that is running, and yields the disk to commits.
+  /// Repairs a replica of a channel that is running. It reads only its own records, so commits keep the disk.
   background,
   /// A viewer or a channel waits for it.
   urgent,
@@ -67,6 +67,10 @@ class LogStore {
   /// reflects the log at the time of this call.
   virtual void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority priority,
                     ReadHandler on_read) = 0;
+
+  /// A hint that a peer is missing the entries that are being written, and will read them later. It lasts
+  /// for a second.
+  virtual void expect_reads() {}
 
   virtual WriteTicket get_synced_ticket() const = 0;
   /// `on_synced` runs whenever get_synced_ticket() has advanced.

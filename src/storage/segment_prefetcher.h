@@ -7,24 +7,22 @@
 
 namespace tracksplit::storage {
 
-/// Loads a whole segment into the page cache after many single reads from it: a peer that was down needs
-/// nearly every block. For background reads it uses a small share of the disk's time, so that commits do not
-/// wait for it. See journal/log-reads.md.
+/// Loads a whole segment into the page cache after many single reads from it, because the channels that stall
+/// together need nearly every block. It competes with commits for the disk. See journal/log-reads.md.
 class SegmentPrefetcher {
  public:
   explicit SegmentPrefetcher(std::filesystem::path directory) : directory_(std::move(directory)) {}
   ~SegmentPrefetcher() { is_stopping_ = true; }
 
-  void count_cache_miss(SegmentId segment, ReadPriority priority);
+  void count_cache_miss(SegmentId segment);
 
  private:
-  void load_segment(SegmentId segment, ReadPriority priority) const;
+  void load_segment(SegmentId segment) const;
 
   const std::filesystem::path directory_;
-  absl::flat_hash_map<std::pair<SegmentSequence, ReadPriority>, size_t> miss_counts_;
+  absl::flat_hash_map<SegmentSequence, size_t> miss_counts_;
   std::atomic<bool> is_stopping_ = false;
-  DiskTaskQueue background_tasks_{"wal-prefetch"};
-  DiskTaskQueue urgent_tasks_{"wal-replay"};
+  DiskTaskQueue tasks_{"wal-prefetch"};
 };
 
 }  // namespace tracksplit::storage

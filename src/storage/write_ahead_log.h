@@ -43,6 +43,7 @@ class WriteAheadLog : public LogStore {
   void remove_replica(ChannelId channel) override;
   void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority priority,
             ReadHandler on_read) override;
+  void expect_reads() override { writer_.extend_buffered_writes(); }
   WriteTicket get_synced_ticket() const override { return synced_ticket_; }
   void set_sync_handler(std::function<void()> on_synced) override { on_synced_ = std::move(on_synced); }
   bool is_congested() const override;

@@ -53,6 +53,23 @@ TEST_F(WriteAheadLogTest, RestoresConfigStateAndEntries) {
   EXPECT_TRUE(read_entries(ChannelId{99}, 1, 1000).empty());
 }
 
+TEST_F(WriteAheadLogTest, KeepsExpectedReadsInThePageCacheAndRestoresBothKindsOfWrite) {
+  const auto entries = make_entries(1, 30);
+  const std::span<const LogEntry> all_entries = entries;
+  wait_for_sync(append_entries(first_channel, 1, all_entries.first(10)));
+  log->expect_reads();
+  const WriteTicket ticket = wait_for_sync(append_entries(first_channel, 11, all_entries.subspan(10, 10)));
+  std::array<uint8_t, 1> last_byte{};
+  const File segment(get_segment_path(list_segments(options.directory).front()), O_RDONLY);
+  EXPECT_TRUE(segment.read_cached_at(get_offset(ticket) - 1, last_byte));
+
+  const Instant expiry_time = loop.now() + 1s;
+  wait_until([&] { return loop.now() > expiry_time; });
+  wait_for_sync(append_entries(first_channel, 21, all_entries.last(10)));
+  reopen_log();
+  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, 1), entries));
+}
+
 TEST_F(WriteAheadLogTest, CommitsTheWritesOfOneIterationTogether) {
   const uint64_t sync_count = log->get_statistics().sync_count;
   size_t notification_count = 0;

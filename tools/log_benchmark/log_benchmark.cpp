@@ -135,7 +135,7 @@ void measure_restart_and_reads(EventLoop& loop, const WriteAheadLogOptions& opti
   size_t entry_count = 0;
   for (const StoredReplica& replica : replicas) {
     for (LogIndex index = replica.state.base.last_removed.index + 1; index <= replica.last_index;) {
-      log.read(replica.channel, index, 512 << 10, ReadPriority::background,
+      log.read(replica.channel, index, 512 << 10, ReadPriority::urgent,
                [&](const std::vector<LogEntry>& entries) {
                  if (entries.empty()) throw std::runtime_error(fmt::format("entry {} is unreadable", index));
                  index += entries.size();
