@@ -1,1 +1,1 @@
-add_component(security tracksplit_net OpenSSL::Crypto)
+add_component(security tracksplit_net absl::strings OpenSSL::Crypto)

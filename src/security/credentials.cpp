@@ -1,5 +1,6 @@
 #include "security/credentials.h"
 
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/pem.h>
@@ -137,7 +138,8 @@ void create_private_directory(const fs::path& path) {
 
 TokenSigner Credentials::load_token_signer() const {
   const std::string content = read_file(get_token_key_path());
-  return TokenSigner(content.substr(0, content.find('\n')));
+  // An editor may have added a byte order mark or a carriage return, which must not change the key.
+  return TokenSigner(std::string(absl::StripAsciiWhitespace(absl::StripPrefix(content, "\xEF\xBB\xBF"))));
 }
 
 void create_credentials(const CredentialsRequest& request) {

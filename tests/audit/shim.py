@@ -23,7 +23,9 @@ class Shim:
         self.control_path.write_bytes(
             CONTROL_HEADER.pack(bytes(data_directory), bytes(self.undo_directory.parent), peer_port, 0, 1))
         os.truncate(self.control_path, CONTROL_FILE_SIZE)
-        self.command_prefix = ["env", f"LD_PRELOAD={program.with_name('libtracksplit_fault_shim.so')}",
+        # LD_PRELOAD is split at spaces, which the program's directory may contain.
+        self.command_prefix = ["env", f"LD_LIBRARY_PATH={program.resolve().parent}",
+                               "LD_PRELOAD=libtracksplit_fault_shim.so",
                                f"TRACKSPLIT_FAULT_CONTROL={self.control_path}"]
 
     def set_partition_mode(self, mode: int) -> None:
