@@ -6,6 +6,7 @@
 #include <set>
 
 #include "merger/channel_status.h"
+#include "merger/drain_policy.h"
 #include "merger/message_batch.h"
 #include "replication/quorum.h"
 
@@ -14,8 +15,6 @@ namespace {
 
 constexpr Duration tick_interval = 20ms;
 constexpr Duration overload_lag = 10ms;
-/// A draining merger leaves after this long even if its replicas have found no other node.
-constexpr Duration drain_timeout = 20s;
 
 }  // namespace
 
@@ -60,7 +59,7 @@ class Merger::Impl {
 
   void drain(std::function<void()> on_drained) {
     replica_context_.is_draining = true;
-    drain_deadline_ = runtime_.now() + drain_timeout;
+    drain_policy_.emplace(runtime_.now());
     on_drained_ = std::move(on_drained);
     directory_.announce_drain();
   }
@@ -73,35 +72,9 @@ class Merger::Impl {
     peers_.hang_up_unused_links();
     // A hedge should start at once, not at its channel's next regular tick.
     channels_.tick_channels(video_pool_.has_quiet_processor() || audio_pool_.has_quiet_processor());
-    if (on_drained_ && (runtime_.now() >= drain_deadline_ || is_drained()))
+    if (on_drained_ && drain_policy_->may_leave(describe_drain(channels_, directory_), runtime_.now())) {
       std::exchange(on_drained_, nullptr)();
-  }
-
-  /// Without a spare merger the replicas cannot move, and giving up the leaderships is all that can be done.
-  /// The merger then stays only while a group might have no quorum without it.
-  bool is_drained() const {
-    const auto is_spare = [&](const auto& item) {
-      return item.second.role == Role::merger && item.second.state == NodeState::up &&
-             item.first != replica_context_.self;
-    };
-    const bool has_spare =
-        directory_.is_coordinator_reachable() && std::ranges::count_if(directory_.get_nodes(), is_spare) >= 3;
-    return std::ranges::none_of(channels_.get_slots(), [&](const auto& item) {
-      const Replica& replica = item.second.channel.get_replica();
-      return replica.is_leader() || has_spare || is_needed_for_quorum(replica.get_log().get_membership());
-    });
-  }
-
-  bool is_needed_for_quorum(const Membership& membership) const {
-    const NodeId self = replica_context_.self;
-    if (!is_voter(membership, self)) return false;
-    // This merger counts as up until the coordinator lists its drain, so of two that drain together the later
-    // one sees the earlier.
-    const auto is_up = [&](NodeId node) {
-      const NodeEntry* entry = directory_.find_node(node);
-      return entry != nullptr && entry->state == NodeState::up;
-    };
-    return !directory_.is_coordinator_reachable() || is_up(self) || !is_quorum(membership, is_up);
+    }
   }
 
   /// Creates, updates or deletes the replica of `id` to match the directory.
@@ -333,7 +306,7 @@ class Merger::Impl {
   uint64_t leadership_count_ = 0;
 
   std::function<void()> on_drained_;
-  Instant drain_deadline_;
+  std::optional<DrainPolicy> drain_policy_;
   PeriodicTimer tick_timer_;
 };
 

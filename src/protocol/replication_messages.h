@@ -21,6 +21,8 @@ struct Append {
   /// Increases whenever the leader rewinds, so that it can ignore the replies to earlier appends.
   uint32_t round = 0;
   LogIndex commit_index = 0;
+  /// The other voters that are caught up form no quorum, so the receiver must not finish a drain.
+  bool is_receiver_needed = true;
   LogSuffix suffix;
 };
 

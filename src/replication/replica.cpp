@@ -55,6 +55,7 @@ void Replica::handle(NodeId peer, Append message) {
     leader_change_time_ = context_.runtime.get_observed_time();
   }
   campaign_time_ = context_.runtime.get_observed_time() + leader_timeout;
+  is_needed_by_leader_ = message.is_receiver_needed;
   if (context_.store.is_congested())
     return send_append_reply(peer, message.round, AppendStatus::not_ready, {});
 

@@ -23,6 +23,8 @@ class Replica {
   bool is_leader() const { return role_ == ReplicaRole::leader; }
   bool has_live_leader() const { return is_leader() || leader_ != NodeId::none; }
   bool is_recovering() const { return recovery_.has_value(); }
+  /// The leader could not commit without this follower, because another voter is down or lags.
+  bool is_needed_by_leader() const { return leader_ != NodeId::none && is_needed_by_leader_; }
   Term get_term() const { return log_.get_state().term; }
   LogIndex get_commit_index() const { return commit_index_; }
   /// A majority of the voters' disks is gone for good. The survivors only output what they hold: an entry
@@ -113,6 +115,7 @@ class Replica {
   ReplicaRole role_ = ReplicaRole::follower;
   NodeId leader_ = NodeId::none;
   LogIndex commit_index_ = 0;
+  bool is_needed_by_leader_ = true;
   bool is_commit_requested_ = false;
   bool has_written_since_tick_ = false;
   Acknowledgement acknowledgement_;

@@ -72,7 +72,7 @@ void Replicator::restart_follower(NodeId peer) {
 void Replicator::send_suffix(Follower& follower, LogSuffix suffix) {
   follower.next_index = suffix.previous.index + suffix.entries.count + 1;
   context_.peers.send(follower.node, Append{log_.get_channel(), log_.get_state().term, follower.round,
-                                            commit_index_, std::move(suffix)});
+                                            commit_index_, follower.is_needed, std::move(suffix)});
   follower.last_send_time = context_.runtime.now();
 }
 
@@ -95,11 +95,12 @@ void Replicator::stream_entries(Follower& follower) {
   }
 }
 
-ReadPriority Replicator::get_catch_up_priority(const Follower& follower) const {
+bool Replicator::is_needed_for_commit(NodeId peer) const {
   const Membership& membership = log_.get_membership();
-  const bool can_commit =
-      is_quorum(membership, [&](NodeId node) { return node == context_.self || is_caught_up(node); });
-  return !can_commit && is_voter(membership, follower.node) ? ReadPriority::urgent : ReadPriority::background;
+  const auto is_counted = [&](NodeId node) {
+    return node == context_.self || (node != peer && is_caught_up(node));
+  };
+  return is_voter(membership, peer) && !is_quorum(membership, is_counted);
 }
 
 void Replicator::continue_catch_up(Follower& follower) {
@@ -111,7 +112,8 @@ void Replicator::continue_catch_up(Follower& follower) {
     follower.catch_up_slot = nullptr;
     return stream_entries(follower);
   }
-  const ReadPriority priority = get_catch_up_priority(follower);
+  const ReadPriority priority =
+      is_needed_for_commit(follower.node) ? ReadPriority::urgent : ReadPriority::background;
   if (std::exchange(follower.slot_priority, priority) != priority || follower.catch_up_slot == nullptr) {
     follower.catch_up_slot = context_.peers.acquire_catch_up_slot(follower.node, priority);
   }
@@ -133,6 +135,9 @@ void Replicator::continue_catch_up(Follower& follower) {
 
 void Replicator::tick() {
   for (Follower& follower : followers_) {
+    follower.is_needed = is_needed_for_commit(follower.node);
+    if (follower.mode != Mode::streaming || !context_.peers.is_up(follower.node))
+      context_.store.expect_reads();
     if (follower.mode == Mode::catching_up) {
       if (!context_.peers.is_up(follower.node)) rewind(follower, Mode::probing, follower.next_index);
       if (follower.mode == Mode::catching_up) continue_catch_up(follower);

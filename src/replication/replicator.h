@@ -46,6 +46,8 @@ class Replicator {
     LogIndex next_index = 0;
     LogIndex synced_index = 0;
     bool can_lead = false;
+    /// As of the last tick: no quorum is caught up without this follower.
+    bool is_needed = true;
     bool is_reading = false;
     Instant last_send_time;
     std::shared_ptr<void> catch_up_slot;
@@ -59,8 +61,7 @@ class Replicator {
   void rewind(Follower& follower, Mode mode, LogIndex next_index);
   void send_suffix(Follower& follower, LogSuffix suffix);
   void stream_entries(Follower& follower);
-  /// Urgent if nothing can commit until a lagging voter has caught up.
-  ReadPriority get_catch_up_priority(const Follower& follower) const;
+  bool is_needed_for_commit(NodeId peer) const;
   void continue_catch_up(Follower& follower);
 
   ReplicaContext& context_;

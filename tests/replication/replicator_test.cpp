@@ -29,6 +29,7 @@ struct SilentFollower {
                    [this](Link&, const Frame& frame) {
                      dispatch_frame<Append>(frame, [this](const Append& message) {
                        if (message.suffix.entries.count != 0) ++chunk_count;
+                       is_needed = message.is_receiver_needed;
                      });
                    },
                .on_up = [](Link&) {},
@@ -38,6 +39,7 @@ struct SilentFollower {
   LinkPool links;
   std::string address;
   size_t chunk_count = 0;
+  bool is_needed = false;
 };
 
 /// One merger leads `channel_count` channels, in each of which a voter and a learner have an empty log.
@@ -94,6 +96,14 @@ TEST_F(ReplicatorTest, RepairsTwoChannelsPerPeerWhileTheyCanCommit) {
   tick_replicators();
   EXPECT_EQ(followers.at(lagging_voter).chunk_count, 2);
   EXPECT_EQ(followers.at(learner).chunk_count, 2);
+}
+
+TEST_F(ReplicatorTest, TellsTheOnlyCurrentFollowerThatItIsNeeded) {
+  simulation.run_for(300ms);
+  tick_replicators();
+  EXPECT_TRUE(followers.at(current_voter).is_needed);
+  EXPECT_FALSE(followers.at(lagging_voter).is_needed);
+  EXPECT_FALSE(followers.at(learner).is_needed);
 }
 
 TEST_F(ReplicatorTest, VoterThatTheQuorumNeedsDoesNotWaitForOtherRepairs) {
