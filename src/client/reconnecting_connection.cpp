@@ -208,6 +208,8 @@ bool ReconnectingConnection::follow_redirect(const std::string& redirect) {
   const uint8_t count = redirect_count_ == redirect_counts::after_failure ? 0 : redirect_count_;
   if (redirect.empty() || redirect == address_ || count >= max_redirect_count) return false;
   if (has_failed_recently(redirect)) {
+    // A server that drops an accepted client cannot serve it, so asking it again would only add a timeout.
+    if (accept_time_) return false;
     redirect_count_ = redirect_counts::declined;
   } else {
     redirect_count_ = count + 1;

@@ -63,6 +63,15 @@ Duration LeaderTracker::get_leaderless_time(ChannelId channel) const {
 
 size_t LeaderTracker::count_reachable_members(ChannelId channel) const {
   const auto found = channels_.find(channel);
+  if (found == channels_.end()) return 0;
+  return std::ranges::count_if(found->second.members, [this](NodeId node) {
+    const Link* link = members_.at(node).link;
+    return link != nullptr && link->is_up();
+  });
+}
+
+size_t LeaderTracker::count_two_way_members(ChannelId channel) const {
+  const auto found = channels_.find(channel);
   return found == channels_.end() ? 0
                                   : found->second.members.size() - get_unreachable_members(channel).size();
 }
@@ -73,7 +82,7 @@ std::vector<NodeId> LeaderTracker::get_unreachable_members(ChannelId channel) co
   if (found == channels_.end()) return nodes;
   for (const NodeId node : found->second.members) {
     const Link* link = members_.at(node).link;
-    if (link == nullptr || !link->is_up()) nodes.push_back(node);
+    if (link == nullptr || !link->is_up_both_ways()) nodes.push_back(node);
   }
   return nodes;
 }

@@ -41,6 +41,9 @@ class LeaderTracker {
   Duration get_leaderless_time(ChannelId channel) const;
   /// How many of the channel's members have a link that is up.
   size_t count_reachable_members(ChannelId channel) const;
+  /// How many of them, in addition, have not reported this node as silent.
+  size_t count_two_way_members(ChannelId channel) const;
+  /// The members that count_two_way_members excludes.
   std::vector<NodeId> get_unreachable_members(ChannelId channel) const;
   /// The leader of the highest term heard of, reachable or not; none before the first notice.
   NodeId get_announced_leader(ChannelId channel) const;

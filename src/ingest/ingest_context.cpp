@@ -17,7 +17,7 @@ std::string IngestContext::choose_other_ingest() {
 OutageView IngestContext::describe_outage(ChannelId channel) const {
   OutageView view{.leaderless_time = leaders.get_leaderless_time(channel),
                   .is_coordinator_reachable = directory.is_coordinator_reachable(),
-                  .reachable_replica_count = leaders.count_reachable_members(channel)};
+                  .reachable_replica_count = leaders.count_two_way_members(channel)};
   const Link* leader_link = leaders.find_leader_link(channel);
   view.has_elected_leader = leader_link != nullptr && leader_link->is_up();
   view.running_merger_count = std::ranges::count_if(directory.get_nodes(), [](const auto& item) {

@@ -274,7 +274,8 @@ bool PublisherConnection::probe_leader() {
     // The leader answers this from memory.
     link->send(WatchLeader{stream_->get_key().channel});
   }
-  return silence < probe_timeout || context_.choose_other_ingest().empty();
+  // The view of an ingest that cannot send may lack another ingest that the publisher knows.
+  return silence < probe_timeout || (link->is_up_both_ways() && context_.choose_other_ingest().empty());
 }
 
 void PublisherConnection::abandon_incarnation() {

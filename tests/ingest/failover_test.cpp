@@ -145,6 +145,32 @@ TEST_F(IngestFailoverTest, IngestThatCannotSendRedirects) {
   expect_complete_stream(700ms);
 }
 
+// The links stay up, but no WatchLeader arrives, so there is no stream to probe.
+TEST_F(IngestFailoverTest, IngestThatCannotSendRedirectsANewConnection) {
+  start_publisher({addresses[0]});
+  for (const auto* merger : merger_hosts) simulation.get_network().block(*ingest_hosts[0], *merger);
+  publisher->reconnect_after(100ms);
+  expect_complete_stream(700ms);
+}
+
+TEST_F(IngestFailoverTest, IngestThatCannotSendReleasesThePublisherWithoutKnowingAnotherIngest) {
+  start_publisher(addresses);
+  state.nodes[directories[1].get_self_id()].state = NodeState::down;
+  for (const auto* merger : merger_hosts) simulation.get_network().block(*ingest_hosts[0], *merger);
+  expect_complete_stream(700ms);
+}
+
+TEST_F(IngestFailoverTest, RedirectedPublisherReturnsToARecentlyFailedIngest) {
+  start_publisher(addresses);
+  ingest_hosts[0]->pause();
+  simulation.run_for(1s);
+  ingest_hosts[0]->resume();
+  simulation.run_for(1s);
+  for (const auto* merger : merger_hosts) simulation.get_network().block(*ingest_hosts[1], *merger);
+  expect_complete_stream(700ms);
+  EXPECT_THAT(accepted_addresses, ElementsAre(addresses[0], addresses[1], addresses[0]));
+}
+
 TEST_F(IngestFailoverTest, IngestCutOffFromLeaderAloneRedirects) {
   start_publisher({addresses[0]});
   simulation.get_network().partition(*ingest_hosts[0], *merger_hosts[0]);
