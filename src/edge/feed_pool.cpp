@@ -7,6 +7,17 @@ namespace {
 
 constexpr Duration maintenance_interval = 50ms;
 constexpr BundleIndex replay_bundle_count = 64;
+/// Viewers that left another edge together have nearly equal cursors, and share a feed that starts at a
+/// multiple of this.
+constexpr BundleIndex lookahead_alignment = 8;
+/// A maintenance tick that is this late means that the process was paused.
+constexpr Duration min_pause_duration = 1s;
+/// Time to close the connections that viewers left during a pause, and to discard their feeds.
+constexpr Duration pause_recovery_duration = 3 * maintenance_interval;
+/// How long after an outage a feed may still be behind.
+constexpr Duration stale_feed_duration = 1s;
+/// Longer than a client's backoff: viewers that found no other edge keep asking.
+constexpr Duration cursor_request_timeout = 1500ms;
 /// Feeds without readers are kept for this long, because viewers of a channel tend to arrive together.
 constexpr Duration unused_live_feed_timeout = 5s;
 constexpr Duration unused_replay_feed_timeout = 500ms;
@@ -40,6 +51,7 @@ FeedPool::FeedPool(Runtime& runtime, const Directory& directory, LinkPool& links
       leaders_(runtime, directory, links,
                {.on_leader = [this](ChannelId channel, Link& link) { handle_leader(channel, link); },
                 .on_leader_lost = [this](ChannelId channel, Link*) { handle_leader_loss(channel); }}),
+      last_maintenance_time_(runtime.now()),
       maintenance_timer_(runtime, maintenance_interval, [this] { maintain_feeds(); }) {}
 
 const Feed* FeedPool::find_live_feed(ChannelId channel) const {
@@ -47,23 +59,39 @@ const Feed* FeedPool::find_live_feed(ChannelId channel) const {
   return route != nullptr ? route->feed.get() : nullptr;
 }
 
-Feed& FeedPool::get_live_feed(const ChannelEntry& channel) {
+Feed& FeedPool::get_live_feed(const ChannelEntry& channel, bool has_cursor) {
   Route* route = find_live_route(channel.id);
   if (route == nullptr) return add_feed(channel, std::nullopt);
   route->last_use_time = runtime_.get_observed_time();
+  if (has_cursor) route->cursor_demand_end_time = runtime_.now() + cursor_request_timeout;
   return *route->feed;
 }
 
 Feed* FeedPool::get_replay_feed(const ChannelEntry& channel, BundleIndex index) {
+  return find_or_add_replay_feed(channel, index, index, options_.max_replay_count);
+}
+
+Feed* FeedPool::get_lookahead_feed(const ChannelEntry& channel, BundleIndex index) {
+  return find_or_add_replay_feed(channel, index, index - index % lookahead_alignment,
+                                 options_.max_replay_count / 2);
+}
+
+Feed* FeedPool::find_or_add_replay_feed(const ChannelEntry& channel, BundleIndex index,
+                                        BundleIndex first_index, size_t max_feed_count) {
   for (const auto& [key, route] : get_routes(channel.id)) {
     Feed& feed = *route->feed;
     if (!feed.get_range() || !feed.get_range()->contains(index) || feed.get_error()) continue;
     // A subscription that starts earlier could still be refused as expired, although `index` is not.
-    if (feed.get_cache() != nullptr || feed.get_range()->first == index) return &feed;
+    if (feed.get_cache() != nullptr || feed.get_range()->first >= first_index) return &feed;
   }
-  if (replay_feed_count_ >= options_.max_replay_count) return nullptr;
+  if (replay_feed_count_ >= max_feed_count) return nullptr;
   ++replay_feed_count_;
-  return &add_feed(channel, BundleRange{index, index + replay_bundle_count});
+  return &add_feed(channel, BundleRange{first_index, first_index + replay_bundle_count});
+}
+
+bool FeedPool::is_recovering_from_pause() const {
+  return runtime_.now() - last_maintenance_time_ >= min_pause_duration ||
+         runtime_.get_observed_time() < pause_recovery_end_time_;
 }
 
 FeedPool::Statistics FeedPool::get_statistics() const {
@@ -206,6 +234,7 @@ void FeedPool::handle_close(Route& route, const Error& error) {
 
 void FeedPool::handle_leader(ChannelId channel, Link& link) {
   for (const auto& [key, route] : get_routes(channel)) {
+    discard_feed_if_stale(*route);
     if (route->is_tracking_leader) open_subscription(*route, link);
   }
 }
@@ -218,6 +247,9 @@ void FeedPool::handle_leader_loss(ChannelId channel) {
 
 void FeedPool::maintain_feeds() {
   const Instant now = runtime_.get_observed_time();
+  const bool was_paused =
+      runtime_.now() - std::exchange(last_maintenance_time_, runtime_.now()) >= min_pause_duration;
+  if (was_paused) pause_recovery_end_time_ = now + pause_recovery_duration;
   // Readers may add feeds meanwhile, which invalidates no iterator.
   for (auto item = routes_.begin(); item != routes_.end();) {
     Route& route = *item->second;
@@ -229,6 +261,11 @@ void FeedPool::maintain_feeds() {
     feed.is_incomplete() ? maintain_relay(route) : stop_following(route);
     feed.evict_bundles(options_.cache_duration);
     feed.set_status(compute_status(route));
+    if (was_paused || feed.get_status().is_cut_off) {
+      route.stale_end_time = now + stale_feed_duration;
+    } else {
+      discard_feed_if_stale(route);
+    }
     if (feed.has_readers()) route.last_use_time = now;
     if (now - route.last_use_time <
         (feed.get_range() ? unused_replay_feed_timeout : unused_live_feed_timeout)) {
@@ -244,6 +281,16 @@ void FeedPool::maintain_feeds() {
     if (const Link* link = links_.find_dialed(item.first)) links_.hang_up(link->get_id());
     return true;
   });
+}
+
+// Its viewers have moved to other edges. Catching up would read the whole outage from the leader's disk, and
+// new viewers would start at an old join point and wait for that read.
+void FeedPool::discard_feed_if_stale(Route& route) {
+  Feed& feed = *route.feed;
+  if (runtime_.get_observed_time() >= route.stale_end_time || !feed.is_incomplete() ||
+      feed.get_cache() == nullptr || feed.has_readers() || runtime_.now() < route.cursor_demand_end_time)
+    return;
+  feed.fail({.code = ErrorCode::unavailable, .message = "the feed is behind after an outage of this edge"});
 }
 
 void FeedPool::maintain_relay(Route& route) {
@@ -272,8 +319,9 @@ FeedStatus FeedPool::compute_status(Route& route) {
     status.is_abandoned =
         feed.is_incomplete() && feed.get_idle_time() >= (is_ended ? ended_abandon_timeout : abandon_timeout);
   }
+  // Without a coordinator the view may lack an edge that has started since, and that the viewers know.
   status.is_cut_off = route.is_tracking_leader && channel != nullptr && is_cut_off(route, *channel) &&
-                      topology_.choose_other_edge() != nullptr;
+                      (topology_.choose_other_edge() != nullptr || !directory_.is_coordinator_reachable());
   return status;
 }
 

@@ -28,10 +28,15 @@ class FeedPool {
            const EdgeOptions& options);
 
   const Feed* find_live_feed(ChannelId channel) const;
-  /// Creates the feed if necessary.
-  Feed& get_live_feed(const ChannelEntry& channel);
+  /// Creates the feed if necessary. `has_cursor` says that the caller resumes, so it needs old bundles too.
+  Feed& get_live_feed(const ChannelEntry& channel, bool has_cursor);
   /// Returns a replay feed whose range contains `index`, or null at max_replay_count.
   Feed* get_replay_feed(const ChannelEntry& channel, BundleIndex index);
+  /// The same for an `index` that the live feed has not reached yet. Null at half of max_replay_count,
+  /// because the caller can also wait.
+  Feed* get_lookahead_feed(const ChannelEntry& channel, BundleIndex index);
+  /// The process has just been paused, so the join points of its live feeds may be stale.
+  bool is_recovering_from_pause() const;
   Statistics get_statistics() const;
 
   /// Returns false if `frame` is not part of a subscription.
@@ -59,6 +64,11 @@ class FeedPool {
     Instant next_relay_check_time;
     Instant last_reachable_time;
     Instant last_use_time;
+    /// Until then the feed may be behind, because this edge was paused or cut off from the channel.
+    Instant stale_end_time;
+    /// Until then viewers may return for the bundles that the feed has missed. In real time, because requests
+    /// from before a pause prove nothing.
+    Instant cursor_demand_end_time;
   };
   /// Ordered by channel, then by age.
   using RouteKey = std::pair<ChannelId, uint64_t>;
@@ -68,6 +78,8 @@ class FeedPool {
                                  routes_.upper_bound({channel, UINT64_MAX}));
   }
   Feed& add_feed(const ChannelEntry& channel, std::optional<BundleRange> range);
+  Feed* find_or_add_replay_feed(const ChannelEntry& channel, BundleIndex index, BundleIndex first_index,
+                                size_t max_feed_count);
   Route* find_live_route(ChannelId channel) const;
   Route* find_route(const Link& link, const StreamKey& stream) const;
 
@@ -83,6 +95,7 @@ class FeedPool {
   void handle_leader_loss(ChannelId channel);
 
   void maintain_feeds();
+  void discard_feed_if_stale(Route& route);
   void maintain_relay(Route& route);
   FeedStatus compute_status(Route& route);
   bool is_cut_off(Route& route, const ChannelEntry& channel);
@@ -99,6 +112,10 @@ class FeedPool {
   uint64_t last_serial_ = 0;
   size_t replay_feed_count_ = 0;
   Statistics counters_;
+  /// In real time.
+  Instant last_maintenance_time_;
+  /// In observed time.
+  Instant pause_recovery_end_time_;
   PeriodicTimer maintenance_timer_;
 };
 

@@ -130,7 +130,8 @@ void RelayServer::handle_message(Link& link, const Subscribe& subscription) {
   if (channel == nullptr)
     return refuse_stream(link, subscription.stream, "the relay does not know the channel");
   auto& subscriber = subscribers_[{link.get_id(), subscription.stream.serial}];
-  subscriber = std::make_unique<Subscriber>(*this, link, subscription, feeds_.get_live_feed(*channel));
+  subscriber = std::make_unique<Subscriber>(
+      *this, link, subscription, feeds_.get_live_feed(*channel, subscription.first_bundle.has_value()));
   subscriber->handle_feed_change();
 }
 

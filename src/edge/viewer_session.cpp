@@ -15,6 +15,11 @@ constexpr Duration directory_timeout = 500ms;
 constexpr Duration channel_start_timeout = 5s;
 /// A viewer that joined near the oldest cached bundle is not blamed for its eviction.
 constexpr Duration catch_up_timeout = 1s;
+/// A live feed that is served from memory reaches a viewer's cursor sooner than this.
+constexpr Duration lookahead_delay = 80ms;
+/// In bundles ahead of the live feed. The maximum exceeds the longest group of pictures.
+constexpr BundleIndex min_lookahead_distance = 8;
+constexpr BundleIndex max_lookahead_distance = 2048;
 constexpr Duration stall_timeout = 10s;
 constexpr Duration closing_timeout = 10s;
 
@@ -148,8 +153,9 @@ void ViewerSession::resolve_channel() {
   // A starting incarnation has no output yet, and admission may still withdraw it.
   const bool is_starting =
       channel != nullptr && channel->id != requested && channel->state == ChannelState::starting;
+  const Duration wait_time = context_.runtime.get_observed_time() - transition_time_;
+  if (!request_.cursor && wait_time < directory_timeout && context_.feeds.is_recovering_from_pause()) return;
   if (channel == nullptr || is_starting) {
-    const Duration wait_time = context_.runtime.get_observed_time() - transition_time_;
     if (wait_time < (is_starting ? channel_start_timeout : directory_timeout)) return;
     // A cursor proves that the channel existed, and an empty view proves nothing.
     if (requested != ChannelId::none || directory.get_nodes().empty()) {
@@ -174,7 +180,8 @@ void ViewerSession::start_incarnation(ChannelId channel, std::optional<BundleInd
   channel_ = channel;
   next_bundle_ = first_bundle;
   is_accepted_ = false;
-  attach_to(context_.feeds.get_live_feed(*context_.directory.find_channel(channel)));
+  attach_to(
+      context_.feeds.get_live_feed(*context_.directory.find_channel(channel), first_bundle.has_value()));
 }
 
 void ViewerSession::advance() {
@@ -217,7 +224,7 @@ bool ViewerSession::read_feed() {
 
 bool ViewerSession::select_feed() {
   const bool is_live = !feed_->get_range();
-  if (is_live && *next_bundle_ >= feed_->get_cache()->get_first_index()) return false;
+  if (is_live && *next_bundle_ >= feed_->get_cache()->get_first_index()) return select_lookahead_feed();
   if (is_live && is_accepted_ && is_blocked_ && !request_.pin_incarnation &&
       context_.runtime.get_observed_time() - transition_time_ >= catch_up_timeout) {
     close_as_too_slow();
@@ -229,10 +236,12 @@ bool ViewerSession::select_feed() {
     if (!is_in_range) close(context_.admission.make_redirect("the incarnation has left the directory"));
     return false;
   }
-  Feed* feed = &context_.feeds.get_live_feed(*channel);
+  Feed* feed = &context_.feeds.get_live_feed(*channel, true);
   if (feed->get_cache() == nullptr || *next_bundle_ < feed->get_cache()->get_first_index()) {
     if (is_in_range) return false;
     feed = context_.feeds.get_replay_feed(*channel, *next_bundle_);
+  } else if (is_in_range && *next_bundle_ > feed->get_cache()->get_video_end()) {
+    return false;
   }
   if (feed == nullptr) {
     close({.code = ErrorCode::capacity_exhausted,
@@ -243,6 +252,20 @@ bool ViewerSession::select_feed() {
   }
   attach_to(*feed);
   return true;
+}
+
+// A new live feed starts at the last join point, which the leader may have to read from disk. The bundles at
+// the cursor of a viewer that has just left another edge are still in the leader's memory.
+bool ViewerSession::select_lookahead_feed() {
+  const BundleIndex live_end = feed_->get_cache()->get_video_end();
+  if (*next_bundle_ < live_end + min_lookahead_distance ||
+      *next_bundle_ > live_end + max_lookahead_distance || !feed_->is_incomplete() ||
+      context_.runtime.get_observed_time() - transition_time_ < lookahead_delay)
+    return false;
+  const ChannelEntry* channel = context_.directory.find_channel(channel_);
+  Feed* feed = channel != nullptr ? context_.feeds.get_lookahead_feed(*channel, *next_bundle_) : nullptr;
+  if (feed != nullptr) attach_to(*feed);
+  return feed != nullptr;
 }
 
 bool ViewerSession::handle_feed_error() {

@@ -54,6 +54,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   /// These return true if the session has moved to another feed, which is then read at once.
   bool read_feed();
   bool select_feed();
+  bool select_lookahead_feed();
   bool handle_feed_error();
   bool move_to_successor();
 

@@ -19,6 +19,7 @@ class SharedDirectory final : public Directory {
     std::map<NodeId, NodeEntry> nodes;
     std::map<ChannelId, ChannelEntry> channels;
     std::set<ChannelId> removed_channels;
+    bool is_coordinator_reachable = true;
     std::vector<SharedDirectory*> directories;
 
     void notify_node_change(NodeId id) const {
@@ -49,6 +50,7 @@ class SharedDirectory final : public Directory {
   bool is_channel_removed(ChannelId channel) const override {
     return view_.removed_channels.contains(channel);
   }
+  bool is_coordinator_reachable() const override { return view_.is_coordinator_reachable; }
   void announce_drain() override {
     view_.nodes[id_].state = NodeState::draining;
     view_.notify_node_change(id_);

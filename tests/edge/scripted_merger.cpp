@@ -26,7 +26,8 @@ Bundle ScriptedChannel::make_bundle(ChannelId channel, BundleIndex index, size_t
 }
 
 ScriptedMerger::ScriptedMerger(Runtime& runtime, NodeId id, std::map<ChannelId, ScriptedChannel>& channels)
-    : id_(id),
+    : runtime_(runtime),
+      id_(id),
       channels_(channels),
       links_(runtime, Hello{.node = id, .role = Role::merger},
              {.on_frame =
@@ -49,7 +50,9 @@ void ScriptedMerger::handle_message(Link& link, const Subscribe& request) {
     return link.send(CloseStream{request.stream, {.code = ErrorCode::cursor_expired}});
   }
   link.send(SubscribeAccepted{request.stream, first, MediaFormat::synthetic, ScriptedChannel::languages});
-  subscriptions_.push_back({link.get_id(), request, first, {first, first}});
+  const bool is_cached = first + ScriptedChannel::cached_bundle_count > last_index;
+  const Instant start_time = runtime_.now() + (is_cached ? 0us : channel.disk_read_time);
+  subscriptions_.push_back({link.get_id(), request, first, {first, first}, start_time});
 }
 
 void ScriptedMerger::handle_message(Link& link, const CloseStream& close) {
@@ -78,6 +81,7 @@ bool ScriptedMerger::send_parts(Subscription& subscription) {
     link->send(CloseStream{stream, {.code = ErrorCode::unavailable}});
     return true;
   }
+  if (runtime_.now() < subscription.start_time) return false;
   // end_bundle is ignored, as the protocol allows.
   for (size_t output = 0; output < subscription.next_audio.size(); ++output) {
     for (BundleIndex& index = subscription.next_audio[output]; index < channel.released_ends[output];

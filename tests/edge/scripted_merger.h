@@ -10,6 +10,7 @@ namespace tracksplit {
 /// The committed output of one incarnation, which all scripted mergers share.
 struct ScriptedChannel {
   static constexpr BundleIndex join_interval = 30;
+  static constexpr BundleIndex cached_bundle_count = 15;
   static inline const std::vector<std::string> languages{"es", "fr"};
 
   /// The content depends only on the arguments, so tests can recompute it.
@@ -26,6 +27,8 @@ struct ScriptedChannel {
   bool is_ended = false;
   bool is_private = false;
   Duration hold_time{};
+  /// Delays the first part of a subscription that starts before the last cached_bundle_count bundles.
+  Duration disk_read_time{};
 };
 
 /// Speaks the merger's side of stream_messages.h.
@@ -42,6 +45,7 @@ class ScriptedMerger {
     Subscribe request;
     BundleIndex next_video = 0;
     std::array<BundleIndex, 2> next_audio{};
+    Instant start_time;
   };
 
   void handle_message(Link& link, const WatchLeader& watch) {
@@ -53,6 +57,7 @@ class ScriptedMerger {
   /// Returns true if the subscription has ended.
   bool send_parts(Subscription& subscription);
 
+  Runtime& runtime_;
   NodeId id_;
   std::map<ChannelId, ScriptedChannel>& channels_;
   LinkPool links_;

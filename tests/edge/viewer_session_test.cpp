@@ -283,6 +283,90 @@ TEST_F(ViewerSessionTest, CutOffEdgeSendsItsViewersElsewhere) {
   expect_live(recording);
 }
 
+TEST_F(ViewerSessionTest, CutOffEdgeWithAStaleViewReleasesItsViewers) {
+  const EdgeNode& other_edge = add_edge();
+  const Recording& recording = add_viewer();
+  simulation.run_for(1s);
+  const NodeId other_id = other_edge.directory->get_self_id();
+  view.nodes[other_id].state = NodeState::down;
+  view.notify_node_change(other_id);
+  view.is_coordinator_reachable = false;
+  for (SimulatedRuntime* host : merger_hosts) simulation.get_network().partition(*edge.host, *host);
+  simulation.run_for(2s);
+  EXPECT_EQ(recording.address, other_edge.address);
+  EXPECT_LT(recording.get_longest_gap(), 600ms);
+}
+
+TEST_F(ViewerSessionTest, ResumingViewersDoNotWaitForTheJoinPointOfANewFeed) {
+  const EdgeNode& other_edge = add_edge();
+  const Recording& spanish = add_viewer();
+  const Recording& french = add_viewer({.language = "fr"});
+  simulation.run_for(55 * bundle_interval);
+  channel.disk_read_time = 3s;
+  edge.crash();
+  simulation.run_for(1s);
+  EXPECT_EQ(other_edge.get_metric("/gauges/replay_feed_count"), 1);
+  simulation.run_for(4s);
+  for (const Recording* recording : {&spanish, &french}) EXPECT_LT(recording->get_longest_gap(), 300ms);
+  expect_live(spanish);
+  expect_live(french, 1);
+  EXPECT_EQ(count_merger_subscriptions(), 1);
+}
+
+/// The first edge's viewers leave during an outage of that edge, and a new one arrives after it.
+class StaleFeedTest : public ViewerSessionTest {
+ protected:
+  StaleFeedTest() {
+    add_edge();
+    add_viewer();
+    simulation.run_for(900ms);
+    add_viewer({.cursor = Cursor{first_channel, 0}});
+    simulation.run_for(100ms);
+    channel.disk_read_time = 2s;
+  }
+
+  void expect_live_join() {
+    const BundleIndex released_end = channel.released_ends[0];
+    const Recording& recording = add_viewer({.addresses = {edge.address}});
+    simulation.run_for(3s);
+    ASSERT_EQ(recording.accepted_cursors.size(), 1);
+    EXPECT_GT(recording.accepted_cursors[0].next_bundle + ScriptedChannel::join_interval, released_end);
+    EXPECT_LT(recording.get_longest_gap(), 100ms);
+    expect_live(recording);
+  }
+};
+
+TEST_F(StaleFeedTest, NewViewerJoinsLiveAfterAPause) {
+  edge.host->pause();
+  simulation.run_for(9s);
+  simulation.get_network().reset_connections(*edge.host);
+  edge.host->resume();
+  expect_live_join();
+}
+
+TEST_F(StaleFeedTest, NewViewerJoinsLiveAfterAPartition) {
+  for (SimulatedRuntime* host : merger_hosts) simulation.get_network().partition(*edge.host, *host);
+  simulation.run_for(4s);
+  simulation.get_network().heal();
+  simulation.get_network().reset_connections(*edge.host);
+  simulation.run_for(200ms);
+  expect_live_join();
+}
+
+TEST_F(ViewerSessionTest, FeedSurvivesAnOutageOfAllEdges) {
+  add_edge();
+  const Recording& recording = add_viewer();
+  simulation.run_for(1s);
+  for (const EdgeNode& node : edges) {
+    for (SimulatedRuntime* host : merger_hosts) simulation.get_network().partition(*node.host, *host);
+  }
+  simulation.run_for(4s);
+  simulation.get_network().heal();
+  simulation.run_for(2s);
+  expect_live(recording);
+  EXPECT_EQ(edge.get_metric("/counters/subscription_count"), 1);
+}
+
 TEST_F(ViewerSessionTest, EdgeThatCannotReachOnlyTheLeaderSendsItsViewersElsewhere) {
   const EdgeNode& other_edge = add_edge();
   const Recording& recording = add_viewer();
