@@ -32,15 +32,14 @@ void Recovery::tick(bool has_leader) {
   if (has_leader) last_progress_time_ = now;
   if (!is_round_open_ && now - last_progress_time_ > stall_timeout) start_round();
 
-  if (is_round_open_) {
-    if (now < next_query_time_) return;
+  if (is_round_open_ && now >= next_query_time_) {
     next_query_time_ = now + query_interval;
     for (const NodeId peer : list_possible_holders(get_most_current_membership(), placement_)) {
       if (peer != context_.self) repeat_query(peer);
     }
-  } else if (!has_leader && now >= next_fetch_time_) {
-    send_fetch(log_.get_last_entry());
   }
+  // A further round only looks for an entry that is easier to reach. It may wait for a failed node.
+  if (has_adopted_term() && !has_leader && now >= next_fetch_time_) send_fetch(log_.get_last_entry());
 }
 
 void Recovery::repeat_query(NodeId peer) {
@@ -137,18 +136,32 @@ std::optional<Term> Recovery::evaluate_answers() {
   source_ = find_most_current_peer();
   required_entry_ = source_ == NodeId::none ? log_.get_last_entry() : answers_.at(source_).last_entry;
   Term term = log_.get_state().term;
-  for (const auto& [peer, answer] : answers_) term = std::max(term, answer.term);
+  other_sources_.clear();
+  for (const auto& [peer, answer] : answers_) {
+    term = std::max(term, answer.term);
+    if (answer.is_recovered && is_voter(membership, peer)) other_sources_.push_back(peer);
+  }
   return has_lost_member && is_voter(membership, context_.self) ? term + forgotten_term_step : term;
 }
 
 void Recovery::send_fetch(EntryId position) {
   next_fetch_time_ = context_.runtime.get_observed_time() + fetch_timeout;
-  context_.peers.send(source_, RecoveryFetch{log_.get_channel(), nonce_, position});
+  context_.peers.send(choose_fetch_peer(), RecoveryFetch{log_.get_channel(), nonce_, position});
+}
+
+// The source is usually the leader. If it has failed since it answered, its other follower has most likely
+// received the required entry, whereas a new round would have to wait for the failed node.
+NodeId Recovery::choose_fetch_peer() {
+  if (context_.peers.is_up(source_)) return source_;
+  for (const NodeId peer : other_sources_) {
+    if (context_.peers.is_up(peer)) return peer;
+  }
+  return source_;
 }
 
 void Recovery::handle_entries(RecoveryEntries message) {
   // Only a more current log is certain to hold every committed entry that merging it could truncate.
-  if (is_round_open_ || message.nonce != nonce_ || message.last_entry <= log_.get_last_entry()) return;
+  if (!has_adopted_term() || message.nonce != nonce_ || message.last_entry <= log_.get_last_entry()) return;
   if (message.suffix.entries.count == 0 || context_.store.is_congested()) return;
   last_progress_time_ = context_.runtime.get_observed_time();
   const EntryId previous = message.suffix.previous;

@@ -38,6 +38,7 @@ class Recovery {
   const Membership& get_most_current_membership() const;
   bool has_all_answers(const Membership& membership) const;
   void send_fetch(EntryId position);
+  NodeId choose_fetch_peer();
 
   ReplicaContext& context_;
   ReplicaLog& log_;
@@ -49,6 +50,8 @@ class Recovery {
   std::set<NodeId> lost_members_;
   std::optional<EntryId> required_entry_;
   NodeId source_ = NodeId::none;
+  /// The recovered voters that answered in the same round as `source_`.
+  std::vector<NodeId> other_sources_;
   Instant next_query_time_;
   Instant next_fetch_time_;
   Instant last_progress_time_;

@@ -25,7 +25,7 @@ struct RestartedReplica {
   SimulatedDisk disk;
   SimulatedLogStore store{host, disk};
   SelfDirectory directory;
-  LinkPool links{host, {self, Role::merger}, {}};
+  LinkPool links{host, {self, Role::merger}, {.on_up = [](Link&) {}, .on_down = [](Link&, LinkLoss) {}}};
   PeerTable peers{host, links, directory};
   ReplicaContext context{host, store, peers, self};
   ReplicaLog log{store, ReplicaLog::create(
@@ -56,6 +56,32 @@ TEST_F(RecoveryTest, VoterAdoptsTheHighestTermOnceAllMembersHaveAnswered) {
   EXPECT_EQ(answer(lagging_peer, founder_answer), std::nullopt);
   EXPECT_EQ(answer(other_peer, founder_answer), 3);
   EXPECT_FALSE(recovery.is_complete());
+}
+
+TEST_F(RecoveryTest, FetchesFromTheOtherVoterOnceTheMostCurrentOneHasFailed) {
+  size_t fetch_count = 0;
+  const auto count_fetch = [&](Link&, const Frame& frame) {
+    dispatch_frame<RecoveryFetch>(frame, [&](const RecoveryFetch&) { ++fetch_count; });
+  };
+  LinkPool peer_links(simulation.add_host("peer"), {lagging_peer, Role::merger},
+                      {.on_frame = count_fetch, .on_up = [](Link&) {}, .on_down = [](Link&, LinkLoss) {}});
+  directory.start({.id = lagging_peer, .peer_address = peer_links.listen("peer:1")}, {});
+  peers.get_link(lagging_peer);
+  simulation.run_for(100ms);
+
+  RecoveryAnswer lagging_answer = founder_answer;
+  lagging_answer.last_entry = {3, 499};
+  answer(lagging_peer, lagging_answer);
+  ASSERT_EQ(answer(other_peer, founder_answer), 3);
+  recovery.tick(false);
+  simulation.run_for(100ms);
+  EXPECT_EQ(fetch_count, 1);
+
+  // The stall starts another round, which other_peer never answers.
+  simulation.run_for(1s);
+  recovery.tick(false);
+  simulation.run_for(100ms);
+  EXPECT_EQ(fetch_count, 2);
 }
 
 // Before its loss, other_peer may have won a term with a vote that this replica has forgotten, and committed
