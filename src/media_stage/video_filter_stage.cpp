@@ -22,19 +22,29 @@ int get_nominal_frame_rate(const AVCodecContext& decoder, Duration frame_duratio
   return static_cast<int>(std::lround(std::clamp(rate, 1.0, max_frame_rate)));
 }
 
+/// Returns how far a picture's presentation time may be from the timestamp of the unit that it answers.
+Duration get_match_tolerance(Duration frame_duration) { return std::min(frame_duration / 2, max_skew / 2); }
+
 }  // namespace
 
 VideoFilterStage::VideoFilterStage(StageStart& start, ResultWriter write_result)
     : write_result_(std::move(write_result)), decoder_(open_decoder("h264")), encoder_(start.parameters) {}
 
 void VideoFilterStage::process(const Unit& unit) {
+  // A session that was cut among B-frames leaves pictures in the decoder that may be presented after this
+  // keyframe. They must not answer the units of the next session.
+  if (unit.has_flag(unit_flags::keyframe) &&
+      max_presentation_time_ >= unit.timestamp - get_match_tolerance(unit.get_duration())) {
+    drain_decoder();
+  }
+  const SourceTime presentation_time = unit.timestamp + Duration(unit.presentation_offset_us);
+  max_presentation_time_ = std::max(max_presentation_time_, presentation_time);
   if (!unit.has_flag(unit_flags::decode_only)) {
     pending_units_.push_back({.timestamp = unit.timestamp,
                               .duration = unit.get_duration(),
                               .is_keyframe = unit.has_flag(unit_flags::keyframe)});
   }
-  decode_packet(*decoder_, unit.payload,
-                unit.timestamp.time_since_epoch().count() + unit.presentation_offset_us,
+  decode_packet(*decoder_, unit.payload, presentation_time.time_since_epoch().count(),
                 [this](FfmpegPointer<AVFrame> picture) { handle_decoded_picture(std::move(picture)); });
   if (pending_units_.size() > max_pending_unit_count) {
     throw std::runtime_error(
@@ -43,11 +53,17 @@ void VideoFilterStage::process(const Unit& unit) {
 }
 
 void VideoFilterStage::finish() {
+  drain_decoder();
+  wait_for_encoder();
+}
+
+void VideoFilterStage::drain_decoder() {
   flush_decoder(*decoder_,
                 [this](FfmpegPointer<AVFrame> picture) { handle_decoded_picture(std::move(picture)); });
   if (last_picture_ == nullptr && !pending_units_.empty()) throw std::runtime_error("no picture was decoded");
   while (!pending_units_.empty()) write_picture(*last_picture_);
-  wait_for_encoder();
+  avcodec_flush_buffers(decoder_.get());
+  max_presentation_time_ = SourceTime::min();
 }
 
 void VideoFilterStage::handle_decoded_picture(FfmpegPointer<AVFrame> picture) {
@@ -56,7 +72,7 @@ void VideoFilterStage::handle_decoded_picture(FfmpegPointer<AVFrame> picture) {
   while (!pending_units_.empty()) {
     const PendingUnit& unit = pending_units_.front();
     const Duration distance = presentation_time - unit.timestamp;
-    const Duration tolerance = std::min(unit.duration / 2, max_skew / 2);
+    const Duration tolerance = get_match_tolerance(unit.duration);
     // The picture is that of a decode-only or an answered unit.
     if (distance < -tolerance) break;
     if (distance <= tolerance) {

@@ -32,6 +32,8 @@ class VideoFilterStage : public MediaStage {
     bool is_keyframe = false;
   };
 
+  /// Answers every pending unit, and prepares the decoder for a keyframe.
+  void drain_decoder();
   void handle_decoded_picture(FfmpegPointer<AVFrame> picture);
   /// Writes `source`, filtered, as the result of the oldest pending unit.
   void write_picture(const AVFrame& source);
@@ -41,6 +43,8 @@ class VideoFilterStage : public MediaStage {
   const FfmpegPointer<AVCodecContext> decoder_;
   H264Encoder encoder_;
   std::deque<PendingUnit> pending_units_;
+  /// Of the units since the decoder was last drained.
+  SourceTime max_presentation_time_ = SourceTime::min();
   /// Repeated for a unit whose own picture is damaged or missing.
   FfmpegPointer<AVFrame> last_picture_;
   /// Empty until the first result.

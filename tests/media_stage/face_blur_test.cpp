@@ -106,6 +106,36 @@ INSTANTIATE_TEST_SUITE_P(Sources, PictureOrder,
                          testing::Values("-bf 0 -pix_fmt yuv420p", "-bf 3 -pix_fmt yuv420p",
                                          "-bf 2 -pix_fmt yuv422p10le"));
 
+/// The parameter is the number of consecutive B-frames.
+class EncoderReconnect : public testing::TestWithParam<size_t> {};
+
+TEST_P(EncoderReconnect, EachSessionShowsOnlyItsOwnPictures) {
+  const ClipDirectory clips;
+  const std::vector<Unit> clip = generate_counting_clip(clips, fmt::format("-bf {}", GetParam()));
+  // The first session ends with a P-frame, without the B-frames that are presented before it.
+  const size_t cut_position = GetParam() + 3;
+  std::vector<Unit> input(clip.begin(), clip.begin() + cut_position);
+  // A merger continues the timeline 100 ms after its end.
+  const Duration offset =
+      input.back().timestamp + input.back().get_duration() + 100ms - clip[keyframe_interval].timestamp;
+  for (Unit unit : std::span(clip).subspan(keyframe_interval, keyframe_interval)) {
+    unit.timestamp += offset;
+    input.push_back(std::move(unit));
+  }
+
+  const auto pictures =
+      clips.decode_video(process_units(make_stage_offer("face_blur", Source::video), input), width, height);
+  ASSERT_EQ(pictures.size(), input.size());
+  for (size_t index = 0; index < cut_position - 1; ++index)
+    EXPECT_EQ(get_picture_index(pictures[index]), index);
+  // The previous picture is the nearest one, and the only one within max_skew.
+  EXPECT_EQ(get_picture_index(pictures[cut_position - 1]), cut_position - 2);
+  for (size_t index = 0; index < keyframe_interval; ++index)
+    EXPECT_EQ(get_picture_index(pictures[cut_position + index]), keyframe_interval + index);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, EncoderReconnect, testing::Values(2, 7));
+
 TEST(FaceBlur, AnswersWithoutLookAheadWhenTheSourceHasNoBFrames) {
   const ClipDirectory clips;
   const std::vector<Unit> input = generate_counting_clip(clips, "-bf 0");
