@@ -97,7 +97,9 @@ class Ingest::Impl {
 
   void handle_link_frame(Link& link, const Frame& frame) {
     if (!link.is_dialed()) return;
-    context_.merger_contacts[link.get_peer()].last_message_time = context_.runtime.get_observed_time();
+    // A merger that reports this ingest as silent sends only unsolicited messages, which answer no probe.
+    if (link.is_up_both_ways())
+      context_.merger_contacts[link.get_peer()].last_message_time = context_.runtime.get_observed_time();
     const bool is_handled = dispatch_frame<InputProgress, CloseStream>(frame, [this](const auto& message) {
       const auto found = publishers_.find(PublisherConnection::get_stream_owner(message.stream));
       if (found != publishers_.end()) found->second->handle_message(message);

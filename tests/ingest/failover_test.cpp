@@ -160,6 +160,14 @@ TEST_F(IngestFailoverTest, IngestThatCannotSendReleasesThePublisherWithoutKnowin
   expect_complete_stream(700ms);
 }
 
+// A real leader also sends a CloseStream for each publisher that has already moved.
+TEST_F(IngestFailoverTest, UnsolicitedMessagesDoNotHideThatTheIngestCannotSend) {
+  start_publisher(addresses);
+  const PeriodicTimer notice_timer(*merger_hosts[0], 400ms, [this] { mergers[0]->announce_leadership(); });
+  for (const auto* merger : merger_hosts) simulation.get_network().block(*ingest_hosts[0], *merger);
+  expect_complete_stream(700ms);
+}
+
 TEST_F(IngestFailoverTest, RedirectedPublisherReturnsToARecentlyFailedIngest) {
   start_publisher(addresses);
   ingest_hosts[0]->pause();
