@@ -82,3 +82,16 @@ because its log was more current, and could not campaign, because that log made 
 | A votes for a candidate that holds what was committed before the demotion | Chosen. That candidate also needs a majority of the new voters, and they hold every later commit |
 
 The model checks only safety, so it could not have found this. The simulator's progress check did.
+
+## Fetching during a reopened round
+
+A replica that stalls before the required entry queries its peers again. It keeps fetching meanwhile, from another voter if
+its source has failed. The model already fetched from any more current log, but had no second round; `MAX_REOPEN_COUNT` adds it.
+Letting that round skip a silent member elects a leader without a committed entry, so it keeps the conditions of the first.
+
+| Bounds (2 terms, 1 reopened round) | Result | States | Time, on a busy machine |
+| --- | --- | --- | --- |
+| 1 rollback | safe | 63 million | 5 min |
+| 2 losses | safe | 4.1 million | 17 s |
+| 1 re-creation, then 1 rollback | stopped, no violation so far | 150 million | 13 min |
+| 1 loss and 1 rollback | stopped, no violation so far | 183 million | 13 min |

@@ -20,6 +20,10 @@
 #ifndef MAX_LOST_COUNT
 #define MAX_LOST_COUNT 0
 #endif
+/* Further rounds of queries by a node that has adopted its term, but has not reached the required entry. */
+#ifndef MAX_REOPEN_COUNT
+#define MAX_REOPEN_COUNT 0
+#endif
 /* Whether the directory may list node 2 again after its removal, which creates an empty replica there. */
 #ifndef MAY_RECREATE
 #define MAY_RECREATE 0
@@ -96,6 +100,11 @@ byte answered_as_recreated[NODE_COUNT];
 byte highest_term[NODE_COUNT];
 byte required_entry[NODE_COUNT];
 byte best_membership[NODE_COUNT];
+/* Nodes that query again while they catch up. required_entry stays in force until reported_entry replaces it. */
+byte reopened_nodes;
+byte reported_entry[NODE_COUNT];
+#define is_reopened(node) ((reopened_nodes & get_bit(node)) != 0)
+#define is_round_open(node) (role[node] == querying || is_reopened(node))
 
 /* History, for the assertions and the bounds. */
 int committed_log;
@@ -107,6 +116,7 @@ byte terms_with_leader;
 byte rollback_count;
 byte restart_count;
 byte lost_count;
+byte reopen_count;
 /* Allows the election that follows. */
 bool has_skipped_terms;
 byte rolled_back_nodes;
@@ -128,7 +138,9 @@ inline clear_answers(node) {
   answered_as_recovered[node] = 0;
   answered_as_recreated[node] = 0;
   highest_term[node] = 0;
-  best_membership[node] = NO_MEMBERSHIP
+  best_membership[node] = NO_MEMBERSHIP;
+  reopened_nodes = reopened_nodes & ~get_bit(node);
+  reported_entry[node] = 0
 }
 
 inline observe_term(node, new_term) {
@@ -186,6 +198,12 @@ inline start_round(node) {
   best_membership[node] = get_membership(node)
 }
 
+inline reopen_round(node) {
+  printf("node %d reopens its round\n", node);
+  clear_answers(node);
+  reopened_nodes = reopened_nodes | get_bit(node)
+}
+
 inline finish_recovery_if_complete(node) {
   if
 #ifdef WITHOUT_CATCH_UP
@@ -196,6 +214,7 @@ inline finish_recovery_if_complete(node) {
     printf("node %d has recovered\n", node);
     role[node] = follower;
     required_entry[node] = 0;
+    clear_answers(node);
     add_holders(1, rolled_back_nodes & get_bit(node));
     rolled_back_nodes = rolled_back_nodes & ~get_bit(node)
   :: else
@@ -228,8 +247,13 @@ inline finish_recovery_if_complete(node) {
 #endif
 
 inline evaluate_answers(node) {
-  membership = best_membership[node];
+  /* The node's own log changes during a reopened round, so it is compared last. */
+  membership = (is_reopened(node) && get_last_entry(node) >= reported_entry[node] &&
+                get_membership(node) != NO_MEMBERSHIP -> get_membership(node) : best_membership[node]);
   nodes = (may_be_obsolete(node) -> ALL_NODES : get_required_nodes(membership));
+#ifdef WITH_REOPENED_ROUND_SKIPPING_ANSWERS
+  nodes = (is_reopened(node) && answered[node] != 0 -> 0 : nodes);
+#endif
   if
   :: membership != NO_MEMBERSHIP &&
      ((nodes & ~(answered[node] | lost_nodes | get_bit(node))) == 0 ||
@@ -250,6 +274,7 @@ inline evaluate_answers(node) {
     has_voted[node] = true;
 #endif
     role[node] = catching_up;
+    required_entry[node] = (is_reopened(node) -> reported_entry[node] : required_entry[node]);
     clear_answers(node);
     finish_recovery_if_complete(node)
   :: else
@@ -263,8 +288,11 @@ inline query_peer(node, peer) {
   answered_as_recreated[node] = answered_as_recreated[node] | recreated_nodes & get_bit(peer);
   highest_term[node] = (term[peer] > highest_term[node] -> term[peer] : highest_term[node]);
   if
-  :: get_last_entry(peer) > required_entry[node] || best_membership[node] == NO_MEMBERSHIP ->
+  :: !is_reopened(node) && (get_last_entry(peer) > required_entry[node] || best_membership[node] == NO_MEMBERSHIP) ->
     required_entry[node] = get_last_entry(peer);
+    best_membership[node] = get_membership(peer)
+  :: is_reopened(node) && (get_last_entry(peer) > reported_entry[node] || best_membership[node] == NO_MEMBERSHIP) ->
+    reported_entry[node] = get_last_entry(peer);
     best_membership[node] = get_membership(peer)
   :: else
   fi;
@@ -421,7 +449,7 @@ inline replicate_entry(node, peer) {
 }
 
 #define PEER_ACTIONS(peer) \
-  :: d_step { role[self] == querying && ((answered[self] | lost_nodes) & get_bit(peer)) == 0 -> \
+  :: d_step { is_round_open(self) && ((answered[self] | lost_nodes) & get_bit(peer)) == 0 -> \
               query_peer(self, peer) } \
   :: d_step { role[self] == catching_up && get_last_entry(peer) > get_last_entry(self) -> \
               fetch_entry(self, peer) } \
@@ -454,6 +482,14 @@ end:
     start_campaign(self, term[self] + 1)
   }
   :: d_step { role[self] == candidate && has_won(self) -> become_leader(self) }
+#if MAX_REOPEN_COUNT > 0
+  :: d_step {
+    reopen_count < MAX_REOPEN_COUNT && role[self] == catching_up && !is_reopened(self) ->
+    reopen_count++;
+    reopen_round(self)
+  }
+  :: d_step { is_reopened(self) -> evaluate_answers(self) }
+#endif
 #if MAX_LOST_COUNT > 0
   :: d_step {
     lost_count < MAX_LOST_COUNT && role[self] != lost ->
@@ -467,6 +503,7 @@ end:
     for (log_index : 0 .. NODE_COUNT - 1) {
       if
       :: role[log_index] == querying && (answered[log_index] & get_bit(self)) == 0 -> start_round(log_index)
+      :: is_reopened(log_index) && (answered[log_index] & get_bit(self)) == 0 -> reopen_round(log_index)
       :: else
       fi
     }

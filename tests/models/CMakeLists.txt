@@ -11,6 +11,7 @@ add_model_test(FailsWithoutLearnerAnswers violation -DWITHOUT_LEARNER_ANSWERS)
 add_model_test(FailsWithoutRemovingLearner violation -DWITHOUT_REMOVING_LEARNER)
 add_model_test(FailsIfAVoterSkipsAnswers violation -DWITH_VOTER_SKIPPING_ANSWERS)
 add_model_test(FailsIfADemotedVoterIgnoresLogs violation -DWITH_DEMOTED_VOTER_IGNORING_LOGS)
+add_model_test(FailsIfAReopenedRoundSkipsAnswers violation -DMAX_REOPEN_COUNT=1 -DWITH_REOPENED_ROUND_SKIPPING_ANSWERS)
 
 set(survivor_bounds -DFIRST_FOLLOWER=2 -DMAX_LOST_COUNT=2 -DMAX_ROLLBACK_COUNT=0)
 add_model_test(SurvivorRuleIsSafe safe ${survivor_bounds})
