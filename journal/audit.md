@@ -35,7 +35,7 @@ large enough. One channel now has 17 kB keyframes and 16 viewers.
 | The HLS privacy test selects segments by the kill time | It skips at least the first 0.5 s, but no longer trusts the playlist's mark | Unchanged; the audit checks every frame |
 | The voice-over test streams until it hears the voice-over | It lost the HLS check, the clean end, the encoder's errors and the exact frame count. Withheld frames after the analysed prefix could excuse missing flashes in it | It stops the encoder cleanly after the detection, and runs every original check on the whole stream, against ffmpeg's own frame count |
 | HLS may lack the last 4.5 s of a replaced incarnation | For any incarnation but the last, and it also excused shifted beeps and missing marks | Only absent trailing output, at most 1 s, after a recorded quorum loss |
-| A unit at a cut may show a neighboring picture | Also without B-frames, an earlier one at any reconnect, and none at all up to sequence 2 | Only with B-frames; an earlier one only as a repeat at a recorded quorum loss |
+| A unit at a cut may show a neighboring picture | Also without B-frames, an earlier one at any reconnect, and none at all up to sequence 2 | Only with B-frames; an earlier one only as a repeat, at a recorded quorum loss or at a reconnect, where `EncoderReconnect` with `-bf 2` shows it as the nearer picture |
 | A quarter of the simulated mergers are busy; even seeds above 1,000 of one profile add rollbacks | Existing seeds run differently, with no check relaxed | Unchanged |
 
 Four runs with a lost quorum (seeds 4, 6, 7 and 10, load up to 33) sized the narrower exemptions. Seed 6 showed two things:

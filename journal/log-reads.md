@@ -75,3 +75,21 @@ unpaced prefetch.
 **The cause is not proven.** With 30 busy loops beside `peak_churn` cut to 34 s, the longest gap was 19.7 s before any of
 these changes, 8.5 and 4.1 s with all reads paced, 6.5 s without hedged leases, 3.2 s with none paced, and 3.9 and 1.7 s now.
 Wherever the kinds were recorded under such contention, the only one was `late_resume`.
+
+Later, starved runs did reproduce violations in such numbers, and they were [the audit's own lag](fault-chains-mergers.md#the-checkers-false-alarm).
+
+## The paced prefetch never kept up
+
+"Repair still converges" was true, but nobody had timed it. With 150 channels and 20 s of retention on three mergers, the log grows by
+100 MB/s, and the paced prefetch read less than that. So nearly every record was a cold read. One run each, beside other work:
+
+| Variant | Catch-up after a pause of 6 s | Filling an empty merger |
+| --- | --- | --- |
+| Paced prefetch | 46 of 150 channels in 23 s | 121 of 150 in 45 s |
+| Buffered writes while a peer lags, paced prefetch | 7 s | 24 s |
+| The same, pauses as long as the read | 8 s | 23 s |
+| **The same, no prefetch for repairs** | 4 s | 24 s |
+
+What a peer misses is written after it has failed, so the writer can simply leave that in the page cache. It costs the 0.11 cores
+of [buffered writes](log-writes.md) only during the outage. An empty merger also needs older entries; those are read cold, at two
+channels a second, until retention has replaced them with cached ones. The prefetch remains for reads that a viewer or a commit awaits.

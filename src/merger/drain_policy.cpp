@@ -22,15 +22,18 @@ DrainView describe_drain(const ChannelScheduler& channels, const Directory& dire
   for (const auto& [id, slot] : channels.get_slots()) {
     const Replica& replica = slot.channel.get_replica();
     const Membership& membership = replica.get_log().get_membership();
-    if (replica.is_leader() || replica.is_needed_by_leader()) ++view.active_count;
-    if (is_voter(membership, self) && (!is_directory_current || !is_quorum(membership, is_up)))
-      ++view.dependent_count;
+    const bool has_vote = is_voter(membership, self);
+    // Without a leader, as just after a handover, it cannot know whether the other voters are caught up.
+    if (replica.is_leader() || replica.is_needed_by_leader() || (has_vote && !replica.has_live_leader())) {
+      ++view.active_count;
+    }
+    if (has_vote && (!is_directory_current || !is_quorum(membership, is_up))) ++view.dependent_count;
   }
   return view;
 }
 
 bool DrainPolicy::may_leave(const DrainView& view, Instant now) {
-  if (view.dependent_count < dependent_count_) progress_time_ = now;
+  if (dependent_count_ == 0 || view.dependent_count < dependent_count_) progress_time_ = now;
   dependent_count_ = view.dependent_count;
   if (view.dependent_count != 0) return now - progress_time_ >= timeout;
   const bool can_move_replicas = view.has_spare && view.replica_count != 0;

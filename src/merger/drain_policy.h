@@ -9,7 +9,7 @@ struct DrainView {
   size_t replica_count = 0;
   /// Enough other mergers are up to take its replicas.
   bool has_spare = false;
-  /// Channels that it leads, or that would wait for a lagging voter without it.
+  /// Channels that it leads, that are electing a leader, or that would wait for a lagging voter without it.
   size_t active_count = 0;
   /// Channels whose other running voters form no quorum.
   size_t dependent_count = 0;
@@ -26,8 +26,8 @@ class DrainPolicy {
 
   explicit DrainPolicy(Instant start_time) : start_time_(start_time), progress_time_(start_time) {}
 
-  /// Call it periodically. The timeout restarts whenever a dependent channel has been repaired: mergers that
-  /// drain together may hold the only copies.
+  /// Call it periodically. The timeout restarts when channels begin to depend on this merger, and whenever
+  /// one of them has been repaired: mergers that drain together may hold the only copies.
   bool may_leave(const DrainView& view, Instant now);
 
  private:

@@ -102,10 +102,9 @@ def is_reordering_substitute(frames: list[Unit], index: int, content: Content, h
         return False
     following = frames[index + 1:index + 1 + REORDER_FRAME_COUNT]
     is_at_quorum_loss = has_lost_quorum and len(following) < REORDER_FRAME_COUNT
-    if picture_index > frame.sequence:
-        return is_at_quorum_loss or any(unit.sequence < frame.sequence for unit in following)
-    return (is_at_quorum_loss and index > 0
-            and picture_index == content.pictures.get(frames[index - 1].timestamp_us))
+    is_at_reconnect = any(unit.sequence < frame.sequence for unit in following)
+    is_repeat = index > 0 and picture_index == content.pictures.get(frames[index - 1].timestamp_us)
+    return (is_at_quorum_loss or is_at_reconnect) and (picture_index > frame.sequence or is_repeat)
 
 
 def check_content(frames: list[Unit], content: Content, has_b_frames: bool,

@@ -124,10 +124,12 @@ class SubstitutePictureTest(unittest.TestCase):
         self.assertTrue(is_accepted([5, 6, 7], [5, 6, 6]))
         self.assertTrue(is_accepted([5, 6, 7], [5, 5, 8]))
 
-    def test_accepts_only_later_picture_at_reconnect(self) -> None:
+    def test_accepts_only_repeat_or_later_picture_at_reconnect(self) -> None:
         for has_lost_quorum in (False, True):
             self.assertTrue(is_accepted([5, 6, 0, 1], [5, 8, 0, 1], has_lost_quorum=has_lost_quorum))
-            self.assertFalse(is_accepted([5, 6, 0, 1], [5, 5, 0, 1], has_lost_quorum=has_lost_quorum))
+            self.assertTrue(is_accepted([5, 6, 0, 1], [5, 5, 0, 1], has_lost_quorum=has_lost_quorum))
+            self.assertFalse(is_accepted([5, 6, 0, 1], [5, 4, 0, 1], has_lost_quorum=has_lost_quorum))
+            self.assertFalse(is_accepted([5, 6, 0, 1], [5, 6, 6, 1], has_lost_quorum=has_lost_quorum))
 
     def test_rejects_substitute_without_b_frames(self) -> None:
         self.assertFalse(is_accepted([5, 6, 7], [5, 6, 6], has_b_frames=False))

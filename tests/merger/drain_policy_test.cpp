@@ -23,6 +23,16 @@ TEST(DrainPolicy, StaysUntilTheTimeoutWhileItIsUseful) {
   }
 }
 
+TEST(DrainPolicy, PeerThatFailsLateGetsTheWholeTimeout) {
+  DrainPolicy policy(start_time);
+  const Instant failure_time = start_time + DrainPolicy::timeout - 1s;
+  const DrainView view{.replica_count = 5, .has_spare = true, .dependent_count = 2};
+  EXPECT_FALSE(policy.may_leave({.replica_count = 5, .has_spare = true}, start_time));
+  EXPECT_FALSE(policy.may_leave(view, failure_time));
+  EXPECT_FALSE(policy.may_leave(view, failure_time + DrainPolicy::timeout - 1ms));
+  EXPECT_TRUE(policy.may_leave(view, failure_time + DrainPolicy::timeout));
+}
+
 TEST(DrainPolicy, StaysBeyondTheTimeoutWhileDependentChannelsAreRepaired) {
   DrainPolicy policy(start_time);
   Instant now = start_time;
