@@ -11,7 +11,8 @@ outcome.
 
 - **Leader failure:** the ingest keeps links to all replicas, and the new leader announces itself on them.
   Nothing polls.
-- **Cut off:** if it reaches no replica that the directory lists as running, it redirects after 200 ms more.
+- **Cut off:** if it reaches no replica that the directory lists as running, it redirects after 200 ms more. A
+  replica that reports the ingest as silent counts as unreachable ([why](fault-chains-clients.md)).
 - **No quorum:** it reports `incarnation_lost` after 5 s only if it reaches a coordinator, that coordinator
   agrees about every unreachable replica, and at least two mergers are up. The timeout restarts while the whole
   cluster is down, so a total outage only delays.
