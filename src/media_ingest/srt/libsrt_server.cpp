@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 #include <stdexcept>
+#include <system_error>
 #include <thread>
 #include <utility>
 
@@ -20,8 +21,12 @@ constexpr size_t max_read_size = 64 * 1024;
 constexpr int max_stream_id_size = 512;
 
 int check_srt_call(int result) {
-  if (result == SRT_ERROR) throw std::runtime_error(srt_getlasterror_str());
-  return result;
+  if (result != SRT_ERROR) return result;
+  int system_error = 0;
+  srt_getlasterror(&system_error);
+  if (system_error > 0)
+    throw std::system_error(system_error, std::generic_category(), srt_getlasterror_str());
+  throw std::runtime_error(srt_getlasterror_str());
 }
 
 /// libsrt counts its users.
