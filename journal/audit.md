@@ -61,3 +61,40 @@ The test now streams until it hears the voice-over, for at most 120 s. Under the
 and failed once with no voice-over in 120 s, when the two cores also ran other work. The starvation is not cured. Loading the
 model before lowering the priority gave 42 s in one run; that is no evidence of a cure, and it was not kept. Dropping audio
 instead of blocking would end the restarts, but would lose captions without a fallback mark; it was not tried.
+
+## The repetition on commit f3bff71
+
+56 runs on unused seeds, four at a time on 14 shared cores, at a load of 13 to 46. None was repeated, and none had a violation.
+They had 4,040 fault steps and checked an acknowledged unit against an output 4.6 million times.
+
+| Channels | Seeds | Runs with 3, 4 and 5 mergers | Longest gap after a processor fault or overload, ms |
+| --- | --- | --- | --- |
+| Synthetic | 9101 to 9122, 9202 to 9223 | 15, 14, 15 | 436 |
+| With `--media` | 9302 to 9307, 9402 to 9407 | 4, 4, 4 | 839 |
+
+These promises are neither checked by the audit nor listed under "Not covered here" in its README:
+
+- Recovery from a processor that is slow but answers, and the move of 200 tracks at once.
+- Bounded merge buffers, and the isolation of one language from another. `bystander_fallback` compares only the two pools.
+- The repair of a corrupt disk, and mergers that are declared lost.
+- The constant playout delay, and the end of a stream 60 s after its publisher stopped.
+- Admission by replicas, bandwidth, disk or measured pressure, and the slowing of a publisher above its declared rate.
+
+### The repeated picture at a reconnect
+
+`is_reordering_substitute` now accepts a repeat of the previous picture at a reconnect. Two of the records above had nine
+reconnects with B-frames and never needed the exemption, so a temporary variant of `EncoderReconnect` cut a clip after each
+of its first 19 frames instead:
+
+| B-frames | Cuts with a substitute | Picture shown, relative to the unit's own |
+| --- | --- | --- |
+| 2, as in the audit | 12 | -1 six times, +1 six times |
+| 3 | 14 | -1 or +1 |
+| 7 | 16 | -1 or +1, except for one -2 and one +2 |
+
+Only the last two frames were affected, and the next session always showed its own pictures. The old check would have rejected
+a third of the cuts with two B-frames, where the repeat is 33 ms from its unit and the later picture 67 ms. The change is
+therefore right. It relaxes only `wrong_picture`; timestamps, sequences, epochs and beeps are checked as before.
+
+Two limits remain. With seven B-frames, the last frame before a cut can show a picture 67 ms from its timestamp, with no
+mark. And the exemption allows a distance of two pictures, although the audit's encoder needs only one.

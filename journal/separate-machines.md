@@ -33,3 +33,24 @@ whereas `bench` excuses it when two mergers are down. The run still counts as fa
 
 **Edge partition.** The gap exceeded 1 s. A cut-off edge has since been changed to redirect its viewers sooner; this
 fault was not repeated on separate machines afterwards.
+
+## Power loss during buffered writes
+
+**Question.** A merger writes through the page cache while a peer is down or lags. Do its acknowledged units survive a power loss?
+
+**Method.** Commit f3bff71 with the default configuration, on the machines above but with three mergers. `bench-shard` ran 20 channels
+at 2.5 Mbit/s and 120 viewers. Ten channels had a playout delay of 3 s, so their last acknowledged units had to come from
+disk. Before each power loss, one merger was paused or partitioned for 6 s. Samples of `/proc/PID/fdinfo` confirmed that
+the other two had their segment open without `O_DIRECT` at every cut. The log audit does not run in this mode.
+
+| Run | Power losses | Acknowledged units | `missing_unit` | `late_resume` | Longest gap, ms |
+| --- | --- | --- | --- | --- | --- |
+| The two current mergers, 0.5 to 0.8 s apart | 3; the last lasted 8 s, beyond the quorum timeout | 134,560 | 0 | 194 | 3,194; 11,052 with the last |
+| All three mergers at once | 4; one during the catch-up, one with disks limited to 300 operations/s | 150,560 | 0 | 38 | 2,209 |
+| Control: all three, with `fdatasync` replaced by a no-op | 1 | 44,076 | 4,741 | 64 | 5,744 |
+
+No other kind of violation occurred, so no acknowledged unit was missing, repeated or changed in the first two runs. The control
+shows that this power loss drops unsynced writes, and that the checker reports it. Both real runs count as failed because of
+`late_resume`, which `bench-shard` reports for any silence over 2 s, and neither was repeated.
+
+The machines' power loss never tears a 4 KiB block and keeps all `O_DIRECT` writes, so it does not test a disk's volatile cache.
