@@ -12,7 +12,7 @@ another after 0.3 to 5 s, on up to three roles at once. [Another entry](fault-ch
 | A pause of 6 s, then a kill: 47,446 units without an answer | The lagging voter waited for one of two repair slots, and read at the background pace | A voter that the quorum needs has 16 slots of its own, and prefetches | No violation; gap 2.6 and 3.6 s |
 | The same | After 5 s publishers left a log that had a leader and was catching up, although two mergers cannot place a new one | They wait in that case | With a pause of 16 s: no violation, gap 10.9 s |
 | Gaps of 2 to 5 s when a fault came up to 5 s after the last had ended | Repair managed two channels a second, and the waiting ones fell further behind | [Buffered writes while a peer lags](log-reads.md#the-paced-prefetch-never-kept-up) | Repair after a pause of 6 s: from over a minute to 4 s |
-| Three drains in 18 s: 4,608 `missing_unit` | Each merger exited after 20 s, the last with the only copy of 64 channels | The timeout restarts while dependent channels are being repaired | Not measured apart from the faster repair: no violation, gap 193 ms. It is now `merger_replacement` |
+| Three drains in 18 s: 4,608 `missing_unit` | Each merger exited after 20 s, the last with the only copy of 64 channels | The timeout restarts while dependent channels are being repaired | Not measured apart from the faster repair: no violation. It is now `merger_replacement`; its gap was 193 ms in one run and 8.2 s in another |
 | A drain 3 s after a restart: gap 2.4 s | The directory lists a lagging merger as up | The leader tells a follower that it is needed | Not measured apart |
 | The leader dies 2 s after another merger's restart: no output until it returns | The restarted replica fetched only from that leader, and stopped fetching when it asked all members again | It fetches from any voter, in any round | 150 channels: gap 7.2 s; 4.2 s with the first half; 1.7 s with both |
 
