@@ -167,8 +167,3 @@ do not show failed connects. The repeat had 190 nodes, where the network has no 
 - **Tracks that move with their leader.** Keeping them would make the new leader dial processors during the failover.
 - **`late_resume` in `bench-shard`** still counts any silence over 2 s. That is stricter than `bench`, and it is what bounds the
   recovery from the 5% loss.
-
-## Many nodes on a busy machine
-
-Two runs of `many_nodes` with batch intervals of 5 ms, on 18 cores of a busy machine, had no violation and gaps of 748 and 855 ms,
-but missed the p99 limit with 188 and 129 ms. The generator's own timers ran 103 and 63 ms late. On an idle machine the p99 was 38 ms.
