@@ -98,3 +98,10 @@ therefore right. It relaxes only `wrong_picture`; timestamps, sequences, epochs 
 
 Two limits remain. With seven B-frames, the last frame before a cut can show a picture 67 ms from its timestamp, with no
 mark. And the exemption allows a distance of two pictures, although the audit's encoder needs only one.
+
+## The privacy test's positive control
+
+`hls.playback.privacy` failed once under TSan on a saturated machine, before its fault: its first two segments were withheld, and it
+expected a picture there. 24 busy loops on its four cores reproduced that. It now waits for a picture, and requires the `withheld` mark
+on each black segment instead of anywhere in the playlist. After 14 s of that starvation the release build recovered in four of four
+runs. The TSan build recovered in two of six; its stage is probably too slow to catch up, which was not traced.

@@ -202,9 +202,20 @@ class PlaybackTest(unittest.TestCase):
             return subprocess.run(["ffmpeg", "-v", "error", "-xerror", "-i", "-", *arguments.split(), "-"],
                                   input=media, stdout=subprocess.PIPE, check=True, timeout=120).stdout
 
+        def assert_marked_as_withheld(numbers: range) -> None:
+            entries = (fetch_url(video_url) or b"").decode().split("#EXT-X-PROGRAM-DATE-TIME")
+            for number in numbers:
+                (entry,) = (text for text in entries if f"segment-{number}.m4s" in text)
+                self.assertIn('X-CONTENT="withheld"', entry)
+
         picture_arguments = "-fps_mode passthrough -s 32x18 -pix_fmt gray -f rawvideo"
-        first_numbers = range(FIRST_SEGMENT_NUMBER, FIRST_SEGMENT_NUMBER + 2)
-        self.assertGreater(max(decode_segments("video", first_numbers, picture_arguments)), 100)
+        # On a busy machine the first frames may miss their deadline. They must then be marked as withheld.
+        for number in range(FIRST_SEGMENT_NUMBER, FIRST_SEGMENT_NUMBER + 30, 2):
+            if max(decode_segments("video", range(number, number + 2), picture_arguments)) > 100:
+                break
+            assert_marked_as_withheld(range(number, number + 2))
+        else:
+            self.fail("no picture was processed before the outage")
         self.kill_node("video-processor-0")
         self.kill_node("video-processor-1")
         # No frame that is published from now on can be blurred, whatever the playlist says about it.
@@ -215,7 +226,7 @@ class PlaybackTest(unittest.TestCase):
         pictures = decode_segments("video", numbers, picture_arguments)
         self.assertGreaterEqual(len(pictures), 32 * 18 * 4 * 30)
         self.assertLess(max(pictures), 20)
-        self.assertIn(b'X-CONTENT="withheld"', fetch_url(video_url) or b"")
+        assert_marked_as_withheld(numbers)
         for language in LANGUAGES:
             samples = decode_segments(f"audio-{language}", numbers, "-ac 1 -f u8")
             self.assertGreaterEqual(len(samples), 4 * 48000, language)
