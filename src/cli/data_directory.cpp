@@ -15,7 +15,6 @@ namespace tracksplit {
 namespace {
 
 constexpr const char* identity_file_name = "identity.toml";
-constexpr int identity_format_version = 1;
 
 }  // namespace
 
@@ -29,19 +28,21 @@ DataDirectory::DataDirectory(const std::filesystem::path& path, const std::strin
   }
 
   const std::string role_name = get_node_name_prefix(role);
-  if (!std::filesystem::exists(path_ / identity_file_name)) {
-    std::random_device random;
-    const int64_t id = std::uniform_int_distribution<int64_t>(1)(random);
+  const auto write_identity = [&](uint64_t id) {
     replace_file(identity_file_name, Bytes::copy_from(fmt::format(
                                          "format_version = {}\nnode_id = {}\nname = \"{}\"\nrole = \"{}\"\n",
-                                         identity_format_version, id, node_name, role_name)));
+                                         stored_format_version, id, node_name, role_name)));
+  };
+  if (!std::filesystem::exists(path_ / identity_file_name)) {
+    std::random_device random;
+    write_identity(std::uniform_int_distribution<int64_t>(1)(random));
   }
   const ConfigTable identity = ConfigTable::parse_file(path_ / identity_file_name);
   int format_version = 0;
   identity.read("format_version", format_version);
-  if (format_version != identity_format_version) {
+  if (format_version < 1 || format_version > stored_format_version) {
     identity.reject("format_version",
-                    fmt::format("this program reads version {} only", identity_format_version));
+                    fmt::format("this program reads versions 1 to {} only", stored_format_version));
   }
   const auto require_value = [&](const char* key, const std::string& expected) {
     std::string stored;
@@ -55,6 +56,8 @@ DataDirectory::DataDirectory(const std::filesystem::path& path, const std::strin
   uint64_t id = 0;
   if (!identity.read("node_id", id, 1)) identity.reject("node_id", "is missing");
   node_id_ = NodeId{id};
+  // An older program must refuse the directory before it meets data that it cannot read.
+  if (format_version < stored_format_version) write_identity(id);
 }
 
 std::optional<std::string> DataDirectory::read_file(const std::string& name) const {

@@ -17,6 +17,7 @@ enum class MediaFormat : uint8_t {
 
 /// What a publisher declares about one source. Admission reserves capacity from it.
 struct SourceRate {
+  static constexpr size_t base_field_count = 2;
   /// Nominal time between units; zero if the channel has no such source.
   Duration unit_interval{};
   uint32_t kbps = 0;
@@ -27,6 +28,7 @@ struct SourceRate {
 
 /// What a publisher asks for. The coordinator expands it into a ChannelConfig.
 struct ChannelRequest {
+  static constexpr size_t base_field_count = 6;
   std::string name;
   /// A PipelineSelector: a pipeline of the cluster configuration, or empty for the default of `format`.
   std::string pipeline;
@@ -41,6 +43,7 @@ struct ChannelRequest {
 };
 
 struct StageConfig {
+  static constexpr size_t base_field_count = 5;
   /// Selects the implementation on the processor.
   std::string kind;
   /// A JSON object that only the implementation interprets.
@@ -60,6 +63,7 @@ inline constexpr size_t max_output_count = 16;
 inline constexpr size_t max_stage_depth = 4;
 
 struct TrackConfig {
+  static constexpr size_t base_field_count = 5;
   std::string name;
   /// Also selects the processor pool.
   Source source = Source::video;
@@ -74,6 +78,7 @@ struct TrackConfig {
 
 /// One language version. Its video is ChannelConfig::tracks[video_track].
 struct OutputConfig {
+  static constexpr size_t base_field_count = 3;
   std::string language;
   TrackIndex audio_track = 0;
   std::optional<TrackIndex> caption_track;
@@ -86,6 +91,7 @@ inline constexpr TrackIndex video_track = 0;
 
 /// Immutable for the life of an incarnation.
 struct ChannelConfig {
+  static constexpr size_t base_field_count = 4;
   ChannelRequest request;
   std::vector<TrackConfig> tracks;
   std::vector<OutputConfig> outputs;

@@ -128,7 +128,7 @@ class Edge::Impl {
                 [this](Link& link, const Frame& frame) {
                   if (link.is_dialed() ? feeds_.handle_frame(link, frame) : relay_.handle_frame(link, frame))
                     return;
-                  throw ProtocolError("an edge does not accept message type=" + std::to_string(frame.type));
+                  link.handle_unknown_frame(frame);
                 },
             .on_up =
                 [this](Link& link) {

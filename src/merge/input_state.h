@@ -22,6 +22,7 @@ struct SourceState {
 
 /// What the log says about the publisher and its two sources.
 struct InputState {
+  static constexpr size_t base_field_count = 9;
   uint64_t session_id = 0;
   /// The latest sessions that were taken over. One that returned would have its units logged twice.
   std::vector<uint64_t> replaced_session_ids;

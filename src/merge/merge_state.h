@@ -6,6 +6,7 @@ namespace tracksplit {
 
 /// The latest grant of a track.
 struct TrackLease {
+  static constexpr size_t base_field_count = 2;
   /// Zero once a fallback or a new term has ended the lease.
   Epoch epoch;
   NodeId processor = NodeId::none;
@@ -14,6 +15,7 @@ struct TrackLease {
 /// The state in a CheckpointRecord. Units and decisions are not part of it: a replay reloads them from the
 /// entries before the checkpoint. Its layout is part of the stored format.
 struct ChannelSnapshot {
+  static constexpr size_t base_field_count = 4;
   PerSource<Position> first_positions;
   InputState input;
   OutputProgress outputs;

@@ -167,9 +167,7 @@ class Merger::Impl {
       is_known = dispatch_frame<OpenInput, EndInput, Subscribe, CloseStream, WatchLeader, UnwatchLeader>(
           frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
-    if (!is_known && !directory_.serve_cached_view(link, frame)) {
-      throw ProtocolError(fmt::format("a merger does not accept message type={} on this link", frame.type));
-    }
+    if (!is_known && !directory_.serve_cached_view(link, frame)) link.handle_unknown_frame(frame);
   }
 
   template <class Message>

@@ -41,10 +41,12 @@ bool FrameSplitter::read_header(size_t max_body_size) {
   if (header_filled_size_ < frame_header_size) return false;
   header_filled_size_ = 0;
   header_ = std::bit_cast<FrameHeader>(header_bytes_);
-  if (header_.version != protocol_version) {
+  // Hello settles a peer's version. A value above 255 is foreign data, such as an HTTP request.
+  const uint16_t max_version = is_peer_message(header_.type) ? UINT8_MAX : client_protocol_version;
+  if (header_.version == 0 || header_.version > max_version) {
     throw CodedProtocolError(ErrorCode::unsupported_version,
                              fmt::format("unsupported protocol version {}: this node supports version {}",
-                                         header_.version, protocol_version));
+                                         header_.version, client_protocol_version));
   }
   if (header_.body_size > max_body_size) {
     throw CodedProtocolError(ErrorCode::message_too_large,

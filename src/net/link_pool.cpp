@@ -44,11 +44,16 @@ struct ManagedLink final : Link {
 
 }  // namespace
 
+void Link::handle_unknown_frame(const Frame& frame) const {
+  if (peer_.version <= peer_protocol_version)
+    throw ProtocolError(fmt::format("this node does not accept message type={} on this link", frame.type));
+}
+
 class LinkPool::Impl {
  public:
   Impl(Runtime& runtime, Hello self, Handlers handlers, LinkOptions options)
       : runtime_(runtime),
-        self_(self),
+        self_{.node = self.node, .role = self.role, .version = peer_protocol_version},
         handlers_(std::move(handlers)),
         options_(options),
         check_timer_(runtime.create_timer([this] { check_links(); })) {}
@@ -124,7 +129,9 @@ class LinkPool::Impl {
 
   void connect(ManagedLink& link) {
     attach_connection(link, runtime_.connect(link.address));
-    link.send(Hello{.node = self_.node, .role = self_.role, .expected_peer = link.dialed_peer});
+    Hello hello = self_;
+    hello.expected_peer = link.dialed_peer;
+    link.send(hello);
   }
 
   void attach_connection(ManagedLink& link, std::unique_ptr<Connection> connection) {
@@ -175,6 +182,11 @@ class LinkPool::Impl {
           "this is a peer port: expected Hello or StatusRequest, received message type {}", frame.type));
     }
     const auto hello = decode<Hello>(frame.body);
+    if (hello.version < min_peer_protocol_version) {
+      throw CodedProtocolError(ErrorCode::unsupported_version,
+                               fmt::format("peer protocol version {} is below this node's minimum of {}",
+                                           hello.version, min_peer_protocol_version));
+    }
     const NodeId expected = link.is_dialed_ ? link.dialed_peer : hello.expected_peer;
     const NodeId actual = link.is_dialed_ ? hello.node : self_.node;
     if (expected != NodeId::none && expected != actual) {

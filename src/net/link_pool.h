@@ -31,6 +31,8 @@ class Link {
     has_sent_ = true;
   }
   size_t get_queued_size() const { return connection_ == nullptr ? 0 : connection_->get_queued_size(); }
+  /// Skips a message that the role does not know if the peer is newer, and throws ProtocolError otherwise.
+  void handle_unknown_frame(const Frame& frame) const;
 
  protected:
   LinkId id_ = LinkId::none;

@@ -84,8 +84,7 @@ class Processor::Impl {
   void handle_frame(Link& link, const Frame& frame) {
     const bool is_known = dispatch_frame<Work, OfferLease, ReleaseLease, ProbeLease, FlushLease>(
         frame, [&](auto&& message) { handle_message(link, std::forward<decltype(message)>(message)); });
-    if (!is_known)
-      throw ProtocolError(fmt::format("a processor does not accept message type={}", frame.type));
+    if (!is_known) link.handle_unknown_frame(frame);
   }
 
   // Messages for an unknown lease are normal: they were sent before the merger learned of its end.

@@ -20,6 +20,7 @@ enum class NodeState : uint8_t {
 };
 
 struct NodeEntry {
+  static constexpr size_t base_field_count = 11;
   NodeId id = NodeId::none;
   Role role = Role::coordinator;
   NodeState state = NodeState::up;
@@ -52,6 +53,7 @@ enum class ChannelState : uint8_t {
 };
 
 struct ChannelEntry {
+  static constexpr size_t base_field_count = 8;
   ChannelId id = ChannelId::none;
   std::string name;
   ChannelState state = ChannelState::starting;

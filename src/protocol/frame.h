@@ -1,19 +1,20 @@
 #pragma once
 
 #include "protocol/codec.h"
+#include "protocol/versions.h"
 
 namespace tracksplit {
-
-inline constexpr uint16_t protocol_version = 1;
 
 /// Each message struct has a unique `static constexpr MessageType type`. Ranges: 1-99 client_messages.h,
 /// 100-199 link_messages.h, 200-299 control_messages.h, 300-399 stream_messages.h,
 /// 400-499 lease_messages.h, 500-599 replication_messages.h.
 using MessageType = uint16_t;
 
+constexpr bool is_peer_message(MessageType type) { return type >= 100; }
+
 struct FrameHeader {
   uint32_t body_size = 0;
-  uint16_t version = protocol_version;
+  uint16_t version = client_protocol_version;
   MessageType type = 0;
 };
 inline constexpr size_t frame_header_size = 8;
@@ -28,8 +29,10 @@ struct Frame {
 
 template <class Message>
 void write_frame(ByteQueue& output, const Message& message) {
-  encode(output,
-         FrameHeader{.body_size = static_cast<uint32_t>(get_encoded_size(message)), .type = Message::type});
+  encode(output, FrameHeader{.body_size = static_cast<uint32_t>(get_encoded_size(message)),
+                             .version = is_peer_message(Message::type) ? peer_protocol_version
+                                                                       : client_protocol_version,
+                             .type = Message::type});
   encode(output, message);
 }
 

@@ -12,10 +12,13 @@ enum class Role : uint8_t { coordinator, ingest, merger, video_processor, audio_
 /// The first message in each direction of a link between nodes.
 struct Hello {
   static constexpr MessageType type = 100;
+  static constexpr size_t base_field_count = 3;
   NodeId node = NodeId::none;
   Role role = Role::coordinator;
   /// Set by the dialing node unless any node will do. Another node reads nothing that follows.
   NodeId expected_peer = NodeId::none;
+  /// The sender's peer_protocol_version, which LinkPool sets. Version 1 did not send it.
+  uint16_t version = 1;
 };
 
 /// Sent instead of Hello by a tool that wants one StatusReply.

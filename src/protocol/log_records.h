@@ -10,11 +10,13 @@ namespace tracksplit {
 
 /// The first entry of every term. It ends all leases of earlier terms.
 struct TermStartRecord {
+  static constexpr size_t base_field_count = 1;
   NodeId leader = NodeId::none;
 };
 
 /// In force from the moment that it is appended.
 struct Membership {
+  static constexpr size_t base_field_count = 4;
   std::vector<NodeId> voters;
   /// The previous voters during a change; a quorum then needs a majority of both sets.
   std::vector<NodeId> outgoing_voters;
@@ -27,6 +29,7 @@ struct Membership {
 
 /// Lets a reader rebuild the channel from the entries at and after `replay_from`.
 struct CheckpointRecord {
+  static constexpr size_t base_field_count = 4;
   LogIndex replay_from = 0;
   /// No output has released this bundle yet.
   BundleIndex next_bundle = 0;
@@ -37,6 +40,7 @@ struct CheckpointRecord {
 };
 
 struct SessionRecord {
+  static constexpr size_t base_field_count = 2;
   uint64_t session_id = 0;
   PerSource<uint64_t> first_sequence;
 };
@@ -64,6 +68,7 @@ struct GapRecord {
 };
 
 struct GrantRecord {
+  static constexpr size_t base_field_count = 4;
   TrackIndex track = 0;
   Epoch epoch;
   NodeId processor = NodeId::none;
@@ -86,10 +91,11 @@ struct EndRecord {};
 /// Has no effect. Its commit proves that its leader was still the leader when it appended it.
 struct BarrierRecord {};
 
-/// The order of alternatives is part of the stored format: add new ones at the end.
+/// The order of alternatives is part of the stored format: add new ones at the end. A record of a later
+/// release is stored and replicated, and has no effect.
 using Record = std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord,
                             TimestampOffsetRecord, UnitRecord, RejectionRecord, GapRecord, GrantRecord,
-                            DecisionRecord, EndRecord, BarrierRecord>;
+                            DecisionRecord, EndRecord, BarrierRecord, UnknownAlternative>;
 
 struct LogEntry {
   Term term = 0;

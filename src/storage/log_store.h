@@ -9,6 +9,7 @@ namespace tracksplit {
 
 /// Everything durable about a replica except its entries.
 struct ReplicaState {
+  static constexpr size_t base_field_count = 4;
   Term term = 0;
   NodeId voted_for = NodeId::none;
   /// Entries up to base.last_removed.index may be deleted once this state is synced.

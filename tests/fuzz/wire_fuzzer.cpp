@@ -1,5 +1,5 @@
 // Arbitrary bytes as a stream and as a message body. Anything that is accepted must encode to the same bytes,
-// and how the stream is divided into reads must not matter.
+// unknown extensions aside, and how the stream is divided into reads must not matter.
 
 #include <fuzzer/FuzzedDataProvider.h>
 
@@ -14,10 +14,33 @@
 namespace tracksplit {
 namespace {
 
+template <class Value>
+constexpr bool has_one_encoding() {
+  if constexpr (codec_detail::Leaf<Value> || codec_detail::has_added_fields<Value>()) {
+    return codec_detail::Leaf<Value> && !codec_detail::Variant<Value>;
+  } else if constexpr (codec_detail::Sequence<Value> || codec_detail::Optional<Value>) {
+    return has_one_encoding<typename Value::value_type>();
+  } else {
+    return []<size_t... Index>(std::index_sequence<Index...>) {
+      return (has_one_encoding<boost::pfr::tuple_element_t<Index, Value>>() && ...);
+    }(std::make_index_sequence<boost::pfr::tuple_size_v<Value>>());
+  }
+}
+
+/// Terminates if the program's own encoding is refused.
+template <class Message>
+bool is_stable(const Bytes& encoded) noexcept {
+  return encode_to_bytes(decode<Message>(encoded)) == encoded;
+}
+
 template <class Message>
 void check_round_trip(const Bytes& body) {
   try {
-    TRACKSPLIT_CHECK(encode_to_bytes(decode<Message>(body)) == body);
+    const Bytes encoded = encode_to_bytes(decode<Message>(body));
+    TRACKSPLIT_CHECK(is_stable<Message>(encoded));
+    // An extension and the size of an alternative have several encodings; everything else has one.
+    if constexpr (has_one_encoding<Message>())
+      TRACKSPLIT_CHECK(body.as_text().starts_with(encoded.as_text()));
   } catch (const ProtocolError&) {
     // Refusal is the correct answer to malformed input.
   }

@@ -1,1 +1,2 @@
 add_component_test(protocol tracksplit_protocol)
+target_compile_definitions(protocol_test PRIVATE RELEASED_LAYOUTS_PATH="${CMAKE_CURRENT_SOURCE_DIR}/released_layouts.txt")

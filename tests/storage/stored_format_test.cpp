@@ -67,7 +67,7 @@ class StoredFormatTest : public LogFixture {
 };
 
 TEST_F(StoredFormatTest, ReadsWhatThisVersionWrites) {
-  ASSERT_EQ(entries.size(), std::variant_size_v<Record>);
+  ASSERT_EQ(entries.size(), codec_detail::base_alternative_count<Record>);
   write_log();
   if (const char* output_directory = std::getenv("TRACKSPLIT_FIXTURE_OUTPUT_DIRECTORY")) {
     std::filesystem::create_directories(output_directory);

@@ -1,4 +1,4 @@
-#include "protocol/codec.h"
+#include "protocol/decoder.h"
 
 #include <fmt/format.h>
 
