@@ -41,6 +41,8 @@ class Stage {
   virtual void submit(Position position, Unit unit) = 0;
   /// No unit follows, so the results that wait for later units must be produced without them.
   virtual void flush() = 0;
+  /// False while the stage may still be loading. Units may be submitted meanwhile.
+  virtual bool is_ready() const { return true; }
 };
 
 /// Time spent in synthetic computation.

@@ -81,6 +81,14 @@ class SyntheticStage final : public Stage {
     get_slowdown_factor();
     handle_->stage = this;
     handle_->counters = environment.counters;
+    if (work_.startup == 0us) return;
+    is_ready_ = false;
+    is_blocked_ = true;
+    startup_timer_ = environment.runtime.create_timer([this] {
+      is_ready_ = true;
+      start_blocked_work();
+    });
+    startup_timer_->start_at(environment.runtime.now() + work_.startup);
   }
   ~SyntheticStage() override {
     handle_->stage = nullptr;
@@ -93,8 +101,8 @@ class SyntheticStage final : public Stage {
                         : unit.checksum;
     if (unit.has_flag(unit_flags::decode_only)) {
       replay_inputs_.push_back(std::move(unit));
-      if (!is_replaying_) start_replay_task();
-    } else if (is_replaying_) {
+      if (!is_blocked_) start_replay_task();
+    } else if (is_blocked_) {
       blocked_tasks_.push_back(create_unit_task(position, std::move(unit)));
     } else {
       start_unit_task(create_unit_task(position, std::move(unit)));
@@ -102,6 +110,7 @@ class SyntheticStage final : public Stage {
   }
 
   void flush() override {}
+  bool is_ready() const override { return is_ready_; }
 
   void finish_unit_task(UnitTask& task) {
     if (task.is_input_valid) return listener_.handle_result(std::move(task.result));
@@ -111,16 +120,20 @@ class SyntheticStage final : public Stage {
 
   void finish_replay_task(const ReplayTask& task) {
     if (!task.is_input_valid) return listener_.handle_failure("checksum mismatch in a decode-only unit");
-    is_replaying_ = false;
+    start_blocked_work();
+    listener_.handle_decoded(task.inputs.size());
+  }
+
+ private:
+  void start_blocked_work() {
+    is_blocked_ = false;
     if (!replay_inputs_.empty()) {
       start_replay_task();
     } else {
       for (auto& blocked : std::exchange(blocked_tasks_, {})) start_unit_task(std::move(blocked));
     }
-    listener_.handle_decoded(task.inputs.size());
   }
 
- private:
   std::unique_ptr<UnitTask> create_unit_task(Position position, Unit unit) {
     const double slowdown = get_slowdown_factor();
     auto task = std::make_unique<UnitTask>();
@@ -157,7 +170,7 @@ class SyntheticStage final : public Stage {
     }
     replay_inputs_.erase(replay_inputs_.begin(), next);
     task->rank = advance_rank(task->cost, media_duration) + replay_rank_offset;
-    is_replaying_ = true;
+    is_blocked_ = true;
     environment_.executor.submit(std::move(task));
   }
 
@@ -182,9 +195,11 @@ class SyntheticStage final : public Stage {
   uint64_t digest_ = 0;
   Instant next_rank_;
   bool has_started_output_ = false;
-  bool is_replaying_ = false;
+  bool is_ready_ = true;
+  /// The start-up or a replay task is in progress.
+  bool is_blocked_ = false;
+  std::unique_ptr<Timer> startup_timer_;
   std::vector<Unit> replay_inputs_;
-  /// Live units that wait for the replay.
   std::vector<std::unique_ptr<UnitTask>> blocked_tasks_;
 };
 

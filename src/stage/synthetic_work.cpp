@@ -24,6 +24,7 @@ constexpr std::array duration_fields{
     DurationField{"burst_duration_us", &SyntheticWork::burst_duration},
     DurationField{"burst_mean_interval_us", &SyntheticWork::burst_mean_interval},
     DurationField{"decode_cpu_us", &SyntheticWork::decode_cpu},
+    DurationField{"startup_us", &SyntheticWork::startup},
 };
 
 constexpr Duration max_field_value = 24h;

@@ -26,6 +26,8 @@ struct SyntheticWork {
   Duration burst_mean_interval{};
   /// Real computation per decode-only video frame.
   Duration decode_cpu{};
+  /// From the start of each lease until it consumes its first unit, as for a program that loads a model.
+  Duration startup{};
 
   bool has_bursts() const { return burst_mean_interval > 0us && burst_duration > 0us; }
   bool operator==(const SyntheticWork&) const = default;
