@@ -74,6 +74,7 @@ class Publisher::Impl {
     std::optional<std::string> accepted_address;
     std::vector<Outcome> outcomes;
     std::optional<Error> interruption;
+    bool is_waiting = false;
     bool is_finished = false;
     std::optional<Error> final_error;
   };
@@ -82,6 +83,7 @@ class Publisher::Impl {
 
   void send_request() {
     ++session_.attempt;
+    if (options_.is_backup) connection_.send(PublishAsBackup{});
     connection_.send(PublishRequest{.channel = options_.channel,
                                     .token = options_.token,
                                     .session = session_,
@@ -94,7 +96,8 @@ class Publisher::Impl {
   }
 
   void handle_frame(const Frame& frame) {
-    dispatch_frame<PublishAck, PublishAccepted>(frame, [this](const auto& message) { handle(message); });
+    dispatch_frame<PublishAck, PublishAccepted, PublishWaiting>(
+        frame, [this](const auto& message) { handle(message); });
     notify();
   }
 
@@ -102,6 +105,8 @@ class Publisher::Impl {
     if (!is_streaming_) throw ProtocolError("received PublishAck before PublishAccepted");
     apply_progress(ack.progress);
   }
+
+  void handle(const PublishWaiting&) { notifications_.is_waiting = true; }
 
   void handle(const PublishAccepted& accepted) {
     // Resending to another incarnation could output a unit twice.
@@ -211,6 +216,7 @@ class Publisher::Impl {
       const bool is_publisher_alive = handlers.use_count() > 1;
       if (handler && is_publisher_alive) handler(arguments...);
     };
+    if (events.is_waiting) call(handlers->on_waiting);
     if (events.accepted_address) {
       call(handlers->on_accepted, ChannelId(session_.resumed_incarnation), *events.accepted_address);
     }

@@ -12,6 +12,8 @@ struct PublisherOptions {
   std::string token;
   /// publish() refuses units beyond this many unacknowledged payload bytes.
   size_t max_buffered_size = 64 * 1024 * 1024;
+  /// Waits while another publisher is sending units, instead of taking the channel over.
+  bool is_backup = false;
 };
 
 enum class UnitOutcome : uint8_t {
@@ -36,6 +38,8 @@ class Publisher {
     std::function<void(std::optional<Error>)> on_finished;
     /// A connection failed or was refused for now; the publisher tries again.
     std::function<void(const Error& cause)> on_interrupted;
+    /// A backup has found another publisher sending units.
+    std::function<void()> on_waiting;
   };
 
   Publisher(Runtime& runtime, PublisherOptions options, Handlers handlers);

@@ -100,10 +100,11 @@ class Ingest::Impl {
     // A merger that reports this ingest as silent sends only unsolicited messages, which answer no probe.
     if (link.is_up_both_ways())
       context_.merger_contacts[link.get_peer()].last_message_time = context_.runtime.get_observed_time();
-    const bool is_handled = dispatch_frame<InputProgress, CloseStream>(frame, [this](const auto& message) {
-      const auto found = publishers_.find(PublisherConnection::get_stream_owner(message.stream));
-      if (found != publishers_.end()) found->second->handle_message(message);
-    });
+    const bool is_handled =
+        dispatch_frame<InputProgress, InputOccupied, CloseStream>(frame, [this](const auto& message) {
+          const auto found = publishers_.find(PublisherConnection::get_stream_owner(message.stream));
+          if (found != publishers_.end()) found->second->handle_message(message);
+        });
     if (!is_handled) leaders_.handle_frame(link, frame);
   }
 

@@ -9,7 +9,8 @@ namespace tracksplit {
 /// The merger side of one publisher connection: its unacknowledged units, resent to each new leader.
 class LeaderStream {
  public:
-  LeaderStream(ChannelId channel, const PublisherSession& session) : key_{channel}, session_(session) {}
+  LeaderStream(ChannelId channel, const PublisherSession& session, bool is_backup)
+      : key_{channel}, session_(session), is_backup_(is_backup) {}
 
   /// Opens the stream on `link` and resends the window.
   void open(Link& link, uint64_t serial);
@@ -36,6 +37,7 @@ class LeaderStream {
  private:
   StreamKey key_;
   PublisherSession session_;
+  bool is_backup_;
   Link* link_ = nullptr;
   UnitWindow window_;
   bool is_answered_ = false;

@@ -52,9 +52,9 @@ void PublisherConnection::send(const Message& message) {
 void PublisherConnection::handle_frame(const Frame& frame) {
   last_frame_time_ = context_.runtime.get_observed_time();
   try {
-    const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat>(
+    const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat, PublishAsBackup>(
         frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
-    if (!is_known) throw ProtocolError("an ingest accepts only the types 2, 10, 12 and 14");
+    if (!is_known) throw ProtocolError("an ingest accepts only the types 2, 10, 12, 14 and 15");
   } catch (const ProtocolError& error) {
     reject_input({.code = ErrorCode::malformed_message,
                   .message = fmt::format("invalid message of type={}: {}", frame.type, error.what())});
@@ -135,7 +135,7 @@ void PublisherConnection::attach_channel(ChannelId channel) {
       return close_with_error(*error);
   }
   set_state(State::awaiting_leader);
-  stream_.emplace(channel, request_.session);
+  stream_.emplace(channel, request_.session, is_backup_);
   outage_policy_.reset();
   context_.connections_by_channel.emplace(channel, id_);
   context_.leaders.track(channel);
@@ -184,6 +184,14 @@ void PublisherConnection::handle_message(const InputProgress& message) {
   update_reading();
 }
 
+void PublisherConnection::handle_message(const InputOccupied& message) {
+  if (!is_current_stream(message.stream)) return;
+  stream_->close(false);
+  if (state_ == State::awaiting_takeover) return;
+  set_state(State::awaiting_takeover);
+  send(PublishWaiting{});
+}
+
 void PublisherConnection::handle_message(const CloseStream& message) {
   if (!is_current_stream(message.stream)) return;
   stream_->close(false);
@@ -205,6 +213,9 @@ void PublisherConnection::handle_channel_end(const Error& error) {
 void PublisherConnection::handle_tick() {
   if (!is_closed()) flush_ack();
   if (state_ == State::awaiting_directory && !is_closed()) resume_channel();
+  if (state_ == State::awaiting_takeover && stream_ && stream_->get_link() == nullptr) {
+    if (Link* link = context_.leaders.find_leader_link(stream_->get_key().channel)) handle_leader(*link);
+  }
   if (stream_) check_leader();
   if (!is_closed()) check_state_timeout();
   if (is_closed()) return;

@@ -18,6 +18,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   void handle_leader(Link& link);
   void handle_leader_loss(bool is_link_open);
   void handle_message(const InputProgress& message);
+  void handle_message(const InputOccupied& message);
   void handle_message(const CloseStream& message);
   /// Sends heartbeats and applies the timeouts.
   void handle_tick();
@@ -33,10 +34,13 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
     awaiting_directory,
     awaiting_admission,
     awaiting_leader,
+    /// A backup, while another session is sending units.
+    awaiting_takeover,
     accepted,
   };
 
   void handle_frame(const Frame& frame);
+  void handle_message(PublishAsBackup&&) { is_backup_ = true; }
   void handle_message(PublishRequest&& request);
   void handle_message(PublishUnit&& message);
   void handle_message(PublishEnd&&);
@@ -72,6 +76,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   std::unique_ptr<Connection> connection_;
   State state_ = State::awaiting_request;
   PublishRequest request_;
+  bool is_backup_ = false;
   UnitValidator validator_;
   std::optional<LeaderStream> stream_;
   uint32_t stream_open_count_ = 0;

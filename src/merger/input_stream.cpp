@@ -14,6 +14,8 @@ constexpr Duration first_publisher_timeout = 5s;
 /// A source counts as silent after the other has run alone for this long; for longer if it has not started.
 constexpr Duration silence_timeout = 1s;
 constexpr Duration start_timeout = 3s;
+/// A backup takes over from a session that has sent no unit for this long.
+constexpr Duration takeover_timeout = silence_timeout * 7 / 10;
 /// A pause of both sources adds at most this much to the silence of one.
 constexpr Duration max_silence_step = 100ms;
 /// How far a gap stays behind the running source, so that the silent one can resume with a little lag.
@@ -33,7 +35,8 @@ InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& 
       input_(state.get_input()),
       append_(std::move(append)),
       last_unit_time_(runtime.now()),
-      last_publisher_time_(runtime.get_observed_time()) {
+      last_publisher_time_(runtime.get_observed_time()),
+      last_activity_time_(last_publisher_time_) {
   for (const Source source : all_sources) activity_[source].pacer = BacklogPacer(state.get_config(), source);
 }
 
@@ -71,6 +74,10 @@ void InputStream::handle(Link& link, const OpenInput& message) {
     disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
     end_stream();
     return refuse(ErrorCode::channel_ended, "the stream has ended");
+  } else if (message.is_backup && input_.session_id != 0 &&
+             runtime_.get_observed_time() - last_activity_time_ < takeover_timeout) {
+    last_backup_request_time_ = runtime_.get_observed_time();
+    return link.send(InputOccupied{message.stream});
   } else {
     append_(SessionRecord{session.id, session.first_sequence});
     for (const Source source : all_sources) activity_[source].silence = 0us;
@@ -80,9 +87,11 @@ void InputStream::handle(Link& link, const OpenInput& message) {
   if (is_same_attempt) disconnect(ErrorCode::unavailable, "the input was opened again");
   disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
   highest_attempt_ = session.attempt;
+  last_activity_time_ = runtime_.get_observed_time();
   publisher_.emplace(
       Publisher{.link = &link,
                 .stream = message.stream,
+                .is_backup = message.is_backup,
                 .requested_offset =
                     std::clamp(session.timestamp_offset, -max_timestamp_magnitude, max_timestamp_magnitude),
                 .next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence}});
@@ -127,10 +136,16 @@ void InputStream::admit_units() {
   auto& units = publisher_->waiting_units;
   for (; !units.empty() && activity_[units.front().source].pacer.try_admit(runtime_.now());
        units.pop_front()) {
+    last_activity_time_ = runtime_.get_observed_time();
     if (!admit_unit(std::move(units.front()))) return;
   }
-  if (units.empty() && publisher_->is_ending) append_(EndRecord{});
+  if (units.empty() && publisher_->is_ending && !is_successor_waiting()) append_(EndRecord{});
   if (state_.get_next_index() != next_index) queue_progress();
+}
+
+bool InputStream::is_successor_waiting() const {
+  return publisher_->is_backup && last_backup_request_time_ &&
+         runtime_.get_observed_time() - *last_backup_request_time_ < takeover_timeout;
 }
 
 bool InputStream::admit_unit(Unit unit) {

@@ -44,6 +44,7 @@ class InputStream {
   struct Publisher {
     Link* link = nullptr;
     StreamKey stream;
+    bool is_backup = false;
     Duration requested_offset{};
     PerSource<uint64_t> next_sequence;
     SlidingWindow<Unit> waiting_units;
@@ -64,6 +65,8 @@ class InputStream {
   bool is_current(const Link& link, const StreamKey& stream) const {
     return publisher_ && publisher_->link == &link && publisher_->stream == stream;
   }
+  /// Among backups, the end of one session does not end the stream while another waits to continue it.
+  bool is_successor_waiting() const;
   /// Returns false if the unit ends the connection.
   bool admit_unit(Unit unit);
   void log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed);
@@ -82,7 +85,11 @@ class InputStream {
   bool is_continuation_ = false;
   PerSource<SourceActivity> activity_;
   Instant last_unit_time_;
+  // The rest in observed time.
   Instant last_publisher_time_;
+  /// When the current session last opened its stream or had a unit admitted.
+  Instant last_activity_time_;
+  std::optional<Instant> last_backup_request_time_;
 };
 
 }  // namespace tracksplit

@@ -123,6 +123,16 @@ struct PublishEnd {
   static constexpr MessageType type = 14;
 };
 
+/// Precedes the PublishRequest of a session that waits for the channel instead of taking it over.
+struct PublishAsBackup {
+  static constexpr MessageType type = 15;
+};
+
+/// Another session is sending units. PublishAccepted follows once it has stopped.
+struct PublishWaiting {
+  static constexpr MessageType type = 16;
+};
+
 struct Cursor {
   ChannelId incarnation = ChannelId::none;
   BundleIndex next_bundle = 0;

@@ -53,6 +53,14 @@ struct OpenInput {
   static constexpr MessageType type = 310;
   StreamKey stream;
   PublisherSession session;
+  /// See PublishAsBackup.
+  bool is_backup = false;
+};
+
+/// Answers the OpenInput of a backup while another session is sending units. The ingest asks again.
+struct InputOccupied {
+  static constexpr MessageType type = 319;
+  StreamKey stream;
 };
 
 struct InputUnit {

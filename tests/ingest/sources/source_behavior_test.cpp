@@ -22,11 +22,13 @@ using UnitKey = std::tuple<ChannelId, Source, uint32_t>;
 
 /// Publishes a unit of each source every 40 ms, from timestamp zero.
 struct Encoder {
-  Encoder(Runtime& runtime, SimulatedCluster& cluster, const std::string& name, uint32_t first_duration_us)
+  Encoder(Runtime& runtime, SimulatedCluster& cluster, const std::string& name, uint32_t first_duration_us,
+          bool is_backup = false)
       : next_duration_us(first_duration_us),
         publisher(runtime,
                   {.addresses = cluster.list_client_addresses(Role::ingest),
-                   .channel = {.name = name, .rates = {{unit_interval, 100}, {unit_interval, 64}}}},
+                   .channel = {.name = name, .rates = {{unit_interval, 100}, {unit_interval, 64}}},
+                   .is_backup = is_backup},
                   {.on_accepted = [this](ChannelId id, auto) { incarnation = id; },
                    .on_outcome = [this](auto... arguments) { record_outcome(arguments...); },
                    .on_finished = [this](const std::optional<Error>& error) { result = error; }}),
@@ -154,6 +156,40 @@ TEST_F(SourceBehaviorTest, EncoderThatRestartsAtZeroTakesOver) {
     EXPECT_TRUE(std::ranges::includes(recording->keys, item->keys[UnitOutcome::acknowledged]));
   }
   EXPECT_LT(recording->max_gap, 200ms);
+}
+
+TEST_F(SourceBehaviorTest, BackupWaitsAndTakesOverWithinOneSecond) {
+  simulation.run_for(2s);
+  Encoder backup(host, cluster, "news", 37'000, true);
+  simulation.run_for(20s);
+  EXPECT_EQ(backup.incarnation, ChannelId::none);
+  EXPECT_FALSE(encoder->result);
+
+  encoder->is_running = false;
+  simulation.run_for(1s);
+  EXPECT_EQ(backup.incarnation, encoder->incarnation);
+
+  // A deliberate end leaves the stream to the next backup too.
+  Encoder second_backup(host, cluster, "news", 38'000, true);
+  simulation.run_for(2s);
+  backup.is_running = false;
+  backup.publisher.finish();
+  simulation.run_for(1s);
+  EXPECT_EQ(second_backup.incarnation, encoder->incarnation);
+  finish_stream(second_backup);
+  EXPECT_LT(recording->max_gap, 1s);
+}
+
+TEST_F(SourceBehaviorTest, StreamEndsIfTheWaitingBackupDisconnects) {
+  simulation.run_for(2s);
+  encoder->is_running = false;
+  Encoder backup(host, cluster, "news", 37'000, true);
+  simulation.run_for(2s);
+  {
+    const Encoder second_backup(host, cluster, "news", 38'000, true);
+    simulation.run_for(1s);
+  }
+  finish_stream(backup);
 }
 
 TEST_F(SourceBehaviorTest, PublisherOfAnotherFormatCannotTakeOver) {
