@@ -14,7 +14,7 @@ class FaultActionsTest : public testing::Test {
   void start_cluster(FaultSpec spec, std::string target_name = "merger-0") {
     spec_ = std::move(spec);
     target_ = std::move(target_name);
-    actions_.emplace(std::vector{spec_});
+    actions_.emplace(std::vector{spec_}, disk_size_);
     ClusterOptions options = make_probe_options();
     options.get_environment = [&](const NodeInfo& node) {
       return actions_->get_control(node).get_environment();
@@ -28,6 +28,9 @@ class FaultActionsTest : public testing::Test {
   void run_commands(const std::vector<std::string>& commands) {
     for (const std::string& command : commands)
       ASSERT_TRUE(send_command(*cluster_, target_, command).is_object()) << command;
+  }
+  int get_error(const std::string& command) {
+    return send_command(*cluster_, target_, command).at("allocation_error");
   }
   Files read_files() {
     Files files;
@@ -63,6 +66,7 @@ class FaultActionsTest : public testing::Test {
     }
   }
 
+  uint64_t disk_size_ = 0;
   FaultSpec spec_;
   std::string target_;
   Snapshots snapshots_;
@@ -235,6 +239,46 @@ TEST_F(FaultActionsTest, SlowSetsAProcessorsWorkSlowdown) {
   EXPECT_EQ(send_command(*cluster_, target_)["work_slowdown"], 4);
   end_fault();
   EXPECT_LE(send_command(*cluster_, target_)["work_slowdown"], 1);
+}
+
+TEST_F(FaultActionsTest, DiskSizeLimitsAllocationsAndTheReportedSpace) {
+  disk_size_ = 1 << 20;
+  start_cluster({});
+  EXPECT_EQ(get_counter(target_, "free_size"), 1048576);
+  EXPECT_EQ(get_error("allocate a 786432"), 0);
+  EXPECT_EQ(get_counter(target_, "free_size"), 262144);
+  EXPECT_EQ(get_error("allocate b 524288"), ENOSPC);
+  run_commands({"remove a"});
+  EXPECT_EQ(get_error("allocate b 524288"), 0);
+}
+
+TEST_F(FaultActionsTest, FilledDiskAllowsOnlyOverwritesUntilTheFaultEnds) {
+  for (const char* name : {"merger-0", "edge-0"}) {
+    SCOPED_TRACE(name);
+    start_cluster({.action = FaultAction::fill_disk}, name);
+    run_commands({"allocate a 65536"});
+    start_fault();
+    EXPECT_EQ(get_counter(target_, "free_size"), 0);
+    EXPECT_EQ(get_error("append b data"), ENOSPC);
+    run_commands({"write a data 100"});
+    end_fault();
+    EXPECT_EQ(get_error("append b data"), 0);
+  }
+}
+
+TEST_F(FaultActionsTest, StarvationLimitsCpuTimeAndDoesNotEndAPause) {
+  start_cluster({.action = FaultAction::starve, .core_count = 0.1});
+  start_fault();
+  const auto start_time = std::chrono::steady_clock::now();
+  // The last command waits until the CPU time of the others is paid off, however late the throttle ran.
+  run_commands({"compute 100", "compute 100", "compute 100"});
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 1500ms);
+  const FaultSpec pause{.action = FaultAction::pause};
+  actions_->start_fault(*cluster_, pause, {get_target()}, {});
+  end_fault();
+  EXPECT_TRUE(wait_until([&] { return get_process_state(cluster_->get_process_ids(target_).at(0)) == 'T'; }));
+  actions_->end_fault(*cluster_, pause, {get_target()});
+  run_commands({"compute 1"});
 }
 
 TEST_F(FaultActionsTest, DrainReplacesTheNodeInItsZone) {

@@ -8,7 +8,19 @@
 
 namespace tracksplit {
 
-enum class FaultAction : uint8_t { kill, power_loss, wipe, rollback, pause, partition, slow, drain, add };
+enum class FaultAction : uint8_t {
+  kill,
+  power_loss,
+  wipe,
+  rollback,
+  pause,
+  partition,
+  slow,
+  drain,
+  add,
+  fill_disk,
+  starve
+};
 
 enum class FaultSelector : uint8_t { random, busiest, leader, all };
 
@@ -32,6 +44,10 @@ struct FaultSpec {
   std::optional<Duration> repeat_interval;
   double factor = 10;
   bool is_one_way = false;
+  /// The bytes that fill_disk leaves free.
+  uint64_t free_size = 0;
+  /// The CPU time per second that starve leaves.
+  double core_count = 0.1;
 };
 
 }  // namespace tracksplit

@@ -21,9 +21,11 @@ NodeControl& FaultActions::get_control(const NodeInfo& node) {
     });
   };
   const bool can_lose_power = can_suffer(FaultAction::power_loss);
-  const NodeControlOptions options{
-      .use_shim = node.role == Role::merger || can_lose_power || can_suffer(FaultAction::partition),
-      .simulate_power_loss = can_lose_power};
+  const NodeControlOptions options{.use_shim = node.role == Role::merger || can_lose_power ||
+                                               can_suffer(FaultAction::partition) ||
+                                               can_suffer(FaultAction::fill_disk),
+                                   .simulate_power_loss = can_lose_power,
+                                   .disk_size = node.role == Role::merger ? merger_disk_size_ : 0};
   const std::lock_guard lock(controls_mutex_);
   return controls_.try_emplace(node.name, node, options).first->second;
 }
@@ -66,6 +68,8 @@ std::vector<NodeInfo> FaultActions::start_fault(Cluster& cluster, const FaultSpe
     case FaultAction::pause:
     case FaultAction::partition:
     case FaultAction::slow:
+    case FaultAction::fill_disk:
+    case FaultAction::starve:
       for (const NodeInfo& node : targets) set_condition(cluster, node, spec, true);
       break;
     default: {
@@ -91,10 +95,15 @@ std::vector<NodeInfo> FaultActions::end_fault(Cluster& cluster, const FaultSpec&
       case FaultAction::pause:
       case FaultAction::partition:
       case FaultAction::slow:
+      case FaultAction::fill_disk:
+      case FaultAction::starve:
         set_condition(cluster, node, spec, false);
         break;
-      default:
+      default: {
         cluster.start_node(node.name);
+        const std::lock_guard lock(conditions_mutex_);
+        if (throttles_.contains(node.name)) apply_conditions(cluster, node);
+      }
     }
   }
   return nodes;
@@ -116,6 +125,7 @@ void FaultActions::set_condition(Cluster& cluster, const NodeInfo& node, const F
   std::vector<const FaultSpec*>& conditions = conditions_[node.name];
   if (is_active) {
     conditions.push_back(&spec);
+    if (spec.action == FaultAction::fill_disk) get_control(node).fill_disk(spec.free_size);
   } else {
     conditions.erase(std::ranges::find(conditions, &spec));
   }
@@ -126,8 +136,13 @@ void FaultActions::apply_conditions(Cluster& cluster, const NodeInfo& node) {
   bool is_paused = false;
   PartitionMode partition_mode = PartitionMode::none;
   double factor = 0;
+  bool is_disk_filled = false;
+  std::optional<double> core_count;
   for (const FaultSpec* spec : conditions_[node.name]) {
     is_paused |= spec->action == FaultAction::pause;
+    is_disk_filled |= spec->action == FaultAction::fill_disk;
+    if (spec->action == FaultAction::starve)
+      core_count = std::min(core_count.value_or(spec->core_count), spec->core_count);
     if (spec->action == FaultAction::slow) factor = std::max(factor, spec->factor);
     if (spec->action == FaultAction::partition) {
       partition_mode =
@@ -138,8 +153,13 @@ void FaultActions::apply_conditions(Cluster& cluster, const NodeInfo& node) {
   control.set_partition_mode(partition_mode);
   control.set_work_slowdown(factor);
   control.set_sync_duration(node.role == Role::merger ? std::chrono::round<Duration>(factor * 1ms) : 0us);
+  if (!is_disk_filled) control.restore_disk_space();
+  throttles_.erase(node.name);
   if (is_paused) return cluster.pause_node(node.name);
   cluster.resume_node(node.name);
+  if (const std::vector<pid_t> process_ids = cluster.get_process_ids(node.name);
+      core_count && !process_ids.empty())
+    throttles_.try_emplace(node.name, process_ids.front(), *core_count);
   // etcd makes its system calls without libc. Stopped, it is as silent to the other members as if cut off.
   if (partition_mode != PartitionMode::none) stop_etcd_member(cluster, node);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "faults/cpu_throttle.h"
 #include "faults/fault.h"
 #include "faults/node_control.h"
 
@@ -11,8 +12,9 @@ using Snapshots = std::map<NodeControl*, int>;
 /// Starts and ends faults on given nodes. Thread-safe. Faults may overlap on one node.
 class FaultActions {
  public:
-  /// `specs` determine which nodes load the shim.
-  explicit FaultActions(std::vector<FaultSpec> specs) : specs_(std::move(specs)) {}
+  /// `specs` determine which nodes load the shim. A `merger_disk_size` of zero leaves the real size.
+  explicit FaultActions(std::vector<FaultSpec> specs, uint64_t merger_disk_size = 0)
+      : specs_(std::move(specs)), merger_disk_size_(merger_disk_size) {}
 
   /// Creates the control on first use.
   NodeControl& get_control(const NodeInfo& node);
@@ -27,15 +29,17 @@ class FaultActions {
 
  private:
   void damage_disk(FaultAction action, const NodeInfo& node, const Snapshots& snapshots);
-  /// Applies the combined effect of the node's active pauses, partitions and slowdowns.
+  /// Applies the combined effect of the node's active pauses, partitions, slowdowns and resource limits.
   void set_condition(Cluster& cluster, const NodeInfo& node, const FaultSpec& spec, bool is_active);
   void apply_conditions(Cluster& cluster, const NodeInfo& node);
 
   const std::vector<FaultSpec> specs_;
+  const uint64_t merger_disk_size_;
   std::mutex controls_mutex_;
   std::map<std::string, NodeControl> controls_;
   std::mutex conditions_mutex_;
   std::map<std::string, std::vector<const FaultSpec*>> conditions_;
+  std::map<std::string, CpuThrottle> throttles_;
 };
 
 }  // namespace tracksplit

@@ -33,8 +33,8 @@ struct Occurrence {
 /// Ends and snapshots have their own threads, so that a slow one delays nothing else.
 class FaultInjector::Impl {
  public:
-  Impl(std::vector<FaultSpec> fault_specs, uint64_t seed)
-      : specs(std::move(fault_specs)), actions(specs), random_(seed) {}
+  Impl(std::vector<FaultSpec> fault_specs, uint64_t seed, uint64_t merger_disk_size)
+      : specs(std::move(fault_specs)), actions(specs, merger_disk_size), random_(seed) {}
 
   void start(Instant start_time, Duration run_duration) {
     for (size_t spec_index = 0; spec_index < specs.size(); ++spec_index) {
@@ -168,8 +168,8 @@ class FaultInjector::Impl {
   std::vector<std::future<void>> end_tasks_;
 };
 
-FaultInjector::FaultInjector(std::vector<FaultSpec> specs, uint64_t seed)
-    : impl_(std::make_unique<Impl>(std::move(specs), seed)) {}
+FaultInjector::FaultInjector(std::vector<FaultSpec> specs, uint64_t seed, uint64_t merger_disk_size)
+    : impl_(std::make_unique<Impl>(std::move(specs), seed, merger_disk_size)) {}
 
 FaultInjector::~FaultInjector() { stop(); }
 

@@ -36,7 +36,8 @@ class FaultInjector {
     std::function<void(const FaultEvent&)> on_event;
   };
 
-  FaultInjector(std::vector<FaultSpec> specs, uint64_t seed);
+  /// A `merger_disk_size` of zero leaves the size of the real disk.
+  FaultInjector(std::vector<FaultSpec> specs, uint64_t seed, uint64_t merger_disk_size = 0);
   ~FaultInjector();
 
   /// Makes the nodes that need it load the shim. This object must outlive the cluster's last node start.

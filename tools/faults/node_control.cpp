@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "faults/disk_faults.h"
+#include "faults/disk_usage.h"
 #include "launcher/open_file.h"
 
 namespace tracksplit {
@@ -41,6 +42,13 @@ NodeControl::NodeControl(const NodeInfo& node, NodeControlOptions options)
   }
   shim_->peer_port = node.get_peer_port();
   shim_->exempt_source_address = inet_addr(status_query_source_host);
+  shim_->disk_size = options.disk_size;
+  restore_disk_space();
+}
+
+void NodeControl::fill_disk(uint64_t free_size) {
+  const uint64_t max_quota = shim_->disk_quota != 0 ? shim_->disk_quota.load() : UINT64_MAX;
+  shim_->disk_quota = std::clamp<uint64_t>(measure_disk_usage(data_directory_) + free_size, 1, max_quota);
 }
 
 std::vector<std::string> NodeControl::get_environment() const {

@@ -10,9 +10,11 @@
 namespace tracksplit {
 
 struct NodeControlOptions {
-  /// Needed for partitions, slow syncs, sync records, power loss and snapshots.
+  /// Needed for partitions, slow syncs, sync records, disk limits, power loss and snapshots.
   bool use_shim = false;
   bool simulate_power_loss = false;
+  /// In bytes; zero leaves the size of the real disk.
+  uint64_t disk_size = 0;
 };
 
 /// The injector's side of the shim and of the synthetic stage's slowdown file, for one node. Thread-safe.
@@ -26,6 +28,9 @@ class NodeControl {
   void set_partition_mode(PartitionMode mode) { shim_->partition_mode = mode; }
   void set_sync_duration(Duration duration) { shim_->sync_duration_us = duration.count(); }
   void set_work_slowdown(double factor) { work_slowdown_->store(factor); }
+  /// Acts as if another program's file took all but `free_size` bytes. What the node frees later stays free.
+  void fill_disk(uint64_t free_size);
+  void restore_disk_space() { shim_->disk_quota = options_.disk_size; }
   std::vector<SyncRecord> take_sync_records();
 
   /// Marks the current state of the data directory and returns a slot for it. With the shim this copies

@@ -42,6 +42,10 @@ struct ShimHeader {
   std::atomic<PartitionMode> partition_mode;
   /// The minimum duration of each sync.
   std::atomic<int64_t> sync_duration_us;
+  /// The size that the data directory's file system reports, and how much of it the node's files may take, in
+  /// bytes. Zero leaves each as it really is.
+  std::atomic<uint64_t> disk_size;
+  std::atomic<uint64_t> disk_quota;
 
   /// Written by the shim: record `n` is at index `n % sync_record_capacity`.
   std::atomic<uint64_t> sync_count;

@@ -73,6 +73,8 @@ class Probe {
                                 {"received_count", received_count_},
                                 {"closed_count", closed_count_},
                                 {"has_lost_tick", has_lost_tick_},
+                                {"allocation_error", allocation_error_},
+                                {"free_size", std::filesystem::space(".").available},
                                 {"work_slowdown", read_work_slowdown()}};
     peer.connection->send(StatusReply{status.dump()});
   }
@@ -91,6 +93,12 @@ class Probe {
     if (verb == "write")
       check_system_call(pwrite(open_first(O_WRONLY | O_CREAT).get(), second.data(), second.size(), number),
                         command);
+    if (verb == "allocate")
+      allocation_error_ = posix_fallocate(open_first(O_WRONLY | O_CREAT).get(), 0, std::stol(second));
+    if (verb == "append")
+      allocation_error_ =
+          write(open_first(O_WRONLY | O_CREAT | O_APPEND).get(), second.data(), second.size()) < 0 ? errno
+                                                                                                   : 0;
     if (verb == "truncate") open_first(O_WRONLY | O_TRUNC);
     if (verb == "sync") check_system_call(fdatasync(open_first(O_RDONLY).get()), command);
     if (verb == "rename") std::filesystem::rename(first, second);
@@ -120,6 +128,7 @@ class Probe {
   std::list<Peer> peers_;
   uint64_t received_count_ = 0;
   uint64_t closed_count_ = 0;
+  int allocation_error_ = 0;
   bool has_lost_tick_ = false;
   PeriodicTimer tick_timer_{loop_, 2ms, [this] {
                               for (Peer& peer : peers_) {

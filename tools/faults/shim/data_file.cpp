@@ -7,6 +7,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "faults/disk_usage.h"
 #include "faults/shim/shim.h"
 #include "faults/undo_log.h"
 
@@ -45,13 +46,13 @@ bool are_changes_recorded() { return control->active_undo_slots != 0; }
 std::optional<DataFile> DataFile::find(int descriptor) {
   // Asking for timestamps would make the kernel update them more finely, at a cost to each later write.
   struct statx status {};
-  if (statx(descriptor, "", AT_EMPTY_PATH, STATX_TYPE | STATX_INO | STATX_SIZE, &status) != 0)
+  if (statx(descriptor, "", AT_EMPTY_PATH, STATX_TYPE | STATX_INO | STATX_SIZE | STATX_BLOCKS, &status) != 0)
     return std::nullopt;
   if (!S_ISREG(status.stx_mode) && !S_ISDIR(status.stx_mode)) return std::nullopt;
   char path[PATH_MAX];
   const ssize_t size = readlink(get_descriptor_path(descriptor).c_str(), path, sizeof(path));
   DataFile file{std::string(path, std::max<ssize_t>(size, 0)), status.stx_ino, status.stx_size,
-                S_ISDIR(status.stx_mode)};
+                status.stx_blocks * stat_block_size, S_ISDIR(status.stx_mode)};
   return is_in_data_directory(file.path) ? std::optional(std::move(file)) : std::nullopt;
 }
 

@@ -18,6 +18,7 @@ struct DataFile {
   std::string path;
   uint64_t inode = 0;
   uint64_t file_size = 0;
+  uint64_t allocated_size = 0;
   bool is_directory = false;
 };
 

@@ -1,4 +1,4 @@
-// Slow syncs, the record of syncs, and the undo logs for power loss and rollback.
+// Full disks, slow syncs, the record of syncs, and the undo logs for power loss and rollback.
 
 #include <fcntl.h>
 #include <sys/uio.h>
@@ -7,7 +7,7 @@
 #include <cstdarg>
 #include <cstdio>
 
-#include "faults/shim/data_file.h"
+#include "faults/shim/disk_space.h"
 #include "faults/shim/shim.h"
 
 namespace tracksplit::shim {
@@ -16,6 +16,11 @@ namespace {
 constexpr off_t current_offset = -1;
 constexpr uint64_t remaining_size = UINT64_MAX;
 
+int fail_without_space() {
+  errno = ENOSPC;
+  return -1;
+}
+
 /// Runs `perform`, which writes up to `size` bytes at `offset`.
 template <class Function>
 ssize_t intercept_write(int descriptor, off_t offset, size_t size, int flags, Function perform) {
@@ -23,6 +28,7 @@ ssize_t intercept_write(int descriptor, off_t offset, size_t size, int flags, Fu
   if (is_transfer_stalled(descriptor, Direction::send)) return -1;
   std::optional<DataFile> file;
   bool is_synchronous = false;
+  SpaceReservation space;
   {
     const PassThroughScope scope;
     file = DataFile::find(descriptor);
@@ -31,10 +37,12 @@ ssize_t intercept_write(int descriptor, off_t offset, size_t size, int flags, Fu
       is_synchronous = (file_flags & O_DSYNC) != 0 || (flags & (RWF_DSYNC | RWF_SYNC)) != 0;
       if (offset == current_offset) offset = lseek(descriptor, 0, SEEK_CUR);
       if ((file_flags & O_APPEND) != 0) offset = static_cast<off_t>(file->file_size);
+      space = SpaceReservation(*file, offset, size);
       file->save_content(offset, size);
     }
   }
-  const ssize_t result = perform();
+  const ssize_t result = space.is_granted() ? perform() : fail_without_space();
+  space = {};
   if (!file || result <= 0) return result;
   const PassThroughScope scope;
   record_write_end(file->inode, offset + result);
@@ -60,6 +68,13 @@ void save_content(int descriptor, uint64_t offset, uint64_t size) {
   if (PassThroughScope::is_active() || !are_changes_recorded()) return;
   const PassThroughScope scope;
   if (const std::optional<DataFile> file = DataFile::find(descriptor)) file->save_content(offset, size);
+}
+
+SpaceReservation reserve_space(int descriptor, uint64_t offset, uint64_t size) {
+  if (PassThroughScope::is_active()) return {};
+  const PassThroughScope scope;
+  const std::optional<DataFile> file = DataFile::find(descriptor);
+  return file ? SpaceReservation(*file, offset, size) : SpaceReservation();
 }
 
 void save_entry(int directory_descriptor, const char* path) {
@@ -152,11 +167,16 @@ int ftruncate(int descriptor, off_t size) noexcept {
 
 int fallocate(int descriptor, int mode, off_t offset, off_t size) {
   const bool changes_content = (mode & ~FALLOC_FL_KEEP_SIZE) != 0;
+  const SpaceReservation space =
+      reserve_space(descriptor, offset, (mode & FALLOC_FL_PUNCH_HOLE) != 0 ? 0 : size);
+  if (!space.is_granted()) return fail_without_space();
   save_content(descriptor, offset, changes_content ? size : 0);
   return TRACKSPLIT_NEXT(fallocate)(descriptor, mode, offset, size);
 }
 
 int posix_fallocate(int descriptor, off_t offset, off_t size) {
+  const SpaceReservation space = reserve_space(descriptor, offset, size);
+  if (!space.is_granted()) return ENOSPC;
   save_content(descriptor, offset, 0);
   return TRACKSPLIT_NEXT(posix_fallocate)(descriptor, offset, size);
 }
