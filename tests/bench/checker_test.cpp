@@ -1,5 +1,5 @@
 // Each violation kind is reported for a history with that defect. log_audit_test.cpp covers
-// under_replicated_ack.
+// under_replicated_ack, and continuity_test.cpp stalls and ends.
 
 #include "bench/verified_run.h"
 
@@ -33,7 +33,8 @@ void move_last_packet(Bundle& from, Bundle& to) {
 TEST(Checker, PassesCorrectHistories) {
   for (const char* settings :
        {"", "frame_rate = '60/1'", "frame_rate = '30000/1001'\nfirst_timestamp_us = -1500000",
-        "frame_rate = '5/1'", "frame_rate = '15'\naudio_packet_ms = 64",
+        "frame_rate = '5/1'", "restart_s = 3\nrestart_frame_rate = '60/1'",
+        "frame_rate = '15'\naudio_packet_ms = 64",
         "audio_packet_ms = 2.5\nkeyframes_aligned = true\nstart_s = 0.7"}) {
     for (const auto get_epoch : {get_constant_epoch, get_failover_epoch, get_handover_epoch}) {
       VerifiedRun run(settings);
@@ -213,20 +214,6 @@ TEST(Checker, ReportsUnmarkedFallback) {
   bundles[72].video.frames[0].unit.flags &= ~unit_flags::fallback;
   set_payload(bundles[5].video.frames[0].unit, run.channel.make_unit(Source::video, 5).payload);
   EXPECT_THAT(run.check(bundles), ElementsAre(Pair("unmarked_fallback", 2)));
-}
-
-TEST(Checker, ReportsSilenceAfterProcessorFaultUnlessLogLostQuorum) {
-  for (const int failed_merger_count : {0, 1, 2}) {
-    VerifiedRun run;
-    run.cluster.add_node_change({.name = "video-processor-0", .role = Role::video_processor, .start = 1s});
-    for (int index = 0; index < failed_merger_count; ++index) {
-      run.cluster.add_node_change(
-          {.name = std::to_string(index), .role = Role::merger, .start = 1s, .end = 3s});
-    }
-    run.stall = {1s, 3100ms};
-    EXPECT_EQ(run.check(run.make_bundles()),
-              (failed_merger_count == 2 ? ViolationCounts{} : ViolationCounts{{"late_resume", 1}}));
-  }
 }
 
 TEST(Checker, ReportsTrackThatStaysRawOnlyIfCapacityExists) {

@@ -98,7 +98,11 @@ void AudienceViewer::start_session() {
                     .wait_for_channel = true},
       Viewer::Handlers{
           .on_accepted = std::bind_front(&AudienceViewer::handle_accepted, this),
-          .on_bundle = [this](const Bundle& bundle) { handle_bundle(bundle); },
+          .on_bundle =
+              [this](const Bundle& bundle) {
+                session_->channel.visit_renumbered(bundle,
+                                                   std::bind_front(&AudienceViewer::handle_bundle, this));
+              },
           .on_interrupted = [this](const Error& cause) { session_->meter.handle_error(cause, false); },
           .on_finished = std::bind_front(&AudienceViewer::handle_finished, this)});
 
@@ -149,6 +153,7 @@ void AudienceViewer::handle_finished(const std::optional<Error>& error) {
     return;
   }
   if (session_->history) session_->history->check_end(session_->stream.get_cursor().next_bundle);
+  session_->meter.handle_stream_end(context_.clock.now());
   end_session();
   if (picker_.get_group().mean_session)
     session_timer_->start_at(context_.runtime.now() + pick_retry_interval);

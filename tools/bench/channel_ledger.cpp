@@ -69,8 +69,10 @@ void ChannelLedger::record_refusal(std::string_view cause) {
   violations_.add(Violation::unexpected_refusal, channel_.get_name(), "{}", cause);
 }
 
-void ChannelLedger::record_eviction(std::string_view cause) {
-  violations_.add(Violation::unexpected_refusal, channel_.get_name(), "refused after admission: {}", cause);
+void ChannelLedger::record_eviction(const Error& cause, bool is_justified) {
+  if (is_justified && cause.code == ErrorCode::capacity_exhausted && !cause.message.empty()) return;
+  violations_.add(Violation::unexpected_refusal, channel_.get_name(),
+                  "refused after admission with code={}: {}", to_integer(cause.code), cause.message);
 }
 
 SequenceSet ChannelLedger::find_missing_captions(const Output& output) const {

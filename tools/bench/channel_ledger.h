@@ -21,8 +21,9 @@ class ChannelLedger {
   void record_viewer_error(size_t language_index, std::string_view cause);
   /// The cluster refused the channel or never answered.
   void record_refusal(std::string_view cause);
-  /// The cluster turned the publisher away after admitting it, which no scenario allows.
-  void record_eviction(std::string_view cause);
+  /// The cluster turned the publisher away after admitting it. `is_justified` is from
+  /// ClusterState::may_end_channel.
+  void record_eviction(const Error& cause, bool is_justified);
 
   /// Whether every output has delivered every acknowledged unit.
   bool is_delivered() const;

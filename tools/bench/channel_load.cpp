@@ -15,21 +15,21 @@ ChannelLoad::ChannelLoad(LoadContext& context, const ChannelModel& channel)
       measurements_(context.recorder.measurements),
       ledger_(channel, measurements_.violations),
       timer_(context.runtime.create_timer([this] { send_due_units(); })),
+      session_end_{channel.get_restart_sequence(Source::video), channel.get_restart_sequence(Source::audio)},
       next_due_times_{channel.get_due_time(Source::video, 0), channel.get_due_time(Source::audio, 0)} {
   if (channel.get_unit_count(Source::video) != 0)
     timer_->start_at(context.clock.origin + channel.get_start_time());
 }
 
-void ChannelLoad::start_publisher() {
+void ChannelLoad::start_publisher(const ChannelRequest& request) {
   is_started_ = true;
   publisher_ = std::make_unique<Publisher>(
       context_.runtime,
       PublisherOptions{.addresses = rotate_addresses(context_.endpoints.ingests, channel_.get_index()),
-                       .channel = channel_.make_request(),
-                       .token = context_.token_signer
-                                    ? context_.token_signer->issue_token(
-                                          TokenScope::publish, channel_.make_request().name, std::nullopt)
-                                    : ""},
+                       .channel = request,
+                       .token = context_.token_signer ? context_.token_signer->issue_token(
+                                                            TokenScope::publish, request.name, std::nullopt)
+                                                      : ""},
       Publisher::Handlers{
           .on_accepted = std::bind_front(&ChannelLoad::handle_accepted, this),
           .on_outcome = std::bind_front(&ChannelLoad::handle_outcome, this),
@@ -37,14 +37,34 @@ void ChannelLoad::start_publisher() {
           .on_interrupted = [this](const Error& cause) { last_interruption_ = cause.message; }});
 }
 
+bool ChannelLoad::restart_publisher() {
+  if (publisher_->get_buffered_size() != 0) return false;
+  session_begin_ = session_end_;
+  for (const Source source : all_sources) {
+    session_end_[source] = channel_.get_unit_count(source);
+    update_due_time(source);
+  }
+  publisher_.reset();
+  start_publisher(channel_.make_restart_request());
+  return true;
+}
+
+void ChannelLoad::update_due_time(Source source) {
+  next_due_times_[source] = sent_counts_[source] < session_end_[source]
+                                ? channel_.get_due_time(source, sent_counts_[source])
+                                : unbounded_time;
+}
+
 void ChannelLoad::send_due_units() {
-  if (!is_started_) start_publisher();
+  if (!is_started_) start_publisher(channel_.make_request());
   const Duration now = context_.clock.now();
   std::optional<Duration> wake_time = apply_outages(now);
   while (!wake_time) {
     const Source source = next_due_times_.video <= next_due_times_.audio ? Source::video : Source::audio;
-    if (next_due_times_[source] == unbounded_time) return publisher_->finish();
-    if (next_due_times_[source] > now) {
+    if (next_due_times_[source] == unbounded_time) {
+      if (sent_counts_.video == channel_.get_unit_count(Source::video)) return publisher_->finish();
+      if (!restart_publisher()) wake_time = held_until_ = now + full_buffer_retry_interval;
+    } else if (next_due_times_[source] > now) {
       wake_time = next_due_times_[source];
     } else if (!send_unit(source, now)) {
       wake_time = held_until_ = now + full_buffer_retry_interval;
@@ -63,7 +83,7 @@ std::optional<Duration> ChannelLoad::apply_outages(Duration now) {
     const PublisherOutage& outage = outages[started_outage_count_];
     held_until_ = outage.end;
     is_abandoned_ = outage.end == unbounded_time;
-    if (is_abandoned_) context_.recorder.cluster.set_phase(channel_.get_index(), ChannelPhase::ended);
+    if (is_abandoned_) context_.recorder.cluster.record_end(channel_.get_index(), now);
     if (!outage.drops_connection) continue;
     if (is_abandoned_) {
       publisher_.reset();
@@ -79,10 +99,8 @@ bool ChannelLoad::send_unit(Source source, Duration now) {
   if (now >= context_.recorder.plan.scenario.warmup) {
     measurements_.generator_lag.add(now - std::max(next_due_times_[source], held_until_));
   }
-  const uint64_t next_sequence = ++sent_counts_[source];
-  next_due_times_[source] = next_sequence < channel_.get_unit_count(source)
-                                ? channel_.get_due_time(source, next_sequence)
-                                : unbounded_time;
+  ++sent_counts_[source];
+  update_due_time(source);
   return true;
 }
 
@@ -92,7 +110,8 @@ void ChannelLoad::handle_accepted(ChannelId incarnation, const std::string& addr
   if (!admission_time_) {
     admission_time_ = context_.clock.now();
     ++measurements_.admitted_channel_count;
-    recorder.cluster.set_phase(channel_.get_index(), ChannelPhase::live);
+    raise_maximum(measurements_.admission_delay, *admission_time_ - channel_.get_start_time());
+    recorder.cluster.record_admission(channel_.get_index(), *admission_time_);
     for (size_t language = 0; language < channel_.get_group().languages.size(); ++language) {
       verifiers_.emplace_back(recorder, ledger_, channel_, language, *admission_time_);
     }
@@ -110,8 +129,12 @@ void ChannelLoad::start_viewer(size_t language_index) {
           [&verifier, index](const WatchAccepted& accepted, const std::string& address) {
             verifier.handle_accepted(index, accepted.cursor, address);
           },
-      .on_bundle = [this, &verifier, index](
-                       const Bundle& bundle) { verifier.handle_bundle(index, bundle, context_.clock.now()); },
+      .on_bundle =
+          [this, &verifier, index](const Bundle& bundle) {
+            channel_.visit_renumbered(bundle, [&](const Bundle& renumbered) {
+              verifier.handle_bundle(index, renumbered, context_.clock.now());
+            });
+          },
       .on_interrupted = [&verifier,
                          index](const Error& cause) { verifier.handle_error(index, cause, false); },
       .on_finished =
@@ -137,27 +160,33 @@ void ChannelLoad::start_viewer(size_t language_index) {
 }
 
 void ChannelLoad::handle_outcome(const Unit& unit, UnitOutcome outcome, std::optional<RejectReason> reason) {
-  ledger_.record_outcome(unit.source, unit.sequence, outcome, reason);
+  const uint64_t sequence = session_begin_[unit.source] + unit.sequence;
+  ledger_.record_outcome(unit.source, sequence, outcome, reason);
   if (outcome != UnitOutcome::acknowledged) return;
   ++measurements_.acked_unit_count;
   const Duration now = context_.clock.now();
-  if (context_.on_acknowledgement) {
+  // The log audit identifies a unit by its sequence number, which a second session repeats.
+  if (context_.on_acknowledgement && sequence == unit.sequence) {
     context_.on_acknowledgement({incarnation_, unit.source, unit.sequence, context_.clock.origin + now});
   }
   if (now < context_.recorder.plan.scenario.warmup) return;
   const Duration send_time =
-      std::max(channel_.get_due_time(unit.source, unit.sequence), admission_time_.value_or(now));
+      std::max(channel_.get_due_time(unit.source, sequence), admission_time_.value_or(now));
   measurements_.ack_delay.add(now - send_time - channel_.get_downtime(send_time, now));
 }
 
 void ChannelLoad::handle_publisher_finished(const std::optional<Error>& error) {
+  const Duration now = context_.clock.now();
+  ClusterState& cluster = context_.recorder.cluster;
   if (error && admission_time_) {
-    ledger_.record_eviction(error->message);
+    ++measurements_.ended_channel_count;
+    ledger_.record_eviction(*error, cluster.may_end_channel(channel_, now));
   } else if (error) {
+    raise_maximum(measurements_.admission_delay, now - channel_.get_start_time());
     ++measurements_.refused_channel_count;
     ledger_.record_refusal(error->message);
   }
-  context_.recorder.cluster.set_phase(channel_.get_index(), ChannelPhase::ended);
+  cluster.record_end(channel_.get_index(), now);
   timer_->cancel();
   publisher_.reset();
   if (open_viewer_count_ == 0) close();

@@ -19,7 +19,10 @@ class ChannelLoad final : public LoadClient {
   void close() override;
 
  private:
-  void start_publisher();
+  void start_publisher(const ChannelRequest& request);
+  /// Replaces the publisher with a new session. Returns false while the old one has unanswered units.
+  bool restart_publisher();
+  void update_due_time(Source source);
   void send_due_units();
   /// Starts the outages that are due. Returns when sending may continue, if an outage holds it.
   std::optional<Duration> apply_outages(Duration now);
@@ -41,6 +44,9 @@ class ChannelLoad final : public LoadClient {
   std::vector<std::unique_ptr<Viewer>> viewers_;
 
   PerSource<uint64_t> sent_counts_;
+  /// The units of the current session.
+  PerSource<uint64_t> session_begin_;
+  PerSource<uint64_t> session_end_;
   PerSource<Duration> next_due_times_;
   size_t started_outage_count_ = 0;
   /// Units due before this time were held back by an outage or by backpressure, not by the generator.

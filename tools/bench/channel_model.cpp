@@ -17,6 +17,12 @@ size_t round_payload_size(double size) {
 
 double compute_byte_count(double kbps, Duration duration) { return kbps * duration.count() / 8000; }
 
+/// Returns the first sequence number for which the monotonic `predicate` is false.
+template <class Predicate>
+uint64_t count_leading_units(Predicate predicate) {
+  return *std::ranges::partition_point(std::views::iota(uint64_t{0}, uint64_t{1} << 32), predicate);
+}
+
 Duration get_delay_range(const SyntheticWork& work) {
   return work.jitter + (work.has_bursts() ? work.burst_delay : 0us);
 }
@@ -32,18 +38,16 @@ ChannelModel::ChannelModel(const Scenario& scenario, const ChannelGroup& group, 
       start_(start),
       stop_(std::min(scenario.duration, group.stop.value_or(scenario.duration))) {
   for (const Source source : all_sources) {
-    const auto is_sent = [&](uint64_t sequence) { return get_nominal_time(source, sequence) < stop_; };
+    if (group.restart) {
+      restart_sequences_[source] = count_leading_units(
+          [&](uint64_t sequence) { return get_media_offset(source, sequence) < *group.restart; });
+    }
     unit_counts_[source] =
-        *std::ranges::partition_point(std::views::iota(uint64_t{0}, uint64_t{1} << 32), is_sent);
+        count_leading_units([&](uint64_t sequence) { return get_nominal_time(source, sequence) < stop_; });
     jitter_keys_[source] = get_source_key(source, UINT64_MAX);
   }
-  const Duration frame_interval = get_unit_duration(Source::video, 0);
-  const Duration group_duration = std::max(group.keyframe_interval, frame_interval);
-  const double delta_frame_count = static_cast<double>(group_duration.count()) / frame_interval.count() - 1;
-  const double delta_frame_size =
-      compute_byte_count(group.kbps.video, group_duration) / (delta_frame_count + group.keyframe_size_ratio);
-  delta_frame_size_ = round_payload_size(delta_frame_size);
-  keyframe_size_ = round_payload_size(delta_frame_size * group.keyframe_size_ratio);
+  frame_sizes_ = compute_frame_sizes(group.frame_rate);
+  restart_frame_sizes_ = compute_frame_sizes(get_restart_frame_rate());
   packet_size_ = round_payload_size(compute_byte_count(group.kbps.audio, group.audio_packet_duration));
   track_keys_.resize(group.languages.size());
   for (size_t language = 0; language < track_keys_.size(); ++language) {
@@ -54,22 +58,50 @@ ChannelModel::ChannelModel(const Scenario& scenario, const ChannelGroup& group, 
   }
 }
 
+ChannelModel::FrameSizes ChannelModel::compute_frame_sizes(FrameRate rate) const {
+  const Duration group_duration = std::max(group_.keyframe_interval, rate.get_duration());
+  const double delta_frame_count =
+      static_cast<double>(group_duration.count()) / rate.get_duration().count() - 1;
+  const double delta_frame_size = compute_byte_count(group_.kbps.video, group_duration) /
+                                  (delta_frame_count + group_.keyframe_size_ratio);
+  return {round_payload_size(delta_frame_size),
+          round_payload_size(delta_frame_size * group_.keyframe_size_ratio)};
+}
+
 ChannelRequest ChannelModel::make_request() const {
+  const auto round_up = [](double kbps) { return static_cast<uint32_t>(std::ceil(kbps)); };
   ChannelRequest request{.name = name_, .languages = group_.languages, .playout_delay = group_.playout_delay};
-  for (const Source source : all_sources) {
-    request.rates[source] = {get_unit_duration(source, 0),
-                             static_cast<uint32_t>(std::ceil(group_.kbps[source]))};
-  }
+  request.rates.video = {group_.declared_frame_rate.value_or(group_.frame_rate).get_duration(),
+                         round_up(group_.declared_video_kbps.value_or(group_.kbps.video))};
+  request.rates.audio = {group_.audio_packet_duration, round_up(group_.kbps.audio)};
   return request;
+}
+
+ChannelRequest ChannelModel::make_restart_request() const {
+  ChannelRequest request = make_request();
+  if (group_.restart_frame_rate)
+    request.rates.video.unit_interval = group_.restart_frame_rate->get_duration();
+  return request;
+}
+
+Bundle ChannelModel::renumber_units(Bundle bundle) const {
+  for (auto* outputs : {&bundle.video.frames, &bundle.audio.packets, &bundle.audio.captions}) {
+    const Source source = outputs == &bundle.video.frames ? Source::video : Source::audio;
+    for (OutputUnit& output : *outputs) {
+      if (output.unit.timestamp >= get_timestamp(source, restart_sequences_[source]))
+        output.unit.sequence += restart_sequences_[source];
+    }
+  }
+  return bundle;
 }
 
 Duration ChannelModel::get_media_offset(Source source, uint64_t sequence) const {
   const auto index = static_cast<int64_t>(sequence);
   if (source == Source::audio) return group_.audio_packet_duration * index;
-  // Split so that neither product overflows.
-  const auto [numerator, denominator] = group_.frame_rate;
-  const int64_t tick_count = index * denominator;
-  return Duration(1s) * (tick_count / numerator) + Duration(1s) * (tick_count % numerator) / numerator;
+  if (sequence <= restart_sequences_.video) return group_.frame_rate.get_duration(index);
+  const auto restart_index = static_cast<int64_t>(restart_sequences_.video);
+  return group_.frame_rate.get_duration(restart_index) +
+         get_restart_frame_rate().get_duration(index - restart_index);
 }
 
 SourceTime ChannelModel::get_timestamp(Source source, uint64_t sequence) const {
@@ -86,12 +118,14 @@ bool ChannelModel::is_keyframe(uint64_t sequence) const {
                                                    : get_media_offset(Source::video, frame);
     return time / group_.keyframe_interval;
   };
-  return sequence == 0 || get_interval_index(sequence) != get_interval_index(sequence - 1);
+  return sequence == 0 || sequence == restart_sequences_.video ||
+         get_interval_index(sequence) != get_interval_index(sequence - 1);
 }
 
 size_t ChannelModel::get_payload_size(Source source, uint64_t sequence) const {
   if (source == Source::audio) return packet_size_;
-  return is_keyframe(sequence) ? keyframe_size_ : delta_frame_size_;
+  const FrameSizes& sizes = sequence < restart_sequences_.video ? frame_sizes_ : restart_frame_sizes_;
+  return is_keyframe(sequence) ? sizes.keyframe : sizes.delta_frame;
 }
 
 uint64_t ChannelModel::get_source_key(Source source, uint64_t sequence) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bench/scenario.h"
+#include "protocol/client_messages.h"
 
 namespace tracksplit::bench {
 
@@ -39,6 +40,17 @@ class ChannelModel {
   Duration get_stop_time() const { return stop_; }
   bool is_live_at(Duration time) const { return start_ <= time && time < stop_; }
   ChannelRequest make_request() const;
+  /// The request of the session that takes over at the group's restart.
+  ChannelRequest make_restart_request() const;
+  /// The first unit of that session; the unit count if there is none.
+  uint64_t get_restart_sequence(Source source) const {
+    return std::min(restart_sequences_[source], unit_counts_[source]);
+  }
+  /// Calls `handle` with `bundle` in the model's sequence numbers, which continue across a restart.
+  template <class Handler>
+  void visit_renumbered(const Bundle& bundle, Handler handle) const {
+    group_.restart ? handle(renumber_units(bundle)) : handle(bundle);
+  }
 
   uint64_t get_unit_count(Source source) const { return unit_counts_[source]; }
   SourceTime get_timestamp(Source source, uint64_t sequence) const;
@@ -68,6 +80,14 @@ class ChannelModel {
   Duration get_last_send_time() const;
 
  private:
+  struct FrameSizes {
+    size_t delta_frame = 0;
+    size_t keyframe = 0;
+  };
+
+  FrameSizes compute_frame_sizes(FrameRate rate) const;
+  FrameRate get_restart_frame_rate() const { return group_.restart_frame_rate.value_or(group_.frame_rate); }
+  Bundle renumber_units(Bundle bundle) const;
   Duration get_media_offset(Source source, uint64_t sequence) const;
   /// Returns the first sequence number whose unit can still hold back the unit `sequence` when delays vary by
   /// up to `delay_range`.
@@ -81,8 +101,9 @@ class ChannelModel {
   Duration start_;
   Duration stop_;
   PerSource<uint64_t> unit_counts_;
-  size_t delta_frame_size_ = 0;
-  size_t keyframe_size_ = 0;
+  PerSource<uint64_t> restart_sequences_{UINT64_MAX, UINT64_MAX};
+  FrameSizes frame_sizes_;
+  FrameSizes restart_frame_sizes_;
   size_t packet_size_ = 0;
   PerSource<uint64_t> jitter_keys_;
   std::vector<std::array<uint64_t, stage_count>> track_keys_;

@@ -7,48 +7,95 @@
 
 namespace tracksplit::bench {
 
+/// The longest gap, added delay or time without processing that the promises allow.
+inline constexpr Duration max_resume_time = 2s;
+
 enum class ChannelPhase : uint8_t { pending, live, ended };
 
-/// A node that a fault takes away for a time, or adds.
-struct NodeChange {
-  std::string name;
-  Role role = Role::coordinator;
-  bool is_addition = false;
+struct TimeInterval {
   Duration start{};
   Duration end = unbounded_time;
 };
 
+enum class NodeEffect : uint8_t {
+  /// The node can carry no channel.
+  unavailable,
+  /// It has less capacity, or is draining.
+  degraded,
+  added,
+};
+
+/// What a fault does to one node for a time.
+struct NodeChange {
+  std::string name;
+  Role role = Role::coordinator;
+  NodeEffect effect = NodeEffect::unavailable;
+  Duration start{};
+  Duration end = unbounded_time;
+  /// Into RunPlan::faults.
+  size_t fault_index = 0;
+};
+
+/// Whether that many nodes can carry a channel. It needs no processor, because its tracks can fall back.
+constexpr bool can_carry_channel(int64_t ingest_count, int64_t merger_count, int64_t edge_count) {
+  return ingest_count >= 1 && merger_count >= 2 && edge_count >= 1;
+}
+
 /// What the load threads know about the cluster as a whole. Thread-safe.
 class ClusterState {
  public:
-  /// Without `knows_faults`, faults come from outside, so none can excuse a silent output or a raw track.
+  /// Without `knows_faults`, faults come from outside, so none can excuse a raw track.
   ClusterState(const RunPlan& plan, bool knows_faults);
 
-  ChannelPhase get_phase(uint32_t channel_index) const { return phases_[channel_index]; }
-  void set_phase(uint32_t channel_index, ChannelPhase phase) { phases_[channel_index] = phase; }
+  ChannelPhase get_phase(uint32_t channel_index) const;
+  void record_admission(uint32_t channel_index, Duration now) {
+    channels_[channel_index].admission_time = now;
+  }
+  void record_end(uint32_t channel_index, Duration now) { channels_[channel_index].end_time = now; }
+  /// Empty also for a channel that another shard publishes.
+  std::optional<Duration> get_admission_time(uint32_t channel_index) const;
+  /// When the publisher stops sending: as planned, or earlier if the cluster has ended the channel.
+  Duration get_last_send_time(const ChannelModel& channel) const;
+  /// Returns the time within `interval` during which the publisher was sending.
+  Duration get_sending_time(const ChannelModel& channel, TimeInterval interval) const;
 
   std::string get_ingest_address(uint32_t channel_index) const;
   void set_ingest_address(uint32_t channel_index, const std::string& address);
 
   void add_node_change(NodeChange change);
-  void end_node_changes(const std::vector<std::string>& names, Duration end);
+  void end_node_changes(size_t fault_index, Duration now);
+  /// A degraded node, such as a draining one, is unavailable once its process has exited.
+  void record_node_exit(const std::string& name, Duration now);
 
-  /// Whether a silence from `start` to `end` follows a processor fault while the other roles could serve.
-  bool is_processor_outage(Duration start, Duration end) const;
+  /// Starts or ends a shortage: a time in which too few nodes are left to carry a channel. Node changes do
+  /// this by themselves.
+  void set_shortage(bool is_short, Duration time);
+  /// Disjoint and in order. Each includes the time in which the node that ends it starts.
+  std::vector<TimeInterval> get_shortages() const;
+
   /// Whether the healthy processors of `pool` could carry all of its tracks from `start` to `end`.
   bool has_capacity(Source pool, Duration start, Duration end) const;
+  /// Whether the cluster has grounds to end the admitted `channel` at `now`.
+  bool may_end_channel(const ChannelModel& channel, Duration now) const;
 
  private:
-  /// Counts the nodes of `role` that were affected, and those that were healthy, from `start` to `end`.
-  std::pair<int64_t, int64_t> count_nodes(Role role, Duration start, Duration end) const;
+  struct ChannelTimes {
+    std::atomic<Duration> admission_time{unbounded_time};
+    std::atomic<Duration> end_time{unbounded_time};
+  };
+
+  /// Counts the nodes of `role` that existed throughout `interval` without an effect up to `max_effect`.
+  int64_t count_nodes(Role role, TimeInterval interval, NodeEffect max_effect) const;
+  void update_shortage(Duration now);
 
   const RunPlan& plan_;
   bool knows_faults_;
-  std::vector<std::atomic<ChannelPhase>> phases_;
-  mutable std::mutex mutex_;
+  std::vector<ChannelTimes> channels_;
+  mutable std::recursive_mutex mutex_;
   /// Empty for a channel that was never admitted.
   std::vector<std::string> ingest_addresses_;
   std::vector<NodeChange> node_changes_;
+  std::vector<TimeInterval> shortages_;
 };
 
 }  // namespace tracksplit::bench

@@ -8,6 +8,23 @@ bool is_node_fault(const Scenario& scenario, const ScenarioFault& fault) {
   return !fault.targets_publishers && fault.at < scenario.duration;
 }
 
+NodeEffect get_node_effect(const FaultSpec& spec, Role role) {
+  // A unit and then its decision each wait for the sync in progress and for their own.
+  constexpr Duration max_usable_sync_duration = max_resume_time / 4;
+  switch (spec.action) {
+    case FaultAction::slow:
+      return role == Role::merger && spec.factor * 1ms >= max_usable_sync_duration ? NodeEffect::unavailable
+                                                                                   : NodeEffect::degraded;
+    case FaultAction::fill_disk:
+      return role == Role::merger ? NodeEffect::unavailable : NodeEffect::degraded;
+    case FaultAction::drain:
+    case FaultAction::starve:
+      return NodeEffect::degraded;
+    default:
+      return NodeEffect::unavailable;
+  }
+}
+
 }  // namespace
 
 std::vector<FaultSpec> get_node_faults(const Scenario& scenario) {
@@ -54,7 +71,10 @@ void FaultObserver::handle_before_event(const FaultEvent& event, const LeaseSnap
     names.insert(node.name);
     if (node.role == Role::ingest) ingest_addresses.insert(node.client_address);
     if (node.role == Role::edge) notice->edge_addresses.push_back(node.client_address);
-    if (notice->is_start) cluster_.add_node_change({.name = node.name, .role = node.role, .start = now});
+    if (!notice->is_start) continue;
+    const NodeEffect effect = get_node_effect(*plan_.faults[index].spec, node.role);
+    cluster_.add_node_change(
+        {.name = node.name, .role = node.role, .effect = effect, .start = now, .fault_index = index});
   }
   for (const ChannelModel& channel : plan_.channels) {
     ChannelImpact impact{.affects_all_outputs =
@@ -81,14 +101,18 @@ void FaultObserver::handle_event(const FaultEvent& event, Duration action_time, 
   FaultOutcome& outcome = outcomes_[index];
   if (!event.error.empty()) outcome.error = event.error;
   if (event.phase == FaultPhase::end) {
-    cluster_.end_node_changes(outcome.targets, now);
+    cluster_.end_node_changes(index, now);
     return;
   }
   outcome.time = action_time;
   for (const NodeInfo& node : event.nodes) {
     outcome.targets.push_back(node.name);
     if (plan_.faults[index].spec->action == FaultAction::add) {
-      cluster_.add_node_change({.name = node.name, .role = node.role, .is_addition = true, .start = now});
+      cluster_.add_node_change({.name = node.name,
+                                .role = node.role,
+                                .effect = NodeEffect::added,
+                                .start = now,
+                                .fault_index = index});
     }
   }
 }

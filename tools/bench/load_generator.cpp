@@ -193,8 +193,8 @@ LoadGenerator::LoadGenerator(const RunPlan& plan, ClusterState& cluster, const L
     const Duration now = clock.now();
     if (shard.has_channel(index))
       return cluster.get_phase(index) == ChannelPhase::live && now < channel.get_stop_time();
-    return !channel.get_group().may_be_refused && channel.get_start_time() + remote_admission_time <= now &&
-           now < channel.get_last_send_time();
+    return !channel.get_group().may_be_refused && !channel.get_group().exceeds_reservation() &&
+           channel.get_start_time() + remote_admission_time <= now && now < channel.get_last_send_time();
   };
   for (const ViewerGroup& group : plan.scenario.viewers) impl_->pickers.emplace_back(plan, group);
 

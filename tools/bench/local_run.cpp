@@ -1,13 +1,12 @@
 #include "bench/local_run.h"
 
-#include <sys/stat.h>
-
 #include <nlohmann/json.hpp>
 
 #include "admin/cluster_client.h"
 #include "bench/fault_observer.h"
 #include "bench/log_audit.h"
 #include "bench/report.h"
+#include "faults/disk_usage.h"
 #include "net/event_loop.h"
 
 namespace tracksplit::bench {
@@ -30,26 +29,13 @@ ClusterOptions make_cluster_options(const ClusterSpec& spec, const LocalRunOptio
   return cluster;
 }
 
-/// Files come and go while the node runs, so errors are skipped.
-uint64_t measure_disk_usage(const std::filesystem::path& directory) {
-  constexpr uint64_t stat_block_size = 512;
-  uint64_t size = 0;
-  std::error_code error;
-  for (std::filesystem::recursive_directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    if (struct stat status{}; lstat(entry->path().c_str(), &status) == 0)
-      size += status.st_blocks * stat_block_size;
-  }
-  return size;
-}
-
 class LocalRun {
  public:
   LocalRun(const RunPlan& plan, const LocalRunOptions& options)
       : plan_(plan),
         options_(options.run),
         node_faults_(get_node_faults(plan.scenario)),
-        injector_(node_faults_, plan.scenario.seed),
+        injector_(node_faults_, plan.scenario.seed, plan.scenario.cluster.merger_disk_size),
         cluster_(make_cluster_options(plan.scenario.cluster, options, injector_)),
         audit_([this](const std::string& name) { return injector_.take_sync_records(name); }),
         state_(plan, true),
@@ -144,6 +130,9 @@ class LocalRun {
   }
 
   void poll_cluster() {
+    for (const NodeInfo& node : cluster_.get_nodes()) {
+      if (node.state == ProcessState::stopped) state_.record_node_exit(node.name, clock_.now());
+    }
     query_nodes(std::nullopt, "");
     for (const std::string& description : cluster_.take_unexpected_exits()) {
       options_.print_line("node failure: " + description.substr(0, description.find('\n')));

@@ -22,6 +22,7 @@ struct Measurements {
   uint64_t delivered_unit_count = 0;
   uint64_t admitted_channel_count = 0;
   uint64_t refused_channel_count = 0;
+  uint64_t ended_channel_count = 0;
   uint64_t viewer_disconnect_count = 0;
   uint64_t viewer_refusal_count = 0;
   /// Units that the verifying viewers received, and the fallbacks among them.
@@ -31,6 +32,7 @@ struct Measurements {
 
   std::optional<Duration> skew;
   std::optional<Duration> output_gap;
+  std::optional<Duration> admission_delay;
   std::optional<Duration> worst_channel_added_delay;
   std::optional<double> worst_track_fallback_ratio;
 

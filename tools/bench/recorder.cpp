@@ -1,6 +1,20 @@
 #include "bench/recorder.h"
 
 namespace tracksplit::bench {
+namespace {
+
+/// Runs after the load, because a viewer may learn of a forced end before the publisher does.
+void check_end_time(const ClusterState& cluster, const ChannelModel& channel, Duration end_time,
+                    ViolationLog& violations) {
+  const Duration margin = std::max(max_resume_time / 2, channel.get_group().audio_packet_duration);
+  const Duration last_send_time = cluster.get_last_send_time(channel);
+  if (end_time + margin >= last_send_time) return;
+  violations.add(Violation::premature_end, channel.get_name(),
+                 "a viewer got WatchEnded at {} ms, but the publisher sent until {} ms", end_time / 1ms,
+                 last_send_time / 1ms);
+}
+
+}  // namespace
 
 Recorder::Recorder(const RunPlan& run_plan, ClusterState& cluster_state, HistoryTable& history_table,
                    Timeline* timeline)
@@ -74,8 +88,11 @@ Measurements merge_recorders(const std::vector<const Recorder*>& recorders) {
   std::map<uint32_t, Histogram> added_delays;
   for (const Recorder* recorder : recorders) {
     merged.merge(recorder->measurements);
-    for (const auto& [index, state] : recorder->get_channel_states())
+    for (const auto& [index, state] : recorder->get_channel_states()) {
       added_delays[index].merge(state.added_delay);
+      check_end_time(recorder->cluster, recorder->plan.channels[index], state.first_end_time,
+                     merged.violations);
+    }
   }
   for (const auto& [index, histogram] : added_delays) {
     merged.added_delay.merge(histogram);

@@ -50,6 +50,8 @@ class Recorder {
 
     std::vector<Output> outputs;
     Histogram added_delay;
+    /// When a viewer was first told that the broadcast had ended.
+    Duration first_end_time = unbounded_time;
   };
 
   /// `timeline` may be null.

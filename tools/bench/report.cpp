@@ -49,6 +49,8 @@ void add_client_figures(Json& report, const Measurements& measured) {
       {"delivered_unit_count", measured.delivered_unit_count},
       {"admitted_channel_count", measured.admitted_channel_count},
       {"refused_channel_count", measured.refused_channel_count},
+      {"ended_channel_count", measured.ended_channel_count},
+      {"admission_max_ms", to_figure(measured.admission_delay)},
       {"peak_viewer_count", measured.viewer_counts.empty() ? 0 : std::ranges::max(measured.viewer_counts)},
       {"delay_p50_ms", get_percentile(measured.delay, 0.5)},
       {"delay_p99_ms", get_percentile(measured.delay, 0.99)},

@@ -39,6 +39,10 @@ bool has_key(const ConfigTable& table, std::string_view key) {
   return std::ranges::count(table.get_keys(), key) != 0;
 }
 
+void read_mebibytes(const ConfigTable& table, std::string_view key, uint64_t& size, int64_t minimum) {
+  if (table.read(key, size, minimum, 1 << 30)) size <<= 20;
+}
+
 void read_cluster(const ConfigTable& table, ClusterSpec& cluster) {
   for (size_t role = 0; role < role_names.size(); ++role) {
     const int64_t minimum = get_processor_pool(static_cast<Role>(role)) ? 0 : 1;
@@ -50,25 +54,26 @@ void read_cluster(const ConfigTable& table, ClusterSpec& cluster) {
   read_optional(table, "video_tracks_per_node", cluster.tracks_per_node.video, 1, 1'000'000);
   read_optional(table, "audio_tracks_per_node", cluster.tracks_per_node.audio, 1, 1'000'000);
   table.read("edge_write_interval_ms", cluster.edge_write_interval, 0us, 500ms);
+  read_mebibytes(table, "merger_disk_mib", cluster.merger_disk_size, 1);
 }
 
-void read_frame_rate(const ConfigTable& table, FrameRate& rate) {
+std::optional<FrameRate> read_frame_rate(const ConfigTable& table, std::string_view key) {
   std::string text;
-  if (!table.read("frame_rate", text)) return;
+  if (!table.read(key, text)) return std::nullopt;
   const auto parse_term = [](std::string_view digits) {
     int32_t value = 0;
     const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value);
     return error == std::errc() && end == digits.end() ? value : 0;
   };
   const size_t separator = text.find('/');
-  rate = {parse_term(text.substr(0, separator)),
-          separator == std::string::npos ? 1 : parse_term(text.substr(separator + 1))};
+  const FrameRate rate{parse_term(text.substr(0, separator)),
+                       separator == std::string::npos ? 1 : parse_term(text.substr(separator + 1))};
   if (rate.numerator <= 0 || rate.numerator > rate.denominator * max_frames_per_second ||
       rate.denominator * 1s > rate.numerator * max_unit_duration) {
-    table.reject("frame_rate",
-                 fmt::format(R"(is {:?}; expected a rational from 1/10 to {}/1, such as "30000/1001")", text,
-                             max_frames_per_second));
+    table.reject(key, fmt::format(R"(is {:?}; expected a rational from 1/10 to {}/1, such as "30000/1001")",
+                                  text, max_frames_per_second));
   }
+  return rate;
 }
 
 template <class Group>
@@ -90,7 +95,12 @@ ChannelGroup read_channel_group(const ConfigTable& table) {
       distinct_languages.size() != group.languages.size() || distinct_languages.contains("")) {
     table.reject("languages", fmt::format("must have 1 to {} distinct, non-empty names", max_output_count));
   }
-  read_frame_rate(table, group.frame_rate);
+  group.frame_rate = read_frame_rate(table, "frame_rate").value_or(group.frame_rate);
+  group.declared_frame_rate = read_frame_rate(table, "declared_frame_rate");
+  read_optional(table, "declared_video_kbps", group.declared_video_kbps, 0.001, 1e6);
+  read_optional(table, "restart_s", group.restart, 1ms);
+  group.restart_frame_rate = read_frame_rate(table, "restart_frame_rate");
+  if (group.restart_frame_rate && !group.restart) table.reject("restart_frame_rate", "requires restart_s");
   table.read("video_kbps", group.kbps.video, 0.001, 1e6);
   table.read("audio_kbps", group.kbps.audio, 0.001, 1e5);
   table.read("keyframe_interval_ms", group.keyframe_interval, 1ms);
@@ -189,6 +199,8 @@ ScenarioFault read_fault(const ConfigTable& table, const Scenario& scenario) {
   read_optional(table, "repeat_every_s", fault.repeat_interval, 10ms);
   table.read("factor", fault.factor, 0.001, 1e6);
   table.read("one_way", fault.is_one_way);
+  read_mebibytes(table, "free_mib", fault.free_size, 0);
+  table.read("cores", fault.core_count, 0.001, 1024.0);
   // A misspelt key explains more than the required key that it leaves out.
   table.reject_unknown_keys();
   if (!has_time) table.reject("at_s", "is required");
@@ -219,6 +231,13 @@ void read_expectations(const ConfigTable& table, const std::string& parent_key,
 }
 
 }  // namespace
+
+bool ChannelGroup::exceeds_reservation() const {
+  const Duration shortest_interval =
+      std::min(frame_rate.get_duration(), restart_frame_rate.value_or(frame_rate).get_duration());
+  return kbps.video > declared_video_kbps.value_or(kbps.video) ||
+         shortest_interval < declared_frame_rate.value_or(frame_rate).get_duration();
+}
 
 uint32_t Scenario::get_channel_count() const {
   uint32_t count = 0;

@@ -21,6 +21,8 @@ struct ClusterSpec {
   std::optional<uint32_t> processor_cores;
   PerSource<std::optional<uint32_t>> tracks_per_node;
   Duration edge_write_interval{};
+  /// In bytes; zero leaves the size of the real disk.
+  uint64_t merger_disk_size = 0;
 
   uint32_t get_node_count(Role role) const { return node_counts[to_integer(role)]; }
 };
@@ -28,6 +30,13 @@ struct ClusterSpec {
 struct FrameRate {
   int64_t numerator = 30;
   int64_t denominator = 1;
+
+  /// Returns the duration of `frame_count` frames.
+  Duration get_duration(int64_t frame_count = 1) const {
+    // Split so that neither product overflows.
+    const int64_t tick_count = frame_count * denominator;
+    return Duration(1s) * (tick_count / numerator) + Duration(1s) * (tick_count % numerator) / numerator;
+  }
 };
 
 struct ChannelGroup {
@@ -48,6 +57,15 @@ struct ChannelGroup {
   Duration send_jitter{};
   Duration playout_delay{};
   Duration audio_send_lag{};
+  /// What the request states instead of the rates that are sent.
+  std::optional<double> declared_video_kbps;
+  std::optional<FrameRate> declared_frame_rate;
+  /// The stream time at which a new session takes over, and the rate that it declares and sends.
+  std::optional<Duration> restart;
+  std::optional<FrameRate> restart_frame_rate;
+
+  /// Whether the channels ever send more than their first request reserved.
+  bool exceeds_reservation() const;
 };
 
 struct WorkSpec {
@@ -70,8 +88,9 @@ struct ViewerGroup {
 };
 
 /// Indexed by FaultAction.
-inline constexpr std::array<std::string_view, 9> action_names{
-    "kill", "power_loss", "wipe", "rollback", "pause", "partition", "slow", "drain", "add"};
+inline constexpr std::array<std::string_view, 11> action_names{"kill",  "power_loss", "wipe",  "rollback",
+                                                               "pause", "partition",  "slow",  "drain",
+                                                               "add",   "fill_disk",  "starve"};
 /// Indexed by Role.
 inline constexpr std::array<std::string_view, 6> role_names{"coordinator",     "ingest",          "merger",
                                                             "video_processor", "audio_processor", "edge"};

@@ -149,11 +149,25 @@ class ShardRun {
       if (role == "ingest") listed.ingests.push_back(node.at("client_address"));
       if (role == "edge") listed.edges.push_back(node.at("client_address"));
     }
+    update_shortage();
     for (const auto list : {&Endpoints::ingests, &Endpoints::edges}) {
       const auto& addresses = (options_.endpoints.*list).empty() ? listed.*list : options_.endpoints.*list;
       if (!addresses.empty()) endpoints_.*list = addresses;
     }
     return true;
+  }
+
+  /// A shortage may have begun at any time since the previous listing.
+  void update_shortage() {
+    if (!load_) return;
+    const auto count_nodes = [this](Role role) {
+      return std::ranges::count_if(
+          node_roles_, [&](const auto& node) { return node.second == role_names[to_integer(role)]; });
+    };
+    const bool is_short =
+        !can_carry_channel(count_nodes(Role::ingest), count_nodes(Role::merger), count_nodes(Role::edge));
+    const Duration previous_time = std::exchange(listing_time_, clock_.now());
+    state_.set_shortage(is_short, is_short ? previous_time : listing_time_);
   }
 
   void poll_cluster() {
@@ -202,6 +216,7 @@ class ShardRun {
   /// By peer address.
   std::map<std::string, std::string> node_roles_;
   Duration next_refresh_time_ = poll_interval_per_shard * options_.shard.index;
+  Duration listing_time_{};
   Duration next_usage_time_{};
   StatusCounters counters_;
   std::map<std::string, CounterSum> cpu_sums_;

@@ -5,7 +5,6 @@
 namespace tracksplit::bench {
 namespace {
 
-constexpr Duration max_resume_time = 2s;
 /// A track is interrupted by a fallback, or by a frame that arrives this much later than in the ideal system.
 constexpr Duration min_interruption = 50ms;
 constexpr std::array all_stages{Stage::video, Stage::denoise, Stage::translate, Stage::captions};
@@ -53,7 +52,6 @@ void TrackMonitor::count_units(const Bundle& bundle, Duration now) {
 
 void TrackMonitor::handle_bundle(const Bundle& bundle, std::optional<Duration> added_delay, Duration now) {
   count_units(bundle, now);
-  check_silence(now, added_delay);
   last_bundle_time_ = now;
   for (auto recovery = recoveries_.begin(); recovery != recoveries_.end();) {
     if (advance_recovery(*recovery, bundle, added_delay)) {
@@ -62,18 +60,6 @@ void TrackMonitor::handle_bundle(const Bundle& bundle, std::optional<Duration> a
     } else {
       ++recovery;
     }
-  }
-}
-
-void TrackMonitor::check_silence(Duration now, std::optional<Duration> added_delay) {
-  if (!last_bundle_time_ || now - *last_bundle_time_ <= max_resume_time) return;
-  // The scenario's own bursts and frame interval silence the ideal system too.
-  if (added_delay && *added_delay < max_resume_time / 2) return;
-  const Duration silence = meter_.get_sending_time(*last_bundle_time_, now);
-  if (silence > max_resume_time && recorder_.cluster.is_processor_outage(*last_bundle_time_, now)) {
-    recorder_.measurements.violations.add(Violation::late_resume, meter_.get_subject(),
-                                          "silent for {} ms from {} ms", silence / 1ms,
-                                          *last_bundle_time_ / 1ms);
   }
 }
 
@@ -103,7 +89,6 @@ void TrackMonitor::record_recovery(const PendingRecovery& recovery, Duration now
 }
 
 void TrackMonitor::close(Duration now) {
-  check_silence(now, std::nullopt);
   const Duration end = std::min(now, channel_.get_last_send_time());
   const bool is_stalled = last_bundle_time_ && *last_bundle_time_ + max_resume_time < end;
   for (PendingRecovery& recovery : recoveries_) {

@@ -33,7 +33,6 @@ class TrackMonitor {
     bool is_interrupted = false;
   };
 
-  void check_silence(Duration now, std::optional<Duration> added_delay);
   /// Returns true once the track has delivered a unit that was processed after the fault.
   bool advance_recovery(PendingRecovery& recovery, const Bundle& bundle,
                         std::optional<Duration> added_delay) const;

@@ -10,6 +10,7 @@ ViewerMeter::ViewerMeter(Recorder& recorder, const ChannelModel& channel, size_t
       language_index_(language_index),
       kind_(kind),
       subject_(channel.get_name() + "/" + channel.get_group().languages[language_index]),
+      stalls_(recorder, channel, language_index, subject_),
       connect_time_(connect_time) {}
 
 void ViewerMeter::set_connected(bool is_connected) {
@@ -33,6 +34,7 @@ void ViewerMeter::handle_error(const Error& cause, bool is_final) {
       ++measurements.viewer_disconnect_count;
     } else if (is_final || (cause.code == ErrorCode::capacity_exhausted && cause.redirect.empty())) {
       ++measurements.viewer_refusal_count;
+      is_refused_ = kind_ == ViewerKind::audience && cause.code == ErrorCode::capacity_exhausted;
     }
   }
   set_connected(false);
@@ -47,6 +49,7 @@ std::optional<Duration> ViewerMeter::handle_bundle(const Bundle& bundle, Duratio
   if (has_frame && !first_frame_time_) {
     first_frame_time_ = now;
     last_arrival_times_ = {now, now};
+    if (!is_refused_) stalls_.check_join({connect_time_, now});
     if (kind_ == ViewerKind::audience) {
       const bool is_warmup = connect_time_ < recorder_.plan.scenario.warmup;
       (is_warmup ? measurements.warmup_join_delay : measurements.join_delay).add(now - connect_time_);
@@ -56,6 +59,7 @@ std::optional<Duration> ViewerMeter::handle_bundle(const Bundle& bundle, Duratio
     if (!bundle.audio.packets.empty()) record_arrival(Source::audio, now);
   }
   if (!has_frame) return std::nullopt;
+  if (std::exchange(is_refused_, false)) admission_time_ = now;
 
   const uint64_t sequence = bundle.video.frames.back().unit.sequence;
   if (sequence >= channel_.get_unit_count(Source::video)) return std::nullopt;
@@ -63,30 +67,26 @@ std::optional<Duration> ViewerMeter::handle_bundle(const Bundle& bundle, Duratio
   auto& [cached_sequence, times] = cache[sequence % cache.size()];
   if (std::exchange(cached_sequence, sequence) != sequence)
     times = channel_.compute_frame_times(sequence, language_index_);
+  stalls_.record_frame(sequence);
   if (times.ideal_release < first_frame_time_) return std::nullopt;
   const Duration downtime = channel_.get_downtime(times.due, now);
   const Duration added_delay = now - downtime - times.ideal_release;
   recorder_.record_frame(channel_state_, now, now - downtime - times.due, added_delay, is_bystander(now));
+  if (times.ideal_release >= admission_time_)
+    stalls_.check_added_delay(added_delay, times.ideal_release, now);
   return added_delay;
-}
-
-Duration ViewerMeter::get_sending_time(Duration start, Duration end) const {
-  // The output runs behind the publisher, so an outage silences it for its whole length, not just the
-  // overlap.
-  Duration sending_time = std::min(end, channel_.get_last_send_time()) - start;
-  for (const PublisherOutage& outage : channel_.get_outages()) {
-    if (outage.start < end && start < outage.end && outage.start < channel_.get_last_send_time()) {
-      sending_time -= outage.end - outage.start;
-    }
-  }
-  return std::max(sending_time, 0us);
 }
 
 void ViewerMeter::record_arrival(Source source, Duration now) {
   std::optional<Duration>& last_time = last_arrival_times_[source];
   if (!last_time) return;
-  recorder_.record_gap(*last_time, now, get_sending_time(*last_time, now));
+  recorder_.record_gap(*last_time, now, recorder_.cluster.get_sending_time(channel_, {*last_time, now}));
+  if (!is_refused_) stalls_.check_gap(source, {*last_time, now});
   last_time = now;
+}
+
+void ViewerMeter::handle_stream_end(Duration now) {
+  channel_state_.first_end_time = std::min(channel_state_.first_end_time, now);
 }
 
 void ViewerMeter::handle_fault(const FaultNotice& notice) {
@@ -103,7 +103,9 @@ bool ViewerMeter::is_bystander(Duration now, Stage stage) const {
 void ViewerMeter::close(Duration now) {
   for (const Source source : all_sources) record_arrival(source, now);
   // A viewer that never got a frame has waited at least this long; short visits say nothing about joins.
-  const Duration wait_time = get_sending_time(connect_time_, now);
+  const Duration wait_time = recorder_.cluster.get_sending_time(channel_, {connect_time_, now});
+  if (kind_ != ViewerKind::slow_reader && !first_frame_time_ && !is_refused_)
+    stalls_.check_join({connect_time_, now});
   if (kind_ == ViewerKind::audience && !first_frame_time_ && wait_time > 1s) {
     recorder_.measurements.join_delay.add(wait_time);
   }

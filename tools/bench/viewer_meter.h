@@ -1,6 +1,6 @@
 #pragma once
 
-#include "bench/recorder.h"
+#include "bench/stall_checker.h"
 
 namespace tracksplit::bench {
 
@@ -20,13 +20,13 @@ class ViewerMeter {
   void handle_error(const Error& cause, bool is_final);
   /// Returns the added delay of the bundle's frame, unless it has none or is replayed to a joining viewer.
   std::optional<Duration> handle_bundle(const Bundle& bundle, Duration now);
+  /// A viewer that follows the channel across incarnations got WatchEnded.
+  void handle_stream_end(Duration now);
   void handle_fault(const FaultNotice& notice);
   /// The viewer leaves; a silence that is still open counts until now.
   void close(Duration now);
 
   bool is_bystander(Duration now, Stage stage = Stage::video) const;
-  /// Returns the time from `start` to `end` during which the publisher was sending.
-  Duration get_sending_time(Duration start, Duration end) const;
 
  private:
   void record_arrival(Source source, Duration now);
@@ -38,10 +38,14 @@ class ViewerMeter {
   size_t language_index_;
   ViewerKind kind_;
   std::string subject_;
+  StallChecker stalls_;
   Duration connect_time_;
   std::optional<Duration> first_frame_time_;
   PerSource<std::optional<Duration>> last_arrival_times_;
   bool is_connected_ = false;
+  /// The edges have no room for the viewer, which excuses its wait until `admission_time_`.
+  bool is_refused_ = false;
+  Duration admission_time_{};
   std::string edge_address_;
   Duration edge_affected_until_{};
 };

@@ -25,13 +25,26 @@ enum class Violation : uint8_t {
   under_replicated_ack,
   late_resume,
   unexpected_refusal,
+  stall,
+  premature_end,
 };
 
-inline constexpr std::array<std::string_view, 14> violation_names{
-    "skew",         "timestamp_regression", "stale_epoch",       "wrong_pairing",
-    "missing_unit", "duplicate_unit",       "unacked_unit",      "divergent_history",
-    "bad_checksum", "undecodable_frame",    "unmarked_fallback", "under_replicated_ack",
-    "late_resume",  "unexpected_refusal"};
+inline constexpr std::array<std::string_view, 16> violation_names{"skew",
+                                                                  "timestamp_regression",
+                                                                  "stale_epoch",
+                                                                  "wrong_pairing",
+                                                                  "missing_unit",
+                                                                  "duplicate_unit",
+                                                                  "unacked_unit",
+                                                                  "divergent_history",
+                                                                  "bad_checksum",
+                                                                  "undecodable_frame",
+                                                                  "unmarked_fallback",
+                                                                  "under_replicated_ack",
+                                                                  "late_resume",
+                                                                  "unexpected_refusal",
+                                                                  "stall",
+                                                                  "premature_end"};
 
 /// Counts every violation and keeps the details of the first few of each kind.
 struct ViolationLog {
