@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <span>
 
@@ -7,15 +8,32 @@
 
 namespace tracksplit {
 
+/// The consecutive entries after `base` up to `last_index`. A gap separates them from the rest of the log.
+struct LogFragment {
+  LogBase base;
+  LogIndex last_index = 0;
+
+  bool contains(LogIndex index) const { return base.last_removed.index < index && index <= last_index; }
+};
+
 /// Everything durable about a replica except its entries.
 struct ReplicaState {
   static constexpr size_t base_field_count = 4;
   Term term = 0;
   NodeId voted_for = NodeId::none;
-  /// Entries up to base.last_removed.index may be deleted once this state is synced.
+  /// Entries up to base.last_removed.index may be deleted once this state is synced, except `fragments`.
   LogBase base;
   /// The ChannelEntry::placement_version for which this node created the replica.
   uint32_t created_placement_version = 0;
+  /// The replica skipped to `base`, and retention has not expired all the entries before it.
+  bool is_history_missing = false;
+  /// What it held before it skipped, in index order.
+  std::vector<LogFragment> fragments;
+
+  bool is_retained(LogIndex index) const {
+    return index > base.last_removed.index ||
+           std::ranges::any_of(fragments, [&](const LogFragment& item) { return item.contains(index); });
+  }
 };
 
 struct IndexedEntry {
@@ -30,7 +48,7 @@ struct StoredReplica {
   ChannelConfig config;
   ReplicaState state;
   LogIndex last_index = 0;
-  /// The entries after the base for which is_structural() holds, in order.
+  /// The retained entries for which is_structural() holds, in order.
   std::vector<IndexedEntry> structural_entries;
 };
 
@@ -62,12 +80,19 @@ class LogStore {
   virtual WriteTicket write_state(ChannelId channel, const ReplicaState& state) = 0;
   /// Discards the entries at and after `first_index`, if any, and appends `entries` there.
   virtual WriteTicket append(ChannelId channel, LogIndex first_index, const EncodedEntries& entries) = 0;
+  /// Writes `entries`, which end at the current base, and then `state`, whose base precedes them.
+  virtual WriteTicket write_history(ChannelId channel, LogIndex first_index, const EncodedEntries& entries,
+                                    const ReplicaState& state) = 0;
   virtual void remove_replica(ChannelId channel) = 0;
 
   /// Reads synced entries from `first_index`: at least one, and about `max_size` bytes at most. The result
   /// reflects the log at the time of this call.
   virtual void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority priority,
                     ReadHandler on_read) = 0;
+  /// Reads about the last `max_size` bytes of the retained entries from `first_index` to `last_index`, or
+  /// none if those are not synced yet. It never delays a read().
+  virtual void read_history(ChannelId channel, LogIndex first_index, LogIndex last_index, size_t max_size,
+                            ReadHandler on_read) = 0;
 
   /// A hint that a peer is missing the entries that are being written, and will read them later. It lasts
   /// for a second.

@@ -96,17 +96,21 @@ class LogReplayer {
                                     decode<ReplicaDescriptor>(Bytes::copy_from(record.body)));
     truncate_structural_entries(replica, replica.index->get_end_index());
     auto& entries = replica.structural_entries;
-    entries.erase(entries.begin(), entries.upper_bound(replica.index->get_base_index()));
+    entries.erase(entries.begin(), entries.upper_bound(replica.index->get_expired_index()));
   }
 
   static void apply_entries(Replica& replica, const RecordView& record) {
     LogIndex index = record.header.first_index;
     replica.index->apply_entries(record.address, record.header);
     if (record.header.kind == RecordKind::append) truncate_structural_entries(replica, index);
+    // History may overwrite the uncommitted end of a fragment.
+    auto& entries = replica.structural_entries;
+    if (record.header.kind == RecordKind::relocation)
+      entries.erase(entries.lower_bound(index), entries.lower_bound(index + record.header.entry_count));
     if (record.header.has_structural_entry == 0) return;
     for (const LogEntry& entry : decode_entries(Bytes::copy_from(record.body), record.header.entry_count)) {
       // The copy keeps the payloads of the record's other entries from staying in memory.
-      if (entry.is_structural()) replica.structural_entries[index] = decode<LogEntry>(copy_encoding(entry));
+      if (entry.is_structural()) entries[index] = decode<LogEntry>(copy_encoding(entry));
       ++index;
     }
   }
@@ -122,7 +126,7 @@ class LogReplayer {
                          .state = index.get_descriptor().state,
                          .last_index = index.get_end_index() - 1};
     for (auto& [entry_index, entry] : replica.structural_entries) {
-      if (entry_index > index.get_base_index() && entry_index <= stored.last_index) {
+      if (stored.state.is_retained(entry_index) && entry_index <= stored.last_index) {
         stored.structural_entries.push_back({entry_index, std::move(entry)});
       }
     }

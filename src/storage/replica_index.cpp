@@ -34,7 +34,7 @@ void ReplicaIndex::apply_descriptor(LogAddress address, const RecordHeader& head
   segments_.add_live_size(address, descriptor_size_);
 
   truncate(std::max(LogIndex{header.first_index}, get_base_index() + 1));
-  while (!extents_.empty() && extents_.front().get_end_index() <= get_base_index() + 1) {
+  while (!extents_.empty() && extents_.front().get_end_index() <= get_expired_index() + 1) {
     segments_.add_live_size(extents_.front().last_record, -int64_t{extents_.front().size});
     extents_.pop_front();
   }
@@ -96,11 +96,17 @@ void ReplicaIndex::erase_extents(LogIndex first_index, LogIndex end_index) {
 void ReplicaIndex::truncate_at_first_hole() {
   const auto extents = find_extents(get_base_index() + 1, SIZE_MAX);
   truncate(extents.empty() ? get_base_index() + 1 : extents.back().get_end_index());
+  std::vector<LogFragment> fragments = descriptor_.state.fragments;
+  std::erase_if(fragments, [&](const LogFragment& fragment) {
+    const auto found = find_extents(fragment.base.last_removed.index + 1, SIZE_MAX);
+    return found.empty() || found.back().get_end_index() <= fragment.last_index;
+  });
+  descriptor_.state.fragments = std::move(fragments);
 }
 
 std::vector<Extent> ReplicaIndex::find_extents(LogIndex first_index, size_t max_size) const {
   std::vector<Extent> result;
-  if (first_index <= get_base_index()) return result;
+  if (first_index <= get_expired_index()) return result;
   size_t size = 0;
   for (size_t offset = find_extent_offset(first_index); offset < extents_.size(); ++offset) {
     Extent extent = extents_[offset];
@@ -111,6 +117,24 @@ std::vector<Extent> ReplicaIndex::find_extents(LogIndex first_index, size_t max_
     size += extent.size;
     result.push_back(extent);
   }
+  return result;
+}
+
+std::vector<Extent> ReplicaIndex::find_last_extents(LogIndex first_index, LogIndex last_index,
+                                                    size_t max_size) const {
+  std::vector<Extent> result;
+  size_t size = 0;
+  LogIndex end_index = last_index + 1;
+  size_t offset = std::min(find_extent_offset(last_index) + 1, extents_.size());
+  while (offset > 0 && end_index > first_index && (result.empty() || size < max_size)) {
+    Extent extent = extents_[--offset];
+    if (extent.first_index >= end_index || extent.get_end_index() < end_index) break;
+    extent.first_index = std::max(extent.first_index, first_index);
+    extent.entry_count = std::exchange(end_index, extent.first_index) - extent.first_index;
+    size += extent.size;
+    result.push_back(extent);
+  }
+  std::ranges::reverse(result);
   return result;
 }
 

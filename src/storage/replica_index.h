@@ -59,18 +59,25 @@ class ReplicaIndex {
   void apply_entries(LogAddress address, const RecordHeader& header);
   /// Forgets where the entries in [first_index, end_index) are.
   void erase_extents(LogIndex first_index, LogIndex end_index);
-  /// Ends the log before the first entry after the base that has no extent.
+  /// Ends the log before the first entry after the base that has no extent, and drops such fragments.
   void truncate_at_first_hole();
 
   /// Returns the extents of consecutive entries from `first_index`, up to about `max_size` bytes.
   std::vector<Extent> find_extents(LogIndex first_index, size_t max_size) const;
-  /// In index order. The first may start below the base.
+  /// Like find_extents, but backwards from `last_index`, to `first_index` at most.
+  std::vector<Extent> find_last_extents(LogIndex first_index, LogIndex last_index, size_t max_size) const;
+  /// In index order. The first may start with expired entries.
   const std::deque<Extent>& get_extents() const { return extents_; }
   const ReplicaDescriptor& get_descriptor() const { return descriptor_; }
   /// Zero if no descriptor was applied.
   LogAddress get_descriptor_address() const { return descriptor_address_; }
   LogAddress get_last_record() const { return last_record_; }
   LogIndex get_base_index() const { return descriptor_.state.base.last_removed.index; }
+  /// No entry up to this index is retained.
+  LogIndex get_expired_index() const {
+    const auto& fragments = descriptor_.state.fragments;
+    return fragments.empty() ? get_base_index() : fragments.front().base.last_removed.index;
+  }
   LogIndex get_end_index() const { return end_index_; }
 
  private:

@@ -86,6 +86,15 @@ WriteTicket WriteAheadLog::append(ChannelId channel, LogIndex first_index, const
   return writer_.get_end_address();
 }
 
+WriteTicket WriteAheadLog::write_history(ChannelId channel, LogIndex first_index,
+                                         const EncodedEntries& entries, const ReplicaState& state) {
+  ReplicaIndex& replica = get_replica(channel);
+  TRACKSPLIT_CHECK(first_index + entries.count == replica.get_base_index() + 1);
+  write_entries(channel, RecordKind::relocation, first_index, entries);
+  write_descriptor(channel, replica, {state, replica.get_descriptor().config});
+  return writer_.get_end_address();
+}
+
 void WriteAheadLog::remove_replica(ChannelId channel) {
   if (replicas_.erase(channel) != 0) write_removal(channel);
 }
@@ -105,20 +114,43 @@ void WriteAheadLog::read(ChannelId channel, LogIndex first_index, size_t max_siz
     }
   }
   auto task = [this, priority, extents = std::move(extents), on_read = std::move(on_read)]() mutable {
-    std::vector<LogEntry> entries;
-    for (const auto& [segment, extent] : extents) {
-      auto extent_entries = extent_reader_.read_extent(segment, extent, priority);
-      if (extent_entries.empty()) {
-        ++damaged_range_count_;
-        break;
-      }
-      std::ranges::move(extent_entries, std::back_inserter(entries));
-    }
-    post_to_runtime([entries = std::move(entries), on_read = std::move(on_read)]() mutable {
+    post_to_runtime([entries = read_extents(extents, priority), on_read = std::move(on_read)]() mutable {
       on_read(std::move(entries));
     });
   };
   is_synced ? read_tasks_.post(std::move(task)) : post_read_task_after_sync(std::move(task));
+}
+
+void WriteAheadLog::read_history(ChannelId channel, LogIndex first_index, LogIndex last_index,
+                                 size_t max_size, ReadHandler on_read) {
+  std::vector<std::pair<SegmentId, Extent>> extents;
+  for (const Extent& extent : get_replica(channel).find_last_extents(first_index, last_index, max_size)) {
+    extents.emplace_back(segments_.get_segment_id(extent.last_record), extent);
+    if (extent.last_record >= synced_ticket_) extents.clear();
+  }
+  history_tasks_.post(
+      [this, last_index, extents = std::move(extents), on_read = std::move(on_read)]() mutable {
+        std::vector<LogEntry> entries = read_extents(extents, ReadPriority::background);
+        if (!entries.empty() && extents.front().second.first_index + entries.size() <= last_index)
+          entries.clear();
+        post_to_runtime([entries = std::move(entries), on_read = std::move(on_read)]() mutable {
+          on_read(std::move(entries));
+        });
+      });
+}
+
+std::vector<LogEntry> WriteAheadLog::read_extents(const std::vector<std::pair<SegmentId, Extent>>& extents,
+                                                  ReadPriority priority) {
+  std::vector<LogEntry> entries;
+  for (const auto& [segment, extent] : extents) {
+    auto extent_entries = extent_reader_.read_extent(segment, extent, priority);
+    if (extent_entries.empty()) {
+      ++damaged_range_count_;
+      break;
+    }
+    std::ranges::move(extent_entries, std::back_inserter(entries));
+  }
+  return entries;
 }
 
 bool WriteAheadLog::is_congested() const {
@@ -167,7 +199,8 @@ void WriteAheadLog::write_descriptor(ChannelId channel, ReplicaIndex& replica, R
 void WriteAheadLog::write_entries(ChannelId channel, RecordKind kind, LogIndex first_index,
                                   const EncodedEntries& entries) {
   ReplicaIndex& replica = get_replica(channel);
-  TRACKSPLIT_CHECK(first_index > replica.get_base_index() && first_index <= replica.get_end_index());
+  TRACKSPLIT_CHECK(kind == RecordKind::relocation || first_index > replica.get_base_index());
+  TRACKSPLIT_CHECK(first_index <= replica.get_end_index());
   const auto write_part = [&](const EncodedEntries& part) {
     const RecordHeader header{.body_size = static_cast<uint32_t>(part.bytes.size()),
                               .channel = channel,
@@ -224,8 +257,9 @@ void WriteAheadLog::reclaim_segments() {
   while (segments.size() > 1 && segments.front().live_size == 0) segments_.remove_oldest_segment();
   if (segments.size() != original_count) {
     // The records that made these segments obsolete must be durable first, and earlier reads complete.
-    post_read_task_after_sync(
-        [this, end_sequence = segments.front().id.sequence] { pool_.release_segments(end_sequence); });
+    post_read_task_after_sync([this, end_sequence = segments.front().id.sequence] {
+      history_tasks_.post([this, end_sequence] { pool_.release_segments(end_sequence); });
+    });
   }
   const uint64_t max_size =
       2 * segments_.get_live_size() + relocation_slack_segment_count * options_.segment_size;
@@ -265,7 +299,7 @@ void WriteAheadLog::finish_relocation(const std::vector<ExtentRead>& reads) {
     const auto found = replicas_.find(read.channel);
     if (found == replicas_.end()) continue;
     ReplicaIndex& replica = *found->second;
-    const LogIndex first_index = std::max(read.extent.first_index, replica.get_base_index() + 1);
+    const LogIndex first_index = std::max(read.extent.first_index, replica.get_expired_index() + 1);
     const auto current = replica.find_extents(first_index, 0);
     if (first_index >= read.extent.get_end_index() || current.empty() ||
         current.front().last_record != read.extent.last_record) {

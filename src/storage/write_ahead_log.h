@@ -40,9 +40,13 @@ class WriteAheadLog : public LogStore {
                             const ReplicaState& state) override;
   WriteTicket write_state(ChannelId channel, const ReplicaState& state) override;
   WriteTicket append(ChannelId channel, LogIndex first_index, const EncodedEntries& entries) override;
+  WriteTicket write_history(ChannelId channel, LogIndex first_index, const EncodedEntries& entries,
+                            const ReplicaState& state) override;
   void remove_replica(ChannelId channel) override;
   void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority priority,
             ReadHandler on_read) override;
+  void read_history(ChannelId channel, LogIndex first_index, LogIndex last_index, size_t max_size,
+                    ReadHandler on_read) override;
   void expect_reads() override { writer_.extend_buffered_writes(); }
   WriteTicket get_synced_ticket() const override { return synced_ticket_; }
   void set_sync_handler(std::function<void()> on_synced) override { on_synced_ = std::move(on_synced); }
@@ -66,6 +70,9 @@ class WriteAheadLog : public LogStore {
                      const EncodedEntries& entries);
   void write_removal(ChannelId channel);
 
+  /// Runs on a read thread. Returns the entries before the first unreadable extent.
+  std::vector<LogEntry> read_extents(
+      const std::vector<std::pair<storage::SegmentId, storage::Extent>>& extents, ReadPriority priority);
   /// Queues `task` for the read thread once everything that was written so far is synced.
   void post_read_task_after_sync(std::function<void()> task);
   /// Thread-safe. The task is dropped if the log is destroyed first.
@@ -95,12 +102,13 @@ class WriteAheadLog : public LogStore {
   std::unique_ptr<Timer> commit_timer_;
   PeriodicTimer reclaim_timer_;
 
-  /// Used only by read_tasks_.
+  /// Used only by the read threads. Its background reads share no state.
   storage::ExtentReader extent_reader_{options_.directory};
 
   // These own threads that use the members above, and each uses those before it.
   storage::SegmentPool pool_;
   storage::BatchWriter writer_;
+  storage::DiskTaskQueue history_tasks_{"wal-history"};
   storage::DiskTaskQueue read_tasks_{"wal-read"};
 };
 

@@ -4,6 +4,25 @@
 
 namespace tracksplit {
 
+const LogEntry* SimulatedDisk::Replica::find_entry(LogIndex index) const {
+  if (index >= get_first_index())
+    return index <= get_last_entry().index ? &entries[index - get_first_index()] : nullptr;
+  const auto found = fragment_entries.find(index);
+  return found == fragment_entries.end() ? nullptr : &found->second;
+}
+
+void SimulatedDisk::Replica::set_state(const ReplicaState& new_state) {
+  LogIndex index = get_first_index();
+  state = new_state;
+  for (; index < get_first_index() && !entries.empty(); entries.pop_front(), ++index) {
+    if (state.is_retained(index)) fragment_entries[index] = std::move(entries.front());
+  }
+  while (index > get_first_index()) entries.push_front(std::move(fragment_entries.at(--index)));
+  std::erase_if(fragment_entries, [&](const auto& item) {
+    return item.first >= get_first_index() || !state.is_retained(item.first);
+  });
+}
+
 SimulatedLogStore::SimulatedLogStore(Runtime& runtime, SimulatedDisk& disk, DiskOptions options)
     : runtime_(runtime),
       disk_(disk),
@@ -15,7 +34,8 @@ SimulatedLogStore::SimulatedLogStore(Runtime& runtime, SimulatedDisk& disk, Disk
 
 void SimulatedLogStore::persist_random_prefix() {
   persist_writes(random_.draw_integer<size_t>(0, unsynced_writes_.size()));
-  if (!unsynced_writes_.empty() && unsynced_writes_.front().entries.size() > 1) {
+  if (!unsynced_writes_.empty() && unsynced_writes_.front().kind == Write::Kind::append &&
+      unsynced_writes_.front().entries.size() > 1) {
     std::vector<LogEntry>& entries = unsynced_writes_.front().entries;
     entries.resize(random_.draw_index(entries.size()));
     if (!entries.empty()) persist_writes(1);
@@ -31,6 +51,9 @@ std::vector<StoredReplica> SimulatedLogStore::take_stored_replicas() {
                                                               .config = replica.config,
                                                               .state = replica.state,
                                                               .last_index = replica.get_first_index() - 1});
+    for (const auto& [index, entry] : replica.fragment_entries) {
+      if (entry.is_structural()) stored.structural_entries.push_back({index, entry});
+    }
     for (const LogEntry& entry : replica.entries) {
       ++stored.last_index;
       if (entry.is_structural()) stored.structural_entries.push_back({stored.last_index, entry});
@@ -51,6 +74,15 @@ WriteTicket SimulatedLogStore::write_state(ChannelId channel, const ReplicaState
 WriteTicket SimulatedLogStore::append(ChannelId channel, LogIndex first_index,
                                       const EncodedEntries& entries) {
   return enqueue_write({.channel = channel, .first_index = first_index, .entries = decode_entries(entries)});
+}
+
+WriteTicket SimulatedLogStore::write_history(ChannelId channel, LogIndex first_index,
+                                             const EncodedEntries& entries, const ReplicaState& state) {
+  return enqueue_write({.kind = Write::Kind::state,
+                        .channel = channel,
+                        .state = state,
+                        .first_index = first_index,
+                        .entries = decode_entries(entries)});
 }
 
 void SimulatedLogStore::remove_replica(ChannelId channel) {
@@ -75,6 +107,27 @@ void SimulatedLogStore::read(ChannelId channel, LogIndex first_index, size_t max
       size += get_encoded_size(entries.back());
     }
   }
+  enqueue_read(std::move(on_read), std::move(entries));
+}
+
+void SimulatedLogStore::read_history(ChannelId channel, LogIndex first_index, LogIndex last_index,
+                                     size_t max_size, ReadHandler on_read) {
+  const bool is_synced = std::ranges::none_of(unsynced_writes_, [&](const Write& write) {
+    return write.channel == channel && !write.entries.empty() && write.first_index <= last_index;
+  });
+  std::vector<LogEntry> entries;
+  size_t size = 0;
+  for (LogIndex index = last_index; is_synced && index >= first_index && size <= max_size; --index) {
+    const LogEntry* entry =
+        disk_.replicas.contains(channel) ? disk_.replicas.at(channel).find_entry(index) : nullptr;
+    if (entry == nullptr) break;
+    size += get_encoded_size(entries.emplace_back(*entry));
+  }
+  std::ranges::reverse(entries);
+  enqueue_read(std::move(on_read), std::move(entries));
+}
+
+void SimulatedLogStore::enqueue_read(ReadHandler on_read, std::vector<LogEntry> entries) {
   reads_.push_back({std::move(on_read), std::move(entries)});
   if (!read_timer_->is_running())
     read_timer_->start_at(runtime_.now() + random_.draw_duration(1us, options_.max_read_latency));
@@ -124,10 +177,8 @@ void SimulatedLogStore::apply_write(Write& write) {
   SimulatedDisk::Replica& replica = disk_.replicas.at(write.channel);
   const LogIndex first_index = replica.get_first_index();
   if (write.kind == Write::Kind::state) {
-    replica.state = write.state;
-    TRACKSPLIT_CHECK(replica.get_first_index() >= first_index);
-    const size_t removed_count = std::min(replica.get_first_index() - first_index, replica.entries.size());
-    replica.entries.erase(replica.entries.begin(), replica.entries.begin() + removed_count);
+    for (LogEntry& entry : write.entries) replica.fragment_entries[write.first_index++] = std::move(entry);
+    replica.set_state(write.state);
     return;
   }
   TRACKSPLIT_CHECK(write.first_index >= first_index &&

@@ -16,8 +16,14 @@ struct SimulatedDisk {
     ReplicaState state;
     /// The entries after state.base.
     std::deque<LogEntry> entries;
+    /// The entries of state.fragments.
+    std::map<LogIndex, LogEntry> fragment_entries;
 
     LogIndex get_first_index() const { return state.base.last_removed.index + 1; }
+    /// Returns null if the replica does not hold that entry.
+    const LogEntry* find_entry(LogIndex index) const;
+    /// Moves the base in either direction, and drops the entries that `new_state` does not retain.
+    void set_state(const ReplicaState& new_state);
     EntryId get_last_entry() const {
       const EntryId base = state.base.last_removed;
       return entries.empty() ? base : EntryId{entries.back().term, base.index + entries.size()};
@@ -55,9 +61,13 @@ class SimulatedLogStore final : public LogStore {
                             const ReplicaState& state) override;
   WriteTicket write_state(ChannelId channel, const ReplicaState& state) override;
   WriteTicket append(ChannelId channel, LogIndex first_index, const EncodedEntries& entries) override;
+  WriteTicket write_history(ChannelId channel, LogIndex first_index, const EncodedEntries& entries,
+                            const ReplicaState& state) override;
   void remove_replica(ChannelId channel) override;
   void read(ChannelId channel, LogIndex first_index, size_t max_size, ReadPriority priority,
             ReadHandler on_read) override;
+  void read_history(ChannelId channel, LogIndex first_index, LogIndex last_index, size_t max_size,
+                    ReadHandler on_read) override;
   WriteTicket get_synced_ticket() const override { return synced_ticket_; }
   void set_sync_handler(std::function<void()> on_synced) override { on_synced_ = std::move(on_synced); }
   bool is_congested() const override { return options_.is_congested; }
@@ -71,6 +81,7 @@ class SimulatedLogStore final : public LogStore {
     std::optional<ChannelConfig> config;
     ReplicaState state;
     LogIndex first_index = 0;
+    /// With a state, the history that it needs.
     std::vector<LogEntry> entries;
   };
   struct PendingRead {
@@ -83,6 +94,7 @@ class SimulatedLogStore final : public LogStore {
   void report_sync(WriteTicket ticket);
   void persist_writes(size_t count);
   void apply_write(Write& write);
+  void enqueue_read(ReadHandler on_read, std::vector<LogEntry> entries);
   void finish_read();
 
   Runtime& runtime_;

@@ -53,6 +53,34 @@ TEST_F(WriteAheadLogTest, RestoresConfigStateAndEntries) {
   EXPECT_TRUE(read_entries(ChannelId{99}, 1, 1000).empty());
 }
 
+TEST_F(WriteAheadLogTest, KeepsAFragmentUntilHistoryJoinsItToTheLog) {
+  const auto read_history = [&](LogIndex first_index, LogIndex last_index) {
+    std::optional<std::vector<LogEntry>> result;
+    log->read_history(first_channel, first_index, last_index, 1 << 20,
+                      [&](std::vector<LogEntry> entries) { result = std::move(entries); });
+    wait_until([&] { return result.has_value(); });
+    return result.value();
+  };
+  append_entries(first_channel, 1, make_entries(1, 9));
+  append_entries(first_channel, 10, make_entries(700, 1));
+  ReplicaState state = make_state(1, 20);
+  state.fragments = {{.last_index = 10}};
+  log->write_state(first_channel, state);
+  append_entries(first_channel, 21, make_entries(21, 5));
+  write_expiring_segments(20);
+  wait_for_file_count(14);
+
+  EXPECT_EQ(reopen_log()[0].structural_entries.size(), 3);
+  EXPECT_TRUE(is_same_encoding(read_history(3, 8), make_entries(3, 6)));
+  EXPECT_TRUE(read_history(1, 15).empty());
+
+  log->write_history(first_channel, 10, encode_entries(make_entries(10, 11)), make_state(1));
+  EXPECT_TRUE(is_same_encoding(reopen_log()[0].structural_entries,
+                               {{7, make_entry(7)}, {14, make_entry(14)}, {21, make_entry(21)}}));
+  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, 1), make_entries(1, 25)));
+  EXPECT_TRUE(is_same_encoding(read_history(1, 22), make_entries(1, 22)));
+}
+
 TEST_F(WriteAheadLogTest, KeepsExpectedReadsInThePageCacheAndRestoresBothKindsOfWrite) {
   const auto entries = make_entries(1, 30);
   const std::span<const LogEntry> all_entries = entries;
