@@ -1,4 +1,4 @@
-add_component(hls tracksplit_aac tracksplit_http)
+add_component(hls tracksplit_aac tracksplit_h264 tracksplit_http)
 
 # Loaded on demand, so that only an edge that serves HLS maps libavformat and its many dependencies.
 pkg_check_modules(muxer_ffmpeg REQUIRED IMPORTED_TARGET libavformat libavcodec libavutil)

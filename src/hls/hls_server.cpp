@@ -10,6 +10,7 @@ constexpr Duration wait_timeout = 3 * Rendition::target_duration;
 constexpr Duration unused_stream_timeout = 30s;
 /// The shortest time between two streams of one name, which bounds the work that requests can cause.
 constexpr Duration restart_interval = 1s;
+constexpr Duration expiry_interval = 250ms;
 
 }  // namespace
 
@@ -19,7 +20,7 @@ HlsServer::HlsServer(EventLoop& loop, BundleSource source, HlsOptions options)
       options_(std::move(options)),
       muxer_(load_cmaf_muxer()),
       http_(loop, options_.listen_address, std::bind_front(&HlsServer::handle_request, this), options_.http),
-      expiry_timer_(loop, 250ms, [this] { expire_entries(); }) {}
+      expiry_timer_(loop, expiry_interval, [this] { expire_entries(); }) {}
 
 void HlsServer::handle_request(HttpServer::RequestId id, const HttpRequest& request) {
   if (const std::optional<HttpResponse> response = route_request(id, request))
@@ -98,6 +99,7 @@ void HlsServer::answer_waiting_requests(Entry& entry, const NamedRendition* chan
 void HlsServer::expire_entries() {
   for (auto item = entries_.begin(); item != entries_.end();) {
     Entry& entry = item->second;
+    entry.stream->advance_time(expiry_interval);
     std::list<WaitingRequest>& requests = entry.waiting_requests;
     for (; !requests.empty() && requests.front().deadline <= loop_.now(); requests.pop_front()) {
       http_.send_response(requests.front().id, make_hls_error(503, "the channel's output has stalled"));

@@ -30,6 +30,10 @@ HlsStream::HlsStream(const BundleSource& source, const CmafMuxer& muxer, std::st
   }));
 }
 
+void HlsStream::advance_time(Duration elapsed_time) {
+  for (NamedRendition& named : renditions_) named.rendition.extend_gap_budget(elapsed_time);
+}
+
 bool HlsStream::is_ready(const NamedRendition& named) const {
   const Rendition& rendition = named.rendition;
   if (rendition.is_finished()) return true;
@@ -78,7 +82,9 @@ void HlsStream::handle_probe_message(const Bundle& bundle) {
   const MediaSpan span = get_media_span(bundle).value_or(MediaSpan{});
   const BundleIndex backfill_count =
       backfill_duration / std::clamp(span.end - span.start, min_bundle_interval, max_bundle_interval);
-  first_index_ = live_index_ - std::min(live_index_, backfill_count);
+  // The probe starts at the last keyframe, which can be older: the picture may be still, or keyframes rare.
+  first_index_ = std::min(live_index_ - std::min(live_index_, backfill_count), bundle.index);
+  earlier_video_ = bundle.video.frames.empty() ? EarlierVideo::none : EarlierVideo::possible;
   start_outputs();
   on_change_(nullptr);
 }
@@ -91,7 +97,8 @@ void HlsStream::start_outputs() {
   using Kind = NamedRendition::Kind;
   connections_.clear();
   renditions_.clear();
-  renditions_.push_back({Kind::video, "video", "", {make_video_packager(muxer_), first_index_}});
+  renditions_.push_back(
+      {Kind::video, "video", "", {make_video_packager(muxer_, earlier_video_), first_index_}});
   renditions_.push_back({Kind::captions, "captions", "", {make_caption_packager(), first_index_}});
   for (size_t index = 0; index < languages_.size(); ++index) {
     const std::string& language = languages_[index];

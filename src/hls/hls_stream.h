@@ -25,6 +25,8 @@ class HlsStream {
   HlsStream(const BundleSource& source, const CmafMuxer& muxer, std::string channel_name,
             ChangeHandler on_change);
 
+  void advance_time(Duration elapsed_time);
+
   /// None until the edge has answered.
   ChannelId get_incarnation() const { return incarnation_; }
   const std::vector<NamedRendition>& get_renditions() const { return renditions_; }
@@ -60,6 +62,7 @@ class HlsStream {
   /// The latest bundle when the stream started.
   BundleIndex live_index_ = 0;
   BundleIndex first_index_ = 0;
+  EarlierVideo earlier_video_ = EarlierVideo::possible;
   /// The probe, and then one per output until it finishes.
   std::vector<std::unique_ptr<Connection>> connections_;
   /// Video, captions, then the audio of each output.

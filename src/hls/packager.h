@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "core/pipeline_selector.h"
 #include "hls/cmaf_muxer.h"
 #include "protocol/client_messages.h"
 
@@ -36,9 +37,16 @@ struct PackagedPart {
   /// If the part starts a CMAF segment: its initialization section and RFC 6381 codec name.
   Bytes header;
   std::string codec;
+  /// If it starts a segment of video, or of audio.
+  PictureSize picture_size;
+  Duration frame_duration{};
+  int channel_count = 0;
   bool is_independent = true;
   /// The union of the units' flags.
   uint8_t flags = 0;
+  /// A sample does not start where the previous one ended, so a player that counts samples must
+  /// resynchronize.
+  bool has_audio_shift = false;
   /// False while the result may depend on bundles before the first that the packager saw.
   bool is_reproducible = true;
 };
@@ -54,8 +62,13 @@ class Packager {
   virtual PackagedPart package_part(const PartInput& input) = 0;
 };
 
-/// Substitutes black frames for withheld or missing video, so that players go on with the audio.
-std::unique_ptr<Packager> make_video_packager(const CmafMuxer& muxer);
+/// Whether the channel had video before the first bundle that a packager receives.
+enum class EarlierVideo : uint8_t { possible, none };
+
+/// Repeats the last picture while there is no frame, and substitutes black frames for withheld video and
+/// before the first keyframe, so that players go on with the audio.
+std::unique_ptr<Packager> make_video_packager(const CmafMuxer& muxer,
+                                              EarlierVideo earlier_video = EarlierVideo::possible);
 /// Keeps the samples continuous, with silence for missing audio.
 std::unique_ptr<Packager> make_audio_packager(const CmafMuxer& muxer);
 /// Produces WebVTT cues without the file header.

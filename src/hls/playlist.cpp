@@ -48,19 +48,29 @@ bool is_untranslated(const Rendition& rendition) {
   });
 }
 
+void write_marks(std::string& text, const NamedRendition& named, const Rendition::Part& part) {
+  const auto write_mark = [&](std::string_view id_suffix, std::string_view class_name,
+                              std::string_view content) {
+    fmt::format_to(std::back_inserter(text),
+                   "#EXT-X-DATERANGE:ID=\"{}-{}{}\",CLASS=\"tracksplit.{}\",START-DATE=\"{}\","
+                   "DURATION={:.3f},X-CONTENT=\"{}\"\n",
+                   encode_url_component(named.name), part.get_id(), id_suffix, class_name,
+                   format_date(part.span.start), to_seconds(part.span.end - part.span.start), content);
+  };
+  const uint8_t flags = part.content.flags;
+  if ((flags & unit_flags::fallback) != 0)
+    write_mark("", "fallback", (flags & unit_flags::withheld) != 0 ? "withheld" : "unprocessed");
+  if ((flags & unit_flags::repeated) != 0 || part.content.has_audio_shift)
+    write_mark("-sync", "sync", part.content.has_audio_shift ? "shifted" : "repeated");
+}
+
 void write_segment(std::string& text, const NamedRendition& named, const Segment& segment, bool lists_parts) {
   const auto output = std::back_inserter(text);
   fmt::format_to(output, "#EXT-X-PROGRAM-DATE-TIME:{}\n", format_date(segment.parts.front().span.start));
   for (const Rendition::Part& part : segment.parts) {
     const auto& [span, content] = part;
     const double duration = to_seconds(span.end - span.start);
-    if ((content.flags & unit_flags::fallback) != 0) {
-      fmt::format_to(output,
-                     "#EXT-X-DATERANGE:ID=\"{}-{}\",CLASS=\"tracksplit.fallback\",START-DATE=\"{}\","
-                     "DURATION={:.3f},X-CONTENT=\"{}\"\n",
-                     encode_url_component(named.name), part.get_id(), format_date(span.start), duration,
-                     (content.flags & unit_flags::withheld) != 0 ? "withheld" : "unprocessed");
-    }
+    write_marks(text, named, part);
     if (!lists_parts) continue;
     fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}\n", duration, part.get_id(),
                    named.get_extension(), content.is_independent ? ",INDEPENDENT=YES" : "");

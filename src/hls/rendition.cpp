@@ -21,8 +21,10 @@ static_assert(2 * Rendition::window_duration - window_margin + max_bundle_durati
               Rendition::target_duration + 500ms);
 /// Filling a longer gap would push all media out of the retained segments anyway.
 constexpr Duration max_filled_gap = retained_segment_count * Rendition::window_duration;
-/// Bounds the work for a timeline that consists of gaps, to that of a stream with one frame a second.
+/// Bounds the work for a timeline that leaps ahead of real time, to that of a stream with one frame a second.
 constexpr Duration gap_budget_per_bundle = 1s;
+/// Covers the retained output of a channel that consists of pauses.
+constexpr Duration max_gap_budget = 3 * max_filled_gap;
 /// Bounds the memory for a timeline that hardly advances.
 constexpr size_t max_segment_bundle_count = 2048;
 
@@ -34,7 +36,7 @@ Duration get_latest_segment_start(uint64_t number) { return get_window_start(num
 }  // namespace
 
 Rendition::Rendition(std::unique_ptr<Packager> packager, BundleIndex first_index)
-    : packager_(std::move(packager)), next_index_(first_index) {}
+    : packager_(std::move(packager)), next_index_(first_index), gap_budget_(max_gap_budget) {}
 
 bool Rendition::add_bundle(const Bundle& bundle) {
   if (bundle.index != next_index_ || is_finished_) return false;
@@ -42,9 +44,12 @@ bool Rendition::add_bundle(const Bundle& bundle) {
   PartInput& part = pending_part_;
   MediaSpan span = get_media_span(bundle).value_or(MediaSpan{part.span.end, part.span.end});
   span.end = std::min(span.end, span.start + max_bundle_duration);
-  if (!segment_number_ || span.start - part.span.end > max_filled_gap) {
+  const Duration gap = std::max(span.start - part.span.end, 0us);
+  extend_gap_budget(gap_budget_per_bundle);
+  if (!segment_number_ || gap > std::min(max_filled_gap, gap_budget_)) {
     start_timeline(span.start, bundle.index == 0 ? 0s : Packager::max_memory);
   } else {
+    gap_budget_ -= gap;
     advance_timeline(span, is_random_access_point(bundle));
   }
   if (++segment_bundle_count_ > max_segment_bundle_count) {
@@ -56,6 +61,10 @@ bool Rendition::add_bundle(const Bundle& bundle) {
   // Completing the part before the bundle that would overfill it arrives saves a frame interval of delay.
   if (part.span.end + (span.end - span.start) - part.span.start > part_target_duration) complete_part();
   return std::exchange(has_changed_, false);
+}
+
+void Rendition::extend_gap_budget(Duration duration) {
+  gap_budget_ = std::min(gap_budget_ + duration, max_gap_budget);
 }
 
 void Rendition::finish() {
@@ -71,18 +80,11 @@ void Rendition::start_timeline(Duration time, Duration warmup_duration) {
   segments_.clear();
   segment_number_ = time / window_duration;
   segment_bundle_count_ = 0;
-  gap_budget_ = max_filled_gap;
   warmup_end_ = time + warmup_duration;
   pending_part_ = {.span = {time, time}, .starts_segment = true};
 }
 
 void Rendition::advance_timeline(MediaSpan span, bool is_random_access) {
-  const Duration gap = std::max(span.start - pending_part_.span.end, 0us);
-  gap_budget_ = std::min<Duration>(gap_budget_ + gap_budget_per_bundle, 2 * max_filled_gap) - gap;
-  if (gap_budget_ < 0s) {
-    throw std::runtime_error(
-        fmt::format("the timeline has gaps of more than {} s per frame", gap_budget_per_bundle / 1s));
-  }
   while (span.start >= get_latest_segment_start(*segment_number_ + 1)) {
     start_segment(get_latest_segment_start(*segment_number_ + 1));
   }

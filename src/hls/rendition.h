@@ -44,6 +44,9 @@ class Rendition {
   /// std::runtime_error for media that cannot be packaged.
   bool add_bundle(const Bundle& bundle);
   void finish();
+  /// Allows gaps of a further `duration` to be filled; beyond that, a gap restarts the timeline. The owner
+  /// passes the real time that has elapsed, so that a source may pause for as long as it likes.
+  void extend_gap_budget(Duration duration);
 
   const std::deque<Segment>& get_segments() const { return segments_; }
   BundleIndex get_next_index() const { return next_index_; }

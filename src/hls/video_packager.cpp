@@ -1,6 +1,9 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "hls/packager.h"
+#include "hls/picture_history.h"
 
 namespace tracksplit {
 namespace {
@@ -23,10 +26,11 @@ constexpr uint8_t odd_black_frame[] = {
 
 /// Decode times precede timestamps by this much, because a raw B-frame is presented before its timestamp.
 constexpr Duration reorder_delay = 150ms;
-/// Shorter outages hold the last picture, because a black frame also costs the frames up to the next
-/// keyframe.
-constexpr Duration min_black_outage = 500ms;
-constexpr Duration max_bridged_outage = 2 * min_black_outage;
+/// A player's buffer covers a shorter pause between frames. In a longer one it needs samples to go on.
+constexpr Duration min_filled_pause = 500ms;
+constexpr Duration max_bridged_pause = 2 * min_filled_pause;
+/// Until then, a new viewer can wait for the next keyframe.
+constexpr Duration min_replayed_pause = 4s;
 /// MP4 fragments cannot hide frames, so decode-only ones are played this much faster than real time.
 constexpr int hidden_frame_speedup = 500;
 /// At least one tick of the 90 kHz timescale.
@@ -44,25 +48,24 @@ std::string get_codec_name(const Bytes& header) {
 
 class VideoPackager final : public Packager {
  public:
-  explicit VideoPackager(const CmafMuxer& muxer) : muxer_(muxer) {}
+  VideoPackager(const CmafMuxer& muxer, EarlierVideo earlier_video)
+      : muxer_(muxer),
+        state_(earlier_video == EarlierVideo::none ? State::awaiting_keyframe : State::unknown) {}
 
   PackagedPart package_part(const PartInput& input) override {
     PackagedPart part;
     samples_.clear();
-    const auto describe_start = [&] {
-      part.is_reproducible = state_ != State::unknown;
-      if (!input.starts_segment) return;
-      part.header = Bytes::copy_from(muxer_.write_header({.configuration = keyframe_}));
-      part.codec = get_codec_name(part.header);
-    };
-    if (input.bundles.empty()) {
-      fill_gap(input.span);
-      describe_start();
-    }
+    if (input.bundles.empty()) describe_start(input, part);
     for (const Bundle& bundle : input.bundles) {
       add_bundle(bundle);
       if (!bundle.video.frames.empty()) part.flags |= bundle.video.frames.back().unit.flags;
-      if (&bundle == &input.bundles.front()) describe_start();
+      if (&bundle == &input.bundles.front()) describe_start(input, part);
+    }
+    if (state_ == State::decodable && input.span.end - video_end_ >= min_filled_pause) hold_picture(input);
+    if (state_ == State::awaiting_keyframe && input.bundles.empty()) {
+      const Duration middle = input.span.start + (input.span.end - input.span.start) / 2;
+      add_black_frame(0, {input.span.start, middle});
+      add_black_frame(1, {middle, input.span.end});
     }
     part.is_independent = !samples_.empty() && samples_.front().is_keyframe;
     if (samples_.empty()) return part;
@@ -74,52 +77,85 @@ class VideoPackager final : public Packager {
  private:
   enum class State : uint8_t { unknown, decodable, awaiting_keyframe };
 
+  void describe_start(const PartInput& input, PackagedPart& part) const {
+    part.is_reproducible = state_ != State::unknown;
+    if (!input.starts_segment) return;
+    const std::span<const uint8_t> keyframe =
+        state_ == State::decodable ? std::span<const uint8_t>(keyframe_.payload) : even_black_frame;
+    part.header = Bytes::copy_from(muxer_.write_header({.configuration = keyframe}));
+    part.codec = get_codec_name(part.header);
+    if (const auto parameters = h264::parse_sequence_parameters(keyframe))
+      part.picture_size = parameters->picture_size;
+    part.frame_duration = keyframe_.get_duration();
+  }
+
   void add_bundle(const Bundle& bundle) {
     const std::optional<MediaSpan> span = get_media_span(bundle);
     if (!span) return;
     const std::vector<OutputUnit>& frames = bundle.video.frames;
     if (bundle.index == 0) state_ = State::awaiting_keyframe;
-    // Also if the gap got no black frame, because that depends on where parts began.
-    detect_outage(span->start);
-    if (!frames.empty() || !video_end_) video_end_ = span->end;
+    if (!frames.empty()) video_end_ = span->end;
     if (!frames.empty() && frames.back().unit.has_flag(unit_flags::withheld)) {
       state_ = State::awaiting_keyframe;
     } else if (is_random_access_point(bundle)) {
       state_ = State::decodable;
-      keyframe_ = frames.front().unit.payload;
+      keyframe_ = frames.front().unit;
       first_shown_time_ = frames.size() > 1 ? span->start : Duration::min();
     }
     state_ == State::awaiting_keyframe ? add_black_frame(bundle.index, *span) : add_frames(frames, *span);
   }
 
-  void detect_outage(Duration time) {
-    if (time - video_end_.value_or(time) >= min_black_outage) state_ = State::awaiting_keyframe;
+  /// Continues the last picture to the end of the part.
+  void hold_picture(const PartInput& input) {
+    const MediaSpan span{*sample_end_, input.span.end};
+    const Duration pause = span.start - video_end_;
+    // A lone keyframe is replayed at once, but not twice in a row, which would need another idr_pic_id.
+    const bool is_replay_due = history_.get_frames().size() == 1 ? pause > 0us : pause >= min_replayed_pause;
+    if (input.starts_segment && samples_.empty() && is_replay_due && history_.can_replay())
+      return replay_history(span);
+    const Bytes& frame = history_.get_repeat_frame();
+    if (frame.empty()) {
+      state_ = State::awaiting_keyframe;
+      return;
+    }
+    add_sample(frame, span).is_keyframe = false;
   }
 
-  void fill_gap(MediaSpan span) {
-    detect_outage(span.end);
-    if (state_ != State::awaiting_keyframe) return;
-    const Duration middle = span.start + (span.end - span.start) / 2;
-    add_black_frame(0, {span.start, middle});
-    add_black_frame(1, {middle, span.end});
+  /// Lets a new viewer start at a still picture. All but the last frame last for a few microseconds.
+  void replay_history(MediaSpan span) {
+    const std::deque<Unit>& frames = history_.get_frames();
+    Duration start = span.start;
+    for (const Unit& frame : frames) {
+      const Duration end =
+          std::max(start + hidden_frame_duration, &frame == &frames.back() ? span.end : start);
+      MediaSample& sample = add_sample(frame.payload, {std::exchange(start, end), end});
+      sample.is_keyframe = &frame == &frames.front();
+      sample.presentation_time =
+          span.start + hidden_frame_duration * std::ranges::count_if(frames, [&](const Unit& other) {
+                         return get_presentation_time(other) < get_presentation_time(frame);
+                       });
+    }
   }
 
-  /// A frame after a short outage is decoded where the previous one ended. Otherwise a browser would find a
+  /// A frame after a short pause is decoded where the previous one ended. Otherwise a browser would find a
   /// hole in its buffer, and stall or skip the audio too.
   MediaSpan advance_decode_time(MediaSpan span) {
     const Duration previous_end = std::exchange(sample_end_, span.end).value_or(span.start);
-    const bool is_bridged = span.start - previous_end <= max_bridged_outage;
+    const bool is_bridged = span.start - previous_end <= max_bridged_pause;
     return {(is_bridged ? std::min(previous_end, span.start) : span.start) - reorder_delay,
             span.end - reorder_delay};
   }
 
-  void add_black_frame(uint64_t index, MediaSpan span) {
-    keyframe_ = Bytes::copy_from(even_black_frame);
+  MediaSample& add_sample(std::span<const uint8_t> data, MediaSpan span) {
     const MediaSpan decode_span = advance_decode_time(span);
-    samples_.push_back({.data = index % 2 == 0 ? std::span<const uint8_t>(even_black_frame) : odd_black_frame,
-                        .decode_time = decode_span.start,
-                        .presentation_time = span.start,
-                        .duration = decode_span.end - decode_span.start});
+    return samples_.emplace_back(MediaSample{.data = data,
+                                             .decode_time = decode_span.start,
+                                             .presentation_time = span.start,
+                                             .duration = decode_span.end - decode_span.start});
+  }
+
+  void add_black_frame(uint64_t index, MediaSpan span) {
+    add_sample(index % 2 == 0 ? std::span<const uint8_t>(even_black_frame) : odd_black_frame, span);
   }
 
   void add_frames(const std::vector<OutputUnit>& frames, MediaSpan span) {
@@ -130,7 +166,8 @@ class VideoPackager final : public Packager {
       --later_frame_count;
       const Unit& unit = frame.unit;
       if (unit.payload.empty()) continue;
-      Duration presentation_time = to_media_time(unit.timestamp) + Duration(unit.presentation_offset_us);
+      history_.add_frame(unit);
+      Duration presentation_time = to_media_time(get_presentation_time(unit));
       if (presentation_time < first_shown_time_) {
         presentation_time =
             first_shown_time_ - (first_shown_time_ - presentation_time) / hidden_frame_speedup;
@@ -145,11 +182,12 @@ class VideoPackager final : public Packager {
   }
 
   const CmafMuxer& muxer_;
-  State state_ = State::unknown;
+  State state_;
   /// The source of the parameter sets.
-  Bytes keyframe_ = Bytes::copy_from(even_black_frame);
-  /// Of the last frame of the input, and of the last sample, which may be black.
-  std::optional<Duration> video_end_;
+  Unit keyframe_;
+  PictureHistory history_;
+  /// Of the last frame of the input, and of the last sample, which may be black or repeated.
+  Duration video_end_{};
   std::optional<Duration> sample_end_;
   /// The start of the current fallback span. Earlier frames have been shown already, in processed form.
   Duration first_shown_time_ = Duration::min();
@@ -158,8 +196,8 @@ class VideoPackager final : public Packager {
 
 }  // namespace
 
-std::unique_ptr<Packager> make_video_packager(const CmafMuxer& muxer) {
-  return std::make_unique<VideoPackager>(muxer);
+std::unique_ptr<Packager> make_video_packager(const CmafMuxer& muxer, EarlierVideo earlier_video) {
+  return std::make_unique<VideoPackager>(muxer, earlier_video);
 }
 
 }  // namespace tracksplit

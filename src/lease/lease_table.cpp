@@ -167,13 +167,12 @@ void LeaseTable::decide_results(TrackIndex index) {
     track.passthrough_reason = FallbackReason::none;
     // A lease must work for a while before the next failure counts as a first one again.
     track.retry_delay -= std::min<Duration>(track.retry_delay, 10ms);
-    append_(DecisionRecord{
-        .track = index,
-        .flags = static_cast<uint8_t>(result->flags & (unit_flags::keyframe | unit_flags::untranslated)),
-        .checksum = result->checksum,
-        .position = result->position,
-        .epoch = result->lease.epoch,
-        .payload = std::move(result->payload)});
+    append_(DecisionRecord{.track = index,
+                           .flags = static_cast<uint8_t>(result->flags & unit_flags::stage_result),
+                           .checksum = result->checksum,
+                           .position = result->position,
+                           .epoch = result->lease.epoch,
+                           .payload = std::move(result->payload)});
   }
 }
 

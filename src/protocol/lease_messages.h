@@ -65,7 +65,7 @@ struct WorkResult {
   static constexpr MessageType type = 405;
   LeaseKey lease;
   Position position = 0;
-  /// unit_flags::keyframe and unit_flags::untranslated.
+  /// Any of unit_flags::stage_result.
   uint8_t flags = 0;
   uint32_t checksum = 0;
   Bytes payload;

@@ -26,7 +26,7 @@ static_assert(sizeof(ExternalInputHeader) == 24);
 /// Precedes each output payload. The answer to a decode-only unit is discarded.
 struct ExternalOutputHeader {
   uint32_t payload_size = 0;
-  /// unit_flags::keyframe, unit_flags::untranslated and external_error_flag.
+  /// unit_flags::stage_result and external_error_flag.
   uint32_t flags = 0;
 };
 static_assert(sizeof(ExternalOutputHeader) == 8);

@@ -16,7 +16,7 @@ namespace {
 /// A process closes its descriptors shortly before its exit status becomes readable.
 constexpr Duration exit_status_delay = 10ms;
 constexpr size_t max_error_message_size = 500;
-constexpr uint32_t allowed_result_flags = unit_flags::keyframe | unit_flags::untranslated;
+constexpr uint32_t allowed_result_flags = unit_flags::stage_result;
 
 std::string format_start_line(const OfferLease& offer) {
   const std::string& text = offer.track.stage.parameters;

@@ -12,7 +12,7 @@ class ProgramLauncher;
 
 struct StageResult {
   Position position = 0;
-  /// unit_flags::keyframe and unit_flags::untranslated.
+  /// Any of unit_flags::stage_result.
   uint8_t flags = 0;
   uint32_t checksum = 0;
   Bytes payload;

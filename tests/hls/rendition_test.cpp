@@ -2,6 +2,7 @@
 
 #include <random>
 #include <regex>
+#include <set>
 
 #include "hls/playlist.h"
 #include "hls/test_bundles.h"
@@ -51,17 +52,22 @@ class RenditionTest : public testing::Test {
     return named;
   }
 
-  static std::string join_parts(const Rendition& rendition) {
-    std::string file(rendition.get_segments().at(0).parts[0].content.header.as_text());
-    for (const Rendition::Segment& segment : rendition.get_segments()) {
-      for (const Rendition::Part& part : segment.parts) file += part.content.data.as_text();
+  static std::string join_parts(const Rendition& rendition, size_t first_segment_index = 0) {
+    const std::deque<Rendition::Segment>& segments = rendition.get_segments();
+    std::string file(segments.at(first_segment_index).parts[0].content.header.as_text());
+    for (size_t index = first_segment_index; index < segments.size(); ++index) {
+      for (const Rendition::Part& part : segments[index].parts) file += part.content.data.as_text();
     }
     return file;
   }
 
-  /// Fails the test on any decoding error.
   std::vector<DecodedFrame> decode_track(Kind kind) const {
-    directory.write_file("track.mp4", join_parts(package_bundles(kind).rendition));
+    return decode_file(join_parts(package_bundles(kind).rendition));
+  }
+
+  /// Fails the test on any decoding error.
+  std::vector<DecodedFrame> decode_file(const std::string& file) const {
+    directory.write_file("track.mp4", file);
     const std::string text = directory.run_ffmpeg(
         "-copyts -i track.mp4 -fps_mode passthrough -enc_time_base 1/1000000 -f framecrc -");
     std::vector<DecodedFrame> frames;
@@ -194,23 +200,115 @@ TEST_F(RenditionTest, ShortOutageLeavesNoHoleInTheVideo) {
   EXPECT_THAT(packets, testing::ContainsRegex("\n0, +1024500, +1080000,"));
 }
 
-TEST_F(RenditionTest, LongGapBecomesBlackFramesAndSilence) {
-  bundles = generate_bundles(directory, 4, "-bf 0 -g 60");
-  insert_gap(60, 3s);
-  expect_continuous_audio(44'100, 7s);
-  const std::vector<DecodedFrame> frames = decode_track(Kind::video);
-  for (size_t index = 1; index < frames.size(); ++index) {
-    EXPECT_LE(frames[index].time - frames[index - 1].time, 500ms);
-    EXPECT_EQ(frames[index].checksum == frames.at(60).checksum,
-              frames[index].time >= 2s && frames[index].time < 5s);
+TEST_F(RenditionTest, LastPictureStaysInAPauseAndNoFrameIsLost) {
+  for (const char* arguments :
+       {"-bf 0", "-profile:v baseline -slices 3", "-bf 0 -s 160x96 -flags +ildct", "-bf 0 -intra-refresh 1",
+        "-bf 3 -b_strategy 0", "-bf 3 -b_strategy 0 -x264-params open-gop=1"}) {
+    SCOPED_TRACE(arguments);
+    bundles = generate_bundles(directory, 4, std::string("-g 60 ") + arguments);
+    const std::vector<DecodedFrame> expected_frames = decode_track(Kind::video);
+    insert_gap(25, 700ms);
+    insert_gap(77, 3s);
+    expect_continuous_audio(44'100, 7700ms);
+    const std::vector<DecodedFrame> frames = decode_track(Kind::video);
+    size_t source_index = 0;
+    for (size_t index = 1; index < frames.size(); ++index) {
+      ASSERT_LE(frames[index].time - frames[index - 1].time, 800ms);
+      if (SourceTime(frames[index].time + 1ms) > bundles.at(source_index + 1).video.frames[0].unit.timestamp)
+        ++source_index;
+      ASSERT_EQ(frames[index].checksum, expected_frames[source_index].checksum) << frames[index].time.count();
+    }
+    EXPECT_EQ(source_index, 119);
   }
 }
 
-TEST_F(RenditionTest, TimelineOfGapsIsRefused) {
-  for (BundleIndex index = 0; index < 20; ++index)
-    bundles.push_back(make_bundle(index, index * 8s, 33ms, true));
-  EXPECT_THAT([&] { package_bundles(Kind::captions); },
-              testing::ThrowsMessage<std::runtime_error>(HasSubstr("gaps")));
+TEST_F(RenditionTest, PauseAmongBFramesLeavesTheOtherFramesIntact) {
+  const std::vector<Bundle> original = bundles = generate_bundles(directory, 2, "-bf 3 -b_strategy 0 -g 60");
+  const std::vector<DecodedFrame> expected_frames = decode_track(Kind::video);
+  for (const size_t index : {26, 27, 28}) {
+    bundles = original;
+    const SourceTime pause_time = bundles[index].video.frames[0].unit.timestamp;
+    for (Bundle& bundle : bundles) {
+      Unit& frame = bundle.video.frames[0].unit;
+      if (frame.timestamp + Duration(frame.presentation_offset_us) >= pause_time)
+        frame.presentation_offset_us += 2s / 1us;
+      if (frame.timestamp >= pause_time) frame.presentation_offset_us -= 2s / 1us;
+    }
+    insert_gap(index, 2s);
+    std::set<std::string> checksums;
+    for (const DecodedFrame& frame : decode_track(Kind::video)) checksums.insert(frame.checksum);
+    // Frame 25 is in unit 27, so with this pause it arrives 2 s after its presentation time.
+    if (index == 27) checksums.insert(expected_frames[25].checksum);
+    for (const DecodedFrame& frame : expected_frames) EXPECT_EQ(checksums.erase(frame.checksum), 1) << index;
+    EXPECT_THAT(checksums, testing::IsEmpty());
+  }
+}
+
+TEST_F(RenditionTest, ViewerCanStartAtAStillPicture) {
+  for (const size_t last_index : {60, 76}) {
+    bundles = generate_bundles(directory, 16, "-bf 3 -b_strategy 0 -g 60");
+    const std::string expected_checksum = decode_track(Kind::video)[last_index].checksum;
+    for (Bundle& bundle : std::span(bundles).subspan(last_index + 1)) bundle.video.frames.clear();
+    const NamedRendition named = package_bundles(Kind::video, 60);
+    ASSERT_GE(named.rendition.get_segments().size(), 4);
+    const std::vector<DecodedFrame> frames = decode_file(join_parts(named.rendition, 1));
+    ASSERT_GT(frames.back().time - frames.front().time, 5s);
+    for (size_t index = 1; index < frames.size(); ++index) {
+      const bool is_hidden = frames[index].time - frames[index - 1].time < 50us;
+      EXPECT_TRUE(is_hidden || frames[index - 1].checksum == expected_checksum) << index;
+    }
+  }
+}
+
+TEST_F(RenditionTest, GapsAreFilledOnlyAsFastAsRealTimePasses) {
+  for (const bool is_real_time : {true, false}) {
+    Rendition rendition(make_caption_packager(), 0);
+    for (BundleIndex index = 0; index < 100; ++index) {
+      if (is_real_time) rendition.extend_gap_budget(8s);
+      rendition.add_bundle(make_bundle(index, index * 8s, 33ms, true));
+    }
+    EXPECT_EQ(rendition.get_segments().size() > Rendition::listed_segment_count, is_real_time);
+  }
+}
+
+TEST_F(RenditionTest, AudioStaysInSyncOrIsMarkedAtEverySampleRate) {
+  for (const int sample_rate : {8000, 11'025, 16'000, 22'050}) {
+    const std::vector<Unit> packets = directory.generate_units(
+        "-f lavfi -i 'aevalsrc=sin(6000*t)*gte(t\\,2):s=" + std::to_string(sample_rate) + "' -c:a aac -t 3");
+    // As in Chromium: the first timestamp, plus the samples before the tone.
+    const auto measure_tone_time = [&](const std::string& file_name) {
+      const std::string samples = directory.run_ffmpeg("-i " + file_name + " -f s8 -");
+      const auto tone =
+          std::ranges::find_if(samples, [](char sample) { return static_cast<int8_t>(sample) > 64; });
+      return Duration(1s) * (tone - samples.begin()) / sample_rate;
+    };
+    const Duration tone_time = measure_tone_time("clip.ts");
+    for (const auto& [start_time, pause] :
+         {std::pair(0ms, 0ms), {25ms, 0ms}, {50ms, 0ms}, {85ms, 0ms}, {85ms, 310ms}}) {
+      SCOPED_TRACE(testing::Message() << sample_rate << " " << start_time.count() << " " << pause.count());
+      bundles.clear();
+      for (Unit packet : packets) {
+        const Duration time = packet.timestamp - packets[0].timestamp;
+        packet.timestamp = SourceTime(start_time + time + (time > 1s ? pause : 0ms));
+        bundles.push_back({.index = bundles.size(), .audio = {.packets = {{.unit = packet}}}});
+      }
+      const Duration first_time = decode_track(Kind::audio).at(0).time;
+      const Duration skew = first_time + measure_tone_time("track.mp4") - (start_time + pause + tone_time);
+      const bool is_marked =
+          write_media_playlist(package_bundles(Kind::audio), {}).find(R"(X-CONTENT="shifted")") !=
+          std::string::npos;
+      EXPECT_TRUE(abs(skew) <= 24ms || is_marked) << skew.count();
+      EXPECT_FALSE(is_marked && (pause == 0ms || sample_rate > 16'000));
+    }
+  }
+}
+
+TEST_F(RenditionTest, RepeatedPictureIsMarked) {
+  bundles = generate_bundles(directory, 1, "-bf 0");
+  bundles[29].video.frames[0].unit.flags |= unit_flags::repeated;
+  EXPECT_THAT(write_media_playlist(package_bundles(Kind::video), {}),
+              HasSubstr(R"(CLASS="tracksplit.sync",START-DATE="1970-01-01T00:00:10.800Z",DURATION=0.200,)"
+                        R"(X-CONTENT="repeated")"));
 }
 
 TEST_F(RenditionTest, FramesKeepTheirPresentationTimesWithBFrames) {

@@ -1,0 +1,1 @@
+add_component(h264 tracksplit_core)
