@@ -111,6 +111,7 @@ class NodeRunner::Impl {
   std::optional<DirectoryClient> directory;
   /// Set while the role runs.
   std::function<void()> start_drain;
+  bool is_lost = false;
 };
 
 NodeRunner::NodeRunner(const NodeFlags& flags, Role role) {
@@ -149,7 +150,12 @@ Directory& NodeRunner::get_directory() {
           .cache = Bytes::copy_from(files.read_file(directory_cache_file_name).value_or("")),
           .store_cache =
               [&files](const Bytes& cache) { files.replace_file(directory_cache_file_name, cache); },
-          .on_drain_request = [this] { impl_->start_drain(); }});
+          .on_drain_request = [this] { impl_->start_drain(); },
+          .on_lost =
+              [this] {
+                impl_->is_lost = true;
+                impl_->loop.stop();
+              }});
 }
 
 void NodeRunner::run(Service& service) {
@@ -172,6 +178,10 @@ void NodeRunner::run(Service& service) {
                                      impl_->flags.coordinators);
   spdlog::info("running");
   loop.run();
+  if (impl_->is_lost) {
+    throw std::runtime_error(fmt::format(
+        "merger {:?} was declared lost; restart it with an empty data directory", impl_->flags.node.name));
+  }
   spdlog::info("stopping");
 }
 

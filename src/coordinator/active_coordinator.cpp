@@ -57,6 +57,13 @@ void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& regi
   if (!check_version(link, registration)) return;
   if (!is_serving_ || recovery_) return reject(link, "");
 
+  if (const NodeEntry* known = get_committed_view().find_node(registration.node.id);
+      known != nullptr && known->state == NodeState::lost) {
+    ++counters_.rejected_registration_count;
+    link.send(RedirectNode{.rejection = "it was declared lost", .is_lost = true});
+    return disconnect(link.get_id());
+  }
+
   // The node has restarted or reconnected before its old link timed out.
   const auto old_link = node_links_.find(registration.node.id);
   if (!is_subscribed && old_link != node_links_.end()) disconnect(old_link->second);

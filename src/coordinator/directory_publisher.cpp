@@ -19,6 +19,11 @@ void send_config_if_needed(Link& link, const DirectoryPublisher::Subscriber& sub
   if (is_needed && channel.config) link.send(ChannelConfigNotice{channel.id, *channel.config});
 }
 
+/// A processor needs its own entry, and those of the mergers that it must fence.
+bool is_needed_by_processor(NodeId processor, const NodeEntry& node) {
+  return node.id == processor || node.state == NodeState::lost;
+}
+
 }  // namespace
 
 DirectoryPublisher::DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot) : links_(links) {
@@ -31,7 +36,9 @@ void DirectoryPublisher::subscribe(Link& link, const RegisterNode& registration)
   if (is_processor(subscriber.role)) {
     DirectoryUpdate update = make_empty_update();
     update.is_snapshot = true;
-    if (const NodeEntry* node = view_.find_node(subscriber.node)) update.nodes.push_back(*node);
+    for (const auto& [id, node] : view_.get_nodes()) {
+      if (is_needed_by_processor(subscriber.node, node)) update.nodes.push_back(node);
+    }
     return link.send(update);
   }
   // Only edges skip the snapshot: a view that came from a merger may lack configurations.
@@ -44,6 +51,11 @@ void DirectoryPublisher::subscribe(Link& link, const RegisterNode& registration)
 }
 
 void DirectoryPublisher::publish(const DirectoryUpdate& update) {
+  DirectoryUpdate processor_update{.version = update.version, .next_channel_id = update.next_channel_id};
+  for (const NodeId id : update.removed_nodes) {
+    const NodeEntry* node = view_.find_node(id);
+    if (node != nullptr && node->state == NodeState::lost) processor_update.removed_nodes.push_back(id);
+  }
   view_.apply_update(update);
   encoded_snapshot_ = {};
   const EncodedDirectoryUpdate encoded{{encode_without_configs(update)}};
@@ -53,11 +65,13 @@ void DirectoryPublisher::publish(const DirectoryUpdate& update) {
     if (!is_processor(subscriber.role)) {
       for (const ChannelEntry& channel : update.channels) send_config_if_needed(*link, subscriber, channel);
       link->send(encoded);
-    } else if (const auto own = std::ranges::find(update.nodes, subscriber.node, &NodeEntry::id);
-               own != update.nodes.end()) {
-      DirectoryUpdate own_update = make_empty_update();
-      own_update.nodes.push_back(*own);
-      link->send(own_update);
+    } else {
+      processor_update.nodes.clear();
+      for (const NodeEntry& node : update.nodes) {
+        if (is_needed_by_processor(subscriber.node, node)) processor_update.nodes.push_back(node);
+      }
+      if (!processor_update.nodes.empty() || !processor_update.removed_nodes.empty())
+        link->send(processor_update);
     }
   }
 }

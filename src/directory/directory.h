@@ -59,6 +59,10 @@ class Directory {
     const auto found = get_nodes().find(id);
     return found == get_nodes().end() ? nullptr : &found->second;
   }
+  bool is_node_lost(NodeId id) const {
+    const NodeEntry* node = find_node(id);
+    return node != nullptr && node->state == NodeState::lost;
+  }
   const ChannelEntry* find_channel(ChannelId id) const {
     const auto found = get_channels().find(id);
     return found == get_channels().end() ? nullptr : &found->second;

@@ -190,6 +190,7 @@ class DirectoryClient::Impl {
     }
     leader_address_ = std::move(redirect.leader_address);
     redial_after(leader_address_.empty() ? retry_delay : redirect_delay);
+    if (redirect.is_lost && options_.on_lost) options_.on_lost();
   }
 
   void handle_message(ChannelConfigNotice notice) {
@@ -247,6 +248,8 @@ class DirectoryClient::Impl {
     for (const ChannelId channel : changes.channels) {
       if (handlers_.on_channel_change) handlers_.on_channel_change(channel);
     }
+    const NodeEntry* self = view_.find_node(self_.id);
+    if (self != nullptr && self->state == NodeState::lost && options_.on_lost) options_.on_lost();
   }
 
   void update_cache() {

@@ -19,14 +19,16 @@ struct DirectoryClientOptions {
   std::function<void(const Bytes&)> store_cache;
   /// An operator has asked this node to drain.
   std::function<void()> on_drain_request;
+  /// This node was declared lost, which is final. It may be called more than once.
+  std::function<void()> on_lost;
 };
 
 /// Follows the directory of the active coordinator: one snapshot, then deltas. While no coordinator is
 /// reachable it fetches newer views from mergers. It binds to the first cluster that it joins and ignores the
 /// directory of any other.
 ///
-/// A processor's view holds only its own entry. Links to mergers identify themselves with a random id and
-/// Role::coordinator, so that they are never mistaken for the node's data links.
+/// A processor's view holds only its own entry and the lost mergers. Links to mergers identify themselves
+/// with a random id and Role::coordinator, so that they are never mistaken for the node's data links.
 class DirectoryClient final : public Directory {
  public:
   /// Throws std::runtime_error if `options.cache` is damaged or has an unknown format version.

@@ -139,7 +139,8 @@ class Edge::Impl {
                   if (link.is_dialed()) return feeds_.handle_link_down(link, loss);
                   if (loss == LinkLoss::closed) relay_.handle_link_close(link);
                 },
-            .on_status = [this](const StatusRequest&) { return get_status(); }};
+            .on_status = [this](const StatusRequest&) { return get_status(); },
+            .is_fenced = [this](NodeId node) { return directory_.is_node_lost(node); }};
   }
 
   void accept_viewer(std::unique_ptr<Connection> connection) {

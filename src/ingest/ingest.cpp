@@ -24,7 +24,8 @@ class Ingest::Impl {
                {.on_frame = [this](Link& link, const Frame& frame) { handle_link_frame(link, frame); },
                 .on_up = [this](Link& link) { leaders_.handle_link_up(link); },
                 .on_down = [this](Link& link, LinkLoss loss) { leaders_.handle_link_down(link, loss); },
-                .on_status = [this](const StatusRequest&) { return format_status(); }},
+                .on_status = [this](const StatusRequest&) { return format_status(); },
+                .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
                options_.links),
         leaders_(runtime, directory, links_,
                  {.on_leader =

@@ -67,9 +67,11 @@ struct EventLoop::Impl {
 
   std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept,
                                    const TlsContext* tls) {
+    const auto budget = std::make_shared<AssemblyBudget>(options.max_incomplete_size);
     return std::make_unique<TcpListener>(
-        tcp.runtime, poller, address, [this, tls, on_accept = std::move(on_accept)](UniqueDescriptor socket) {
-          on_accept(std::make_unique<TcpConnection>(tcp, std::move(socket), tls));
+        tcp.runtime, poller, address,
+        [this, tls, on_accept = std::move(on_accept), budget](UniqueDescriptor socket) {
+          on_accept(std::make_unique<TcpConnection>(tcp, std::move(socket), tls, budget));
         });
   }
 

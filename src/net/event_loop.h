@@ -20,6 +20,8 @@ struct EventLoopOptions {
   size_t write_thread_count = 1;
   /// How long a closed connection may take to deliver its remaining output.
   Duration linger_timeout = 5s;
+  /// For the incomplete messages of all connections of one listener.
+  size_t max_incomplete_size = 2 * max_frame_body_size;
   /// For connect and listen; null is plaintext.
   std::shared_ptr<const TlsContext> tls;
   /// For listen_for_clients; null is plaintext.

@@ -31,6 +31,8 @@ class FrameSplitter {
   /// commit_body_bytes, and feeds whatever followed.
   std::span<uint8_t> get_missing_body();
   void commit_body_bytes(size_t size) { body_filled_size_ += size; }
+  /// The memory that an incomplete body occupies.
+  size_t get_incomplete_size() const { return body_.size(); }
 
  private:
   bool read_header(size_t max_body_size);

@@ -6,6 +6,7 @@
 #include <netinet/tcp.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <climits>
@@ -16,7 +17,7 @@ namespace tracksplit {
 namespace {
 
 /// Returns an error text, or null after filling `result`.
-const char* look_up_address(const std::string& address, int flags, SocketAddress& result) {
+const char* look_up_address(const std::string& address, int flags, std::vector<SocketAddress>& result) {
   const size_t separator = address.rfind(':');
   if (separator == std::string::npos || separator == 0) return "expected HOST:PORT";
   std::string host = address.substr(0, separator);
@@ -29,11 +30,13 @@ const char* look_up_address(const std::string& address, int flags, SocketAddress
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
   if (const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &list)) return gai_strerror(error);
-  const addrinfo* selected = list;
-  while (selected != nullptr && selected->ai_family != AF_INET) selected = selected->ai_next;
-  if (selected == nullptr) selected = list;
-  result.size = selected->ai_addrlen;
-  std::memcpy(&result.storage, selected->ai_addr, result.size);
+  for (const addrinfo* item = list; item != nullptr; item = item->ai_next) {
+    SocketAddress& found = result.emplace_back();
+    found.size = item->ai_addrlen;
+    std::memcpy(&found.storage, item->ai_addr, found.size);
+  }
+  std::ranges::stable_partition(
+      result, [](const SocketAddress& found) { return found.storage.ss_family == AF_INET; });
   freeaddrinfo(list);
   return nullptr;
 }
@@ -60,13 +63,15 @@ UniqueDescriptor::~UniqueDescriptor() {
 }
 
 std::optional<SocketAddress> parse_numeric_address(const std::string& address) {
-  SocketAddress result;
+  std::vector<SocketAddress> result;
   if (look_up_address(address, AI_NUMERICHOST, result) != nullptr) return std::nullopt;
-  return result;
+  return result.front();
 }
 
-SocketAddress resolve_address(const std::string& address) {
-  SocketAddress result;
+SocketAddress resolve_address(const std::string& address) { return resolve_all_addresses(address).front(); }
+
+std::vector<SocketAddress> resolve_all_addresses(const std::string& address) {
+  std::vector<SocketAddress> result;
   if (const char* error = look_up_address(address, 0, result)) {
     throw std::system_error(std::make_error_code(std::errc::address_not_available),
                             fmt::format("cannot resolve '{}' ({})", address, error));

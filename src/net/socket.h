@@ -41,6 +41,8 @@ struct SocketAddress {
 std::optional<SocketAddress> parse_numeric_address(const std::string& address);
 /// Also accepts host names, and may block on them. Prefers IPv4. Throws std::system_error.
 SocketAddress resolve_address(const std::string& address);
+/// Like resolve_address. The result is not empty, and its IPv4 addresses come first.
+std::vector<SocketAddress> resolve_all_addresses(const std::string& address);
 std::string format_address(const SocketAddress& address);
 
 /// Returns `result`, or throws std::system_error for errno if it is negative.

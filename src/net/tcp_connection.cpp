@@ -38,9 +38,11 @@ void TcpContext::flush_connections() {
   dirty_connections.clear();
 }
 
-TcpConnection::TcpConnection(TcpContext& context, UniqueDescriptor accepted_socket, const TlsContext* tls)
+TcpConnection::TcpConnection(TcpContext& context, UniqueDescriptor accepted_socket, const TlsContext* tls,
+                             std::shared_ptr<AssemblyBudget> budget)
     : context_(context), state_(State::open), last_receive_time_(context.runtime.now()) {
   if (tls != nullptr) tls_ = std::make_unique<TlsSession>(*tls, "");
+  incomplete_message_.emplace(std::move(budget), [this] { drop_incomplete_message(); });
   attach_socket(std::move(accepted_socket));
 }
 
@@ -54,7 +56,8 @@ TcpConnection::TcpConnection(TcpContext& context, const std::string& address, co
     }
     on_resolved_ = std::make_shared<Resolver::Handler>([this](const Resolver::Result& result) {
       if (const auto* reason = std::get_if<std::string>(&result)) return close_and_notify(*reason);
-      connect_to(std::get<SocketAddress>(result));
+      untried_addresses_ = std::get<std::vector<SocketAddress>>(result);
+      connect_to_next_address();
     });
     context_.resolver.resolve(address, on_resolved_);
   } catch (const std::system_error& error) {
@@ -91,6 +94,7 @@ void TcpConnection::close_transport() {
   if (SharedWriteBatch::Write* write = find_shared_write()) requeue_shared_write(*write);
   deferred_task_.reset();
   on_resolved_.reset();
+  if (incomplete_message_) incomplete_message_->resize(0);
   if (socket_.is_open()) {
     context_.poller.remove(socket_.get());
     if (tls_ != nullptr) {
@@ -120,12 +124,27 @@ void TcpConnection::requeue_shared_write(SharedWriteBatch::Write& write) {
   write.connection = nullptr;
 }
 
-void TcpConnection::connect_to(const SocketAddress& address) {
-  try {
-    attach_socket(start_connect(address));
-  } catch (const std::system_error& error) {
-    close_and_notify(error.what());
+void TcpConnection::connect_to_next_address() {
+  for (;;) {
+    const SocketAddress address = untried_addresses_.front();
+    untried_addresses_.erase(untried_addresses_.begin());
+    try {
+      return attach_socket(start_connect(address));
+    } catch (const std::system_error& error) {
+      if (untried_addresses_.empty()) return close_and_notify(error.what());
+    }
   }
+}
+
+void TcpConnection::drop_incomplete_message() {
+  const Error error{.code = ErrorCode::unavailable,
+                    .message = "too many large messages are incomplete on this port: dropped body_size=" +
+                               std::to_string(splitter_.get_incomplete_size())};
+  splitter_ = {};
+  send(error);
+  close_transport();
+  // Another connection may be on the stack, which the handler could destroy.
+  defer([this, reason = error.message] { close_and_notify(reason); });
 }
 
 void TcpConnection::attach_socket(UniqueDescriptor socket) {
@@ -141,6 +160,11 @@ void TcpConnection::defer(std::function<void()> task) {
 
 void TcpConnection::handle_events(uint32_t events) {
   const bool has_failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
+  if (has_failed && state_ == State::connecting && !untried_addresses_.empty()) {
+    context_.poller.remove(socket_.get());
+    socket_ = {};
+    return connect_to_next_address();
+  }
   // A failure cannot be masked in epoll, so it also ends a paused connection.
   if (has_failed && (state_ == State::connecting || is_paused_)) {
     int error = 0;
@@ -168,7 +192,7 @@ void TcpConnection::read_input() {
     setsockopt(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof is_quick);
   }
   size_t total_size = 0;
-  for (bool is_full = true; is_full && !is_paused_;) {
+  for (bool is_full = true; is_full && !is_paused_ && state_ != State::closed;) {
     if (total_size >= max_read_size_per_iteration) {
       context_.has_unread_input = true;
       return;
@@ -189,6 +213,7 @@ void TcpConnection::read_input() {
     // An unfinished handshake counts as silence, so that the owner's idle timeout also bounds it.
     if (tls_ == nullptr || tls_->is_established()) last_receive_time_ = context_.runtime.now();
     if (!deliver_frames()) return;
+    if (incomplete_message_) incomplete_message_->resize(splitter_.get_incomplete_size());
   }
 }
 

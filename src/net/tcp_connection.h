@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/assembly_budget.h"
 #include "net/fork_join_pool.h"
 #include "net/framed_connection.h"
 #include "net/lingering_sockets.h"
@@ -34,7 +35,8 @@ struct TcpContext {
 class TcpConnection final : public FramedConnection {
  public:
   /// A null `tls` is plaintext.
-  TcpConnection(TcpContext& context, UniqueDescriptor accepted_socket, const TlsContext* tls);
+  TcpConnection(TcpContext& context, UniqueDescriptor accepted_socket, const TlsContext* tls,
+                std::shared_ptr<AssemblyBudget> budget);
   TcpConnection(TcpContext& context, const std::string& address, const TlsContext* tls);
   ~TcpConnection() override;
 
@@ -55,7 +57,8 @@ class TcpConnection final : public FramedConnection {
   SharedWriteBatch::Write* find_shared_write();
   /// Puts the unsent part of `write` before the queued output, and cancels the write.
   void requeue_shared_write(SharedWriteBatch::Write& write);
-  void connect_to(const SocketAddress& address);
+  void connect_to_next_address();
+  void drop_incomplete_message();
   void attach_socket(UniqueDescriptor socket);
   /// Runs `task` from the loop unless the connection closes first; it replaces an earlier task.
   void defer(std::function<void()> task);
@@ -83,6 +86,9 @@ class TcpConnection final : public FramedConnection {
   Instant last_receive_time_;
   std::unique_ptr<Timer> deferred_task_;
   std::shared_ptr<Resolver::Handler> on_resolved_;
+  std::vector<SocketAddress> untried_addresses_;
+  /// Accepted connections only.
+  std::optional<AssemblyBudget::Reservation> incomplete_message_;
 };
 
 }  // namespace tracksplit

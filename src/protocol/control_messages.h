@@ -33,6 +33,8 @@ struct RedirectNode {
   std::string leader_address;
   /// Set if the active coordinator rejects the registration.
   std::string rejection;
+  /// The node was declared lost, and must stop.
+  bool is_lost = false;
 };
 
 struct DirectoryUpdate {

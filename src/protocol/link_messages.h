@@ -19,6 +19,8 @@ struct Hello {
   NodeId expected_peer = NodeId::none;
   /// The sender's peer_protocol_version, which LinkPool sets. Version 1 did not send it.
   uint16_t version = 1;
+  /// The connection accompanies the sender's link, and carries only its urgent messages.
+  bool is_urgent = false;
 };
 
 /// Sent instead of Hello by a tool that wants one StatusReply.
@@ -39,6 +41,14 @@ struct StatusReply {
 struct SilenceReport {
   static constexpr MessageType type = 103;
   bool is_silent = false;
+};
+
+/// Measures the round trip: the receiver returns it at once with `is_reply` set.
+struct Echo {
+  static constexpr MessageType type = 104;
+  bool is_reply = false;
+  /// On the clock of the node that measures.
+  Duration send_time{};
 };
 
 }  // namespace tracksplit

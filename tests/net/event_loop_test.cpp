@@ -9,6 +9,7 @@
 #include <csignal>
 #include <thread>
 
+#include "net/link_pool.h"
 #include "net/tcp_listener.h"
 #include "protocol/client_messages.h"
 
@@ -117,6 +118,47 @@ TEST_F(EventLoopTest, AcceptedSocketsStartWithTheListenersCongestionControl) {
   const auto connection = loop.connect(tcp_listener.get_address());
   ASSERT_TRUE(run_until([&] { return !algorithm.empty(); }));
   EXPECT_EQ(algorithm, "reno");
+}
+
+TEST_F(EventLoopTest, EvictsTheLargestIncompleteMessagesBeyondTheBudget) {
+  ByteQueue queue;
+  write_frame(queue, Error{.message = "ordinary"});
+  const Bytes ordinary = queue.take_all();
+  Recorder& healthy_client = connect_and_accept();
+  healthy_client.connection->send_encoded(ordinary.slice(0, 10));
+  // 31 bodies of 4 MiB fit beside the ordinary one.
+  for (int count = 0; count < 40; ++count)
+    connect_and_accept().connection->send_encoded(encode_to_bytes(FrameHeader{.body_size = 4 << 20}));
+  const auto count_evictions = [&] {
+    return std::ranges::count_if(clients, [](const Recorder& client) {
+      return client.close_reason && client.messages.at(0).code == ErrorCode::unavailable;
+    });
+  };
+  ASSERT_TRUE(run_until([&] { return count_evictions() >= 9; }));
+  healthy_client.connection->send_encoded(ordinary.slice(10, ordinary.size() - 10));
+  ASSERT_TRUE(run_until([&] { return servers[0].messages.size() == 1; }));
+  EXPECT_EQ(count_evictions(), 9);
+}
+
+TEST_F(EventLoopTest, UrgentMessageOvertakesQueuedPayloads) {
+  std::vector<std::pair<LinkId, MessageType>> received;
+  LinkPool acceptor(loop, {.node = NodeId{2}}, {.on_frame = [&](Link& link, const Frame& frame) {
+                      received.emplace_back(link.get_id(), frame.type);
+                    }});
+  LinkPool dialer(loop, {.node = NodeId{1}}, {});
+  Link& link = dialer.dial(NodeId{2}, acceptor.listen("127.0.0.1:0"));
+  dialer.enable_urgent_messages(link);
+  ASSERT_TRUE(run_until([&] {
+    link.send_urgent(WatchEnded{});
+    return !received.empty() && received.back().first != LinkId{1};
+  }));
+  for (int count = 0; count < 2; ++count) link.send(StatusReply{std::string(16 << 20, 'x')});
+  link.send_urgent(PublishEnd{});
+  const auto find_type = [&](MessageType type) {
+    return std::ranges::find(received, type, &std::pair<LinkId, MessageType>::second);
+  };
+  ASSERT_TRUE(run_until([&] { return find_type(StatusReply::type) != received.end(); }));
+  EXPECT_LT(find_type(PublishEnd::type), find_type(StatusReply::type));
 }
 
 TEST_F(EventLoopTest, FramingErrorsReachTheSenderDespiteUnreadInputAndSpareOtherConnections) {

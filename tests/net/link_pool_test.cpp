@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "net/status_query.h"
+#include "protocol/client_messages.h"
 #include "simulation/simulation.h"
 
 namespace tracksplit {
@@ -23,12 +24,16 @@ struct Node {
                   [this](Link&, LinkLoss loss) {
                     events.emplace_back(loss == LinkLoss::silent ? "silent" : "closed");
                   },
-              .on_status = [](const StatusRequest& request) { return "status of " + request.channel; }}) {
+              .on_status = [](const StatusRequest& request) { return "status of " + request.channel; },
+              .on_quiet_change = [this](const Link& link) { suspicion_count += link.is_quiet() ? 1 : 0; },
+              .is_fenced = [this](NodeId node) { return node == fenced_node; }}) {
     pool.listen(runtime.get_name() + ":1");
   }
   std::vector<std::string> take_events() { return std::exchange(events, {}); }
 
   std::vector<std::string> events;
+  int suspicion_count = 0;
+  NodeId fenced_node = NodeId::none;
   LinkPool pool;
 };
 
@@ -63,6 +68,62 @@ TEST_F(LinkPoolTest, DetectsSilenceOnTimeAndLosesNothingWhenItEnds) {
   simulation.run_for(1s);
   EXPECT_THAT(acceptor->take_events(), ElementsAre("up", "during"));
   EXPECT_THAT(dialer.take_events(), IsEmpty());
+}
+
+TEST_F(LinkPoolTest, SuspectsASilentPeerEarlyAndAnIdleOneNever) {
+  Link& link = establish_link();
+  simulation.run_for(10s);
+  link.send(StatusReply{});
+  simulation.run_for(1ms);
+  dialer_host.pause();
+  simulation.run_for(65ms);
+  EXPECT_EQ(acceptor->suspicion_count, 0);
+  simulation.run_for(10ms);
+  EXPECT_EQ(acceptor->suspicion_count, 1);
+}
+
+TEST_F(LinkPoolTest, StopsSuspectingAPeerThatStallsRegularly) {
+  establish_link();
+  for (int count = 0; count < 50; ++count) {
+    dialer_host.pause();
+    simulation.run_for(100ms);
+    dialer_host.resume();
+    simulation.run_for(417ms);
+  }
+  EXPECT_THAT(acceptor->suspicion_count, testing::AllOf(testing::Ge(2), testing::Le(5)));
+}
+
+TEST_F(LinkPoolTest, MeasuresTheRoundTripWithoutAStall) {
+  const Link& link = establish_link();
+  const Duration round_trip_time = link.get_round_trip_time();
+  EXPECT_GT(round_trip_time, 0us);
+  simulation.run_for(1s);
+  acceptor_host.pause();
+  simulation.run_for(200ms);
+  acceptor_host.resume();
+  simulation.run_for(100ms);
+  EXPECT_EQ(link.get_round_trip_time(), 2 * round_trip_time);
+}
+
+TEST_F(LinkPoolTest, FencedPeerLosesItsLinkAndGetsNoNewOne) {
+  Link& link = establish_link();
+  acceptor->fenced_node = NodeId{1};
+  simulation.run_for(400ms);
+  const PeriodicTimer timer(dialer_host, 1ms, [&] { link.send(StatusReply{"stale"}); });
+  simulation.run_for(2s);
+  EXPECT_THAT(acceptor->take_events(), ElementsAre("closed"));
+  EXPECT_THAT(dialer.take_events(), ElementsAre("closed"));
+}
+
+TEST_F(LinkPoolTest, RefusesAPeerBelowTheMinimumVersion) {
+  std::string message;
+  const auto connection = dialer_host.connect("acceptor:1");
+  connection->set_handlers(
+      {.on_frame = [&](const Frame& frame) { message = decode<Error>(frame.body).message; }});
+  connection->send(Hello{.node = NodeId{1}, .version = 1});
+  simulation.run_for(1s);
+  EXPECT_THAT(message, testing::StartsWith("peer protocol version 1 is below"));
+  EXPECT_THAT(acceptor->take_events(), IsEmpty());
 }
 
 TEST_F(LinkPoolTest, PausedNodeDoesNotSuspectItsPeer) {
