@@ -127,7 +127,10 @@ void ChannelLifecycle::admit_queued_starts() {
   while (!queued_names_.empty() && starts_.size() - queued_names_.size() < max_concurrent_start_count) {
     const std::string name = std::move(queued_names_.front());
     queued_names_.pop_front();
-    if (const auto refusal = admit(starts_.at(name))) finish_start(name, *refusal);
+    const auto refusal = admit(starts_.at(name));
+    // The capacity may only be on its way to this coordinator.
+    if (refusal && state_.is_awaiting_nodes) return queued_names_.push_front(name);
+    if (refusal) finish_start(name, *refusal);
   }
 }
 

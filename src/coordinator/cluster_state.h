@@ -111,6 +111,9 @@ class ClusterState {
   void record_event(std::string text);
   const std::deque<ClusterEvent>& get_events() const { return events_; }
 
+  /// After an election, a node that was up has neither registered nor used up its grace period.
+  bool is_awaiting_nodes = false;
+
  private:
   void put_channel(ChannelEntry channel);
   /// Adds (`sign` 1) or releases (`sign` -1) the reservations of `channel`.

@@ -109,9 +109,16 @@ void NodeRegistry::retire_node(NodeId id, std::string_view reason) {
   state_.get_status(id).disconnect_time = state_.now();
 }
 
-void NodeRegistry::start_grace_period() { grace_end_time_ = state_.now() + grace_period; }
+void NodeRegistry::start_grace_period() {
+  grace_end_time_ = state_.now() + grace_period;
+  state_.is_awaiting_nodes = true;
+}
 
 void NodeRegistry::check_timeouts() {
+  state_.is_awaiting_nodes =
+      is_in_grace_period() && std::ranges::any_of(state_.get_view().get_nodes(), [&](const auto& item) {
+        return item.second.state == NodeState::up && !state_.get_status(item.first).is_connected;
+      });
   if (is_in_grace_period()) return;
   std::vector<NodeId> disconnected;
   size_t merger_count = 0;
