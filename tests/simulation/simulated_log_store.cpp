@@ -4,6 +4,12 @@
 
 namespace tracksplit {
 
+uint64_t SimulatedDisk::get_used_size() const {
+  uint64_t size = 0;
+  for (const auto& [channel, replica] : replicas) size += replica.size;
+  return size;
+}
+
 const LogEntry* SimulatedDisk::Replica::find_entry(LogIndex index) const {
   if (index >= get_first_index())
     return index <= get_last_entry().index ? &entries[index - get_first_index()] : nullptr;
@@ -14,12 +20,13 @@ const LogEntry* SimulatedDisk::Replica::find_entry(LogIndex index) const {
 void SimulatedDisk::Replica::set_state(const ReplicaState& new_state) {
   LogIndex index = get_first_index();
   state = new_state;
-  for (; index < get_first_index() && !entries.empty(); entries.pop_front(), ++index) {
-    if (state.is_retained(index)) fragment_entries[index] = std::move(entries.front());
-  }
+  for (; index < get_first_index() && !entries.empty(); entries.pop_front(), ++index)
+    fragment_entries[index] = std::move(entries.front());
   while (index > get_first_index()) entries.push_front(std::move(fragment_entries.at(--index)));
   std::erase_if(fragment_entries, [&](const auto& item) {
-    return item.first >= get_first_index() || !state.is_retained(item.first);
+    if (state.is_retained(item.first)) return item.first >= get_first_index();
+    size -= get_encoded_size(item.second);
+    return true;
   });
 }
 
@@ -129,8 +136,22 @@ void SimulatedLogStore::read_history(ChannelId channel, LogIndex first_index, Lo
 
 void SimulatedLogStore::enqueue_read(ReadHandler on_read, std::vector<LogEntry> entries) {
   reads_.push_back({std::move(on_read), std::move(entries)});
-  if (!read_timer_->is_running())
-    read_timer_->start_at(runtime_.now() + random_.draw_duration(1us, options_.max_read_latency));
+  if (!read_timer_->is_running()) start_read();
+}
+
+void SimulatedLogStore::start_read() {
+  read_timer_->start_at(runtime_.now() + add_transfer(Transfer::read, reads_.front().entries) +
+                        random_.draw_duration(1us, options_.max_read_latency));
+}
+
+Duration SimulatedLogStore::add_transfer(Transfer kind, const std::vector<LogEntry>& entries) {
+  if (options_.bytes_per_second == 0) return 0us;
+  uint64_t size = 0;
+  for (const LogEntry& entry : entries) size += get_encoded_size(entry);
+  const Duration now = runtime_.now().time_since_epoch();
+  return bandwidth_.add_transfer(to_integer(kind), now,
+                                 compute_transfer_time(size, options_.bytes_per_second)) -
+         now;
 }
 
 WriteTicket SimulatedLogStore::enqueue_write(Write write) {
@@ -145,7 +166,9 @@ void SimulatedLogStore::advance_sync() {
   persist_writes(syncing_count_);
   syncing_count_ = unsynced_writes_.size();
   if (syncing_count_ > 0) {
-    sync_timer_->start_at(runtime_.now() +
+    Duration transfer_time{};
+    for (const Write& write : unsynced_writes_) transfer_time = add_transfer(Transfer::write, write.entries);
+    sync_timer_->start_at(runtime_.now() + transfer_time +
                           random_.draw_duration(options_.min_sync_latency, options_.max_sync_latency));
   }
   report_sync(last_ticket_ - syncing_count_);
@@ -177,15 +200,20 @@ void SimulatedLogStore::apply_write(Write& write) {
   SimulatedDisk::Replica& replica = disk_.replicas.at(write.channel);
   const LogIndex first_index = replica.get_first_index();
   if (write.kind == Write::Kind::state) {
-    for (LogEntry& entry : write.entries) replica.fragment_entries[write.first_index++] = std::move(entry);
+    for (LogEntry& entry : write.entries) {
+      if (replica.find_entry(write.first_index) == nullptr) replica.size += get_encoded_size(entry);
+      replica.fragment_entries[write.first_index++] = std::move(entry);
+    }
     replica.set_state(write.state);
     return;
   }
   TRACKSPLIT_CHECK(write.first_index >= first_index &&
                    write.first_index <= first_index + replica.entries.size());
-  replica.entries.resize(write.first_index - first_index);
+  for (; replica.entries.size() > write.first_index - first_index; replica.entries.pop_back())
+    replica.size -= get_encoded_size(replica.entries.back());
   for (LogEntry& entry : write.entries) {
     if (entry_observer_) entry_observer_(write.channel, first_index + replica.entries.size(), entry);
+    replica.size += get_encoded_size(entry);
     replica.entries.push_back(std::move(entry));
   }
 }
@@ -193,8 +221,7 @@ void SimulatedLogStore::apply_write(Write& write) {
 void SimulatedLogStore::finish_read() {
   PendingRead read = std::move(reads_.front());
   reads_.pop_front();
-  if (!reads_.empty())
-    read_timer_->start_at(runtime_.now() + random_.draw_duration(1us, options_.max_read_latency));
+  if (!reads_.empty()) start_read();
   read.on_read(std::move(read.entries));
 }
 

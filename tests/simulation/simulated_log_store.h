@@ -4,6 +4,7 @@
 
 #include "net/runtime.h"
 #include "simulation/random.h"
+#include "simulation/shared_bandwidth.h"
 #include "storage/log_store.h"
 
 namespace tracksplit {
@@ -18,6 +19,8 @@ struct SimulatedDisk {
     std::deque<LogEntry> entries;
     /// The entries of state.fragments.
     std::map<LogIndex, LogEntry> fragment_entries;
+    /// The encoded size of all these entries.
+    uint64_t size = 0;
 
     LogIndex get_first_index() const { return state.base.last_removed.index + 1; }
     /// Returns null if the replica does not hold that entry.
@@ -30,6 +33,8 @@ struct SimulatedDisk {
     }
   };
 
+  uint64_t get_used_size() const;
+
   std::map<ChannelId, Replica> replicas;
 };
 
@@ -37,6 +42,10 @@ struct DiskOptions {
   Duration min_sync_latency = 200us;
   Duration max_sync_latency = 2ms;
   Duration max_read_latency = 1ms;
+  /// Shared by reads and writes; zero is unlimited.
+  uint64_t bytes_per_second = 0;
+  /// The store is congested while its entries take this much or more.
+  uint64_t capacity = UINT64_MAX;
   bool is_congested = false;
   /// A defect, to prove that checkers find it: writes are reported as synced before they are.
   bool reports_sync_early = false;
@@ -70,9 +79,12 @@ class SimulatedLogStore final : public LogStore {
                     ReadHandler on_read) override;
   WriteTicket get_synced_ticket() const override { return synced_ticket_; }
   void set_sync_handler(std::function<void()> on_synced) override { on_synced_ = std::move(on_synced); }
-  bool is_congested() const override { return options_.is_congested; }
+  bool is_congested() const override {
+    return options_.is_congested || disk_.get_used_size() >= options_.capacity;
+  }
 
  private:
+  enum class Transfer : uint8_t { read, write };
   struct Write {
     enum class Kind : uint8_t { reset, state, append, remove };
 
@@ -95,12 +107,16 @@ class SimulatedLogStore final : public LogStore {
   void persist_writes(size_t count);
   void apply_write(Write& write);
   void enqueue_read(ReadHandler on_read, std::vector<LogEntry> entries);
+  void start_read();
   void finish_read();
+  /// Queues a transfer of `entries`, and returns the time until it ends.
+  Duration add_transfer(Transfer kind, const std::vector<LogEntry>& entries);
 
   Runtime& runtime_;
   SimulatedDisk& disk_;
   DiskOptions options_;
   Random random_;
+  SharedBandwidth bandwidth_;
   EntryObserver entry_observer_;
   std::function<void()> on_synced_;
 

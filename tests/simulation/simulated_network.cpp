@@ -261,11 +261,21 @@ void SimulatedNetwork::send_segment(Socket& receiver, Segment segment) {
   if (segment.kind == Segment::Kind::open) delay *= 3;
   if (random.draw_boolean(options_.spike_probability))
     delay += random.draw_duration(0us, options_.max_spike_delay);
+  delay += compute_transmission_delay(receiver, segment.data.size());
   segment.arrival_time = simulation_.get_time() + delay;
   receiver.is_input_ended = segment.kind == Segment::Kind::end;
   receiver.input_size += segment.data.size();
   receiver.input.push_back(std::move(segment));
   simulation_.schedule(delay, [this, id = receiver.id] { receive_segments(id); });
+}
+
+Duration SimulatedNetwork::compute_transmission_delay(const Socket& receiver, size_t size) {
+  if (options_.bytes_per_second == 0) return 0us;
+  const Duration now = simulation_.get_time();
+  const Duration duration = compute_transfer_time(size, options_.bytes_per_second);
+  return std::max(uplinks_[receiver.peer->host].add_transfer(receiver.id, now, duration),
+                  downlinks_[receiver.host].add_transfer(receiver.id, now, duration)) -
+         now;
 }
 
 void SimulatedNetwork::send_reset(Socket& receiver) {

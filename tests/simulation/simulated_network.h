@@ -4,6 +4,7 @@
 #include <set>
 
 #include "net/frame_splitter.h"
+#include "simulation/shared_bandwidth.h"
 #include "simulation/simulated_runtime.h"
 
 namespace tracksplit {
@@ -19,6 +20,8 @@ struct NetworkOptions {
   double split_probability = 0.02;
   /// Bytes in flight or unread per direction. Further output stays in the connection's queue.
   size_t window_size = 1024 * 1024;
+  /// What each host can send, and what it can receive; zero is unlimited.
+  uint64_t bytes_per_second = 0;
 };
 
 /// TCP between simulated hosts. A partition delays data without losing it, as retransmission does.
@@ -74,6 +77,7 @@ class SimulatedNetwork {
   bool is_blocked(const Socket& receiver) const;
   void send_data(Socket& receiver, const Bytes& data);
   void send_segment(Socket& receiver, Segment segment);
+  Duration compute_transmission_delay(const Socket& receiver, size_t size);
   void send_reset(Socket& receiver);
   void close_socket(Socket& socket);
   void receive_segments(SocketId id);
@@ -94,8 +98,10 @@ class SimulatedNetwork {
   uint32_t next_port_ = 32768;
   /// By id; null once both sockets of the connection are closed.
   std::vector<std::unique_ptr<Socket>> sockets_;
-  /// Never iterated, because its order depends on addresses.
+  /// These three are never iterated, because their order depends on addresses.
   std::multiset<HostPair> blocks_;
+  std::map<const SimulatedRuntime*, SharedBandwidth> uplinks_;
+  std::map<const SimulatedRuntime*, SharedBandwidth> downlinks_;
   std::set<SocketId> blocked_receivers_;
 };
 

@@ -145,6 +145,7 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
   record.history.output_index = output_index;
   record.is_pinned = cursor.has_value();
   record.cursor_time = incarnation_start_time_;
+  record.start_time = simulation_.get_time();
   if (cursor) record.history.enter_incarnation(cursor->incarnation);
   const size_t number = viewers_.size() - 1;
   record.viewer = std::make_unique<Viewer>(
@@ -187,8 +188,10 @@ void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) 
   // A later bundle follows every frame of this one in the log.
   for (const OutputUnit& frame : bundle.video.frames) {
     const auto published = publish_times_.find(UnitKey(frame.unit));
-    if (published != publish_times_.end())
-      record.cursor_time = std::max(record.cursor_time, published->second);
+    if (published == publish_times_.end()) continue;
+    record.cursor_time = std::max(record.cursor_time, published->second);
+    if (published->second >= record.start_time && !frame.unit.has_flag(unit_flags::decode_only))
+      record.longest_delay = std::max(record.longest_delay, time - published->second);
   }
   const auto is_raw = [](const OutputUnit& output) { return output.unit.has_flag(unit_flags::fallback); };
   record.is_last_bundle_raw = std::ranges::any_of(bundle.video.frames, is_raw) ||

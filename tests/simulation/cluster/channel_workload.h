@@ -27,6 +27,9 @@ class ChannelWorkload {
     Duration cursor_time{};
     std::optional<Duration> last_bundle_time;
     Duration longest_gap{};
+    /// From the publication of a frame to its arrival, for the frames that were published after `start_time`.
+    Duration longest_delay{};
+    Duration start_time{};
     uint64_t bundle_count = 0;
     uint64_t raw_bundle_count = 0;
     std::unique_ptr<Viewer> viewer;
@@ -39,6 +42,7 @@ class ChannelWorkload {
   SimulatedRuntime& get_viewer_host() { return viewer_host_; }
 
   const ChannelConfig& get_config() const { return checker_.get_config(); }
+  ChannelId get_current_incarnation() const { return current_incarnation_; }
   size_t get_incarnation_count() const { return incarnations_.size(); }
   uint32_t get_session_count() const { return session_count_; }
   const std::deque<ViewerRecord>& get_viewers() const { return viewers_; }

@@ -62,11 +62,15 @@ void ClusterRun::run_faults() {
     }
   }
   simulation_.run_for(plan_.fault_start_time);
+  if (plan_.forbids_stalls) {
+    for (ChannelWorkload& workload : workloads_) workload.add_live_viewer();
+  }
   faults_.start();
   wait_until([] { return false; }, plan_.fault_end_time - plan_.fault_start_time);
   faults_.stop();
   // Some streams end in the middle of the faults.
-  const bool ends_early = plan_.profile != FaultProfile::processors && random.draw_boolean(0.25);
+  const bool ends_early =
+      plan_.profile != FaultProfile::processors && !plan_.forbids_stalls && random.draw_boolean(0.25);
   if (ends_early) workloads_.front().end_stream();
   wait_until([this] { return !faults_.has_active_fault(); }, 1min);
   spdlog::info("all faults have ended");
@@ -81,6 +85,7 @@ void ClusterRun::finish_channels() {
     }
     if (!violations_.empty()) return;
     if (plan_.profile == FaultProfile::processors) check_processor_isolation(workload);
+    if (plan_.forbids_stalls) check_stalls(workload);
     spdlog::info("ending the stream: name={}", workload.get_config().request.name);
     workload.end_stream();
   }
@@ -131,6 +136,29 @@ void ClusterRun::record_lost_entries(const SimulatedNode& failed_node) {
         surviving_end = std::max(surviving_end, replica->second.get_last_entry());
     }
     log_checker_.record_disk_loss(channel, surviving_end);
+  }
+}
+
+void ClusterRun::check_stalls(const ChannelWorkload& workload) {
+  const ChannelConfig& config = workload.get_config();
+  for (const auto& viewer : workload.get_viewers()) {
+    if (viewer.is_pinned) continue;
+    const size_t output_index = viewer.history.output_index;
+    Duration audio_latency{};
+    for (const TrackIndex track : list_track_chain(config, config.outputs[output_index].audio_track))
+      audio_latency += config.tracks[track].stage.max_latency;
+    const Duration added_delay =
+        viewer.longest_delay -
+        std::max({audio_latency, config.tracks[video_track].stage.max_latency, config.request.playout_delay});
+    const Duration gap = std::max(
+        viewer.longest_gap, simulation_.get_time() - viewer.last_bundle_time.value_or(viewer.start_time));
+    if (viewer.is_finished) {
+      violations_.add("premature_end", "name={} output={} ended while its publisher sends",
+                      config.request.name, output_index);
+    } else if (std::max(gap, added_delay) > max_resume_time) {
+      violations_.add("stall", "name={} output={} has gap_ms={} added_delay_ms={}", config.request.name,
+                      output_index, gap / 1ms, added_delay / 1ms);
+    }
   }
 }
 

@@ -24,6 +24,7 @@ class ClusterRun {
   Simulation& get_simulation() { return simulation_; }
   SimulatedCluster& get_cluster() { return cluster_; }
   const std::deque<ChannelWorkload>& get_workloads() const { return workloads_; }
+  std::deque<ChannelWorkload>& get_workloads() { return workloads_; }
   const std::vector<Violation>& get_violations() const { return violations_.get_all(); }
   RunStatistics get_statistics() const;
 
@@ -31,6 +32,7 @@ class ClusterRun {
   /// Also returns, with true, once there is a violation.
   bool wait_until(const std::function<bool()>& condition, Duration timeout);
   void record_lost_entries(const SimulatedNode& failed_node);
+  void check_stalls(const ChannelWorkload& workload);
   void check_processor_isolation(const ChannelWorkload& workload);
 
   const RunPlan plan_;

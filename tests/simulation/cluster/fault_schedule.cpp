@@ -45,11 +45,17 @@ void FaultSchedule::schedule_next_fault() {
 }
 
 void FaultSchedule::inject_fault(Role role) {
-  if (!is_running_) return;
+  if (!is_running_ || simulation_.get_time() < next_fault_times_[role]) return;
+  if (options_.min_intervals.contains(role))
+    next_fault_times_[role] = simulation_.get_time() + options_.min_intervals.at(role);
   switch (const FaultKind kind = random_.draw_element(options_.kinds)) {
     case FaultKind::wipe:
     case FaultKind::rollback:
       return inject_disk_loss(kind);
+    case FaultKind::double_failure:
+      return inject_double_failure();
+    case FaultKind::majority_partition:
+      return inject_majority_partition();
     case FaultKind::cluster_power_loss:
       return inject_cluster_power_loss();
     case FaultKind::client_fault:
@@ -65,13 +71,15 @@ void FaultSchedule::inject_fault(Role role) {
       return spdlog::info("fault add_node: {}", cluster_.add_node(role).host.get_name());
     default:
       const bool is_disk_fault = kind == FaultKind::slow_disk || kind == FaultKind::full_disk;
+      if (is_disk_fault && role != Role::merger && options_.min_intervals.contains(Role::merger)) return;
       if (SimulatedNode* node = choose_node(is_disk_fault ? Role::merger : role))
         inject_node_fault(kind, *node);
   }
 }
 
 SimulatedNode* FaultSchedule::choose_node(Role role) {
-  const std::vector<SimulatedNode*> nodes = cluster_.list_nodes(role);
+  std::vector<SimulatedNode*> nodes = cluster_.list_nodes(role);
+  std::erase_if(nodes, [](const SimulatedNode* node) { return node->is_retired; });
   SimulatedNode* node =
       role == Role::merger && random_.draw_boolean(0.4) ? cluster_.find_node(latest_leader_) : nullptr;
   if (node == nullptr) node = random_.draw_element(nodes);
@@ -80,7 +88,7 @@ SimulatedNode* FaultSchedule::choose_node(Role role) {
 
 Duration FaultSchedule::draw_fault_duration() {
   const std::array<Duration, 4> limits{10ms, 400ms, options_.max_duration / 2, options_.max_duration};
-  return random_.draw_duration(0us, random_.draw_element(limits));
+  return options_.min_duration + random_.draw_duration(0us, random_.draw_element(limits));
 }
 
 void FaultSchedule::hold_fault(const char* name, SimulatedNode* node, std::function<void()> undo) {
@@ -122,6 +130,8 @@ void FaultSchedule::inject_node_fault(FaultKind kind, SimulatedNode& node) {
     case FaultKind::pause:
       node.host.pause();
       return hold_fault("pause", &node, [&node] { node.host.resume(); });
+    case FaultKind::replace:
+      return replace_node(node);
     case FaultKind::isolate:
       return block_links("isolate", node.host, peers);
     case FaultKind::block_link: {
@@ -139,11 +149,75 @@ void FaultSchedule::inject_node_fault(FaultKind kind, SimulatedNode& node) {
       node.process->log_store->get_options().max_sync_latency = random_.draw_duration(20ms, 800ms);
       return hold_fault("slow_disk", &node, restore_disk);
     case FaultKind::full_disk:
-      node.process->log_store->get_options().is_congested = true;
+      fill_disk(node);
       return hold_fault("full_disk", &node, restore_disk);
     default:
       return drain_node(node);
   }
+}
+
+void FaultSchedule::fill_disk(SimulatedNode& node) {
+  DiskOptions& disk = node.process->log_store->get_options();
+  // The other program either stops when the disk is full, or also takes whatever the log frees.
+  if (disk.capacity != UINT64_MAX && random_.draw_boolean(0.5)) {
+    disk.capacity = node.data.disk.get_used_size();
+  } else {
+    disk.is_congested = true;
+  }
+}
+
+void FaultSchedule::replace_node(SimulatedNode& node) {
+  SimulatedCluster::cut_power(node);
+  cluster_.wipe_node(node);
+  // A successor under the same name tells the coordinator that the old disk is lost. Without that, a log that
+  // has lost its majority would wait for the lost timeout, far beyond the end of the run.
+  node.is_retired =
+      node.role == Role::merger && !options_.exceeds_durability_promise && random_.draw_boolean(0.7);
+  hold_fault("replace", &node, [this, &node] {
+    if (!node.is_retired) return cluster_.start_node(node);
+    busy_hosts_.insert(node.host.get_name());
+    cluster_.add_node(node.role);
+  });
+}
+
+std::vector<SimulatedNode*> FaultSchedule::choose_replica_pair() {
+  const ChannelId channel = random_.draw_element(workloads_).get_current_incarnation();
+  std::vector<SimulatedNode*> mergers = cluster_.list_nodes(Role::merger);
+  std::erase_if(mergers, [&](const SimulatedNode* node) {
+    return busy_hosts_.contains(node->host.get_name()) || !node->data.disk.replicas.contains(channel);
+  });
+  random_.shuffle(mergers);
+  mergers.resize(mergers.size() < 2 ? 0 : 2);
+  return mergers;
+}
+
+void FaultSchedule::inject_double_failure() {
+  using enum FaultKind;
+  constexpr std::array kinds{replace, replace, kill, power_loss, pause, slow_disk, full_disk};
+  const FaultKind kind = random_.draw_element(kinds);
+  for (SimulatedNode* node : choose_replica_pair()) inject_node_fault(kind, *node);
+}
+
+void FaultSchedule::inject_majority_partition() {
+  std::vector<SimulatedNode*> side = choose_replica_pair();
+  for (const Role role : {Role::edge, Role::video_processor, Role::audio_processor})
+    side.push_back(choose_node(role));
+  if (random_.draw_boolean(0.5)) side.push_back(choose_node(Role::ingest));
+  std::erase(side, nullptr);
+  std::vector<std::pair<SimulatedRuntime*, SimulatedRuntime*>> links;
+  for (SimulatedNode* member : side) {
+    spdlog::info("partitioning: host={}", member->host.get_name());
+    for (SimulatedNode& other : cluster_.get_nodes()) {
+      if (std::ranges::count(side, &other) == 0) links.emplace_back(&member->host, &other.host);
+    }
+  }
+  for (const auto& [member, other] : links) simulation_.get_network().partition(*member, *other);
+  hold_fault("majority_partition", nullptr, [this, links] {
+    for (const auto& [member, other] : links) {
+      simulation_.get_network().unblock(*member, *other);
+      simulation_.get_network().unblock(*other, *member);
+    }
+  });
 }
 
 bool FaultSchedule::holds_last_copy(const SimulatedNode& node) const {

@@ -14,11 +14,17 @@ enum class FaultKind : uint8_t {
   reset_connections,
   drain,
   add_node,
+  /// The node goes silent for good, and an empty one joins later.
+  replace,
   /// These apply to mergers.
   slow_disk,
   full_disk,
   wipe,
   rollback,
+  /// Two mergers that hold the same channel get the same fault at once.
+  double_failure,
+  /// Two such mergers, an edge and a processor of each pool reach only each other, and keep committing.
+  majority_partition,
   /// These ignore the drawn role.
   cluster_power_loss,
   metadata_outage,
@@ -31,11 +37,15 @@ struct FaultOptions {
   std::vector<FaultKind> kinds;
   std::vector<Role> roles;
   Duration mean_interval = 500ms;
+  /// A fault lasts for min_duration, plus up to max_duration.
+  Duration min_duration{};
   Duration max_duration = 2s;
   /// The chance that a new term or membership on a disk triggers a further fault within milliseconds.
   double trigger_probability = 0;
   /// Wipes any merger, which may destroy both copies of a unit, as long as some part of each log remains.
   bool exceeds_durability_promise = false;
+  /// The least time between the starts of two faults in a role.
+  std::map<Role, Duration> min_intervals;
 };
 
 /// Injects random, overlapping faults, each of which ends by itself. By default it stays inside the
@@ -61,6 +71,12 @@ class FaultSchedule {
   void release_node(SimulatedNode* node);
 
   void inject_node_fault(FaultKind kind, SimulatedNode& node);
+  void fill_disk(SimulatedNode& node);
+  void replace_node(SimulatedNode& node);
+  /// Returns two mergers without a fault that hold the same channel, or none.
+  std::vector<SimulatedNode*> choose_replica_pair();
+  void inject_double_failure();
+  void inject_majority_partition();
   bool holds_last_copy(const SimulatedNode& node) const;
   void inject_disk_loss(FaultKind kind);
   void inject_cluster_power_loss();
@@ -80,6 +96,7 @@ class FaultSchedule {
   size_t active_fault_count_ = 0;
   std::set<std::string> busy_hosts_;
   std::set<std::string> affected_hosts_;
+  std::map<Role, Duration> next_fault_times_;
   NodeId latest_leader_ = NodeId::none;
   SimulatedNode& unreliable_merger_;
   /// Earlier states of the unreliable merger's data directory.

@@ -112,9 +112,64 @@ void limit_processor_capacity(RunPlan& plan) {
   }
 }
 
+FaultOptions draw_fleet_faults(Random& random, FaultProfile profile) {
+  using enum FaultKind;
+  if (profile == FaultProfile::double_failures) {
+    return {.kinds = {double_failure, double_failure, majority_partition},
+            .roles = {Role::merger},
+            .min_duration = draw_one_of(random, {0s, 4s}),
+            .max_duration = 4s,
+            .exceeds_durability_promise = true,
+            .min_intervals = {{Role::merger, 10s}}};
+  }
+  // Repair has 3 s. Every other role is complete again before its next fault.
+  FaultOptions options{
+      .kinds = draw_subset(random, {kill, power_loss, pause, isolate, drain, slow_disk, full_disk}),
+      .roles = {Role::merger, Role::merger},
+      .mean_interval = draw_one_of(random, {200ms, 800ms}),
+      .min_duration = draw_one_of(random, {0s, 4s}),
+      .max_duration = 4s,
+      .min_intervals = {{Role::merger, draw_one_of(random, {3s, 6s})}}};
+  options.kinds.insert(options.kinds.end(), options.kinds.size(), replace);
+  for (const Role role : {Role::ingest, Role::video_processor, Role::audio_processor, Role::edge}) {
+    options.roles.push_back(role);
+    options.min_intervals[role] = 12s;
+  }
+  return options;
+}
+
+/// Network and disks are as small a share of a real machine's as the channels are of its load, so that
+/// copying a merger's logs takes seconds here too.
+void draw_fleet_plan(Random& random, RunPlan& plan) {
+  plan.forbids_stalls = true;
+  plan.cluster.node_counts = {{Role::coordinator, 1},
+                              {Role::ingest, 2},
+                              {Role::merger, random.draw_integer<size_t>(6, 7)},
+                              {Role::video_processor, 2},
+                              {Role::audio_processor, 2},
+                              {Role::edge, 2}};
+  plan.cluster.policy.pipelines = {draw_pipeline(random, true)};
+  if (random.draw_boolean(0.75)) plan.cluster.policy.retention = 15s;
+  plan.cluster.host = {.clock_drift_ppm = 100, .max_wake_delay = 2ms};
+  plan.network.max_delay = draw_one_of(random, {300us, 2000us});
+  plan.network.bytes_per_second = draw_one_of(random, {6'000'000, 25'000'000});
+  plan.cluster.disk.max_sync_latency = draw_one_of(random, {2ms, 10ms});
+  plan.cluster.disk.bytes_per_second = draw_one_of(random, {4'000'000, 12'000'000});
+  for (size_t index = 0, count = random.draw_integer(1, 3); index < count; ++index) {
+    WorkloadOptions& workload = plan.workloads.emplace_back(draw_workload(random, index, true));
+    workload.request.rates.video.kbps = draw_one_of(random, {300, 2400}) / count;
+    workload.source.has_full_payloads = true;
+  }
+  // Half as much again as a retention of the heaviest workload, whose payloads are logged twice.
+  plan.cluster.disk.capacity = plan.cluster.policy.retention / 1s * 1'000'000;
+  plan.faults = draw_fleet_faults(random, plan.profile);
+  plan.fault_start_time = plan.cluster.policy.retention;
+  plan.fault_end_time = plan.fault_start_time + random.draw_duration(10s, 25s);
+}
+
 }  // namespace
 
-RunPlan create_run_plan(uint64_t seed) {
+RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
   Random random(~seed);
   using enum FaultProfile;
   RunPlan plan{.seed = seed,
@@ -122,6 +177,11 @@ RunPlan create_run_plan(uint64_t seed) {
                                                mixed, mixed, mixed, disk_losses})};
   // Chosen without a draw, and only above the seeds of the test suite, whose runs therefore stay the same.
   if (plan.profile == disk_losses && seed > 1000 && seed % 2 == 0) plan.profile = wipes_and_rollbacks;
+  plan.profile = profile.value_or(plan.profile);
+  if (plan.profile == churn || plan.profile == double_failures) {
+    draw_fleet_plan(random, plan);
+    return plan;
+  }
   const bool is_calm = plan.profile == processors;
   plan.cluster.node_counts = {
       {Role::coordinator, plan.profile == mixed ? draw_one_of<size_t>(random, {1, 3}) : 1},
@@ -147,10 +207,9 @@ RunPlan create_run_plan(uint64_t seed) {
 }
 
 std::string describe_run_plan(const RunPlan& plan) {
-  constexpr std::array profile_names{"processors", "mergers", "mixed", "disk_losses", "wipes_and_rollbacks"};
   return fmt::format(
       "profile={} mergers={} channels={} retention_s={} max_delay_us={} max_sync_us={} fault_end_ms={}",
-      profile_names.at(to_integer(plan.profile)), plan.cluster.node_counts.at(Role::merger),
+      fault_profile_names.at(to_integer(plan.profile)), plan.cluster.node_counts.at(Role::merger),
       plan.workloads.size(), plan.cluster.policy.retention / 1s, plan.network.max_delay.count(),
       plan.cluster.disk.max_sync_latency.count(), plan.fault_end_time / 1ms);
 }

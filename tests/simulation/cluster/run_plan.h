@@ -15,7 +15,16 @@ enum class FaultProfile : uint8_t {
   disk_losses,
   /// Any merger loses its disk, and one also has it rolled back.
   wipes_and_rollbacks,
+  /// A fleet with default settings, full payloads and a full retention, whose nodes fail and are replaced
+  /// continuously. Enough are always left, so no live viewer may stall.
+  churn,
+  /// The same fleet, where two replicas of a channel fail at once.
+  double_failures,
 };
+
+/// Indexed by FaultProfile.
+inline constexpr std::array<std::string_view, 7> fault_profile_names{
+    "processors", "mergers", "mixed", "disk_losses", "wipes_and_rollbacks", "churn", "double_failures"};
 
 /// Everything about a run that its seed decides in advance.
 struct RunPlan {
@@ -28,9 +37,12 @@ struct RunPlan {
   /// From the start of the publishers to the first and the last possible fault.
   Duration fault_start_time{};
   Duration fault_end_time{};
+  /// Whether a gap or an added delay of over 2 s at a live viewer is a violation.
+  bool forbids_stalls = false;
 };
 
-RunPlan create_run_plan(uint64_t seed);
+/// Without `profile`, the seed chooses one.
+RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile = std::nullopt);
 std::string describe_run_plan(const RunPlan& plan);
 
 }  // namespace tracksplit

@@ -51,6 +51,8 @@ struct SimulatedNode {
   SimulatedData data;
   /// Null while the node is down.
   std::unique_ptr<SimulatedProcess> process;
+  /// It never starts again.
+  bool is_retired = false;
 
   std::string get_peer_address() const { return host.get_name() + ":7000"; }
   std::string get_client_address() const { return host.get_name() + ":7001"; }

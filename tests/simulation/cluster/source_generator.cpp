@@ -27,7 +27,8 @@ void SourceGenerator::emit_due_units() {
               .sequence = next_sequences_[source]++,
               .timestamp = options_.first_timestamp + offset,
               .duration_us = static_cast<uint32_t>(rates_[source].unit_interval.count())};
-    const size_t payload_size = random_.draw_integer(16, 48);
+    const size_t full_size = rates_[source].kbps * rates_[source].unit_interval.count() / 8000;
+    const size_t payload_size = options_.has_full_payloads ? full_size : random_.draw_integer(16, 48);
     unit.payload = generate_payload(random_.generate(), payload_size);
     if (source == Source::video && offset >= next_keyframe_offset_) {
       unit.flags = unit_flags::keyframe;

@@ -14,9 +14,11 @@ struct SourceOptions {
   /// The chance per unit that its source skips up to `max_dropout` of media.
   double dropout_probability = 0;
   Duration max_dropout = 1500ms;
+  /// Sizes the payloads for the declared bitrates. Otherwise they are tiny, which makes a run much cheaper.
+  bool has_full_payloads = false;
 };
 
-/// Emits the units of both sources in real time, with small random payloads. After a pause of its runtime it
+/// Emits the units of both sources in real time, with random payloads. After a pause of its runtime it
 /// emits the backlog at once.
 class SourceGenerator {
  public:

@@ -27,6 +27,7 @@ struct Arguments {
   std::optional<uint64_t> replayed_seed;
   bool logs_frames = false;
   bool runs_only_disk_losses = false;
+  std::optional<FaultProfile> profile;
 };
 
 struct SeedResult {
@@ -41,7 +42,7 @@ struct Job {
   UniqueDescriptor result_pipe;
 };
 
-[[noreturn]] void run_seed_and_exit(uint64_t seed, int result_descriptor) {
+[[noreturn]] void run_seed_and_exit(const RunPlan& plan, int result_descriptor) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   alarm(seed_timeout_s);
   // A failed assertion logs its condition as critical, which then takes the place of the result.
@@ -49,7 +50,7 @@ struct Job {
   spdlog::set_default_logger(spdlog::stderr_logger_st("seed"));
   spdlog::set_pattern("%v");
   spdlog::set_level(spdlog::level::critical);
-  ClusterRun run(create_run_plan(seed));
+  ClusterRun run(plan);
   run.run();
   SeedResult result{run.get_violations()};
   for (const auto& [name, value] : run.get_statistics()) {
@@ -61,13 +62,13 @@ struct Job {
   _exit(write(result_descriptor, bytes.data(), bytes.size()) == static_cast<ssize_t>(bytes.size()) ? 0 : 1);
 }
 
-std::pair<pid_t, Job> start_job(uint64_t seed) {
+std::pair<pid_t, Job> start_job(const RunPlan& plan) {
   std::array<int, 2> ends{};
   check_system_call(pipe(ends.data()), "pipe");
   const UniqueDescriptor write_end(ends[1]);
   const pid_t process = check_system_call(fork(), "fork");
-  if (process == 0) run_seed_and_exit(seed, write_end.get());
-  return {process, Job{seed, UniqueDescriptor(ends[0])}};
+  if (process == 0) run_seed_and_exit(plan, write_end.get());
+  return {process, Job{plan.seed, UniqueDescriptor(ends[0])}};
 }
 
 SeedResult read_result(const Job& job, int wait_status) {
@@ -89,9 +90,9 @@ int run_seeds(const Arguments& arguments) {
   while (true) {
     while (jobs.size() < arguments.job_count && started_count < arguments.seed_count &&
            failure_count < arguments.max_failure_count) {
-      const uint64_t seed = arguments.first_seed + started_count++;
-      if (!arguments.runs_only_disk_losses || create_run_plan(seed).faults.exceeds_durability_promise)
-        jobs.insert(start_job(seed));
+      const RunPlan plan = create_run_plan(arguments.first_seed + started_count++, arguments.profile);
+      if (!arguments.runs_only_disk_losses || plan.faults.exceeds_durability_promise)
+        jobs.insert(start_job(plan));
     }
     if (jobs.empty()) break;
     int wait_status = 0;
@@ -104,18 +105,17 @@ int run_seeds(const Arguments& arguments) {
     const Violation& violation = result.violations.front();
     ++failure_counts[violation.kind];
     fmt::print("seed {} failed: {}: {} [{}]\n", job.mapped().seed, violation.kind, violation.detail,
-               describe_run_plan(create_run_plan(job.mapped().seed)));
+               describe_run_plan(create_run_plan(job.mapped().seed, arguments.profile)));
     std::fflush(stdout);
   }
   fmt::print("totals: {}\n{} seeds, {} failed {}\n", totals, started_count, failure_count, failure_counts);
   return failure_count == 0 ? 0 : 1;
 }
 
-int replay_seed(uint64_t seed, bool logs_frames) {
-  const RunPlan plan = create_run_plan(seed);
+int replay_plan(const RunPlan& plan, bool logs_frames) {
   ClusterRun run(plan);
   const ReplayLog log(run, logs_frames);
-  spdlog::info("seed {}: {}", seed, describe_run_plan(plan));
+  spdlog::info("seed {}: {}", plan.seed, describe_run_plan(plan));
   run.run();
   const std::vector<Violation> violations = run.get_violations();
   spdlog::info("trace_hash={:x} statistics: {}", run.get_simulation().get_network().get_trace_hash(),
@@ -142,10 +142,19 @@ int main(int argument_count, char** argument_values) {
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   app.add_flag("--disk-losses", arguments.runs_only_disk_losses, "Skip the seeds that lose at most one disk");
+  std::map<std::string, tracksplit::FaultProfile> profiles;
+  for (const std::string_view name : tracksplit::fault_profile_names)
+    profiles.emplace(name, static_cast<tracksplit::FaultProfile>(profiles.size()));
+  app.add_option_function<std::string>(
+         "--profile", [&](const std::string& name) { arguments.profile = profiles.at(name); },
+         "Use this fault profile instead of the seed's own")
+      ->check(CLI::IsMember(profiles));
   auto* replay =
       app.add_option("--replay", arguments.replayed_seed, "Run only this seed, with the logs of all nodes");
   app.add_flag("--frames", arguments.logs_frames, "Also log every message")->needs(replay);
   CLI11_PARSE(app, argument_count, argument_values);
-  return arguments.replayed_seed ? tracksplit::replay_seed(*arguments.replayed_seed, arguments.logs_frames)
-                                 : tracksplit::run_seeds(arguments);
+  return arguments.replayed_seed
+             ? tracksplit::replay_plan(create_run_plan(*arguments.replayed_seed, arguments.profile),
+                                       arguments.logs_frames)
+             : tracksplit::run_seeds(arguments);
 }

@@ -51,5 +51,34 @@ TEST_F(SimulatedLogStoreTest, ReadOmitsEntriesThatAreDiscardedOrBelowTheBase) {
   EXPECT_EQ(count_readable_entries(2), 5);
 }
 
+TEST_F(SimulatedLogStoreTest, ThroughputDelaysSyncsAndReads) {
+  store->get_options().bytes_per_second = 100 * get_encoded_size(LogEntry{1, EndRecord{}});
+  const WriteTicket ticket = append(1, 1, 100);
+  simulation.run_for(990ms);
+  EXPECT_LT(store->get_synced_ticket(), ticket);
+  simulation.run_for(20ms);
+  EXPECT_EQ(store->get_synced_ticket(), ticket);
+  bool is_read = false;
+  store->read(channel, 51, 1 << 20, ReadPriority::urgent, [&](const auto&) { is_read = true; });
+  simulation.run_for(490ms);
+  EXPECT_FALSE(is_read);
+  simulation.run_for(20ms);
+  EXPECT_TRUE(is_read);
+}
+
+TEST_F(SimulatedLogStoreTest, FullStoreIsCongestedUntilEntriesAreRemoved) {
+  store->get_options().capacity = 5 * get_encoded_size(LogEntry{1, EndRecord{}});
+  append(1, 1, 4);
+  append(3, 2, 2);
+  simulation.run_for(10ms);
+  EXPECT_FALSE(store->is_congested());
+  append(5, 2, 1);
+  simulation.run_for(10ms);
+  EXPECT_TRUE(store->is_congested());
+  store->write_state(channel, {.base = {.last_removed = {1, 1}}});
+  simulation.run_for(10ms);
+  EXPECT_FALSE(store->is_congested());
+}
+
 }  // namespace
 }  // namespace tracksplit

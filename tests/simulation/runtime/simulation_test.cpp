@@ -40,6 +40,22 @@ TEST(SimulationTest, PartitionDelaysDataWithoutLoss) {
   EXPECT_EQ(hosts.frame_count, 2);
 }
 
+TEST(SimulationTest, BandwidthDelaysALargeMessageButNotAnotherConnection) {
+  ConnectedHosts hosts;
+  const auto first_server_connection = std::move(hosts.server_connection);
+  const auto second_connection = hosts.client.connect("server:1");
+  hosts.simulation.get_network().get_options().bytes_per_second = 100'000;
+  hosts.client_connection->send(PublishUnit{{.payload = Bytes::copy_from(std::string(100'000, 'x'))}});
+  hosts.simulation.run_for(100ms);
+  second_connection->send(Heartbeat{});
+  hosts.simulation.run_for(10ms);
+  EXPECT_EQ(hosts.frame_count, 1);
+  hosts.simulation.run_for(880ms);
+  EXPECT_EQ(hosts.frame_count, 1);
+  hosts.simulation.run_for(20ms);
+  EXPECT_EQ(hosts.frame_count, 2);
+}
+
 TEST(SimulationTest, CrashResetsConnections) {
   ConnectedHosts hosts;
   hosts.server.crash();
