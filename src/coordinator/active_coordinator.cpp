@@ -12,7 +12,7 @@ namespace {
 /// Keeps a transaction at about a megabyte.
 constexpr size_t max_batch_entry_count = 512;
 static_assert(max_batch_entry_count < max_transaction_write_count);
-/// A longer time between two commits is an outage of this coordinator.
+/// One commit advances the time by at most this much. A longer stall of the event loop is an outage.
 constexpr Duration max_commit_gap = 700ms;
 /// A node that falls this far behind the directory reconnects, and gets a snapshot.
 constexpr size_t max_queued_size = 256 * 1024 * 1024;
@@ -42,7 +42,8 @@ ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const Cl
       publisher_(links, stored_snapshot),
       is_serving_(stored_snapshot.version.cluster_id != 0),
       base_version_(stored_snapshot.version),
-      last_commit_time_(runtime.now()) {
+      last_commit_time_(runtime.now()),
+      last_commit_observed_time_(runtime.get_observed_time()) {
   if (!is_serving_) base_version_.cluster_id = generate_nonzero_random(runtime);
 }
 
@@ -130,17 +131,18 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
       frame, [&](const auto& message) { handle_message(link_id, node, message); });
 }
 
-void ActiveCoordinator::handle_link_down(LinkId link) {
+void ActiveCoordinator::handle_link_down(LinkId link, LinkLoss loss) {
   view_requests_.erase(link);
   const auto subscriber = publisher_.get_subscribers().find(link);
   if (subscriber == publisher_.get_subscribers().end()) return;
-  registry_.handle_disconnect(subscriber->second.node);
+  registry_.handle_disconnect(subscriber->second.node,
+                              loss == LinkLoss::silent ? control_link_options.silence_timeout : 0us);
   node_links_.erase(subscriber->second.node);
   publisher_.unsubscribe(link);
 }
 
 void ActiveCoordinator::disconnect(LinkId link) {
-  handle_link_down(link);
+  handle_link_down(link, LinkLoss::closed);
   links_.hang_up(link);
 }
 
@@ -269,7 +271,11 @@ void ActiveCoordinator::advance_time() {
   // Bursts of commits share one pass over the nodes and channels.
   if (gap < 100ms) return;
   last_commit_time_ = runtime_.now();
-  gap > max_commit_gap ? registry_.start_grace_period() : state_.advance_time(gap);
+  const Instant observed_time = runtime_.get_observed_time();
+  const Duration stall = gap - (observed_time - std::exchange(last_commit_observed_time_, observed_time));
+  // A slow store is no outage: the nodes stay connected, so a silent one has failed and needs repair.
+  stall > max_commit_gap ? registry_.start_grace_period()
+                         : state_.advance_time(std::min(gap, max_commit_gap));
 
   if (recovery_ && recovery_->is_complete(state_.now())) complete_recovery();
   if (recovery_ || !is_serving_) return;
@@ -281,7 +287,7 @@ void ActiveCoordinator::advance_time() {
   for (const LinkId link : dropped_links) disconnect(link);
   registry_.check_timeouts();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());
-  mover_.plan_moves();
+  mover_.plan_moves(!registry_.is_in_grace_period());
 }
 
 void ActiveCoordinator::complete_recovery() {

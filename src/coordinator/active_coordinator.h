@@ -22,7 +22,7 @@ class ActiveCoordinator {
 
   void handle_registration(Link& link, const RegisterNode& registration);
   void handle_frame(Link& link, const Frame& frame);
-  void handle_link_down(LinkId link);
+  void handle_link_down(LinkId link, LinkLoss loss);
 
   bool has_changes() const { return !recovery_ && (!is_serving_ || state_.has_changes()); }
   std::vector<StoreWrite> take_writes();
@@ -65,6 +65,7 @@ class ActiveCoordinator {
   std::optional<DirectoryUpdate> update_in_flight_;
   bool is_complete_update_in_flight_ = false;
   Instant last_commit_time_;
+  Instant last_commit_observed_time_;
   std::map<NodeId, LinkId> node_links_;
   std::vector<std::pair<LinkId, OpenChannelReply>> waiting_replies_;
   /// Admin replies that wait for the next transaction, and for the one in flight.

@@ -177,8 +177,6 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
       usage.leader_count += sign;
       usage.leader_weight += sign * demand.weight;
     }
-    // A replacement is always appended to `replicas`.
-    if (merger == channel.replicas.back() && !channel.retiring.empty()) usage.incoming_count += sign;
     for (const NodeId partner : channel.replicas) {
       if (partner != merger) add_count(usage.partners, partner, sign);
     }

@@ -23,8 +23,6 @@ struct MergerUsage {
   ReplicaDemand demand;
   int64_t leader_count = 0;
   int64_t leader_weight = 0;
-  /// Replicas that are being copied to this merger.
-  int64_t incoming_count = 0;
   /// The number of channels that it shares with each other merger.
   std::map<NodeId, int64_t> partners;
 };
@@ -39,6 +37,10 @@ struct PoolUsage {
 struct NodeStatus {
   bool is_connected = false;
   Instant disconnect_time;
+  /// How long it had been silent by then.
+  Duration silence_before_disconnect{};
+  /// Mergers: why leaderships and replicas must move elsewhere although it runs, or null.
+  const char* unfit_reason = nullptr;
   NodeLoad load;
   /// Since when each load report has shown high pressure.
   std::optional<Instant> high_pressure_since;
@@ -47,9 +49,11 @@ struct NodeStatus {
 
 /// What the active coordinator knows of a channel beyond its entry. It is not stored.
 struct ChannelStatus {
-  /// The sender and the term of the latest report.
+  /// The sender and the content of the latest report.
   NodeId leader = NodeId::none;
   Term term = 0;
+  uint32_t settled_placement_version = 0;
+  size_t complete_voter_count = 0;
   Instant state_time;
   Instant placement_time;
   /// Until then, a leader other than the preferred one is expected to hand over.
@@ -83,6 +87,10 @@ class ClusterState {
 
   /// The node is connected, and neither draining nor lost.
   bool is_available(NodeId node) const;
+  /// The merger is available, and has no unfit_reason.
+  bool is_fit(NodeId merger) const {
+    return is_available(merger) && get_status(merger).unfit_reason == nullptr;
+  }
   bool is_under_pressure(NodeId node) const;
   /// Returns the state of `node`, which counts as lost if it has no entry.
   NodeState get_node_state(NodeId node) const;

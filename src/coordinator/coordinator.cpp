@@ -17,7 +17,7 @@ class Coordinator::Impl {
         options_(std::move(options)),
         links_(runtime, Hello{NodeId{generate_nonzero_random(runtime)}, Role::coordinator},
                {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
-                .on_down = [this](Link& link, LinkLoss) { handle_link_down(link.get_id()); },
+                .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link.get_id(), loss); },
                 .on_status = [this](const StatusRequest& request) { return get_status(request); }},
                control_link_options),
         address_(options_.node.get_advertised_address(links_.listen(options_.node.listen_address))),
@@ -64,9 +64,9 @@ class Coordinator::Impl {
   }
 
   /// A silent link is closed too, so that a node always starts over with a registration.
-  void handle_link_down(LinkId link) {
+  void handle_link_down(LinkId link, LinkLoss loss) {
     registrations_.erase(link);
-    if (active_) active_->handle_link_down(link);
+    if (active_) active_->handle_link_down(link, loss);
     links_.hang_up(link);
   }
 

@@ -75,11 +75,12 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node) {
   return std::nullopt;
 }
 
-void NodeRegistry::handle_disconnect(NodeId id) {
+void NodeRegistry::handle_disconnect(NodeId id, Duration silence) {
   if (state_.get_view().find_node(id) == nullptr) return;
   NodeStatus& status = state_.get_status(id);
   status.is_connected = false;
   status.disconnect_time = state_.now();
+  status.silence_before_disconnect = silence;
   status.load = {};
   status.high_pressure_since.reset();
 }

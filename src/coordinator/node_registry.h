@@ -11,7 +11,8 @@ class NodeRegistry {
 
   /// Returns the reason if `node` is rejected.
   std::optional<std::string> register_node(NodeEntry node);
-  void handle_disconnect(NodeId id);
+  /// `silence` has passed since the node was last heard.
+  void handle_disconnect(NodeId id, Duration silence);
   void handle_load(NodeId id, NodeLoad load);
   /// Returns the node of that name that is not lost, or null.
   const NodeEntry* find_node_by_name(const std::string& name) const;

@@ -13,10 +13,17 @@ constexpr size_t preferred_partner_count = 6;
 /// Locality wins over balance until a merger exceeds the lightest by this share plus this many channels.
 constexpr int64_t balance_slack_percent = 15;
 constexpr int64_t balance_slack_channel_count = 4;
+/// A merger receives this many replicas before the others of its zone get their turn, however light it is.
+constexpr int64_t incoming_batch_size = 4;
+/// Planned moves wait while their target receives this many replicas.
+constexpr int64_t max_planned_incoming_count = 8;
+/// About a second of copying. Further repairs go to another zone, and rebalancing brings them back.
+constexpr int64_t max_zone_incoming_count = 32;
 
 struct Candidate {
   const NodeEntry* node;
   const MergerUsage* usage;
+  int64_t incoming_count = 0;
 };
 
 /// Keeps the candidates for which `get_key` is smallest.
@@ -44,11 +51,11 @@ int compute_partnership_cost(const ClusterState& state, const Candidate& candida
 /// Chooses the candidate that joins `members`: by zone, then pacing, then balance within a slack, then
 /// locality.
 const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>& candidates,
-                               const std::vector<NodeId>& members, int64_t weight,
-                               int64_t max_incoming_count) {
+                               const std::vector<NodeId>& members, int64_t weight) {
   keep_minimal(candidates, [&](const Candidate& candidate) {
-    return std::pair(count_members_in_zone(state, members, NodeId::none, candidate.node->zone),
-                     candidate.usage->incoming_count >= max_incoming_count);
+    return std::tuple(candidate.incoming_count / max_zone_incoming_count,
+                      count_members_in_zone(state, members, NodeId::none, candidate.node->zone),
+                      candidate.incoming_count / incoming_batch_size);
   });
   int64_t min_weight = std::numeric_limits<int64_t>::max();
   for (const Candidate& candidate : candidates)
@@ -74,7 +81,7 @@ const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& 
   if (exceeds(usage.demand.kbps + demand.kbps, merger.max_kbps)) return "merger bandwidth";
   if (exceeds(usage.demand.disk_bytes + demand.disk_bytes, merger.max_disk_bytes)) return "merger disk";
   if (state.is_under_pressure(merger.id)) return "merger CPU (sustained measured pressure)";
-  return nullptr;
+  return state.get_status(merger.id).unfit_reason;
 }
 
 size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
@@ -118,32 +125,33 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
     std::erase_if(eligible,
                   [&](const Candidate& candidate) { return candidate.node->id == replicas.back(); });
     std::vector<Candidate> candidates = eligible;
-    replicas.push_back(
-        choose_member(state, candidates, replicas, demand.weight, std::numeric_limits<int64_t>::max())
-            .node->id);
+    replicas.push_back(choose_member(state, candidates, replicas, demand.weight).node->id);
   }
   return replicas;
 }
 
 NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel, NodeId leaving,
-                          int64_t max_incoming_count) {
+                          const IncomingCounts& incoming_counts) {
   // A retiring merger still has the data, so restoring it copies nothing.
   for (const NodeId merger : channel.retiring) {
-    if (state.is_available(merger)) return merger;
+    if (state.is_fit(merger)) return merger;
   }
   const ReplicaDemand demand = compute_replica_demand(*channel.config);
   std::vector<Candidate> candidates;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
     if (node.role == Role::merger && state.is_available(id) && !contains_node(channel.replicas, id) &&
         find_exhausted_resource(state, node, demand) == nullptr) {
-      candidates.push_back({&node, &state.get_status(id).usage});
+      const auto incoming = incoming_counts.find(id);
+      candidates.push_back(
+          {&node, &state.get_status(id).usage, incoming == incoming_counts.end() ? 0 : incoming->second});
     }
   }
   if (candidates.empty()) return NodeId::none;
   std::vector<NodeId> members = channel.replicas;
   std::erase(members, leaving);
-  const Candidate& chosen = choose_member(state, candidates, members, demand.weight, max_incoming_count);
-  return chosen.usage->incoming_count < max_incoming_count ? chosen.node->id : NodeId::none;
+  const Candidate& chosen = choose_member(state, candidates, members, demand.weight);
+  const bool can_wait = state.get_status(leaving).is_connected;
+  return can_wait && chosen.incoming_count >= max_planned_incoming_count ? NodeId::none : chosen.node->id;
 }
 
 }  // namespace tracksplit

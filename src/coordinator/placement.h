@@ -8,10 +8,13 @@ namespace tracksplit {
 std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
                                                          const ReplicaDemand& demand);
 
+/// For each merger, the replicas that it has been given and that do not vote yet.
+using IncomingCounts = std::map<NodeId, int64_t>;
+
 /// Chooses the merger that takes over the replica of `channel` on `leaving`. Returns none if there is no
-/// spare, or if the right one already receives `max_incoming_count` replicas.
+/// spare, or if `leaving` still runs and the right merger is busy receiving other replicas.
 NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel, NodeId leaving,
-                          int64_t max_incoming_count);
+                          const IncomingCounts& incoming_counts);
 
 /// Returns the name of the resource that `merger` lacks for one more replica of `demand`, or null.
 const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& merger,

@@ -2,21 +2,19 @@
 
 #include <spdlog/spdlog.h>
 
-#include "coordinator/placement.h"
-
 namespace tracksplit {
 namespace {
 
 constexpr Duration evacuation_interval = 150ms;
 /// Per draining merger and evacuation interval.
 constexpr int max_leader_move_count = 32;
-/// Copies compete with live traffic, so a merger receives this many replicas at a time.
-constexpr int64_t max_repair_count = 8;
+/// A former member keeps its copy until this many voters hold the history.
+constexpr size_t min_history_copy_count = 2;
 constexpr Duration handover_timeout = 5s;
 /// An unsettled placement that is this old no longer blocks the repair of another member.
 constexpr Duration settle_timeout = 30s;
 
-/// Rebalancing waits until the set of available mergers has been constant for this long.
+/// Rebalancing involves only mergers and placements that have been stable for this long.
 constexpr Duration stability_delay = 10s;
 constexpr Duration rebalance_interval = 500ms;
 /// A leadership move costs the channel's viewers a short gap, so it needs a merger this far above the mean,
@@ -26,7 +24,8 @@ constexpr int64_t leader_imbalance_percent = 20;
 constexpr int64_t replica_imbalance_percent = 25;
 
 bool is_movable(const ChannelEntry& channel) {
-  return (channel.state == ChannelState::live || channel.state == ChannelState::stopping) && channel.config;
+  return channel.state != ChannelState::starting && channel.config &&
+         channel.replicas.size() == replication_factor;
 }
 
 int64_t get_weight(const ChannelEntry& channel) { return compute_replica_demand(*channel.config).weight; }
@@ -36,16 +35,27 @@ int64_t get_weight(const ChannelEntry& channel) { return compute_replica_demand(
 void ReplicaMover::handle_report(NodeId leader, const ChannelReport& report) {
   const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
   if (channel.state == ChannelState::starting) return;
-  if (!channel.retiring.empty() && report.settled_placement_version == channel.placement_version) {
+  ChannelStatus& status = state_.get_status(channel.id);
+  status.settled_placement_version = report.settled_placement_version;
+  status.complete_voter_count = report.complete_voter_count;
+  if (!channel.retiring.empty() && !is_changing_member(channel) &&
+      report.complete_voter_count >= min_history_copy_count) {
     state_.set_placement(channel.id, channel.replicas, {});
   }
-  if (leader == channel.replicas.front()) state_.get_status(channel.id).handover_deadline = {};
+  if (leader == channel.replicas.front()) status.handover_deadline = {};
   adopt_leader(channel);
 }
 
-void ReplicaMover::plan_moves() {
+void ReplicaMover::plan_moves(bool may_judge_links) {
   if (state_.now() < next_evacuation_time_) return;
   next_evacuation_time_ = state_.now() + evacuation_interval;
+  may_judge_links_ = may_judge_links;
+  incoming_counts_.clear();
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    // A channel without a running leader copies nothing.
+    if (is_changing_member(channel) && is_running(state_.get_status(id).leader))
+      ++incoming_counts_[channel.replicas.back()];
+  }
   MoveCounts move_counts;
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
     if (!is_movable(channel)) continue;
@@ -53,16 +63,27 @@ void ReplicaMover::plan_moves() {
     evacuate_leader(channel, move_counts);
     evacuate_replica(channel);
   }
-  if (!check_stability()) return;
+  const std::vector<NodeId> stable_mergers = update_stable_mergers();
+  if (stable_mergers.empty() || state_.now() < next_rebalance_time_) return;
   next_rebalance_time_ = state_.now() + rebalance_interval;
-  rebalance_leaders(available_mergers_);
-  rebalance_replicas(available_mergers_);
+  rebalance_leaders(stable_mergers);
+  rebalance_replicas(stable_mergers);
 }
 
-bool ReplicaMover::must_leave(NodeId merger) const {
+bool ReplicaMover::has_failed(NodeId merger) const {
   const NodeState node_state = state_.get_node_state(merger);
-  if (node_state != NodeState::down) return node_state != NodeState::up;
-  return state_.now() - state_.get_status(merger).disconnect_time >= state_.get_policy().repair_delay;
+  if (node_state == NodeState::lost) return true;
+  const NodeStatus& status = state_.get_status(merger);
+  if (status.is_connected || (node_state == NodeState::up && !may_judge_links_)) return false;
+  const Duration silence = state_.now() - status.disconnect_time + status.silence_before_disconnect;
+  return node_state == NodeState::draining || silence >= state_.get_policy().repair_delay;
+}
+
+bool ReplicaMover::is_evacuating(NodeId merger) const { return is_running(merger) && !state_.is_fit(merger); }
+
+bool ReplicaMover::is_changing_member(const ChannelEntry& channel) const {
+  return !channel.retiring.empty() &&
+         state_.get_status(channel.id).settled_placement_version != channel.placement_version;
 }
 
 bool ReplicaMover::is_running(NodeId merger) const {
@@ -75,31 +96,28 @@ void ReplicaMover::adopt_leader(const ChannelEntry& channel) {
   if (status.leader == channel.replicas.front() || !contains_node(channel.replicas, status.leader)) return;
   const bool is_handover_pending =
       state_.now() < status.handover_deadline && is_running(channel.replicas.front());
-  if (!is_handover_pending && state_.is_available(status.leader))
-    set_preferred_leader(channel, status.leader);
+  if (!is_handover_pending && state_.is_fit(status.leader)) set_preferred_leader(channel, status.leader);
 }
 
 void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move_counts) {
   const NodeId preferred = channel.replicas.front();
-  const bool is_draining = state_.get_node_state(preferred) == NodeState::draining;
-  // A draining leader must also stop waiting for a successor that has failed.
-  const bool is_blocked = !is_running(preferred) &&
-                          state_.get_node_state(state_.get_status(channel.id).leader) == NodeState::draining;
-  if (!is_draining && !is_blocked) return;
+  // An evacuating leader must also stop waiting for a successor that has failed.
+  if (!is_evacuating(is_running(preferred) ? preferred : state_.get_status(channel.id).leader)) return;
   const NodeId successor = find_least_leading_follower(channel);
   if (successor != NodeId::none && move_counts[preferred]++ < max_leader_move_count)
     move_leader(channel, successor);
 }
 
 void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
-  NodeId leaving = NodeId::none;
-  for (const NodeId merger : channel.replicas) {
-    // A failed member goes before a draining one, which still votes.
-    if (must_leave(merger) && (leaving == NodeId::none || !is_running(merger))) leaving = merger;
-  }
-  if (leaving == NodeId::none) return;
   const ChannelStatus& status = state_.get_status(channel.id);
-  if (is_running(leaving) && (status.leader == leaving || channel.replicas.front() == leaving)) return;
+  // A failed member goes before an evacuating one, which still votes.
+  auto member = std::ranges::find_if(channel.replicas, [this](NodeId merger) { return has_failed(merger); });
+  if (member == channel.replicas.end()) {
+    member = std::find_if(channel.replicas.begin() + 1, channel.replicas.end(),
+                          [&](NodeId merger) { return merger != status.leader && is_evacuating(merger); });
+  }
+  if (member == channel.replicas.end()) return;
+  const NodeId leaving = has_failed(channel.replicas.back()) ? channel.replicas.back() : *member;
 
   const auto count_running = [this](const std::vector<NodeId>& mergers) {
     return std::ranges::count_if(mergers, [this](NodeId merger) { return is_running(merger); });
@@ -107,30 +125,34 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   // Without a quorum no change can commit, and the members that return must find their placement unchanged.
   if (count_running(channel.replicas) + count_running(channel.retiring) < 2) return;
   const bool is_failed_target = leaving == channel.replicas.back() && !is_running(leaving);
-  if (!channel.retiring.empty() && !is_failed_target && state_.now() - status.placement_time < settle_timeout)
+  if (is_changing_member(channel) && !is_failed_target &&
+      state_.now() - status.placement_time < settle_timeout)
     return;
 
-  const NodeId target = choose_replacement(state_, channel, leaving, max_repair_count);
+  const NodeId target = choose_replacement(state_, channel, leaving, incoming_counts_);
   if (target != NodeId::none) move_replica(channel, leaving, target);
 }
 
-bool ReplicaMover::check_stability() {
+std::vector<NodeId> ReplicaMover::update_stable_mergers() {
+  std::erase_if(fit_since_, [this](const auto& item) { return !state_.is_fit(item.first); });
   std::vector<NodeId> mergers;
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
-    if (node.role == Role::merger && state_.is_available(id)) mergers.push_back(id);
+    if (node.role != Role::merger || !state_.is_fit(id)) continue;
+    if (state_.now() - fit_since_.try_emplace(id, state_.now()).first->second >= stability_delay)
+      mergers.push_back(id);
   }
-  if (mergers != available_mergers_) {
-    available_mergers_ = std::move(mergers);
-    next_rebalance_time_ = state_.now() + stability_delay;
-  }
-  return !available_mergers_.empty() && state_.now() >= next_rebalance_time_;
+  return mergers;
 }
 
 bool ReplicaMover::is_balanceable(const ChannelEntry& channel) const {
   return channel.state == ChannelState::live && channel.config && channel.retiring.empty() &&
+         state_.get_status(channel.id).complete_voter_count == replication_factor &&
          state_.get_status(channel.id).leader == channel.replicas.front() &&
          state_.now() - state_.get_status(channel.id).placement_time >= stability_delay &&
-         std::ranges::all_of(channel.replicas, [this](NodeId merger) { return state_.is_available(merger); });
+         std::ranges::all_of(channel.replicas, [this](NodeId merger) {
+           const auto found = fit_since_.find(merger);
+           return found != fit_since_.end() && state_.now() - found->second >= stability_delay;
+         });
 }
 
 void ReplicaMover::rebalance_leaders(const std::vector<NodeId>& mergers) {
@@ -163,7 +185,7 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
   for (const NodeId merger : mergers) {
     const NodeEntry* node = state_.get_view().find_node(merger);
     const MergerUsage& usage = state_.get_status(merger).usage;
-    if (usage.incoming_count != 0) continue;
+    if (incoming_counts_.contains(merger)) continue;
     const NodeEntry*& lightest = targets.try_emplace(node->zone, node).first->second;
     if (usage.demand.weight < state_.get_status(lightest->id).usage.demand.weight) lightest = node;
   }
@@ -208,8 +230,8 @@ bool ReplicaMover::is_worth_moving(const ChannelEntry& channel, NodeId source,
 NodeId ReplicaMover::find_least_leading_follower(const ChannelEntry& channel) const {
   NodeId best = NodeId::none;
   for (const NodeId merger : std::span(channel.replicas).subspan(1)) {
-    const bool is_catching_up = !channel.retiring.empty() && merger == channel.replicas.back();
-    if (is_catching_up || !state_.is_available(merger)) continue;
+    const bool is_catching_up = is_changing_member(channel) && merger == channel.replicas.back();
+    if (is_catching_up || !state_.is_fit(merger)) continue;
     if (best == NodeId::none ||
         state_.get_status(merger).usage.leader_weight < state_.get_status(best).usage.leader_weight) {
       best = merger;
@@ -235,6 +257,7 @@ void ReplicaMover::move_replica(const ChannelEntry& channel, NodeId source, Node
   spdlog::debug("moving a replica: channel={:?} source={:x} target={:x}", channel.name, to_integer(source),
                 to_integer(target));
   ++counters_.replica_move_count;
+  ++incoming_counts_[target];
   std::vector<NodeId> replicas = channel.replicas;
   std::vector<NodeId> retiring = channel.retiring;
   std::erase(replicas, source);

@@ -1,31 +1,36 @@
 #pragma once
 
-#include "coordinator/cluster_state.h"
 #include "coordinator/coordinator_counters.h"
+#include "coordinator/placement.h"
 
 namespace tracksplit {
 
-/// Changes the placement of running channels: repair, drain and rebalancing, each at a bounded pace and with
-/// one member change per channel at a time.
+/// Changes the placement of channels, by one member per channel at a time: at once when a merger fails, and
+/// at a bounded pace when one drains, is unfit or carries too much.
 class ReplicaMover {
  public:
   ReplicaMover(ClusterState& state, CoordinatorCounters& counters) : state_(state), counters_(counters) {}
 
   /// `report` must name a channel of the view, and come from its latest known leader.
   void handle_report(NodeId leader, const ChannelReport& report);
-  /// Starts the moves that are due. Call it a few times per second.
-  void plan_moves();
+  /// Starts the moves that are due. Call it a few times per second. Without `may_judge_links`, a merger that
+  /// is not connected may still be looking for this coordinator.
+  void plan_moves(bool may_judge_links);
 
  private:
   using MoveCounts = std::map<NodeId, int>;
 
-  bool must_leave(NodeId merger) const;
+  bool has_failed(NodeId merger) const;
+  /// It runs, but is draining or unfit.
+  bool is_evacuating(NodeId merger) const;
+  /// The last of its replicas does not vote yet.
+  bool is_changing_member(const ChannelEntry& channel) const;
   bool is_running(NodeId merger) const;
   void adopt_leader(const ChannelEntry& channel);
   void evacuate_leader(const ChannelEntry& channel, MoveCounts& move_counts);
   void evacuate_replica(const ChannelEntry& channel);
-  /// Notes a change in the set of available mergers; returns whether that set has been constant for a while.
-  bool check_stability();
+  /// Returns the mergers that have been fit for a while.
+  std::vector<NodeId> update_stable_mergers();
   bool is_balanceable(const ChannelEntry& channel) const;
   void rebalance_leaders(const std::vector<NodeId>& mergers);
   void rebalance_replicas(const std::vector<NodeId>& mergers);
@@ -39,7 +44,10 @@ class ReplicaMover {
   CoordinatorCounters& counters_;
   Instant next_evacuation_time_;
   Instant next_rebalance_time_;
-  std::vector<NodeId> available_mergers_;
+  std::map<NodeId, Instant> fit_since_;
+  /// As of the current pass.
+  IncomingCounts incoming_counts_;
+  bool may_judge_links_ = false;
 };
 
 }  // namespace tracksplit

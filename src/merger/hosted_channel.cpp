@@ -30,6 +30,12 @@ void HostedChannel::prefetch(const ChannelAccess& access, size_t depth) const {
   depth == 1 ? prefetch_object(*leader_) : leader_->prefetch(access, depth - 2);
 }
 
+bool HostedChannel::needs_repair() const {
+  if (!replica_.is_leader()) return !replica_.is_complete() || !replica_.has_live_leader();
+  return replica_.count_complete_voters() < replication_factor ||
+         replica_.get_settled_placement_version() == 0;
+}
+
 void HostedChannel::update_entry(const ChannelEntry& entry) {
   replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring});
   is_stopping_ = entry.state == ChannelState::stopping;
@@ -121,7 +127,8 @@ void HostedChannel::report_to_coordinator() {
                              .settled_placement_version = replica_.get_settled_placement_version(),
                              .is_started = leader_->get_leases().is_started(),
                              .exhausted_pool = leader_->get_leases().find_exhausted_pool(),
-                             .is_ended = leader_->is_finished()};
+                             .is_ended = leader_->is_finished(),
+                             .complete_voter_count = static_cast<uint8_t>(replica_.count_complete_voters())};
   if (report == report_) return;
   report_ = report;
   directory_.report_channel(report);

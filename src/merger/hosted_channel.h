@@ -23,6 +23,9 @@ class HostedChannel {
   ChannelLeader* get_leader() { return leader_.get(); }
   const ChannelLeader* get_leader() const { return leader_.get(); }
 
+  /// As far as this merger knows, the channel might not survive the loss of a merger with all its history.
+  bool needs_repair() const;
+
   void update_entry(const ChannelEntry& entry);
   /// `entry` does not list this node. Returns false if it may predate the placement that did.
   bool is_removed_by(const ChannelEntry& entry) const {

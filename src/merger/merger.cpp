@@ -157,7 +157,7 @@ class Merger::Impl {
     bool is_known = false;
     if (link.get_peer_role() == Role::merger) {
       is_known = dispatch_frame<VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
-                                RecoveryFetch, RecoveryEntries>(
+                                RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply>(
           frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); });
     } else if (ProcessorPool* pool = find_pool(link)) {
       is_known =
@@ -175,6 +175,8 @@ class Merger::Impl {
   void handle_replication(NodeId peer, Message message) {
     if (HostedChannel* channel = channels_.touch_channel(message.channel)) {
       channel->handle_replication(peer, std::move(message));
+    } else if constexpr (std::is_same_v<Message, HistoryRequest>) {
+      peers_.send(peer, HistoryReply{.channel = message.channel, .last_entry = message.last_entry});
     }
   }
 
@@ -243,7 +245,7 @@ class Merger::Impl {
     std::vector<const HostedChannel*> led_channels;
     for (const auto& [id, slot] : channels_.get_slots()) {
       const HostedChannel& channel = slot.channel;
-      if (channel.get_replica().is_recovering()) ++recovering_count;
+      if (channel.needs_repair()) ++recovering_count;
       if (const ChannelLeader* leader = channel.get_leader()) {
         max_lag = std::max(max_lag, compute_watermark_lag(*leader));
         fallback_track_count += count_fallback_tracks(*leader);

@@ -113,6 +113,7 @@ void OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) 
   std::vector<Release> releases;
   while (!subscription.is_closed && subscription.link->get_queued_size() <= max_queued_size_for_replay) {
     const bool has_replay = subscription.replay != nullptr || start_replay(subscription, commit_index);
+    if (!has_replay && log_.is_history_pending()) return;
     const auto status =
         has_replay ? subscription.replay->advance(commit_index, releases) : LogReplay::Status::failed;
     for (const Release& release : releases) send(subscription, release);

@@ -87,6 +87,8 @@ struct ChannelReport {
   std::optional<Source> exhausted_pool;
   /// The end of the stream and all decisions are committed.
   bool is_ended = false;
+  /// The voters that are reachable, caught up, may vote and hold the history.
+  uint8_t complete_voter_count = 0;
 
   bool operator==(const ChannelReport&) const = default;
 };

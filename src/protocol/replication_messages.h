@@ -9,7 +9,8 @@ namespace tracksplit {
 /// Entries that follow `previous` in the sender's log.
 struct LogSuffix {
   EntryId previous;
-  /// Set if `previous` is the sender's base, so that a replica without that entry can start from it.
+  /// Set if `previous` is committed and a committed checkpoint needs no entry up to it, so that a replica
+  /// without that entry can start from it.
   std::optional<Membership> base_membership;
   EncodedEntries entries;
 };
@@ -43,6 +44,8 @@ struct AppendReply {
   AppendStatus status = AppendStatus::not_ready;
   bool can_lead = false;
   EntryId position;
+  /// The replica may vote, and has synced all retained history that still exists.
+  bool is_complete = false;
 };
 
 struct VoteRequest {
@@ -105,6 +108,28 @@ struct RecoveryEntries {
   Term term = 0;
   EntryId last_entry;
   LogSuffix suffix;
+};
+
+/// Asks any replica for the entries that end with `last_entry`, which is committed.
+struct HistoryRequest {
+  static constexpr MessageType type = 509;
+  ChannelId channel = ChannelId::none;
+  EntryId last_entry;
+};
+
+struct HistoryReply {
+  static constexpr MessageType type = 510;
+  ChannelId channel = ChannelId::none;
+  EntryId last_entry;
+  /// The sender holds `last_entry`. If `entries` is empty nevertheless, it cannot send them now.
+  bool has_entry = false;
+  /// Retention has expired the entries up to this index.
+  LogIndex expired_index = 0;
+  /// How long the sender has known `last_entry` as committed, so that retention does not start over.
+  Duration commit_age{};
+  /// Precedes `entries`.
+  LogBase base;
+  EncodedEntries entries;
 };
 
 }  // namespace tracksplit

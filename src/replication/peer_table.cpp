@@ -3,8 +3,8 @@
 namespace tracksplit {
 namespace {
 
-constexpr long background_slot_count = 2;
-constexpr long urgent_slot_count = 16;
+constexpr long slot_count = 2;
+constexpr long needed_slot_count = 16;
 constexpr float busy_utilization = 0.75F;
 constexpr Duration max_chunk_spacing = 60ms;
 constexpr Duration unused_link_timeout = 10s;
@@ -27,16 +27,16 @@ bool PeerTable::is_lost(NodeId node) const {
   return entry != nullptr && entry->state == NodeState::lost;
 }
 
-std::shared_ptr<void> PeerTable::acquire_catch_up_slot(NodeId node, ReadPriority priority) {
+std::shared_ptr<void> PeerTable::acquire_transfer_slot(NodeId node, Transfer transfer) {
   const auto found = peers_.find(node);
   if (found == peers_.end()) return nullptr;
-  const bool is_urgent = priority == ReadPriority::urgent;
-  const std::shared_ptr<void>& slots =
-      is_urgent ? found->second.urgent_slots : found->second.background_slots;
-  return slots.use_count() > (is_urgent ? urgent_slot_count : background_slot_count) ? nullptr : slots;
+  std::shared_ptr<void>& slots = found->second.slots[transfer];
+  if (slots == nullptr) slots = std::make_shared<char>();
+  return slots.use_count() > (transfer == Transfer::needed_head ? needed_slot_count : slot_count) ? nullptr
+                                                                                                  : slots;
 }
 
-bool PeerTable::try_start_catch_up_chunk() {
+bool PeerTable::try_start_history_chunk() {
   if (runtime_.now() < next_chunk_time_) return false;
   const float excess = (runtime_.get_utilization() - busy_utilization) / (1 - busy_utilization);
   next_chunk_time_ =

@@ -4,9 +4,15 @@
 
 #include "directory/directory.h"
 #include "net/link_pool.h"
-#include "storage/log_store.h"
 
 namespace tracksplit {
+
+enum class Transfer : uint8_t {
+  /// The head of a log, for a replica without which its channel cannot commit.
+  needed_head,
+  head,
+  history,
+};
 
 /// The links from one merger to the mergers that share a channel with it, dialed on demand.
 class PeerTable {
@@ -28,13 +34,13 @@ class PeerTable {
     if (Link* link = get_link(node); link != nullptr && link->is_up()) link->send(message);
   }
 
-  /// Limits how many channels copy old entries to `node` at once, so that live entries keep their latency
-  /// and each copy finishes soon. The slot is free again when the returned pointer is destroyed.
-  /// Each priority has its own slots, so a stalled channel never waits for the repair of a running one.
-  std::shared_ptr<void> acquire_catch_up_slot(NodeId node, ReadPriority priority);
+  /// Limits how many channels copy old entries to or from `node` at once, so that live entries keep their
+  /// latency and each copy finishes soon. The slot is free again when the returned pointer is destroyed. Each
+  /// kind has its own slots, so a stalled channel never waits for the repair of a running one.
+  std::shared_ptr<void> acquire_transfer_slot(NodeId node, Transfer transfer);
 
-  /// Spaces the background chunks of all channels further apart as the event loop nears saturation.
-  bool try_start_catch_up_chunk();
+  /// Spaces the history chunks of all channels further apart as the event loop nears saturation.
+  bool try_start_history_chunk();
 
   void update_address(NodeId node);
   void hang_up_unused_links();
@@ -43,8 +49,7 @@ class PeerTable {
   struct Peer {
     Link* link = nullptr;
     Instant last_use_time;
-    std::shared_ptr<void> background_slots = std::make_shared<char>();
-    std::shared_ptr<void> urgent_slots = std::make_shared<char>();
+    std::map<Transfer, std::shared_ptr<void>> slots;
   };
 
   Runtime& runtime_;

@@ -40,7 +40,8 @@ void Replica::become_follower(Duration campaign_delay) {
 
 void Replica::send_append_reply(NodeId peer, uint32_t round, AppendStatus status, EntryId position) {
   const bool can_lead = !is_recovering() && !context_.is_draining && !context_.store.is_congested();
-  context_.peers.send(peer, AppendReply{log_.get_channel(), get_term(), round, status, can_lead, position});
+  context_.peers.send(
+      peer, AppendReply{log_.get_channel(), get_term(), round, status, can_lead, position, is_complete()});
 }
 
 void Replica::handle(NodeId peer, Append message) {
@@ -112,10 +113,12 @@ void Replica::finish_recovery_if_complete() {
 }
 
 void Replica::handle(NodeId peer, const RecoveryFetch& message) {
+  const LogBase head = log_.get_outline().make_base_at(log_.find_head_base(commit_index_));
   const LogIndex first_index =
-      std::max(log_.find_possible_match(message.position).index, log_.get_base_index()) + 1;
+      std::max(log_.find_possible_match(message.position).index, head.last_removed.index) + 1;
   log_.read(first_index, replication_chunk_size, ReadPriority::urgent,
-            [this, peer, nonce = message.nonce](LogSuffix suffix) {
+            [this, peer, head, nonce = message.nonce](LogSuffix suffix) {
+              if (suffix.previous == head.last_removed) suffix.base_membership = head.membership;
               context_.peers.send(peer, RecoveryEntries{log_.get_channel(), nonce, get_term(),
                                                         log_.get_last_entry(), std::move(suffix)});
             });
@@ -127,6 +130,27 @@ void Replica::handle(NodeId, RecoveryEntries message) {
   observe_term(message.term);
   recovery_->handle_entries(std::move(message));
   finish_recovery_if_complete();
+}
+
+void Replica::handle(NodeId peer, const HistoryRequest& message) {
+  if (!context_.peers.try_start_history_chunk()) {
+    return context_.peers.send(
+        peer, HistoryReply{.channel = message.channel, .last_entry = message.last_entry, .has_entry = true});
+  }
+  log_.read_history(message.last_entry, history_chunk_size, [this, peer](HistoryReply reply) {
+    reply.commit_age = log_.get_commit_age(reply.last_entry.index, context_.runtime.get_observed_time());
+    context_.peers.send(peer, reply);
+  });
+}
+
+void Replica::handle(NodeId peer, const HistoryReply& message) {
+  if (backfill_ != nullptr) backfill_->handle_reply(peer, message);
+}
+
+void Replica::continue_backfill() {
+  if (!log_.get_state().is_history_missing) return backfill_.reset();
+  if (backfill_ == nullptr) backfill_ = std::make_unique<Backfill>(context_, log_, placement_);
+  backfill_->request_next_chunk();
 }
 
 void Replica::handle_link_up(NodeId peer) {
@@ -177,6 +201,7 @@ void Replica::tick() {
 }
 
 WriteTicket Replica::flush() {
+  continue_backfill();
   if (!is_leader()) {
     log_.flush();
   } else if (std::exchange(is_commit_requested_, false)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/backfill.h"
 #include "replication/membership_change.h"
 #include "replication/recovery.h"
 #include "replication/replicator.h"
@@ -23,6 +24,12 @@ class Replica {
   bool is_leader() const { return role_ == ReplicaRole::leader; }
   bool has_live_leader() const { return is_leader() || leader_ != NodeId::none; }
   bool is_recovering() const { return recovery_.has_value(); }
+  /// It may vote, and has synced all retained history that still exists.
+  bool is_complete() const {
+    return !is_recovering() && !log_.is_history_pending() && log_.is_history_synced();
+  }
+  /// On the leader: the voters that are reachable, caught up and complete.
+  size_t count_complete_voters() const;
   /// The leader could not commit without this follower, because another voter is down or lags.
   bool is_needed_by_leader() const { return leader_ != NodeId::none && is_needed_by_leader_; }
   Term get_term() const { return log_.get_state().term; }
@@ -53,6 +60,8 @@ class Replica {
   void handle(NodeId peer, const RecoveryAnswer& message);
   void handle(NodeId peer, const RecoveryFetch& message);
   void handle(NodeId peer, RecoveryEntries message);
+  void handle(NodeId peer, const HistoryRequest& message);
+  void handle(NodeId peer, const HistoryReply& message);
   void handle_link_up(NodeId peer);
   void handle_link_down(NodeId peer);
   void tick();
@@ -86,6 +95,7 @@ class Replica {
   void finish_recovery_if_complete();
   void send_append_reply(NodeId peer, uint32_t round, AppendStatus status, EntryId position);
   void acknowledge_synced_entries();
+  void continue_backfill();
   void update_survivors();
   const Membership& get_quorum_membership() const { return survivors_ ? *survivors_ : log_.get_membership(); }
 
@@ -110,6 +120,7 @@ class Replica {
   Placement placement_;
   std::optional<Recovery> recovery_;
   std::optional<Replicator> replicator_;
+  std::unique_ptr<Backfill> backfill_;
   std::optional<Membership> survivors_;
 
   ReplicaRole role_ = ReplicaRole::follower;

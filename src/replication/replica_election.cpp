@@ -89,11 +89,12 @@ void Replica::count_votes() {
 // whatever was committed since. Survivors, whose terms reveal them, have no such majority.
 bool Replica::is_candidate_current(const VoteRequest& request) const {
   if (request.last_entry >= log_.get_last_entry()) return true;
-  const LogIndex index = log_.get_membership_index();
+  const LogIndex index = log_.get_outline().get_membership_index();
   const bool is_demoted = index > log_.get_base_index() && !is_voter(log_.get_membership(), context_.self) &&
-                          is_voter(log_.get_membership_at(index - 1), context_.self);
+                          is_voter(log_.get_outline().get_membership_at(index - 1), context_.self);
   const bool is_survivor = request.term >= log_.get_last_entry().term + survivor_term_step / 2;
-  return is_demoted && !is_survivor && request.last_entry >= log_.get_commit_before_membership();
+  return is_demoted && !is_survivor &&
+         request.last_entry >= log_.get_outline().get_commit_before_membership();
 }
 
 bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) const {

@@ -56,9 +56,15 @@ LogIndex Replica::compute_commit_index(LogIndex own_synced_index) const {
 }
 
 uint32_t Replica::get_settled_placement_version() const {
-  const bool is_settled =
-      log_.get_membership_index() <= commit_index_ && is_placement_reached(log_.get_membership(), placement_);
+  const bool is_settled = log_.get_outline().get_membership_index() <= commit_index_ &&
+                          is_placement_reached(log_.get_membership(), placement_);
   return is_settled ? placement_.version : 0;
+}
+
+size_t Replica::count_complete_voters() const {
+  return std::ranges::count_if(log_.get_membership().voters, [&](NodeId node) {
+    return node == context_.self ? is_complete() : replicator_->is_complete(node);
+  });
 }
 
 NodeId Replica::choose_successor() const {
@@ -92,7 +98,9 @@ void Replica::tick_leader() {
   if (!std::exchange(has_written_since_tick_, false)) request_commit();
   replicator_->tick();
   // One membership change at a time, and none before this term has committed an entry.
-  if (log_.get_entry_term(commit_index_) != get_term() || log_.get_membership_index() > commit_index_) return;
+  if (log_.get_entry_term(commit_index_) != get_term() ||
+      log_.get_outline().get_membership_index() > commit_index_)
+    return;
 
   // Survivors do not repair the group: a later leader must also know that entries may be missing.
   if (!survivors_ && !is_placement_reached(log_.get_membership(), placement_)) {

@@ -21,9 +21,15 @@ ReplicaLog::ReplicaLog(LogStore& store, StoredReplica stored)
       config_(std::move(stored.config)),
       state_(std::move(stored.state)),
       cache_(stored.last_index + 1),
+      outline_(state_.base),
       written_index_(stored.last_index),
       synced_index_(stored.last_index) {
-  for (const IndexedEntry& item : stored.structural_entries) index_entry(item.index, item.entry);
+  for (const LogFragment& fragment : state_.fragments)
+    fragments_.push_back({LogOutline(fragment.base), fragment.last_index});
+  for (const IndexedEntry& item : stored.structural_entries) {
+    const auto fragment = std::ranges::lower_bound(fragments_, item.index, {}, &Fragment::last_index);
+    (fragment == fragments_.end() ? outline_ : fragment->outline).add_entry(item.index, item.entry);
+  }
 }
 
 StoredReplica ReplicaLog::create(LogStore& store, ChannelId channel, const ChannelConfig& config,
@@ -32,44 +38,22 @@ StoredReplica ReplicaLog::create(LogStore& store, ChannelId channel, const Chann
   return {.channel = channel, .config = config, .state = state};
 }
 
-Term ReplicaLog::get_entry_term(LogIndex index) const {
-  for (const auto& start : term_starts_ | std::views::reverse) {
-    if (start.index <= index) return start.value;
-  }
-  return state_.base.last_removed.term;
+size_t ReplicaLog::count_checkpoints(LogIndex max_index) const {
+  const auto& checkpoints = outline_.get_checkpoints();
+  size_t count = checkpoints.size();
+  while (count > 0 && checkpoints[count - 1].index > max_index) --count;
+  return count;
 }
 
-EntryId ReplicaLog::find_possible_match(EntryId limit) const {
-  LogIndex index = std::min(limit.index, get_last_index());
-  for (const auto& start : term_starts_ | std::views::reverse) {
-    if (start.value > limit.term) index = std::min(index, start.index - 1);
-  }
-  if (index < get_base_index() || get_entry_term(index) > limit.term) return {};
-  return {get_entry_term(index), index};
-}
-
-const Membership& ReplicaLog::get_membership_at(LogIndex index) const {
-  for (const auto& membership : memberships_ | std::views::reverse) {
-    if (membership.index <= index) return membership.value;
-  }
-  return state_.base.membership;
-}
-
-LogIndex ReplicaLog::get_membership_index() const {
-  return memberships_.empty() ? get_base_index() : memberships_.back().index;
-}
-
-EntryId ReplicaLog::get_commit_before_membership() const {
-  const Term term = get_entry_term(get_membership_index());
-  LogIndex index = memberships_.size() < 2 ? get_base_index() : memberships_[memberships_.size() - 2].index;
-  for (const auto& start : term_starts_) {
-    if (start.value == term) index = std::max(index, start.index);
-  }
-  return {term, index};
+LogIndex ReplicaLog::find_head_base(LogIndex commit_index) const {
+  // After a failover, edges resume slightly before the latest checkpoint, so the head has the one before it.
+  const size_t count = count_checkpoints(commit_index);
+  if (count < 2) return get_base_index();
+  return std::max(get_base_index(), outline_.get_checkpoints()[count - 2].value.replay_from - 1);
 }
 
 std::optional<LogIndex> ReplicaLog::find_checkpoint(BundleIndex bundle, LogIndex max_index) const {
-  for (const auto& [index, checkpoint] : checkpoints_ | std::views::reverse) {
+  for (const auto& [index, checkpoint] : outline_.get_checkpoints() | std::views::reverse) {
     if (index <= max_index && checkpoint.next_bundle <= bundle && checkpoint.replay_from > get_base_index()) {
       return index;
     }
@@ -79,7 +63,8 @@ std::optional<LogIndex> ReplicaLog::find_checkpoint(BundleIndex bundle, LogIndex
 }
 
 const CheckpointRecord& ReplicaLog::get_checkpoint(LogIndex index) const {
-  return std::ranges::lower_bound(checkpoints_, index, {}, &Indexed<CheckpointRecord>::index)->value;
+  return std::ranges::lower_bound(outline_.get_checkpoints(), index, {}, &Indexed<CheckpointRecord>::index)
+      ->value;
 }
 
 LogSuffix ReplicaLog::get_empty_suffix(LogIndex first_index) const {
@@ -118,20 +103,8 @@ void ReplicaLog::set_term(Term term, NodeId voted_for) {
 void ReplicaLog::write_state() { last_ticket_ = state_ticket_ = store_.write_state(channel_, state_); }
 
 void ReplicaLog::append(const LogEntry& entry) {
-  if (entry.is_structural()) index_entry(get_last_index() + 1, entry);
+  if (entry.is_structural()) outline_.add_entry(get_last_index() + 1, entry);
   cache_.append(entry);
-}
-
-void ReplicaLog::index_entry(LogIndex index, const LogEntry& entry) {
-  if (std::holds_alternative<TermStartRecord>(entry.record)) {
-    term_starts_.push_back({index, entry.term});
-  } else if (const auto* membership = std::get_if<Membership>(&entry.record)) {
-    memberships_.push_back({index, *membership});
-  } else if (const auto* checkpoint = std::get_if<CheckpointRecord>(&entry.record)) {
-    checkpoints_.push_back({index, *checkpoint});
-    // A slice would pin a whole receive buffer for the retention time.
-    checkpoints_.back().value.snapshot = Bytes::copy_from(checkpoint->snapshot.as_text());
-  }
 }
 
 bool ReplicaLog::merge_suffix(LogSuffix suffix) {
@@ -142,10 +115,11 @@ bool ReplicaLog::merge_suffix(LogSuffix suffix) {
       (previous_index <= get_last_index() && get_entry_term(previous_index) == previous_term);
   if (!has_previous) {
     if (!suffix.base_membership) return false;
-    reset({suffix.previous, *suffix.base_membership});
-  } else if (suffix.base_membership && state_.base.membership.voters.empty()) {
+    skip_to({suffix.previous, *suffix.base_membership});
+  } else if (suffix.base_membership && previous_index == 0 && state_.base.membership.voters.empty()) {
     // A replica that was added to a running channel has not learned the founding membership yet.
-    state_.base.membership = *suffix.base_membership;
+    outline_.prepend(LogOutline({.membership = *suffix.base_membership}));
+    update_stored_ranges();
     write_state();
   }
 
@@ -163,16 +137,13 @@ bool ReplicaLog::merge_suffix(LogSuffix suffix) {
       break;
     }
   }
-  for (const LogEntry& entry : entries) index_entry(index++, entry);
+  for (const LogEntry& entry : entries) outline_.add_entry(index++, entry);
   cache_.append(entries.size() == decoded.size() ? std::move(suffix.entries) : encode_entries(entries));
   return true;
 }
 
 void ReplicaLog::truncate_from(LogIndex index) {
-  const auto is_removed = [&](const auto& item) { return item.index >= index; };
-  std::erase_if(term_starts_, is_removed);
-  std::erase_if(memberships_, is_removed);
-  std::erase_if(checkpoints_, is_removed);
+  outline_.truncate_from(index);
   cache_.truncate(index);
   written_index_ = std::min(written_index_, index - 1);
   synced_index_ = std::min(synced_index_, index - 1);
@@ -182,26 +153,16 @@ void ReplicaLog::truncate_from(LogIndex index) {
   ++*truncation_count_;
 }
 
-void ReplicaLog::reset(LogBase base) {
-  truncate_from(1);
-  state_.base = std::move(base);
-  written_index_ = get_base_index();
-  cache_.truncate(written_index_ + 1);
-  last_ticket_ = state_ticket_ = store_.reset_replica(channel_, config_, state_);
-  pending_writes_.push_back({written_index_, last_ticket_});
-}
-
 void ReplicaLog::trim(LogIndex commit_index, Instant now) {
-  size_t committed_count = checkpoints_.size();
-  while (committed_count > 0 && checkpoints_[committed_count - 1].index > commit_index) --committed_count;
-  if (committed_count < 2 || checkpoints_[committed_count - 1].index == trimmed_checkpoint_index_) return;
-  const auto& latest = checkpoints_[committed_count - 1];
+  const auto& checkpoints = outline_.get_checkpoints();
+  const size_t committed_count = count_checkpoints(commit_index);
+  if (committed_count < 2 || checkpoints[committed_count - 1].index == trimmed_checkpoint_index_) return;
+  const auto& latest = checkpoints[committed_count - 1];
   // A base must never be durable before the checkpoint that makes the entries after it usable.
   if (latest.index > get_synced_index()) return;
   trimmed_checkpoint_index_ = latest.index;
 
-  // After a failover, edges resume slightly before the latest checkpoint, so the one before it stays cached.
-  cache_.drop_before(checkpoints_[committed_count - 2].value.replay_from);
+  cache_.drop_before(find_head_base(commit_index) + 1);
 
   // Source time alone would expire a backlog that was output in one burst before viewers could read it.
   commit_times_.push_back({latest.index, now});
@@ -211,8 +172,8 @@ void ReplicaLog::trim(LogIndex commit_index, Instant now) {
   }
   const size_t max_count = max_checkpoints_per_second * (config_.retention / 1s + 1);
   for (size_t offset = committed_count - 1; offset-- > 0;) {
-    const CheckpointRecord& checkpoint = checkpoints_[offset].value;
-    const bool is_expired = checkpoints_[offset].index <= expired_checkpoint_index_ &&
+    const CheckpointRecord& checkpoint = checkpoints[offset].value;
+    const bool is_expired = checkpoints[offset].index <= expired_checkpoint_index_ &&
                             latest.value.output_time - checkpoint.output_time >= config_.retention;
     if (is_expired || committed_count - offset > max_count) {
       if (checkpoint.replay_from > get_base_index() + 1) advance_base(checkpoint.replay_from - 1);
@@ -222,14 +183,19 @@ void ReplicaLog::trim(LogIndex commit_index, Instant now) {
 }
 
 void ReplicaLog::advance_base(LogIndex last_removed_index) {
-  state_.base = {{get_entry_term(last_removed_index), last_removed_index},
-                 get_membership_at(last_removed_index)};
-  const auto is_removed = [&](const auto& item) { return item.index <= last_removed_index; };
-  std::erase_if(term_starts_, is_removed);
-  std::erase_if(memberships_, is_removed);
-  while (is_removed(checkpoints_.front())) checkpoints_.pop_front();
+  outline_.advance_base(last_removed_index);
+  fragments_.clear();
+  state_.is_history_missing = false;
   // No reply depends on this write, so it does not move state_ticket_.
-  store_.write_state(channel_, state_);
+  store_.write_state(channel_, update_stored_ranges());
+}
+
+const ReplicaState& ReplicaLog::update_stored_ranges() {
+  state_.base = outline_.get_base();
+  state_.fragments.clear();
+  for (const Fragment& fragment : fragments_)
+    state_.fragments.push_back({fragment.outline.get_base(), fragment.last_index});
+  return state_;
 }
 
 void ReplicaLog::flush() {

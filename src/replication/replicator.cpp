@@ -53,6 +53,10 @@ bool Replicator::can_take_leadership(NodeId peer) const {
          contains_node(log_.get_membership().voters, peer);
 }
 
+bool Replicator::is_complete(NodeId peer) const {
+  return is_caught_up(peer) && find_follower(peer)->is_complete;
+}
+
 void Replicator::rewind(Follower& follower, Mode mode, LogIndex next_index) {
   follower.mode = mode;
   follower.round = ++last_round_;
@@ -71,6 +75,8 @@ void Replicator::restart_follower(NodeId peer) {
 
 void Replicator::send_suffix(Follower& follower, LogSuffix suffix) {
   follower.next_index = suffix.previous.index + suffix.entries.count + 1;
+  if (suffix.previous.index == follower.skip_index && follower.skip_index >= log_.get_base_index())
+    suffix.base_membership = log_.get_outline().get_membership_at(follower.skip_index);
   context_.peers.send(follower.node, Append{log_.get_channel(), log_.get_state().term, follower.round,
                                             commit_index_, follower.is_needed, std::move(suffix)});
   follower.last_send_time = context_.runtime.now();
@@ -112,16 +118,17 @@ void Replicator::continue_catch_up(Follower& follower) {
     follower.catch_up_slot = nullptr;
     return stream_entries(follower);
   }
-  const ReadPriority priority =
-      is_needed_for_commit(follower.node) ? ReadPriority::urgent : ReadPriority::background;
-  if (std::exchange(follower.slot_priority, priority) != priority || follower.catch_up_slot == nullptr) {
-    follower.catch_up_slot = context_.peers.acquire_catch_up_slot(follower.node, priority);
+  const Transfer transfer = is_needed_for_commit(follower.node) ? Transfer::needed_head : Transfer::head;
+  if (std::exchange(follower.transfer, transfer) != transfer || follower.catch_up_slot == nullptr) {
+    follower.catch_up_slot = context_.peers.acquire_transfer_slot(follower.node, transfer);
+    if (follower.catch_up_slot == nullptr) return;
+    follower.skip_index = log_.find_head_base(commit_index_);
+    follower.next_index = std::max(follower.next_index, follower.skip_index + 1);
   }
-  if (follower.catch_up_slot == nullptr) return;
-  if (priority == ReadPriority::background && !context_.peers.try_start_catch_up_chunk()) return;
 
   follower.is_reading = true;
-  log_.read(follower.next_index, replication_chunk_size, priority,
+  log_.read(follower.next_index, replication_chunk_size,
+            transfer == Transfer::head ? ReadPriority::background : ReadPriority::urgent,
             [this, lifetime = std::weak_ptr(lifetime_), node = follower.node,
              round = follower.round](LogSuffix suffix) {
               Follower* reader = lifetime.expired() ? nullptr : find_follower(node);
@@ -153,6 +160,7 @@ void Replicator::handle_reply(NodeId peer, const AppendReply& reply) {
   Follower* follower = find_follower(peer);
   if (follower == nullptr || reply.round != follower->round) return;
   follower->can_lead = reply.can_lead;
+  follower->is_complete = reply.is_complete;
   if (reply.status == AppendStatus::not_ready) {
     if (follower->mode != Mode::probing) rewind(*follower, Mode::probing, follower->next_index);
     return;

@@ -30,12 +30,14 @@ class Replicator {
   /// `peer` receives each entry as it is appended, and has synced nearly all of them.
   bool is_caught_up(NodeId peer) const;
   bool can_take_leadership(NodeId peer) const;
+  /// `peer` is caught up, may vote, and holds the history.
+  bool is_complete(NodeId peer) const;
 
  private:
   enum class Mode : uint8_t {
     /// Only empty appends are sent, until the follower reports its position.
     probing,
-    /// One chunk of old entries at a time.
+    /// One chunk of the head at a time. The follower fetches older entries by itself.
     catching_up,
     streaming,
   };
@@ -45,13 +47,16 @@ class Replicator {
     uint32_t round = 0;
     LogIndex next_index = 0;
     LogIndex synced_index = 0;
+    /// The follower may start its log after this index.
+    LogIndex skip_index = 0;
     bool can_lead = false;
+    bool is_complete = false;
     /// As of the last tick: no quorum is caught up without this follower.
     bool is_needed = true;
     bool is_reading = false;
     Instant last_send_time;
     std::shared_ptr<void> catch_up_slot;
-    ReadPriority slot_priority = ReadPriority::background;
+    Transfer transfer = Transfer::head;
     /// Set while the last chunk awaits its acknowledgement.
     bool has_chunk_in_flight = false;
   };

@@ -28,7 +28,7 @@ void ControlPlaneTest::start_cluster(int merger_count, bool has_processors) {
 
 void ControlPlaneTest::start_coordinator(TestCoordinator& node) {
   const std::string& name = node.host.get_name();
-  node.store = std::make_unique<MemoryStore>(node.host, store_state_);
+  node.store = std::make_unique<MemoryStore>(node.host, store_state_, store_latency_);
   node.coordinator = std::make_unique<Coordinator>(
       node.host, *node.store, CoordinatorOptions{{.name = name, .listen_address = name + ":1"}, policy_});
 }
@@ -125,7 +125,11 @@ void ControlPlaneTest::follow_channel(TestNode& merger, ChannelId id) {
   auto& [term, leader] = leaders_[id];
   if (std::exchange(leader, merger.entry.id) != merger.entry.id) ++term;
   ChannelReport report{
-      .channel = id, .term = term, .settled_placement_version = entry->placement_version, .is_started = true};
+      .channel = id,
+      .term = term,
+      .settled_placement_version = entry->placement_version,
+      .is_started = true,
+      .complete_voter_count = static_cast<uint8_t>(std::ranges::count_if(entry->replicas, is_running))};
   if (edit_report_) edit_report_(report);
   merger.directory->report_channel(report);
 }

@@ -72,6 +72,7 @@ class ControlPlaneTest : public testing::Test {
   Simulation simulation_;
   ClusterPolicy policy_;
   MemoryStoreState store_state_;
+  Duration store_latency_ = 1ms;
   std::list<TestCoordinator> coordinators_;
   std::list<TestNode> nodes_;
   std::vector<TestNode*> mergers_;

@@ -1,5 +1,5 @@
-#include "coordinator/cluster_state.h"
 #include "coordinator/control_plane_fixture.h"
+#include "coordinator/replica_mover.h"
 
 namespace tracksplit {
 namespace {
@@ -46,25 +46,98 @@ TEST_F(PlacementTest, LargeClusterIsBalancedAndLocal) {
 TEST_F(PlacementTest, ShortOutageMovesNoReplicaAndAdoptsTheElectedLeader) {
   start_with_channels(4, 8);
   kill_node(*mergers_[1]);
-  simulation_.run_for(2s);
+  simulation_.run_for(policy_.repair_delay - 500ms);
   EXPECT_EQ(count_leaders(*mergers_[1]), 0);
   start_node(*mergers_[1]);
   simulation_.run_for(30s);
   EXPECT_EQ(get_counter("replica_move_count") + get_counter("leader_move_count"), 0);
 }
 
-TEST_F(PlacementTest, RepairIsPacedAndKeepsRetiringUntilSettled) {
+TEST_F(PlacementTest, RepairStartsAtOnceAndKeepsRetiringUntilSettled) {
   start_with_channels(4, 40);
   block_settling();
   kill_node(*mergers_[0]);
   simulation_.run_for(10s);
-  EXPECT_EQ(get_status()["gauges"]["moving_channel_count"], 8);
+  EXPECT_EQ(get_status()["gauges"]["moving_channel_count"], 20);
   EXPECT_EQ(count_replicas(*mergers_[0]), 20);
   edit_report_ = nullptr;
   refresh_reports();
   simulation_.run_for(2s);
   EXPECT_EQ(count_replicas(*mergers_[0]), 0);
   expect_three_zones();
+}
+
+TEST_F(PlacementTest, SilentMergerIsReplacedWithinThreeSecondsByAllMergersOfItsZone) {
+  start_with_channels(12, 120);
+  const TestNode& empty_merger = add_merger(0);
+  simulation_.run_for(1s);
+  ASSERT_GE(count_replicas(*mergers_[0]), 24);
+  mergers_[0]->host.pause();
+  refresh_reports();
+  simulation_.run_for(2500ms);
+  EXPECT_EQ(count_replicas(*mergers_[0]), 0);
+  EXPECT_LE(count_replicas(empty_merger), 12);
+  expect_three_zones();
+}
+
+TEST_F(PlacementTest, RepairOverflowsTheOnlyMergerOfAZoneAndReturnsLater) {
+  start_with_channels(6, 200);
+  const size_t count_before = count_replicas(*mergers_[3]);
+  kill_node(*mergers_[0]);
+  simulation_.run_for(3s);
+  EXPECT_EQ(count_replicas(*mergers_[0]), 0);
+  EXPECT_LT(count_replicas(*mergers_[3]), count_before + 50) << "it got most of the 100 replicas";
+  simulation_.run_for(90s);
+  expect_three_zones();
+}
+
+TEST_F(PlacementTest, RepairContinuesWhileEachCommitTakes700Milliseconds) {
+  start_with_channels(4, 8);
+  store_latency_ = 350ms;
+  for (TestCoordinator& coordinator : coordinators_) {
+    kill_coordinator(coordinator);
+    start_coordinator(coordinator);
+  }
+  simulation_.run_for(20s);
+  kill_node(*mergers_[0]);
+  simulation_.run_for(6s);
+  EXPECT_EQ(count_replicas(*mergers_[0]), 0);
+}
+
+TEST_F(PlacementTest, FormerMemberKeepsItsCopyUntilTwoVotersHoldTheHistory) {
+  start_with_channels(4, 1);
+  uint8_t complete_voter_count = 1;
+  edit_report_ = [&](ChannelReport& report) { report.complete_voter_count = complete_voter_count; };
+  const NodeId leaving = get_entry(ChannelId{1}).replicas.back();
+  get_node(leaving).directory->announce_drain();
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_entry(ChannelId{1}).retiring, std::vector{leaving});
+  complete_voter_count = 2;
+  refresh_reports();
+  simulation_.run_for(1s);
+  EXPECT_TRUE(get_entry(ChannelId{1}).retiring.empty());
+}
+
+TEST_F(PlacementTest, UnfitMergerLosesItsLeadershipsAndWithASpareItsReplicas) {
+  start_with_channels(3, 30);
+  const TestNode& unfit = *mergers_[0];
+  DirectoryUpdate snapshot;
+  for (const auto& [id, node] : get_view().get_nodes()) snapshot.nodes.push_back(node);
+  for (const auto& [id, channel] : get_view().get_channels()) snapshot.channels.push_back(channel);
+  snapshot.nodes.push_back({.id = NodeId{99}, .role = Role::merger});
+  ClusterState state(policy_, snapshot);
+  for (const TestNode* merger : mergers_) state.get_status(merger->entry.id).is_connected = true;
+  state.get_status(unfit.entry.id).unfit_reason = "slow disk";
+  CoordinatorCounters counters;
+  ReplicaMover mover(state, counters);
+  mover.plan_moves(true);
+  EXPECT_EQ(state.get_status(unfit.entry.id).usage.leader_count, 0);
+  EXPECT_EQ(counters.replica_move_count, 0);
+
+  state.get_status(NodeId{99}).is_connected = true;
+  state.advance_time(1s);
+  mover.plan_moves(true);
+  EXPECT_EQ(state.get_status(NodeId{99}).usage.replica_count, 8);
 }
 
 TEST_F(PlacementTest, FailedTargetOfAnUnsettledMoveIsReplaced) {

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "replication/membership_change.h"
+#include "replication/replica_context.h"
+#include "replication/replica_log.h"
+
+namespace tracksplit {
+
+/// Bytes of history per message.
+inline constexpr size_t history_chunk_size = 256 * 1024;
+
+/// Fetches the entries before a log's base, newest first, from all their holders in turn. Those entries are
+/// committed, so it needs no leader and no term.
+class Backfill {
+ public:
+  Backfill(ReplicaContext& context, ReplicaLog& log, const Placement& placement)
+      : context_(context), log_(log), placement_(placement) {}
+
+  /// Sends the next request if one is due. Call it while the log's history is missing.
+  void request_next_chunk();
+  void handle_reply(NodeId peer, const HistoryReply& reply);
+
+ private:
+  std::vector<NodeId> list_holders() const;
+
+  ReplicaContext& context_;
+  ReplicaLog& log_;
+  const Placement& placement_;
+
+  /// The peer that was asked last, and until its reply the slot of that request.
+  NodeId holder_ = NodeId::none;
+  std::shared_ptr<void> slot_;
+  /// The log's base, and the peers that lack that entry.
+  EntryId requested_entry_;
+  std::vector<NodeId> absent_holders_;
+  Instant next_request_time_;
+  Instant next_absent_request_time_;
+};
+
+}  // namespace tracksplit
