@@ -6,6 +6,7 @@
 
 #include "admin/metrics_server.h"
 #include "cli/address_flags.h"
+#include "cli/background_file_writer.h"
 #include "cli/data_directory.h"
 #include "cli/join_diagnosis.h"
 #include "cli/node_security.h"
@@ -100,14 +101,24 @@ class NodeRunner::Impl {
         config(flags.config_path.empty() ? read_config(ConfigTable::parse_text("", ""))
                                          : read_config(ConfigTable::parse_file(flags.config_path))),
         data_directory(flags.data_directory, flags.node.name, role),
-        loop(make_loop_options(flags, config, role)) {
+        loop(make_loop_options(flags, config, role)),
+        must_sync_cache(role == Role::merger && !data_directory.read_file(directory_cache_file_name)) {
     flags.node.check_token = make_token_check(flags, config, role);
+  }
+
+  void store_cache(const Bytes& cache) {
+    if (std::exchange(must_sync_cache, false))
+      return data_directory.replace_file(directory_cache_file_name, cache);
+    cache_writer.set_content(std::string(cache.as_text()));
   }
 
   NodeFlags flags;
   const Config config;
   DataDirectory data_directory;
+  BackgroundFileWriter cache_writer{data_directory, directory_cache_file_name};
   EventLoop loop;
+  /// A new merger stores its cluster id before any entry of that cluster. It serves nothing yet.
+  bool must_sync_cache;
   std::optional<DirectoryClient> directory;
   /// Set while the role runs.
   std::function<void()> start_drain;
@@ -141,21 +152,19 @@ std::optional<TlsFiles> NodeRunner::get_tls_files() const {
 
 Directory& NodeRunner::get_directory() {
   if (impl_->directory) return *impl_->directory;
-  DataDirectory& files = impl_->data_directory;
+  const DataDirectory& files = impl_->data_directory;
   return impl_->directory.emplace(
-      impl_->loop,
-      DirectoryClientOptions{
-          .self_id = get_node_id(),
-          .coordinator_addresses = impl_->flags.coordinators,
-          .cache = Bytes::copy_from(files.read_file(directory_cache_file_name).value_or("")),
-          .store_cache =
-              [&files](const Bytes& cache) { files.replace_file(directory_cache_file_name, cache); },
-          .on_drain_request = [this] { impl_->start_drain(); },
-          .on_lost =
-              [this] {
-                impl_->is_lost = true;
-                impl_->loop.stop();
-              }});
+      impl_->loop, DirectoryClientOptions{
+                       .self_id = get_node_id(),
+                       .coordinator_addresses = impl_->flags.coordinators,
+                       .cache = Bytes::copy_from(files.read_file(directory_cache_file_name).value_or("")),
+                       .store_cache = [this](const Bytes& cache) { impl_->store_cache(cache); },
+                       .on_drain_request = [this] { impl_->start_drain(); },
+                       .on_lost =
+                           [this] {
+                             impl_->is_lost = true;
+                             impl_->loop.stop();
+                           }});
 }
 
 void NodeRunner::run(Service& service) {
