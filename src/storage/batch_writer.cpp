@@ -49,8 +49,14 @@ LogAddress BatchWriter::add_record(const RecordHeader& header, std::span<const B
 
 void BatchWriter::extend_buffered_writes() { buffering_end_time_ = read_clock() + buffering_duration; }
 
+Duration BatchWriter::measure_sync_delay() const {
+  const Duration running_time = read_clock() - commit_start_time_.load();
+  return std::max(running_time, last_commit_time_.load());
+}
+
 uint8_t* BatchWriter::reserve_record(size_t size) {
-  if (pending_batches_.empty() || pending_batches_.back().size + size > pending_batches_.back().max_size) {
+  if (is_segment_closed_ || pending_batches_.empty() ||
+      pending_batches_.back().size + size > pending_batches_.back().max_size) {
     open_batch(size);
   }
   Batch& batch = pending_batches_.back();
@@ -65,7 +71,9 @@ void BatchWriter::open_batch(size_t record_size) {
   TRACKSPLIT_CHECK(min_size <= max_segment_size);
   LogAddress address = align_to_block(end_address_);
   // A record that is larger than a segment gets one of its own, and extends the file.
-  if (get_offset(address) != 0 && get_offset(address) + min_size > segment_size_) {
+  const bool is_full =
+      std::exchange(is_segment_closed_, false) || get_offset(address) + min_size > segment_size_;
+  if (is_full && get_offset(address) != 0) {
     address = make_address(get_sequence(address) + 1, 0);
   }
   Batch& batch = pending_batches_.emplace_back(Batch{
@@ -112,6 +120,7 @@ void BatchWriter::run_commits() {
 
 bool BatchWriter::commit_batches(std::span<Batch> batches) {
   const Instant start_time = read_clock();
+  commit_start_time_ = start_time;
   const bool starts_segment = get_offset(batches.front().address) == 0;
   if (starts_segment) {
     const auto path = pool_.take_next_segment();
@@ -140,6 +149,8 @@ bool BatchWriter::commit_batches(std::span<Batch> batches) {
   on_synced_();
 
   const Duration commit_time = end_time - start_time;
+  last_commit_time_ = commit_time;
+  commit_start_time_ = Instant::max();
   commit_time_us_ += commit_time.count();
   if (commit_time > max_commit_time_.load()) max_commit_time_ = commit_time;
   if (commit_time > slow_commit_threshold) {

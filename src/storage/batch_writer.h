@@ -16,6 +16,8 @@ class BatchWriter {
 
   /// Adds a record whose `body` slices have `header.body_size` bytes in all. Returns its address.
   LogAddress add_record(const RecordHeader& header, std::span<const Bytes> body);
+  /// Makes the next record start a new segment.
+  void close_segment() { is_segment_closed_ = true; }
   /// Wakes the commit thread. Calling it once after many records puts them in one batch.
   void request_commit() { condition_.notify_one(); }
 
@@ -32,6 +34,8 @@ class BatchWriter {
   /// The total time spent in writes and syncs.
   Duration get_commit_time() const { return Duration(commit_time_us_.load(std::memory_order_relaxed)); }
   Duration get_max_commit_time() const { return max_commit_time_.load(std::memory_order_relaxed); }
+  /// The duration of the latest commit, or of the one in progress if that is longer.
+  Duration measure_sync_delay() const;
 
  private:
   struct Batch {
@@ -55,6 +59,7 @@ class BatchWriter {
   // Owned by the thread that adds records.
   LogAddress end_address_;
   uint64_t added_size_ = 0;
+  bool is_segment_closed_ = false;
 
   // Owned by the commit thread.
   SegmentId segment_;
@@ -74,6 +79,9 @@ class BatchWriter {
   std::atomic<uint64_t> sync_count_ = 0;
   std::atomic<int64_t> commit_time_us_ = 0;
   std::atomic<Duration> max_commit_time_{0us};
+  std::atomic<Duration> last_commit_time_{0us};
+  /// The maximum while no commit is in progress.
+  std::atomic<Instant> commit_start_time_{Instant::max()};
   std::jthread thread_;
 };
 

@@ -72,6 +72,19 @@ void File::allocate(size_t size) const {
   if (error != 0) throw_error("fallocate", error);
 }
 
+void File::truncate(size_t size) const {
+  if (TEMP_FAILURE_RETRY(::ftruncate(descriptor_, size)) != 0) throw_error("ftruncate", errno);
+}
+
+void File::erase_from(size_t offset) const {
+  const size_t size = get_size();
+  if (offset >= size) return;
+  // This changes only metadata, so it does not delay commits. tmpfs lacks it, and a full disk may refuse it.
+  if (::fallocate(descriptor_, FALLOC_FL_ZERO_RANGE, offset, size - offset) == 0) return;
+  const AlignedBuffer zeros(size - offset);
+  write_at(offset, {zeros.data(), size - offset});
+}
+
 void File::advise(int advice) const { ::posix_fadvise(descriptor_, 0, 0, advice); }
 
 void File::sync_data() const {

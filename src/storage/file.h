@@ -8,7 +8,7 @@
 
 namespace tracksplit::storage {
 
-/// Uninitialized memory that is aligned for direct I/O.
+/// Zeroed memory that is aligned for direct I/O.
 class AlignedBuffer {
  public:
   /// From this size on a buffer uses huge pages, which saves page faults (journal/log-writes.md).
@@ -50,6 +50,9 @@ class File {
   bool read_cached_at(size_t offset, std::span<uint8_t> buffer) const;
   void write_at(size_t offset, std::span<const uint8_t> bytes) const;
   void allocate(size_t size) const;
+  void truncate(size_t size) const;
+  /// Makes the file read as zeros from `offset` on. It keeps its space, which a full disk would not return.
+  void erase_from(size_t offset) const;
   /// `advice` is that of posix_fadvise(2), for the whole file.
   void advise(int advice) const;
   void sync_data() const;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <span>
 
+#include "protocol/disk_load.h"
 #include "protocol/encoded_entries.h"
 
 namespace tracksplit {
@@ -103,6 +104,10 @@ class LogStore {
   virtual void set_sync_handler(std::function<void()> on_synced) = 0;
   /// True while the disk is nearly full or too many bytes await a sync. The caller then takes no new input.
   virtual bool is_congested() const = 0;
+  /// True while the store can hardly grow. Replicas then expire their oldest entries early.
+  virtual bool is_low_on_space() const { return false; }
+  /// Call it at regular intervals; each call starts the next measurement.
+  virtual DiskLoad measure_load() { return {.is_congested = is_congested()}; }
 };
 
 }  // namespace tracksplit

@@ -153,6 +153,7 @@ RecoveredLog recover_log(const std::filesystem::path& directory, SegmentTable& s
   };
   for (size_t count = 0; count <= read_ahead_count; ++count) start_next_scan({});
 
+  size_t last_end_offset = 0;
   for (const SegmentId segment : files) {
     ScannedSegment scanned = scans.front().get();
     scans.pop_front();
@@ -170,6 +171,7 @@ RecoveredLog recover_log(const std::filesystem::path& directory, SegmentTable& s
                                       directory.string(), segment.sequence));
       }
       segments.add_segment(segment);
+      last_end_offset = get_offset(scanned.records.back().address) + scanned.records.back().get_size();
       for (const RecordView& record : scanned.records) replayer.apply_record(record);
     }
     start_next_scan(std::move(scanned.buffer));
@@ -178,7 +180,10 @@ RecoveredLog recover_log(const std::filesystem::path& directory, SegmentTable& s
 
   // The writer syncs a segment before it starts the next, so only the last one can have unsynced records.
   if (!segments.get_segments().empty()) {
-    File(directory / format_segment_name(segments.get_segments().back().id), O_WRONLY).sync_data();
+    const File file(directory / format_segment_name(segments.get_segments().back().id), O_WRONLY);
+    // Each start opens a new segment, so restarts on a full disk would otherwise use up the prepared ones.
+    file.truncate(align_to_block(last_end_offset));
+    file.sync_data();
   }
   return log;
 }

@@ -20,8 +20,9 @@ struct RecoveredLog {
   size_t damaged_range_count = 0;
 };
 
-/// Verifies every record in `directory`, syncs what a killed process may have left unsynced, and fills the
-/// empty table `segments`. The next record of each recovered replica must be a descriptor.
+/// Verifies every record in `directory`, syncs what a killed process may have left unsynced, frees the unused
+/// end of the last segment, and fills the empty table `segments`. The next record of each recovered replica
+/// must be a descriptor.
 RecoveredLog recover_log(const std::filesystem::path& directory, SegmentTable& segments);
 
 }  // namespace tracksplit::storage

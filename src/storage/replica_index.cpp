@@ -6,9 +6,22 @@
 
 namespace tracksplit::storage {
 
+void SegmentTable::set_open_times(Instant now) {
+  for (Segment& segment : segments_) segment.open_time = now;
+}
+
+void SegmentTable::remove_oldest_segment() {
+  obsolete_size_ -= segments_.front().obsolete_size;
+  segments_.pop_front();
+}
+
 void SegmentTable::add_live_size(LogAddress address, int64_t size_change) {
-  find_segment(address).live_size += size_change;
+  Segment& segment = find_segment(address);
+  segment.live_size += size_change;
   live_size_ += size_change;
+  if (size_change >= 0) return;
+  segment.obsolete_size -= size_change;
+  obsolete_size_ -= size_change;
 }
 
 SegmentTable::Segment& SegmentTable::find_segment(LogAddress address) {

@@ -28,22 +28,29 @@ class SegmentTable {
  public:
   struct Segment {
     SegmentId id;
+    /// For a recovered segment, the time of the recovery.
+    Instant open_time;
     uint64_t live_size = 0;
+    /// Of the records that were live before.
+    uint64_t obsolete_size = 0;
   };
 
-  void add_segment(SegmentId id) { segments_.push_back({id}); }
-  void remove_oldest_segment() { segments_.pop_front(); }
+  void add_segment(SegmentId id, Instant now = {}) { segments_.push_back({id, now}); }
+  void set_open_times(Instant now);
+  void remove_oldest_segment();
   void add_live_size(LogAddress address, int64_t size_change);
 
   const std::deque<Segment>& get_segments() const { return segments_; }
   SegmentId get_segment_id(LogAddress address) { return find_segment(address).id; }
   uint64_t get_live_size() const { return live_size_; }
+  uint64_t get_obsolete_size() const { return obsolete_size_; }
 
  private:
   Segment& find_segment(LogAddress address);
 
   std::deque<Segment> segments_;
   uint64_t live_size_ = 0;
+  uint64_t obsolete_size_ = 0;
 };
 
 /// Locates the records of one replica. Writing and recovery apply the same records to it.

@@ -20,11 +20,13 @@ SegmentPool::SegmentPool(WriteAheadLogOptions options, const std::vector<Segment
       directory_(options_.directory, O_RDONLY | O_DIRECTORY),
       used_(used.begin(), used.end()),
       unused_(unused),
-      next_segment_(first_new) {
+      next_segment_(first_new),
+      open_sequence_(first_new.sequence) {
   // Unused files may have the sequence numbers of new segments, so they go before anything is written. This
   // also reports an unwritable directory to the caller.
   std::unique_lock lock(mutex_);
   while (perform_next_operation(lock)) continue;
+  // Only now, so that the prepared segments exist even on a disk with less than min_free_size.
   check_free_space(lock);
   thread_ = start_disk_thread("wal-segments", [this] { run_maintenance(); });
 }
@@ -35,14 +37,22 @@ SegmentPool::~SegmentPool() {
   work_condition_.notify_one();
 }
 
+void SegmentPool::open_segment(SegmentSequence sequence) {
+  const std::lock_guard lock(mutex_);
+  open_sequence_ = sequence;
+  work_condition_.notify_one();
+}
+
 std::optional<std::filesystem::path> SegmentPool::take_next_segment() {
   std::unique_lock lock(mutex_);
-  prepared_condition_.wait(lock,
-                           [this] { return !prepared_.empty() || (is_waiting_cancelled_ && is_disk_full_); });
+  prepared_condition_.wait(lock, [this] {
+    return prepared_.empty() ? is_waiting_cancelled_ && is_disk_full_
+                             : prepared_.front().id.sequence != erasing_sequence_;
+  });
   if (prepared_.empty()) return std::nullopt;
-  used_.push_back(prepared_.front());
+  used_.push_back(prepared_.front().id);
+  if (prepared_.front().erase_time) stale_sequence_ = used_.back().sequence;
   prepared_.pop_front();
-  work_condition_.notify_one();
   return get_path(used_.back());
 }
 
@@ -50,6 +60,12 @@ void SegmentPool::cancel_waiting() {
   const std::lock_guard lock(mutex_);
   is_waiting_cancelled_ = true;
   prepared_condition_.notify_one();
+}
+
+void SegmentPool::erase_tail(LogAddress end_address) {
+  const std::lock_guard lock(mutex_);
+  stale_tails_.push_back(end_address);
+  work_condition_.notify_one();
 }
 
 void SegmentPool::release_segments(SegmentSequence end_sequence) {
@@ -68,8 +84,9 @@ void SegmentPool::run_maintenance() {
   while (!is_stopping_) {
     if (!perform_next_operation(lock)) {
       work_condition_.wait_for(lock, space_check_interval);
-      // Another process may have freed space.
-      if (std::exchange(is_disk_full_, false)) perform_next_operation(lock);
+      // A quota does not show in the free space, so only another allocation tells whether it still applies.
+      if (std::exchange(is_disk_full_, false) && count_new_files(lock) != 0)
+        prepare_segment(std::nullopt, lock);
     }
     check_free_space(lock);
   }
@@ -77,7 +94,7 @@ void SegmentPool::run_maintenance() {
 
 bool SegmentPool::perform_next_operation(std::unique_lock<std::mutex>& lock) {
   // Retention releases segments in bursts, and overwriting a file is faster than filling a new one.
-  const size_t max_prepared_count = min_prepared_count + 1 + used_.size() / 4;
+  const int64_t max_prepared_count = min_prepared_count + 1 + std::ssize(used_) / 4;
   std::optional<SegmentId> free_segment;
   if (!unused_.empty()) {
     free_segment = unused_.back();
@@ -88,18 +105,27 @@ bool SegmentPool::perform_next_operation(std::unique_lock<std::mutex>& lock) {
     used_.pop_front();
   }
 
-  if (free_segment && prepared_.size() >= max_prepared_count) {
+  const int64_t prepared_count = count_prepared_segments();
+  // Records that are already added may use min_free_size: those that free space are queued behind them.
+  const bool needs_new_file = prepared_count < (is_at_size_limit_ ? 0 : min_prepared_count);
+  if (free_segment && prepared_count >= max_prepared_count) {
     delete_segment(*free_segment, lock);
-  } else if (free_segment || (prepared_.size() < min_prepared_count && !is_disk_full_)) {
+  } else if (free_segment || (needs_new_file && !is_disk_full_)) {
     prepare_segment(free_segment, lock);
-  } else if (prepared_.size() > max_prepared_count + 1) {
-    next_segment_ = prepared_.back();
+  } else if (prepared_count > max_prepared_count + 1) {
+    next_segment_ = prepared_.back().id;
     prepared_.pop_back();
     delete_segment(next_segment_, lock);
   } else {
-    return false;
+    return erase_next_range(lock);
   }
   return true;
+}
+
+int64_t SegmentPool::count_prepared_segments() const {
+  // The commit thread may take a segment just before open_segment() announces it.
+  return std::min<int64_t>(std::ssize(prepared_),
+                           static_cast<int64_t>(next_segment_.sequence - open_sequence_) - 1);
 }
 
 void SegmentPool::prepare_segment(std::optional<SegmentId> recycled, std::unique_lock<std::mutex>& lock) {
@@ -121,9 +147,37 @@ void SegmentPool::prepare_segment(std::optional<SegmentId> recycled, std::unique
   lock.lock();
   is_disk_full_ = !is_allocated;
   if (is_allocated) {
-    prepared_.push_back(next_segment_);
+    // A busy log overwrites a recycled file sooner than this.
+    prepared_.push_back(
+        {next_segment_, recycled ? std::optional(Clock::now() + options_.erase_delay) : std::nullopt});
     ++next_segment_.sequence;
   }
+  prepared_condition_.notify_one();
+}
+
+bool SegmentPool::erase_next_range(std::unique_lock<std::mutex>& lock) {
+  if (!stale_tails_.empty()) {
+    const LogAddress end_address = stale_tails_.front();
+    stale_tails_.pop_front();
+    const auto segment = std::ranges::find(used_, get_sequence(end_address), &SegmentId::sequence);
+    if (segment != used_.end()) erase_range(*segment, align_to_block(get_offset(end_address)), lock);
+    return true;
+  }
+  const auto due = std::ranges::find_if(prepared_, [now = Clock::now()](const PreparedSegment& segment) {
+    return segment.erase_time && *segment.erase_time <= now;
+  });
+  if (due == prepared_.end()) return false;
+  due->erase_time.reset();
+  erase_range(due->id, 0, lock);
+  return true;
+}
+
+void SegmentPool::erase_range(SegmentId segment, size_t offset, std::unique_lock<std::mutex>& lock) {
+  erasing_sequence_ = segment.sequence;
+  lock.unlock();
+  File(get_path(segment), O_WRONLY).erase_from(offset);
+  lock.lock();
+  erasing_sequence_ = 0;
   prepared_condition_.notify_one();
 }
 
@@ -134,16 +188,19 @@ void SegmentPool::delete_segment(SegmentId segment, std::unique_lock<std::mutex>
   lock.lock();
 }
 
-void SegmentPool::check_free_space(std::unique_lock<std::mutex>& lock) {
+uint64_t SegmentPool::count_new_files(std::unique_lock<std::mutex>& lock) const {
   lock.unlock();
   const uint64_t free_size = std::filesystem::space(options_.directory).available;
   lock.lock();
-  const size_t surplus_count = prepared_.size() - std::min(prepared_.size(), min_prepared_count);
-  const bool is_low =
-      is_disk_full_ || free_size + surplus_count * options_.segment_size < options_.min_free_size;
-  if (!is_low_on_space_.exchange(is_low) && is_low) {
-    spdlog::warn("log directory {} is low on space: free_size={} min_free_size={}",
-                 options_.directory.string(), free_size, options_.min_free_size);
+  return (free_size - std::min(free_size, options_.min_free_size)) / options_.segment_size;
+}
+
+void SegmentPool::check_free_space(std::unique_lock<std::mutex>& lock) {
+  const uint64_t new_file_count = is_disk_full_ ? 0 : count_new_files(lock);
+  limit_sequence_ = next_segment_.sequence + new_file_count;
+  if (!std::exchange(is_at_size_limit_, new_file_count == 0) && is_at_size_limit_) {
+    spdlog::warn("the log in {} cannot grow without leaving less than min_free_size={}",
+                 options_.directory.string(), options_.min_free_size);
   }
 }
 

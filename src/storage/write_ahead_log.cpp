@@ -16,9 +16,6 @@ namespace {
 
 constexpr size_t min_segment_size = 4 * block_size;
 constexpr Duration reclaim_interval = 100ms;
-/// Relocation starts when the log is larger than twice its live bytes plus this many segments. It then
-/// writes at most one byte for each byte that it frees.
-constexpr size_t relocation_slack_segment_count = 4;
 /// Bounds the time for which one relocation step occupies the event loop and delays other reads.
 constexpr size_t max_relocation_step_size = size_t{1} << 20;
 
@@ -57,18 +54,28 @@ WriteAheadLog::WriteAheadLog(Runtime& runtime, WriteAheadLogOptions options)
       synced_ticket_(make_address(first_new_segment_.sequence, 0)),
       damaged_range_count_(recovered_.damaged_range_count),
       commit_timer_(runtime.create_timer([this] { writer_.request_commit(); })),
-      reclaim_timer_(runtime, reclaim_interval, [this] { reclaim_segments(); }),
+      reclaim_timer_(runtime, reclaim_interval,
+                     [this] {
+                       close_segment_if_due();
+                       reclaim_segments();
+                     }),
       pool_(options_, get_segment_ids(segments_), recovered_.unused_segments, first_new_segment_),
       writer_(options_, pool_, first_new_segment_, [this] { post_to_runtime([this] { handle_sync(); }); }) {
   for (const ChannelId channel : recovered_.lost_channels) write_removal(channel);
   for (const auto& [channel, replica] : replicas_)
     write_descriptor(channel, *replica, replica->get_descriptor());
+  for (const StoredReplica& replica : recovered_.stored_replicas)
+    policy_.add_retention(replica.config.retention);
+  // The last recovered segment can be released only once another follows it.
+  if (replicas_.empty() && !segments_.get_segments().empty()) write_empty_record();
+  segments_.set_open_times(runtime_.now());
 }
 
 WriteAheadLog::~WriteAheadLog() = default;
 
 WriteTicket WriteAheadLog::reset_replica(ChannelId channel, const ChannelConfig& config,
                                          const ReplicaState& state) {
+  policy_.add_retention(config.retention);
   auto& replica = replicas_[channel] = std::make_unique<ReplicaIndex>(segments_);
   write_descriptor(channel, *replica, {state, Bytes::copy_from(encode_to_bytes(config).as_text())});
   return writer_.get_end_address();
@@ -154,7 +161,18 @@ std::vector<LogEntry> WriteAheadLog::read_extents(const std::vector<std::pair<Se
 }
 
 bool WriteAheadLog::is_congested() const {
-  return pool_.is_low_on_space() || writer_.get_unsynced_size() > options_.max_unsynced_size;
+  return ReclamationPolicy::is_full(pool_.count_spare_segments()) ||
+         writer_.get_unsynced_size() > options_.max_unsynced_size;
+}
+
+DiskLoad WriteAheadLog::measure_load() {
+  const Duration sync_delay = writer_.measure_sync_delay();
+  // A disk that has lost its replicas for being slow must be able to show that it has recovered.
+  if (sync_delay > reclaim_interval && writer_.get_unsynced_size() == 0 && !is_congested())
+    write_empty_record();
+  return {.sync_delay = sync_delay,
+          .is_congested = is_congested(),
+          .capacity = policy_.compute_capacity(pool_.count_spare_segments())};
 }
 
 WriteAheadLogStatistics WriteAheadLog::get_statistics() const {
@@ -178,8 +196,11 @@ ReplicaIndex& WriteAheadLog::get_replica(ChannelId channel) {
 LogAddress WriteAheadLog::write_record(const RecordHeader& header, std::span<const Bytes> body) {
   const LogAddress address = writer_.add_record(header, body);
   if (get_offset(address) == sizeof(BatchHeader)) {
-    segments_.add_segment({get_sequence(address), first_new_segment_.salt});
+    segments_.add_segment({get_sequence(address), first_new_segment_.salt}, runtime_.now());
+    pool_.open_segment(get_sequence(address));
+    has_entries_in_open_segment_ = false;
   }
+  has_entries_in_open_segment_ |= header.entry_count != 0;
   // Only the first record of a batch can find the commit thread idle.
   if (address % block_size == sizeof(BatchHeader)) commit_timer_->start_at(runtime_.now());
   return address;
@@ -261,12 +282,19 @@ void WriteAheadLog::reclaim_segments() {
       history_tasks_.post([this, end_sequence] { pool_.release_segments(end_sequence); });
     });
   }
-  const uint64_t max_size =
-      2 * segments_.get_live_size() + relocation_slack_segment_count * options_.segment_size;
-  if (segments.size() * options_.segment_size > max_size && !is_relocating_ &&
-      writer_.get_unsynced_size() <= options_.max_unsynced_size / 4) {
+  if (!is_relocating_ && writer_.get_unsynced_size() <= options_.max_unsynced_size / 4 &&
+      policy_.should_relocate(runtime_.now(), pool_.count_spare_segments())) {
     start_relocation();
   }
+}
+
+void WriteAheadLog::close_segment_if_due() {
+  if (!has_entries_in_open_segment_ && !pool_.has_stale_tail()) return;
+  if (!policy_.should_close_segment(runtime_.now(), pool_.count_spare_segments())) return;
+  post_read_task_after_sync(
+      [this, end_address = writer_.get_end_address()] { pool_.erase_tail(end_address); });
+  writer_.close_segment();
+  write_empty_record();
 }
 
 void WriteAheadLog::start_relocation() {

@@ -5,6 +5,7 @@
 #include "net/runtime.h"
 #include "storage/batch_writer.h"
 #include "storage/extent_reader.h"
+#include "storage/reclamation_policy.h"
 #include "storage/recovery.h"
 
 namespace tracksplit {
@@ -51,6 +52,8 @@ class WriteAheadLog : public LogStore {
   WriteTicket get_synced_ticket() const override { return synced_ticket_; }
   void set_sync_handler(std::function<void()> on_synced) override { on_synced_ = std::move(on_synced); }
   bool is_congested() const override;
+  bool is_low_on_space() const override { return policy_.is_low_on_space(pool_.count_spare_segments()); }
+  DiskLoad measure_load() override;
 
   WriteAheadLogStatistics get_statistics() const;
 
@@ -69,6 +72,7 @@ class WriteAheadLog : public LogStore {
   void write_entries(ChannelId channel, storage::RecordKind kind, LogIndex first_index,
                      const EncodedEntries& entries);
   void write_removal(ChannelId channel);
+  void write_empty_record() { write_removal(ChannelId::none); }
 
   /// Runs on a read thread. Returns the entries before the first unreadable extent.
   std::vector<LogEntry> read_extents(
@@ -79,8 +83,9 @@ class WriteAheadLog : public LogStore {
   void post_to_runtime(std::function<void()> task);
   void handle_sync();
 
-  /// Releases the oldest segments if nothing in them is needed, and relocates if too much space is wasted.
+  /// Releases the oldest segments if nothing in them is needed, and relocates if the policy says so.
   void reclaim_segments();
+  void close_segment_if_due();
   void start_relocation();
   void finish_relocation(const std::vector<ExtentRead>& reads);
 
@@ -89,6 +94,7 @@ class WriteAheadLog : public LogStore {
   /// Expires with this object.
   const std::shared_ptr<void> lifetime_ = std::make_shared<char>();
   storage::SegmentTable segments_;
+  storage::ReclamationPolicy policy_{options_, segments_};
   storage::RecoveredLog recovered_;
   storage::ReplicaIndexMap replicas_;
   const storage::SegmentId first_new_segment_;
@@ -96,6 +102,7 @@ class WriteAheadLog : public LogStore {
   WriteTicket synced_ticket_;
   std::function<void()> on_synced_;
   std::deque<std::pair<WriteTicket, std::function<void()>>> tasks_awaiting_sync_;
+  bool has_entries_in_open_segment_ = false;
   bool is_relocating_ = false;
   uint64_t relocated_size_ = 0;
   std::atomic<uint64_t> damaged_range_count_;

@@ -15,8 +15,11 @@ struct WriteAheadLogOptions {
   Duration min_commit_interval = 1ms;
   /// The log is congested while more bytes than this await a sync.
   size_t max_unsynced_size = size_t{64} << 20;
-  /// The log is congested while its file system has fewer bytes than this available.
+  /// The log grows only while its file system keeps this many bytes available.
   uint64_t min_free_size = uint64_t{256} << 20;
+  /// How long a segment takes entries, and how long a released one keeps them. Expired entries are therefore
+  /// erased within twice this time.
+  Duration erase_delay = 5s;
 };
 
 }  // namespace tracksplit

@@ -33,8 +33,8 @@ class FullDiskTest : public LogFixture, public testing::WithParamInterface<uint6
             wait_for_sync(append_entries(first_channel, last_index, make_entries(last_index, 1, 3000)));
         // With segments this small, the writer could use them all while the pool's thread waits for a core.
         wait_until([&] {
-          return log->is_congested() || list_segments(options.directory).back().sequence >=
-                                            get_sequence(ticket) + SegmentPool::min_prepared_count;
+          return log->is_low_on_space() || list_segments(options.directory).back().sequence >=
+                                               get_sequence(ticket) + SegmentPool::min_prepared_count;
         });
       }
     };
@@ -42,7 +42,7 @@ class FullDiskTest : public LogFixture, public testing::WithParamInterface<uint6
     EXPECT_GT(last_index, 100);
     wait_for_sync(log->write_state(first_channel, make_state(2)));
 
-    EXPECT_EQ(reopen_log().at(0).last_index, last_index);
+    for (int count = 0; count < 5; ++count) EXPECT_EQ(reopen_log().at(0).last_index, last_index);
     const uint32_t base_index = last_index;
     wait_for_sync(log->write_state(first_channel, make_state(2, base_index)));
     wait_until([&] { return !log->is_congested() && log->get_statistics().disk_size < 640 << 10; });

@@ -256,10 +256,21 @@ TEST_F(WriteAheadLogTest, IsCongestedWhileTooManyBytesAreUnsynced) {
   EXPECT_FALSE(log->is_congested());
 }
 
-TEST_F(WriteAheadLogTest, IsCongestedButStillWritesWhenSpaceIsLow) {
+TEST_F(WriteAheadLogTest, RunsInItsOwnSegmentsBelowMinFreeSize) {
+  EXPECT_GT(log->measure_load().capacity, 100 * options.segment_size);
   options.min_free_size = UINT64_MAX;
   reopen_log();
-  EXPECT_TRUE(log->is_congested());
+  EXPECT_EQ(log->measure_load().capacity, 0);
+  EXPECT_FALSE(log->is_congested());
+  uint32_t last_index = 0;
+  while (!log->is_congested()) {
+    ASSERT_LT(++last_index, 50);
+    wait_for_sync(append_entries(first_channel, last_index, make_entries(last_index, 1, 10'000)));
+  }
+  EXPECT_TRUE(log->is_low_on_space());
+
+  log->write_state(first_channel, make_state(1, last_index));
+  wait_until([&] { return !log->is_congested() && !log->is_low_on_space(); });
   write_expiring_segments(10);
 }
 

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+
+#include "core/time.h"
+
+namespace tracksplit {
+
+/// What a merger measures of its log.
+struct DiskLoad {
+  /// How long a recent write has waited for its sync.
+  Duration sync_delay{};
+  /// The log takes no entries.
+  bool is_congested = false;
+  /// The bytes of entries that the log can retain with the space that is free now; empty if unlimited.
+  std::optional<uint64_t> capacity;
+};
+
+}  // namespace tracksplit
