@@ -23,8 +23,6 @@ constexpr Duration min_unit_interval = 2ms;
 constexpr PerSource<uint32_t> max_source_kbps{.video = 200'000, .audio = 10'000};
 constexpr Duration max_playout_delay = 30s;
 constexpr Duration max_stage_latency = 60s;
-/// For a request that declares none.
-constexpr PictureSize default_picture_size{.width = 1280, .height = 720};
 
 template <class... Arguments>
 void require(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {

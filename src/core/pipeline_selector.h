@@ -17,6 +17,9 @@ struct PictureSize {
   bool operator==(const PictureSize&) const = default;
 };
 
+/// For a request that declares none.
+inline constexpr PictureSize default_picture_size{.width = 1280, .height = 720};
+
 /// The content of ChannelRequest::pipeline: `NAME`, optionally followed by `@WIDTHxHEIGHT`.
 struct PipelineSelector {
   /// Empty selects the default pipeline.

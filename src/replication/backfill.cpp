@@ -31,7 +31,7 @@ void Backfill::request_next_chunk() {
   std::vector<NodeId> holders = list_holders();
   const auto is_absent = [&](NodeId node) { return contains_node(absent_holders_, node); };
   log_.set_history_lost(!placement_.replicas.empty() && std::ranges::all_of(holders, is_absent));
-  if (context_.store.is_congested()) return;
+  if (context_.store.is_congested() || context_.store.is_low_on_space()) return;
   if (const auto last = std::ranges::find(holders, holder_); last != holders.end())
     std::ranges::rotate(holders, last + 1);
   for (const NodeId node : holders) {

@@ -10,6 +10,10 @@ namespace {
 
 /// Bounds the log when checkpoints accumulate while the output time stands still.
 constexpr size_t max_checkpoints_per_second = 16;
+/// On a disk that is low on space, a log shrinks ten times faster than it grows, down to what the viewers of
+/// a failed edge need.
+constexpr Duration early_expiry_interval = 100ms;
+constexpr Duration min_retention = 3s;
 /// The store would decode a much larger append in order to split it.
 constexpr size_t write_chunk_size = 64 * 1024;
 
@@ -154,6 +158,7 @@ void ReplicaLog::truncate_from(LogIndex index) {
 }
 
 void ReplicaLog::trim(LogIndex commit_index, Instant now) {
+  if (now >= next_early_expiry_time_ && store_.is_low_on_space()) expire_oldest_checkpoint(now);
   const auto& checkpoints = outline_.get_checkpoints();
   const size_t committed_count = count_checkpoints(commit_index);
   if (committed_count < 2 || checkpoints[committed_count - 1].index == trimmed_checkpoint_index_) return;
@@ -180,6 +185,20 @@ void ReplicaLog::trim(LogIndex commit_index, Instant now) {
       return;
     }
   }
+}
+
+void ReplicaLog::expire_oldest_checkpoint(Instant now) {
+  next_early_expiry_time_ = now + early_expiry_interval;
+  const LogIndex head_base = find_head_base(trimmed_checkpoint_index_);
+  if (head_base == get_base_index() || commit_times_.empty()) return;
+  const auto& checkpoints = outline_.get_checkpoints();
+  const CheckpointRecord& first_kept = std::ranges::find_if(checkpoints, [&](const auto& item) {
+                                         return item.value.replay_from > get_base_index() + 1;
+                                       })->value;
+  // The age also grows while the channel stands still, as it does on a full disk.
+  const Duration age = get_checkpoint(trimmed_checkpoint_index_).output_time - first_kept.output_time +
+                       (now - commit_times_.back().value);
+  if (age >= config_.request.playout_delay + min_retention) advance_base(first_kept.replay_from - 1);
 }
 
 void ReplicaLog::advance_base(LogIndex last_removed_index) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "core/reservation.h"
 #include "protocol/replication_messages.h"
 #include "replication/entry_cache.h"
 #include "replication/log_outline.h"
@@ -26,6 +27,7 @@ class ReplicaLog {
 
   ChannelId get_channel() const { return channel_; }
   const ChannelConfig& get_config() const { return config_; }
+  void raise_reservation(const ChannelConfig& config) { adopt_reservation(config_, config); }
   const ReplicaState& get_state() const { return state_; }
   LogIndex get_base_index() const { return outline_.get_base_index(); }
   LogIndex get_last_index() const { return cache_.get_end_index() - 1; }
@@ -95,6 +97,7 @@ class ReplicaLog {
   size_t count_checkpoints(LogIndex max_index) const;
   void truncate_from(LogIndex index);
   /// Retention has expired the entries up to `last_removed_index`, which completes the history.
+  void expire_oldest_checkpoint(Instant now);
   void advance_base(LogIndex last_removed_index);
   /// Copies the base and the fragments to state_, and returns that.
   const ReplicaState& update_stored_ranges();
@@ -119,6 +122,7 @@ class ReplicaLog {
   LogIndex written_index_ = 0;
   LogIndex synced_index_ = 0;
   LogIndex trimmed_checkpoint_index_ = 0;
+  Instant next_early_expiry_time_;
   /// When checkpoints were seen committed, and the latest one for which that was a retention time ago.
   std::deque<Indexed<Instant>> commit_times_;
   LogIndex expired_checkpoint_index_ = 0;

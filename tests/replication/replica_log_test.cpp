@@ -20,6 +20,16 @@ class ReplicaLogTest : public testing::Test {
     log.flush();
     simulation.run_for(100ms);
   }
+  /// The checkpoints have the indexes 2 to 11.
+  void write_ten_seconds() {
+    append_term(1, 0);
+    for (LogIndex second = 0; second < 10; ++second) {
+      log.append({1, CheckpointRecord{.replay_from = second + 2,
+                                      .next_bundle = 30 * second,
+                                      .output_time = SourceTime(second * 1s)}});
+    }
+    sync();
+  }
 
   Simulation simulation;
   SimulatedDisk disk;
@@ -62,19 +72,25 @@ TEST_F(ReplicaLogTest, StartsFromTheSendersBaseWhenItLacksThatEntry) {
 }
 
 TEST_F(ReplicaLogTest, RetentionCountsBackFromTheCommittedOutput) {
-  append_term(1, 0);
-  for (LogIndex second = 0; second < 10; ++second) {
-    log.append({1, CheckpointRecord{.replay_from = second + 2,
-                                    .next_bundle = 30 * second,
-                                    .output_time = SourceTime(second * 1s)}});
-  }
-  sync();
+  write_ten_seconds();
   log.trim(4, Instant(10s));
   log.trim(9, Instant(10s));
   EXPECT_EQ(log.find_checkpoint(0, 11), 2) << "a burst of output must not expire before the retention time";
   log.trim(11, Instant(13s));
   EXPECT_EQ(log.find_checkpoint(179, 11), std::nullopt);
   EXPECT_EQ(log.find_checkpoint(180, 11), 8);
+}
+
+TEST_F(ReplicaLogTest, FullDiskExpiresTheOldestEntriesWithoutANewCheckpoint) {
+  write_ten_seconds();
+  log.trim(10, Instant(10s));
+  store.get_options().capacity = 1;
+  log.trim(10, Instant(10s));
+  EXPECT_EQ(log.get_base_index(), 1) << "space is freed in steps";
+  for (Duration time = 10s; time < 11s; time += 20ms) log.trim(10, Instant(time));
+  EXPECT_EQ(log.get_base_index(), 6) << "viewers may still need the last 3 s";
+  for (Duration time = 11s; time < 20s; time += 20ms) log.trim(10, Instant(time));
+  EXPECT_EQ(log.get_base_index(), 8) << "the last two committed checkpoints always stay";
 }
 
 }  // namespace

@@ -82,6 +82,8 @@ class SimulatedLogStore final : public LogStore {
   bool is_congested() const override {
     return options_.is_congested || disk_.get_used_size() >= options_.capacity;
   }
+  bool is_low_on_space() const override { return disk_.get_used_size() >= options_.capacity / 16 * 15; }
+  DiskLoad measure_load() override;
 
  private:
   enum class Transfer : uint8_t { read, write };
@@ -123,6 +125,8 @@ class SimulatedLogStore final : public LogStore {
   /// The first `syncing_count_` belong to the sync in progress.
   std::deque<Write> unsynced_writes_;
   size_t syncing_count_ = 0;
+  Instant sync_start_time_;
+  Duration last_sync_time_{};
   WriteTicket last_ticket_ = 0;
   WriteTicket synced_ticket_ = 0;
   std::deque<PendingRead> reads_;
