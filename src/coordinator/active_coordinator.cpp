@@ -152,11 +152,28 @@ void ActiveCoordinator::disconnect_all() {
 }
 
 void ActiveCoordinator::handle_message(LinkId link, NodeId, const OpenChannel& message) {
-  lifecycle_->open_channel(message.request, message.lost_incarnation,
-                           [this, link, serial = message.serial](const ChannelLifecycle::OpenResult& result) {
-                             OpenChannelReply reply{serial, result};
-                             if (!try_send_reply(link, reply)) waiting_replies_.emplace_back(link, reply);
-                           });
+  const auto send_reply = [this, link, serial = message.serial](const ChannelLifecycle::OpenResult& result) {
+    OpenChannelReply reply{serial, result};
+    if (!try_send_reply(link, reply)) waiting_replies_.emplace_back(link, reply);
+  };
+  update_suspicions();
+  const auto may_be_running = [this](NodeId merger) {
+    if (state_.get_node_state(merger) == NodeState::lost) return false;
+    const NodeStatus& status = state_.get_status(merger);
+    if (status.is_connected) return !status.is_suspected;
+    return registry_.is_in_grace_period() && state_.get_node_state(merger) != NodeState::down;
+  };
+  if (std::ranges::any_of(message.lost_incarnation.unreachable_mergers, may_be_running))
+    return send_reply(make_unavailable_error("a merger that the ingest cannot reach may be running"));
+  lifecycle_->open_channel(message.request, message.lost_incarnation.id, send_reply);
+}
+
+void ActiveCoordinator::update_suspicions() {
+  for (const auto& [node, link_id] : node_links_) {
+    const Link* link = links_.find(link_id);
+    if (state_.get_view().find_node(node) != nullptr)
+      state_.get_status(node).is_suspected = link != nullptr && link->is_quiet();
+  }
 }
 
 void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel& message) {
@@ -166,6 +183,7 @@ void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel&
       !(contains_node(channel->replicas, node) || contains_node(channel->retiring, node))) {
     return;
   }
+  if (report.orphan) return lifecycle_->handle_orphan_report(node, report);
   ChannelStatus& status = state_.get_status(report.channel);
   if (report.term < status.term) return;
   status.term = report.term;
@@ -285,6 +303,7 @@ void ActiveCoordinator::advance_time() {
     if (link == nullptr || link->get_queued_size() > max_queued_size) dropped_links.push_back(link_id);
   }
   for (const LinkId link : dropped_links) disconnect(link);
+  update_suspicions();
   registry_.check_timeouts();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());
   mover_.plan_moves(!registry_.is_in_grace_period());

@@ -48,6 +48,7 @@ class ActiveCoordinator {
   AdminReply stop_channel(const std::string& name);
   AdminReply change_node(AdminAction action, const std::string& name);
   void advance_time();
+  void update_suspicions();
   void complete_recovery();
 
   Runtime& runtime_;

@@ -44,13 +44,9 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
         make_unavailable_error(fmt::format("max_queued_start_count={} reached", max_queued_start_count)));
   }
 
-  Start start{.lost_incarnation = is_live ? lost_incarnation : ChannelId::none,
-              .is_continuation = lost_incarnation != ChannelId::none};
-  if (latest == nullptr) {
-    start.timeline_start = lost_incarnation;
-  } else if (latest->timeline_start <= lost_incarnation) {
-    start.timeline_start = latest->timeline_start;
-  }
+  Start start{.lost_incarnation = lost_incarnation,
+              .is_continuation =
+                  lost_incarnation != ChannelId::none || (latest != nullptr && latest->is_interrupted)};
   try {
     start.config = expand_request(request, state_.get_policy().pipelines, state_.get_policy().retention);
   } catch (const std::invalid_argument& error) {
@@ -66,15 +62,18 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
   const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
   const std::string name = channel.name;
   if (channel.state != ChannelState::starting) {
+    if (report.timeline_limit) extend_timeline(channel, report);
     if (report.is_ended && channel.state != ChannelState::ended) {
       state_.set_channel_state(channel.id, ChannelState::ended);
+      if (!report.is_interrupted) end_broadcast(channel);
     }
+    if (!channel.is_interrupted) cancel_successor(channel);
     return;
   }
   if (report.is_started) {
-    // A log that loses its majority while it starts ends at once, and the report is not repeated.
     state_.set_channel_state(report.channel, report.is_ended ? ChannelState::ended : ChannelState::live);
     ++counters_.admitted_channel_count;
+    interrupt_predecessors(channel);
     finish_start(name, report.channel);
   } else if (report.exhausted_pool) {
     withdraw(report.channel, "no processor accepts one of its tracks");
@@ -83,6 +82,45 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
                                     "no processor accepts a track of the channel"));
   }
   admit_queued_starts();
+}
+
+void ChannelLifecycle::extend_timeline(ChannelEntry channel, const ChannelReport& report) {
+  if (report.timeline_limit <= channel.timeline_limit && report.session_id == channel.session_id) return;
+  channel.timeline_limit = std::max(channel.timeline_limit, report.timeline_limit);
+  channel.session_id = report.session_id;
+  channel.timestamp_offset = report.timestamp_offset;
+  state_.put_channel(std::move(channel));
+}
+
+// A report proves a quorum, so the publisher can stay and lose no unit.
+void ChannelLifecycle::cancel_successor(const ChannelEntry& channel) {
+  const auto start = starts_.find(channel.name);
+  if (start == starts_.end() || start->second.lost_incarnation != channel.id) return;
+  constexpr const char* reason = "the previous incarnation has a quorum again";
+  const ChannelEntry& latest = *state_.get_view().find_channel_by_name(channel.name);
+  if (latest.state == ChannelState::starting) withdraw(latest.id, reason);
+  std::erase(queued_names_, channel.name);
+  finish_start(channel.name, make_unavailable_error(reason));
+}
+
+void ChannelLifecycle::end_broadcast(const ChannelEntry& channel) {
+  ChannelEntry latest = *state_.get_view().find_channel_by_name(channel.name);
+  if (latest.id != channel.id && std::exchange(latest.follows_interruption, false))
+    state_.put_channel(std::move(latest));
+}
+
+// Only a successor that has started replaces an incarnation, so a failed start costs it nothing.
+void ChannelLifecycle::interrupt_predecessors(const ChannelEntry& successor) {
+  const auto& channels = state_.get_view().get_channels();
+  for (auto item = channels.lower_bound(successor.timeline_start); item->first < successor.id; ++item) {
+    const ChannelEntry& channel = item->second;
+    if (channel.state != ChannelState::live || channel.name != successor.name) continue;
+    ++counters_.superseded_channel_count;
+    state_.record_event(
+        fmt::format("channel {:?} incarnation={} has no quorum and continues as incarnation={}", channel.name,
+                    to_integer(channel.id), to_integer(successor.id)));
+    state_.interrupt_channel(channel.id, ChannelState::stopping);
+  }
 }
 
 void ChannelLifecycle::stop_channel(ChannelId id, std::string_view reason) {
@@ -109,15 +147,16 @@ void ChannelLifecycle::check_timeouts(bool may_judge_links) {
         failed_starts.emplace_back(id, "its leader reported no start in time");
       }
     } else if (channel.state == ChannelState::ended) {
-      if (age >= (channel.config ? channel.config->retention : state_.get_policy().retention))
-        expired.push_back(id);
-    } else if (std::ranges::all_of(channel.replicas, is_lost) &&
-               std::ranges::all_of(channel.retiring, is_lost)) {
-      state_.record_event(fmt::format("channel {:?} incarnation={} is removed: all of its mergers are lost",
-                                      channel.name, to_integer(id)));
-      expired.push_back(id);
+      const Duration retention = channel.config ? channel.config->retention : state_.get_policy().retention;
+      // The entry of an interrupted broadcast keeps its timeline and its viewers until the publisher returns.
+      const bool awaits_publisher =
+          channel.is_interrupted && state_.get_view().find_channel_by_name(channel.name) == &channel;
+      if (age >= retention && (!awaits_publisher || age >= publisher_timeout)) expired.push_back(id);
+    } else {
+      last_copies_.check_channel(channel);
     }
   }
+  last_copies_.expire_reports();
   for (const ChannelId id : expired) state_.remove_channel(id);
   for (const auto& [id, reason] : failed_starts) retry_start(id, reason);
   admit_queued_starts();
@@ -139,20 +178,38 @@ std::optional<Error> ChannelLifecycle::admit(Start& start) {
     return make_capacity_refusal("directory", fmt::format("max_channel_count={}", max_channel_count));
   }
   // A channel that continues on a new incarnation keeps its processor reservation.
-  const ChannelEntry* lost = state_.get_view().find_channel(start.lost_incarnation);
-  const bool has_reservation = lost != nullptr && lost->config && lost->config->tracks == start.config.tracks;
+  const ChannelEntry* predecessor = find_predecessor(start);
+  const bool has_reservation = predecessor != nullptr && predecessor->state == ChannelState::live &&
+                               predecessor->config && predecessor->config->tracks == start.config.tracks;
   if (!has_reservation) {
     if (auto refusal = check_processor_capacity(state_, start.config)) return refusal;
   }
   auto placement = choose_replicas(state_, compute_replica_demand(start.config));
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
-  if (lost != nullptr && lost->state == ChannelState::live) {
-    ++counters_.superseded_channel_count;
-    stop_channel(lost->id, "its publisher continues on a new incarnation");
+  const bool is_name_unused = state_.get_view().find_channel_by_name(start.config.request.name) == nullptr;
+  const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
+  ChannelEntry channel = *state_.get_view().find_channel(id);
+  if (predecessor != nullptr) {
+    channel.timeline_start = predecessor->timeline_start;
+    channel.follows_interruption = predecessor->state == ChannelState::live || predecessor->is_interrupted;
+    channel.timeline_floor = predecessor->timeline_limit;
+    if (channel.timeline_floor) channel.timeline_limit = *channel.timeline_floor + timeline_reservation;
+    channel.session_id = predecessor->session_id;
+    channel.timestamp_offset = predecessor->timestamp_offset;
+  } else if (is_name_unused && start.lost_incarnation != ChannelId::none) {
+    channel.timeline_start = std::min(start.lost_incarnation, id);
   }
-  state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)), start.timeline_start);
+  state_.put_channel(std::move(channel));
   ++start.attempt_count;
   return std::nullopt;
+}
+
+const ChannelEntry* ChannelLifecycle::find_predecessor(const Start& start) const {
+  const ChannelEntry* latest = state_.get_view().find_channel_by_name(start.config.request.name);
+  if (latest == nullptr) return nullptr;
+  const bool is_named =
+      start.lost_incarnation != ChannelId::none && latest->timeline_start <= start.lost_incarnation;
+  return is_named || latest->state == ChannelState::live || latest->is_interrupted ? latest : nullptr;
 }
 
 void ChannelLifecycle::withdraw(ChannelId id, std::string_view reason) {

@@ -4,6 +4,7 @@
 
 #include "coordinator/cluster_state.h"
 #include "coordinator/coordinator_counters.h"
+#include "coordinator/last_copy_selector.h"
 
 namespace tracksplit {
 
@@ -19,6 +20,9 @@ class ChannelLifecycle {
   void open_channel(const ChannelRequest& request, ChannelId lost_incarnation, OpenHandler on_open);
   /// `report` must name a channel of the view.
   void handle_report(const ChannelReport& report);
+  void handle_orphan_report(NodeId merger, const ChannelReport& report) {
+    last_copies_.handle_report(merger, report);
+  }
   /// Makes the leader of a live channel end it.
   void stop_channel(ChannelId id, std::string_view reason);
   /// Withdraws overdue starts and removes expired channels. `may_judge_links` is false while nodes are still
@@ -29,15 +33,21 @@ class ChannelLifecycle {
   struct Start {
     ChannelConfig config;
     ChannelId lost_incarnation = ChannelId::none;
-    /// The publisher comes from an earlier incarnation, even if that is no longer live.
+    /// The broadcast comes from an earlier incarnation, even if that is no longer live.
     bool is_continuation = false;
-    ChannelId timeline_start = ChannelId::none;
     int attempt_count = 0;
     std::vector<OpenHandler> handlers;
   };
 
   void admit_queued_starts();
   std::optional<Error> admit(Start& start);
+  /// Returns the latest incarnation of the name, if `start` continues its timeline.
+  const ChannelEntry* find_predecessor(const Start& start) const;
+  void interrupt_predecessors(const ChannelEntry& successor);
+  void cancel_successor(const ChannelEntry& channel);
+  /// The stream of `channel` has ended regularly, so a successor need not wait for its publisher.
+  void end_broadcast(const ChannelEntry& channel);
+  void extend_timeline(ChannelEntry channel, const ChannelReport& report);
   /// Removes a starting channel. Nothing has been published to it, because no ingest has received its id.
   void withdraw(ChannelId id, std::string_view reason);
   void retry_start(ChannelId id, std::string_view reason);
@@ -45,6 +55,7 @@ class ChannelLifecycle {
 
   ClusterState& state_;
   CoordinatorCounters& counters_;
+  LastCopySelector last_copies_{state_};
   std::map<std::string, Start> starts_;
   std::deque<std::string> queued_names_;
 };

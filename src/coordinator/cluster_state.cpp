@@ -79,15 +79,14 @@ void ClusterState::remove_node(NodeId id) {
   changed_nodes_.insert(id);
 }
 
-ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<NodeId> replicas,
-                                    ChannelId timeline_start) {
+ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<NodeId> replicas) {
   const ChannelId id = std::exchange(next_channel_id_, ChannelId{to_integer(next_channel_id_) + 1});
   put_channel({.id = id,
                .name = config.request.name,
                .placement_version = 1,
                .replicas = std::move(replicas),
                .config = config,
-               .timeline_start = timeline_start == ChannelId::none ? id : timeline_start});
+               .timeline_start = id});
   return id;
 }
 
@@ -96,6 +95,13 @@ void ClusterState::set_channel_state(ChannelId id, ChannelState state) {
   channel.state = state;
   put_channel(std::move(channel));
   get_status(id).state_time = now_;
+}
+
+void ClusterState::interrupt_channel(ChannelId id, ChannelState state) {
+  ChannelEntry channel = *view_.find_channel(id);
+  channel.is_interrupted |= channel.state == ChannelState::live;
+  put_channel(std::move(channel));
+  set_channel_state(id, state);
 }
 
 void ClusterState::set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring) {

@@ -36,6 +36,8 @@ struct PoolUsage {
 /// What the active coordinator knows of a node beyond its entry. It is not stored.
 struct NodeStatus {
   bool is_connected = false;
+  /// It is connected, but has missed its last heartbeats.
+  bool is_suspected = false;
   Instant disconnect_time;
   /// How long it had been silent by then.
   Duration silence_before_disconnect{};
@@ -100,9 +102,12 @@ class ClusterState {
   /// A merger must hold no replica.
   void remove_node(NodeId id);
 
-  /// A `timeline_start` of none starts a new timeline.
-  ChannelId add_channel(const ChannelConfig& config, std::vector<NodeId> replicas, ChannelId timeline_start);
+  ChannelId add_channel(const ChannelConfig& config, std::vector<NodeId> replicas);
+  /// For the fields that have no method of their own.
+  void put_channel(ChannelEntry channel);
   void set_channel_state(ChannelId id, ChannelState state);
+  /// Like set_channel_state, but a live broadcast may continue in a later incarnation.
+  void interrupt_channel(ChannelId id, ChannelState state);
   /// Also increases the placement version.
   void set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring);
   void remove_channel(ChannelId id);
@@ -123,7 +128,6 @@ class ClusterState {
   bool is_awaiting_nodes = false;
 
  private:
-  void put_channel(ChannelEntry channel);
   /// Adds (`sign` 1) or releases (`sign` -1) the reservations of `channel`.
   void update_usage(const ChannelEntry& channel, int sign);
 

@@ -98,7 +98,7 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
   size_t available_count = 0;
   const char* exhausted_resource = nullptr;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
-    if (node.role != Role::merger || !state.is_available(id)) continue;
+    if (node.role != Role::merger || !state.is_available(id) || state.get_status(id).is_suspected) continue;
     ++available_count;
     if (const char* resource = find_exhausted_resource(state, node, demand)) {
       exhausted_resource = resource;

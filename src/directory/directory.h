@@ -43,7 +43,7 @@ class Directory {
   virtual bool is_coordinator_reachable() const { return true; }
   /// Admits the channel, or returns its live incarnation unless that is `lost_incarnation`. `on_open` always
   /// runs once, with `unavailable` if no coordinator answers in time.
-  virtual void open_channel(const ChannelRequest& request, ChannelId lost_incarnation,
+  virtual void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
                             OpenHandler on_open) = 0;
   /// Keeps `report` current at the coordinator, across reconnects, until withdraw_report.
   virtual void report_channel(const ChannelReport& report) = 0;

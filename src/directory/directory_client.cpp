@@ -61,7 +61,8 @@ class DirectoryClient::Impl {
            view_.find_channel(channel) == nullptr;
   }
 
-  void open_channel(const ChannelRequest& request, ChannelId lost_incarnation, OpenHandler on_open) {
+  void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+                    OpenHandler on_open) {
     const uint64_t serial = ++last_open_serial_;
     const PendingOpen& open = opens_[serial] = {
         {serial, request, lost_incarnation}, runtime_.now() + open_timeout, std::move(on_open)};
@@ -340,7 +341,7 @@ bool DirectoryClient::is_channel_removed(ChannelId channel) const {
 
 bool DirectoryClient::is_coordinator_reachable() const { return impl_->is_registered(); }
 
-void DirectoryClient::open_channel(const ChannelRequest& request, ChannelId lost_incarnation,
+void DirectoryClient::open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
                                    OpenHandler on_open) {
   impl_->open_channel(request, lost_incarnation, std::move(on_open));
 }

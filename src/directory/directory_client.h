@@ -42,7 +42,8 @@ class DirectoryClient final : public Directory {
   const ChannelEntry* find_channel_by_name(const std::string& name) const override;
   bool is_channel_removed(ChannelId channel) const override;
   bool is_coordinator_reachable() const override;
-  void open_channel(const ChannelRequest& request, ChannelId lost_incarnation, OpenHandler on_open) override;
+  void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+                    OpenHandler on_open) override;
   void report_channel(const ChannelReport& report) override;
   void withdraw_report(ChannelId channel) override;
   void announce_drain() override;

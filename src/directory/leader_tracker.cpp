@@ -55,41 +55,30 @@ void LeaderTracker::report_unavailable(ChannelId channel) {
   withdraw_leader(channel, state->leader_link);
 }
 
-Duration LeaderTracker::get_leaderless_time(ChannelId channel) const {
-  const auto found = channels_.find(channel);
-  if (found == channels_.end() || !found->second.leaderless_since) return {};
-  return std::max(runtime_.get_observed_time() - *found->second.leaderless_since, 1us);
-}
-
-size_t LeaderTracker::count_reachable_members(ChannelId channel) const {
-  const auto found = channels_.find(channel);
-  if (found == channels_.end()) return 0;
-  return std::ranges::count_if(found->second.members, [this](NodeId node) {
-    const Link* link = members_.at(node).link;
-    return link != nullptr && link->is_up();
-  });
-}
-
-size_t LeaderTracker::count_two_way_members(ChannelId channel) const {
-  const auto found = channels_.find(channel);
-  return found == channels_.end() ? 0
-                                  : found->second.members.size() - get_unreachable_members(channel).size();
-}
-
-std::vector<NodeId> LeaderTracker::get_unreachable_members(ChannelId channel) const {
-  std::vector<NodeId> nodes;
-  const auto found = channels_.find(channel);
-  if (found == channels_.end()) return nodes;
-  for (const NodeId node : found->second.members) {
-    const Link* link = members_.at(node).link;
-    if (link == nullptr || !link->is_up_both_ways()) nodes.push_back(node);
+ChannelOutage LeaderTracker::describe_outage(ChannelId id, Duration stall_time) const {
+  const Channel& channel = channels_.at(id);
+  const Instant now = runtime_.get_observed_time();
+  ChannelOutage outage{.stall_time = stall_time};
+  if (channel.leaderless_since) {
+    outage.leaderless_time = std::min(now - *channel.leaderless_since, stall_time);
+  } else if (!channel.leader_link->is_up_both_ways()) {
+    outage.leaderless_time = stall_time;
   }
-  return nodes;
-}
-
-NodeId LeaderTracker::get_announced_leader(ChannelId channel) const {
-  const auto found = channels_.find(channel);
-  return found == channels_.end() ? NodeId::none : found->second.leader;
+  for (const NodeId node : channel.members) {
+    const Member& member = members_.at(node);
+    if (member.link != nullptr && member.link->is_up_both_ways()) {
+      ++outage.reachable_count;
+      if (member.close_time && now - *member.close_time < links_.get_timing().close_timeout)
+        ++outage.restarted_count;
+      continue;
+    }
+    outage.unreachable_mergers.push_back(node);
+    const NodeEntry* entry = directory_.find_node(node);
+    outage.is_disputed |=
+        !directory_.is_coordinator_reachable() ||
+        (entry != nullptr && entry->state != NodeState::down && entry->state != NodeState::lost);
+  }
+  return outage;
 }
 
 bool LeaderTracker::handle_frame(Link& /*link*/, const Frame& frame) {
@@ -114,12 +103,16 @@ void LeaderTracker::handle_link_up(Link& link) {
 void LeaderTracker::handle_link_down(Link& link, LinkLoss loss) {
   Member* member = find_member(link);
   if (member == nullptr) return;
-  if (loss == LinkLoss::closed) member->is_watching = false;
+  if (loss == LinkLoss::closed) {
+    member->is_watching = false;
+    member->close_time = runtime_.get_observed_time();
+  }
   for (const ChannelId id : std::set(member->channels)) {
     Channel* channel = find_channel(id);
     if (channel == nullptr || channel->leader_link != &link) continue;
     // A silent link loses no message, so its streams stay open until another leader is announced.
-    loss == LinkLoss::closed ? withdraw_leader(id, nullptr) : mark_leaderless(*channel);
+    loss == LinkLoss::closed ? withdraw_leader(id, nullptr)
+                             : mark_leaderless(*channel, links_.get_timing().silence_timeout);
   }
 }
 
@@ -218,8 +211,8 @@ void LeaderTracker::withdraw_leader(ChannelId id, Link* open_link) {
   handlers_.on_leader_lost(id, open_link);
 }
 
-void LeaderTracker::mark_leaderless(Channel& channel) {
-  if (!channel.leaderless_since) channel.leaderless_since = runtime_.get_observed_time();
+void LeaderTracker::mark_leaderless(Channel& channel, Duration age) {
+  if (!channel.leaderless_since) channel.leaderless_since = runtime_.get_observed_time() - age;
 }
 
 }  // namespace tracksplit

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "directory/channel_outage.h"
 #include "directory/directory.h"
 #include "net/link_pool.h"
 #include "protocol/stream_messages.h"
@@ -37,16 +38,8 @@ class LeaderTracker {
   /// after the next notice or a short backoff.
   void report_unavailable(ChannelId channel);
 
-  /// Observed time since the channel last had a confirmed leader on a link that is up; zero while it has one.
-  Duration get_leaderless_time(ChannelId channel) const;
-  /// How many of the channel's members have a link that is up.
-  size_t count_reachable_members(ChannelId channel) const;
-  /// How many of them, in addition, have not reported this node as silent.
-  size_t count_two_way_members(ChannelId channel) const;
-  /// The members that count_two_way_members excludes.
-  std::vector<NodeId> get_unreachable_members(ChannelId channel) const;
-  /// The leader of the highest term heard of, reachable or not; none before the first notice.
-  NodeId get_announced_leader(ChannelId channel) const;
+  /// `stall_time` is how long the owner's streams of the channel have made no progress.
+  ChannelOutage describe_outage(ChannelId id, Duration stall_time) const;
 
   /// Returns false if `frame` is not a LeaderNotice.
   bool handle_frame(Link& link, const Frame& frame);
@@ -75,6 +68,8 @@ class LeaderTracker {
     bool is_watching = false;
     std::set<ChannelId> channels;
     Instant unused_since;
+    /// In observed time. The node may have restarted then.
+    std::optional<Instant> close_time;
   };
 
   Channel* find_channel(ChannelId id);
@@ -87,7 +82,7 @@ class LeaderTracker {
   void handle_notice(const LeaderNotice& notice);
   void offer_leader(ChannelId id);
   void withdraw_leader(ChannelId id, Link* open_link);
-  void mark_leaderless(Channel& channel);
+  void mark_leaderless(Channel& channel, Duration age = {});
 
   Runtime& runtime_;
   const Directory& directory_;

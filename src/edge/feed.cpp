@@ -65,9 +65,10 @@ void Feed::handle_message(const EncodedAudioPart& part) {
   if (cache_->add_audio(part)) handle_progress();
 }
 
-void Feed::handle_message(const OutputEnded& /*ended*/) {
+void Feed::handle_message(const OutputEnded& ended) {
   if (!cache_) throw ProtocolError("OutputEnded precedes SubscribeAccepted");
   is_ended_ = true;
+  is_interrupted_ = ended.is_interrupted;
   notify_all_readers();
 }
 

@@ -24,6 +24,8 @@ struct FeedStatus {
   bool is_abandoned = false;
   /// This edge cannot reach the channel's mergers, so its viewers should try another edge.
   bool is_cut_off = false;
+  /// The feed is incomplete, and no copy of its log remains.
+  bool is_lost = false;
 
   bool operator==(const FeedStatus&) const = default;
 };
@@ -63,6 +65,8 @@ class Feed {
   Duration get_frame_interval() const { return frame_interval_; }
   /// The cache holds the last bundle of the stream.
   bool is_ended() const { return is_ended_; }
+  /// The stream has ended, but its broadcast may continue in a later incarnation.
+  bool is_interrupted() const { return is_interrupted_; }
   /// The feed needs a subscription.
   bool is_incomplete() const;
   const std::optional<Error>& get_error() const { return error_; }
@@ -86,6 +90,7 @@ class Feed {
   std::vector<std::string> languages_;
   Duration frame_interval_ = max_unit_duration;
   bool is_ended_ = false;
+  bool is_interrupted_ = false;
   std::optional<Error> error_;
   FeedStatus status_;
   Instant last_progress_time_;

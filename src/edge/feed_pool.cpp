@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "directory/control_link.h"
+#include "directory/orphans.h"
+
 namespace tracksplit {
 namespace {
 
@@ -24,20 +27,6 @@ constexpr Duration unused_replay_feed_timeout = 500ms;
 constexpr Duration unused_relay_timeout = 10s;
 constexpr Duration relay_accept_timeout = 300ms;
 constexpr Duration relay_check_interval = 2s;
-/// Follows the links' own silence timeout.
-constexpr Duration cut_off_timeout = 100ms;
-/// Precedes cut_off_timeout for links that have just been dialed.
-constexpr Duration link_handshake_timeout = 200ms;
-/// An edge that receives but cannot send keeps a feed that still makes progress.
-constexpr Duration one_way_idle_timeout = 250ms;
-/// A reachable majority would have replaced a dead leader by then, so the fault is on the way to this edge.
-constexpr Duration unreachable_leader_timeout = 2s;
-/// The coordinator would have marked a dead majority as down by then.
-constexpr Duration unreachable_majority_timeout = 6s;
-/// A replaced incarnation that is still finishing its output is silent for at most a unit's deadline.
-constexpr Duration abandon_timeout = 1500ms;
-/// Once it has ended, all its output exists and is worth a failover.
-constexpr Duration ended_abandon_timeout = 5s;
 
 }  // namespace
 
@@ -179,7 +168,6 @@ void FeedPool::follow_leader(Route& route) {
   stop_following(route);
   const ChannelId channel = route.feed->get_channel();
   route.is_tracking_leader = true;
-  route.last_reachable_time = runtime_.get_observed_time() + link_handshake_timeout;
   leaders_.track(channel);
   if (Link* link = leaders_.find_leader_link(channel)) open_subscription(route, *link);
 }
@@ -314,45 +302,30 @@ FeedStatus FeedPool::compute_status(Route& route) {
   const ChannelEntry* latest = directory_.find_channel_by_name(route.channel_name);
   FeedStatus status;
   if (latest != nullptr && latest->is_continuation_of(feed.get_channel())) {
-    const bool is_ended = channel != nullptr && channel->state == ChannelState::ended;
     status.successor = latest->id;
+    // An incarnation is replaced only after a longer stall, so only viewers that resume on a new feed wait.
     status.is_abandoned =
-        feed.is_incomplete() && feed.get_idle_time() >= (is_ended ? ended_abandon_timeout : abandon_timeout);
+        feed.is_incomplete() && feed.get_idle_time() >= 2 * links_.get_timing().silence_timeout;
   }
+  if (channel != nullptr && channel->state == ChannelState::ended && feed.is_incomplete())
+    status.is_lost = find_orphans(*channel, directory_.get_nodes()) == std::vector<NodeId>{};
   // Without a coordinator the view may lack an edge that has started since, and that the viewers know.
-  status.is_cut_off = route.is_tracking_leader && channel != nullptr && is_cut_off(route, *channel) &&
+  status.is_cut_off = !status.is_lost && route.is_tracking_leader && channel != nullptr && is_cut_off(feed) &&
                       (topology_.choose_other_edge() != nullptr || !directory_.is_coordinator_reachable());
   return status;
 }
 
-bool FeedPool::is_cut_off(Route& route, const ChannelEntry& channel) {
-  const Instant now = runtime_.get_observed_time();
-  const size_t reachable_count = leaders_.count_reachable_members(channel.id);
-  if (reachable_count == 0) return now - route.last_reachable_time >= cut_off_timeout;
-  route.last_reachable_time = now;
-  const auto is_reachable = [this](NodeId merger) {
-    const Link* link = links_.find_dialed(merger);
-    return link != nullptr && link->is_up_both_ways();
-  };
-  if (route.feed->get_idle_time() >= one_way_idle_timeout &&
-      std::ranges::none_of(channel.replicas, is_reachable) &&
-      std::ranges::none_of(channel.retiring, is_reachable))
-    return true;
-  const Duration leaderless_time = leaders_.get_leaderless_time(channel.id);
-  if (reachable_count <= channel.replicas.size() / 2) {
-    const auto is_up = [this](NodeId merger) {
-      const NodeEntry* node = directory_.find_node(merger);
-      return node != nullptr && node->state == NodeState::up;
-    };
-    return leaderless_time >= unreachable_majority_timeout && directory_.is_coordinator_reachable() &&
-           std::cmp_greater(std::ranges::count_if(channel.replicas, is_up), channel.replicas.size() / 2);
-  }
-  if (leaderless_time < unreachable_leader_timeout) return false;
-  // Only a leader announces itself, so any replica that this edge cannot reach may be the leader.
-  const NodeId leader = leaders_.get_announced_leader(channel.id);
-  return (leader != NodeId::none && !is_reachable(leader)) ||
-         !std::ranges::all_of(channel.replicas, is_reachable) ||
-         !std::ranges::all_of(channel.retiring, is_reachable);
+bool FeedPool::is_cut_off(const Feed& feed) const {
+  ChannelOutage outage = leaders_.describe_outage(feed.get_channel(), feed.get_idle_time());
+  // Only a coordinator can tell that an idle leader has not been replaced beyond a partition.
+  if (!directory_.is_coordinator_reachable()) outage.leaderless_time = outage.stall_time;
+  const Timing& timing = links_.get_timing();
+  // A wrong verdict moves a whole audience, so it waits for a slow election, or else for the coordinator to
+  // mark the failed mergers as down.
+  const Duration election_time = 6 * timing.silence_timeout;
+  return outage.is_cut_off(
+      timing,
+      election_time + (outage.has_failed_majority() ? 2 * control_link_options.silence_timeout : 0us));
 }
 
 }  // namespace tracksplit

@@ -62,7 +62,6 @@ class FeedPool {
     // Observed times.
     std::optional<Instant> relay_accept_deadline;
     Instant next_relay_check_time;
-    Instant last_reachable_time;
     Instant last_use_time;
     /// Until then the feed may be behind, because this edge was paused or cut off from the channel.
     Instant stale_end_time;
@@ -98,7 +97,7 @@ class FeedPool {
   void discard_feed_if_stale(Route& route);
   void maintain_relay(Route& route);
   FeedStatus compute_status(Route& route);
-  bool is_cut_off(Route& route, const ChannelEntry& channel);
+  bool is_cut_off(const Feed& feed) const;
 
   Runtime& runtime_;
   const Directory& directory_;

@@ -214,12 +214,22 @@ bool ViewerSession::read_feed() {
     if (*next_bundle_ < cache->get_received_end(output_index_)) return false;
     if (feed_->is_ended()) {
       if (find_successor() != nullptr) return move_to_successor();
+      if (feed_->is_interrupted() && may_continue()) return false;
       connection_->send(WatchEnded{});
       start_closing();
       return false;
     }
   }
+  if (status.is_lost && !(may_continue() && context_.directory.find_channel(channel_)->is_interrupted)) {
+    close({.code = ErrorCode::cursor_expired,
+           .message = fmt::format("every copy of incarnation={} is lost", to_integer(channel_))});
+    return false;
+  }
   return status.is_abandoned && move_to_successor();
+}
+
+bool ViewerSession::may_continue() const {
+  return !request_.pin_incarnation && context_.directory.find_channel(channel_) != nullptr;
 }
 
 bool ViewerSession::select_feed() {

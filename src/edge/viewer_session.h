@@ -59,6 +59,9 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   bool move_to_successor();
 
   const ChannelEntry* find_successor() const;
+  /// The viewer follows successors, and the coordinator still waits for one if the incarnation is
+  /// interrupted.
+  bool may_continue() const;
   bool accept_request();
   /// Returns whether it sent any.
   bool send_bundles(BundleIndex end);

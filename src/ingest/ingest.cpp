@@ -91,16 +91,12 @@ class Ingest::Impl {
 
   void handle_node_change(NodeId id) {
     leaders_.handle_node_change(id);
-    if (context_.directory.find_node(id) == nullptr) context_.merger_contacts.erase(id);
     // An operator can also drain this node through the coordinator.
     if (id == context_.directory.get_self_id() && is_draining()) redirect_all_publishers();
   }
 
   void handle_link_frame(Link& link, const Frame& frame) {
     if (!link.is_dialed()) return;
-    // A merger that reports this ingest as silent sends only unsolicited messages, which answer no probe.
-    if (link.is_up_both_ways())
-      context_.merger_contacts[link.get_peer()].last_message_time = context_.runtime.get_observed_time();
     const bool is_handled =
         dispatch_frame<InputProgress, InputOccupied, CloseStream>(frame, [this](const auto& message) {
           const auto found = publishers_.find(PublisherConnection::get_stream_owner(message.stream));
@@ -121,6 +117,7 @@ class Ingest::Impl {
   void handle_tick() {
     for (const auto& [id, publisher] : publishers_) publisher->handle_tick();
     absl::erase_if(publishers_, [](const auto& item) { return item.second->is_closed(); });
+    context_.references.tick();
   }
 
   uint32_t count_publishers() const { return context_.connections_by_channel.size(); }

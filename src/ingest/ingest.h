@@ -14,7 +14,8 @@ struct IngestOptions {
   std::string client_listen_address = "127.0.0.1:0";
   /// Further connections are refused with `unavailable`.
   uint32_t max_connection_count = 4096;
-  /// How long a channel's log may be without quorum before its publisher moves to a new incarnation.
+  /// How long a channel may lack a leader, although most of its mergers run, before it moves to a new
+  /// incarnation.
   Duration quorum_loss_timeout = 5s;
   /// From this loop utilization on, a publisher gets one acknowledgement per 50 ms instead of one per commit.
   /// That saves most of the sends, but only a busy ingest should trade acknowledgement latency for it

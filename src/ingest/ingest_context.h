@@ -1,11 +1,10 @@
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "directory/leader_tracker.h"
 #include "ingest/ingest.h"
-#include "ingest/outage_policy.h"
+#include "ingest/reference_forwarder.h"
 
 namespace tracksplit {
 
@@ -23,13 +22,6 @@ struct IngestCounters {
   uint64_t lost_incarnation_count = 0;
 };
 
-/// In observed time.
-struct MergerContact {
-  /// Heartbeats do not count.
-  Instant last_message_time;
-  Instant probe_time;
-};
-
 /// What the publisher connections of one ingest share.
 struct IngestContext {
   Runtime& runtime;
@@ -38,11 +30,10 @@ struct IngestContext {
   const IngestOptions& options;
   IngestCounters counters;
   std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
-  std::map<NodeId, MergerContact> merger_contacts;
+  ReferenceForwarder references{runtime, directory, leaders, options.links};
 
   /// Returns the client address of a random other ingest that is up, or an empty string.
   std::string choose_other_ingest();
-  OutageView describe_outage(ChannelId channel) const;
 };
 
 }  // namespace tracksplit

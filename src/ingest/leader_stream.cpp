@@ -6,7 +6,7 @@ void LeaderStream::open(Link& link, uint64_t serial) {
   link_ = &link;
   key_.serial = serial;
   is_answered_ = false;
-  link.send(OpenInput{key_, session_, is_backup_});
+  link.send(OpenInput{key_, session_, has_timestamp_offset_, is_backup_});
   window_.for_each([&](const Unit& unit) { link.send(InputUnit{key_, unit}); });
   if (is_end_sent_) link.send(EndInput{key_});
 }

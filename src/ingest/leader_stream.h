@@ -9,8 +9,11 @@ namespace tracksplit {
 /// The merger side of one publisher connection: its unacknowledged units, resent to each new leader.
 class LeaderStream {
  public:
-  LeaderStream(ChannelId channel, const PublisherSession& session, bool is_backup)
-      : key_{channel}, session_(session), is_backup_(is_backup) {}
+  LeaderStream(ChannelId channel, const PublishRequest& request, bool is_backup)
+      : key_{channel},
+        session_(request.session),
+        has_timestamp_offset_(request.lost_incarnation != ChannelId::none),
+        is_backup_(is_backup) {}
 
   /// Opens the stream on `link` and resends the window.
   void open(Link& link, uint64_t serial);
@@ -31,12 +34,15 @@ class LeaderStream {
   bool is_window_full() const {
     return window_.size() >= input_window_unit_count || window_.get_payload_size() >= input_window_size;
   }
-  /// The leader owes an InputProgress.
-  bool is_awaiting_progress() const { return link_ != nullptr && (!is_answered_ || !window_.empty()); }
+  /// There is no leader, or it owes an InputProgress.
+  bool is_awaiting_progress() const {
+    return link_ == nullptr || !is_answered_ || !window_.empty() || is_end_sent_;
+  }
 
  private:
   StreamKey key_;
   PublisherSession session_;
+  bool has_timestamp_offset_;
   bool is_backup_;
   Link* link_ = nullptr;
   UnitWindow window_;

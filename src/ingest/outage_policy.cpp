@@ -1,34 +1,31 @@
 #include "ingest/outage_policy.h"
 
-#include "protocol/directory_entries.h"
+#include <utility>
 
 namespace tracksplit {
-namespace {
 
-/// Follows the link's silence timeout, or covers the dial of a new link.
-constexpr Duration isolation_timeout = 200ms;
-/// Longer than an election, which resolves the usual case: the leader really has failed.
-constexpr Duration disputed_leader_timeout = 700ms;
-/// With fewer, the whole cluster counts as down.
-constexpr size_t min_merger_count = 2;
+OutageAction OutagePolicy::decide_action(const ChannelOutage& outage, bool is_coordinator_reachable,
+                                         Instant now) {
+  // The detection of a failure, an election and the first commit.
+  const Duration failover_time = 3 * timing_.silence_timeout;
+  if (!is_coordinator_reachable) recovery_end_time_ = now + quorum_loss_timeout_;
+  const bool lacks_quorum = outage.has_failed_majority()
+                                ? outage.stall_time >= failover_time
+                                : outage.leaderless_time >= quorum_loss_timeout_ && now >= recovery_end_time_;
+  if (lacks_quorum && is_coordinator_reachable && now >= next_request_time_ &&
+      !std::exchange(is_request_pending_, true))
+    return OutageAction::request_successor;
+  // Another ingest would measure the stall from its start again.
+  const bool awaits_answer = is_request_pending_ && is_coordinator_reachable;
+  return !awaits_answer && outage.is_cut_off(timing_, failover_time + timing_.silence_timeout / 2)
+             ? OutageAction::redirect_publisher
+             : OutageAction::wait;
+}
 
-}  // namespace
-
-OutageAction OutagePolicy::decide_action(const OutageView& view) {
-  const bool may_be_isolated = view.reachable_replica_count == 0 &&
-                               (view.disputed_replica_count != 0 || !view.is_coordinator_reachable);
-  if ((may_be_isolated && view.leaderless_time >= isolation_timeout) ||
-      (view.is_leader_disputed && view.leaderless_time >= disputed_leader_timeout)) {
-    return OutageAction::redirect_publisher;
-  }
-  if (!view.is_coordinator_reachable || view.running_merger_count < min_merger_count) {
-    excused_time_ = view.leaderless_time;
-  }
-  if (view.leaderless_time - excused_time_ < quorum_loss_timeout_) return OutageAction::wait;
-  // That log is about to commit, whereas a new one could not even be placed.
-  if (view.has_elected_leader && view.running_merger_count < replication_factor) return OutageAction::wait;
-  return view.disputed_replica_count == 0 ? OutageAction::abandon_incarnation
-                                          : OutageAction::redirect_publisher;
+void OutagePolicy::handle_answer(bool is_cluster_available, Instant now) {
+  is_request_pending_ = false;
+  next_request_time_ = now + timing_.silence_timeout / 2;
+  if (!is_cluster_available) recovery_end_time_ = now + quorum_loss_timeout_;
 }
 
 }  // namespace tracksplit

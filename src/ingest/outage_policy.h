@@ -1,51 +1,35 @@
 #pragma once
 
-#include <optional>
-
-#include "core/time.h"
+#include "directory/channel_outage.h"
 
 namespace tracksplit {
-
-/// What an ingest knows about a channel that has no working leader.
-struct OutageView {
-  Duration leaderless_time{};
-  bool is_coordinator_reachable = false;
-  size_t reachable_replica_count = 0;
-  /// Replicas that this ingest cannot reach although the directory lists them as running.
-  size_t disputed_replica_count = 0;
-  /// The last announced leader is one of the disputed replicas.
-  bool is_leader_disputed = false;
-  /// A leader is reachable and has not refused the stream. It has a quorum, but may be waiting for a lagging
-  /// replica before it can commit.
-  bool has_elected_leader = false;
-  /// Mergers that the directory lists as up, whether they hold the channel or not.
-  size_t running_merger_count = 0;
-};
 
 enum class OutageAction : uint8_t {
   wait,
   /// The fault may be this ingest's. Another one may do better, and moving loses nothing.
   redirect_publisher,
-  /// The log cannot commit, although the cluster as a whole is running.
-  abandon_incarnation,
+  /// The log seems to have no quorum. The coordinator decides whether a new incarnation replaces it.
+  request_successor,
 };
 
-/// Decides when to stop waiting for a channel's leader. Abandoning an incarnation leaves the outcome of its
-/// unacknowledged units unknown, so it needs the coordinator's agreement about every unreachable replica.
+/// Decides when to stop waiting for a channel's leader.
 class OutagePolicy {
  public:
-  explicit OutagePolicy(Duration quorum_loss_timeout) : quorum_loss_timeout_(quorum_loss_timeout) {}
+  OutagePolicy(const Timing& timing, Duration quorum_loss_timeout)
+      : timing_(timing), quorum_loss_timeout_(quorum_loss_timeout) {}
 
-  /// Call periodically during an outage.
-  OutageAction decide_action(const OutageView& view);
-  /// The channel has a leader again.
-  void reset() { excused_time_ = {}; }
+  /// Call periodically. After request_successor, call handle_answer.
+  OutageAction decide_action(const ChannelOutage& outage, bool is_coordinator_reachable, Instant now);
+  /// `is_cluster_available` is false if the coordinator was away, lacked mergers or disputed a failure.
+  void handle_answer(bool is_cluster_available, Instant now);
 
  private:
+  Timing timing_;
   Duration quorum_loss_timeout_;
-  /// The leaderless time at which the whole cluster was last seen down. Replicas get the full timeout to
-  /// recover from then on.
-  Duration excused_time_{};
+  bool is_request_pending_ = false;
+  Instant next_request_time_ = Instant::min();
+  /// Mergers that return from an outage of the whole cluster may be recovering until then.
+  Instant recovery_end_time_ = Instant::min();
 };
 
 }  // namespace tracksplit

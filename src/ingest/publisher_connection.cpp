@@ -19,9 +19,6 @@ constexpr Duration idle_timeout = 30s;
 constexpr Duration directory_timeout = 1s;
 /// How long an error waits for the acknowledgement of the valid units before it.
 constexpr Duration pending_error_timeout = 2s;
-constexpr Duration probe_delay = 150ms;
-/// Longer than the silence timeout of a link, so that a paused leader is waited out instead.
-constexpr Duration probe_timeout = 500ms;
 constexpr Duration ending_channel_retry_delay = 100ms;
 
 }  // namespace
@@ -31,7 +28,7 @@ PublisherConnection::PublisherConnection(IngestContext& context, ConnectionId id
     : context_(context),
       id_(id),
       connection_(std::move(connection)),
-      outage_policy_(context.options.quorum_loss_timeout),
+      outage_policy_(context.options.links, context.options.quorum_loss_timeout),
       state_start_time_(context.runtime.get_observed_time()),
       last_send_time_(state_start_time_) {
   connection_->set_max_body_size(max_request_size);
@@ -51,6 +48,13 @@ void PublisherConnection::send(const Message& message) {
 
 void PublisherConnection::handle_frame(const Frame& frame) {
   last_frame_time_ = context_.runtime.get_observed_time();
+  if (state_ == State::leaving) {
+    dispatch_frame<PublishUnit>(frame, [this](const PublishUnit& message) {
+      if (!validator_.validate_fields(message.unit) && !validator_.append(message.unit))
+        keep_reference(message.unit);
+    });
+    return;
+  }
   try {
     const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat, PublishAsBackup>(
         frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
@@ -68,6 +72,7 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
     return close_with_error({.code = ErrorCode::unauthorized, .message = *refusal});
   }
   request_ = std::move(request);
+  lost_incarnation_ = request_.lost_incarnation;
   validator_ = UnitValidator(request_.channel.rates);
   connection_->set_max_body_size(unit_header_size + max_payload_size);
   if (!is_resuming()) return resolve_channel();
@@ -87,8 +92,13 @@ void PublisherConnection::handle_message(PublishUnit&& message) {
   ++context_.counters.unit_count;
   context_.counters.payload_byte_count += message.unit.payload.size();
   if (!stream_->is_awaiting_progress()) last_progress_time_ = last_frame_time_;
+  keep_reference(message.unit);
   stream_->send_unit(std::move(message.unit));
   update_reading();
+}
+
+void PublisherConnection::keep_reference(const Unit& unit) {
+  if (unit.source == Source::video) references_->add_frame(unit);
 }
 
 void PublisherConnection::handle_message(PublishEnd&&) {
@@ -99,13 +109,13 @@ void PublisherConnection::handle_message(PublishEnd&&) {
 void PublisherConnection::resolve_channel() {
   // A live channel needs no admission, so its publisher can be replaced while no coordinator is reachable.
   const ChannelEntry* entry = context_.directory.find_channel_by_name(request_.channel.name);
-  if (entry != nullptr && entry->state == ChannelState::live && entry->id > request_.lost_incarnation &&
+  if (entry != nullptr && entry->state == ChannelState::live && entry->id > lost_incarnation_ &&
       entry->config && entry->config->request == request_.channel) {
     return attach_channel(entry->id);
   }
   set_state(State::awaiting_admission);
   context_.directory.open_channel(
-      request_.channel, request_.lost_incarnation,
+      request_.channel, {lost_incarnation_},
       [weak_self = weak_from_this()](const std::variant<ChannelId, Error>& result) {
         const auto self = weak_self.lock();
         if (self == nullptr || self->is_closed()) return;
@@ -123,9 +133,15 @@ void PublisherConnection::resume_channel() {
                       .message = fmt::format("session.resumed_incarnation={} belongs to another channel",
                                              to_integer(channel))});
   } else if (context_.directory.is_channel_removed(channel)) {
-    close_with_error({.code = ErrorCode::channel_ended,
-                      .message = fmt::format("incarnation={} has ended and expired", to_integer(channel))});
+    handle_channel_removal(channel);
   }
+}
+
+void PublisherConnection::handle_channel_removal(ChannelId channel) {
+  const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel.name);
+  if (latest != nullptr && latest->is_continuation_of(channel)) return leave_incarnation(channel);
+  handle_channel_end({.code = ErrorCode::channel_ended,
+                      .message = fmt::format("incarnation={} has ended and expired", to_integer(channel))});
 }
 
 void PublisherConnection::attach_channel(ChannelId channel) {
@@ -135,8 +151,8 @@ void PublisherConnection::attach_channel(ChannelId channel) {
       return close_with_error(*error);
   }
   set_state(State::awaiting_leader);
-  stream_.emplace(channel, request_.session, is_backup_);
-  outage_policy_.reset();
+  stream_.emplace(channel, request_, is_backup_);
+  last_progress_time_ = context_.runtime.get_observed_time();
   context_.connections_by_channel.emplace(channel, id_);
   context_.leaders.track(channel);
   if (Link* link = context_.leaders.find_leader_link(channel)) handle_leader(*link);
@@ -154,7 +170,6 @@ void PublisherConnection::handle_leader(Link& link) {
   ++context_.counters.stream_open_count;
   const uint64_t counter = ++stream_open_count_ % (uint64_t{1} << stream_counter_bit_count);
   stream_->open(link, to_integer(id_) << stream_counter_bit_count | counter);
-  last_progress_time_ = context_.runtime.get_observed_time();
 }
 
 void PublisherConnection::handle_leader_loss(bool is_link_open) { stream_->close(is_link_open); }
@@ -177,6 +192,8 @@ void PublisherConnection::handle_message(const InputProgress& message) {
     return handle_channel_end({});
   } else {
     set_state(State::accepted);
+    references_ = context_.references.get_references(request_.channel.name, message.stream.channel,
+                                                     request_.session.id);
     send(PublishAccepted{message.stream.channel, progress});
   }
   if (pending_error_ && !stream_->has_unacknowledged_units()) return close_with_error(*pending_error_);
@@ -187,6 +204,8 @@ void PublisherConnection::handle_message(const InputProgress& message) {
 void PublisherConnection::handle_message(const InputOccupied& message) {
   if (!is_current_stream(message.stream)) return;
   stream_->close(false);
+  context_.leaders.confirm_leader(message.stream.channel);
+  last_progress_time_ = context_.runtime.get_observed_time();
   if (state_ == State::awaiting_takeover) return;
   set_state(State::awaiting_takeover);
   send(PublishWaiting{});
@@ -199,6 +218,7 @@ void PublisherConnection::handle_message(const CloseStream& message) {
     return context_.leaders.report_unavailable(message.stream.channel);
   }
   if (message.error.code == ErrorCode::channel_ended) return handle_channel_end(message.error);
+  if (message.error.code == ErrorCode::incarnation_lost) return leave_incarnation(message.stream.channel);
   close_with_error(message.error);
 }
 
@@ -211,6 +231,12 @@ void PublisherConnection::handle_channel_end(const Error& error) {
 }
 
 void PublisherConnection::handle_tick() {
+  if (state_ == State::leaving) {
+    // One round trip after the error, nothing more is in flight.
+    if (context_.runtime.get_observed_time() - state_start_time_ >= context_.options.links.silence_timeout)
+      close();
+    return;
+  }
   if (!is_closed()) flush_ack();
   if (state_ == State::awaiting_directory && !is_closed()) resume_channel();
   if (state_ == State::awaiting_takeover && stream_ && stream_->get_link() == nullptr) {
@@ -218,7 +244,7 @@ void PublisherConnection::handle_tick() {
   }
   if (stream_) check_leader();
   if (!is_closed()) check_state_timeout();
-  if (is_closed()) return;
+  if (is_closed() || state_ == State::leaving) return;
   if (connection_->get_queued_size() > max_output_size) {
     close_with_error(
         {.code = ErrorCode::too_slow,
@@ -251,65 +277,63 @@ void PublisherConnection::check_state_timeout() {
 
 void PublisherConnection::check_leader() {
   const ChannelId channel = stream_->get_key().channel;
-  if (context_.directory.find_channel(channel) == nullptr && context_.directory.is_channel_removed(channel)) {
-    return handle_channel_end({.code = ErrorCode::channel_ended,
-                               .message = fmt::format("incarnation={} was removed", to_integer(channel))});
-  }
-  if (!probe_leader()) return redirect("the channel's leader does not hear this ingest");
+  const ChannelEntry* entry = context_.directory.find_channel(channel);
+  if (entry != nullptr && entry->is_interrupted) return leave_incarnation(channel);
+  if (entry == nullptr && context_.directory.is_channel_removed(channel))
+    return handle_channel_removal(channel);
 
-  if (context_.leaders.get_leaderless_time(channel) == 0us) return outage_policy_.reset();
-  switch (outage_policy_.decide_action(context_.describe_outage(channel))) {
+  const Instant now = context_.runtime.get_observed_time();
+  if (!stream_->is_awaiting_progress()) last_progress_time_ = now;
+  if (now - last_progress_time_ < context_.options.links.heartbeat_interval) return;
+  const ChannelOutage outage = context_.leaders.describe_outage(channel, now - last_progress_time_);
+  switch (outage_policy_.decide_action(outage, context_.directory.is_coordinator_reachable(), now)) {
     case OutageAction::wait:
       return;
     case OutageAction::redirect_publisher:
       return redirect("this ingest cannot reach the channel's leader");
-    case OutageAction::abandon_incarnation:
-      return abandon_incarnation();
+    case OutageAction::request_successor:
+      // An operator's stop is final, even if no leader is left to end the stream.
+      if (entry != nullptr && entry->state > ChannelState::live)
+        return handle_channel_end({.code = ErrorCode::channel_ended, .message = "the stream has ended"});
+      return request_successor({channel, outage.unreachable_mergers});
   }
 }
 
-// Heartbeats prove only one direction of a link. Missing acknowledgements prove nothing either: the cause is
-// usually a slow disk, and moving the publishers would add their resends to its load.
-bool PublisherConnection::probe_leader() {
-  const Instant now = context_.runtime.get_observed_time();
-  Link* link = stream_->get_link();
-  if (!stream_->is_awaiting_progress() || !link->is_up()) {
-    last_progress_time_ = now;
-    return true;
-  }
-  if (now - last_progress_time_ < probe_delay) return true;
-  MergerContact& contact = context_.merger_contacts[link->get_peer()];
-  const Duration silence = now - std::max(last_progress_time_, contact.last_message_time);
-  if (silence >= probe_delay && now - contact.probe_time >= probe_delay) {
-    contact.probe_time = now;
-    // The leader answers this from memory.
-    link->send(WatchLeader{stream_->get_key().channel});
-  }
-  // The view of an ingest that cannot send may lack another ingest that the publisher knows.
-  return silence < probe_timeout || (link->is_up_both_ways() && context_.choose_other_ingest().empty());
+void PublisherConnection::request_successor(const LostIncarnation& lost_incarnation) {
+  // A successor interrupts the lost incarnation in the directory.
+  context_.directory.open_channel(
+      request_.channel, lost_incarnation, [weak_self = weak_from_this()](const auto& result) {
+        const auto self = weak_self.lock();
+        if (self == nullptr) return;
+        const Error* error = std::get_if<Error>(&result);
+        self->outage_policy_.handle_answer(error == nullptr || error->code != ErrorCode::unavailable,
+                                           self->context_.runtime.get_observed_time());
+        if (self->stream_) self->check_leader();
+      });
 }
 
-void PublisherConnection::abandon_incarnation() {
-  const ChannelId channel = stream_->get_key().channel;
-  const bool has_sent_no_unit = state_ != State::accepted && !is_resuming();
-  // Only the log knows the offset that continues the timeline for a new session, so that waits for a quorum.
-  if (has_sent_no_unit && request_.lost_incarnation == ChannelId::none) return;
+void PublisherConnection::leave_incarnation(ChannelId channel) {
   ++context_.counters.lost_incarnation_count;
-  if (has_sent_no_unit) {
+  detach_channel();
+  if (state_ != State::accepted && !is_resuming()) {
     // The publisher has sent no unit, so it need not know.
-    detach_channel();
-    request_.lost_incarnation = channel;
+    lost_incarnation_ = channel;
     return resolve_channel();
   }
   const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel.name);
-  if (latest != nullptr && latest->id > channel) {
+  if (latest != nullptr && latest->id > channel &&
+      (!latest->is_continuation_of(channel) ||
+       (latest->state > ChannelState::live && !latest->is_interrupted))) {
     return close_with_error(
         {.code = ErrorCode::replaced,
-         .message = fmt::format("another publisher continues on incarnation={}", to_integer(latest->id))});
+         .message = fmt::format("another publisher continued on incarnation={}", to_integer(latest->id))});
   }
-  close_with_error({.code = ErrorCode::incarnation_lost,
-                    .message = fmt::format("incarnation={} has had no quorum for {} ms", to_integer(channel),
-                                           context_.leaders.get_leaderless_time(channel) / 1ms)});
+  const Error error{.code = ErrorCode::incarnation_lost,
+                    .message = fmt::format("incarnation={} cannot continue", to_integer(channel))};
+  if (state_ != State::accepted || pending_error_) return close_with_error(error);
+  send_error(error);
+  set_state(State::leaving);
+  connection_->set_reading_paused(false);
 }
 
 void PublisherConnection::redirect(std::string reason) {
@@ -352,6 +376,11 @@ void PublisherConnection::reject_input(Error error) {
 }
 
 void PublisherConnection::close_with_error(const Error& error) {
+  if (state_ != State::leaving) send_error(error);
+  close();
+}
+
+void PublisherConnection::send_error(const Error& error) {
   // The publisher's own mistake takes precedence: resending the same input elsewhere would not help.
   const Error& cause = pending_error_ ? *pending_error_ : error;
   ++context_.counters.error_count;
@@ -359,11 +388,11 @@ void PublisherConnection::close_with_error(const Error& error) {
                to_integer(cause.code), cause.message);
   flush_ack();
   connection_->send(cause);
-  close();
 }
 
 void PublisherConnection::close() {
   detach_channel();
+  references_.reset();
   connection_.reset();
 }
 

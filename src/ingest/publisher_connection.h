@@ -2,6 +2,7 @@
 
 #include "ingest/ingest_context.h"
 #include "ingest/leader_stream.h"
+#include "ingest/outage_policy.h"
 #include "ingest/validation.h"
 
 namespace tracksplit {
@@ -37,6 +38,8 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
     /// A backup, while another session is sending units.
     awaiting_takeover,
     accepted,
+    /// The publisher has been sent incarnation_lost. Its frames in flight still count as references.
+    leaving,
   };
 
   void handle_frame(const Frame& frame);
@@ -52,15 +55,17 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   void detach_channel();
   bool is_current_stream(const StreamKey& key) const;
   bool is_resuming() const { return request_.session.resumed_incarnation != ChannelId::none; }
+  void handle_channel_removal(ChannelId channel);
   void handle_channel_end(const Error& error);
 
   void check_state_timeout();
   void check_leader();
-  /// Returns false if the leader evidently receives nothing from this ingest.
-  bool probe_leader();
-  void abandon_incarnation();
+  void request_successor(const LostIncarnation& lost_incarnation);
+  /// `channel` is interrupted, so the publisher continues on a later incarnation.
+  void leave_incarnation(ChannelId channel);
 
   void set_state(State state);
+  void keep_reference(const Unit& unit);
   void update_reading();
   void queue_ack(const PublishProgress& progress);
   void flush_ack();
@@ -68,6 +73,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   void send(const Message& message);
   /// Stops reading, and sends `error` once the earlier units are acknowledged.
   void reject_input(Error error);
+  void send_error(const Error& error);
   void close_with_error(const Error& error);
   void close();
 
@@ -79,6 +85,10 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   bool is_backup_ = false;
   UnitValidator validator_;
   std::optional<LeaderStream> stream_;
+  /// The latest incarnation that this connection must not publish to.
+  ChannelId lost_incarnation_ = ChannelId::none;
+  /// Set from the acceptance on.
+  std::shared_ptr<ReferenceFrames> references_;
   uint32_t stream_open_count_ = 0;
   OutagePolicy outage_policy_;
   std::optional<PublishAck> pending_ack_;

@@ -44,6 +44,9 @@ bool Assignment::send_input(const TrackBuffers& buffers, Position end, Instant n
     const bool is_replay = end - next_position_ > max_live_backlog;
     if (link.get_queued_size() > (is_replay ? max_queued_size_for_replay : max_queued_size)) return false;
     Work work{lease_, next_position_, buffers.get_input(lease_.track, next_position_)};
+    // The references at the start of an incarnation may be logged after the grant.
+    if (work.unit.has_flag(unit_flags::decode_only) && first_position_ == next_position_)
+      start_processing(next_position_ + 1);
     if (first_position_ && next_position_ >= *first_position_) {
       if (next_position_ < end_position_) send_times_.push_back(now);
     } else {

@@ -36,6 +36,12 @@ void InputState::apply(const TimestampOffsetRecord& record) {
 void InputState::apply(const UnitRecord& record) {
   const Unit& unit = record.unit;
   SourceState& source = sources[unit.source];
+  if (unit.has_flag(unit_flags::decode_only)) {
+    // A leader may fail after it has replicated only some references, so they count from the last one on.
+    if (unit.sequence + 1 == source.next_sequence) gop_frame_count = record.position + 1;
+    gop_size += unit.payload.size();
+    return;
+  }
   source.next_sequence = unit.sequence + 1;
   source.has_session_unit = true;
   source.last_timestamp = unit.timestamp;
@@ -67,8 +73,9 @@ void InputState::apply(const GapRecord& record) {
   if (is_history_obsolete(Source::video)) gop_frame_count = 0;
 }
 
-void InputState::apply(const EndRecord&) {
+void InputState::apply(const EndRecord& record) {
   is_ended = true;
+  is_interrupted = record.is_interrupted;
   for (const Source source : all_sources) sources[source].gap_until = SourceTime::max();
 }
 

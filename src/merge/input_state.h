@@ -35,6 +35,8 @@ struct InputState {
   uint32_t gop_frame_count = 0;
   uint64_t gop_size = 0;
   bool is_ended = false;
+  /// See ChannelEntry::is_interrupted.
+  bool is_interrupted = false;
 
   void apply(const SessionRecord& record);
   void apply(const TimestampOffsetRecord& record);

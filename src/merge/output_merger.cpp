@@ -63,6 +63,9 @@ void OutputMerger::prefetch_next_bundle(const TrackBuffers& buffers) const {
 
 void OutputMerger::plan_bundles(const TrackBuffers& buffers, const InputState& input) {
   if (final_bundle_ || progress_.is_finished) return;
+  // Until the first frame, the buffers hold only its references.
+  if (!input.sources.video.last_timestamp)
+    progress_.slowest_positions.video = buffers.get_units().video.get_end();
   const PerSource<SourceTime> gap_until{input.sources.video.gap_until, input.sources.audio.gap_until};
   while (const auto end =
              find_bundle_end(buffers.get_units(), get_bundle_start(bundle_ends_.get_end()), gap_until)) {
@@ -70,6 +73,7 @@ void OutputMerger::plan_bundles(const TrackBuffers& buffers, const InputState& i
   }
   if (input.is_ended) {
     final_bundle_ = bundle_ends_.get_end();
+    is_interrupted_ = input.is_interrupted;
     bundle_ends_.push_back(get_bundle_start(*final_bundle_));
   }
 }
@@ -109,7 +113,7 @@ void OutputMerger::release_bundles(const TrackBuffers& buffers, std::vector<Rele
   bundle_ends_.drop_before(slowest);
   if (final_bundle_ && slowest > *final_bundle_) {
     progress_.is_finished = true;
-    releases.emplace_back(EndRelease{});
+    releases.emplace_back(EndRelease{is_interrupted_});
   }
 }
 

@@ -23,7 +23,9 @@ struct AudioRelease {
 };
 
 /// Follows the last bundle of the last output.
-struct EndRelease {};
+struct EndRelease {
+  bool is_interrupted = false;
+};
 
 using Release = std::variant<VideoRelease, AudioRelease, EndRelease>;
 
@@ -79,6 +81,7 @@ class OutputMerger {
   BundleIndex fastest_bundle_ = 0;
   /// The bundle after the end of the stream, which holds no unit and carries the remaining captions.
   std::optional<BundleIndex> final_bundle_;
+  bool is_interrupted_ = false;
 };
 
 }  // namespace tracksplit

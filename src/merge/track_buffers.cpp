@@ -22,6 +22,8 @@ void TrackBuffers::add_unit(LogIndex index, const UnitRecord& record) {
   if (record.position < units.get_first()) return;
   TRACKSPLIT_CHECK(record.position == units.get_end());
   units.push_back({record.unit, index});
+  if (record.unit.has_flag(unit_flags::decode_only))
+    add_decision({.track = video_track, .position = record.position});
 }
 
 void TrackBuffers::add_decision(const DecisionRecord& record) {

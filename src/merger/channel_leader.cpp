@@ -69,11 +69,7 @@ void ChannelLeader::apply_record(const Record& record) {
 
 bool ChannelLeader::process_input(bool can_admit) {
   apply_replica_entries();
-  if (replica_.has_lost_majority()) {
-    input_.end_stream();
-  } else if (can_admit) {
-    input_.admit_units();
-  }
+  if (can_admit) input_.admit_units();
   const bool is_complete = leases_.scatter();
   if (state_.is_checkpoint_due()) append(state_.create_checkpoint());
   return is_complete;
@@ -82,9 +78,6 @@ bool ChannelLeader::process_input(bool can_admit) {
 void ChannelLeader::publish_committed() {
   const LogIndex commit_index = replica_.get_commit_index();
   if (commit_index < inherited_index_) return;
-  if (replica_.has_lost_majority()) {
-    input_.disconnect(ErrorCode::incarnation_lost, "a majority of the channel's replicas is lost");
-  }
   input_.acknowledge(commit_index);
   outputs_.publish(commit_index);
 }

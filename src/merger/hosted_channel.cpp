@@ -39,8 +39,7 @@ bool HostedChannel::needs_repair() const {
 void HostedChannel::update_entry(const ChannelEntry& entry) {
   replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring});
   is_stopping_ = entry.state == ChannelState::stopping;
-  is_continuation_ = entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id;
-  if (is_continuation_ && leader_ != nullptr) leader_->get_input().mark_continuation();
+  if (leader_ != nullptr) leader_->get_input().follow_entry(entry);
 }
 
 void HostedChannel::observe_arrivals(const Append& message) {
@@ -87,7 +86,8 @@ void HostedChannel::continue_rebuild() {
     leader_ = std::make_unique<ChannelLeader>(lease_context_, replica_, clock_,
                                               std::move(rebuild_->get_state()), handlers_.request_flush);
     rebuild_ = nullptr;
-    if (is_continuation_) leader_->get_input().mark_continuation();
+    if (const ChannelEntry* entry = directory_.find_channel(get_id()))
+      leader_->get_input().follow_entry(*entry);
     handlers_.on_leadership();
   }
 }
@@ -95,6 +95,7 @@ void HostedChannel::continue_rebuild() {
 void HostedChannel::tick() {
   replica_.tick();
   follow_role();
+  orphan_reporter_.tick(replica_, directory_, replica_context_.runtime.get_observed_time());
   if (leader_ == nullptr) return;
   leader_->get_leases().tick();
   leader_->get_input().tick();
@@ -122,13 +123,14 @@ HostedChannel::FlushResult HostedChannel::flush() {
 void HostedChannel::report_to_coordinator() {
   // A leader that has committed nothing may already be deposed.
   if (replica_.get_log().get_entry_term(replica_.get_commit_index()) != led_term_) return;
-  const ChannelReport report{.channel = get_id(),
-                             .term = led_term_,
-                             .settled_placement_version = replica_.get_settled_placement_version(),
-                             .is_started = leader_->get_leases().is_started(),
-                             .exhausted_pool = leader_->get_leases().find_exhausted_pool(),
-                             .is_ended = leader_->is_finished(),
-                             .complete_voter_count = static_cast<uint8_t>(replica_.count_complete_voters())};
+  ChannelReport report{.channel = get_id(),
+                       .term = led_term_,
+                       .settled_placement_version = replica_.get_settled_placement_version(),
+                       .is_started = leader_->get_leases().is_started(),
+                       .exhausted_pool = leader_->get_leases().find_exhausted_pool(),
+                       .is_ended = leader_->is_finished(),
+                       .complete_voter_count = static_cast<uint8_t>(replica_.count_complete_voters())};
+  leader_->get_input().describe_timeline(report);
   if (report == report_) return;
   report_ = report;
   directory_.report_channel(report);

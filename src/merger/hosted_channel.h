@@ -1,6 +1,7 @@
 #pragma once
 
 #include "merger/channel_leader.h"
+#include "merger/orphan_reporter.h"
 
 namespace tracksplit {
 
@@ -70,7 +71,7 @@ class HostedChannel {
   Replica replica_;
   PlayoutClock clock_;
   bool is_stopping_ = false;
-  bool is_continuation_ = false;
+  OrphanReporter orphan_reporter_;
 
   Term led_term_ = 0;
   std::unique_ptr<LogReplay> rebuild_;

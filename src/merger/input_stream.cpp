@@ -7,8 +7,7 @@
 namespace tracksplit {
 namespace {
 
-constexpr Duration publisher_timeout = 60s;
-/// For an incarnation without a unit. The delayed request of a closed connection may have opened it, and
+/// For a timeline without a unit. The delayed request of a closed connection may have opened it, and
 /// viewers would wait on it for a publisher that never comes.
 constexpr Duration first_publisher_timeout = 5s;
 /// A source counts as silent after the other has run alone for this long; for longer if it has not started.
@@ -22,6 +21,8 @@ constexpr Duration max_silence_step = 100ms;
 constexpr Duration gap_margin = 200ms;
 /// A source that keeps arriving may lag this far, which bounds the buffered units of the other.
 constexpr Duration max_source_lag = 10s;
+/// The references come from the session's previous ingest, which may have none.
+constexpr Duration reference_timeout = silence_timeout / 3;
 
 Source get_other_source(Source source) { return source == Source::video ? Source::audio : Source::video; }
 
@@ -54,6 +55,9 @@ void InputStream::handle(Link& link, const OpenInput& message) {
     link.send(CloseStream{message.stream, {code, text}});
   };
   const bool is_same_attempt = session.id == input_.session_id && session.attempt == highest_attempt_;
+  if (timeline_.is_interrupted || input_.is_interrupted)
+    return refuse(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
+  if (is_last_copy_) return refuse(ErrorCode::channel_ended, "the stream has ended");
   if (input_.is_ended && !has_unit() && session.resumed_incarnation == channel_)
     return refuse(ErrorCode::incarnation_lost, "the incarnation ended before its first unit");
   if (session.id == input_.session_id) {
@@ -62,19 +66,20 @@ void InputStream::handle(Link& link, const OpenInput& message) {
     // A deposed leader would otherwise answer with less than a later leader has acknowledged.
     append_(BarrierRecord{});
   } else if (session.resumed_incarnation == channel_ && input_.is_session_unknown(session.id)) {
-    if (input_.is_ended)
-      return refuse(ErrorCode::incarnation_lost, "the surviving replicas lack the session");
+    if (input_.is_ended) return refuse(ErrorCode::incarnation_lost, "the log has lost the session");
     return refuse(ErrorCode::unavailable, "a later leader has accepted the session");
   } else if (input_.is_ended) {
     return refuse(ErrorCode::channel_ended, "the stream has ended");
-  } else if (session.resumed_incarnation == channel_ || input_.has_replaced_session(session.id)) {
+  } else if (session.resumed_incarnation == channel_ || input_.has_replaced_session(session.id) ||
+             (message.has_timestamp_offset && has_unit())) {
     return refuse(ErrorCode::replaced, "another publisher has taken the channel over");
-  } else if (is_continuation_ && session.first_sequence == PerSource<uint64_t>{} && !has_unit()) {
-    // Neither this log nor a restarted encoder knows where the earlier incarnation's timeline ended.
+  } else if (timeline_.is_continuation && !timeline_.floor && !message.has_timestamp_offset && !has_unit()) {
+    // The earlier incarnation failed before it reported a unit, so this session needs a new timeline.
     disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
     end_stream();
     return refuse(ErrorCode::channel_ended, "the stream has ended");
-  } else if (message.is_backup && input_.session_id != 0 &&
+  } else if (message.is_backup && !message.has_timestamp_offset &&
+             (input_.session_id != 0 || timeline_.floor) &&
              runtime_.get_observed_time() - last_activity_time_ < takeover_timeout) {
     last_backup_request_time_ = runtime_.get_observed_time();
     return link.send(InputOccupied{message.stream});
@@ -88,14 +93,28 @@ void InputStream::handle(Link& link, const OpenInput& message) {
   disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
   highest_attempt_ = session.attempt;
   last_activity_time_ = runtime_.get_observed_time();
-  publisher_.emplace(
-      Publisher{.link = &link,
-                .stream = message.stream,
-                .is_backup = message.is_backup,
-                .requested_offset =
-                    std::clamp(session.timestamp_offset, -max_timestamp_magnitude, max_timestamp_magnitude),
-                .next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence}});
+  publisher_.emplace(Publisher{
+      .link = &link,
+      .stream = message.stream,
+      .is_backup = message.is_backup,
+      .requested_offset = find_requested_offset(message),
+      .reference_deadline = runtime_.now() + (message.has_timestamp_offset ? reference_timeout : 0us),
+      .next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence}});
   queue_progress();
+}
+
+std::optional<Duration> InputStream::find_requested_offset(const OpenInput& message) const {
+  // The offset of a session that was taken over is behind the timeline.
+  if (timeline_.floor) {
+    return message.session.id == timeline_.session_id ? std::optional(timeline_.timestamp_offset)
+                                                      : std::nullopt;
+  }
+  return std::clamp(message.session.timestamp_offset, -max_timestamp_magnitude, max_timestamp_magnitude);
+}
+
+void InputStream::handle(Link& /*link*/, const ReferenceFrame& message) {
+  if (has_video_started() || message.unit.source != Source::video) return;
+  if (message.session_id == timeline_.session_id) references_.add_frame(message.unit);
 }
 
 void InputStream::handle(Link& link, InputUnit message) {
@@ -134,7 +153,8 @@ void InputStream::admit_units() {
   if (!publisher_ || input_.is_ended) return;
   const LogIndex next_index = state_.get_next_index();
   auto& units = publisher_->waiting_units;
-  for (; !units.empty() && activity_[units.front().source].pacer.try_admit(runtime_.now());
+  for (; !units.empty() && log_references(units.front()) &&
+         activity_[units.front().source].pacer.try_admit(runtime_.now());
        units.pop_front()) {
     last_activity_time_ = runtime_.get_observed_time();
     if (!admit_unit(std::move(units.front()))) return;
@@ -148,10 +168,31 @@ bool InputStream::is_successor_waiting() const {
          runtime_.get_observed_time() - *last_backup_request_time_ < takeover_timeout;
 }
 
-bool InputStream::admit_unit(Unit unit) {
-  if (!input_.has_session_offset) {
-    append_(TimestampOffsetRecord{choose_timestamp_offset(input_, unit, publisher_->requested_offset)});
+void InputStream::log_timestamp_offset(const Unit& first_unit) {
+  if (input_.has_session_offset) return;
+  const Duration offset =
+      publisher_->requested_offset ? *publisher_->requested_offset : *timeline_.floor - first_unit.timestamp;
+  append_(TimestampOffsetRecord{choose_timestamp_offset(input_, first_unit, offset)});
+}
+
+bool InputStream::log_references(const Unit& unit) {
+  if (unit.source != Source::video || has_video_started()) return true;
+  if (!unit.has_flag(unit_flags::keyframe) && input_.gop_frame_count == 0) {
+    if (timeline_.session_id != input_.session_id || !references_.is_complete_before(unit.sequence))
+      return runtime_.now() >= publisher_->reference_deadline;
+    log_timestamp_offset(unit);
+    for (Unit frame : references_.get_frames()) {
+      frame.flags |= unit_flags::decode_only;
+      frame.timestamp += input_.timestamp_offset;
+      append_(UnitRecord{state_.get_buffers().get_units().video.get_end(), std::move(frame)});
+    }
   }
+  references_ = {};
+  return true;
+}
+
+bool InputStream::admit_unit(Unit unit) {
+  log_timestamp_offset(unit);
   unit.timestamp += input_.timestamp_offset;
   const Source source = unit.source;
   const SourceTime timestamp = unit.timestamp;
@@ -229,7 +270,9 @@ void InputStream::acknowledge(LogIndex commit_index) {
 void InputStream::tick() {
   const Instant now = runtime_.get_observed_time();
   if (publisher_) last_publisher_time_ = now;
-  if (now - last_publisher_time_ > (has_unit() ? publisher_timeout : first_publisher_timeout)) end_stream();
+  const Duration timeout =
+      has_unit() || timeline_.follows_interruption ? publisher_timeout : first_publisher_timeout;
+  if (now - last_publisher_time_ > timeout) end_stream();
   if (!input_.is_ended && runtime_.now() - last_unit_time_ > publisher_timeout) log_gaps_after_last_units();
 }
 
@@ -245,8 +288,30 @@ void InputStream::log_gaps_after_last_units() {
 
 void InputStream::end_stream() {
   if (input_.is_ended) return;
-  append_(EndRecord{});
+  append_(EndRecord{.is_interrupted = timeline_.is_interrupted});
   if (publisher_) queue_progress();
+}
+
+void InputStream::follow_entry(const ChannelEntry& entry) {
+  timeline_ = {.is_continuation = entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id,
+               .is_interrupted = entry.is_interrupted,
+               .follows_interruption = entry.follows_interruption,
+               .floor = entry.timeline_floor,
+               .session_id = entry.session_id,
+               .timestamp_offset = entry.timestamp_offset};
+  is_last_copy_ = entry.replicas.size() == 1;
+  if (entry.is_interrupted) disconnect(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
+  if (is_last_copy_) disconnect(ErrorCode::channel_ended, "the stream has ended");
+}
+
+void InputStream::describe_timeline(ChannelReport& report) const {
+  report.is_interrupted = input_.is_interrupted;
+  if (!input_.sources.video.has_session_unit && !input_.sources.audio.has_session_unit) return;
+  const SourceTime end = *std::max(input_.sources.video.last_timestamp, input_.sources.audio.last_timestamp);
+  report.timeline_limit =
+      SourceTime((end.time_since_epoch() / timeline_reservation + 2) * timeline_reservation);
+  report.session_id = input_.session_id;
+  report.timestamp_offset = input_.timestamp_offset;
 }
 
 }  // namespace tracksplit

@@ -1,8 +1,10 @@
 #pragma once
 
+#include "core/reference_frames.h"
 #include "merge/merge_state.h"
 #include "merger/backlog_pacer.h"
 #include "net/link_pool.h"
+#include "protocol/directory_entries.h"
 #include "protocol/stream_messages.h"
 
 namespace tracksplit {
@@ -19,6 +21,7 @@ class InputStream {
 
   void handle(Link& link, const OpenInput& message);
   void handle(Link& link, InputUnit message);
+  void handle(Link& link, const ReferenceFrame& message);
   void handle(Link& link, const EndInput& message);
   void close(const Link& link, const StreamKey& stream);
   void close_all(const Link& link);
@@ -31,8 +34,10 @@ class InputStream {
   void tick();
   /// Ends the stream now. Units that are still waiting are not acknowledged.
   void end_stream();
-  /// Viewers of an earlier incarnation move to this one and expect its timeline to go on.
-  void mark_continuation() { is_continuation_ = true; }
+  /// Call it before the first message, and at each change of the entry.
+  void follow_entry(const ChannelEntry& entry);
+  /// Fills in the fields about the timeline.
+  void describe_timeline(ChannelReport& report) const;
   bool has_publisher() const { return publisher_.has_value(); }
   void prefetch_members() const {
     if (!publisher_) return;
@@ -45,13 +50,25 @@ class InputStream {
     Link* link = nullptr;
     StreamKey stream;
     bool is_backup = false;
-    Duration requested_offset{};
+    /// Empty if the session's first unit must start at the floor of the timeline.
+    std::optional<Duration> requested_offset;
+    /// Until then the session's first frame waits for its references.
+    Instant reference_deadline;
     PerSource<uint64_t> next_sequence;
     SlidingWindow<Unit> waiting_units;
     bool is_ending = false;
     /// Progress to report once its log index is committed, and how far that reaches.
     SlidingWindow<std::pair<LogIndex, PublishProgress>> uncommitted;
     PerSource<uint64_t> reported_sequence;
+  };
+  /// The fields of the same name in ChannelEntry.
+  struct Timeline {
+    bool is_continuation = false;
+    bool is_interrupted = false;
+    bool follows_interruption = false;
+    std::optional<SourceTime> floor;
+    uint64_t session_id = 0;
+    Duration timestamp_offset{};
   };
   struct SourceActivity {
     BacklogPacer pacer;
@@ -67,12 +84,18 @@ class InputStream {
   }
   /// Among backups, the end of one session does not end the stream while another waits to continue it.
   bool is_successor_waiting() const;
+  std::optional<Duration> find_requested_offset(const OpenInput& message) const;
+  /// Logs the references of an incarnation's first frame. Returns false if `unit` must wait for them.
+  bool log_references(const Unit& unit);
+  void log_timestamp_offset(const Unit& first_unit);
   /// Returns false if the unit ends the connection.
   bool admit_unit(Unit unit);
   void log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed);
   /// Lets the last unit of each source form a bundle without a later unit of the other.
   void log_gaps_after_last_units();
   bool has_unit() const { return input_.sources.video.last_timestamp || input_.sources.audio.last_timestamp; }
+  /// A gap counts, because no frame can precede the bundles without video that it allows.
+  bool has_video_started() const { return input_.sources.video.get_end_time() != SourceTime::min(); }
   void queue_progress();
 
   Runtime& runtime_;
@@ -82,7 +105,10 @@ class InputStream {
   std::function<void(Record)> append_;
   std::optional<Publisher> publisher_;
   uint32_t highest_attempt_ = 0;
-  bool is_continuation_ = false;
+  Timeline timeline_;
+  /// The log commits on one disk, so nothing may be acknowledged.
+  bool is_last_copy_ = false;
+  ReferenceFrames references_;
   PerSource<SourceActivity> activity_;
   Instant last_unit_time_;
   // The rest in observed time.

@@ -84,7 +84,8 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
         clock_.compute_hold_time(video->timestamp, delay, runtime_.now()), &video->video});
   } else {
     // A range that stops before the end of the stream is closed by its subscriber.
-    if (subscription.next_video < subscription.end_bundle) link.send(OutputEnded{subscription.stream});
+    if (subscription.next_video < subscription.end_bundle)
+      link.send(OutputEnded{subscription.stream, std::get<EndRelease>(release).is_interrupted});
     subscription.is_closed = true;
   }
 }
@@ -130,7 +131,7 @@ void OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) 
     } else if (status == LogReplay::Status::complete) {
       // The replay may have started from a checkpoint that follows the end.
       if (subscription.replay->get_state().get_outputs().is_finished && !subscription.is_closed) {
-        send(subscription, EndRelease{});
+        send(subscription, EndRelease{subscription.replay->get_state().get_input().is_interrupted});
       }
       subscription.replay = nullptr;
       subscription.is_live = true;

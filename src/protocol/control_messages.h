@@ -74,7 +74,7 @@ struct OpenChannel {
   static constexpr MessageType type = 210;
   uint64_t serial = 0;
   ChannelRequest request;
-  ChannelId lost_incarnation = ChannelId::none;
+  LostIncarnation lost_incarnation;
 };
 
 struct OpenChannelReply {

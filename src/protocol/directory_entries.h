@@ -8,6 +8,10 @@
 namespace tracksplit {
 
 inline constexpr size_t replication_factor = 3;
+/// A broadcast ends when it has had no publisher for this long.
+inline constexpr Duration publisher_timeout = 60s;
+/// The step of ChannelEntry::timeline_limit, which costs one directory update per channel.
+inline constexpr Duration timeline_reservation = 30min;
 
 enum class NodeState : uint8_t {
   up,
@@ -59,7 +63,8 @@ struct ChannelEntry {
   ChannelState state = ChannelState::starting;
   /// Increases with each change of `replicas` or `retiring`.
   uint32_t placement_version = 0;
-  /// The desired voters. The first is the preferred leader.
+  /// The desired voters. The first is the preferred leader. A single one is the last copy of a log that has
+  /// lost its majority for good, and finishes the output alone.
   std::vector<NodeId> replicas;
   /// Former members that keep their data until the leader reports `replicas` as the committed membership.
   std::vector<NodeId> retiring;
@@ -67,12 +72,40 @@ struct ChannelEntry {
   std::optional<ChannelConfig> config;
   /// The first incarnation of the timeline that this one continues; its own id if it starts a timeline.
   ChannelId timeline_start = ChannelId::none;
+  /// This incarnation ends because its log lost its quorum. The broadcast continues in the next one.
+  bool is_interrupted = false;
+  /// The previous incarnation was interrupted, so the broadcast is under way even before this one has a unit.
+  bool follows_interruption = false;
+  /// Above every timestamp of the earlier incarnations of the timeline; empty if none has reported a unit.
+  std::optional<SourceTime> timeline_floor;
+  /// The same including this incarnation. Its leader keeps it at least timeline_reservation ahead.
+  std::optional<SourceTime> timeline_limit;
+  /// The publisher session of the latest reported unit of the timeline, and its offset.
+  uint64_t session_id = 0;
+  Duration timestamp_offset{};
 
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.
   bool is_continuation_of(ChannelId earlier) const { return timeline_start <= earlier && earlier < id; }
 
   bool operator==(const ChannelEntry&) const = default;
+};
+
+/// An incarnation that a new one is to replace.
+struct LostIncarnation {
+  ChannelId id = ChannelId::none;
+  /// The mergers that the ingest cannot reach. The coordinator refuses if it hears from one of them.
+  std::vector<NodeId> unreachable_mergers;
+};
+
+/// The state of a replica that has no leader, while a majority of the channel's mergers is lost.
+struct OrphanReport {
+  Term last_term = 0;
+  LogIndex last_index = 0;
+  /// The remaining mergers are a quorum of the membership in this replica's log.
+  bool has_quorum = false;
+
+  auto operator<=>(const OrphanReport&) const = default;
 };
 
 /// A channel leader's account of its channel, from which the coordinator advances the entry.
@@ -89,6 +122,14 @@ struct ChannelReport {
   bool is_ended = false;
   /// The voters that are reachable, caught up, may vote and hold the history.
   uint8_t complete_voter_count = 0;
+  /// That end is an interruption. The publisher may have ended the stream first, whatever the entry says.
+  bool is_interrupted = false;
+  /// The values for the entry, once the current session has logged a unit.
+  std::optional<SourceTime> timeline_limit;
+  uint64_t session_id = 0;
+  Duration timestamp_offset{};
+  /// If set, the sender does not lead, and the fields after `channel` are unused.
+  std::optional<OrphanReport> orphan;
 
   bool operator==(const ChannelReport&) const = default;
 };

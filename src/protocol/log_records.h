@@ -50,6 +50,8 @@ struct TimestampOffsetRecord {
   Duration offset{};
 };
 
+/// Frames with the flag decode_only precede the first frame of an incarnation as its references. They belong
+/// to an earlier incarnation, so they get no decision and no bundle.
 struct UnitRecord {
   Position position = 0;
   Unit unit;
@@ -86,7 +88,11 @@ struct DecisionRecord {
   Bytes payload;
 };
 
-struct EndRecord {};
+struct EndRecord {
+  static constexpr size_t base_field_count = 0;
+  /// See ChannelEntry::is_interrupted.
+  bool is_interrupted = false;
+};
 
 /// Has no effect. Its commit proves that its leader was still the leader when it appended it.
 struct BarrierRecord {};

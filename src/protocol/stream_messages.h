@@ -53,6 +53,8 @@ struct OpenInput {
   static constexpr MessageType type = 310;
   StreamKey stream;
   PublisherSession session;
+  /// The session comes from a lost incarnation, so its timestamp_offset continues that timeline.
+  bool has_timestamp_offset = false;
   /// See PublishAsBackup.
   bool is_backup = false;
 };
@@ -66,6 +68,15 @@ struct InputOccupied {
 struct InputUnit {
   static constexpr MessageType type = 311;
   StreamKey stream;
+  Unit unit;
+};
+
+/// One frame of the group of pictures that a session last sent to a lost incarnation, in order. It lets the
+/// next incarnation accept the session's delta frames without waiting for a keyframe.
+struct ReferenceFrame {
+  static constexpr MessageType type = 314;
+  StreamKey stream;
+  uint64_t session_id = 0;
   Unit unit;
 };
 
@@ -132,6 +143,8 @@ using EncodedAudioPart = AudioPartOf<EncodedTail>;
 struct OutputEnded {
   static constexpr MessageType type = 324;
   StreamKey stream;
+  /// See ChannelEntry::is_interrupted.
+  bool is_interrupted = false;
 };
 
 }  // namespace tracksplit

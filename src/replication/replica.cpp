@@ -10,7 +10,7 @@ namespace {
 constexpr Duration leader_timeout = 1s;
 /// Lets the preferred leader campaign first when all replicas start together.
 constexpr Duration non_preferred_campaign_delay = 150ms;
-constexpr Duration survivor_check_interval = 500ms;
+constexpr Duration link_check_interval = 500ms;
 
 }  // namespace
 
@@ -34,6 +34,7 @@ void Replica::become_follower(Duration campaign_delay) {
   role_ = ReplicaRole::follower;
   leader_ = NodeId::none;
   replicator_.reset();
+  is_leading_alone_ = false;
   acknowledgement_ = {};
   delay_campaign(campaign_delay);
 }
@@ -165,23 +166,17 @@ void Replica::handle_link_down(NodeId peer) {
   if (can_campaign()) start_campaign(ReplicaRole::pre_candidate);
 }
 
-void Replica::update_survivors() {
-  const auto is_lost = [&](NodeId node) { return node != context_.self && context_.peers.is_lost(node); };
-  const Membership& membership = log_.get_membership();
-  if (membership.voters.empty() || is_quorum(membership, [&](NodeId node) { return !is_lost(node); })) {
-    return survivors_.reset();
-  }
-  // The voters may have been replaced before they were lost. Only an election can rule that out.
-  if (!survivors_ && is_leader()) become_follower(0us);
-  survivors_ = Membership{.voters = merge_nodes(list_voters(membership), {context_.self})};
-  std::erase_if(survivors_->voters, is_lost);
+void Replica::lead_alone() {
+  recovery_.reset();
+  log_.set_term(get_term() + survivor_term_step, context_.self);
+  become_leader();
+  is_leading_alone_ = true;
 }
 
 void Replica::tick() {
   const Instant now = context_.runtime.get_observed_time();
-  if (now >= next_survivor_check_time_) {
-    next_survivor_check_time_ = now + survivor_check_interval;
-    update_survivors();
+  if (now >= next_link_check_time_) {
+    next_link_check_time_ = now + link_check_interval;
     // Keeps the links to the other voters open, so that an election does not wait for a connect.
     for (const NodeId voter : log_.get_membership().voters) {
       if (voter != context_.self) context_.peers.get_link(voter);
@@ -189,6 +184,10 @@ void Replica::tick() {
   }
   log_.trim(commit_index_, now);
 
+  if (is_last_copy() && !is_leading_alone_) {
+    if (now >= campaign_time_) lead_alone();
+    return;
+  }
   if (is_leader()) return tick_leader();
   if (now >= campaign_time_) {
     if (has_live_leader()) become_follower(0us);

@@ -7,8 +7,8 @@
 
 namespace tracksplit {
 
-/// Survivors skip the terms that only the lost replicas knew, which edges and processors may have seen. The
-/// step is far larger than that of a recovery, which those replicas may have taken several times.
+/// The last copy skips the terms that only the lost replicas knew, which edges and processors may have seen.
+/// The step is far larger than that of a recovery, which those replicas may have taken several times.
 inline constexpr Term survivor_term_step = 65536;
 
 enum class ReplicaRole : uint8_t { follower, pre_candidate, candidate, leader };
@@ -34,9 +34,6 @@ class Replica {
   bool is_needed_by_leader() const { return leader_ != NodeId::none && is_needed_by_leader_; }
   Term get_term() const { return log_.get_state().term; }
   LogIndex get_commit_index() const { return commit_index_; }
-  /// A majority of the voters' disks is gone for good. The survivors only output what they hold: an entry
-  /// that they commit may be on one disk, so it must not be acknowledged.
-  bool has_lost_majority() const { return survivors_.has_value(); }
   /// The placement version whose replicas are the committed voters, or zero.
   uint32_t get_settled_placement_version() const;
 
@@ -96,17 +93,18 @@ class Replica {
   void send_append_reply(NodeId peer, uint32_t round, AppendStatus status, EntryId position);
   void acknowledge_synced_entries();
   void continue_backfill();
-  void update_survivors();
-  const Membership& get_quorum_membership() const { return survivors_ ? *survivors_ : log_.get_membership(); }
+  /// The coordinator has chosen this replica as the last copy of a log that has lost its majority.
+  bool is_last_copy() const {
+    return placement_.replicas.size() == 1 && placement_.replicas.front() == context_.self;
+  }
+  void lead_alone();
 
   // replica_election.cpp
   bool can_campaign() const;
   bool is_candidate_current(const VoteRequest& request) const;
   bool should_grant_pre_vote(NodeId peer, const VoteRequest& request) const;
   void delay_campaign(Duration min_delay);
-  Term get_campaign_term() const;
   void start_campaign(ReplicaRole role);
-  std::vector<NodeId> list_electors() const;
   void count_votes();
 
   // replica_leadership.cpp
@@ -121,7 +119,7 @@ class Replica {
   std::optional<Recovery> recovery_;
   std::optional<Replicator> replicator_;
   std::unique_ptr<Backfill> backfill_;
-  std::optional<Membership> survivors_;
+  bool is_leading_alone_ = false;
 
   ReplicaRole role_ = ReplicaRole::follower;
   NodeId leader_ = NodeId::none;
@@ -140,7 +138,7 @@ class Replica {
   Instant leader_change_time_;
   Instant last_quorum_time_;
   Instant last_uncongested_time_;
-  Instant next_survivor_check_time_;
+  Instant next_link_check_time_;
 };
 
 }  // namespace tracksplit

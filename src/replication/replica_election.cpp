@@ -26,8 +26,7 @@ Duration compute_election_timeout(Duration leaderless_time) {
 }  // namespace
 
 bool Replica::can_campaign() const {
-  // Among survivors, the most current log may be a learner's.
-  return !is_recovering() && (survivors_ || is_voter(log_.get_membership(), context_.self));
+  return !is_recovering() && is_voter(log_.get_membership(), context_.self);
 }
 
 void Replica::delay_campaign(Duration min_delay) {
@@ -36,14 +35,10 @@ void Replica::delay_campaign(Duration min_delay) {
   campaign_time_ = context_.runtime.get_observed_time() + min_delay + jitter;
 }
 
-Term Replica::get_campaign_term() const { return get_term() + (survivors_ ? survivor_term_step : 1); }
-
 void Replica::start_campaign(ReplicaRole role) {
   const bool is_pre_vote = role == ReplicaRole::pre_candidate;
   const Duration leaderless_time = context_.runtime.get_observed_time() - leader_change_time_;
-  update_survivors();
-  if (!can_campaign()) return become_follower(slow_retry_delay);
-  const Term term = get_campaign_term();
+  const Term term = get_term() + 1;
   role_ = role;
   votes_.clear();
   if (is_pre_vote) {
@@ -53,19 +48,11 @@ void Replica::start_campaign(ReplicaRole role) {
     log_.set_term(term, context_.self);
     delay_campaign(compute_election_timeout(leaderless_time));
   }
-  for (const NodeId voter : list_electors()) {
+  for (const NodeId voter : list_voters(log_.get_membership())) {
     if (voter == context_.self) continue;
     context_.peers.send(voter, VoteRequest{log_.get_channel(), term, is_pre_vote, log_.get_last_entry()});
   }
   count_votes();
-}
-
-std::vector<NodeId> Replica::list_electors() const {
-  if (!survivors_) return list_voters(log_.get_membership());
-  std::vector<NodeId> nodes =
-      merge_nodes(list_possible_holders(log_.get_membership(), placement_), {context_.self});
-  std::erase_if(nodes, [&](NodeId node) { return node != context_.self && context_.peers.is_lost(node); });
-  return nodes;
 }
 
 void Replica::count_votes() {
@@ -73,10 +60,7 @@ void Replica::count_votes() {
   const auto has_voted = [&](NodeId node) {
     return node == context_.self ? has_own_vote : contains_node(votes_, node);
   };
-  // Without a majority no two quorums intersect, so every node that may hold a more current log must agree.
-  if (survivors_ ? !std::ranges::all_of(list_electors(), has_voted)
-                 : !is_quorum(log_.get_membership(), has_voted))
-    return;
+  if (!is_quorum(log_.get_membership(), has_voted)) return;
   if (role_ == ReplicaRole::pre_candidate) {
     start_campaign(ReplicaRole::candidate);
   } else {
@@ -86,15 +70,13 @@ void Replica::count_votes() {
 
 // A voter that the latest entries demote cannot campaign, yet a candidate that lacks them may need its vote.
 // That candidate has the joint membership, so it also needs a majority of the new voters, and they hold
-// whatever was committed since. Survivors, whose terms reveal them, have no such majority.
+// whatever was committed since.
 bool Replica::is_candidate_current(const VoteRequest& request) const {
   if (request.last_entry >= log_.get_last_entry()) return true;
   const LogIndex index = log_.get_outline().get_membership_index();
   const bool is_demoted = index > log_.get_base_index() && !is_voter(log_.get_membership(), context_.self) &&
                           is_voter(log_.get_outline().get_membership_at(index - 1), context_.self);
-  const bool is_survivor = request.term >= log_.get_last_entry().term + survivor_term_step / 2;
-  return is_demoted && !is_survivor &&
-         request.last_entry >= log_.get_outline().get_commit_before_membership();
+  return is_demoted && request.last_entry >= log_.get_outline().get_commit_before_membership();
 }
 
 bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) const {
@@ -136,7 +118,7 @@ void Replica::handle(NodeId peer, const VoteReply& message) {
   if (is_recovering()) return;
   if (!message.is_granted) return observe_term(message.term);
   const bool is_expected = message.is_pre_vote
-                               ? role_ == ReplicaRole::pre_candidate && message.term == get_campaign_term()
+                               ? role_ == ReplicaRole::pre_candidate && message.term == get_term() + 1
                                : role_ == ReplicaRole::candidate && message.term == get_term();
   if (!is_expected) return;
   votes_.push_back(peer);

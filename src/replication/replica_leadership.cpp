@@ -48,9 +48,11 @@ void Replica::request_batched_commit() {
 }
 
 LogIndex Replica::compute_commit_index(LogIndex own_synced_index) const {
-  const LogIndex index = compute_quorum_index(get_quorum_membership(), [&](NodeId node) {
+  const auto get_synced_index = [&](NodeId node) {
     return node == context_.self ? own_synced_index : replicator_->get_synced_index(node);
-  });
+  };
+  const LogIndex index =
+      is_leading_alone_ ? own_synced_index : compute_quorum_index(log_.get_membership(), get_synced_index);
   // An entry of an earlier term can be overwritten even after a majority holds it.
   return index > commit_index_ && log_.get_entry_term(index) == get_term() ? index : commit_index_;
 }
@@ -89,9 +91,10 @@ NodeId Replica::choose_successor() const {
 }
 
 void Replica::tick_leader() {
+  if (is_leading_alone_) return request_commit();
   const Instant now = context_.runtime.get_observed_time();
   const auto is_reachable = [&](NodeId node) { return node == context_.self || context_.peers.is_up(node); };
-  if (is_quorum(get_quorum_membership(), is_reachable)) last_quorum_time_ = now;
+  if (is_quorum(log_.get_membership(), is_reachable)) last_quorum_time_ = now;
   if (!context_.store.is_congested()) last_uncongested_time_ = now;
   if (now - last_quorum_time_ > quorum_timeout) return become_follower(transfer_timeout);
 
@@ -102,14 +105,12 @@ void Replica::tick_leader() {
       log_.get_outline().get_membership_index() > commit_index_)
     return;
 
-  // Survivors do not repair the group: a later leader must also know that entries may be missing.
-  if (!survivors_ && !is_placement_reached(log_.get_membership(), placement_)) {
+  if (!is_placement_reached(log_.get_membership(), placement_)) {
     const auto is_caught_up = [&](NodeId node) { return replicator_->is_caught_up(node); };
     if (auto next = plan_membership_change(log_.get_membership(), placement_, context_.self, is_caught_up)) {
       append({get_term(), std::move(*next)});
       request_commit();
-      replicator_->update_followers();
-      return update_survivors();
+      return replicator_->update_followers();
     }
   }
   if (const NodeId successor = choose_successor(); successor != NodeId::none) {

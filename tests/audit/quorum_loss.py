@@ -6,7 +6,7 @@ from typing import NamedTuple
 from protocol import Bundle, WatchAccepted
 from record import Event, Record
 
-QUORUM_TIMEOUT_S = 5
+QUORUM_TIMEOUT_S = 0.7
 
 
 class LostIncarnation(NamedTuple):

@@ -146,7 +146,7 @@ void ControlPlaneTest::refresh_reports() {
 ControlPlaneTest::OpenResult ControlPlaneTest::open_channel(const ChannelRequest& request,
                                                             ChannelId lost_incarnation) {
   std::optional<OpenResult> result;
-  ingest_->directory->open_channel(request, lost_incarnation, [&](const OpenResult& outcome) {
+  ingest_->directory->open_channel(request, {lost_incarnation}, [&](const OpenResult& outcome) {
     if (const ChannelId* id = std::get_if<ChannelId>(&outcome)) {
       EXPECT_EQ(get_entry(*id).state, ChannelState::live);
     }
@@ -166,8 +166,8 @@ std::vector<Error> ControlPlaneTest::open_channels(int count) {
   std::vector<Error> errors;
   int answer_count = 0;
   for (int index = 0; index < count; ++index) {
-    ingest_->directory->open_channel(make_request(fmt::format("channel-{}", opened_count_++)),
-                                     ChannelId::none, [&](const OpenResult& result) {
+    ingest_->directory->open_channel(make_request(fmt::format("channel-{}", opened_count_++)), {},
+                                     [&](const OpenResult& result) {
                                        ++answer_count;
                                        if (const Error* error = std::get_if<Error>(&result))
                                          errors.push_back(*error);

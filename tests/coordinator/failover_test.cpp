@@ -78,7 +78,7 @@ TEST_F(FailoverTest, CommitWhoseReplyIsLostIsAppliedOnce) {
   TestCoordinator& leader = get_leader();
   const size_t entry_count = store_state_.entries.size();
   std::optional<OpenResult> result;
-  ingest_->directory->open_channel(make_request("next"), ChannelId::none,
+  ingest_->directory->open_channel(make_request("next"), {},
                                    [&](const OpenResult& value) { result = value; });
   ASSERT_TRUE(simulation_.run_until([&] { return store_state_.entries.size() > entry_count; }, 1s));
   leader.store->set_reachable(false);

@@ -57,7 +57,7 @@ constexpr auto all_message_checks = message_checks<
     FlushLease, ProcessorLoad, Hello, StatusRequest, StatusReply, SilenceReport, Append, AppendReply,
     VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer, RecoveryFetch, RecoveryEntries,
     WatchLeader, UnwatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit, EndInput, InputProgress,
-    Subscribe, SubscribeAccepted, VideoPart, AudioPart, OutputEnded, LogEntry>;
+    Subscribe, SubscribeAccepted, VideoPart, AudioPart, OutputEnded, ReferenceFrame, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

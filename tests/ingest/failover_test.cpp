@@ -205,6 +205,7 @@ TEST_F(IngestFailoverTest, DrainRedirects) {
 
 TEST_F(IngestFailoverTest, OutageOfAllMergersOnlyDelays) {
   start_publisher(addresses);
+  state.can_place_channel = false;
   for (size_t index = 0; index < merger_count; ++index) {
     crash_merger(index);
     state.nodes[get_merger_id(index)].state = NodeState::down;
@@ -214,7 +215,9 @@ TEST_F(IngestFailoverTest, OutageOfAllMergersOnlyDelays) {
   for (size_t index = 0; index < merger_count; ++index) {
     mergers[index] = std::make_unique<FakeMerger>(*merger_hosts[index], state, get_merger_id(index));
   }
-  simulation.run_for(1s);
+  simulation.run_for(500ms);
+  state.can_place_channel = true;
+  simulation.run_for(500ms);
   elect_merger(1);
   expect_complete_stream(10s);
 }
@@ -240,6 +243,7 @@ TEST_F(IngestFailoverTest, QuorumLossMovesToNewIncarnation) {
 
 TEST_F(IngestFailoverTest, LaggingQuorumOnlyDelaysIfNoNewIncarnationCanBePlaced) {
   start_publisher(addresses);
+  state.can_place_channel = false;
   state.is_withholding_acks = state.is_leader_uncommitted = true;
   crash_merger(0);
   state.nodes[get_merger_id(0)].state = NodeState::down;
@@ -250,27 +254,27 @@ TEST_F(IngestFailoverTest, LaggingQuorumOnlyDelaysIfNoNewIncarnationCanBePlaced)
   expect_complete_stream(9s);
 }
 
-// A new incarnation would apply offset 0, which can precede the timeline of an earlier session.
-TEST_F(IngestFailoverTest, SessionWithoutAcknowledgementWaitsForQuorum) {
+// Its offset 0 could precede the timeline of an earlier session.
+TEST_F(IngestFailoverTest, SessionWithoutAcknowledgementContinuesAsANewSession) {
   state.is_withholding_acks = true;
   start_publisher(addresses);
   ASSERT_THAT(accepted_addresses, ElementsAre(addresses[0]));
   ASSERT_TRUE(outcomes.empty());
   lose_quorum();
-  simulation.run_for(12s);
-  ASSERT_EQ(state.channels.size(), 1);
-
+  simulation.run_for(1s);
   state.is_withholding_acks = false;
-  state.last_lost_channel = ChannelId::none;
-  elect_merger(1);
+  simulation.run_for(5s);
   finish_stream();
-  EXPECT_EQ(state.channels.size(), 1);
+
+  ASSERT_EQ(state.channels.size(), 2);
+  EXPECT_NE(state.logs[ChannelId{2}].session_id, state.logs[ChannelId{1}].session_id);
   EXPECT_FALSE(outcomes[UnitOutcome::acknowledged].empty());
   EXPECT_EQ(outcomes[UnitOutcome::acknowledged].size() + outcomes[UnitOutcome::unknown].size(),
             published.size());
   std::set<std::pair<Source, uint64_t>> logged_keys;
-  for (const Unit& unit : state.logs[ChannelId{1}].units) {
-    EXPECT_TRUE(logged_keys.emplace(unit.source, unit.sequence).second) << "sequence=" << unit.sequence;
+  for (const auto& [channel, log] : state.logs) {
+    for (const Unit& unit : log.units)
+      EXPECT_TRUE(logged_keys.emplace(unit.source, unit.sequence).second) << "sequence=" << unit.sequence;
   }
 }
 

@@ -12,10 +12,17 @@ const ChannelEntry* FakeDirectory::find_channel_by_name(const std::string& name)
   return latest;
 }
 
-void FakeDirectory::open_channel(const ChannelRequest& request, ChannelId, OpenHandler on_open) {
-  runtime_.post([this, request, on_open = std::move(on_open)] {
+void FakeDirectory::open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+                                 OpenHandler on_open) {
+  runtime_.post([this, request, lost_incarnation, on_open = std::move(on_open)] {
     if (!state_.is_coordinator_reachable) return on_open(Error{.code = ErrorCode::unavailable});
     if (state_.admission_refusal) return on_open(*state_.admission_refusal);
+    const auto is_up = [this](NodeId node) { return state_.nodes[node].state == NodeState::up; };
+    if (std::ranges::any_of(lost_incarnation.unreachable_mergers, is_up) || !state_.can_place_channel)
+      return on_open(Error{.code = ErrorCode::unavailable});
+    if (const ChannelEntry* latest = find_channel_by_name(request.name);
+        latest != nullptr && latest->id == lost_incarnation.id)
+      state_.channels[latest->id].is_interrupted = true;
     const ChannelId id{state_.channels.size() + 1};
     state_.channels[id] = {.id = id,
                            .name = request.name,

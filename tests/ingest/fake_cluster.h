@@ -24,6 +24,7 @@ struct FakeClusterState {
   std::map<ChannelId, ChannelEntry> channels;
   std::map<ChannelId, FakeLog> logs;
   bool is_coordinator_reachable = true;
+  bool can_place_channel = true;
   std::optional<Error> admission_refusal;
   /// The replicas of new channels.
   std::vector<NodeId> placement;
@@ -49,7 +50,8 @@ class FakeDirectory final : public Directory {
   const ChannelEntry* find_channel_by_name(const std::string& name) const override;
   bool is_channel_removed(ChannelId) const override { return false; }
   bool is_coordinator_reachable() const override { return state_.is_coordinator_reachable; }
-  void open_channel(const ChannelRequest& request, ChannelId lost_incarnation, OpenHandler on_open) override;
+  void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+                    OpenHandler on_open) override;
   void report_channel(const ChannelReport&) override {}
   void withdraw_report(ChannelId) override {}
   void announce_drain() override { state_.nodes[self_].state = NodeState::draining; }

@@ -86,8 +86,9 @@ TEST(InputStreamRateTest, SourceWithALowRateIsNotSilentBetweenItsUnits) {
 class ContinuationTest : public InputStreamTest {
  protected:
   ContinuationTest() {
-    input.mark_continuation();
-    input.handle(link, OpenInput{.session = {.id = 1, .first_sequence = {90, 150}}});
+    input.follow_entry({.id = ChannelId{2}, .timeline_start = ChannelId{1}});
+    input.handle(link,
+                 OpenInput{.session = {.id = 1, .first_sequence = {90, 150}}, .has_timestamp_offset = true});
   }
 };
 

@@ -83,10 +83,10 @@ void log_frame(const SimulatedRuntime& sender, const SimulatedRuntime&, const Fr
       dispatch_frame<Error, PublishRequest, PublishAccepted, PublishAck, WatchRequest, WatchAccepted, Hello,
                      RegisterNode, RedirectNode, DirectoryUpdate, OpenChannel, OpenChannelReply,
                      ReportChannel, WatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit,
-                     InputProgress, Subscribe, SubscribeAccepted, VideoPart, AudioPart, OutputEnded,
-                     OfferLease, LeaseAccepted, LeaseRefused, ReleaseLease, Work, WorkResult, Append,
-                     AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
-                     RecoveryFetch, RecoveryEntries>(frame, [&](const auto& message) {
+                     InputProgress, ReferenceFrame, Subscribe, SubscribeAccepted, VideoPart, AudioPart,
+                     OutputEnded, OfferLease, LeaseAccepted, LeaseRefused, ReleaseLease, Work, WorkResult,
+                     Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery,
+                     RecoveryAnswer, RecoveryFetch, RecoveryEntries>(frame, [&](const auto& message) {
         spdlog::debug("from {}: {}{}", sender.get_name(), get_type_name(message), describe_value(message));
       });
   if (!is_known) spdlog::debug("from {}: type={} size={}", sender.get_name(), frame.type, frame.body.size());

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/directory_entries.h"
+
+namespace tracksplit {
+
+inline constexpr Duration orphan_report_interval = 250ms;
+
+/// If a majority of the mergers of `channel` is lost for good, returns the remaining ones, which may be none.
+inline std::optional<std::vector<NodeId>> find_orphans(const ChannelEntry& channel,
+                                                       const std::map<NodeId, NodeEntry>& nodes) {
+  std::vector<NodeId> holders = channel.replicas;
+  holders.insert(holders.end(), channel.retiring.begin(), channel.retiring.end());
+  const size_t lost_count = std::erase_if(holders, [&](NodeId merger) {
+    const auto found = nodes.find(merger);
+    return found != nodes.end() && found->second.state == NodeState::lost;
+  });
+  return lost_count > channel.replicas.size() / 2 ? std::optional(holders) : std::nullopt;
+}
+
+}  // namespace tracksplit

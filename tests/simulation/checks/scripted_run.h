@@ -1,0 +1,63 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/cluster_run.h"
+
+namespace tracksplit {
+
+/// One live channel with one live viewer, on which a test injects its own faults.
+class ScriptedRunTest : public testing::Test {
+ protected:
+  ScriptedRunTest() {
+    spdlog::set_level(spdlog::level::off);
+    plan.workloads.push_back({.request = {.name = "news", .rates = {{33'333us, 100}, {20ms, 16}}}});
+  }
+
+  void start_run() {
+    run.emplace(plan);
+    get_cluster().add_entry_observer([this](NodeId, ChannelId, LogIndex, const LogEntry& entry) {
+      if (const auto* start = std::get_if<TermStartRecord>(&entry.record)) leader_id = start->leader;
+    });
+    run->start_channels();
+    run_for(1s);
+    get_workload().add_live_viewer();
+    run_for(3200ms);
+  }
+
+  void run_for(Duration duration) { run->get_simulation().run_for(duration); }
+  SimulatedCluster& get_cluster() { return run->get_cluster(); }
+  SimulatedNetwork& get_network() { return run->get_simulation().get_network(); }
+  ChannelWorkload& get_workload() { return run->get_workloads().front(); }
+  const ChannelWorkload::ViewerRecord& get_live_viewer() {
+    return *std::ranges::find(get_workload().get_viewers(), false, &ChannelWorkload::ViewerRecord::is_pinned);
+  }
+
+  /// The mergers of the latest incarnation, with its leader first.
+  std::vector<SimulatedNode*> list_replicas() {
+    const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
+    std::vector<SimulatedNode*> nodes;
+    for (const NodeId id : directory.find_channel_by_name("news")->replicas)
+      nodes.insert(id == leader_id ? nodes.begin() : nodes.end(), get_cluster().find_node(id));
+    return nodes;
+  }
+
+  void expect_live_viewer(Duration max_gap) {
+    EXPECT_FALSE(get_live_viewer().is_finished);
+    EXPECT_GT(get_live_viewer().last_bundle_time, run->get_simulation().get_time() - 100ms);
+    EXPECT_LT(get_live_viewer().longest_gap / 1ms, max_gap / 1ms);
+  }
+
+  /// Every viewer reaches the end, and every acknowledged unit is in each output once.
+  void finish_run() {
+    run->finish_channels();
+    for (const Violation& violation : run->get_violations())
+      ADD_FAILURE() << violation.kind << ": " << violation.detail;
+  }
+
+  RunPlan plan{.seed = 1, .profile = FaultProfile::mixed};
+  std::optional<ClusterRun> run;
+  NodeId leader_id = NodeId::none;
+};
+
+}  // namespace tracksplit
