@@ -58,6 +58,8 @@ def main() -> None:
                     r"\g<0>\nstruct NextMessage { static constexpr MessageType type = 199; };")
     replace_pattern(source / "net/link_pool.cpp", r"link.send\(Echo\{.send_time",
                     r"link.send(NextMessage{}); \g<0>")
+    replace_pattern(source / "net/link_pool.cpp", "frame.type == Heartbeat::type",
+                    r"\g<0> || frame.type == NextMessage::type")
 
 
 if __name__ == "__main__":
