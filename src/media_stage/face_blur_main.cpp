@@ -1,6 +1,7 @@
 // tracksplit-stage-face_blur: blurs faces and draws an optional overlay.
 
 #include "media_stage/face_blur.h"
+#include "media_stage/face_tracker.h"
 #include "media_stage/overlay.h"
 #include "media_stage/video_filter_stage.h"
 
@@ -10,21 +11,18 @@ namespace {
 class FaceBlurStage final : public VideoFilterStage {
  public:
   FaceBlurStage(StageStart& start, ResultWriter write_result)
-      : VideoFilterStage(start, std::move(write_result)),
-        face_blur_(start.parameters),
+      : VideoFilterStage(start, std::move(write_result), FaceTracker::hold_time),
+        tracker_(start.parameters),
         overlay_(start.parameters) {}
 
  private:
-  void observe_picture(const AVFrame& picture, SourceTime timestamp) override {
-    face_blur_.observe_picture(picture, timestamp);
-  }
-
   void filter_picture(AVFrame& picture, SourceTime timestamp) override {
-    face_blur_.blur_faces(picture, timestamp);
+    for (const cv::RotatedRect& region : tracker_.locate_faces(picture, timestamp))
+      blur_ellipse(picture, region);
     overlay_.draw_overlay(picture);
   }
 
-  FaceBlur face_blur_;
+  FaceTracker tracker_;
   Overlay overlay_;
 };
 

@@ -1,31 +1,48 @@
 #pragma once
 
-#include <opencv2/objdetect.hpp>
-
-#include "media_stage/lbp_cascade.h"
-#include "media_stage/stage_parameters.h"
+#include "media_stage/neural_network.h"
+#include "media_stage/picture.h"
 
 namespace tracksplit {
 
-/// Finds frontal faces with an OpenCV cascade.
+struct Face {
+  cv::Point2f center;
+  /// The side of the square from the eyebrows to the chin, in pixels.
+  float size = 0;
+  /// Of the line through the eyes, clockwise in radians.
+  float angle = 0;
+  /// From 0 to 1.
+  float score = 0;
+
+  bool overlaps(const Face& other) const;
+};
+
+/// Finds faces in YUV420P pictures with the full-range model of BlazeFace.
 class FaceDetector {
  public:
-  /// Throws if the cascade cannot be loaded: a privacy stage must not pass pictures on unexamined.
-  explicit FaceDetector(StageParameters& parameters);
+  /// A scan sees the picture with a longer side of `scan_size`. Zero selects one that finds faces of 48
+  /// pixels.
+  explicit FaceDetector(int scan_size);
 
-  /// Returns a copy of `luma` whose longer side is at most `detection_size`.
-  cv::Mat reduce_picture(const cv::Mat& luma) const;
-  /// `image` is a result of reduce_picture.
-  std::vector<cv::Rect> find_faces(const cv::Mat& image);
+  /// Returns what may be faces in the whole picture, by descending score.
+  std::vector<Face> scan_picture(const AVFrame& picture);
+  /// Returns the best face near `expected`. That region is enlarged, turned upright and brightened, so the
+  /// score is more reliable than a scan's, at a small fraction of its cost.
+  Face examine_face(const AVFrame& picture, const Face& expected);
 
  private:
-  std::vector<cv::Rect> run_cascade(const cv::Mat& image);
+  struct ScanLevel {
+    cv::Size size;
+    NeuralNetwork network;
+  };
 
-  const int detection_size_;
-  uint8_t call_count_ = 0;
-  cv::CascadeClassifier classifier_;
-  /// Replaces `classifier_` for the cascades that it supports.
-  std::optional<LbpCascade> lbp_cascade_;
+  void create_scan_levels();
+
+  const int scan_size_;
+  NeuralNetwork crop_network_;
+  cv::Size picture_size_;
+  /// For pictures of `picture_size_`, by descending size.
+  std::vector<ScanLevel> scan_levels_;
 };
 
 }  // namespace tracksplit

@@ -44,6 +44,31 @@ int check_ffmpeg_call(int result, const char* operation) {
 
 FfmpegPointer<AVFrame> allocate_frame() { return own_allocation(av_frame_alloc()); }
 
+FfmpegPointer<AVFrame> allocate_picture(AVPixelFormat format, int width, int height) {
+  auto picture = allocate_frame();
+  picture->format = format;
+  picture->width = width;
+  picture->height = height;
+  check_ffmpeg_call(av_frame_get_buffer(picture.get(), 0), "allocate a picture");
+  return picture;
+}
+
+FfmpegPointer<AVFrame> share_frame(const AVFrame& frame) { return own_allocation(av_frame_clone(&frame)); }
+
+std::span<const uint8_t> get_side_data(const AVFrame& frame, AVFrameSideDataType type) {
+  const AVFrameSideData* side_data = av_frame_get_side_data(&frame, type);
+  if (side_data == nullptr) return {};
+  return {side_data->data, side_data->size};
+}
+
+void set_side_data(AVFrame& frame, AVFrameSideDataType type, std::span<const uint8_t> data) {
+  av_frame_remove_side_data(&frame, type);
+  if (data.empty()) return;
+  const AVFrameSideData* side_data = av_frame_new_side_data(&frame, type, data.size());
+  if (side_data == nullptr) throw std::bad_alloc();
+  std::memcpy(side_data->data, data.data(), data.size());
+}
+
 FfmpegPointer<AVCodecContext> open_decoder(const char* name) {
   return open_codec(avcodec_find_decoder_by_name(name), name,
                     [](AVCodecContext& decoder) { decoder.max_pixels = max_pixel_count; });

@@ -30,6 +30,14 @@ using FfmpegPointer = std::unique_ptr<Object, FfmpegDeleter>;
 int check_ffmpeg_call(int result, const char* operation);
 
 FfmpegPointer<AVFrame> allocate_frame();
+FfmpegPointer<AVFrame> allocate_picture(AVPixelFormat format, int width, int height);
+/// Returns a frame that refers to the samples of `frame`.
+FfmpegPointer<AVFrame> share_frame(const AVFrame& frame);
+/// Returns no bytes if `frame` has no side data of `type`.
+std::span<const uint8_t> get_side_data(const AVFrame& frame, AVFrameSideDataType type);
+/// Empty `data` removes the side data.
+void set_side_data(AVFrame& frame, AVFrameSideDataType type, std::span<const uint8_t> data);
+
 FfmpegPointer<AVCodecContext> open_decoder(const char* name);
 /// `configure` sets the encoder's options before it is opened.
 FfmpegPointer<AVCodecContext> open_encoder(const char* name,

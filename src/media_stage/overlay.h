@@ -11,15 +11,23 @@ class Overlay {
  public:
   explicit Overlay(StageParameters& parameters);
 
-  void draw_overlay(AVFrame& picture) const;
+  void draw_overlay(AVFrame& picture);
 
  private:
-  void draw_text(AVFrame& picture, int margin) const;
-  void draw_image(AVFrame& picture, int margin) const;
+  struct Layer {
+    /// YUVA420P.
+    FfmpegPointer<AVFrame> image;
+    cv::Point origin;
+  };
+
+  void create_layers();
 
   const std::string text_;
-  /// YUVA420P, or null.
+  /// As decoded from the file, or null.
   FfmpegPointer<AVFrame> image_;
+  /// Of the pictures for which `layers_` have the right size and colors.
+  PictureDescription description_;
+  std::vector<Layer> layers_;
 };
 
 }  // namespace tracksplit

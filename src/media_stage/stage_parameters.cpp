@@ -26,6 +26,13 @@ std::string StageParameters::take_text(const std::string& key, const std::string
   return value;
 }
 
+std::string StageParameters::take_choice(const std::string& key, const std::vector<std::string>& choices) {
+  std::string value = take_text(key, choices.front());
+  if (std::ranges::count(choices, value) == 0)
+    throw_invalid_value(key, value, fmt::format("one of {}", fmt::join(choices, ", ")));
+  return value;
+}
+
 nlohmann::json StageParameters::take_object(const std::string& key, const nlohmann::json& default_value) {
   nlohmann::json value = take_value(key, default_value);
   if (!value.is_object()) throw_invalid_value(key, value, "an object");

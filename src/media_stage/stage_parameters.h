@@ -12,6 +12,8 @@ class StageParameters {
 
   int take_integer(const std::string& key, int default_value, int min_value, int max_value);
   std::string take_text(const std::string& key, const std::string& default_value);
+  /// The first of `choices` is the default.
+  std::string take_choice(const std::string& key, const std::vector<std::string>& choices);
   /// Returns the JSON object at `key`.
   nlohmann::json take_object(const std::string& key, const nlohmann::json& default_value);
   /// Throws if a key has not been taken, so that a misspelled one is not ignored.

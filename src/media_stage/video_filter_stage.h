@@ -4,7 +4,10 @@
 #include <future>
 #include <optional>
 
+#include "media_stage/h264_decoder.h"
 #include "media_stage/h264_encoder.h"
+#include "media_stage/picture_converter.h"
+#include "media_stage/presentation_queue.h"
 #include "media_stage/stage_main.h"
 
 namespace tracksplit {
@@ -15,38 +18,36 @@ namespace tracksplit {
 class VideoFilterStage : public MediaStage {
  public:
   void process(const Unit& unit) override;
+  void handle_idle() override { answer_pending_units(); }
   void finish() override;
 
  protected:
-  VideoFilterStage(StageStart& start, ResultWriter write_result);
+  /// The filter's state depends on the pictures of the last `history_duration`. A few of the decode-only
+  /// pictures in that time are filtered before the first result, and then discarded.
+  VideoFilterStage(StageStart& start, ResultWriter write_result, Duration history_duration);
 
-  /// Receives the YUV420P picture of each decode-only unit, before any call of filter_picture.
-  virtual void observe_picture(const AVFrame& picture, SourceTime timestamp) = 0;
   /// Modifies a YUV420P picture in place. Timestamps increase.
   virtual void filter_picture(AVFrame& picture, SourceTime timestamp) = 0;
 
  private:
-  struct PendingUnit {
+  struct PastPicture {
     SourceTime timestamp;
-    Duration duration{};
-    bool is_keyframe = false;
+    FfmpegPointer<AVFrame> picture;
   };
 
-  /// Answers every pending unit, and prepares the decoder for a keyframe.
-  void drain_decoder();
-  void handle_decoded_picture(FfmpegPointer<AVFrame> picture);
-  /// Writes `source`, filtered, as the result of the oldest pending unit.
-  void write_picture(const AVFrame& source);
+  void answer_pending_units();
+  void answer_ready_units();
+  void add_to_history(const Presentation& presentation);
+  void write_picture(const Presentation& presentation);
   void wait_for_encoder();
 
   const ResultWriter write_result_;
-  const FfmpegPointer<AVCodecContext> decoder_;
+  const Duration history_duration_;
+  H264Decoder decoder_;
+  PresentationQueue queue_;
+  PictureConverter converter_;
   H264Encoder encoder_;
-  std::deque<PendingUnit> pending_units_;
-  /// Of the units since the decoder was last drained.
-  SourceTime max_presentation_time_ = SourceTime::min();
-  /// Repeated for a unit whose own picture is damaged or missing.
-  FfmpegPointer<AVFrame> last_picture_;
+  std::deque<PastPicture> history_;
   /// Empty until the first result.
   std::optional<SourceTime> last_keyframe_time_;
   /// One picture is encoded while the next is decoded and filtered.

@@ -1,4 +1,4 @@
 pkg_check_modules(clip_ffmpeg REQUIRED IMPORTED_TARGET libavformat libavcodec libavutil)
-add_component_test(media_stage tracksplit_face_detector tracksplit_stage PkgConfig::clip_ffmpeg)
+add_component_test(media_stage tracksplit_video_coding tracksplit_stage PkgConfig::clip_ffmpeg)
 add_dependencies(media_stage_test stage_programs)
 target_compile_definitions(media_stage_test PRIVATE STAGE_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")

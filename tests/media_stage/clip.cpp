@@ -80,13 +80,16 @@ std::vector<Unit> ClipDirectory::generate_units(const std::string& arguments) co
   return units;
 }
 
+std::string ClipDirectory::convert_video(const std::vector<Unit>& units,
+                                         const std::string& output_arguments) const {
+  write_file("stream.h264", join_payloads(units));
+  return run_ffmpeg("-threads 1 -i stream.h264 -fps_mode passthrough " + output_arguments + " -");
+}
+
 std::vector<std::string> ClipDirectory::decode_video(const std::vector<Unit>& units, int width,
                                                      int height) const {
-  write_file("stream.h264", join_payloads(units));
-  const std::string pixels =
-      run_ffmpeg(fmt::format("-threads 1 -i stream.h264 -fps_mode passthrough -vf "
-                             "setpts=N/TB,extractplanes=y -s {}x{} -f rawvideo -",
-                             width, height));
+  const std::string pixels = convert_video(
+      units, fmt::format("-vf setpts=N/TB,extractplanes=y -s {}x{} -f rawvideo", width, height));
   std::vector<std::string> pictures;
   for (size_t offset = 0; offset < pixels.size(); offset += pictures.back().size()) {
     pictures.push_back(pixels.substr(offset, width * height));

@@ -24,6 +24,8 @@ class ClipDirectory {
   std::vector<Unit> generate_units(const std::string& arguments) const;
   /// Returns the luma of each picture, in presentation order.
   std::vector<std::string> decode_video(const std::vector<Unit>& units, int width, int height) const;
+  /// Returns what ffmpeg writes for `units` as H.264 with `output_arguments`.
+  std::string convert_video(const std::vector<Unit>& units, const std::string& output_arguments) const;
   /// Returns mono samples.
   std::vector<float> decode_audio(const std::vector<Unit>& units) const;
 

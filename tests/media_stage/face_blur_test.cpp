@@ -1,276 +1,166 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <cmath>
 #include <opencv2/imgproc.hpp>
-#include <opencv2/objdetect.hpp>
 
 #include "media_stage/clip.h"
-#include "media_stage/lbp_cascade.h"
 
 namespace tracksplit {
 namespace {
 
 using testing::HasSubstr;
 
-constexpr int width = 320;
-constexpr int height = 180;
-constexpr size_t keyframe_interval = 20;
+/// From Debian's forensics-samples-files: a screen recording with a small backlit webcam picture, and a dog.
+constexpr const char* webcam_clip = "/usr/share/forensics-samples/original-files/movie2/movie-hello.mp4";
+constexpr const char* dog_clip = "/usr/share/forensics-samples/original-files/movie1/VID_20191220_170832.mp4";
+/// The part of the recording with the head, twice the size of the face.
+constexpr const char* head_crop = "crop=120:120:172:112";
 
-int get_luma(const std::string& picture, int x, int y) {
-  return static_cast<uint8_t>(picture.at(y * width + x));
+/// The head over the footage of the dog. `position` has the overlay filter's options.
+std::vector<Unit> generate_scene(const ClipDirectory& clips, cv::Size size, int face_size, int frame_count,
+                                 const std::string& position) {
+  return clips.generate_units(fmt::format(
+      "-r 30 -i {} -r 30 -i {} -an -filter_complex "
+      "\"[0:v]scale={}:{},setsar=1[scene];[1:v]{},scale={}:-1[head];[scene][head]overlay={}\" "
+      "-frames:v {} -c:v libx264 -preset ultrafast -crf 18",
+      dog_clip, webcam_clip, size.width, size.height, head_crop, 2 * face_size, position, frame_count));
 }
 
-/// Each picture is flat, and its luma encodes its index.
-std::vector<Unit> generate_counting_clip(const ClipDirectory& clips, const std::string& encoder_arguments) {
-  return clips.generate_units(
-      fmt::format("-f lavfi -i 'color=s={}x{}:r=30000/1001,geq=lum=30+3*N:cb=128:cr=128' -frames:v 60 -c:v "
-                  "libx264 -qp 10 -g {} "
-                  "-sc_threshold 0 -b_strategy 0 {}",
-                  width, height, keyframe_interval, encoder_arguments));
+std::vector<cv::Mat> decode_images(const ClipDirectory& clips, const std::vector<Unit>& units,
+                                   cv::Size size) {
+  std::vector<cv::Mat> images;
+  for (std::string& picture : clips.decode_video(units, size.width, size.height))
+    images.push_back(cv::Mat(size, CV_8UC1, picture.data()).clone());
+  return images;
 }
 
-int get_picture_index(const std::string& picture) {
-  return static_cast<int>(std::lround((get_luma(picture, width / 2, height / 2) - 30) / 3.0));
-}
-
-/// Draws a face on the left and a chequered pattern on the right.
-std::string draw_portrait() {
-  struct Ellipse {
-    double x, y, radius_x, radius_y;
-    int luma;
+/// Returns the share of the facial features in `source` that `result` retains.
+double measure_retained_detail(const cv::Mat& source, const cv::Mat& result, cv::Point center,
+                               int face_size) {
+  const auto extract_detail = [&](const cv::Mat& image) {
+    const cv::Point radius(face_size * 2 / 5, face_size * 2 / 5);
+    cv::Mat detail;
+    cv::resize(image(cv::Rect(center - radius, center + radius)), detail, {20, 20}, 0, 0, cv::INTER_AREA);
+    cv::Mat edges;
+    cv::Laplacian(detail, edges, CV_32F);
+    return edges;
   };
-  const std::vector<Ellipse> shapes{{90, 85, 46, 60, 50},   {90, 92, 40, 52, 190}, {73, 70, 11, 2.5, 70},
-                                    {107, 70, 11, 2.5, 70}, {73, 80, 10, 6, 60},   {107, 80, 10, 6, 60},
-                                    {90, 92, 4, 12, 215},   {90, 105, 8, 3, 120},  {90, 120, 16, 4, 80}};
-  std::string picture(width * height, '\0');
-  for (int y = 0; y < height; ++y) {
-    for (int x = 0; x < width; ++x) {
-      int luma = x < 240 ? 120 : (x / 8 + y / 8) % 2 * 160 + 40;
-      for (const Ellipse& shape : shapes) {
-        if (std::hypot((x - shape.x) / shape.radius_x, (y - shape.y) / shape.radius_y) <= 1)
-          luma = shape.luma;
-      }
-      picture[y * width + x] = static_cast<char>(luma);
-    }
-  }
-  return picture;
+  const cv::Mat source_detail = extract_detail(source);
+  return extract_detail(result).dot(source_detail) / source_detail.dot(source_detail);
 }
 
-/// Returns the portrait with a band over its mouth and one eye, in which the detector finds no face.
-std::string draw_covered_portrait() {
-  std::string picture = draw_portrait();
-  for (int y = 0; y < height; ++y) {
-    for (int x = 85; x < 150; ++x) picture[y * width + x] = 120;
-  }
-  return picture;
-}
+class FaceBlur : public testing::Test {
+ protected:
+  // ThreadSanitizer cannot see the synchronization of OpenCV's thread pool.
+  FaceBlur() { cv::setNumThreads(0); }
 
-std::vector<Unit> encode_pictures(const ClipDirectory& clips, const std::vector<std::string>& pictures) {
-  clips.write_file("frames.gray", fmt::format("{}", fmt::join(pictures, "")));
-  return clips.generate_units(
-      fmt::format("-f rawvideo -pix_fmt gray -s {}x{} -r 30 -i frames.gray -c:v libx264 -pix_fmt yuv420p "
-                  "-crf 15 -sc_threshold 0",
-                  width, height));
-}
-
-int get_eye_contrast(const std::string& picture) {
-  return std::abs(get_luma(picture, 73, 94) - get_luma(picture, 73, 80));
-}
-
-class PictureOrder : public testing::TestWithParam<std::string> {};
-
-TEST_P(PictureOrder, EachResultShowsThePictureOfItsTimestampAcrossAFailover) {
   const ClipDirectory clips;
-  const std::vector<Unit> input = generate_counting_clip(clips, GetParam());
-  const OfferLease offer = make_stage_offer("face_blur", Source::video);
-  std::vector<Unit> output = process_units(offer, input);
-  constexpr size_t failover_position = 27;
-  process_units(offer, input, {keyframe_interval, failover_position, input.size()}, output);
+};
 
-  const std::vector<std::string> pictures = clips.decode_video(output, width, height);
-  ASSERT_EQ(pictures.size(), 60);
-  for (size_t index = 0; index < pictures.size(); ++index) {
-    EXPECT_EQ(get_picture_index(pictures[index]), index);
-    EXPECT_EQ(output[index].has_flag(unit_flags::keyframe),
-              index % keyframe_interval == 0 || index == failover_position)
-        << index;
-  }
-  // Without B-frames and with parameter sets at each keyframe, any run from a keyframe decodes by itself.
-  const auto first = output.begin() + failover_position;
-  EXPECT_EQ(get_picture_index(clips.decode_video({first, first + 2}, width, height).at(1)),
-            failover_position + 1);
-}
+/// The picture's width and height, and the face's size.
+class BacklitFace : public FaceBlur, public testing::WithParamInterface<std::tuple<int, int, int>> {};
 
-INSTANTIATE_TEST_SUITE_P(Sources, PictureOrder,
-                         testing::Values("-bf 0 -pix_fmt yuv420p", "-bf 3 -pix_fmt yuv420p",
-                                         "-bf 2 -pix_fmt yuv422p10le"));
-
-/// The parameter is the number of consecutive B-frames.
-class EncoderReconnect : public testing::TestWithParam<size_t> {};
-
-TEST_P(EncoderReconnect, EachSessionShowsOnlyItsOwnPictures) {
-  const ClipDirectory clips;
-  const std::vector<Unit> clip = generate_counting_clip(clips, fmt::format("-bf {}", GetParam()));
-  // The first session ends with a P-frame, without the B-frames that are presented before it.
-  const size_t cut_position = GetParam() + 3;
-  std::vector<Unit> input(clip.begin(), clip.begin() + cut_position);
-  // A merger continues the timeline 100 ms after its end.
-  const Duration offset =
-      input.back().timestamp + input.back().get_duration() + 100ms - clip[keyframe_interval].timestamp;
-  for (Unit unit : std::span(clip).subspan(keyframe_interval, keyframe_interval)) {
-    unit.timestamp += offset;
-    input.push_back(std::move(unit));
-  }
-
-  const auto pictures =
-      clips.decode_video(process_units(make_stage_offer("face_blur", Source::video), input), width, height);
-  ASSERT_EQ(pictures.size(), input.size());
-  for (size_t index = 0; index < cut_position - 1; ++index)
-    EXPECT_EQ(get_picture_index(pictures[index]), index);
-  // The previous picture is the nearest one, and the only one within max_skew.
-  EXPECT_EQ(get_picture_index(pictures[cut_position - 1]), cut_position - 2);
-  for (size_t index = 0; index < keyframe_interval; ++index)
-    EXPECT_EQ(get_picture_index(pictures[cut_position + index]), keyframe_interval + index);
-}
-
-INSTANTIATE_TEST_SUITE_P(Sources, EncoderReconnect, testing::Values(2, 7));
-
-TEST(FaceBlur, AnswersWithoutLookAheadWhenTheSourceHasNoBFrames) {
-  const ClipDirectory clips;
-  const std::vector<Unit> input = generate_counting_clip(clips, "-bf 0");
-  StageHarness harness(STAGE_PROGRAM_DIRECTORY, make_stage_offer("face_blur", Source::video));
-  for (size_t position = 0; position < 3; ++position) {
-    harness.stage->submit(position, input[position]);
-    EXPECT_TRUE(harness.wait_for_results(position + 1));
+TEST_P(BacklitFace, IsBlurredFromItsFirstFrameAndLittleElseIs) {
+  const auto [width, height, face_size] = GetParam();
+  const cv::Size size(width, height);
+  const cv::Point center(std::max(width / 6, face_size / 2), height / 2);
+  const cv::Rect head(center.x - face_size, center.y - face_size, 2 * face_size, 2 * face_size);
+  // The face appears between two periodic scans.
+  constexpr int first_index = 4;
+  const std::vector<Unit> input = generate_scene(
+      clips, size, face_size, 10, fmt::format("{}:{}:enable='gte(n,{})'", head.x, head.y, first_index));
+  const auto sources = decode_images(clips, input, size);
+  const auto results =
+      decode_images(clips, process_units(make_stage_offer("face_blur", Source::video), input), size);
+  ASSERT_EQ(results.size(), 10);
+  for (size_t index = first_index; index < results.size(); ++index) {
+    EXPECT_LT(measure_retained_detail(sources[index], results[index], center, face_size), 0.25) << index;
+    cv::Mat difference;
+    cv::absdiff(sources[index], results[index], difference);
+    difference(head & cv::Rect({}, size)) = 0;
+    EXPECT_LT(cv::countNonZero(difference > 12), size.area() / 50) << index;
   }
 }
 
-TEST(FaceBlur, RepeatsAPictureForADamagedFrame) {
-  const ClipDirectory clips;
-  std::vector<Unit> input = generate_counting_clip(clips, "-bf 0");
-  input[5].payload = Bytes::copy_from(std::string_view("not video"));
-  const auto pictures =
-      clips.decode_video(process_units(make_stage_offer("face_blur", Source::video), input), width, height);
-  ASSERT_EQ(pictures.size(), input.size());
-  EXPECT_NEAR(get_picture_index(pictures[5]), 5, 1);
-  EXPECT_EQ(get_picture_index(pictures[keyframe_interval + 5]), keyframe_interval + 5);
-}
+INSTANTIATE_TEST_SUITE_P(Sizes, BacklitFace,
+                         testing::Values(std::tuple{1920, 1080, 48}, std::tuple{1080, 1920, 48},
+                                         std::tuple{1280, 720, 160}, std::tuple{720, 1280, 600}));
 
-TEST(FaceBlur, BlursAFaceFromItsFirstFrameAndNothingElse) {
-  const ClipDirectory clips;
-  // The second case, for OpenCV's own evaluator, relies on the detection of a cut.
-  const std::pair<std::string, nlohmann::json> cases[] = {
-      {draw_covered_portrait(), nlohmann::json::object()},
-      {std::string(width * height, '\x20'),
-       {{"detection_interval_ms", 90},
-        {"cascade_file", "/usr/share/opencv4/haarcascades/haarcascade_frontalface_alt2.xml"}}}};
-  for (const auto& [first_picture, parameters] : cases) {
-    std::vector<std::string> source(31, draw_portrait());
-    source[0] = first_picture;
-    const std::vector<Unit> input = encode_pictures(clips, source);
-    ASSERT_GT(get_eye_contrast(clips.decode_video(input, width, height).at(1)), 100);
-    const auto pictures = clips.decode_video(
-        process_units(make_stage_offer("face_blur", Source::video, parameters), input), width, height);
-    ASSERT_EQ(pictures.size(), source.size());
-    for (size_t index = 1; index < pictures.size(); ++index) {
-      EXPECT_LT(get_eye_contrast(pictures[index]), 25) << index;
-      EXPECT_GT(std::abs(get_luma(pictures[index], 284, 84) - get_luma(pictures[index], 292, 84)), 100)
-          << index;
-    }
-  }
-}
-
-TEST(FaceBlur, KeepsAnUndetectedFaceBlurredAcrossAFailover) {
-  const ClipDirectory clips;
+TEST_F(FaceBlur, KeepsALostFaceBlurredAcrossAFailover) {
+  const cv::Size size(320, 180);
   constexpr size_t failover_position = 12;
-  std::vector<std::string> source(10, draw_portrait());
-  source.resize(40, draw_covered_portrait());
-  const std::vector<Unit> input = encode_pictures(clips, source);
+  // From frame 9 on, a grid takes the head's place.
+  const std::vector<Unit> input = generate_scene(
+      clips, size, 48, 36, "0:40:enable='lt(n,9)',drawgrid=w=12:h=12:t=4:c=white:enable='gte(n,9)'");
   std::vector<Unit> output = input;
   process_units(make_stage_offer("face_blur", Source::video), input, {0, failover_position, input.size()},
                 output);
-  const auto pictures = clips.decode_video({output.begin() + failover_position, output.end()}, width, height);
-  for (size_t index = 0; index < 15; ++index) EXPECT_LT(get_eye_contrast(pictures.at(index)), 25) << index;
-  // The last detection has expired, which shows that the covered face is not detected.
-  EXPECT_GT(get_eye_contrast(pictures.back()), 100);
+  const auto sources = decode_images(clips, input, size);
+  const auto results = decode_images(clips, {output.begin() + failover_position, output.end()}, size);
+  for (size_t index = 0; index < 14; ++index)
+    EXPECT_LT(measure_retained_detail(sources.at(failover_position + index), results.at(index), {48, 88}, 48),
+              0.25)
+        << index;
+  // The hold time has expired, which shows that the grid is not taken for a face.
+  EXPECT_GT(measure_retained_detail(sources.back(), results.back(), {48, 88}, 48), 0.75);
 }
 
-TEST(FaceBlur, InsertsKeyframesInALongGroupOfPictures) {
-  const ClipDirectory clips;
-  const std::vector<Unit> input =
-      clips.generate_units("-f lavfi -i color=s=64x64:r=10:d=5 -c:v libx264 -g 250");
-  const std::vector<Unit> output = process_units(make_stage_offer("face_blur", Source::video), input);
-  for (size_t index = 0; index < output.size(); ++index) {
-    EXPECT_EQ(output[index].has_flag(unit_flags::keyframe), index % 21 == 0) << index;
+class Overlay : public FaceBlur {
+ protected:
+  static constexpr int background_luma = 90;
+
+  cv::Mat draw_overlay(const nlohmann::json& parameters) const {
+    return decode_images(clips,
+                         process_units(make_stage_offer("face_blur", Source::video, parameters), input),
+                         {1280, 720})
+        .at(0);
   }
-}
 
-#ifdef __x86_64__
-TEST(LbpCascade, AcceptsEveryWindowThatOpenCvAcceptsAndFewOthers) {
-  // As in the stage. ThreadSanitizer cannot see the synchronization of OpenCV's thread pool.
-  cv::setNumThreads(0);
-  if (!cv::checkHardwareSupport(CV_CPU_AVX2)) GTEST_SKIP() << "the CPU lacks AVX2";
-  std::string pixels = draw_portrait();
-  const cv::Mat portrait = cv::Mat(height, width, CV_8UC1, pixels.data())({30, 20, 120, 130});
-  cv::RNG random(1);
-  size_t expected_count = 0;
-  size_t actual_count = 0;
-  for (const std::string name : {"frontalface", "profileface"}) {
-    const std::string path = "/usr/share/opencv4/lbpcascades/lbpcascade_" + name + ".xml";
-    cv::CascadeClassifier reference(path);
-    LbpCascade cascade = LbpCascade::load(path).value();
-    for (int index = 0; index < 100; ++index) {
-      // Tiles put faces at the edges, and random sizes cover every remainder of the lane count.
-      cv::Mat image;
-      cv::resize(cv::repeat(portrait, random.uniform(1, 4), random.uniform(1, 6)), image,
-                 {random.uniform(1, 300), random.uniform(1, 200)});
-      cv::Mat noise(image.size(), CV_8UC1);
-      random.fill(noise, cv::RNG::UNIFORM, 0, 30);
-      image += noise;
-      std::vector<cv::Rect> expected;
-      reference.detectMultiScale(image, expected, 1.2, 0);
-      std::vector<cv::Rect> actual = cascade.find_windows(image, 1.2);
-      for (cv::Rect& window : actual) window &= cv::Rect({}, image.size());
-      for (const cv::Rect& window : expected) ASSERT_THAT(actual, testing::Contains(window)) << name << index;
-      expected_count += expected.size();
-      actual_count += actual.size();
-    }
+  /// Returns the white pixels of `text`, cropped.
+  cv::Mat draw_glyphs(const std::string& text) const {
+    const cv::Mat glyphs = draw_overlay({{"overlay_text", text}}) > 150;
+    return glyphs(cv::boundingRect(glyphs));
   }
-  EXPECT_GT(expected_count, 200);
-  // OpenCV skips the window after each one that the first stage rejects.
-  EXPECT_LT(actual_count, expected_count * 3 / 2);
-}
-#endif
 
-TEST(FaceBlur, DrawsTheOverlays) {
-  const ClipDirectory clips;
+  const std::vector<Unit> input = clips.generate_units(
+      fmt::format("-f lavfi -i color=s=1280x720,lutyuv=y={} -frames:v 3 -c:v libx264", background_luma));
+};
+
+TEST_F(Overlay, BlendsAnImageAndWrapsLongText) {
   clips.run_ffmpeg("-f lavfi -i 'color=white@0.5:s=41x21,format=rgba' -frames:v 1 logo.png");
-  const OfferLease offer = make_stage_offer(
-      "face_blur", Source::video, {{"overlay_text", "LIVE"}, {"overlay_image", clips.get_path("logo.png")}});
-  const std::string picture =
-      clips.decode_video(process_units(offer, generate_counting_clip(clips, "")), width, height).at(20);
-  EXPECT_NEAR(get_luma(picture, width / 2, height / 2), 90, 3);
-  EXPECT_NEAR(get_luma(picture, width - 25, 15), (90 + 235) / 2.0, 6);
-  const std::string_view text_row = std::string_view(picture).substr((height - 12) * width, 40);
-  const auto [darkest, brightest] =
-      std::ranges::minmax(text_row, {}, [](char luma) { return static_cast<uint8_t>(luma); });
-  EXPECT_LT(static_cast<uint8_t>(darkest), 40);
-  EXPECT_GT(static_cast<uint8_t>(brightest), 130);
+  const cv::Mat_<uint8_t> image =
+      draw_overlay({{"overlay_text", std::string(100, 'W')}, {"overlay_image", clips.get_path("logo.png")}});
+  EXPECT_NEAR(image(360, 640), background_luma, 3);
+  EXPECT_NEAR(image(46, 1224), (background_luma + 235) / 2.0, 6);
+  const cv::Rect box = cv::boundingRect(image < 40);
+  EXPECT_LT(box.br().x, 1250);
+  EXPECT_GT(box.height, 100);
 }
 
-TEST(FaceBlur, FailsInsteadOfPassingPicturesOn) {
-  const ClipDirectory clips;
-  const std::vector<Unit> input = generate_counting_clip(clips, "");
+TEST_F(Overlay, RendersAnyScriptAsPlainText) {
+  EXPECT_GT(draw_glyphs("39,99 €").cols, draw_glyphs("39,99").cols + 15);
+  EXPECT_GT(draw_glyphs("<b>a</b>").cols, 100);
+  // The Japanese numeral one is a horizontal stroke, unlike the box that stands for a missing glyph.
+  const cv::Mat stroke = draw_glyphs("一");
+  EXPECT_GT(stroke.cols, 6 * stroke.rows);
+  // Arabic letters join, and the tall first one is on the right.
+  const cv::Mat word = draw_glyphs("لسس");
+  cv::Mat labels;
+  EXPECT_EQ(cv::connectedComponents(word, labels), 2);
+  EXPECT_GT(cv::boundingRect(word.row(1)).x, word.cols * 3 / 4);
+}
+
+TEST_F(FaceBlur, FailsInsteadOfPassingPicturesOn) {
   const auto get_reason = [&](const nlohmann::json& parameters) {
-    return get_failure_reason(make_stage_offer("face_blur", Source::video, parameters), input);
+    return get_failure_reason(make_stage_offer("face_blur", Source::video, parameters),
+                              std::vector<Unit>(30));
   };
-  EXPECT_THAT(get_reason({{"cascade_file", "/absent"}}), HasSubstr("cascade_file=/absent"));
+  EXPECT_THAT(get_reason({{"preset", "quick"}}), HasSubstr("is not one of ultrafast"));
   EXPECT_THAT(get_reason({{"overlay_image", "/absent"}}), HasSubstr("overlay_image=/absent"));
-  EXPECT_THAT(get_reason({{"overlay_image", clips.get_path("clip.ts")}}), HasSubstr("not a readable PNG"));
-  EXPECT_THAT(get_reason({{"overlay_text", "año"}}), HasSubstr("printable ASCII"));
-  EXPECT_THAT(get_failure_reason(make_stage_offer("face_blur", Source::video), std::vector<Unit>(30)),
-              HasSubstr("no picture was decoded"));
+  EXPECT_THAT(get_reason({{"overlay_image", dog_clip}}), HasSubstr("not a readable PNG"));
+  EXPECT_THAT(get_reason({{"overlay_text", std::string(201, 'a')}}), HasSubstr("character_count=201"));
+  EXPECT_THAT(get_reason({{"overlay_text", "\U00050000"}}), HasSubstr("no installed font"));
+  EXPECT_THAT(get_reason(nlohmann::json::object()), HasSubstr("no picture was decoded"));
 }
 
 }  // namespace

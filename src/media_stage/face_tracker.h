@@ -1,0 +1,55 @@
+#pragma once
+
+#include "core/time.h"
+#include "media_stage/change_detector.h"
+#include "media_stage/face_detector.h"
+#include "media_stage/stage_parameters.h"
+
+namespace tracksplit {
+
+/// Follows each known face in every picture. It scans for new ones at an interval, and at once when a part of
+/// the picture changes abruptly or a face is lost.
+class FaceTracker {
+ public:
+  /// A lost face is assumed to stay near its last position for this long.
+  static constexpr Duration hold_time = 600ms;
+
+  explicit FaceTracker(StageParameters& parameters);
+
+  /// Returns the ellipses that cover the faces of a YUV420P picture. Timestamps must increase.
+  std::vector<cv::RotatedRect> locate_faces(const AVFrame& picture, SourceTime timestamp);
+
+ private:
+  struct Track {
+    /// As last seen, at `sighting_time`.
+    Face face;
+    SourceTime sighting_time;
+    SourceTime examination_time;
+    /// The movement between the last two sightings.
+    cv::Point2f step;
+    /// An unconfirmed track is a candidate, which is followed but not reported.
+    bool is_confirmed = false;
+
+    void record_sighting(const Face& sighting, SourceTime timestamp);
+  };
+
+  /// Moves the tracks to where they are in a picture of `size`.
+  void rescale_tracks(cv::Size size);
+  void follow_tracks(const AVFrame& picture);
+  void scan_for_faces(const AVFrame& picture);
+  void add_sighting(const Face& face);
+  /// The track's face was in the previous picture and has not been found in this one.
+  bool is_newly_lost(const Track& track) const;
+  void erase_ended_tracks();
+
+  FaceDetector detector_;
+  const Duration scan_interval_;
+  ChangeDetector change_detector_;
+  cv::Size picture_size_;
+  SourceTime timestamp_;
+  SourceTime previous_timestamp_;
+  SourceTime scan_time_;
+  std::vector<Track> tracks_;
+};
+
+}  // namespace tracksplit
