@@ -2,18 +2,18 @@
 
 namespace tracksplit {
 
-ChannelLeader::ChannelLeader(LeaseContext& context, Replica& replica, PlayoutClock& clock, MergeState state,
-                             std::function<void()> request_flush)
+ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, PlayoutClock& clock,
+                             MergeState state, std::function<void()> request_flush)
     : runtime_(context.runtime),
-      replica_(replica),
+      replica_(driver.get_replica()),
       clock_(clock),
       state_(std::move(state)),
-      inherited_index_(replica.get_log().get_last_index()),
-      outputs_(runtime_, replica.get_log(), clock, state_.get_outputs().last_join_bundle,
+      inherited_index_(driver.get_log().get_last_index()),
+      outputs_(runtime_, driver.get_log(), clock, state_.get_outputs().last_join_bundle,
                std::move(request_flush)),
-      leases_(context, replica.get_log().get_channel(), replica.get_term(), state_,
+      leases_(context, driver.get_log().get_channel(), replica_.get_term(), state_,
               [this](Record record) { append(std::move(record)); }),
-      input_(runtime_, replica.get_log().get_channel(), state_,
+      input_(runtime_, driver.get_log().get_channel(), state_,
              [this](Record record) { append(std::move(record)); }) {
   if (state_.get_outputs().is_finished) finish_index_ = inherited_index_;
   leases_.tick();

@@ -3,7 +3,7 @@
 #include "lease/lease_table.h"
 #include "merger/input_stream.h"
 #include "merger/output_streams.h"
-#include "replication/replica.h"
+#include "replication/replica_driver.h"
 
 namespace tracksplit {
 
@@ -20,8 +20,8 @@ struct ChannelAccess {
 /// processing overlaps replication; acknowledgements and output wait for the commit.
 class ChannelLeader {
  public:
-  /// `state` has applied the whole log of `replica`.
-  ChannelLeader(LeaseContext& context, Replica& replica, PlayoutClock& clock, MergeState state,
+  /// `state` has applied the whole log of `driver`.
+  ChannelLeader(LeaseContext& context, ReplicaDriver& driver, PlayoutClock& clock, MergeState state,
                 std::function<void()> request_flush);
 
   const MergeState& get_state() const { return state_; }

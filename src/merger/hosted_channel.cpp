@@ -17,7 +17,7 @@ HostedChannel::HostedChannel(ReplicaContext& replica_context, LeaseContext& leas
       lease_context_(lease_context),
       directory_(directory),
       handlers_(std::move(handlers)),
-      replica_(replica_context, std::move(stored)) {}
+      driver_(replica_context, std::move(stored)) {}
 
 HostedChannel::~HostedChannel() {
   if (report_) directory_.withdraw_report(get_id());
@@ -25,7 +25,7 @@ HostedChannel::~HostedChannel() {
 
 void HostedChannel::prefetch(const ChannelAccess& access, size_t depth) const {
   if (depth == 0) return prefetch_object(*this);
-  if (depth == 1) replica_.prefetch_members();
+  if (depth == 1) driver_.prefetch_members();
   if (leader_ == nullptr) return;
   depth == 1 ? prefetch_object(*leader_) : leader_->prefetch(access, depth - 2);
 }
@@ -50,7 +50,9 @@ void HostedChannel::observe_arrivals(const Append& message) {
   }
 }
 
-void HostedChannel::handle_peer_down(NodeId peer) { replica_.handle_link_down(peer); }
+void HostedChannel::handle_peer_down(NodeId peer) {
+  driver_.run_step([&] { replica_.handle_link_down(peer); });
+}
 
 void HostedChannel::follow_role() {
   if (led_term_ == 0 || (replica_.is_leader() && replica_.get_term() == led_term_)) return;
@@ -62,7 +64,7 @@ void HostedChannel::follow_role() {
 }
 
 void HostedChannel::continue_rebuild() {
-  const ReplicaLog& log = replica_.get_log();
+  const StoredLog& log = driver_.get_log();
   if (led_term_ == 0) {
     led_term_ = replica_.get_term();
     rebuild_ = LogReplay::create(log, std::numeric_limits<BundleIndex>::max(), log.get_last_index(),
@@ -83,7 +85,7 @@ void HostedChannel::continue_rebuild() {
     follow_role();
   } else if (status == LogReplay::Status::complete) {
     spdlog::debug("leading channel_id={} in term={}", to_integer(get_id()), led_term_);
-    leader_ = std::make_unique<ChannelLeader>(lease_context_, replica_, clock_,
+    leader_ = std::make_unique<ChannelLeader>(lease_context_, driver_, clock_,
                                               std::move(rebuild_->get_state()), handlers_.request_flush);
     rebuild_ = nullptr;
     if (const ChannelEntry* entry = directory_.find_channel(get_id()))
@@ -93,7 +95,7 @@ void HostedChannel::continue_rebuild() {
 }
 
 void HostedChannel::tick() {
-  replica_.tick();
+  driver_.tick();
   follow_role();
   orphan_reporter_.tick(replica_, directory_, replica_context_.runtime.get_observed_time());
   if (leader_ == nullptr) return;
@@ -105,11 +107,11 @@ void HostedChannel::tick() {
 
 HostedChannel::FlushResult HostedChannel::flush() {
   FlushResult result;
-  replica_.count_own_vote();
+  if (replica_.get_role() == ReplicaRole::candidate) driver_.run_step([this] { replica_.count_votes(); });
   if (leader_ == nullptr && replica_.is_leader()) continue_rebuild();
   if (leader_ != nullptr)
     result.is_throttled = !leader_->process_input(!replica_context_.store.is_congested());
-  result.ticket = replica_.flush();
+  result.ticket = driver_.flush();
   if (leader_ != nullptr) {
     leader_->publish_committed();
     if (!report_ || !report_->is_started) report_to_coordinator();

@@ -2,6 +2,7 @@
 
 #include "merger/channel_leader.h"
 #include "merger/orphan_reporter.h"
+#include "replication/replica_driver.h"
 
 namespace tracksplit {
 
@@ -36,10 +37,18 @@ class HostedChannel {
   template <class Message>
   void handle_replication(NodeId peer, Message&& message) {
     if constexpr (std::is_same_v<Message, Append>) observe_arrivals(message);
-    replica_.handle(peer, std::forward<Message>(message));
+    if constexpr (std::is_same_v<Message, HistoryRequest>) {
+      driver_.serve_history(peer, message);
+    } else {
+      driver_.run_step([&] { replica_.handle(peer, std::forward<Message>(message)); });
+    }
     follow_role();
   }
-  void handle_peer_up(NodeId peer) { replica_.handle_link_up(peer); }
+  void handle_peer_up(NodeId peer) {
+    driver_.run_step([&] { replica_.handle_link_up(peer); });
+  }
+  /// Returns true if the channel needs a flush.
+  bool handle_suspicion_change(NodeId peer) { return replica_.handle_suspicion_change(peer); }
   void handle_peer_down(NodeId peer);
   void tick();
 
@@ -68,7 +77,8 @@ class HostedChannel {
   LeaseContext& lease_context_;
   Directory& directory_;
   Handlers handlers_;
-  Replica replica_;
+  ReplicaDriver driver_;
+  Replica& replica_ = driver_.get_replica();
   PlayoutClock clock_;
   bool is_stopping_ = false;
   OrphanReporter orphan_reporter_;

@@ -7,7 +7,7 @@ constexpr size_t chunk_size = 512 * 1024;
 
 }  // namespace
 
-std::unique_ptr<LogReplay> LogReplay::create(const ReplicaLog& log, BundleIndex first_bundle,
+std::unique_ptr<LogReplay> LogReplay::create(const StoredLog& log, BundleIndex first_bundle,
                                              LogIndex max_index, std::function<void()> on_readable) {
   const std::optional<LogIndex> index = log.find_checkpoint(first_bundle, max_index);
   if (!index) return nullptr;

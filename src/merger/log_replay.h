@@ -1,7 +1,7 @@
 #pragma once
 
 #include "merge/merge_state.h"
-#include "replication/replica_log.h"
+#include "replication/stored_log.h"
 
 namespace tracksplit {
 
@@ -12,10 +12,10 @@ class LogReplay {
 
   /// Starts early enough to release `first_bundle`, through a checkpoint at or before `max_index`.
   /// `on_readable` runs when a disk read has finished. Returns null if retention has removed that bundle.
-  static std::unique_ptr<LogReplay> create(const ReplicaLog& log, BundleIndex first_bundle,
-                                           LogIndex max_index, std::function<void()> on_readable);
+  static std::unique_ptr<LogReplay> create(const StoredLog& log, BundleIndex first_bundle, LogIndex max_index,
+                                           std::function<void()> on_readable);
 
-  LogReplay(const ReplicaLog& log, MergeState state, std::function<void()> on_readable)
+  LogReplay(const StoredLog& log, MergeState state, std::function<void()> on_readable)
       : log_(log), state_(std::move(state)), on_readable_(std::move(on_readable)) {}
 
   /// Applies one chunk of the entries up to `last_index`, or starts reading it.
@@ -24,7 +24,7 @@ class LogReplay {
   MergeState& get_state() { return state_; }
 
  private:
-  const ReplicaLog& log_;
+  const StoredLog& log_;
   MergeState state_;
   std::function<void()> on_readable_;
   bool is_reading_ = false;

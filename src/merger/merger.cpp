@@ -32,12 +32,19 @@ class Merger::Impl {
                 .on_up = [this](Link& link) { handle_link_up(link); },
                 .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
                 .on_status = [this](const StatusRequest& request) { return get_status(request); },
+                .on_quiet_change = [this](Link& link) { handle_quiet_change(link); },
                 .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
                options.links),
         peers_(runtime, links_, directory),
         video_pool_(runtime, links_, directory, Role::video_processor),
         audio_pool_(runtime, links_, directory, Role::audio_processor),
-        replica_context_{runtime, store, peers_, directory.get_self_id()},
+        replica_context_{runtime,
+                         store,
+                         peers_,
+                         {.self = directory.get_self_id(),
+                          .timing = {options.links},
+                          .get_peer_state = [this](NodeId node) { return peers_.get_state(node); },
+                          .generate_random = std::mt19937_64(runtime.generate_random())}},
         lease_context_{runtime, {&video_pool_, &audio_pool_}, options.has_video_standby},
         channels_(replica_context_, lease_context_, directory,
                   {.before_flush = [this] { batch_.handle_messages(); },
@@ -59,7 +66,7 @@ class Merger::Impl {
   }
 
   void drain(std::function<void()> on_drained) {
-    replica_context_.is_draining = true;
+    replica_context_.environment.is_draining = true;
     drain_policy_.emplace(runtime_.now());
     on_drained_ = std::move(on_drained);
     directory_.announce_drain();
@@ -81,7 +88,7 @@ class Merger::Impl {
   /// Creates, updates or deletes the replica of `id` to match the directory.
   void follow_directory(ChannelId id) {
     batch_.handle_messages();
-    const NodeId self = replica_context_.self;
+    const NodeId self = directory_.get_self_id();
     const ChannelEntry* entry = directory_.find_channel(id);
     HostedChannel* channel = channels_.touch_channel(id);
     if (entry == nullptr) {
@@ -97,7 +104,7 @@ class Merger::Impl {
       if (entry->state == ChannelState::starting) {
         state.base.membership = {.voters = entry->replicas, .placement_version = entry->placement_version};
       }
-      channel = &channels_.add_channel(ReplicaLog::create(store_, id, *entry->config, state));
+      channel = &channels_.add_channel(StoredLog::create(store_, id, *entry->config, state));
       channel->update_entry(*entry);
       channel->tick();
     } else if (is_listed) {
@@ -112,7 +119,7 @@ class Merger::Impl {
     audio_pool_.handle_directory_change();
     peers_.update_address(node);
     // Stored replicas of channels that were removed while this node was down get no event of their own.
-    if (node != replica_context_.self) return;
+    if (node != directory_.get_self_id()) return;
     std::vector<ChannelId> ids;
     ids.reserve(channels_.get_slots().size());
     for (const auto& [id, slot] : channels_.get_slots()) ids.push_back(id);
@@ -126,8 +133,17 @@ class Merger::Impl {
 
   void handle_link_up(Link& link) {
     if (ProcessorPool* pool = find_pool(link)) pool->handle_link_up(link.get_peer());
-    if (link.get_peer_role() != Role::merger || !link.is_dialed()) return;
+    if (link.get_peer_role() != Role::merger) return;
+    if (!link.is_dialed()) return peers_.add_accepted_link(link);
     for (auto& [id, slot] : channels_.get_slots()) slot.channel.handle_peer_up(link.get_peer());
+  }
+
+  void handle_quiet_change(const Link& link) {
+    if (link.get_peer_role() != Role::merger) return;
+    batch_.handle_messages();
+    for (auto& [id, slot] : channels_.get_slots()) {
+      if (slot.channel.handle_suspicion_change(link.get_peer())) channels_.schedule_flush(slot);
+    }
   }
 
   void handle_link_down(Link& link, LinkLoss loss) {
@@ -225,8 +241,8 @@ class Merger::Impl {
   }
 
   void send_leader_notice(Link& link, ChannelId id) {
-    link.send(
-        LeaderNotice{id, channels_.find_slot(id)->channel.get_replica().get_term(), replica_context_.self});
+    link.send(LeaderNotice{id, channels_.find_slot(id)->channel.get_replica().get_term(),
+                           directory_.get_self_id()});
   }
 
   NodeLoad get_load() const {
@@ -260,28 +276,28 @@ class Merger::Impl {
     if (request.channel == "!") {
       channels = describe_disturbed_channels(led_channels, directory_, runtime_.get_observed_time());
     }
-    nlohmann::json status{
-        {"name", name_},
-        {"role", "merger"},
-        {"node_id", to_integer(replica_context_.self)},
-        {"is_ready", directory_.find_node(replica_context_.self) != nullptr && !replica_context_.is_draining},
-        {"item_count", get_load().item_count},
-        {"counters",
-         {{"fenced_result_count", counters.fenced_result_count},
-          {"fallback_count", counters.fallback_count},
-          {"failover_count", counters.failover_count},
-          {"stall_count", counters.stall_count},
-          {"hedge_count", counters.hedge_count},
-          {"planned_move_count", counters.planned_move_count},
-          {"leadership_count", leadership_count_}}},
-        {"gauges",
-         {{"replica_count", channels_.get_slots().size()},
-          {"recovering_replica_count", recovering_count},
-          {"fallback_track_count", fallback_track_count},
-          {"max_watermark_lag_us", max_lag.count()},
-          {"is_store_congested", store_.is_congested() ? 1 : 0},
-          {"loop_utilization", runtime_.get_utilization()}}},
-        {"channels", std::move(channels)}};
+    nlohmann::json status{{"name", name_},
+                          {"role", "merger"},
+                          {"node_id", to_integer(directory_.get_self_id())},
+                          {"is_ready", directory_.find_node(directory_.get_self_id()) != nullptr &&
+                                           !replica_context_.environment.is_draining},
+                          {"item_count", get_load().item_count},
+                          {"counters",
+                           {{"fenced_result_count", counters.fenced_result_count},
+                            {"fallback_count", counters.fallback_count},
+                            {"failover_count", counters.failover_count},
+                            {"stall_count", counters.stall_count},
+                            {"hedge_count", counters.hedge_count},
+                            {"planned_move_count", counters.planned_move_count},
+                            {"leadership_count", leadership_count_}}},
+                          {"gauges",
+                           {{"replica_count", channels_.get_slots().size()},
+                            {"recovering_replica_count", recovering_count},
+                            {"fallback_track_count", fallback_track_count},
+                            {"max_watermark_lag_us", max_lag.count()},
+                            {"is_store_congested", store_.is_congested() ? 1 : 0},
+                            {"loop_utilization", runtime_.get_utilization()}}},
+                          {"channels", std::move(channels)}};
     if (get_store_metrics_) {
       const StoreMetrics metrics = get_store_metrics_();
       status["counters"].update(metrics.counters);

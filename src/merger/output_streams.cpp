@@ -12,7 +12,7 @@ constexpr size_t max_queued_size = 32 * 1024 * 1024;
 
 }  // namespace
 
-OutputStreams::OutputStreams(Runtime& runtime, const ReplicaLog& log, const PlayoutClock& clock,
+OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, const PlayoutClock& clock,
                              BundleIndex last_join_bundle, std::function<void()> request_flush)
     : runtime_(runtime),
       log_(log),

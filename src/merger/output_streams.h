@@ -13,7 +13,7 @@ namespace tracksplit {
 class OutputStreams {
  public:
   /// `last_join_bundle` is the latest join point among the entries whose releases are not enqueued.
-  OutputStreams(Runtime& runtime, const ReplicaLog& log, const PlayoutClock& clock,
+  OutputStreams(Runtime& runtime, const StoredLog& log, const PlayoutClock& clock,
                 BundleIndex last_join_bundle, std::function<void()> request_flush);
   /// Tells the subscribers to find the next leader.
   ~OutputStreams();
@@ -50,7 +50,7 @@ class OutputStreams {
   bool start_replay(Subscription& subscription, LogIndex commit_index);
 
   Runtime& runtime_;
-  const ReplicaLog& log_;
+  const StoredLog& log_;
   const PlayoutClock& clock_;
   /// Only committed entries advance it: another leader may decide the same bundle as no join point.
   BundleIndex last_join_bundle_;

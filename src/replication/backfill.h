@@ -1,20 +1,17 @@
 #pragma once
 
 #include "replication/membership_change.h"
-#include "replication/replica_context.h"
+#include "replication/replica_environment.h"
 #include "replication/replica_log.h"
 
 namespace tracksplit {
-
-/// Bytes of history per message.
-inline constexpr size_t history_chunk_size = 256 * 1024;
 
 /// Fetches the entries before a log's base, newest first, from all their holders in turn. Those entries are
 /// committed, so it needs no leader and no term.
 class Backfill {
  public:
-  Backfill(ReplicaContext& context, ReplicaLog& log, const Placement& placement)
-      : context_(context), log_(log), placement_(placement) {}
+  Backfill(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement)
+      : environment_(environment), log_(log), placement_(placement) {}
 
   /// Sends the next request if one is due. Call it while the log's history is missing.
   void request_next_chunk();
@@ -23,7 +20,7 @@ class Backfill {
  private:
   std::vector<NodeId> list_holders() const;
 
-  ReplicaContext& context_;
+  ReplicaEnvironment& environment_;
   ReplicaLog& log_;
   const Placement& placement_;
 
@@ -33,6 +30,8 @@ class Backfill {
   /// The log's base, and the peers that lack that entry.
   EntryId requested_entry_;
   std::vector<NodeId> absent_holders_;
+  /// How far each peer has expired its log. One that is low on space does so early.
+  std::map<NodeId, LogIndex> expired_indexes_;
   Instant next_request_time_;
   Instant next_absent_request_time_;
 };

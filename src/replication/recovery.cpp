@@ -5,37 +5,33 @@
 namespace tracksplit {
 namespace {
 
-constexpr Duration query_interval = 100ms;
-constexpr Duration requery_interval = 300ms;
-constexpr Duration fetch_timeout = 500ms;
-/// The required entry may be unreachable, because the peer that reported it has crashed before syncing it.
-constexpr Duration stall_timeout = 1s;
 /// Steps over the terms that a voter has forgotten and that only a lost member knew besides.
 constexpr Term forgotten_term_step = 256;
 
 }  // namespace
 
-Recovery::Recovery(ReplicaContext& context, ReplicaLog& log, const Placement& placement)
-    : context_(context), log_(log), placement_(placement) {
+Recovery::Recovery(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement)
+    : environment_(environment), log_(log), placement_(placement) {
   start_round();
 }
 
 void Recovery::start_round() {
-  nonce_ = context_.runtime.generate_random();
+  nonce_ = environment_.generate_random();
   is_round_open_ = true;
   answers_.clear();
   next_query_time_ = {};
 }
 
 void Recovery::tick(bool has_leader) {
-  const Instant now = context_.runtime.get_observed_time();
+  const Instant now = environment_.now;
   if (has_leader) last_progress_time_ = now;
-  if (!is_round_open_ && now - last_progress_time_ > stall_timeout) start_round();
+  // The required entry may be unreachable, because the peer that reported it has crashed before syncing it.
+  if (!is_round_open_ && now - last_progress_time_ > environment_.timing.get_stall_timeout()) start_round();
 
   if (is_round_open_ && now >= next_query_time_) {
-    next_query_time_ = now + query_interval;
+    next_query_time_ = now + 2 * environment_.timing.get_probe_interval();
     for (const NodeId peer : list_possible_holders(get_most_current_membership(), placement_)) {
-      if (peer != context_.self) repeat_query(peer);
+      if (peer != environment_.self) repeat_query(peer);
     }
   }
   // A further round only looks for an entry that is easier to reach. It may wait for a failed node.
@@ -45,7 +41,7 @@ void Recovery::tick(bool has_leader) {
 void Recovery::repeat_query(NodeId peer) {
   if (!is_round_open_) return;
   const auto found = answers_.find(peer);
-  if (found == answers_.end()) context_.peers.send(peer, RecoveryQuery{log_.get_channel(), nonce_});
+  if (found == answers_.end()) environment_.send(peer, RecoveryQuery{log_.get_channel(), nonce_});
 }
 
 std::optional<Term> Recovery::handle_answer(NodeId peer, const RecoveryAnswer& answer) {
@@ -76,10 +72,10 @@ const Membership& Recovery::get_most_current_membership() const {
 
 bool Recovery::has_all_answers(const Membership& membership) const {
   const auto is_settled = [&](NodeId node) {
-    return node == context_.self || answers_.contains(node) || context_.peers.is_lost(node);
+    return node == environment_.self || answers_.contains(node) || environment_.is_lost(node);
   };
   const auto get_created_version = [&](NodeId node) {
-    if (node == context_.self) return log_.get_state().created_placement_version;
+    if (node == environment_.self) return log_.get_state().created_placement_version;
     return answers_.contains(node) ? answers_.at(node).created_placement_version : 0;
   };
   const std::vector<NodeId> members = list_members(membership);
@@ -88,7 +84,7 @@ bool Recovery::has_all_answers(const Membership& membership) const {
   // A member that is lost, or whose replica was deleted and created again, cannot tell that it was replaced.
   // This membership may then be obsolete, and only a directory that is recent enough knows its successors.
   const bool may_be_obsolete = std::ranges::any_of(members, [&](NodeId node) {
-    return context_.peers.is_lost(node) || get_created_version(node) > membership.placement_version;
+    return environment_.is_lost(node) || get_created_version(node) > membership.placement_version;
   });
   return !may_be_obsolete ||
          std::ranges::all_of(list_possible_holders(membership, placement_), [&](NodeId node) {
@@ -104,7 +100,7 @@ std::optional<Term> Recovery::evaluate_answers() {
   bool has_lost_member = false;
   bool has_new_loss = false;
   for (const NodeId node : list_members(membership)) {
-    if (!context_.peers.is_lost(node) || answers_.contains(node)) continue;
+    if (!environment_.is_lost(node) || answers_.contains(node)) continue;
     has_lost_member = true;
     has_new_loss |= lost_members_.insert(node).second;
   }
@@ -119,19 +115,19 @@ std::optional<Term> Recovery::evaluate_answers() {
     return !answers_.contains(node) || !answers_.at(node).is_recovered;
   };
   if (!has_all_answers(membership) &&
-      (is_voter(membership, context_.self) || is_majority(membership.voters, is_unknown) ||
+      (is_voter(membership, environment_.self) || is_majority(membership.voters, is_unknown) ||
        is_majority(membership.outgoing_voters, is_unknown))) {
     // A newer answer may settle it: the peer has recovered, or its membership has dropped the silent node.
-    if (context_.runtime.get_observed_time() - last_progress_time_ > requery_interval) {
-      last_progress_time_ = context_.runtime.get_observed_time();
+    if (environment_.now - last_progress_time_ > environment_.timing.get_heartbeat_interval()) {
+      last_progress_time_ = environment_.now;
       for (const auto& [peer, answer] : answers_)
-        context_.peers.send(peer, RecoveryQuery{log_.get_channel(), nonce_});
+        environment_.send(peer, RecoveryQuery{log_.get_channel(), nonce_});
     }
     return std::nullopt;
   }
 
   is_round_open_ = false;
-  last_progress_time_ = context_.runtime.get_observed_time();
+  last_progress_time_ = environment_.now;
   next_fetch_time_ = {};
   source_ = find_most_current_peer();
   required_entry_ = source_ == NodeId::none ? log_.get_last_entry() : answers_.at(source_).last_entry;
@@ -141,20 +137,20 @@ std::optional<Term> Recovery::evaluate_answers() {
     term = std::max(term, answer.term);
     if (answer.is_recovered && is_voter(membership, peer)) other_sources_.push_back(peer);
   }
-  return has_lost_member && is_voter(membership, context_.self) ? term + forgotten_term_step : term;
+  return has_lost_member && is_voter(membership, environment_.self) ? term + forgotten_term_step : term;
 }
 
 void Recovery::send_fetch(EntryId position) {
-  next_fetch_time_ = context_.runtime.get_observed_time() + fetch_timeout;
-  context_.peers.send(choose_fetch_peer(), RecoveryFetch{log_.get_channel(), nonce_, position});
+  next_fetch_time_ = environment_.now + environment_.timing.get_reply_timeout();
+  environment_.send(choose_fetch_peer(), RecoveryFetch{log_.get_channel(), nonce_, position});
 }
 
 // The source is usually the leader. If it has failed since it answered, its other follower has most likely
 // received the required entry, whereas a new round would have to wait for the failed node.
 NodeId Recovery::choose_fetch_peer() {
-  if (context_.peers.is_up(source_)) return source_;
+  if (environment_.is_up(source_)) return source_;
   for (const NodeId peer : other_sources_) {
-    if (context_.peers.is_up(peer)) return peer;
+    if (environment_.is_up(peer)) return peer;
   }
   return source_;
 }
@@ -162,8 +158,8 @@ NodeId Recovery::choose_fetch_peer() {
 void Recovery::handle_entries(RecoveryEntries message) {
   // Only a more current log is certain to hold every committed entry that merging it could truncate.
   if (!has_adopted_term() || message.nonce != nonce_ || message.last_entry <= log_.get_last_entry()) return;
-  if (message.suffix.entries.count == 0 || context_.store.is_congested()) return;
-  last_progress_time_ = context_.runtime.get_observed_time();
+  if (message.suffix.entries.count == 0 || environment_.is_store_congested) return;
+  last_progress_time_ = environment_.now;
   const EntryId previous = message.suffix.previous;
   const EntryId last_received{decode_entries(message.suffix.entries).back().term,
                               previous.index + message.suffix.entries.count};

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "replication/membership_change.h"
-#include "replication/replica_context.h"
+#include "replication/replica_environment.h"
 #include "replication/replica_log.h"
 
 namespace tracksplit {
@@ -16,7 +16,7 @@ namespace tracksplit {
 class Recovery {
  public:
   /// `placement` follows the directory. Its nodes are asked too, in case the log names no live member.
-  Recovery(ReplicaContext& context, ReplicaLog& log, const Placement& placement);
+  Recovery(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement);
 
   /// The replica has adopted the highest term, so it may follow a leader.
   bool has_adopted_term() const { return required_entry_.has_value(); }
@@ -40,7 +40,7 @@ class Recovery {
   void send_fetch(EntryId position);
   NodeId choose_fetch_peer();
 
-  ReplicaContext& context_;
+  ReplicaEnvironment& environment_;
   ReplicaLog& log_;
   const Placement& placement_;
   uint64_t nonce_ = 0;

@@ -19,13 +19,13 @@ constexpr size_t write_chunk_size = 64 * 1024;
 
 }  // namespace
 
-ReplicaLog::ReplicaLog(LogStore& store, StoredReplica stored)
-    : store_(store),
-      channel_(stored.channel),
+ReplicaLog::ReplicaLog(StoredReplica stored)
+    : channel_(stored.channel),
       config_(std::move(stored.config)),
       state_(std::move(stored.state)),
       cache_(stored.last_index + 1),
       outline_(state_.base),
+      commit_index_(get_base_index()),
       written_index_(stored.last_index),
       synced_index_(stored.last_index) {
   for (const LogFragment& fragment : state_.fragments)
@@ -34,12 +34,6 @@ ReplicaLog::ReplicaLog(LogStore& store, StoredReplica stored)
     const auto fragment = std::ranges::lower_bound(fragments_, item.index, {}, &Fragment::last_index);
     (fragment == fragments_.end() ? outline_ : fragment->outline).add_entry(item.index, item.entry);
   }
-}
-
-StoredReplica ReplicaLog::create(LogStore& store, ChannelId channel, const ChannelConfig& config,
-                                 const ReplicaState& state) {
-  store.reset_replica(channel, config, state);
-  return {.channel = channel, .config = config, .state = state};
 }
 
 size_t ReplicaLog::count_checkpoints(LogIndex max_index) const {
@@ -54,6 +48,12 @@ LogIndex ReplicaLog::find_head_base(LogIndex commit_index) const {
   const size_t count = count_checkpoints(commit_index);
   if (count < 2) return get_base_index();
   return std::max(get_base_index(), outline_.get_checkpoints()[count - 2].value.replay_from - 1);
+}
+
+void ReplicaLog::allow_skip(LogSuffix& suffix) const {
+  const auto [term, index] = suffix.previous;
+  if (index >= get_base_index() && index <= find_head_base() && get_entry_term(index) == term)
+    suffix.base_membership = outline_.get_membership_at(index);
 }
 
 std::optional<LogIndex> ReplicaLog::find_checkpoint(BundleIndex bundle, LogIndex max_index) const {
@@ -84,27 +84,24 @@ LogSuffix ReplicaLog::get_cached_suffix(LogIndex first_index, size_t max_size) c
   return suffix;
 }
 
-void ReplicaLog::read(LogIndex first_index, size_t max_size, ReadPriority priority,
-                      SuffixHandler on_read) const {
-  if (is_cached(first_index)) return on_read(get_cached_suffix(first_index, max_size));
-  store_.read(channel_, first_index, max_size, priority,
-              [suffix = get_empty_suffix(first_index), counter = std::weak_ptr(truncation_count_),
-               expected_count = *truncation_count_,
-               on_read = std::move(on_read)](const std::vector<LogEntry>& entries) mutable {
-                const auto truncation_count = counter.lock();
-                if (truncation_count == nullptr) return;
-                if (*truncation_count == expected_count) suffix.entries = encode_entries(entries);
-                on_read(std::move(suffix));
-              });
-}
-
 void ReplicaLog::set_term(Term term, NodeId voted_for) {
   state_.term = term;
   state_.voted_for = voted_for;
-  write_state();
+  state_write_count_ = write_state();
 }
 
-void ReplicaLog::write_state() { last_ticket_ = state_ticket_ = store_.write_state(channel_, state_); }
+uint64_t ReplicaLog::queue_write(LogWrite write) {
+  queued_writes_.push_back(std::move(write));
+  return ++write_count_;
+}
+
+uint64_t ReplicaLog::write_state(LogIndex first_history_index, const EncodedEntries& history) {
+  state_.base = outline_.get_base();
+  state_.fragments.clear();
+  for (const Fragment& fragment : fragments_)
+    state_.fragments.push_back({fragment.outline.get_base(), fragment.last_index});
+  return queue_write({first_history_index, history, std::make_unique<ReplicaState>(state_)});
+}
 
 void ReplicaLog::append(const LogEntry& entry) {
   if (entry.is_structural()) outline_.add_entry(get_last_index() + 1, entry);
@@ -123,8 +120,7 @@ bool ReplicaLog::merge_suffix(LogSuffix suffix) {
   } else if (suffix.base_membership && previous_index == 0 && state_.base.membership.voters.empty()) {
     // A replica that was added to a running channel has not learned the founding membership yet.
     outline_.prepend(LogOutline({.membership = *suffix.base_membership}));
-    update_stored_ranges();
-    write_state();
+    state_write_count_ = write_state();
   }
 
   if (previous_index == get_last_index() && !suffix.entries.has_structural_entry) {
@@ -154,20 +150,19 @@ void ReplicaLog::truncate_from(LogIndex index) {
   for (uint64_t ordinal = pending_writes_.get_first(); ordinal < pending_writes_.get_end(); ++ordinal) {
     pending_writes_[ordinal].index = std::min(pending_writes_[ordinal].index, index - 1);
   }
-  ++*truncation_count_;
+  ++truncation_count_;
 }
 
-void ReplicaLog::trim(LogIndex commit_index, Instant now) {
-  if (now >= next_early_expiry_time_ && store_.is_low_on_space()) expire_oldest_checkpoint(now);
+void ReplicaLog::trim(Instant now) {
   const auto& checkpoints = outline_.get_checkpoints();
-  const size_t committed_count = count_checkpoints(commit_index);
+  const size_t committed_count = count_checkpoints(commit_index_);
   if (committed_count < 2 || checkpoints[committed_count - 1].index == trimmed_checkpoint_index_) return;
   const auto& latest = checkpoints[committed_count - 1];
   // A base must never be durable before the checkpoint that makes the entries after it usable.
   if (latest.index > get_synced_index()) return;
   trimmed_checkpoint_index_ = latest.index;
 
-  cache_.drop_before(find_head_base(commit_index) + 1);
+  cache_.drop_before(find_head_base() + 1);
 
   // Source time alone would expire a backlog that was output in one burst before viewers could read it.
   commit_times_.push_back({latest.index, now});
@@ -188,7 +183,9 @@ void ReplicaLog::trim(LogIndex commit_index, Instant now) {
 }
 
 void ReplicaLog::expire_oldest_checkpoint(Instant now) {
+  if (now < next_early_expiry_time_) return;
   next_early_expiry_time_ = now + early_expiry_interval;
+  if (!fragments_.empty()) return expire_fragments(fragments_.front().last_index);
   const LogIndex head_base = find_head_base(trimmed_checkpoint_index_);
   if (head_base == get_base_index() || commit_times_.empty()) return;
   const auto& checkpoints = outline_.get_checkpoints();
@@ -205,34 +202,22 @@ void ReplicaLog::advance_base(LogIndex last_removed_index) {
   outline_.advance_base(last_removed_index);
   fragments_.clear();
   state_.is_history_missing = false;
-  // No reply depends on this write, so it does not move state_ticket_.
-  store_.write_state(channel_, update_stored_ranges());
+  // No reply depends on this write.
+  write_state();
 }
 
-const ReplicaState& ReplicaLog::update_stored_ranges() {
-  state_.base = outline_.get_base();
-  state_.fragments.clear();
-  for (const Fragment& fragment : fragments_)
-    state_.fragments.push_back({fragment.outline.get_base(), fragment.last_index});
-  return state_;
-}
-
-void ReplicaLog::flush() {
+void ReplicaLog::write_new_entries() {
   while (written_index_ < get_last_index()) {
-    const EncodedEntries entries = cache_.get_entries(written_index_ + 1, write_chunk_size);
-    last_ticket_ = store_.append(channel_, written_index_ + 1, entries);
-    written_index_ += entries.count;
-    pending_writes_.push_back({written_index_, last_ticket_});
+    LogWrite write{written_index_ + 1, cache_.get_entries(written_index_ + 1, write_chunk_size)};
+    written_index_ += write.entries.count;
+    pending_writes_.push_back({written_index_, queue_write(std::move(write))});
   }
 }
 
-LogIndex ReplicaLog::get_synced_index() {
-  const WriteTicket synced_ticket = store_.get_synced_ticket();
-  while (!pending_writes_.empty() && pending_writes_.front().value <= synced_ticket) {
+void ReplicaLog::set_synced_write_count(uint64_t count) {
+  synced_write_count_ = count;
+  for (; !pending_writes_.empty() && pending_writes_.front().value <= count; pending_writes_.pop_front())
     synced_index_ = pending_writes_.front().index;
-    pending_writes_.pop_front();
-  }
-  return synced_index_;
 }
 
 }  // namespace tracksplit

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <memory>
 
@@ -11,19 +12,19 @@
 
 namespace tracksplit {
 
-/// One replica's entries, term and vote. Recent entries stay in memory; the rest are read from the store.
-/// Consensus sees the consecutive entries after the base. The base moves forward with retention and when the
-/// replica skips to the head of a leader's log, and back as the skipped history arrives.
+/// Without `state`, the entries replace those from `first_index` on. With it they are history, or none.
+struct LogWrite {
+  LogIndex first_index = 0;
+  EncodedEntries entries;
+  std::unique_ptr<ReplicaState> state;
+};
+
+/// One replica's entries, term and vote, without I/O: it keeps recent entries in memory and queues its
+/// writes. Consensus sees the consecutive entries after the base. The base moves forward with retention and
+/// when the replica skips to the head of a leader's log, and back as the skipped history arrives.
 class ReplicaLog {
  public:
-  using SuffixHandler = std::function<void(LogSuffix)>;
-  using HistoryHandler = std::function<void(HistoryReply)>;
-
-  ReplicaLog(LogStore& store, StoredReplica stored);
-
-  /// Writes a new, empty replica to `store`.
-  static StoredReplica create(LogStore& store, ChannelId channel, const ChannelConfig& config,
-                              const ReplicaState& state);
+  explicit ReplicaLog(StoredReplica stored);
 
   ChannelId get_channel() const { return channel_; }
   const ChannelConfig& get_config() const { return config_; }
@@ -31,6 +32,7 @@ class ReplicaLog {
   const ReplicaState& get_state() const { return state_; }
   LogIndex get_base_index() const { return outline_.get_base_index(); }
   LogIndex get_last_index() const { return cache_.get_end_index() - 1; }
+  LogIndex get_commit_index() const { return commit_index_; }
   EntryId get_last_entry() const { return {get_entry_term(get_last_index()), get_last_index()}; }
   /// `index` must be from the base to the last entry.
   Term get_entry_term(LogIndex index) const { return outline_.get_entry_term(index); }
@@ -43,16 +45,17 @@ class ReplicaLog {
   const LogOutline& get_outline() const { return outline_; }
   const Membership& get_membership() const { return outline_.get_membership_at(get_last_index()); }
   /// Returns the index after which a replica needs every entry in order to lead: the start of the head.
-  LogIndex find_head_base(LogIndex commit_index) const;
+  LogIndex find_head_base() const { return find_head_base(commit_index_); }
+  /// Lets the receiver start its log with `suffix`, unless that omits part of the head.
+  void allow_skip(LogSuffix& suffix) const;
   /// Returns the latest checkpoint up to `max_index` from which a replay releases `bundle`, zero for the
   /// start of the log, or nothing if that bundle precedes the base.
   std::optional<LogIndex> find_checkpoint(BundleIndex bundle, LogIndex max_index) const;
   const CheckpointRecord& get_checkpoint(LogIndex index) const;
 
   bool is_cached(LogIndex index) const { return index >= cache_.get_first_index(); }
-  /// Passes on about `max_size` bytes of entries from `first_index`, which must follow the base: at once if
-  /// they are cached, otherwise later, with no entry if the log has changed or the disk cannot be read.
-  void read(LogIndex first_index, size_t max_size, ReadPriority priority, SuffixHandler on_read) const;
+  /// A truncation invalidates the reads in progress.
+  uint64_t get_truncation_count() const { return truncation_count_; }
   /// Returns cached entries from `first_index`, which may be one past the end.
   LogSuffix get_cached_suffix(LogIndex first_index, size_t max_size) const;
   /// Returns the suffix without entries that starts at `first_index`.
@@ -60,12 +63,19 @@ class ReplicaLog {
 
   /// Retained entries before the base are missing here, and another node may hold them.
   bool is_history_pending() const { return state_.is_history_missing && !is_history_lost_; }
-  bool is_history_synced() const { return store_.get_synced_ticket() >= history_ticket_; }
-  /// Passes on about `max_size` bytes of the entries that end with `last_entry`.
-  void read_history(EntryId last_entry, size_t max_size, HistoryHandler on_read) const;
-  Duration get_commit_age(LogIndex index, Instant now) const;
+  bool has_unsynced_history() const { return synced_write_count_ < history_write_count_; }
+  /// All retained history that still exists is on this disk.
+  bool has_synced_history() const { return !is_history_pending() && !has_unsynced_history(); }
+  /// Returns the outline of the log or the fragment that holds `entry`, or null.
+  const LogOutline* find_outline(EntryId entry) const;
+  /// `entries` end with `last_entry`, or are none.
+  HistoryReply make_history_reply(EntryId last_entry, std::span<const LogEntry> entries, Instant now) const;
   /// Ignores a `reply` that does not end at the base.
   void add_history(const HistoryReply& reply, Instant now);
+  /// Drops the fragments that end at or before `index`.
+  void expire_fragments(LogIndex index);
+  /// Retention has expired all entries up to the base.
+  void complete_history() { advance_base(get_base_index()); }
   /// `is_lost` says that no node holds the entry at the base.
   void set_history_lost(bool is_lost) { is_history_lost_ = is_lost; }
 
@@ -73,14 +83,24 @@ class ReplicaLog {
   void append(const LogEntry& entry);
   /// Makes the log agree with `suffix`. Returns false, with no change, if it lacks the preceding entry.
   bool merge_suffix(LogSuffix suffix);
+  void advance_commit_index(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
   /// Drops entries from memory, and those older than the retention time from the log.
-  void trim(LogIndex commit_index, Instant now);
+  void trim(Instant now);
+  /// Shortens the retention, step by step. Call it while the disk is low on space.
+  void expire_oldest_checkpoint(Instant now);
 
-  /// Hands new entries to the store.
-  void flush();
-  WriteTicket get_last_ticket() const { return last_ticket_; }
-  bool is_state_synced() const { return store_.get_synced_ticket() >= state_ticket_; }
-  LogIndex get_synced_index();
+  /// Queues the writes of the entries that were added since the last call.
+  void write_new_entries();
+  /// Passes the queued writes to `submit`, which must make them durable in that order.
+  template <class Submit>
+  void take_writes(Submit submit) {
+    for (const LogWrite& write : queued_writes_) submit(write);
+    queued_writes_.clear();
+  }
+  /// The first `count` writes of this object are durable.
+  void set_synced_write_count(uint64_t count);
+  bool is_state_synced() const { return synced_write_count_ >= state_write_count_; }
+  LogIndex get_synced_index() const { return synced_index_; }
 
   void prefetch_members() const {
     cache_.prefetch_members();
@@ -94,22 +114,19 @@ class ReplicaLog {
     LogIndex last_index = 0;
   };
 
+  LogIndex find_head_base(LogIndex commit_index) const;
   size_t count_checkpoints(LogIndex max_index) const;
   void truncate_from(LogIndex index);
   /// Retention has expired the entries up to `last_removed_index`, which completes the history.
-  void expire_oldest_checkpoint(Instant now);
   void advance_base(LogIndex last_removed_index);
-  /// Copies the base and the fragments to state_, and returns that.
-  const ReplicaState& update_stored_ranges();
-  void write_state();
+  /// Each returns the number of writes so far.
+  uint64_t queue_write(LogWrite write);
+  uint64_t write_state(LogIndex first_history_index = 0, const EncodedEntries& history = {});
 
   // replica_log_history.cpp
   void skip_to(LogBase base);
-  /// Returns the outline of the range that holds `entry`, or null.
-  const LogOutline* find_outline(EntryId entry) const;
   void prepend_entries(const LogBase& base, const EncodedEntries& entries);
 
-  LogStore& store_;
   ChannelId channel_;
   ChannelConfig config_;
   ReplicaState state_;
@@ -119,6 +136,7 @@ class ReplicaLog {
   std::vector<Fragment> fragments_;
   bool is_history_lost_ = false;
 
+  LogIndex commit_index_ = 0;
   LogIndex written_index_ = 0;
   LogIndex synced_index_ = 0;
   LogIndex trimmed_checkpoint_index_ = 0;
@@ -126,12 +144,15 @@ class ReplicaLog {
   /// When checkpoints were seen committed, and the latest one for which that was a retention time ago.
   std::deque<Indexed<Instant>> commit_times_;
   LogIndex expired_checkpoint_index_ = 0;
-  SlidingWindow<Indexed<WriteTicket>> pending_writes_;
-  WriteTicket state_ticket_ = 0;
-  WriteTicket history_ticket_ = 0;
-  WriteTicket last_ticket_ = 0;
-  /// Counts truncations, which invalidate reads in progress. Reads also use it to detect destruction.
-  std::shared_ptr<uint64_t> truncation_count_ = std::make_shared<uint64_t>();
+  uint64_t truncation_count_ = 0;
+
+  boost::container::small_vector<LogWrite, 1> queued_writes_;
+  uint64_t write_count_ = 0;
+  uint64_t synced_write_count_ = 0;
+  /// The write counts at which entries, the term and vote, and the history become durable.
+  SlidingWindow<Indexed<uint64_t>> pending_writes_;
+  uint64_t state_write_count_ = 0;
+  uint64_t history_write_count_ = 0;
 };
 
 }  // namespace tracksplit

@@ -12,9 +12,9 @@ constexpr size_t max_fragment_count = 16;
 
 void ReplicaLog::skip_to(LogBase base) {
   const LogIndex base_index = base.last_removed.index;
-  flush();
+  write_new_entries();
   // The log differs from the committed one at `base`, so none of its later entries is committed.
-  if (get_last_index() > base_index) store_.append(channel_, base_index + 1, {});
+  if (get_last_index() > base_index) queue_write({.first_index = base_index + 1});
   const LogIndex last_kept_index = std::min(get_last_index(), base_index);
   if (last_kept_index > get_base_index()) {
     outline_.truncate_from(last_kept_index + 1);
@@ -23,12 +23,13 @@ void ReplicaLog::skip_to(LogBase base) {
   }
   truncate_from(1);
   outline_ = LogOutline(std::move(base));
+  advance_commit_index(base_index);
   written_index_ = base_index;
   cache_.truncate(base_index + 1);
   state_.is_history_missing = true;
   is_history_lost_ = false;
-  last_ticket_ = state_ticket_ = store_.write_state(channel_, update_stored_ranges());
-  pending_writes_.push_back({written_index_, last_ticket_});
+  state_write_count_ = write_state();
+  pending_writes_.push_back({written_index_, state_write_count_});
 }
 
 const LogOutline* ReplicaLog::find_outline(EntryId entry) const {
@@ -42,43 +43,36 @@ const LogOutline* ReplicaLog::find_outline(EntryId entry) const {
   return has_entry(outline_, get_last_index()) ? &outline_ : nullptr;
 }
 
-void ReplicaLog::read_history(EntryId last_entry, size_t max_size, HistoryHandler on_read) const {
+HistoryReply ReplicaLog::make_history_reply(EntryId last_entry, std::span<const LogEntry> entries,
+                                            Instant now) const {
+  const LogOutline* outline = find_outline(last_entry);
   HistoryReply reply{.channel = channel_,
                      .last_entry = last_entry,
+                     .has_entry = outline != nullptr,
                      .expired_index = state_.is_history_missing ? 0 : get_base_index()};
-  const LogOutline* outline = find_outline(last_entry);
-  if (outline == nullptr) return on_read(reply);
-  reply.has_entry = true;
-  store_.read_history(channel_, outline->get_base_index() + 1, last_entry.index, max_size,
-                      [this, lifetime = std::weak_ptr(truncation_count_), reply,
-                       on_read = std::move(on_read)](const std::vector<LogEntry>& entries) mutable {
-                        if (lifetime.expired()) return;
-                        const LogIndex base_index = reply.last_entry.index - entries.size();
-                        const LogOutline* current = find_outline(reply.last_entry);
-                        if (current != nullptr && current->get_base_index() <= base_index) {
-                          reply.base = current->make_base_at(base_index);
-                          reply.entries = encode_entries(entries);
-                        }
-                        on_read(std::move(reply));
-                      });
-}
-
-Duration ReplicaLog::get_commit_age(LogIndex index, Instant now) const {
-  if (index <= expired_checkpoint_index_) return config_.retention;
-  const auto found = std::ranges::lower_bound(commit_times_, index, {}, &Indexed<Instant>::index);
-  return found == commit_times_.end() ? 0us : now - found->value;
+  const LogIndex base_index = last_entry.index - entries.size();
+  if (outline == nullptr || entries.empty()) return reply;
+  // Retention may have passed the first entries during the read.
+  reply.base = outline->make_base_at(std::max(base_index, outline->get_base_index()));
+  reply.entries = encode_entries(entries.subspan(reply.base.last_removed.index - base_index));
+  const auto commit = std::ranges::lower_bound(commit_times_, last_entry.index, {}, &Indexed<Instant>::index);
+  if (commit != commit_times_.end()) reply.commit_age = now - commit->value;
+  return reply;
 }
 
 void ReplicaLog::add_history(const HistoryReply& reply, Instant now) {
-  if (!state_.is_history_missing || reply.last_entry != state_.base.last_removed) return;
-  std::erase_if(fragments_, [&](const Fragment& item) { return item.last_index <= reply.expired_index; });
-  if (reply.entries.count != 0) {
-    prepend_entries(reply.base, reply.entries);
-    const LogIndex index = reply.last_entry.index;
-    commit_times_.insert(std::ranges::lower_bound(commit_times_, index, {}, &Indexed<Instant>::index),
-                         {index, now - reply.commit_age});
-  }
-  if (get_base_index() <= reply.expired_index) advance_base(get_base_index());
+  if (!state_.is_history_missing || reply.last_entry != state_.base.last_removed || reply.entries.count == 0)
+    return;
+  prepend_entries(reply.base, reply.entries);
+  const LogIndex index = reply.last_entry.index;
+  commit_times_.insert(std::ranges::lower_bound(commit_times_, index, {}, &Indexed<Instant>::index),
+                       {index, now - reply.commit_age});
+  if (get_base_index() == 0) complete_history();
+}
+
+void ReplicaLog::expire_fragments(LogIndex index) {
+  if (std::erase_if(fragments_, [&](const Fragment& item) { return item.last_index <= index; }) != 0)
+    write_state();
 }
 
 void ReplicaLog::prepend_entries(const LogBase& base, const EncodedEntries& entries) {
@@ -101,8 +95,7 @@ void ReplicaLog::prepend_entries(const LogBase& base, const EncodedEntries& entr
     fragments_.pop_back();
   }
   is_history_lost_ = false;
-  last_ticket_ = history_ticket_ =
-      store_.write_history(channel_, base.last_removed.index + 1, entries, update_stored_ranges());
+  history_write_count_ = write_state(base.last_removed.index + 1, entries);
 }
 
 }  // namespace tracksplit

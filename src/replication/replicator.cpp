@@ -5,8 +5,6 @@
 namespace tracksplit {
 namespace {
 
-constexpr Duration heartbeat_interval = 250ms;
-constexpr Duration probe_interval = 60ms;
 /// A follower that is at most this far behind is streamed to without a catch-up slot.
 constexpr LogIndex max_streaming_lag = 256;
 constexpr LogIndex max_unacknowledged_count = 8192;
@@ -14,8 +12,8 @@ constexpr size_t max_queued_size = 32 * 1024 * 1024;
 
 }  // namespace
 
-Replicator::Replicator(ReplicaContext& context, ReplicaLog& log, const LogIndex& commit_index)
-    : context_(context), log_(log), commit_index_(commit_index) {
+Replicator::Replicator(ReplicaEnvironment& environment, ReplicaLog& log)
+    : environment_(environment), log_(log) {
   update_followers();
 }
 
@@ -23,7 +21,7 @@ void Replicator::update_followers() {
   const std::vector<NodeId> members = list_members(log_.get_membership());
   std::erase_if(followers_, [&](const Follower& follower) { return !contains_node(members, follower.node); });
   for (const NodeId node : members) {
-    if (node == context_.self || find_follower(node) != nullptr) continue;
+    if (node == environment_.self || find_follower(node) != nullptr) continue;
     followers_.push_back({.node = node, .round = ++last_round_, .next_index = log_.get_last_index() + 1});
   }
 }
@@ -45,12 +43,12 @@ LogIndex Replicator::get_synced_index(NodeId peer) const {
 bool Replicator::is_caught_up(NodeId peer) const {
   const Follower* follower = find_follower(peer);
   return follower != nullptr && follower->mode == Mode::streaming && follower->synced_index > 0 &&
-         follower->synced_index + max_streaming_lag >= log_.get_last_index() && context_.peers.is_up(peer);
+         follower->synced_index + max_streaming_lag >= log_.get_last_index() && environment_.is_up(peer);
 }
 
 bool Replicator::can_take_leadership(NodeId peer) const {
   return is_caught_up(peer) && find_follower(peer)->can_lead &&
-         contains_node(log_.get_membership().voters, peer);
+         !environment_.get_peer_state(peer).is_suspected && contains_node(log_.get_membership().voters, peer);
 }
 
 bool Replicator::is_complete(NodeId peer) const {
@@ -75,11 +73,10 @@ void Replicator::restart_follower(NodeId peer) {
 
 void Replicator::send_suffix(Follower& follower, LogSuffix suffix) {
   follower.next_index = suffix.previous.index + suffix.entries.count + 1;
-  if (suffix.previous.index == follower.skip_index && follower.skip_index >= log_.get_base_index())
-    suffix.base_membership = log_.get_outline().get_membership_at(follower.skip_index);
-  context_.peers.send(follower.node, Append{log_.get_channel(), log_.get_state().term, follower.round,
-                                            commit_index_, follower.is_needed, std::move(suffix)});
-  follower.last_send_time = context_.runtime.now();
+  if (follower.catch_up_slot != nullptr) log_.allow_skip(suffix);
+  environment_.send(follower.node, Append{log_.get_channel(), log_.get_state().term, follower.round,
+                                          log_.get_commit_index(), follower.is_needed, std::move(suffix)});
+  follower.last_send_time = environment_.now;
 }
 
 void Replicator::send_new_entries() {
@@ -90,10 +87,10 @@ void Replicator::send_new_entries() {
 
 void Replicator::stream_entries(Follower& follower) {
   while (follower.next_index <= log_.get_last_index()) {
-    const Link* link = context_.peers.get_link(follower.node);
+    const PeerState peer = environment_.get_peer_state(follower.node);
     const bool is_stalled =
         follower.synced_index > 0 && follower.next_index > follower.synced_index + max_unacknowledged_count;
-    if (link == nullptr || !link->is_up() || link->get_queued_size() > max_queued_size || is_stalled ||
+    if (!peer.is_up || peer.queued_size > max_queued_size || is_stalled ||
         !log_.is_cached(follower.next_index)) {
       return rewind(follower, Mode::probing, follower.next_index);
     }
@@ -104,7 +101,7 @@ void Replicator::stream_entries(Follower& follower) {
 bool Replicator::is_needed_for_commit(NodeId peer) const {
   const Membership& membership = log_.get_membership();
   const auto is_counted = [&](NodeId node) {
-    return node == context_.self || (node != peer && is_caught_up(node));
+    return node == environment_.self || (node != peer && is_caught_up(node));
   };
   return is_voter(membership, peer) && !is_quorum(membership, is_counted);
 }
@@ -120,37 +117,43 @@ void Replicator::continue_catch_up(Follower& follower) {
   }
   const Transfer transfer = is_needed_for_commit(follower.node) ? Transfer::needed_head : Transfer::head;
   if (std::exchange(follower.transfer, transfer) != transfer || follower.catch_up_slot == nullptr) {
-    follower.catch_up_slot = context_.peers.acquire_transfer_slot(follower.node, transfer);
+    follower.catch_up_slot = environment_.transfer_slots.acquire_slot(follower.node, transfer);
     if (follower.catch_up_slot == nullptr) return;
-    follower.skip_index = log_.find_head_base(commit_index_);
-    follower.next_index = std::max(follower.next_index, follower.skip_index + 1);
+    follower.next_index = std::max(follower.next_index, log_.find_head_base() + 1);
   }
 
   follower.is_reading = true;
-  log_.read(follower.next_index, replication_chunk_size,
-            transfer == Transfer::head ? ReadPriority::background : ReadPriority::urgent,
-            [this, lifetime = std::weak_ptr(lifetime_), node = follower.node,
-             round = follower.round](LogSuffix suffix) {
-              Follower* reader = lifetime.expired() ? nullptr : find_follower(node);
-              if (reader == nullptr || reader->round != round) return;
-              if (suffix.entries.count == 0) return rewind(*reader, Mode::probing, reader->next_index);
-              reader->is_reading = false;
-              reader->has_chunk_in_flight = true;
-              send_suffix(*reader, std::move(suffix));
-            });
+  environment_.effects.reads.push_back(
+      {LogRead::Purpose::catch_up, follower.node, make_read_token(follower), follower.next_index,
+       transfer == Transfer::head ? ReadPriority::background : ReadPriority::urgent});
+}
+
+// Rounds start over in each term, and a read may outlast one.
+uint64_t Replicator::make_read_token(const Follower& follower) const {
+  return uint64_t{log_.get_state().term} << 32U | follower.round;
+}
+
+void Replicator::handle_read(const LogRead& read, LogSuffix suffix) {
+  Follower* follower = find_follower(read.peer);
+  if (follower == nullptr || make_read_token(*follower) != read.token) return;
+  if (suffix.entries.count == 0) return rewind(*follower, Mode::probing, follower->next_index);
+  follower->is_reading = false;
+  follower->has_chunk_in_flight = true;
+  send_suffix(*follower, std::move(suffix));
 }
 
 void Replicator::tick() {
   for (Follower& follower : followers_) {
     follower.is_needed = is_needed_for_commit(follower.node);
-    if (follower.mode != Mode::streaming || !context_.peers.is_up(follower.node))
-      context_.store.expect_reads();
+    if (follower.mode != Mode::streaming || !environment_.is_up(follower.node))
+      environment_.effects.expects_reads = true;
     if (follower.mode == Mode::catching_up) {
-      if (!context_.peers.is_up(follower.node)) rewind(follower, Mode::probing, follower.next_index);
+      if (!environment_.is_up(follower.node)) rewind(follower, Mode::probing, follower.next_index);
       if (follower.mode == Mode::catching_up) continue_catch_up(follower);
     }
-    const Duration interval = follower.mode == Mode::probing ? probe_interval : heartbeat_interval;
-    if (context_.runtime.now() - follower.last_send_time >= interval) {
+    const Duration interval = follower.mode == Mode::probing ? environment_.timing.get_probe_interval()
+                                                             : environment_.timing.get_heartbeat_interval();
+    if (environment_.now - follower.last_send_time >= interval) {
       send_suffix(follower, log_.get_empty_suffix(std::max(follower.next_index, log_.get_base_index() + 1)));
     }
   }

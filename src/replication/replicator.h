@@ -2,25 +2,23 @@
 
 #include <vector>
 
-#include "replication/replica_context.h"
+#include "replication/replica_environment.h"
 #include "replication/replica_log.h"
 
 namespace tracksplit {
-
-/// Bytes of entries per message.
-inline constexpr size_t replication_chunk_size = 512 * 1024;
 
 /// The leader's side of replication for one term: what each follower has, and what to send it next.
 class Replicator {
  public:
   /// Construct it before the term's first entry is appended.
-  Replicator(ReplicaContext& context, ReplicaLog& log, const LogIndex& commit_index);
+  Replicator(ReplicaEnvironment& environment, ReplicaLog& log);
 
   /// Follows the log's current membership.
   void update_followers();
   void send_new_entries();
   void tick();
   void handle_reply(NodeId peer, const AppendReply& reply);
+  void handle_read(const LogRead& read, LogSuffix suffix);
   /// `peer` may have lost messages or entries, so its position must be found again.
   void restart_follower(NodeId peer);
 
@@ -47,8 +45,6 @@ class Replicator {
     uint32_t round = 0;
     LogIndex next_index = 0;
     LogIndex synced_index = 0;
-    /// The follower may start its log after this index.
-    LogIndex skip_index = 0;
     bool can_lead = false;
     bool is_complete = false;
     /// As of the last tick: no quorum is caught up without this follower.
@@ -66,15 +62,14 @@ class Replicator {
   void rewind(Follower& follower, Mode mode, LogIndex next_index);
   void send_suffix(Follower& follower, LogSuffix suffix);
   void stream_entries(Follower& follower);
+  uint64_t make_read_token(const Follower& follower) const;
   bool is_needed_for_commit(NodeId peer) const;
   void continue_catch_up(Follower& follower);
 
-  ReplicaContext& context_;
+  ReplicaEnvironment& environment_;
   ReplicaLog& log_;
-  const LogIndex& commit_index_;
   std::vector<Follower> followers_;
   uint32_t last_round_ = 0;
-  std::shared_ptr<void> lifetime_ = std::make_shared<char>();
 };
 
 }  // namespace tracksplit

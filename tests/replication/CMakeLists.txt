@@ -1,1 +1,2 @@
 add_component_test(replication tracksplit_replication tracksplit_simulation)
+target_compile_definitions(replication_test PRIVATE REPLICA_SCRIPT_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/scripts")

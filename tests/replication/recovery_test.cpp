@@ -2,10 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "processor/self_directory.h"
-#include "simulation/simulated_log_store.h"
-#include "simulation/simulation.h"
-
 namespace tracksplit {
 namespace {
 
@@ -20,17 +16,10 @@ struct RestartedReplica {
   RestartedReplica() { placement = {.version = 1, .replicas = founding_membership.voters}; }
 
   const Membership founding_membership{.voters = {self, lagging_peer, other_peer}, .placement_version = 1};
-  Simulation simulation;
-  SimulatedRuntime& host = simulation.add_host("merger");
-  SimulatedDisk disk;
-  SimulatedLogStore store{host, disk};
-  SelfDirectory directory;
-  LinkPool links{host, {self, Role::merger}, {.on_up = [](Link&) {}, .on_down = [](Link&, LinkLoss) {}}};
-  PeerTable peers{host, links, directory};
-  ReplicaContext context{host, store, peers, self};
-  ReplicaLog log{store, ReplicaLog::create(
-                            store, channel, {},
-                            {.base = {.membership = founding_membership}, .created_placement_version = 1})};
+  std::map<NodeId, PeerState> peers;
+  ReplicaEnvironment environment{.self = self, .get_peer_state = [this](NodeId node) { return peers[node]; }};
+  ReplicaLog log{{.channel = channel,
+                  .state = {.base = {.membership = founding_membership}, .created_placement_version = 1}}};
   Placement placement;
 };
 
@@ -41,10 +30,10 @@ class RecoveryTest : public testing::Test, protected RestartedReplica {
     return recovery.handle_answer(peer, message);
   }
 
-  /// An identical simulation draws the same numbers.
-  RestartedReplica twin;
-  uint64_t nonce = twin.host.generate_random();
-  Recovery recovery{context, log, placement};
+  /// An identical generator draws the same numbers.
+  std::mt19937_64 generate_nonce = environment.generate_random;
+  uint64_t nonce = generate_nonce();
+  Recovery recovery{environment, log, placement};
   const RecoveryAnswer founder_answer{.term = 3,
                                       .is_recovered = true,
                                       .last_entry = {3, 500},
@@ -59,39 +48,34 @@ TEST_F(RecoveryTest, VoterAdoptsTheHighestTermOnceAllMembersHaveAnswered) {
 }
 
 TEST_F(RecoveryTest, FetchesFromTheOtherVoterOnceTheMostCurrentOneHasFailed) {
-  size_t fetch_count = 0;
-  const auto count_fetch = [&](Link&, const Frame& frame) {
-    dispatch_frame<RecoveryFetch>(frame, [&](const RecoveryFetch&) { ++fetch_count; });
+  const auto count_fetches = [&] {
+    return std::ranges::count_if(environment.effects.messages, [](const auto& item) {
+      return item.first == lagging_peer && std::holds_alternative<RecoveryFetch>(item.second);
+    });
   };
-  LinkPool peer_links(simulation.add_host("peer"), {lagging_peer, Role::merger},
-                      {.on_frame = count_fetch, .on_up = [](Link&) {}, .on_down = [](Link&, LinkLoss) {}});
-  directory.start({.id = lagging_peer, .peer_address = peer_links.listen("peer:1")}, {});
-  peers.get_link(lagging_peer);
-  simulation.run_for(100ms);
+  peers[lagging_peer].is_up = true;
 
   RecoveryAnswer lagging_answer = founder_answer;
   lagging_answer.last_entry = {3, 499};
   answer(lagging_peer, lagging_answer);
   ASSERT_EQ(answer(other_peer, founder_answer), 3);
   recovery.tick(false);
-  simulation.run_for(100ms);
-  EXPECT_EQ(fetch_count, 1);
+  EXPECT_EQ(count_fetches(), 1);
 
   // The stall starts another round, which other_peer never answers.
-  simulation.run_for(1s);
+  environment.now += 1100ms;
   recovery.tick(false);
-  simulation.run_for(100ms);
-  EXPECT_EQ(fetch_count, 2);
+  EXPECT_EQ(count_fetches(), 2);
 }
 
 // Before its loss, other_peer may have won a term with a vote that this replica has forgotten, and committed
 // entries with lagging_peer.
 TEST_F(RecoveryTest, LossOfAMemberNeedsNewAnswersAndSkipsTerms) {
   EXPECT_EQ(answer(lagging_peer, founder_answer), std::nullopt);
-  directory.start({.id = other_peer, .state = NodeState::lost}, {});
+  peers[other_peer].is_lost = true;
   EXPECT_EQ(recovery.evaluate_answers(), std::nullopt);
   EXPECT_EQ(answer(lagging_peer, founder_answer), std::nullopt);
-  nonce = twin.host.generate_random();
+  nonce = generate_nonce();
   EXPECT_EQ(answer(lagging_peer, founder_answer), 259);
 }
 

@@ -1,4 +1,4 @@
-#include "replication/replica_log.h"
+#include "replication/stored_log.h"
 
 #include <gtest/gtest.h>
 
@@ -17,8 +17,15 @@ class ReplicaLogTest : public testing::Test {
     for (int count = 0; count < further_entry_count; ++count) log.append({term, EndRecord{}});
   }
   void sync() {
-    log.flush();
+    log.write_new_entries();
+    log.submit_writes();
     simulation.run_for(100ms);
+    log.observe_syncs();
+  }
+  void trim_log(LogIndex commit_index, Duration time) {
+    log.advance_commit_index(commit_index);
+    if (store.is_low_on_space()) log.expire_oldest_checkpoint(Instant(time));
+    log.trim(Instant(time));
   }
   /// The checkpoints have the indexes 2 to 11.
   void write_ten_seconds() {
@@ -34,7 +41,7 @@ class ReplicaLogTest : public testing::Test {
   Simulation simulation;
   SimulatedDisk disk;
   SimulatedLogStore store{simulation.add_host("merger"), disk};
-  ReplicaLog log{store, ReplicaLog::create(store, ChannelId{1}, {.retention = 3s}, {})};
+  StoredLog log{store, StoredLog::create(store, ChannelId{1}, {.retention = 3s}, {})};
 };
 
 TEST_F(ReplicaLogTest, ConflictingSuffixReplacesEntriesAndIsNotSyncedUntilWritten) {
@@ -73,24 +80,49 @@ TEST_F(ReplicaLogTest, StartsFromTheSendersBaseWhenItLacksThatEntry) {
 
 TEST_F(ReplicaLogTest, RetentionCountsBackFromTheCommittedOutput) {
   write_ten_seconds();
-  log.trim(4, Instant(10s));
-  log.trim(9, Instant(10s));
+  trim_log(4, 10s);
+  trim_log(9, 10s);
   EXPECT_EQ(log.find_checkpoint(0, 11), 2) << "a burst of output must not expire before the retention time";
-  log.trim(11, Instant(13s));
+  trim_log(11, 13s);
   EXPECT_EQ(log.find_checkpoint(179, 11), std::nullopt);
   EXPECT_EQ(log.find_checkpoint(180, 11), 8);
 }
 
 TEST_F(ReplicaLogTest, FullDiskExpiresTheOldestEntriesWithoutANewCheckpoint) {
   write_ten_seconds();
-  log.trim(10, Instant(10s));
+  trim_log(10, 10s);
   store.get_options().capacity = 1;
-  log.trim(10, Instant(10s));
+  trim_log(10, 10s);
   EXPECT_EQ(log.get_base_index(), 1) << "space is freed in steps";
-  for (Duration time = 10s; time < 11s; time += 20ms) log.trim(10, Instant(time));
+  for (Duration time = 10s; time < 11s; time += 20ms) trim_log(10, time);
   EXPECT_EQ(log.get_base_index(), 6) << "viewers may still need the last 3 s";
-  for (Duration time = 11s; time < 20s; time += 20ms) log.trim(10, Instant(time));
+  for (Duration time = 11s; time < 20s; time += 20ms) trim_log(10, time);
   EXPECT_EQ(log.get_base_index(), 8) << "the last two committed checkpoints always stay";
+}
+
+TEST_F(ReplicaLogTest, CopiedHistoryExpiresWhenItsOriginalDoes) {
+  write_ten_seconds();
+  trim_log(4, 0s);
+  trim_log(9, 10s);
+  ASSERT_EQ(log.get_base_index(), 3);
+  log.advance_commit_index(11);
+  LogSuffix head = log.get_cached_suffix(log.find_head_base() + 1, 1000);
+  log.allow_skip(head);
+  ReplicaLog copy({.config = log.get_config()});
+  ASSERT_TRUE(copy.merge_suffix(head));
+  EXPECT_EQ(copy.find_checkpoint(60, 11), std::nullopt);
+  EXPECT_TRUE(copy.is_history_pending());
+
+  log.read_history(head.previous, Instant(13s),
+                   [&](const HistoryReply& reply) { copy.add_history(reply, Instant(500s)); });
+  sync();
+  EXPECT_EQ(copy.find_checkpoint(60, 11), 4);
+  copy.write_new_entries();
+  copy.set_synced_write_count(UINT64_MAX);
+  copy.advance_commit_index(11);
+  copy.trim(Instant(500s));
+  EXPECT_EQ(copy.get_base_index(), 7);
+  EXPECT_FALSE(copy.is_history_pending());
 }
 
 }  // namespace

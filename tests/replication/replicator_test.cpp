@@ -4,10 +4,6 @@
 
 #include <deque>
 
-#include "processor/self_directory.h"
-#include "simulation/simulated_log_store.h"
-#include "simulation/simulation.h"
-
 namespace tracksplit {
 namespace {
 
@@ -21,23 +17,9 @@ constexpr LogIndex last_index = 1000;
 /// Follower rounds count from 1 in the order of the membership.
 constexpr uint32_t get_first_round(NodeId follower) { return to_integer(follower) - to_integer(leader); }
 
-/// A peer that counts the chunks that it receives, and never acknowledges one.
+/// What a peer that acknowledges nothing has received.
 struct SilentFollower {
-  SilentFollower(SimulatedRuntime& host, NodeId node)
-      : links(host, {node, Role::merger},
-              {.on_frame =
-                   [this](Link&, const Frame& frame) {
-                     dispatch_frame<Append>(frame, [this](const Append& message) {
-                       if (message.suffix.entries.count != 0) ++chunk_count;
-                       is_needed = message.is_receiver_needed;
-                     });
-                   },
-               .on_up = [](Link&) {},
-               .on_down = [](Link&, LinkLoss) {}}),
-        address(links.listen(host.get_name() + ":1")) {}
-
-  LinkPool links;
-  std::string address;
+  bool is_up = true;
   size_t chunk_count = 0;
   bool is_needed = false;
 };
@@ -46,21 +28,13 @@ struct SilentFollower {
 class ReplicatorTest : public testing::Test {
  protected:
   ReplicatorTest() {
-    for (const NodeId node : {lagging_voter, current_voter, learner}) {
-      SimulatedRuntime& follower_host = simulation.add_host("follower-" + std::to_string(to_integer(node)));
-      const SilentFollower& follower = followers.try_emplace(node, follower_host, node).first->second;
-      directory.start({.id = node, .role = Role::merger, .peer_address = follower.address}, {});
-      peers.get_link(node);
-    }
-    simulation.run_for(100ms);
-
     const Membership membership{.voters = {leader, lagging_voter, current_voter}, .learners = {learner}};
     for (size_t index = 1; index <= channel_count; ++index) {
       ReplicaLog& log = logs.emplace_back(
-          store, ReplicaLog::create(store, ChannelId{index}, {}, {.base = {.membership = membership}}));
+          StoredReplica{.channel = ChannelId{index}, .state = {.base = {.membership = membership}}});
       log.append({1, TermStartRecord{}});
       while (log.get_last_index() < last_index) log.append({1, EndRecord{}});
-      Replicator& replicator = replicators.emplace_back(context, log, commit_index);
+      Replicator& replicator = replicators.emplace_back(environment, log);
       replicator.handle_reply(current_voter, {.round = get_first_round(current_voter),
                                               .status = AppendStatus::synced,
                                               .position = {.index = last_index}});
@@ -72,21 +46,14 @@ class ReplicatorTest : public testing::Test {
 
   void tick_replicators() {
     for (Replicator& replicator : replicators) replicator.tick();
-    simulation.run_for(100ms);
+    for (const LogRead& read : environment.effects.reads) ++followers[read.peer].chunk_count;
+    for (const auto& [peer, message] : environment.effects.messages)
+      followers[peer].is_needed = std::get<Append>(message).is_receiver_needed;
   }
 
-  Simulation simulation;
-  SimulatedRuntime& host = simulation.add_host("leader");
-  SimulatedDisk disk;
-  SimulatedLogStore store{host, disk};
-  SelfDirectory directory;
-  LinkPool links{
-      host,
-      {leader, Role::merger},
-      {.on_frame = [](Link&, const Frame&) {}, .on_up = [](Link&) {}, .on_down = [](Link&, LinkLoss) {}}};
-  PeerTable peers{host, links, directory};
-  ReplicaContext context{host, store, peers, leader};
-  LogIndex commit_index = 0;
+  ReplicaEnvironment environment{.self = leader, .get_peer_state = [this](NodeId node) {
+                                   return PeerState{.is_up = followers[node].is_up};
+                                 }};
   std::map<NodeId, SilentFollower> followers;
   std::deque<ReplicaLog> logs;
   std::deque<Replicator> replicators;
@@ -99,7 +66,7 @@ TEST_F(ReplicatorTest, RepairsTwoChannelsPerPeerWhileTheyCanCommit) {
 }
 
 TEST_F(ReplicatorTest, TellsTheOnlyCurrentFollowerThatItIsNeeded) {
-  simulation.run_for(300ms);
+  environment.now += 300ms;
   tick_replicators();
   EXPECT_TRUE(followers.at(current_voter).is_needed);
   EXPECT_FALSE(followers.at(lagging_voter).is_needed);
@@ -107,8 +74,7 @@ TEST_F(ReplicatorTest, TellsTheOnlyCurrentFollowerThatItIsNeeded) {
 }
 
 TEST_F(ReplicatorTest, VoterThatTheQuorumNeedsDoesNotWaitForOtherRepairs) {
-  followers.erase(current_voter);
-  simulation.run_for(100ms);
+  followers[current_voter].is_up = false;
   tick_replicators();
   EXPECT_EQ(followers.at(lagging_voter).chunk_count, channel_count);
   EXPECT_EQ(followers.at(learner).chunk_count, 2);

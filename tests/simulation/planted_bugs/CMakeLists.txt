@@ -22,6 +22,6 @@ function(add_planted_bug name source expected_kinds)
 endfunction()
 
 add_planted_bug(no_epoch_check lease/lease_table.cpp "wrong_content")
-add_planted_bug(acknowledgement_before_sync replication/replica.cpp "under_replicated_ack")
+add_planted_bug(acknowledgement_before_sync replication/following.cpp "under_replicated_ack")
 add_planted_bug(release_before_commit merger/channel_leader.cpp "uncommitted_output")
 add_planted_bug(vote_from_rolled_back_disk replication/replica.cpp "divergent_history|divergent_log|missing_unit")
