@@ -103,6 +103,12 @@ def add_publisher(record: Record, channel: str, incarnation: int) -> None:
     alter_message(record.publishers[-1], 1, incarnation=incarnation)
 
 
+def delay_bundles(record: Record) -> None:
+    """The live viewer gets a bundle every 0.4 s, so it falls behind without a long gap."""
+    record.viewers[4].events = [Event(4 * time, message) for time, message in record.viewers[4].events]
+    record.continuous_intervals.append(Interval(0.1, 4.1))
+
+
 ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("skew", lambda record: alter_packet(record, 8, timestamp_us=8 * 33_333 + 40_001)),
     ("timestamp_regression", lambda record: alter_packet(record, 3, timestamp_us=2 * 33_333)),
@@ -154,6 +160,8 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("excess_admission", lambda record: add_publisher(record, "second", INCARNATION + 1)),
     ("late_resume", lambda record: extend_fault(record, 2.75, True)),
     ("late_resume", lambda record: extend_fault(record, 3.05, False)),
+    ("stall", lambda record: record.continuous_intervals.append(Interval(0.1, 3.05))),
+    ("stall", delay_bundles),
     ("bystander_fallback", lambda record: record.timed_faults.append(TimedFault("f", Interval(0, 1), AUDIO))),
 ]
 
@@ -167,6 +175,7 @@ class CheckerTest(unittest.TestCase):
         record = make_record()
         add_refusal(record, 1_000_000)
         extend_fault(record, 2.95, False)
+        record.continuous_intervals.append(Interval(0.1, 2.95))
         self.assertEqual(find_violation_kinds(record), set())
 
     def test_excludes_client_stalls_from_resume_time(self) -> None:
@@ -186,7 +195,7 @@ class CheckerTest(unittest.TestCase):
 
     def test_every_kind_has_an_alteration(self) -> None:
         source = "".join(Path(__file__).with_name(name).read_text()
-                         for name in ("checker.py", "check_publishers.py"))
+                         for name in ("checker.py", "check_publishers.py", "check_stalls.py"))
         self.assertEqual(set(re.findall(r'Violation\("(\w+)"', source)), {kind for kind, _ in ALTERATIONS})
 
 

@@ -9,13 +9,12 @@ from check_hls import HlsHistory
 from check_media import TRANSLATED_LANGUAGE, check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
+from check_stalls import MAX_RESUME_S, check_stalls
 from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, KEYFRAME, LANGUAGES, MAX_SKEW_US, VIDEO,
                       Bundle, Cursor, EndOfStream, Epoch, OutputUnit, Progress, Unit, WatchAccepted,
                       WatchRequest, compute_crc32c)
 from quorum_loss import find_lost_incarnation
 from record import Client, EncoderSession, Interval, Record, TimedFault
-
-MAX_RESUME_S = 2.0
 
 
 def list_shown_units(bundle: Bundle) -> tuple[OutputUnit, ...]:
@@ -60,6 +59,8 @@ class Checker:
             add_violations(client.name, self.check_viewer(client))
             for fault in self.record.timed_faults:
                 add_violations(f"{client.name}, {fault.name}", self.check_resume(client, fault))
+            for interval in self.record.continuous_intervals:
+                add_violations(client.name, check_stalls(self.record, client, interval, self.longest_gaps_s))
         for response in self.record.http_responses:
             add_violations("HLS", self.hls.add_response(response))
         incarnations = {*self.history.units, *(key[:2] for key in self.outputs)}
@@ -223,16 +224,10 @@ class Checker:
                 if not (sources and fault.has_spare_processor):
                     times.append(time)
         times.append(fault.interval.end)
-        gap_s = max(self.measure_duration_s(Interval(*pair)) for pair in pairwise(times))
+        gap_s = max(self.record.measure_duration_s(Interval(*pair)) for pair in pairwise(times))
         self.longest_gaps_s[fault.name] = max(self.longest_gaps_s.get(fault.name, 0), round(gap_s, 3))
         if gap_s > MAX_RESUME_S:
             yield Violation("late_resume", f"{gap_s=:.3f}")
-
-    def measure_duration_s(self, interval: Interval) -> float:
-        """Excludes the time during which the clients' event loop did not run."""
-        return interval.end - interval.start - sum(
-            max(0.0, min(interval.end, stall.end) - max(interval.start, stall.start))
-            for stall in self.record.client_stalls)
 
     def check_admission(self) -> Iterator[Violation]:
         """A channel holds capacity at least from its acceptance until its publisher's last unit."""

@@ -19,6 +19,9 @@ PAYLOAD_PERIODS = (GOP_FRAME_COUNT, 7)
 POPULAR_CHANNEL = "popular"
 # An edge splices a write of at least 16 KiB that goes to at least six viewers.
 LARGE_KEYFRAME_SIZE = 17_000
+FULL_RATE_PREFIX = "full-rate-"
+FULL_RATE_KBPS = 2500
+FULL_RATE_FRAME_SIZE = 10_000
 RETRIED_VIEWER_ERRORS = (ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN_CHANNEL, ErrorCode.CAPACITY_EXHAUSTED,
                          ErrorCode.TOO_SLOW)
 CONNECTION_FAILURES = (OSError, asyncio.IncompleteReadError)
@@ -27,7 +30,8 @@ CONNECTION_FAILURES = (OSError, asyncio.IncompleteReadError)
 @cache
 def make_payload(channel: str, source: int, phase: int) -> bytes:
     is_large = (channel, source, phase) == (POPULAR_CHANNEL, VIDEO, 0)
-    size = LARGE_KEYFRAME_SIZE if is_large else (400, 60)[source] + phase
+    frame_size = FULL_RATE_FRAME_SIZE if channel.startswith(FULL_RATE_PREFIX) else 400
+    size = LARGE_KEYFRAME_SIZE if is_large else (frame_size, 60)[source] + phase
     return random.Random(f"{channel}/{source}/{phase}").randbytes(size)
 
 
@@ -115,6 +119,8 @@ class Publisher(ReconnectingClient):
         super().__init__(client, ports, seed)
         self.session_index = session_index
         self.request = PublishRequest(client.channel, self.random.getrandbits(63) + 1, attempt=0)
+        if client.channel.startswith(FULL_RATE_PREFIX):
+            self.request = self.request._replace(video_kbps=FULL_RATE_KBPS)
         self.first_unsent = [0, 0]
         self.timestamp_offset_us = 0
         self.start_time: float | None = None

@@ -40,9 +40,9 @@ class Node:
         self.process: subprocess.Popen[bytes] | None = None
         self.shim: Shim | None = None
 
-    def load_shim(self) -> None:
+    def load_shim(self, can_lose_power: bool = True) -> None:
         peer_port = int(self.command[self.command.index("--listen") + 1].rpartition(":")[2])
-        self.shim = Shim(Path(self.command[0]), self.data_directory, peer_port)
+        self.shim = Shim(Path(self.command[0]), self.data_directory, peer_port, can_lose_power)
         self.command[:0] = self.shim.command_prefix
 
     def start_process(self) -> None:
@@ -95,37 +95,50 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, program: Path, directory: Path, merger_count: int, cleanup: ExitStack) -> None:
+    def __init__(self, program: Path, directory: Path, merger_count: int, cleanup: ExitStack,
+                 has_default_settings: bool = False) -> None:
+        self.program = program
+        self.directory = directory
         self.cleanup = cleanup
         self.nodes: dict[str, list[Node]] = {}
-        config_path = directory / "config.toml"
-        config_path.write_text(CONFIG)
+        self.config_path = directory / "config.toml"
+        self.config_path.write_text("" if has_default_settings else CONFIG)
         coordinator_addresses = [self.reserve_address() for _ in range(3)]
-        self.list_command = [str(program), "channel", "list", "--json",
-                             "--coordinators", ",".join(coordinator_addresses)]
+        self.coordinator_flags = ["--coordinators", ",".join(coordinator_addresses)]
+        self.list_command = [str(program), "channel", "list", "--json", *self.coordinator_flags]
         self.ingest_ports = [self.reserve_port() for _ in range(2)]
         self.edge_ports = [self.reserve_port() for _ in range(2)]
         self.encoder_ports: dict[str, list[int]] = {}
         self.http_ports: list[int] = []
-
-        def add_node(group: str, role: str, *flags: str, address: str = "") -> None:
-            nodes = self.nodes.setdefault(group, [])
-            nodes.append(Node(f"{group}-{len(nodes)}", [
-                str(program), role, "--zone", f"zone-{len(nodes)}", "--config", str(config_path),
-                "--listen", address or self.reserve_address(),
-                "--coordinators", ",".join(coordinator_addresses), *flags], directory))
+        self.replacement_count = 0
 
         for address in coordinator_addresses:
-            add_node("coordinator", "coordinator", "--etcd-client-listen", self.reserve_address(),
-                     "--etcd-peer-listen", self.reserve_address(), address=address)
+            self.add_node("coordinator", "coordinator", "--etcd-client-listen", self.reserve_address(),
+                          "--etcd-peer-listen", self.reserve_address(), address=address)
         for _ in range(merger_count):
-            add_node("merger", "merger")
+            self.add_node("merger", "merger")
+        video_flags = [] if has_default_settings else [f"--max-tracks={MAX_VIDEO_TRACKS}"]
         for _ in range(VIDEO_PROCESSOR_COUNT):
-            add_node("video", "processor", "--pool=video", "--cores=1", f"--max-tracks={MAX_VIDEO_TRACKS}")
-            add_node("audio", "processor", "--pool=audio", "--cores=1")
+            self.add_node("video", "processor", "--pool=video", "--cores=1", *video_flags)
+            self.add_node("audio", "processor", "--pool=audio", "--cores=1")
         for role, ports in (("ingest", self.ingest_ports), ("edge", self.edge_ports)):
             for port in ports:
-                add_node(role, role, f"--client-listen=127.0.0.1:{port}")
+                self.add_node(role, role, f"--client-listen=127.0.0.1:{port}")
+
+    def add_node(self, group: str, role: str, *flags: str, address: str = "") -> None:
+        nodes = self.nodes.setdefault(group, [])
+        nodes.append(Node(f"{group}-{len(nodes)}", [
+            str(self.program), role, "--zone", f"zone-{len(nodes)}", "--config", str(self.config_path),
+            "--listen", address or self.reserve_address(), *self.coordinator_flags, *flags], self.directory))
+
+    def create_successor(self, group: str, node: Node) -> Node:
+        """Replaces `node` with one that has a new name and peer address, and the same client address."""
+        self.replacement_count += 1
+        command = node.command[node.command.index(str(self.program)):node.command.index("--name")]
+        command[command.index("--listen") + 1] = self.reserve_address()
+        successor = Node(f"{group}-r{self.replacement_count}", command, self.directory)
+        self.nodes[group][self.nodes[group].index(node)] = successor
+        return successor
 
     def enable_media(self) -> None:
         """Adds the RTMP, SRT and HTTP ports, and loads the fault shim into every node."""
@@ -166,7 +179,8 @@ class Cluster:
             entries = json.loads(result.stdout)["channels"] if result.returncode == 0 else []
             for entry in entries:
                 if entry["incarnation"] == incarnation and all(entry["replicas"]) and not entry["retiring"]:
-                    return {each["incarnation"]: [mergers[name] for name in each["replicas"] if name]
+                    return {each["incarnation"]: [mergers[name] for name in each["replicas"]
+                                                  if name in mergers]
                             for each in entries}
             await asyncio.sleep(0.2)
 

@@ -79,6 +79,7 @@ class PublishRequest(NamedTuple):
     first_sequences: tuple[int, ...] = (0, 0)
     timestamp_offset_us: int = 0
     lost_incarnation: int = 0
+    video_kbps: int = 300
 
 
 class Progress(NamedTuple):
@@ -135,6 +136,12 @@ def compute_crc32c(data: bytes) -> int:
     return crc ^ 0xFFFFFFFF
 
 
+@cache
+def intern_payload(payload: bytes) -> bytes:
+    """Payloads repeat, and the record keeps every message."""
+    return payload
+
+
 def encode_bytes(data: bytes) -> bytes:
     return struct.pack("<I", len(data)) + data
 
@@ -150,7 +157,8 @@ def encode_message(message: ClientMessage) -> bytes:
         case PublishRequest():
             return encode_frame(10, b"".join([
                 encode_bytes(message.channel.encode()), empty, b"\0", empty,
-                struct.pack("<qIqIq", UNIT_INTERVALS_US[VIDEO], 300, UNIT_INTERVALS_US[AUDIO], 64, 0), empty,
+                struct.pack("<qIqIq", UNIT_INTERVALS_US[VIDEO], message.video_kbps, UNIT_INTERVALS_US[AUDIO],
+                            64, 0), empty,
                 struct.pack("<QIQQQqQ", message.session_id, message.attempt, message.resumed_incarnation,
                             *message.first_sequences, message.timestamp_offset_us,
                             message.lost_incarnation)]))
@@ -186,7 +194,7 @@ class BodyReader:
         return self.body[self.offset - size:self.offset]
 
     def read_output_unit(self) -> OutputUnit:
-        unit = Unit._make((*self.read_fields("<BBQqiII"), self.read_bytes()))
+        unit = Unit._make((*self.read_fields("<BBQqiII"), intern_payload(self.read_bytes())))
         epochs = tuple((self.read_integer(), self.read_integer()) for _ in range(self.read_integer()))
         return OutputUnit(unit, epochs, self.read_integer("<B"))
 

@@ -1,5 +1,6 @@
 """What the clients sent and received, and when. The checker reads nothing else."""
 
+from bisect import bisect_left
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -68,8 +69,17 @@ class Record:
     publishers: list[Client] = field(default_factory=list)
     viewers: list[Client] = field(default_factory=list)
     timed_faults: list[TimedFault] = field(default_factory=list)
+    # Enough nodes were left throughout these, so no live viewer may stall.
+    continuous_intervals: list[Interval] = field(default_factory=list)
     quorum_losses: list[QuorumLoss] = field(default_factory=list)
     client_stalls: list[Interval] = field(default_factory=list)
     real_channels: set[str] = field(default_factory=set)
     encoder_sessions: list[EncoderSession] = field(default_factory=list)
     http_responses: list[HttpResponse] = field(default_factory=list)
+
+    def measure_duration_s(self, interval: Interval) -> float:
+        """Excludes the time during which the clients' event loop did not run."""
+        index = bisect_left(self.client_stalls, interval.start, key=lambda stall: stall.end)
+        stalls = self.client_stalls[index:bisect_left(self.client_stalls, (interval.end,))]
+        return interval.end - interval.start - sum(
+            min(interval.end, stall.end) - max(interval.start, stall.start) for stall in stalls)

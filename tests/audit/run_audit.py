@@ -14,6 +14,7 @@ from pathlib import Path
 
 from checker import Checker
 from cluster import CHANNEL_CAPACITY, Cluster
+from fleet_scenario import MERGER_COUNT, FleetScenario
 from media_scenario import MediaScenario
 from record import Record
 from scenario import Scenario
@@ -21,10 +22,11 @@ from scenario import Scenario
 EXAMPLES_PER_KIND = 4
 
 
-async def run_scenario(cluster: Cluster, record: Record, seed: int, round_count: int) -> None:
+async def run_scenario(scenario_class: type[Scenario], cluster: Cluster, record: Record, seed: int,
+                       round_count: int) -> None:
     try:
         async with asyncio.TaskGroup() as tasks:
-            scenario = (MediaScenario if cluster.http_ports else Scenario)(cluster, record, seed, tasks)
+            scenario = scenario_class(cluster, record, seed, tasks)
             stall_recorder = tasks.create_task(scenario.record_client_stalls())
             await scenario.run_steps(round_count)
             stall_recorder.cancel()
@@ -53,7 +55,11 @@ def main() -> int:
     parser.add_argument("program", type=Path, help="the tracksplit binary")
     parser.add_argument("--seed", type=int, default=1, help="selects the faults and the merger count")
     parser.add_argument("--round-count", type=int, default=1, help="repetitions of the overlapping faults")
-    parser.add_argument("--media", action="store_true", help="adds real channels, partitions and power loss")
+    parser.set_defaults(scenario_class=Scenario)
+    parser.add_argument("--media", action="store_const", dest="scenario_class", const=MediaScenario,
+                        help="adds real channels, partitions and power loss")
+    parser.add_argument("--fleet", action="store_const", dest="scenario_class", const=FleetScenario,
+                        help="replaces nodes continuously under load, with default settings")
     parser.add_argument("--output-directory", type=Path, help="receives the nodes' logs and record.pickle")
     arguments = parser.parse_args()
     # The record only grows, and collections over it would stall the clients.
@@ -62,19 +68,22 @@ def main() -> int:
     is_complete = False
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="tracksplit-audit-")))
-        cluster = Cluster(arguments.program.resolve(), directory, (4, 5, 3)[arguments.seed % 3], cleanup)
-        if arguments.media:
+        is_fleet = arguments.scenario_class is FleetScenario
+        merger_count = MERGER_COUNT if is_fleet else (4, 5, 3)[arguments.seed % 3]
+        cluster = Cluster(arguments.program.resolve(), directory, merger_count, cleanup, is_fleet)
+        if arguments.scenario_class is MediaScenario:
             cluster.enable_media()
         try:
-            asyncio.run(run_scenario(cluster, record, arguments.seed, arguments.round_count))
+            asyncio.run(run_scenario(arguments.scenario_class, cluster, record, arguments.seed,
+                                     arguments.round_count))
             is_complete = True
         except Exception:
             traceback.print_exc(file=sys.stdout)
         if arguments.output_directory:
             arguments.output_directory.mkdir(parents=True, exist_ok=True)
             (arguments.output_directory / "record.pickle").write_bytes(pickle.dumps(record))
-            for node in cluster.list_nodes():
-                shutil.copy(node.log_path, arguments.output_directory)
+            for path in (*directory.glob("*.log"), *directory.glob("*.json")):
+                shutil.copy(path, arguments.output_directory)
     return 0 if report_violations(record) == 0 and is_complete else 1
 
 

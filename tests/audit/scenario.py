@@ -12,7 +12,6 @@ from protocol import (AUDIO, FRAME_HEADER, LANGUAGES, VIDEO, ClientMessage, Curs
                       Progress, PublishRequest, WatchRequest, encode_frame, encode_message)
 from record import Client, Interval, Record, TimedFault
 
-CHANNELS = [f"live-{index}" for index in range(4)]
 # Detects a hang; it is not a speed limit.
 PROGRESS_TIMEOUT_S = 90
 OUTAGE_DURATION_S = 7.5
@@ -23,6 +22,8 @@ POOLS = ("video", "audio")
 
 
 class Scenario:
+    channels = [f"live-{index}" for index in range(4)]
+
     def __init__(self, cluster: Cluster, record: Record, seed: int, tasks: asyncio.TaskGroup) -> None:
         self.cluster = cluster
         self.record = record
@@ -56,8 +57,8 @@ class Scenario:
     async def wait_for_output(self, get_timestamp_us: Callable[[Viewer], int], description: str) -> None:
         """Waits until `get_timestamp_us` of every live viewer has reached a unit that is captured now."""
         await self.wait_until_empty("acknowledgement", lambda: [
-            channel for channel in CHANNELS if not self.publishers[channel].is_acknowledged])
-        targets_us = {channel: self.publishers[channel].get_output_timestamp_us() for channel in CHANNELS}
+            channel for channel in self.channels if not self.publishers[channel].is_acknowledged])
+        targets_us = {name: self.publishers[name].get_output_timestamp_us() for name in self.channels}
         await self.wait_until_empty(description, lambda: [
             viewer.client.name for viewer in self.live_viewers
             if get_timestamp_us(viewer) < targets_us[viewer.client.channel]])
@@ -163,7 +164,7 @@ class Scenario:
                 expect_error("channel", ErrorCode.UNKNOWN_CHANNEL,
                              encode_message(WatchRequest("absent", "es")), edge_port),
                 expect_error("language", ErrorCode.UNKNOWN_LANGUAGE,
-                             encode_message(WatchRequest(CHANNELS[0], "xx")), edge_port),
+                             encode_message(WatchRequest(self.channels[0], "xx")), edge_port),
                 *(expect_error(f"{name}/{port}", code, frame, port)
                   for port, request_type in ((ingest_port, 10), (edge_port, 20))
                   for name, code, frame in (
@@ -203,8 +204,8 @@ class Scenario:
             await self.inject_fault(action, nodes, duration_s)
 
         faults: list[Coroutine[None, None, None]] = [self.disrupt_clients(
-            self.random.uniform(0, 1.5), self.random.choice(CHANNELS), self.random.choice(self.live_viewers),
-            self.random.random())]
+            self.random.uniform(0, 1.5), self.random.choice(self.channels),
+            self.random.choice(self.live_viewers), self.random.random())]
         for group, nodes in self.cluster.nodes.items():
             if not (group == "merger" and all_mergers):
                 loses_data = action in DATA_LOSS_ACTIONS
@@ -219,7 +220,7 @@ class Scenario:
         That channel must continue on a new incarnation, unless too few mergers are left to tell an outage
         of the whole cluster from it. An attempt is void if a repair had just moved one of the two replicas.
         """
-        channel, *restarted_channels = self.random.sample(CHANNELS, 3)
+        channel, *restarted_channels = self.random.sample(self.channels, 3)
         publisher = self.publishers[channel]
         incarnation = publisher.request.resumed_incarnation
         for _ in range(OUTAGE_ATTEMPT_COUNT):
@@ -293,7 +294,7 @@ class Scenario:
     async def start_workload(self) -> None:
         for node in self.cluster.list_nodes():
             node.start_process()
-        for channel in CHANNELS:
+        for channel in self.channels:
             self.start_publisher(channel)
             self.live_viewers += [self.start_viewer(WatchRequest(channel, each)) for each in LANGUAGES]
         await self.wait_for_processed_output()

@@ -1,4 +1,4 @@
-"""Partitions and power loss, through the fault shim. The layouts are those of tools/faults/*.h."""
+"""Partitions and disk faults, through the fault shim. The layouts are those of tools/faults/*.h."""
 
 import os
 import shutil
@@ -7,6 +7,9 @@ from pathlib import Path
 
 CONNECTED, ONE_WAY, TWO_WAY = range(3)
 CONTROL_HEADER = struct.Struct("<4096s4096sH2xII")
+# The sync duration, the disk size and the disk quota, after the partition mode.
+DISK_FIELDS = struct.Struct("<q2Q")
+DISK_FIELDS_OFFSET = CONTROL_HEADER.size + 4
 # Sparse, and larger than the shim's ring of sync records.
 CONTROL_FILE_SIZE = 1 << 30
 UNDO_RANGE = struct.Struct("<3Q")
@@ -15,13 +18,13 @@ RESTORE_CONTENT, REMOVE_ENTRY, RENAME_ENTRY = range(3)
 
 
 class Shim:
-    def __init__(self, program: Path, data_directory: Path, peer_port: int) -> None:
+    def __init__(self, program: Path, data_directory: Path, peer_port: int, can_lose_power: bool) -> None:
         self.data_directory = data_directory
         self.control_path = Path(f"{data_directory}.control")
         self.undo_directory = Path(f"{data_directory}.undo/0")
         self.undo_directory.mkdir(parents=True)
-        self.control_path.write_bytes(
-            CONTROL_HEADER.pack(bytes(data_directory), bytes(self.undo_directory.parent), peer_port, 0, 1))
+        self.control_path.write_bytes(CONTROL_HEADER.pack(
+            bytes(data_directory), bytes(self.undo_directory.parent), peer_port, 0, can_lose_power))
         os.truncate(self.control_path, CONTROL_FILE_SIZE)
         # LD_PRELOAD is split at spaces, which the program's directory may contain.
         self.command_prefix = ["env", f"LD_LIBRARY_PATH={program.resolve().parent}",
@@ -31,6 +34,12 @@ class Shim:
     def set_partition_mode(self, mode: int) -> None:
         with self.control_path.open("r+b") as control:
             os.pwrite(control.fileno(), bytes([mode]), CONTROL_HEADER.size)
+
+    def limit_disk(self, size: int, is_full: bool = False, sync_duration_s: float = 0) -> None:
+        """On a full disk, another program also takes whatever the node frees."""
+        with self.control_path.open("r+b") as control:
+            fields = DISK_FIELDS.pack(int(sync_duration_s * 1e6), size, 1 if is_full else size)
+            os.pwrite(control.fileno(), fields, DISK_FIELDS_OFFSET)
 
     def clear_undo_logs(self) -> None:
         shutil.rmtree(self.undo_directory)
