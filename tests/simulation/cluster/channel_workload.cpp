@@ -183,7 +183,10 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
 void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) {
   checker_.record_bundle(record.history, bundle);
   const Duration time = simulation_.get_time();
-  record.longest_gap = std::max(record.longest_gap, time - record.last_bundle_time.value_or(time));
+  if (record.last_bundle_time && time - *record.last_bundle_time > record.longest_gap) {
+    record.longest_gap_start = *record.last_bundle_time;
+    record.longest_gap = time - record.longest_gap_start;
+  }
   record.last_bundle_time = time;
   // A later bundle follows every frame of this one in the log.
   for (const OutputUnit& frame : bundle.video.frames) {

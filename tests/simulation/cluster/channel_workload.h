@@ -27,6 +27,7 @@ class ChannelWorkload {
     Duration cursor_time{};
     std::optional<Duration> last_bundle_time;
     Duration longest_gap{};
+    Duration longest_gap_start{};
     /// From the publication of a frame to its arrival, for the frames that were published after `start_time`.
     Duration longest_delay{};
     Duration start_time{};

@@ -156,8 +156,9 @@ void ClusterRun::check_stalls(const ChannelWorkload& workload) {
       violations_.add("premature_end", "name={} output={} ended while its publisher sends",
                       config.request.name, output_index);
     } else if (std::max(gap, added_delay) > max_resume_time) {
-      violations_.add("stall", "name={} output={} has gap_ms={} added_delay_ms={}", config.request.name,
-                      output_index, gap / 1ms, added_delay / 1ms);
+      violations_.add("stall", "name={} output={} has gap_ms={} from_ms={} added_delay_ms={}",
+                      config.request.name, output_index, gap / 1ms, viewer.longest_gap_start / 1ms,
+                      added_delay / 1ms);
     }
   }
 }
