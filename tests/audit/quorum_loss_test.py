@@ -62,7 +62,7 @@ class HlsTruncationTest(unittest.TestCase):
         other_loss.quorum_losses = [QuorumLoss(START.incarnation - 1, OUTAGE)]
         without_successor.viewers.pop()
         for index, record in enumerate((without_loss, other_loss, without_successor,
-                                        make_lost_record(successor_time=14.9),
+                                        make_lost_record(successor_time=10.6),
                                         make_lost_record(successor_time=20.1))):
             with self.subTest(index=index):
                 self.assertEqual(find_violation_kinds(truncate_audio(truncate_video(record, 45), 1.48)),
