@@ -9,7 +9,7 @@ install(FILES deploy/systemd/tracksplit@.service DESTINATION lib/systemd/system)
 install(FILES deploy/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME tracksplit.conf)
 install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/tracksplit)
 install(DIRECTORY docs DESTINATION share/doc/tracksplit)
-install(DIRECTORY deploy/examples deploy/monitoring scenarios DESTINATION share/tracksplit)
+install(DIRECTORY deploy/examples deploy/monitoring deploy/nginx scenarios DESTINATION share/tracksplit)
 
 # The client library: find_package(tracksplit), then link tracksplit::client.
 foreach(component IN ITEMS core protocol net client)

@@ -11,6 +11,7 @@
 #include "embedded/index_html.h"
 #include "embedded/openapi_json.h"
 #include "http/http_server.h"
+#include "security/access_token.h"
 
 namespace tracksplit {
 namespace {
@@ -111,10 +112,8 @@ class AdminServer::Impl {
   std::optional<HttpResponse> check_access(const HttpRequest& request) const {
     const std::string host(request.get_header("host"));
     if (options_.check_token) {
-      constexpr std::string_view scheme = "Bearer ";
-      const std::string authorization(request.get_header("authorization"));
-      const std::string token = authorization.starts_with(scheme) ? authorization.substr(scheme.size()) : "";
-      if (const auto refusal = options_.check_token("", token)) return make_error_response(401, *refusal);
+      if (const auto refusal = options_.check_token("", request.get_bearer_token()).refusal)
+        return make_error_response(401, *refusal);
     } else if (is_loopback_host(address_) && !is_loopback_host(host)) {
       // Without tokens, this check and the next keep web pages in the operator's browser away from the API.
       return make_error_response(403, "the Host header must be localhost or a loopback address");
@@ -147,6 +146,14 @@ class AdminServer::Impl {
       cluster_.inspect_channel(name, on_result);
     } else if (route == "DELETE /v1/channels/{name}") {
       cluster_.execute({AdminAction::stop_channel, name}, on_result);
+    } else if (route == "POST /v1/channels/{name}/end") {
+      cluster_.execute({AdminAction::end_channel, name}, on_result);
+    } else if (route == "POST /v1/channels/{name}/allow") {
+      cluster_.execute({AdminAction::allow_channel, name}, on_result);
+    } else if (route == "POST /v1/revocations/{name}") {
+      cluster_.execute({AdminAction::revoke_credential, get_revocation_id(name)}, on_result);
+    } else if (route == "DELETE /v1/revocations/{name}") {
+      cluster_.execute({AdminAction::allow_credential, get_revocation_id(name)}, on_result);
     } else {
       on_result(
           make_admin_error(AdminOutcome::not_found, fmt::format("no route {:?}; see /openapi.json", route)));

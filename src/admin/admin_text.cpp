@@ -112,13 +112,18 @@ std::string format_cluster(const json& cluster) {
 }
 
 std::string format_channels(const json& body) {
-  return format_table(body.at("channels"), {{"CHANNEL", "name"},
-                                            {"INCARNATION", "incarnation"},
-                                            {"STATE", "state"},
-                                            {"LANGUAGES", "languages"},
-                                            {"LEADER", "leader"},
-                                            {"REPLICAS", "replicas"},
-                                            {"RETIRING", "retiring"}});
+  std::string text = format_table(body.at("channels"), {{"CHANNEL", "name"},
+                                                        {"INCARNATION", "incarnation"},
+                                                        {"STATE", "state"},
+                                                        {"LANGUAGES", "languages"},
+                                                        {"LEADER", "leader"},
+                                                        {"REPLICAS", "replicas"},
+                                                        {"RETIRING", "retiring"}});
+  for (const auto& [label, key] :
+       {std::pair("Stopped channels", "stopped_channels"), {"Revoked tokens and keys", "revoked_ids"}}) {
+    if (!body.value(key, json()).empty()) text += fmt::format("\n{}: {}\n", label, format_field(body, key));
+  }
+  return text;
 }
 
 std::string format_channel_detail(const json& channel) {

@@ -77,7 +77,9 @@ void ClusterClient::list_nodes(const Handler& on_result) {
 
 void ClusterClient::list_channels(const Handler& on_result) {
   query_leader("*", on_result, [on_result](json status) {
-    on_result({.body = {{"channels", std::move(status["channels"])}}});
+    on_result({.body = {{"channels", std::move(status["channels"])},
+                        {"stopped_channels", std::move(status["stopped_channels"])},
+                        {"revoked_ids", std::move(status["revoked_ids"])}}});
   });
 }
 

@@ -70,6 +70,12 @@ Operation make_action(AdminAction action) {
   };
 }
 
+Operation make_revocation_action(AdminAction action) {
+  return [action](ClusterClient& client, const std::string& text, const auto& on_result) {
+    client.execute({action, get_revocation_id(trim_line_ending(text))}, on_result);
+  };
+}
+
 std::string format_message(const json& body) { return body["message"].get<std::string>() + '\n'; }
 
 /// Adds a flag that sets the key of the same name in `body`.
@@ -116,8 +122,13 @@ void add_channel_command(CLI::App& app) {
   add_operation(channel, "inspect", "Show what is wrong with a channel, its leases and its recent moves",
                 "Channel name", &ClusterClient::inspect_channel, format_channel_detail);
   add_create_command(channel);
-  add_operation(channel, "stop", "End a channel's stream", "Channel name",
-                make_action(AdminAction::stop_channel), format_message);
+  add_operation(channel, "end", "End a channel's stream; viewers watch it to its end, and it may start again",
+                "Channel name", make_action(AdminAction::end_channel), format_message);
+  add_operation(channel, "stop",
+                "Cut a channel's viewers off at once, and refuse its publishers until 'allow'",
+                "Channel name", make_action(AdminAction::stop_channel), format_message);
+  add_operation(channel, "allow", "Accept publishers for a stopped channel again", "Channel name",
+                make_action(AdminAction::allow_channel), format_message);
 }
 
 void add_node_command(CLI::App& app) {
@@ -132,6 +143,14 @@ void add_node_command(CLI::App& app) {
 }
 
 }  // namespace
+
+void add_revocation_commands(CLI::App& token_command) {
+  const char* const name_help = "A publish or playback token, its id, or a key id";
+  add_operation(token_command, "revoke", "Refuse one token, or all tokens of one key", name_help,
+                make_revocation_action(AdminAction::revoke_credential), format_message);
+  add_operation(token_command, "allow", "Undo a revocation", name_help,
+                make_revocation_action(AdminAction::allow_credential), format_message);
+}
 
 void add_admin_commands(CLI::App& app) {
   add_status_command(app);

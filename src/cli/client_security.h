@@ -23,10 +23,14 @@ inline void add_client_tls_flags(CLI::App& command, EventLoopOptions& options) {
 }
 
 /// Drops the line ending that a token keeps when it is read from a file.
+inline std::string trim_line_ending(const std::string& text) {
+  return text.substr(0, text.find_last_not_of(" \r\n") + 1);
+}
+
 inline void add_token_option(CLI::App& command, std::string& token, const std::string& description) {
   command.add_option("--token", token, description)
       ->envname("TRACKSPLIT_TOKEN")
-      ->transform([](const std::string& text) { return text.substr(0, text.find_last_not_of(" \r\n") + 1); });
+      ->transform([](const std::string& text) { return trim_line_ending(text); });
 }
 
 /// For a command that connects to peer ports.

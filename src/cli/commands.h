@@ -14,6 +14,8 @@ void add_watch_command(CLI::App& app);
 void add_admin_commands(CLI::App& app);
 void add_credentials_command(CLI::App& app);
 void add_token_command(CLI::App& app);
+/// Adds "revoke" and "allow" to the command "token".
+void add_revocation_commands(CLI::App& token_command);
 
 void add_coordinator_command(CLI::App& app);
 void add_ingest_command(CLI::App& app);

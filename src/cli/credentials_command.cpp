@@ -14,7 +14,8 @@ void add_credentials_command(CLI::App& app) {
                    "Directory of the cluster's authority; created on first use. Keep it off the nodes")
       ->required();
   command
-      ->add_option("--output", request->output_directory, "New directory to give to nodes as --credentials")
+      ->add_option("--output", request->output_directory,
+                   "New directory for the operator, with a subdirectory for each role")
       ->required();
   command
       ->add_option("--hosts", request->hosts,
@@ -28,8 +29,9 @@ void add_credentials_command(CLI::App& app) {
       ->check(CLI::Range(1, 3650));
   command->callback([request] {
     create_credentials(*request);
-    std::cout << "Copy " << request->output_directory.string()
-              << " to the nodes and pass it as --credentials.\n";
+    std::cout << "Give each node only " << (request->output_directory / "ROLE").string()
+              << " as --credentials. The files beside these directories are the operator's, and issue every "
+                 "token.\n";
   });
 }
 

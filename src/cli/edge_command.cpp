@@ -19,15 +19,25 @@ void run_edge(const EdgeFlags& flags) {
   options.node = runner.get_node_options();
   options.links = runner.get_config().links;
   options.client_listen_address = flags.client_listen_address;
-  Edge edge(runner.get_loop(), runner.get_directory(), options);
+  Directory& directory = runner.get_directory();
+  Edge edge(runner.get_loop(), directory, options);
   std::optional<HlsServer> hls;
   if (!flags.http_listen_address.empty()) {
+    const auto check_token = [&](std::string_view channel, std::string_view token) {
+      TokenVerdict verdict = options.node.check_token(channel, token);
+      verdict.refusal = directory.find_token_refusal(verdict);
+      return verdict;
+    };
     hls.emplace(runner.get_loop(),
                 BundleSource{.connect = std::bind_front(&Edge::connect_internally, &edge),
                              .get_languages = std::bind_front(&Edge::get_languages, &edge),
-                             .get_released_end = std::bind_front(&Edge::get_released_end, &edge)},
+                             .get_released_end = std::bind_front(&Edge::get_released_end, &edge),
+                             .find_channel = std::bind_front(&Directory::find_channel, &directory),
+                             .is_channel_stopped =
+                                 std::bind_front(&Directory::is_blocked, &directory, BlockKind::channel),
+                             .get_cluster_id = std::bind_front(&Directory::get_cluster_id, &directory)},
                 HlsOptions{.listen_address = flags.http_listen_address,
-                           .check_token = options.node.check_token,
+                           .check_token = options.node.check_token ? TokenCheck(check_token) : nullptr,
                            .max_stream_count = options.max_hls_stream_count,
                            .http = {.max_connection_count = options.max_http_connection_count,
                                     .max_body_size = 0,

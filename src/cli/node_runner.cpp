@@ -77,6 +77,10 @@ void add_node_flags(CLI::App& command, NodeFlags& flags) {
       .add_flag("--insecure", flags.is_insecure,
                 "Listen beyond loopback without authentication or encryption")
       ->excludes(credentials);
+  command
+      .add_option("--hide", flags.hidden_paths,
+                  "With --credentials: a further path that stage programs and decoders cannot read")
+      ->envname("TRACKSPLIT_HIDE");
   command.add_option("--log-format", flags.log_format, "Format of the log on standard error")
       ->capture_default_str()
       ->check(CLI::IsMember({"text", "json"}));
@@ -104,6 +108,7 @@ class NodeRunner::Impl {
         loop(make_loop_options(flags, config, role)),
         must_sync_cache(role == Role::merger && !data_directory.read_file(directory_cache_file_name)) {
     flags.node.check_token = make_token_check(flags, config, role);
+    hide_secrets(flags, config, role);
   }
 
   void store_cache(const Bytes& cache) {

@@ -21,6 +21,8 @@ struct NodeFlags {
   std::vector<std::string> coordinators;
   std::string config_path;
   std::string credentials_directory;
+  /// From stage programs and decoders, besides the credentials and the data directory.
+  std::vector<std::string> hidden_paths;
   bool is_insecure = false;
   /// The value of each given flag whose name ends in "listen", the role's own flags included.
   std::map<std::string, std::string> listen_addresses;

@@ -4,8 +4,10 @@
 #include <openssl/x509v3.h>
 #include <spdlog/spdlog.h>
 
+#include "directory/control_link.h"
 #include "net/socket.h"
 #include "security/credentials.h"
+#include "security/sandbox.h"
 
 namespace tracksplit {
 
@@ -65,15 +67,48 @@ TokenCheck make_token_check(const NodeFlags& flags, const Config& config, Role r
     if (is_protected_edge) throw std::runtime_error("security.require_playback_tokens needs --credentials");
     return nullptr;
   }
-  if (role != Role::ingest && role != Role::coordinator && !is_protected_edge) return nullptr;
+  const Credentials credentials(flags.credentials_directory);
+  const bool has_foreign_keys =
+      (role != Role::coordinator && !credentials.list_key_ids(TokenScope::admin).empty()) ||
+      (role != Role::ingest && !credentials.list_key_ids(TokenScope::publish).empty());
+  if (has_foreign_keys && !flags.node.listen_address.starts_with("127.")) {
+    spdlog::warn("--credentials {} has token keys that this role does not need; use the role's subdirectory",
+                 flags.credentials_directory);
+  }
+  if (role != Role::ingest && !flags.listen_addresses.contains("--admin-listen") && !is_protected_edge)
+    return nullptr;
   const TokenScope scope = role == Role::ingest ? TokenScope::publish
                            : is_protected_edge  ? TokenScope::playback
                                                 : TokenScope::admin;
-  return [scope, signer = Credentials(flags.credentials_directory).load_token_signer()](
-             std::string_view channel, std::string_view token) {
-    return signer.check_token(scope, channel, token,
+  return [signer = credentials.load_token_signer(scope)](std::string_view channel, std::string_view token) {
+    return signer.check_token(channel, token,
                               std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
   };
+}
+
+std::function<std::optional<std::string>(std::string_view, std::string_view)> make_token_completion(
+    const NodeFlags& flags) {
+  if (flags.credentials_directory.empty()) return nullptr;
+  return std::bind_front(&TokenSigner::compute_signature,
+                         Credentials(flags.credentials_directory).load_token_signer(TokenScope::publish));
+}
+
+void hide_secrets(const NodeFlags& flags, const Config& config, Role role) {
+  // Without credentials, any local process can read a channel through the peer ports.
+  if (flags.credentials_directory.empty() || (role != Role::ingest && !is_processor(role))) return;
+  if (config.security.requires_sandbox && !is_sandbox_supported()) {
+    throw std::runtime_error(
+        "this kernel has no Landlock, so stage programs and decoders could read the node's keys; "
+        "enable it, or set security.require_sandbox = false");
+  }
+  std::vector<std::string> paths = flags.hidden_paths;
+  paths.insert(paths.end(), {flags.data_directory, flags.credentials_directory, config.security.client_key});
+  const Credentials parent(std::filesystem::canonical(flags.credentials_directory).parent_path());
+  if (std::error_code error; std::filesystem::exists(parent.get_tls_files().key, error))
+    paths.push_back(parent.get_directory());
+  for (const std::string& path : paths) {
+    if (!path.empty()) hide_from_sandboxes(path);
+  }
 }
 
 }  // namespace tracksplit

@@ -16,4 +16,11 @@ EventLoopOptions make_loop_options(const NodeFlags& flags, const Config& config,
 /// Returns the check of the tokens that `role` requires, or null if it requires none.
 TokenCheck make_token_check(const NodeFlags& flags, const Config& config, Role role);
 
+/// Returns TokenSigner::compute_signature for publish tokens, or null without credentials.
+std::function<std::optional<std::string>(std::string_view channel, std::string_view content)>
+make_token_completion(const NodeFlags& flags);
+
+/// If the node has credentials, hides its keys and data from the programs that it starts, or throws.
+void hide_secrets(const NodeFlags& flags, const Config& config, Role role);
+
 }  // namespace tracksplit

@@ -71,6 +71,24 @@ void read_security(const ConfigTable& table, SecurityConfig& security) {
     table.reject("", "client_certificate and client_key must be given together");
   }
   table.read("require_playback_tokens", security.requires_playback_tokens);
+  table.read("require_sandbox", security.requires_sandbox);
+}
+
+void read_publish_policy(const ConfigTable& table, const std::vector<PipelineConfig>& pipelines,
+                         PublishPolicy& policy) {
+  std::string name;
+  const bool has_name = table.read("publish_pipeline", name);
+  const auto pipeline = std::ranges::find_if(pipelines, [&](const PipelineConfig& candidate) {
+    return candidate.format == MediaFormat::h264_aac &&
+           (has_name ? candidate.name == name : blurs_faces(candidate));
+  });
+  if (pipeline != pipelines.end()) {
+    policy.settings = {pipeline->name, pipeline->languages};
+  } else if (has_name) {
+    table.reject("publish_pipeline", "no pipeline of format h264_aac has this name");
+  }
+  table.read("max_video_kbps", policy.max_kbps.video, 1);
+  table.read("max_audio_kbps", policy.max_kbps.audio, 1);
 }
 
 void read_ingest(const ConfigTable& table, IngestOptions& options) {
@@ -106,6 +124,7 @@ Config read_config(const ConfigTable& root) {
   read_event_loops(root, config.event_loops);
   read_edge(root.get_table("edge"), config.edge);
   read_security(root.get_table("security"), config.security);
+  read_publish_policy(root.get_table("security"), config.policy.pipelines, config.ingest.publish_policy);
   read_ingest(root.get_table("ingest"), config.ingest);
   read_processor(root.get_table("processor"), config.processor);
   root.get_table("leases").read("video_standby", config.has_video_standby);

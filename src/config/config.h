@@ -19,6 +19,7 @@ struct SecurityConfig {
   std::string client_certificate;
   std::string client_key;
   bool requires_playback_tokens = false;
+  bool requires_sandbox = true;
 };
 
 /// The cluster configuration; docs/configuration.md describes its keys. All nodes can share one file, and

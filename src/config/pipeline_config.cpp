@@ -57,6 +57,9 @@ PipelineConfig read_pipeline(const ConfigTable& table) {
   table.read("audio_output", pipeline.audio_output);
   table.read("caption_output", pipeline.caption_output);
   for (const ConfigTable& stage : table.get_tables("stages")) pipeline.stages.push_back(read_stage(stage));
+  add_default_original_output(pipeline);
+  table.read("original_output", pipeline.original_output);
+  table.read("source_language", pipeline.source_language);
   table.reject_unknown_keys();
   try {
     validate_pipeline(pipeline);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordinator/access_control.h"
 #include "coordinator/admission.h"
 #include "coordinator/stored_directory.h"
 #include "directory/control_link.h"
@@ -17,12 +18,11 @@ constexpr Duration max_commit_gap = 700ms;
 /// A node that falls this far behind the directory reconnects, and gets a snapshot.
 constexpr size_t max_queued_size = 256 * 1024 * 1024;
 
-AdminReply make_creation_reply(const ChannelLifecycle::OpenResult& result) {
+AdminReply make_creation_reply(ClusterState& state, const ChannelRequest& request,
+                               const ChannelLifecycle::OpenResult& result) {
   const Error* error = std::get_if<Error>(&result);
-  if (error == nullptr) {
-    return {AdminOutcome::ok,
-            fmt::format("the channel is live: incarnation={}", to_integer(std::get<ChannelId>(result)))};
-  }
+  if (error == nullptr) return adopt_channel(state, std::get<ChannelId>(result), request);
+  if (error->code == ErrorCode::unauthorized) return {AdminOutcome::conflict, error->message};
   if (error->code == ErrorCode::invalid_request) return {AdminOutcome::invalid_request, error->message};
   const bool is_refusal = error->code == ErrorCode::capacity_exhausted;
   return {is_refusal ? AdminOutcome::capacity_exhausted : AdminOutcome::unavailable, error->message};
@@ -216,11 +216,20 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
     return send_reply({AdminOutcome::unavailable, "the directory is being restored"});
   switch (request.action) {
     case AdminAction::create_channel:
-      return lifecycle_->open_channel(
-          request.channel, ChannelId::none,
-          [=](const ChannelLifecycle::OpenResult& result) { send_reply(make_creation_reply(result)); });
+      return lifecycle_->open_channel(request.channel, ChannelId::none,
+                                      [=, this](const ChannelLifecycle::OpenResult& result) {
+                                        send_reply(make_creation_reply(state_, request.channel, result));
+                                      });
     case AdminAction::stop_channel:
-      return send_reply(stop_channel(request.name));
+      return send_reply(stop_channel(state_, request.name));
+    case AdminAction::end_channel:
+      return send_reply(end_channel(request.name));
+    case AdminAction::allow_channel:
+      return send_reply(lift_block(state_, {BlockKind::channel, request.name}));
+    case AdminAction::revoke_credential:
+      return send_reply(revoke_credential(state_, request.name));
+    case AdminAction::allow_credential:
+      return send_reply(lift_block(state_, {BlockKind::credential, request.name}));
     case AdminAction::drain_node:
     case AdminAction::remove_node:
       return send_reply(change_node(request.action, request.name));
@@ -228,7 +237,7 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
   send_reply({AdminOutcome::invalid_request, fmt::format("unknown action={}", to_integer(request.action))});
 }
 
-AdminReply ActiveCoordinator::stop_channel(const std::string& name) {
+AdminReply ActiveCoordinator::end_channel(const std::string& name) {
   const ChannelEntry* channel = state_.get_view().find_channel_by_name(name);
   if (channel == nullptr) return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
   if (channel->state == ChannelState::starting)

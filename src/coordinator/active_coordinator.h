@@ -45,7 +45,7 @@ class ActiveCoordinator {
   /// Returns false, and sends nothing, while the channel of `reply` is not committed as live.
   bool try_send_reply(LinkId link, OpenChannelReply& reply);
   void handle_admin_request(LinkId link, const AdminRequest& request);
-  AdminReply stop_channel(const std::string& name);
+  AdminReply end_channel(const std::string& name);
   AdminReply change_node(AdminAction action, const std::string& name);
   void advance_time();
   void update_suspicions();

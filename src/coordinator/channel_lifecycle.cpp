@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordinator/access_control.h"
 #include "coordinator/admission.h"
 #include "coordinator/placement.h"
 
@@ -29,6 +30,8 @@ ChannelLifecycle::ChannelLifecycle(ClusterState& state, CoordinatorCounters& cou
 
 void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId lost_incarnation,
                                     OpenHandler on_open) {
+  if (state_.get_view().get_blocks().contains({BlockKind::channel, request.name}))
+    return on_open(Error{.code = ErrorCode::unauthorized, .message = stopped_channel_message});
   if (const auto start = starts_.find(request.name); start != starts_.end()) {
     if (start->second.handlers.size() >= max_handler_count) {
       return on_open(make_unavailable_error(
@@ -49,6 +52,7 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
                   lost_incarnation != ChannelId::none || (latest != nullptr && latest->is_interrupted)};
   try {
     start.config = expand_request(request, state_.get_policy().pipelines, state_.get_policy().retention);
+    if (start.is_continuation && latest != nullptr) inherit_operator_settings(start.config, *latest);
   } catch (const std::invalid_argument& error) {
     return on_open(Error{.code = ErrorCode::invalid_request, .message = error.what()});
   }
@@ -74,6 +78,7 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
     state_.set_channel_state(report.channel, report.is_ended ? ChannelState::ended : ChannelState::live);
     ++counters_.admitted_channel_count;
     interrupt_predecessors(channel);
+    if (channel.is_stopped) stop_channel(channel.id, stopped_channel_message);
     finish_start(name, report.channel);
   } else if (report.exhausted_pool) {
     withdraw(report.channel, "no processor accepts one of its tracks");

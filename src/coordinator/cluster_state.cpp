@@ -44,6 +44,7 @@ ClusterState::ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snaps
       taken_next_channel_id_(next_channel_id_) {
   for (const NodeEntry& node : committed_snapshot.nodes) put_node(node);
   for (ChannelEntry& channel : committed_snapshot.channels) put_channel(std::move(channel));
+  for (const AccessBlock& block : committed_snapshot.blocks) view_.set_blocked(block, true);
   changed_nodes_.clear();
   changed_channels_.clear();
 }
@@ -81,12 +82,18 @@ void ClusterState::remove_node(NodeId id) {
 
 ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<NodeId> replicas) {
   const ChannelId id = std::exchange(next_channel_id_, ChannelId{to_integer(next_channel_id_) + 1});
+  const bool has_per_language_captions = std::ranges::any_of(config.outputs, [&](const OutputConfig& output) {
+    return output.caption_track && config.tracks[*output.caption_track].name.ends_with('.' + output.language);
+  });
   put_channel({.id = id,
                .name = config.request.name,
                .placement_version = 1,
                .replicas = std::move(replicas),
                .config = config,
-               .timeline_start = id});
+               .timeline_start = id,
+               .is_stopped = view_.get_blocks().contains({BlockKind::channel, config.request.name}),
+               .source_language = config.source_language,
+               .has_per_language_captions = has_per_language_captions});
   return id;
 }
 
@@ -120,7 +127,13 @@ void ClusterState::remove_channel(ChannelId id) {
   changed_channels_.insert(id);
 }
 
+void ClusterState::set_blocked(const AccessBlock& block, bool is_blocked) {
+  if (view_.set_blocked(block, is_blocked)) changed_blocks_.insert(block);
+}
+
 void ClusterState::restore(const DirectoryUpdate& snapshot) {
+  for (const AccessBlock& block : std::set(view_.get_blocks())) set_blocked(block, false);
+  for (const AccessBlock& block : snapshot.blocks) set_blocked(block, true);
   while (!view_.get_channels().empty()) remove_channel(view_.get_channels().begin()->first);
   while (!view_.get_nodes().empty()) remove_node(view_.get_nodes().begin()->first);
   for (const NodeEntry& node : snapshot.nodes) put_node(node);
@@ -131,7 +144,11 @@ void ClusterState::restore(const DirectoryUpdate& snapshot) {
 DirectoryUpdate ClusterState::take_changes(size_t max_entry_count) {
   DirectoryUpdate update;
   size_t entry_count = 0;
-  // Nodes go first, so that a committed channel never names a merger that is not committed.
+  for (; entry_count < max_entry_count && !changed_blocks_.empty(); ++entry_count) {
+    const AccessBlock block = changed_blocks_.extract(changed_blocks_.begin()).value();
+    (view_.get_blocks().contains(block) ? update.blocks : update.removed_blocks).push_back(block);
+  }
+  // Nodes precede channels, so that a committed channel never names a merger that is not committed.
   for (; entry_count < max_entry_count && !changed_nodes_.empty(); ++entry_count) {
     const NodeId id = changed_nodes_.extract(changed_nodes_.begin()).value();
     const NodeEntry* node = view_.find_node(id);

@@ -111,11 +111,14 @@ class ClusterState {
   /// Also increases the placement version.
   void set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring);
   void remove_channel(ChannelId id);
+  void set_blocked(const AccessBlock& block, bool is_blocked);
 
   /// Replaces the whole directory by `snapshot`, as uncommitted changes.
   void restore(const DirectoryUpdate& snapshot);
 
-  bool has_changes() const { return !changed_nodes_.empty() || !changed_channels_.empty(); }
+  bool has_changes() const {
+    return !changed_nodes_.empty() || !changed_channels_.empty() || !changed_blocks_.empty();
+  }
   /// Returns a delta, without a version, of at most `max_entry_count` changed entries. Any prefix of these
   /// deltas gives a valid directory.
   DirectoryUpdate take_changes(size_t max_entry_count);
@@ -138,6 +141,7 @@ class ClusterState {
   ChannelId taken_next_channel_id_;
   std::set<NodeId> changed_nodes_;
   std::set<ChannelId> changed_channels_;
+  std::set<AccessBlock> changed_blocks_;
   std::map<NodeId, NodeStatus> node_statuses_;
   std::map<ChannelId, ChannelStatus> channel_statuses_;
   PerSource<PoolUsage> pools_;

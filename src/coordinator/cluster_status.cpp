@@ -104,6 +104,11 @@ void add_cluster_status(json& status, const ClusterState& state, const std::stri
     }
   }
   if (!channel_selector.empty()) status["channels"] = std::move(channels);
+  if (channel_selector == "*") {
+    status["stopped_channels"] = status["revoked_ids"] = json::array();
+    for (const AccessBlock& block : state.get_view().get_blocks())
+      status[block.kind == BlockKind::channel ? "stopped_channels" : "revoked_ids"].push_back(block.name);
+  }
 
   json& events = status["events"] = json::array();
   for (const ClusterEvent& event : state.get_events()) {

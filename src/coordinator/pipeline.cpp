@@ -18,7 +18,6 @@ namespace {
 constexpr Duration processor_overhead_per_unit = 4us;
 
 constexpr size_t max_channel_name_size = 128;
-constexpr size_t max_identifier_size = 32;
 constexpr Duration min_unit_interval = 2ms;
 constexpr PerSource<uint32_t> max_source_kbps{.video = 200'000, .audio = 10'000};
 constexpr Duration max_playout_delay = 30s;
@@ -46,8 +45,8 @@ void validate_name(std::string_view field, std::string_view name, size_t max_siz
 }
 
 void validate_languages(const std::vector<std::string>& languages) {
-  require(!languages.empty() && languages.size() <= max_output_count,
-          "language_count={} is not within 1 to {}", languages.size(), max_output_count);
+  require(!languages.empty() && languages.size() <= max_language_count,
+          "language_count={} is not within 1 to {}", languages.size(), max_language_count);
   std::set<std::string_view> seen;
   for (const std::string& language : languages) {
     validate_name("language", language, max_identifier_size, "-_");
@@ -80,6 +79,11 @@ const PipelineStage* find_stage(const PipelineConfig& pipeline, const std::strin
 bool reads_transcribe_stage(const PipelineConfig& pipeline, const PipelineStage& stage) {
   const PipelineStage* input = find_stage(pipeline, stage.input);
   return input != nullptr && input->config.kind == transcribe_stage_kind;
+}
+
+/// Untranslated audio needs no transcript, so a failure of that stage must not delay it.
+const std::string& get_untranslated_input(const PipelineConfig& pipeline, const PipelineStage& stage) {
+  return reads_transcribe_stage(pipeline, stage) ? find_stage(pipeline, stage.input)->input : stage.input;
 }
 
 size_t count_tracks(const PipelineConfig& pipeline, size_t language_count) {
@@ -190,21 +194,42 @@ PipelineConfig make_synthetic_pipeline() {
 }
 
 PipelineConfig make_media_pipeline() {
-  return {.name = "media",
-          .format = MediaFormat::h264_aac,
-          .stages = {{.name = "video",
-                      .source = Source::video,
-                      .config = get_face_blur_config(),
-                      .cpu_per_megapixel = face_blur_cpu_per_megapixel,
-                      .max_megapixels_per_second = face_blur_max_megapixels_per_second},
-                     {.name = "denoise", .config = get_denoise_config()},
-                     {.name = "transcribe", .input = "denoise", .config = get_transcribe_config()},
-                     {.name = "captions", .input = "transcribe", .config = get_captions_config()},
-                     {.name = "translate",
-                      .input = "transcribe",
-                      .is_per_language = true,
-                      .config = get_translate_config(),
-                      .supported_languages = {"es"}}}};
+  PipelineConfig pipeline{
+      .name = "media",
+      .format = MediaFormat::h264_aac,
+      .stages = {{.name = "video",
+                  .source = Source::video,
+                  .config = get_face_blur_config(),
+                  .cpu_per_megapixel = face_blur_cpu_per_megapixel,
+                  .max_megapixels_per_second = face_blur_max_megapixels_per_second},
+                 {.name = "denoise", .config = get_denoise_config()},
+                 {.name = "transcribe", .input = "denoise", .config = get_transcribe_config()},
+                 {.name = "captions", .input = "transcribe", .config = get_captions_config()},
+                 {.name = "translate",
+                  .input = "transcribe",
+                  .is_per_language = true,
+                  .config = get_translate_config(),
+                  .supported_languages = {"es"}}}};
+  add_default_original_output(pipeline);
+  return pipeline;
+}
+
+void add_default_original_output(PipelineConfig& pipeline) {
+  const PipelineStage* translator = find_stage(pipeline, pipeline.audio_output);
+  if (translator == nullptr || translator->config.kind != get_translate_config().kind ||
+      translator->config.privacy)
+    return;
+  const PipelineStage* original = find_stage(pipeline, get_untranslated_input(pipeline, *translator));
+  if (original == nullptr) original = find_stage(pipeline, translator->input);
+  if (original != nullptr && !original->is_per_language) pipeline.original_output = original->name;
+  pipeline.source_language = "en";
+}
+
+bool blurs_faces(const PipelineConfig& pipeline) {
+  return std::ranges::any_of(pipeline.stages, [](const PipelineStage& stage) {
+    return stage.source == Source::video && stage.config.kind == get_face_blur_config().kind &&
+           stage.config.privacy;
+  });
 }
 
 void validate_pipeline(const PipelineConfig& pipeline) {
@@ -216,6 +241,13 @@ void validate_pipeline(const PipelineConfig& pipeline) {
     validate_output(pipeline, "audio_output", pipeline.audio_output);
     if (!pipeline.caption_output.empty())
       validate_output(pipeline, "caption_output", pipeline.caption_output);
+    if (!pipeline.source_language.empty())
+      validate_name("source_language", pipeline.source_language, max_identifier_size, "-_");
+    if (const std::string& original = pipeline.original_output; !original.empty()) {
+      validate_output(pipeline, "original_output", original);
+      require(!find_stage(pipeline, original)->is_per_language && original != pipeline.caption_output,
+              "original_output \"{}\" can neither run per language nor be the caption_output", original);
+    }
     require(pipeline.audio_output != pipeline.caption_output,
             "stage \"{}\" is both audio_output and caption_output", pipeline.audio_output);
   } catch (const std::invalid_argument& error) {
@@ -229,13 +261,17 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
   validate_rates(request);
   const PipelineSelector selector = PipelineSelector::parse(request.pipeline);
   const PipelineConfig& pipeline = select_pipeline(selector.name, request.format, pipelines);
-  const std::vector<std::string>& languages =
-      request.languages.empty() ? pipeline.languages : request.languages;
+  std::vector<std::string> languages = request.languages.empty() ? pipeline.languages : request.languages;
   validate_languages(languages);
+  if (!pipeline.original_output.empty()) std::erase(languages, original_language);
   validate_track_count(pipeline, languages.size());
 
+  const PipelineConfig& default_pipeline = select_pipeline("", request.format, pipelines);
   // Viewers read a bundle only after the playout delay.
-  ChannelConfig config{.request = request, .retention = retention + request.playout_delay};
+  ChannelConfig config{.request = request,
+                       .retention = retention + request.playout_delay,
+                       .source_language = pipeline.source_language,
+                       .defaults = {default_pipeline.name, default_pipeline.languages}};
   std::map<std::string, TrackIndex> first_tracks;
   const auto get_track = [&](const std::string& stage_name, size_t language_index) {
     const size_t offset = find_stage(pipeline, stage_name)->is_per_language ? language_index : 0;
@@ -253,9 +289,7 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
         const bool is_supported = stage.supported_languages.empty() ||
                                   std::ranges::count(stage.supported_languages, languages[index]) != 0;
         track.stage = is_supported ? stage.config : get_untranslated_config();
-        // An untranslated language needs no transcript, so a failure of that stage must not delay it.
-        const bool skips_input = !is_supported && reads_transcribe_stage(pipeline, stage);
-        const std::string& input = skips_input ? find_stage(pipeline, stage.input)->input : stage.input;
+        const std::string& input = is_supported ? stage.input : get_untranslated_input(pipeline, stage);
         if (!input.empty()) track.input = get_track(input, index);
         if (source == Source::video) {
           track.stage.cpu_per_unit = compute_picture_cost(
@@ -264,6 +298,14 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
         track.cost_microcores = compute_cost_microcores(track.stage, request.rates[source]);
       }
     }
+  }
+  if (!pipeline.original_output.empty()) {
+    OutputConfig& output = config.outputs.emplace_back();
+    output.language = original_language;
+    output.audio_track = get_track(pipeline.original_output, 0);
+    const PipelineStage* captions = find_stage(pipeline, pipeline.caption_output);
+    if (captions != nullptr && !captions->is_per_language)
+      output.caption_track = get_track(captions->name, 0);
   }
   for (size_t index = 0; index < languages.size(); ++index) {
     OutputConfig& output = config.outputs.emplace_back();

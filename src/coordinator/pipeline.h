@@ -34,6 +34,10 @@ struct PipelineConfig {
   std::string audio_output = "translate";
   /// The stage whose result is the captions of each output, or empty.
   std::string caption_output = "captions";
+  /// The stage whose result is the audio of the output "original", or empty for no such output.
+  std::string original_output;
+  /// Labels the original output and shared captions; empty if unknown.
+  std::string source_language;
 };
 
 /// The stages of the default graph: video; denoise -> captions; denoise -> translate.<language>.
@@ -51,6 +55,13 @@ PipelineConfig make_synthetic_pipeline();
 
 /// The bundled stages for H.264 and AAC, named "media": the default graph with "transcribe" after "denoise".
 PipelineConfig make_media_pipeline();
+
+/// If the bundled translator gives `pipeline` its audio, offers the English audio that it reads as the
+/// original.
+void add_default_original_output(PipelineConfig& pipeline);
+
+/// The video stage is the bundled blur, and its fallback is withheld.
+bool blurs_faces(const PipelineConfig& pipeline);
 
 /// Throws std::invalid_argument that names the defective stage or field.
 void validate_pipeline(const PipelineConfig& pipeline);

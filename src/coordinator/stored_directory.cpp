@@ -9,6 +9,7 @@ constexpr uint32_t store_format_version = 1;
 constexpr std::string_view cluster_key = "cluster";
 constexpr std::string_view node_prefix = "node/";
 constexpr std::string_view channel_prefix = "channel/";
+constexpr std::string_view block_prefix = "block/";
 
 struct ClusterRecord {
   ViewVersion version;
@@ -23,6 +24,10 @@ struct StoredValue {
 template <class Id>
 std::string make_key(std::string_view prefix, Id id) {
   return fmt::format("{}{:016x}", prefix, to_integer(id));
+}
+
+std::string make_key(const AccessBlock& block) {
+  return fmt::format("{}{}/{}", block_prefix, to_integer(block.kind), block.name);
 }
 
 template <class Value>
@@ -56,6 +61,8 @@ std::vector<StoreWrite> encode_store_writes(const DirectoryUpdate& update) {
     writes.push_back({make_key(channel_prefix, channel.id), encode_value(channel)});
   }
   for (const ChannelId id : update.removed_channels) writes.push_back({make_key(channel_prefix, id), ""});
+  for (const AccessBlock& block : update.blocks) writes.push_back({make_key(block), encode_value(block)});
+  for (const AccessBlock& block : update.removed_blocks) writes.push_back({make_key(block), ""});
   return writes;
 }
 
@@ -70,6 +77,8 @@ DirectoryUpdate decode_store_entries(const std::vector<StoreWrite>& entries) {
       snapshot.nodes.push_back(decode_value<NodeEntry>(entry));
     } else if (entry.key.starts_with(channel_prefix)) {
       snapshot.channels.push_back(decode_value<ChannelEntry>(entry));
+    } else if (entry.key.starts_with(block_prefix)) {
+      snapshot.blocks.push_back(decode_value<AccessBlock>(entry));
     }
   }
   return snapshot;

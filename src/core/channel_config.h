@@ -42,6 +42,20 @@ struct ChannelRequest {
   bool operator==(const ChannelRequest&) const = default;
 };
 
+/// Of the names of pipelines, stages and languages.
+inline constexpr size_t max_identifier_size = 32;
+
+/// The part of a request that decides what viewers get. On a cluster with credentials, the operator owns it.
+struct ChannelSettings {
+  static constexpr size_t base_field_count = 3;
+  /// Without a picture size.
+  std::string pipeline;
+  std::vector<std::string> languages;
+  Duration playout_delay{};
+
+  bool operator==(const ChannelSettings&) const = default;
+};
+
 struct StageConfig {
   static constexpr size_t base_field_count = 5;
   /// Selects the implementation on the processor.
@@ -58,7 +72,10 @@ struct StageConfig {
 };
 
 inline constexpr size_t max_track_count = 32;
-inline constexpr size_t max_output_count = 16;
+inline constexpr size_t max_language_count = 16;
+/// The name of the output with the source's own language. If a channel has it, it is the first.
+inline constexpr std::string_view original_language = "original";
+inline constexpr size_t max_output_count = max_language_count + 1;
 /// The longest chain of stages from a source to an output.
 inline constexpr size_t max_stage_depth = 4;
 
@@ -96,6 +113,14 @@ struct ChannelConfig {
   std::vector<TrackConfig> tracks;
   std::vector<OutputConfig> outputs;
   Duration retention = 60s;
+
+  /// The language of the original output and of shared captions; empty if unknown.
+  std::string source_language;
+  /// What the empty fields of a request for this channel mean.
+  ChannelSettings defaults;
+  /// An operator has chosen `defaults`, and allows these bit rates.
+  bool is_created_by_operator = false;
+  PerSource<uint32_t> operator_kbps;
 
   bool operator==(const ChannelConfig&) const = default;
 };

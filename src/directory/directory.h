@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "core/token_verdict.h"
 #include "protocol/client_messages.h"
 #include "protocol/directory_entries.h"
 
@@ -38,6 +39,9 @@ class Directory {
   virtual const ChannelEntry* find_channel_by_name(const std::string& name) const = 0;
   /// True only if the view proves that `channel` existed and that the coordinator has removed it.
   virtual bool is_channel_removed(ChannelId channel) const = 0;
+  virtual bool is_blocked(BlockKind, const std::string&) const { return false; }
+  /// Zero until the view is known.
+  virtual uint64_t get_cluster_id() const { return 0; }
 
   /// The link to the active coordinator is up.
   virtual bool is_coordinator_reachable() const { return true; }
@@ -55,6 +59,13 @@ class Directory {
   /// is reachable. Returns false if the frame is not a directory request.
   virtual bool serve_cached_view(Link& link, const Frame& frame) = 0;
 
+  /// Returns the refusal of `verdict`, or one for a revoked token.
+  std::optional<std::string> find_token_refusal(const TokenVerdict& verdict) const {
+    if (is_blocked(BlockKind::credential, verdict.token_id) ||
+        is_blocked(BlockKind::credential, verdict.key_id))
+      return "the token has been revoked";
+    return verdict.refusal;
+  }
   const NodeEntry* find_node(NodeId id) const {
     const auto found = get_nodes().find(id);
     return found == get_nodes().end() ? nullptr : &found->second;

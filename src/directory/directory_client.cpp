@@ -339,6 +339,13 @@ bool DirectoryClient::is_channel_removed(ChannelId channel) const {
   return impl_->is_channel_removed(channel);
 }
 
+bool DirectoryClient::is_blocked(BlockKind kind, const std::string& name) const {
+  const std::set<AccessBlock>& blocks = impl_->get_view().get_blocks();
+  return !blocks.empty() && blocks.contains({kind, name});
+}
+
+uint64_t DirectoryClient::get_cluster_id() const { return impl_->get_view().get_version().cluster_id; }
+
 bool DirectoryClient::is_coordinator_reachable() const { return impl_->is_registered(); }
 
 void DirectoryClient::open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,

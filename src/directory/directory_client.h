@@ -41,6 +41,8 @@ class DirectoryClient final : public Directory {
   const std::map<ChannelId, ChannelEntry>& get_channels() const override;
   const ChannelEntry* find_channel_by_name(const std::string& name) const override;
   bool is_channel_removed(ChannelId channel) const override;
+  bool is_blocked(BlockKind kind, const std::string& name) const override;
+  uint64_t get_cluster_id() const override;
   bool is_coordinator_reachable() const override;
   void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
                     OpenHandler on_open) override;

@@ -23,7 +23,10 @@ ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
   if (update.is_snapshot) {
     update.removed_nodes = list_absent_ids(nodes_, update.nodes);
     update.removed_channels = list_absent_ids(channels_, update.channels);
+    blocks_.clear();
   }
+  blocks_.insert(update.blocks.begin(), update.blocks.end());
+  for (const AccessBlock& block : update.removed_blocks) blocks_.erase(block);
   ViewChanges changes;
   for (NodeEntry& node : update.nodes) {
     const NodeId id = node.id;
@@ -46,6 +49,7 @@ DirectoryUpdate DirectoryView::make_snapshot() const {
   DirectoryUpdate snapshot{.version = version_, .next_channel_id = next_channel_id_, .is_snapshot = true};
   for (const auto& [id, node] : nodes_) snapshot.nodes.push_back(node);
   for (const auto& [id, channel] : channels_) snapshot.channels.push_back(channel);
+  snapshot.blocks.assign(blocks_.begin(), blocks_.end());
   return snapshot;
 }
 
@@ -84,6 +88,10 @@ bool DirectoryView::put_channel(ChannelEntry channel) {
   }
   stored = std::move(channel);
   return true;
+}
+
+bool DirectoryView::set_blocked(const AccessBlock& block, bool is_blocked) {
+  return is_blocked ? blocks_.insert(block).second : blocks_.erase(block) != 0;
 }
 
 bool DirectoryView::erase_node(NodeId id) { return nodes_.erase(id) != 0; }

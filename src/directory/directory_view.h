@@ -27,6 +27,7 @@ class DirectoryView {
   bool is_initialized() const { return version_.cluster_id != 0; }
   const std::map<NodeId, NodeEntry>& get_nodes() const { return nodes_; }
   const std::map<ChannelId, ChannelEntry>& get_channels() const { return channels_; }
+  const std::set<AccessBlock>& get_blocks() const { return blocks_; }
 
   const NodeEntry* find_node(NodeId id) const;
   const ChannelEntry* find_channel(ChannelId id) const;
@@ -38,6 +39,7 @@ class DirectoryView {
   bool put_channel(ChannelEntry channel);
   bool erase_node(NodeId id);
   bool erase_channel(ChannelId id);
+  bool set_blocked(const AccessBlock& block, bool is_blocked);
 
  private:
   ViewVersion version_;
@@ -45,6 +47,7 @@ class DirectoryView {
   std::map<NodeId, NodeEntry> nodes_;
   std::map<ChannelId, ChannelEntry> channels_;
   std::map<std::string, std::set<ChannelId>> incarnations_;
+  std::set<AccessBlock> blocks_;
 };
 
 }  // namespace tracksplit

@@ -4,11 +4,12 @@
 #include <optional>
 #include <string>
 
+#include "core/token_verdict.h"
+
 namespace tracksplit {
 
-/// Returns the reason for refusing `token` on `channel`, or nothing to allow the request.
-using TokenCheck =
-    std::function<std::optional<std::string>(std::string_view channel, std::string_view token)>;
+/// Judges `token` on `channel`, apart from revocations, which the directory has. Thread-safe.
+using TokenCheck = std::function<TokenVerdict(std::string_view channel, std::string_view token)>;
 
 /// What every role needs to know about its own node.
 struct NodeOptions {
@@ -22,8 +23,12 @@ struct NodeOptions {
   /// empty. Null allows everyone.
   TokenCheck check_token;
 
+  /// Returns nothing if the node requires no tokens.
+  std::optional<TokenVerdict> judge_token(std::string_view channel, std::string_view token) const {
+    return check_token ? std::optional(check_token(channel, token)) : std::nullopt;
+  }
   std::optional<std::string> find_token_refusal(std::string_view channel, std::string_view token) const {
-    return check_token ? check_token(channel, token) : std::nullopt;
+    return check_token ? check_token(channel, token).refusal : std::nullopt;
   }
   std::string get_advertised_address(const std::string& bound_address) const {
     if (advertised_host.empty()) return bound_address;

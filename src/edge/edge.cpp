@@ -56,7 +56,7 @@ class Edge::Impl {
                            topology_.handle_node_change();
                            feeds_.handle_node_change(id);
                          },
-                     .on_channel_change = [this](ChannelId id) { feeds_.handle_channel_change(id); },
+                     .on_channel_change = [this](ChannelId id) { handle_channel_change(id); },
                      .get_load = [this] { return get_load(); }});
   }
 
@@ -141,6 +141,14 @@ class Edge::Impl {
                 },
             .on_status = [this](const StatusRequest&) { return get_status(); },
             .is_fenced = [this](NodeId node) { return directory_.is_node_lost(node); }};
+  }
+
+  void handle_channel_change(ChannelId id) {
+    if (const ChannelEntry* channel = directory_.find_channel(id);
+        channel != nullptr && channel->is_stopped) {
+      for (const auto& [session_id, session] : sessions_) session->handle_channel_stop(id);
+    }
+    feeds_.handle_channel_change(id);
   }
 
   void accept_viewer(std::unique_ptr<Connection> connection) {

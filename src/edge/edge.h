@@ -14,8 +14,7 @@ class Edge final : public Service {
 
   /// Redirects the viewers to other edges, spread over drain_duration.
   void drain(std::function<void()> on_drained) override;
-  /// Opens a viewer connection for this process. It needs no token, is never redirected or coalesced, and an
-  /// empty language selects the first.
+  /// Opens a viewer connection for this process. It needs no token, and is never redirected or coalesced.
   std::unique_ptr<Connection> connect_internally();
   /// Empty unless this edge is serving the incarnation.
   std::vector<std::string> get_languages(ChannelId channel) const;

@@ -67,6 +67,10 @@ void ViewerSession::close(const Error& error) {
   start_closing();
 }
 
+void ViewerSession::handle_channel_stop(ChannelId channel) {
+  if (channel == channel_) close({.code = ErrorCode::channel_ended, .message = stopped_channel_message});
+}
+
 void ViewerSession::handle_frame(const Frame& frame) {
   if (frame.type == Heartbeat::type || state_ == State::closing) return;
   if (frame.type != WatchRequest::type || state_ != State::awaiting_request) {
@@ -77,9 +81,9 @@ void ViewerSession::handle_frame(const Frame& frame) {
   request_ = decode<WatchRequest>(frame.body);
   if (is_internal_) {
     request_.redirect_count = UINT8_MAX;
-  } else if (const auto refusal =
-                 context_.options.node.find_token_refusal(request_.channel, request_.token)) {
-    return close({.code = ErrorCode::unauthorized, .message = *refusal});
+  } else if (const auto verdict = context_.options.node.judge_token(request_.channel, request_.token)) {
+    if (const auto refusal = context_.directory.find_token_refusal(*verdict))
+      return close({.code = ErrorCode::unauthorized, .message = *refusal});
   }
   state_ = State::awaiting_channel;
   transition_time_ = context_.runtime.get_observed_time();
@@ -150,6 +154,11 @@ void ViewerSession::resolve_channel() {
     channel = latest;
     first_bundle.reset();
   }
+  const bool is_stopped = channel != nullptr && channel->is_stopped;
+  if (directory.is_blocked(BlockKind::channel, request_.channel) ||
+      (is_stopped && requested != ChannelId::none))
+    return close({.code = ErrorCode::channel_ended, .message = stopped_channel_message});
+  if (is_stopped) channel = nullptr;
   // A starting incarnation has no output yet, and admission may still withdraw it.
   const bool is_starting =
       channel != nullptr && channel->id != requested && channel->state == ChannelState::starting;
@@ -308,7 +317,7 @@ bool ViewerSession::move_to_successor() {
 
 bool ViewerSession::accept_request() {
   const std::vector<std::string>& languages = feed_->get_languages();
-  if (is_internal_ && request_.language.empty()) request_.language = languages.front();
+  if (request_.language.empty()) request_.language = languages.front();
   output_index_ = std::ranges::find(languages, request_.language) - languages.begin();
   if (output_index_ == languages.size()) {
     close({.code = ErrorCode::unknown_language,

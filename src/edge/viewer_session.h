@@ -40,6 +40,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   void handle_group_exit(BundleIndex next_bundle, Instant last_send_time) override;
   /// Sends `error` after the queued output and finishes later. Does nothing if the session is closing.
   void close(const Error& error);
+  /// Closes the session if it reads `channel`.
+  void handle_channel_stop(ChannelId channel);
 
  private:
   enum class State : uint8_t { awaiting_request, awaiting_channel, watching, closing };

@@ -10,4 +10,5 @@ install(TARGETS tracksplit_cmaf DESTINATION ${CMAKE_INSTALL_LIBDIR}/tracksplit)
 
 set(player_directory ${PROJECT_SOURCE_DIR}/web/player)
 include(${player_directory}/fetch_hls_js.cmake)
-embed_files(tracksplit_hls ${player_directory}/index.html ${player_directory}/player.js ${hls_js_path})
+embed_files(tracksplit_hls ${player_directory}/index.html ${player_directory}/player.js
+            ${player_directory}/tracksplit_player.js ${hls_js_path})

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "aac/adts.h"
 #include "hls/packager.h"
 
 namespace tracksplit {
@@ -41,6 +42,7 @@ class CaptionPackager final : public Packager {
  public:
   PackagedPart package_part(const PartInput& input) override {
     std::string cues;
+    uint8_t flags = 0;
     Duration time = input.span.start;
     const auto write_cue_until = [&](Duration end) {
       if (const Duration cue_end = std::min(end, expiry_time_); cue_end - time >= 1ms) {
@@ -50,7 +52,11 @@ class CaptionPackager final : public Packager {
     };
     for (const Bundle& bundle : input.bundles) {
       for (const OutputUnit& caption : bundle.audio.captions) {
-        if (caption.unit.payload.empty()) continue;
+        flags |= caption.unit.flags & unit_flags::untranslated;
+        // The track of an unsupported language passes its input on, which is audio.
+        if (caption.unit.payload.empty() || (caption.unit.has_flag(unit_flags::untranslated) &&
+                                             starts_with_adts_sync_word(caption.unit.payload)))
+          continue;
         // A late caption starts with the part that carries it.
         write_cue_until(std::min(std::max(to_media_time(caption.unit.timestamp), time), input.span.end));
         text_ = escape_cue_text(caption.unit.payload.as_text());
@@ -59,7 +65,7 @@ class CaptionPackager final : public Packager {
       }
     }
     write_cue_until(input.span.end);
-    return {.data = Bytes::copy_from(cues)};
+    return {.data = Bytes::copy_from(cues), .flags = flags};
   }
 
  private:

@@ -15,17 +15,21 @@ struct HlsResource {
   Type type = Type::multivariant_playlist;
   /// None for the multivariant playlist.
   ChannelId incarnation = ChannelId::none;
+  /// Empty if the URL has none.
+  std::string cluster_tag;
   std::string rendition_name;
   std::string extension;
   /// The id of the media file, or the _HLS_msn of a playlist.
   std::optional<uint64_t> number;
   std::optional<uint64_t> part_index;
   /// Appended to the URIs in a playlist.
-  std::string query;
+  std::string token_parameter;
+  /// The request needed a token.
+  bool is_protected = false;
 };
 
 /// An uncacheable plain-text response.
-HttpResponse make_hls_error(unsigned status, const std::string& message);
+HttpResponse make_text_response(unsigned status, const std::string& message);
 /// Returns nothing if the resource does not exist yet and the request should wait.
 std::optional<HttpResponse> get_hls_response(const HlsStream& stream, const HlsResource& resource);
 

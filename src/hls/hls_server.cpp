@@ -29,34 +29,48 @@ void HlsServer::handle_request(HttpServer::RequestId id, const HttpRequest& requ
 
 std::optional<HttpResponse> HlsServer::route_request(HttpServer::RequestId id, const HttpRequest& request) {
   if (request.method != "GET") {
-    HttpResponse response = make_hls_error(request.method == "OPTIONS" ? 200 : 405, "use GET or HEAD");
+    HttpResponse response = make_text_response(request.method == "OPTIONS" ? 200 : 405, "use GET or HEAD");
     response.headers.emplace_back("Allow", "GET, HEAD, OPTIONS");
-    response.headers.emplace_back("Access-Control-Allow-Headers", "*");
+    response.headers.emplace_back("Access-Control-Allow-Headers", "*, Authorization");
     return response;
   }
   if (request.path.size() <= 1) {
     if (auto file = find_player_file(request.path.empty() ? "" : request.path[0])) return file;
   }
-  if (request.path.size() < 3 || request.path[0] != "live") return make_hls_error(404, "no such file");
-  std::optional<HlsResource> resource = HlsResource::parse_request(request);
-  if (!resource) return make_hls_error(400, "not the URL of an HLS playlist or media file");
+  if (request.path.size() < 3 || request.path[0] != "live") return make_text_response(404, "no such file");
   const std::string& channel_name = request.path[1];
+  std::string token_parameter;
   if (options_.check_token) {
-    const std::string token = request.query.contains("token") ? request.query.at("token") : "";
-    if (const auto refusal = options_.check_token(channel_name, token)) return make_hls_error(403, *refusal);
-    resource->query = "?token=" + encode_url_component(token);
+    // Players repeat a header by themselves, so playlists pass on only a token that was in the URL.
+    std::string_view token = request.get_bearer_token();
+    if (const auto parameter = request.query.find("token");
+        token.empty() && parameter != request.query.end()) {
+      token = parameter->second;
+      token_parameter = "token=" + encode_url_component(token);
+    }
+    const TokenVerdict verdict = options_.check_token(channel_name, token);
+    if (verdict.refusal) return make_text_response(403, *verdict.refusal);
+    if (verdict.is_for_all_channels && !token_parameter.empty())
+      return make_text_response(403, "a token for all channels must be in the Authorization header");
   }
+  if (request.path.size() == 3 && request.path[2] == "access")
+    return source_.is_channel_stopped(channel_name) ? make_text_response(403, stopped_channel_message)
+                                                    : make_text_response(200, "allowed");
+  std::optional<HlsResource> resource = HlsResource::parse_request(request);
+  if (!resource) return make_text_response(400, "not the URL of an HLS playlist or media file");
+  resource->token_parameter = std::move(token_parameter);
+  resource->is_protected = options_.check_token != nullptr;
 
   Entry* entry = get_entry(channel_name, resource->incarnation);
   if (entry == nullptr) {
-    return make_hls_error(
+    return make_text_response(
         503, "this edge has reached max_hls_stream_count=" + std::to_string(options_.max_stream_count));
   }
   entry->last_request_time = loop_.now();
   if (auto response = get_hls_response(*entry->stream, *resource)) return response;
   // Requests of closed connections wait too, so the connection limit alone is no bound.
   if (waiting_request_count_ >= 2 * options_.http.max_connection_count) {
-    return make_hls_error(503, "too many requests are waiting");
+    return make_text_response(503, "too many requests are waiting");
   }
   ++waiting_request_count_;
   entry->waiting_requests.push_back({id, std::move(*resource), loop_.now() + wait_timeout});
@@ -102,7 +116,8 @@ void HlsServer::expire_entries() {
     entry.stream->advance_time(expiry_interval);
     std::list<WaitingRequest>& requests = entry.waiting_requests;
     for (; !requests.empty() && requests.front().deadline <= loop_.now(); requests.pop_front()) {
-      http_.send_response(requests.front().id, make_hls_error(503, "the channel's output has stalled"));
+      // Not 503, for which a proxy would try the other edges, and count it as a failure of each.
+      http_.send_response(requests.front().id, make_text_response(504, "the channel's output has stalled"));
       --waiting_request_count_;
     }
     const auto previous = item == entries_.begin() ? entries_.end() : std::prev(item);

@@ -10,7 +10,7 @@ namespace tracksplit {
 
 struct HlsOptions {
   std::string listen_address = "127.0.0.1:0";
-  /// Checks the "token" parameter of each request; null allows everyone.
+  /// Checks the bearer token or else the "token" parameter of each request; null allows everyone.
   TokenCheck check_token;
   size_t max_stream_count = 256;
   HttpServerOptions http;

@@ -6,8 +6,6 @@ namespace tracksplit {
 namespace {
 
 constexpr size_t video_index = 0;
-constexpr size_t captions_index = 1;
-constexpr size_t first_audio_index = 2;
 /// The listed segments and the open one, the packagers' warm-up, and the window in which it ends.
 constexpr Duration backfill_duration =
     (Rendition::listed_segment_count + 3) * Rendition::window_duration + Packager::max_memory;
@@ -30,7 +28,18 @@ HlsStream::HlsStream(const BundleSource& source, const CmafMuxer& muxer, std::st
   }));
 }
 
+std::string HlsStream::get_cluster_tag() const {
+  return std::to_string(static_cast<uint32_t>(source_.get_cluster_id()));
+}
+
+std::optional<Duration> HlsStream::get_time_since_stop() const {
+  if (time_since_stop_) return time_since_stop_;
+  const ChannelEntry* channel = source_.find_channel(incarnation_);
+  return channel != nullptr && channel->is_stopped ? std::optional(0us) : std::nullopt;
+}
+
 void HlsStream::advance_time(Duration elapsed_time) {
+  if (const auto time = get_time_since_stop()) time_since_stop_ = *time + elapsed_time;
   for (NamedRendition& named : renditions_) named.rendition.extend_gap_budget(elapsed_time);
 }
 
@@ -43,7 +52,8 @@ bool HlsStream::is_ready(const NamedRendition& named) const {
 
 const Bytes& HlsStream::get_media_playlist(const NamedRendition& named) const {
   if (named.cached_playlist.empty())
-    named.cached_playlist = Bytes::copy_from(write_media_playlist(named, renditions_));
+    named.cached_playlist =
+        Bytes::copy_from(write_media_playlist(named, renditions_, "?cluster=" + get_cluster_tag()));
   return named.cached_playlist;
 }
 
@@ -77,7 +87,11 @@ void HlsStream::handle_probe_message(const WatchAccepted& accepted) {
 void HlsStream::handle_probe_message(const Bundle& bundle) {
   incarnation_ = probed_incarnation_;
   languages_ = source_.get_languages(incarnation_);
-  if (languages_.empty()) return handle_error({ErrorCode::unavailable, "the channel's feed has closed"});
+  const ChannelEntry* channel = source_.find_channel(incarnation_);
+  if (languages_.empty() || channel == nullptr)
+    return handle_error({ErrorCode::unavailable, "the channel's feed has closed"});
+  source_language_ = channel->source_language;
+  has_per_language_captions_ = channel->has_per_language_captions;
   live_index_ = std::max(source_.get_released_end(incarnation_), bundle.index + 1) - 1;
   const MediaSpan span = get_media_span(bundle).value_or(MediaSpan{});
   const BundleIndex backfill_count =
@@ -99,11 +113,22 @@ void HlsStream::start_outputs() {
   renditions_.clear();
   renditions_.push_back(
       {Kind::video, "video", "", {make_video_packager(muxer_, earlier_video_), first_index_}});
-  renditions_.push_back({Kind::captions, "captions", "", {make_caption_packager(), first_index_}});
+  output_renditions_.assign(languages_.size(), {});
   for (size_t index = 0; index < languages_.size(); ++index) {
+    const auto add_rendition = [&](Kind kind, std::string name, std::string language) {
+      output_renditions_[index].push_back(renditions_.size());
+      renditions_.push_back(
+          {kind,
+           std::move(name),
+           std::move(language),
+           {kind == Kind::audio ? make_audio_packager(muxer_) : make_caption_packager(), first_index_}});
+    };
     const std::string& language = languages_[index];
-    renditions_.push_back(
-        {Kind::audio, "audio-" + language, language, {make_audio_packager(muxer_), first_index_}});
+    // Outputs may carry a late caption in different bundles, so shared captions always come from the first.
+    if (!has_per_language_captions_ && index == 0) add_rendition(Kind::captions, "captions", "");
+    if (has_per_language_captions_ && language != original_language)
+      add_rendition(Kind::captions, "captions-" + language, language);
+    add_rendition(Kind::audio, "audio-" + language, language);
     connections_.push_back(open_connection(
         {.channel = channel_name_, .language = language, .cursor = Cursor{incarnation_, first_index_}},
         [this, index](const Frame& frame) { handle_output_frame(index, frame); }));
@@ -121,21 +146,20 @@ void HlsStream::handle_output_frame(size_t output_index, const Frame& frame) {
 }
 
 void HlsStream::add_bundle(size_t output_index, const Bundle& bundle) {
-  // The video comes from whichever output is first, so that no language holds it back. Outputs may carry a
-  // late caption in different bundles, so captions always come from the same one.
-  for (const size_t index : {video_index, first_audio_index + output_index, captions_index}) {
-    if (index == captions_index && output_index != 0) continue;
+  const auto add_to_rendition = [&](size_t index) {
     NamedRendition& named = renditions_[index];
-    if (!named.rendition.add_bundle(bundle) && bundle.index != live_index_) continue;
+    if (!named.rendition.add_bundle(bundle) && bundle.index != live_index_) return;
     named.cached_playlist = {};
     on_change_(&named);
-  }
+  };
+  // The video comes from whichever output is first, so that no language holds it back.
+  add_to_rendition(video_index);
+  std::ranges::for_each(output_renditions_[output_index], add_to_rendition);
 }
 
 void HlsStream::finish_output(size_t output_index) {
   connections_[output_index].reset();
-  renditions_[first_audio_index + output_index].rendition.finish();
-  if (output_index == 0) renditions_[captions_index].rendition.finish();
+  for (const size_t index : output_renditions_[output_index]) renditions_[index].rendition.finish();
   if (std::ranges::all_of(connections_, std::logical_not())) renditions_[video_index].rendition.finish();
   for (const NamedRendition& named : renditions_) named.cached_playlist = {};
   on_change_(nullptr);
@@ -146,6 +170,10 @@ void HlsStream::handle_error(const Error& error) {
     // The retention is shorter than the backfill.
     first_index_ += (live_index_ - first_index_) / 4 + 1;
     return start_outputs();
+  }
+  if (error.code == ErrorCode::channel_ended && !renditions_.empty()) {
+    for (size_t index = 0; index < connections_.size(); ++index) finish_output(index);
+    return;
   }
   connections_.clear();
   error_ = error;

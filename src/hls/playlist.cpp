@@ -31,13 +31,24 @@ size_t get_size(const Segment& segment) {
   return size;
 }
 
-uint64_t get_peak_bit_rate(const Rendition& rendition) {
-  double rate = 0;
+struct BitRates {
+  double peak = 0;
+  double average = 0;
+};
+
+/// Raises `rates` to those of `rendition`.
+void include_bit_rates(BitRates& rates, const Rendition& rendition) {
+  const auto compute_rate = [](size_t size, Duration duration) {
+    return 8.0 * size / to_seconds(std::max<Duration>(duration, 1s));
+  };
+  size_t total_size = 0;
+  Duration total_duration{};
   for (const Segment& segment : rendition.get_segments()) {
-    rate =
-        std::max(rate, 8.0 * get_size(segment) / to_seconds(std::max<Duration>(segment.get_duration(), 1s)));
+    rates.peak = std::max(rates.peak, compute_rate(get_size(segment), segment.get_duration()));
+    total_size += get_size(segment);
+    total_duration += segment.get_duration();
   }
-  return static_cast<uint64_t>(rate);
+  rates.average = std::max(rates.average, std::min(rates.peak, compute_rate(total_size, total_duration)));
 }
 
 bool is_untranslated(const Rendition& rendition) {
@@ -64,7 +75,8 @@ void write_marks(std::string& text, const NamedRendition& named, const Rendition
     write_mark("-sync", "sync", part.content.has_audio_shift ? "shifted" : "repeated");
 }
 
-void write_segment(std::string& text, const NamedRendition& named, const Segment& segment, bool lists_parts) {
+void write_segment(std::string& text, const NamedRendition& named, const Segment& segment,
+                   std::string_view suffix, bool lists_parts) {
   const auto output = std::back_inserter(text);
   fmt::format_to(output, "#EXT-X-PROGRAM-DATE-TIME:{}\n", format_date(segment.parts.front().span.start));
   for (const Rendition::Part& part : segment.parts) {
@@ -73,52 +85,70 @@ void write_segment(std::string& text, const NamedRendition& named, const Segment
     write_marks(text, named, part);
     if (!lists_parts) continue;
     fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}\n", duration, part.get_id(),
-                   named.get_extension(), content.is_independent ? ",INDEPENDENT=YES" : "");
+                   suffix, content.is_independent ? ",INDEPENDENT=YES" : "");
   }
   if (!segment.is_complete) return;
   fmt::format_to(output, "#EXTINF:{:.5f},\nsegment-{}.{}\n", to_seconds(segment.get_duration()),
-                 segment.number, named.get_extension());
+                 segment.number, suffix);
+}
+
+/// Returns the attributes of EXT-X-MEDIA between the group and the URI.
+std::string describe_alternative(const NamedRendition& named, const std::string& source_language,
+                                 bool is_default) {
+  std::string name = named.language.empty() ? "Captions" : encode_url_component(named.language);
+  std::string language = name;
+  if (named.language.empty() || named.language == original_language) {
+    language = source_language.empty() ? "und" : encode_url_component(source_language);
+  } else if (is_untranslated(named.rendition)) {
+    // What is not in the language does not claim it.
+    name += " (untranslated)";
+    language.clear();
+  }
+  // RFC 8216, section 4.3.4.1: AUTOSELECT needs a distinct language, and DEFAULT needs AUTOSELECT.
+  return fmt::format("NAME=\"{}\"{},AUTOSELECT={},DEFAULT={}", name,
+                     language.empty() ? "" : ",LANGUAGE=\"" + language + '"',
+                     !language.empty() || is_default ? "YES" : "NO", is_default ? "YES" : "NO");
 }
 
 }  // namespace
 
-std::string write_multivariant_playlist(ChannelId incarnation,
+std::string write_multivariant_playlist(ChannelId incarnation, const std::string& source_language,
                                         const std::vector<NamedRendition>& renditions) {
   std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
   const auto output = std::back_inserter(text);
   std::string video_uri;
-  std::map<Kind, std::string> codecs;
-  std::map<Kind, uint64_t> bit_rates;
+  std::map<Kind, PackagedPart> formats;
+  std::map<Kind, BitRates> rates;
   for (const NamedRendition& named : renditions) {
     const std::string uri =
         fmt::format("{}/{}/playlist.m3u8", to_integer(incarnation), encode_url_component(named.name));
-    const bool is_first =
-        codecs.emplace(named.kind, named.rendition.get_segments().back().parts[0].content.codec).second;
-    bit_rates[named.kind] = std::max(bit_rates[named.kind], get_peak_bit_rate(named.rendition));
+    const PackagedPart& format = named.rendition.get_segments().back().parts[0].content;
+    const bool is_first = formats.emplace(named.kind, format).second;
+    include_bit_rates(rates[named.kind], named.rendition);
     if (named.kind == Kind::video) {
       video_uri = uri;
     } else if (named.kind == Kind::captions) {
-      fmt::format_to(output,
-                     "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"captions\",NAME=\"Captions\",URI=\"{}\"\n", uri);
+      fmt::format_to(output, "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"captions\",{},URI=\"{}\"\n",
+                     describe_alternative(named, source_language, false), uri);
     } else {
-      const std::string language = encode_url_component(named.language);
-      // Audio that is not in the language does not claim it.
-      const bool has_language = !is_untranslated(named.rendition);
-      const std::string label = has_language ? fmt::format("NAME=\"{0}\",LANGUAGE=\"{0}\"", language)
-                                             : fmt::format("NAME=\"{} (untranslated)\"", language);
-      // RFC 8216, section 4.3.4.1: AUTOSELECT needs a distinct language, and DEFAULT needs AUTOSELECT.
-      fmt::format_to(output,
-                     "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"audio\",{},AUTOSELECT={},DEFAULT={},URI=\"{}\"\n",
-                     label, has_language || is_first ? "YES" : "NO", is_first ? "YES" : "NO", uri);
+      fmt::format_to(output, "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"audio\",{},URI=\"{}\",CHANNELS=\"{}\"\n",
+                     describe_alternative(named, source_language, is_first), uri, format.channel_count);
     }
   }
-  fmt::format_to(
-      output, "#EXT-X-STREAM-INF:BANDWIDTH={},CODECS=\"{},{}\",AUDIO=\"audio\",SUBTITLES=\"captions\"\n{}\n",
-      bit_rates[Kind::video] + bit_rates[Kind::audio], codecs[Kind::video], codecs[Kind::audio], video_uri);
+  const PackagedPart& video = formats[Kind::video];
+  fmt::format_to(output, "#EXT-X-STREAM-INF:BANDWIDTH={:.0f},AVERAGE-BANDWIDTH={:.0f},RESOLUTION={},",
+                 rates[Kind::video].peak + rates[Kind::audio].peak,
+                 rates[Kind::video].average + rates[Kind::audio].average, video.picture_size.format());
+  if (video.frame_duration > 0us)
+    fmt::format_to(output, "FRAME-RATE={:.3f},", 1 / to_seconds(video.frame_duration));
+  fmt::format_to(output, "CODECS=\"{},{}\",AUDIO=\"audio\",SUBTITLES=\"captions\"\n{}\n", video.codec,
+                 formats[Kind::audio].codec, video_uri);
   return text;
 }
 
-std::string write_media_playlist(const NamedRendition& named, const std::vector<NamedRendition>& renditions) {
+std::string write_media_playlist(const NamedRendition& named, const std::vector<NamedRendition>& renditions,
+                                 std::string_view media_query) {
+  const std::string suffix = fmt::format("{}{}", named.get_extension(), media_query);
   const Rendition& rendition = named.rendition;
   const std::deque<Segment>& segments = rendition.get_segments();
   const size_t first_index = segments.size() - std::min(segments.size(), Rendition::listed_segment_count + 1);
@@ -134,12 +164,12 @@ std::string write_media_playlist(const NamedRendition& named, const std::vector<
         (index == first_index || segment.header_id != segments[index - 1].header_id)) {
       fmt::format_to(output, "#EXT-X-MAP:URI=\"init-{}.mp4\"\n", segment.header_id);
     }
-    write_segment(text, named, segment, index + detailed_segment_count >= segments.size());
+    write_segment(text, named, segment, suffix, index + detailed_segment_count >= segments.size());
   }
   if (rendition.is_finished()) return text + "#EXT-X-ENDLIST\n";
 
   fmt::format_to(output, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part-{}.{}\"\n", rendition.get_next_part_id(),
-                 named.get_extension());
+                 suffix);
   for (const NamedRendition& other : renditions) {
     if (&other == &named || other.rendition.get_segments().empty()) continue;
     const Segment& last = other.rendition.get_segments().back();
@@ -149,7 +179,7 @@ std::string write_media_playlist(const NamedRendition& named, const std::vector<
   return text;
 }
 
-std::string add_query_to_uris(std::string_view playlist, std::string_view query) {
+std::string add_parameter_to_uris(std::string_view playlist, std::string_view parameter) {
   constexpr std::string_view uri_prefix = "URI=\"";
   std::string text;
   while (!playlist.empty()) {
@@ -162,7 +192,8 @@ std::string add_query_to_uris(std::string_view playlist, std::string_view query)
           attribute == std::string_view::npos ? attribute : line.find('"', attribute + uri_prefix.size());
     }
     text += line.substr(0, uri_end);
-    if (uri_end != std::string_view::npos) text.append(query).append(line.substr(uri_end));
+    if (uri_end == std::string_view::npos) continue;
+    text.append(line.find('?') < uri_end ? "&" : "?").append(parameter).append(line.substr(uri_end));
   }
   return text;
 }

@@ -34,16 +34,24 @@ std::string_view take_field(std::string_view& text, char separator) {
   return field;
 }
 
+bool equals_ignoring_case(std::string_view left, std::string_view right) {
+  return left.size() == right.size() && strncasecmp(left.data(), right.data(), left.size()) == 0;
+}
+
 }  // namespace
 
 std::string_view HttpRequest::get_header(std::string_view name) const {
   for (std::string_view lines = header_lines; !lines.empty();) {
     std::string_view value = take_field(lines, '\n');
     const std::string_view line_name = take_field(value, ':');
-    if (line_name.size() == name.size() && strncasecmp(line_name.data(), name.data(), name.size()) == 0)
-      return value;
+    if (equals_ignoring_case(line_name, name)) return value;
   }
   return {};
+}
+
+std::string_view HttpRequest::get_bearer_token() const {
+  std::string_view value = get_header("authorization");
+  return equals_ignoring_case(take_field(value, ' '), "bearer") ? value : "";
 }
 
 void HttpRequest::set_target(std::string_view target) {

@@ -20,6 +20,8 @@ struct HttpRequest {
 
   /// Ignores the case of `name`. Returns the empty string if there is no such header.
   std::string_view get_header(std::string_view name) const;
+  /// Empty unless the Authorization header has the scheme Bearer.
+  std::string_view get_bearer_token() const;
   /// Sets `path` and `query`.
   void set_target(std::string_view target);
 };

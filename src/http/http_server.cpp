@@ -1,6 +1,6 @@
 #include "http/http_server.h"
 
-#include <fmt/format.h>
+#include <fmt/chrono.h>
 
 #include <boost/beast/http/status.hpp>
 
@@ -19,6 +19,15 @@ constexpr size_t max_ciphertext_size = 128 * 1024;
 /// One event may answer thousands of requests. The loop's other work, such as heartbeats, runs between
 /// batches.
 constexpr size_t max_write_batch_size = 128;
+
+/// The result is valid until this thread's next call.
+std::string_view format_current_date() {
+  thread_local std::time_t formatted_time = 0;
+  thread_local std::string text;
+  if (const std::time_t now = std::time(nullptr); std::exchange(formatted_time, now) != now)
+    text = fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(now));
+  return text;
+}
 
 }  // namespace
 
@@ -48,7 +57,7 @@ class HttpServer::Session {
                 http::obsolete_reason(http::int_to_status(response.status)),
                 "\r\nContent-Type: ", response.content_type.c_str(),
                 "\r\nContent-Length: ", fmt::format_int(body_size).c_str(),
-                "\r\nX-Content-Type-Options: nosniff\r\nConnection: ",
+                "\r\nDate: ", format_current_date(), "\r\nX-Content-Type-Options: nosniff\r\nConnection: ",
                 is_last_request_ ? "close\r\n" : "keep-alive\r\n");
     for (const auto& [name, value] : response.headers) append_text(name.c_str(), ": ", value.c_str(), "\r\n");
     append_text("\r\n");

@@ -4,6 +4,7 @@
 
 #include "directory/directory.h"
 #include "directory/service.h"
+#include "ingest/publisher_access.h"
 #include "net/link_pool.h"
 
 namespace tracksplit {
@@ -22,6 +23,8 @@ struct IngestOptions {
   /// (journal/ingest-cost.md). The viewers' delay does not change.
   double ack_batching_utilization = 0.6;
   LinkOptions links;
+  /// Applies if `node` checks tokens.
+  PublishPolicy publish_policy;
 };
 
 /// Validates the units of publishers and forwards them to their channels' leaders, across leader changes.

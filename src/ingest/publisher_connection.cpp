@@ -68,9 +68,9 @@ void PublisherConnection::handle_frame(const Frame& frame) {
 void PublisherConnection::handle_message(PublishRequest&& request) {
   if (state_ != State::awaiting_request) throw ProtocolError("a connection carries only one PublishRequest");
   if (const auto error = validate_request(request)) return close_with_error(*error);
-  if (const auto refusal = context_.options.node.find_token_refusal(request.channel.name, request.token)) {
-    return close_with_error({.code = ErrorCode::unauthorized, .message = *refusal});
-  }
+  if (const auto error = access_.authorize_request(
+          request, context_.options.node.judge_token(request.channel.name, request.token)))
+    return close_with_error(*error);
   request_ = std::move(request);
   lost_incarnation_ = request_.lost_incarnation;
   validator_ = UnitValidator(request_.channel.rates);
@@ -148,6 +148,8 @@ void PublisherConnection::attach_channel(ChannelId channel) {
   const ChannelEntry* entry = context_.directory.find_channel(channel);
   if (entry != nullptr && entry->config) {
     if (const auto error = validate_takeover(request_.channel, entry->config->request))
+      return close_with_error(*error);
+    if (const auto error = access_.check_settings(request_.channel, *entry->config))
       return close_with_error(*error);
   }
   set_state(State::awaiting_leader);
@@ -238,6 +240,8 @@ void PublisherConnection::handle_tick() {
     return;
   }
   if (!is_closed()) flush_ack();
+  if (const auto error = access_.check_blocks(request_.channel.name); error && !is_closed())
+    return close_with_error(*error);
   if (state_ == State::awaiting_directory && !is_closed()) resume_channel();
   if (state_ == State::awaiting_takeover && stream_ && stream_->get_link() == nullptr) {
     if (Link* link = context_.leaders.find_leader_link(stream_->get_key().channel)) handle_leader(*link);

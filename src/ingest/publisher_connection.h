@@ -82,6 +82,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   std::unique_ptr<Connection> connection_;
   State state_ = State::awaiting_request;
   PublishRequest request_;
+  PublisherAccess access_{context_.directory, context_.options.publish_policy};
   bool is_backup_ = false;
   UnitValidator validator_;
   std::optional<LeaderStream> stream_;

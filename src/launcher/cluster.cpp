@@ -118,6 +118,8 @@ class Cluster::Impl {
     if (options.get_environment) environment = options.get_environment(node.info);
     // Also when empty, so that the nodes never inherit the credentials of another cluster.
     environment.push_back("TRACKSPLIT_CREDENTIALS=" + options.credentials_directory.string());
+    // The nodes share one user, so only this keeps stage programs from the logs of the mergers.
+    environment.push_back("TRACKSPLIT_HIDE=" + options.directory.string());
     node.processes = std::make_unique<ProcessGroup>(ProcessOptions{
         .arguments =
             make_node_command(options, node.info, get_addresses(Role::coordinator, &NodeInfo::peer_address)),

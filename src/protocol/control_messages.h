@@ -48,6 +48,8 @@ struct DirectoryUpdate {
   std::vector<NodeId> removed_nodes;
   std::vector<ChannelEntry> channels;
   std::vector<ChannelId> removed_channels;
+  std::vector<AccessBlock> blocks;
+  std::vector<AccessBlock> removed_blocks;
 };
 
 /// A DirectoryUpdate without channel configurations, encoded once for all of its recipients.
@@ -98,13 +100,22 @@ struct DrainNode {
   static constexpr MessageType type = 214;
 };
 
-enum class AdminAction : uint8_t { create_channel, stop_channel, drain_node, remove_node };
+enum class AdminAction : uint8_t {
+  create_channel,
+  stop_channel,
+  drain_node,
+  remove_node,
+  end_channel,
+  allow_channel,
+  revoke_credential,
+  allow_credential
+};
 
 /// An operator's request to the active coordinator, on a link of its own.
 struct AdminRequest {
   static constexpr MessageType type = 220;
   AdminAction action = AdminAction::create_channel;
-  /// Of the channel or node.
+  /// Of the channel or node, or the id of a token or key.
   std::string name;
   /// Only for create_channel.
   ChannelRequest channel;

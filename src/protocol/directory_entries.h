@@ -84,6 +84,12 @@ struct ChannelEntry {
   uint64_t session_id = 0;
   Duration timestamp_offset{};
 
+  /// An operator has stopped the channel, so no viewer may receive any more of this incarnation.
+  bool is_stopped = false;
+  /// What edges, which get no `config`, need of it to label the outputs.
+  std::string source_language;
+  bool has_per_language_captions = false;
+
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.
   bool is_continuation_of(ChannelId earlier) const { return timeline_start <= earlier && earlier < id; }
@@ -107,6 +113,22 @@ struct OrphanReport {
 
   auto operator<=>(const OrphanReport&) const = default;
 };
+
+enum class BlockKind : uint8_t { channel, credential };
+
+/// A channel that an operator has stopped, or the id of a token or key that an operator has revoked.
+struct AccessBlock {
+  static constexpr size_t base_field_count = 2;
+  BlockKind kind = BlockKind::channel;
+  std::string name;
+
+  bool operator==(const AccessBlock&) const = default;
+  bool operator<(const AccessBlock& other) const {
+    return kind != other.kind ? kind < other.kind : name < other.name;
+  }
+};
+
+inline constexpr const char* stopped_channel_message = "an operator has stopped this channel";
 
 /// A channel leader's account of its channel, from which the coordinator advances the entry.
 struct ChannelReport {

@@ -23,6 +23,14 @@ constexpr std::chrono::days authority_validity{3650};
 /// Tolerates nodes whose clocks are behind.
 constexpr std::chrono::seconds backdating = 24h;
 
+/// By TokenScope.
+constexpr std::array<std::string_view, 3> main_key_ids{"token", "playback", "admin"};
+
+/// The directory of each role, and the id of the one token key that it needs.
+constexpr std::pair<std::string_view, std::string_view> role_key_ids[] = {
+    {"coordinator", "admin"}, {"ingest", "token"}, {"merger", ""}, {"video", ""}, {"audio", ""},
+    {"edge", "playback"}};
+
 template <class Value>
 using Handle = std::unique_ptr<Value, void (*)(Value*)>;
 
@@ -134,12 +142,55 @@ void create_private_directory(const fs::path& path) {
   if (fs::create_directories(path)) fs::permissions(path, fs::perms::owner_all);
 }
 
+fs::path get_key_path(const fs::path& directory, std::string_view key_id) {
+  return directory / fmt::format("{}.key", key_id);
+}
+
+void create_missing_token_keys(const fs::path& directory) {
+  // The authority of version 0.1.0 signed playback tokens with token.key, and those stay valid.
+  if (fs::exists(get_key_path(directory, "token")) && !fs::exists(get_key_path(directory, "admin")) &&
+      !fs::exists(get_key_path(directory, "playback")))
+    write_new_file(get_key_path(directory, "playback"), read_file(get_key_path(directory, "token")), 0600);
+  for (const std::string_view key_id : main_key_ids) {
+    if (fs::exists(get_key_path(directory, key_id))) continue;
+    std::array<uint8_t, 32> key{};
+    require(RAND_priv_bytes(key.data(), key.size()) == 1, "generate a token key");
+    write_new_file(get_key_path(directory, key_id), fmt::format("{:02x}\n", fmt::join(key, "")), 0600);
+  }
+}
+
 }  // namespace
 
-TokenSigner Credentials::load_token_signer() const {
-  const std::string content = read_file(get_token_key_path());
-  // An editor may have added a byte order mark or a carriage return, which must not change the key.
-  return TokenSigner(std::string(absl::StripAsciiWhitespace(absl::StripPrefix(content, "\xEF\xBB\xBF"))));
+std::vector<std::string> Credentials::list_key_ids(TokenScope scope) const {
+  std::vector<std::string> key_ids;
+  for (const fs::directory_entry& file : fs::directory_iterator(directory_)) {
+    const std::string key_id = file.path().stem();
+    if (file.path().extension() == ".key" &&
+        key_id.substr(0, key_id.find('-')) == main_key_ids.at(to_integer(scope)))
+      key_ids.push_back(key_id);
+  }
+  std::ranges::sort(key_ids);
+  return key_ids;
+}
+
+TokenSigner Credentials::load_token_signer(TokenScope scope, const std::string& key_id) const {
+  std::vector<std::string> key_ids = list_key_ids(scope);
+  // Whoever may admit publishers may admit viewers too.
+  if (scope == TokenScope::playback)
+    std::ranges::copy(list_key_ids(TokenScope::publish), std::back_inserter(key_ids));
+  std::vector<TokenKey> keys;
+  for (const std::string& id : key_ids) {
+    if (!key_id.empty() && id != key_id) continue;
+    const std::string content = read_file(get_key_path(directory_, id));
+    // An editor may have added a byte order mark or a carriage return, which must not change the key.
+    keys.push_back({id, std::string(absl::StripAsciiWhitespace(absl::StripPrefix(content, "\xEF\xBB\xBF")))});
+  }
+  if (keys.empty()) {
+    throw std::runtime_error(
+        fmt::format("{} has no key {}.key for tokens of this scope; see 'tracksplit credentials'",
+                    directory_.string(), key_id.empty() ? main_key_ids.at(to_integer(scope)) : key_id));
+  }
+  return {scope, std::move(keys)};
 }
 
 void create_credentials(const CredentialsRequest& request) {
@@ -149,10 +200,6 @@ void create_credentials(const CredentialsRequest& request) {
   const fs::path authority_key_path = request.authority_directory / "ca.key";
   if (!fs::exists(authority_certificate_path)) {
     create_private_directory(request.authority_directory);
-    std::array<uint8_t, 32> token_key{};
-    require(RAND_priv_bytes(token_key.data(), token_key.size()) == 1, "generate the token key");
-    write_new_file(authority_files.get_token_key_path(), fmt::format("{:02x}\n", fmt::join(token_key, "")),
-                   0600);
     save_identity(issue_identity("Tracksplit authority", authority_validity, nullptr,
                                  {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                   {NID_key_usage, "critical,keyCertSign"},
@@ -161,18 +208,26 @@ void create_credentials(const CredentialsRequest& request) {
   }
 
   const Identity authority = load_identity(authority_certificate_path, authority_key_path);
-  const Identity node = issue_identity("Tracksplit node", request.validity, &authority,
-                                       {{NID_basic_constraints, "critical,CA:FALSE"},
-                                        {NID_key_usage, "critical,digitalSignature"},
-                                        {NID_ext_key_usage, "serverAuth,clientAuth"},
-                                        {NID_authority_key_identifier, "keyid"},
-                                        {NID_subject_alt_name, alternative_names}});
-  const Credentials output(request.output_directory);
-  const TlsFiles files = output.get_tls_files();
-  create_private_directory(request.output_directory);
-  write_new_file(files.authority, read_file(authority_certificate_path), 0644);
-  save_identity(node, files.certificate, files.key);
-  write_new_file(output.get_token_key_path(), read_file(authority_files.get_token_key_path()), 0600);
+  create_missing_token_keys(request.authority_directory);
+  const auto write_directory = [&](const fs::path& directory, std::string_view holder,
+                                   std::span<const std::string_view> key_ids) {
+    const TlsFiles files = Credentials(directory).get_tls_files();
+    create_private_directory(directory);
+    write_new_file(files.authority, read_file(authority_certificate_path), 0644);
+    save_identity(issue_identity(fmt::format("Tracksplit {}", holder), request.validity, &authority,
+                                 {{NID_basic_constraints, "critical,CA:FALSE"},
+                                  {NID_key_usage, "critical,digitalSignature"},
+                                  {NID_ext_key_usage, "serverAuth,clientAuth"},
+                                  {NID_authority_key_identifier, "keyid"},
+                                  {NID_subject_alt_name, alternative_names}}),
+                  files.certificate, files.key);
+    for (const std::string_view key_id : key_ids)
+      write_new_file(get_key_path(directory, key_id),
+                     read_file(get_key_path(request.authority_directory, key_id)), 0600);
+  };
+  write_directory(request.output_directory, "operator", main_key_ids);
+  for (const auto& [role, key_id] : role_key_ids)
+    write_directory(request.output_directory / role, role, std::span(&key_id, key_id.empty() ? 0 : 1));
 }
 
 }  // namespace tracksplit

@@ -17,21 +17,24 @@ class Credentials {
   TlsFiles get_tls_files() const {
     return {directory_ / "ca.crt", directory_ / "node.crt", directory_ / "node.key"};
   }
-  std::filesystem::path get_token_key_path() const { return directory_ / "token.key"; }
+
   std::shared_ptr<TlsContext> make_tls_context(TlsUsage usage) const {
     return std::make_shared<TlsContext>(usage, get_tls_files());
   }
-  /// Throws if the key is missing or too short.
-  TokenSigner load_token_signer() const;
+  /// Loads the keys of `scope`, or only the one with `key_id`. Throws if there is none, or one is too short.
+  TokenSigner load_token_signer(TokenScope scope, const std::string& key_id = "") const;
+  /// The names, without ".key", of the files with keys that were made for `scope`. The main key is first.
+  std::vector<std::string> list_key_ids(TokenScope scope) const;
 
  private:
   std::filesystem::path directory_;
 };
 
 struct CredentialsRequest {
-  /// Holds the authority's certificate and key and the token key, which are created if they are missing.
+  /// Holds the authority's certificate and key and the token keys, which are created if they are missing.
   std::filesystem::path authority_directory;
-  /// Receives what a node needs, which excludes the authority's key. It must not hold credentials yet.
+  /// Receives the operator's credentials, and for each role a subdirectory with only what that role needs. It
+  /// must not hold credentials yet.
   std::filesystem::path output_directory;
   /// The host names and IP addresses that the certificate is valid for, besides loopback.
   std::vector<std::string> hosts;

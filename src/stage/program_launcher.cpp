@@ -2,13 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 
+#include "security/sandbox.h"
 #include "stage/external_protocol.h"
 
 namespace tracksplit {
@@ -20,31 +20,6 @@ constexpr size_t max_kind_size = 64;
 bool is_valid_kind(const std::string& kind) {
   return !kind.empty() && kind.size() <= max_kind_size &&
          kind.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_-") == std::string::npos;
-}
-
-pid_t spawn_process(const std::filesystem::path& program, int socket) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, socket, STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, socket, STDOUT_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  // A SIGTERM for the whole process group starts a drain, during which the programs must keep working.
-  sigset_t blocked_signals;
-  sigemptyset(&blocked_signals);
-  sigaddset(&blocked_signals, SIGTERM);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
-
-  std::string name = program.string();
-  const std::array<char*, 2> arguments{name.data(), nullptr};
-  pid_t process_id = 0;
-  const int error = posix_spawn(&process_id, name.c_str(), &actions, &attributes, arguments.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start " + name);
-  return process_id;
 }
 
 }  // namespace
@@ -73,13 +48,16 @@ ProgramLauncher::~ProgramLauncher() {
 }
 
 std::unique_ptr<StageProgram> ProgramLauncher::start_program(const std::string& kind) {
-  const std::filesystem::path program = find_program(kind);
+  return start_executable(find_program(kind));
+}
+
+std::unique_ptr<StageProgram> ProgramLauncher::start_executable(const std::filesystem::path& program) {
   std::array<int, 2> ends{};
   check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
   UniqueDescriptor own_end(ends[0]);
   const UniqueDescriptor program_end(ends[1]);
   check_system_call(fcntl(own_end.get(), F_SETFL, O_NONBLOCK), "fcntl");
-  const pid_t process_id = spawn_process(program, program_end.get());
+  const pid_t process_id = spawn_sandboxed(program, {}, program_end.get());
   cpu_times_.emplace(process_id, 0);
   return std::make_unique<StageProgram>(*this, process_id, std::move(own_end));
 }

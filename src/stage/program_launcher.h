@@ -45,6 +45,7 @@ class ProgramLauncher {
 
   /// Throws std::invalid_argument if `kind` has no program, and std::system_error if that cannot start.
   std::unique_ptr<StageProgram> start_program(const std::string& kind);
+  std::unique_ptr<StageProgram> start_executable(const std::filesystem::path& program);
   /// Returns the CPU time of the running programs since the previous call, without their child processes.
   std::chrono::nanoseconds take_cpu_time();
   Poller& get_poller() { return poller_; }

@@ -16,8 +16,10 @@ class SecureClusterTest : public testing::Test {
     return output;
   }
 
-  std::string issue_token(const std::string& scope, const std::string& channel) {
-    const std::string output = expect_success({"token", scope, channel, "--credentials", credentials_});
+  std::string issue_token(const std::string& scope, const std::string& channel,
+                          std::vector<std::string> arguments = {}) {
+    arguments.insert(arguments.begin(), {"token", scope, channel, "--credentials", credentials_});
+    const std::string output = expect_success(arguments);
     return output.substr(0, output.find('\n'));
   }
 
@@ -44,11 +46,12 @@ TEST_F(SecureClusterTest, ServesOnlyClientsWithTheRightToken) {
                                          cluster_.get_node("ingest-0").client_address};
   const std::vector<std::string> watch{"watch",  "news",    "--wait",
                                        "--json", "--edges", cluster_.get_node("edge-0").client_address};
-  const std::string publish_token = issue_token("publish", "news");
+  const std::string publish_token = issue_token("publish", "news", {"--pipeline=synthetic"});
   const std::string playback_token = issue_token("playback", "news");
   expect_failure(publish, 1, "publish token is missing", make_environment(""));
   expect_failure(publish, 1, "not valid", make_environment(issue_token("publish", "sport")));
   expect_failure(publish, 1, "not valid", make_environment(playback_token));
+  expect_failure(publish, 1, "only H.264", make_environment(issue_token("publish", "news")));
   expect_failure(watch, 1, "playback token is missing", make_environment(""));
 
   EXPECT_TRUE(Command(watch).wait_for_output("needs --ca-file"));
@@ -62,6 +65,43 @@ TEST_F(SecureClusterTest, ServesOnlyClientsWithTheRightToken) {
     for (const std::string& token : {publish_token, playback_token})
       EXPECT_THAT(read_text_file(node.log_path), testing::Not(HasSubstr(token)));
   }
+}
+
+TEST_F(SecureClusterTest, StopAndRevocationTakeAStreamOffAir) {
+  ASSERT_TRUE(cluster_.wait_until_ready());
+  const std::vector<std::string> operator_environment{
+      "TRACKSPLIT_CREDENTIALS=" + credentials_,
+      "TRACKSPLIT_COORDINATORS=" + cluster_.get_node("coordinator-0").peer_address};
+  const std::string ingest_flag = "--ingests=" + cluster_.get_node("ingest-0").client_address;
+  const std::vector<std::string> publish{"publish", "news", "--video-kbps=100", "--playout-delay-ms=3000",
+                                         ingest_flag};
+  const std::vector<std::string> watch{"watch", "news", "--json", "--edges",
+                                       cluster_.get_node("edge-0").client_address};
+  const std::string token = issue_token("publish", "news", {"--unrestricted"});
+  const auto first_environment = make_environment(token);
+  const auto second_environment = make_environment(issue_token("publish", "news", {"--unrestricted"}));
+  const auto viewer_environment = make_environment(issue_token("playback", "news"));
+
+  Command publisher(publish, first_environment);
+  ASSERT_TRUE(publisher.wait_for_output("incarnation"));
+  Command viewer(watch, viewer_environment);
+  ASSERT_TRUE(viewer.wait_for_output("frame_count"));
+  expect_failure({"publish", "news", ingest_flag}, 1, "playout_delay_ms=0 cannot be applied",
+                 second_environment);
+  expect_success({"channel", "stop", "news"}, operator_environment);
+  EXPECT_TRUE(viewer.wait_for_output("operator has stopped"));
+  EXPECT_EQ(publisher.wait_for_exit(), 1);
+  expect_failure(publish, 1, "operator has stopped", first_environment);
+  expect_failure(watch, 1, "operator has stopped", viewer_environment);
+
+  expect_success({"channel", "allow", "news"}, operator_environment);
+  expect_failure(watch, 1, "no channel", viewer_environment);
+  Command allowed_publisher(publish, first_environment);
+  ASSERT_TRUE(allowed_publisher.wait_for_output("incarnation"));
+  expect_success({"token", "revoke", token}, operator_environment);
+  EXPECT_TRUE(allowed_publisher.wait_for_output("revoked"));
+  expect_failure(publish, 1, "revoked", first_environment);
+  EXPECT_TRUE(Command(publish, second_environment).wait_for_output("incarnation"));
 }
 
 TEST_F(SecureClusterTest, PeerPortsRefuseMissingAndForeignCredentials) {

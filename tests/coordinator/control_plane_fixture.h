@@ -74,6 +74,7 @@ class ControlPlaneTest : public testing::Test {
   MemoryStoreState store_state_;
   Duration store_latency_ = 1ms;
   std::list<TestCoordinator> coordinators_;
+  std::vector<std::string> coordinator_addresses_;
   std::list<TestNode> nodes_;
   std::vector<TestNode*> mergers_;
   TestNode* ingest_ = nullptr;
@@ -83,7 +84,6 @@ class ControlPlaneTest : public testing::Test {
  private:
   void follow_channel(TestNode& merger, ChannelId id);
 
-  std::vector<std::string> coordinator_addresses_;
   std::map<ChannelId, std::pair<Term, NodeId>> leaders_;
   int opened_count_ = 0;
 };

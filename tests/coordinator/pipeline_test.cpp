@@ -72,10 +72,24 @@ TEST(PipelineTest, OnlyCaptionsAndTranslatedLanguagesDependOnTheTranscript) {
   const auto get_input_name = [&](TrackIndex track) {
     return config.tracks.at(config.tracks.at(track).input.value()).name;
   };
-  EXPECT_EQ(get_input_name(config.outputs.at(0).audio_track), "transcribe");
-  EXPECT_EQ(get_input_name(config.outputs.at(1).caption_track.value()), "transcribe");
-  EXPECT_EQ(get_input_name(config.outputs.at(1).audio_track), "denoise");
-  EXPECT_EQ(config.tracks.at(config.outputs.at(1).audio_track).stage.kind, "untranslated");
+  EXPECT_EQ(get_input_name(config.outputs.at(1).audio_track), "transcribe");
+  EXPECT_EQ(get_input_name(config.outputs.at(2).caption_track.value()), "transcribe");
+  EXPECT_EQ(get_input_name(config.outputs.at(2).audio_track), "denoise");
+  EXPECT_EQ(config.tracks.at(config.outputs.at(2).audio_track).stage.kind, "untranslated");
+}
+
+TEST(PipelineTest, OriginalLanguageIsTheFirstOutputOfRealChannels) {
+  ChannelRequest request = make_request("news");
+  request.format = MediaFormat::h264_aac;
+  for (const auto& [languages, output_count] :
+       {std::pair(std::vector<std::string>{}, 5), {{"es"}, 2}, {{"es", "original"}, 2}, {{"original"}, 1}}) {
+    request.languages = languages;
+    const ChannelConfig config = expand_request(request, {make_media_pipeline()}, 30s);
+    ASSERT_EQ(config.outputs.size(), output_count);
+    EXPECT_EQ(config.outputs[0].language, "original");
+    EXPECT_EQ(config.tracks.at(config.outputs[0].audio_track).name, "denoise");
+    EXPECT_EQ(config.tracks.at(config.outputs[0].caption_track.value()).name, "captions");
+  }
 }
 
 TEST(PipelineTest, InvalidRequestNamesItsField) {
@@ -111,6 +125,7 @@ TEST(PipelineTest, InvalidPipelineNamesItsStage) {
       {[](PipelineConfig& pipeline) { pipeline.stages[3].config.kind = "translate"; },
        "needs an input of kind \"transcribe\""},
       {[](PipelineConfig& pipeline) { pipeline.stages[1].cpu_per_megapixel = 1ms; }, "cpu_per_megapixel_us"},
+      {[](PipelineConfig& pipeline) { pipeline.original_output = "translate"; }, "neither run per language"},
       {[](PipelineConfig& pipeline) { pipeline.audio_output = "video"; }, "audio_output \"video\""}};
   for (const auto& [edit, expected] : cases) {
     PipelineConfig pipeline = make_synthetic_pipeline();

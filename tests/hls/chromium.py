@@ -8,12 +8,12 @@ from typing import Any
 
 
 class Chromium:
-    def __init__(self, profile_directory: Path) -> None:
+    def __init__(self, profile_directory: Path, *extra_arguments: str) -> None:
         arguments = [
             "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
             "--disable-background-networking", "--disable-component-update", "--disable-sync",
             "--window-size=1000,800", "--remote-debugging-pipe",
-            "--autoplay-policy=no-user-gesture-required", f"--user-data-dir={profile_directory}",
+            f"--user-data-dir={profile_directory}", *extra_arguments,
             *(["--no-sandbox"] if os.geteuid() == 0 else []),
         ]
         # Chromium reads commands from descriptor 3 and writes to 4, and exits when they close.
@@ -44,9 +44,10 @@ class Chromium:
                     raise RuntimeError(f"method={method} failed: {message['error']}")
                 return message["result"]
 
-    def evaluate_expression(self, expression: str) -> Any:
+    def evaluate_expression(self, expression: str, has_gesture: bool = False) -> Any:
         """Returns None if the expression throws."""
-        reply = self.call_method("Runtime.evaluate", expression=expression, returnByValue=True)
+        reply = self.call_method("Runtime.evaluate", expression=expression, returnByValue=True,
+                                 userGesture=has_gesture)
         return reply["result"].get("value")
 
     def close(self) -> None:

@@ -1,5 +1,6 @@
 #include "hls/hls_server.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "hls/test_bundles.h"
@@ -19,13 +20,14 @@ class HlsServerTest : public testing::Test {
   struct Viewer {
     std::unique_ptr<Connection> connection;
     std::optional<BundleIndex> next_index;
+    std::string language;
   };
 
-  UniqueDescriptor send_request(const std::string& target) const {
+  UniqueDescriptor send_request(const std::string& target, const std::string& header_lines = "") const {
     const SocketAddress address = resolve_address(server.get_address());
     UniqueDescriptor client(socket(address.storage.ss_family, SOCK_STREAM, 0));
     check_system_call(connect(client.get(), address.get(), address.size), "connect");
-    const std::string request = "GET " + target + " HTTP/1.0\r\n\r\n";
+    const std::string request = "GET " + target + " HTTP/1.0\r\n" + header_lines + "\r\n";
     send(client.get(), request.data(), request.size(), MSG_NOSIGNAL);
     return client;
   }
@@ -48,8 +50,13 @@ class HlsServerTest : public testing::Test {
   void release_bundles(BundleIndex end) {
     released_end = end;
     for (Viewer& viewer : viewers) {
-      while (viewer.next_index && *viewer.next_index < end)
-        viewer.connection->send(bundles[(*viewer.next_index)++]);
+      while (viewer.next_index && *viewer.next_index < end) {
+        Bundle bundle = bundles[(*viewer.next_index)++];
+        bundle.audio.captions.push_back(
+            {.unit = {.timestamp = bundle.video.frames[0].unit.timestamp,
+                      .payload = Bytes::copy_from("text in " + viewer.language)}});
+        viewer.connection->send(bundle);
+      }
     }
   }
 
@@ -61,6 +68,7 @@ class HlsServerTest : public testing::Test {
       return viewer.connection->send(Error{ErrorCode::cursor_expired});
     viewer.connection->send(WatchAccepted{cursor, format});
     viewer.next_index = cursor.next_bundle;
+    viewer.language = request.language;
     release_bundles(released_end);
   }
 
@@ -78,18 +86,23 @@ class HlsServerTest : public testing::Test {
   BundleIndex first_retained_index = 0;
   ChannelId incarnation{7};
   MediaFormat format = MediaFormat::h264_aac;
+  ChannelEntry entry{.source_language = "en"};
   EventLoop loop;
   std::list<Viewer> viewers;
   HlsServer server{loop,
                    {.connect = [this] { return connect_viewer(); },
                     .get_languages =
                         [](ChannelId) {
-                          return std::vector<std::string>{"es", "fr"};
+                          return std::vector<std::string>{"original", "es", "fr"};
                         },
-                    .get_released_end = [this](ChannelId) { return released_end; }},
+                    .get_released_end = [this](ChannelId) { return released_end; },
+                    .find_channel = [this](ChannelId id) { return id == ChannelId::none ? nullptr : &entry; },
+                    .is_channel_stopped = [this](const std::string&) { return entry.is_stopped; },
+                    .get_cluster_id = [] { return 42; }},
                    {.check_token =
                         [](std::string_view, std::string_view token) {
-                          return token == "bad" ? std::optional<std::string>("invalid token") : std::nullopt;
+                          return token == "bad" ? TokenVerdict{"invalid token"}
+                                                : TokenVerdict{.is_for_all_channels = token == "cdn-token"};
                         },
                     .max_stream_count = 3}};
 };
@@ -99,16 +112,69 @@ TEST_F(HlsServerTest, PlaylistsCarryTheTokenAsText) {
       fetch_url("/live/news/index.m3u8?token=a%22%0Ab"),
       HasSubstr(R"(LANGUAGE="fr",AUTOSELECT=YES,DEFAULT=NO,URI="7/audio-fr/playlist.m3u8?token=a%22%0Ab")"));
   EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8?token=first"),
-              HasSubstr("segment-6.m4s?token=first\n"));
+              HasSubstr("segment-6.m4s?cluster=42&token=first\n"));
   EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8?token=second"), Not(HasSubstr("first")));
   EXPECT_THAT(fetch_url("/live/news/7/video/segment-6.m4s?token=bad"), StartsWith("HTTP/1.1 403 "));
+}
+
+TEST_F(HlsServerTest, ProtectedResponsesArePrivateAndNeverHoldTheTokenOfACdn) {
+  for (const std::string path :
+       {"/live/news/index.m3u8", "/live/news/7/video/playlist.m3u8", "/live/news/7/video/segment-6.m4s"}) {
+    EXPECT_THAT(receive_response(send_request(path, "Authorization: bearer cdn-token\r\n")),
+                testing::AllOf(StartsWith("HTTP/1.1 200 "), HasSubstr("\nCache-Control: private"),
+                               HasSubstr("CDN-Cache-Control"), Not(HasSubstr("token"))));
+    EXPECT_THAT(fetch_url(path + "?token=viewer"),
+                testing::AllOf(HasSubstr("\nCache-Control: private"), Not(HasSubstr("CDN-Cache-Control"))));
+    EXPECT_THAT(fetch_url(path + "?token=cdn-token"), StartsWith("HTTP/1.1 403 "));
+  }
+}
+
+TEST_F(HlsServerTest, OnlyUrlsThatNameThisClusterAreImmutable) {
+  const std::string path = "/live/news/7/video/segment-6.m4s";
+  EXPECT_THAT(fetch_url(path + "?cluster=42"), HasSubstr("max-age=60, immutable\r"));
+  EXPECT_THAT(fetch_url(path), HasSubstr("private, max-age=1\r"));
+  EXPECT_THAT(fetch_url(path + "?cluster=41"), StartsWith("HTTP/1.1 404 "));
+}
+
+TEST_F(HlsServerTest, IndexDescribesTheStreamAndStartsInTheOriginalLanguage) {
+  const std::string response = fetch_url("/live/news/index.m3u8");
+  for (const char* expected :
+       {R"(NAME="original",LANGUAGE="en",AUTOSELECT=YES,DEFAULT=YES)", R"(NAME="Captions",LANGUAGE="en")",
+        R"(CHANNELS="1")", "AVERAGE-BANDWIDTH=[1-9][0-9]+,RESOLUTION=160x90,FRAME-RATE=30.000,",
+        "\r\nDate: [A-Z][a-z]{2}, [0-9]{2} [A-Z][a-z]{2} [0-9]{4} [0-9:]{8} GMT\r"})
+    EXPECT_THAT(response, testing::ContainsRegex(expected));
+}
+
+TEST_F(HlsServerTest, EachLanguageHasItsOwnCaptions) {
+  entry.has_per_language_captions = true;
+  for (const std::string language : {"es", "fr"}) {
+    EXPECT_THAT(
+        fetch_url("/live/news/index.m3u8"),
+        HasSubstr(fmt::format(R"(LANGUAGE="{0}",AUTOSELECT=YES,DEFAULT=NO,URI="7/captions-{0}/)", language)));
+    EXPECT_THAT(fetch_url("/live/news/7/captions-" + language + "/segment-6.vtt"),
+                HasSubstr("text in " + language));
+  }
+}
+
+TEST_F(HlsServerTest, StopEndsThePlaylistsAndThenRemovesTheMedia) {
+  ASSERT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 200 "));
+  ASSERT_THAT(fetch_url("/live/news/access"), StartsWith("HTTP/1.1 200 "));
+  const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=12");
+  entry.is_stopped = true;
+  for (Viewer& viewer : viewers) viewer.connection->send(Error{ErrorCode::channel_ended});
+  EXPECT_THAT(receive_response(playlist), testing::EndsWith("#EXT-X-ENDLIST\n"));
+  EXPECT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 410 "));
+  EXPECT_THAT(fetch_url("/live/news/access"), StartsWith("HTTP/1.1 403 "));
+  const Instant deadline = loop.now() + 120s;
+  while (!fetch_url("/live/news/7/video/segment-6.m4s").starts_with("HTTP/1.1 410 "))
+    ASSERT_LT(loop.now(), deadline);
 }
 
 TEST_F(HlsServerTest, BlockingReloadAndHintedPartWaitForThePart) {
   ASSERT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"),
               HasSubstr(R"(TYPE=PART,URI="part-26533333.m4s)"));
   const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=11&_HLS_part=2");
-  const UniqueDescriptor part = send_request("/live/news/7/video/part-26533333.m4s");
+  const UniqueDescriptor part = send_request("/live/news/7/video/part-26533333.m4s?cluster=42");
   EXPECT_EQ(receive_response(playlist, 50ms) + receive_response(part, 50ms), "");
   release_bundles(504);
   EXPECT_THAT(receive_response(playlist), HasSubstr(R"(TYPE=PART,URI="part-26800000.m4s)"));

@@ -20,39 +20,35 @@ import unittest
 import urllib.error
 import urllib.request
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from email.message import Message
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
+from urllib.parse import urljoin
 
 from chromium import Chromium
 
 Result = TypeVar("Result")
 SPEECH = "welcome to the show. today we have three new products for you."
 SPEECH_SOURCE = f"flite=text='{SPEECH}':voice=slt,apad=pad_dur=1,aloop=-1:999999"
-LANGUAGES = ("es", "fr", "de", "ja")
+LANGUAGES = ("original", "es", "fr", "de", "ja")
 # Media time is source time plus this margin.
 MEDIA_TIME_MARGIN_S = 10
 SEGMENT_WINDOW_S = 2.25
 FIRST_SEGMENT_NUMBER = int(MEDIA_TIME_MARGIN_S / SEGMENT_WINDOW_S)
 MAX_DELAY_S = 2
+STATUS_TEXT = "document.getElementById('status').textContent"
 NGINX_PROGRAM = shutil.which("nginx") or "/usr/sbin/nginx"
+NGINX_SITE_PATH = Path(__file__).parents[2] / "deploy/nginx/tracksplit.conf"
 NGINX_CONFIG = """
 daemon off; master_process off; pid nginx.pid; error_log stderr crit;
-events {{}}
-http {{
+events {}
+http {
   access_log off;
   client_body_temp_path tmp; proxy_temp_path tmp;
   fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
-  proxy_cache_path cache keys_zone=hls:10m;
-  upstream edges {{ server {0}; server {1}; keepalive 32; }}
-  server {{
-    listen 127.0.0.1:{port};
-    location / {{
-      proxy_pass http://edges; proxy_http_version 1.1; proxy_set_header Connection "";
-      proxy_next_upstream error timeout http_503;
-      proxy_cache hls; add_header X-Cache $upstream_cache_status;
-    }}
-  }}
-}}
+  include tracksplit.conf;
+}
 """
 
 
@@ -65,12 +61,25 @@ def wait_until(condition: Callable[[], Result | None], description: str) -> Resu
     return result
 
 
-def fetch_url(url: str) -> bytes | None:
+class Response(NamedTuple):
+    status: int
+    headers: Message
+    body: bytes
+
+
+def fetch_response(url: str) -> Response:
     try:
         with urllib.request.urlopen(url) as response:
-            return bytes(response.read())
+            return Response(response.status, response.headers, response.read())
+    except urllib.error.HTTPError as error:
+        return Response(error.code, error.headers, error.read())
     except urllib.error.URLError:
-        return None
+        return Response(0, Message(), b"")
+
+
+def fetch_url(url: str) -> bytes | None:
+    response = fetch_response(url)
+    return response.body if response.status == 200 else None
 
 
 class PlaybackTest(unittest.TestCase):
@@ -78,8 +87,26 @@ class PlaybackTest(unittest.TestCase):
 
     def setUp(self) -> None:
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
+        self.credentials_flag = f"--credentials={self.directory}/keys"
+        self.run_program("credentials", f"--authority={self.directory}/ca", f"--output={self.directory}/keys")
+
+    def run_program(self, *arguments: str) -> str:
+        return subprocess.check_output([self.program, *arguments], text=True).strip()
+
+    def issue_token(self, *arguments: str) -> str:
+        return self.run_program("token", *arguments, self.credentials_flag)
+
+    def start_secured_cluster(self, config_text: str = "") -> None:
+        config_path = self.directory / "config.toml"
+        config_path.write_text(f"[security]\nrequire_playback_tokens = true\n{config_text}")
+        self.start_cluster(self.credentials_flag, f"--config={config_path}")
+
+    def run_secured_command(self, *arguments: str) -> None:
+        self.run_program(*arguments, self.credentials_flag, f"--coordinators={self.coordinator_address}")
+
+    def start_cluster(self, *arguments: str) -> None:
         cluster = self.start_process(
-            [self.program, "local", "--free-ports", "--edges=2", "--processor-cores=2"])
+            [self.program, "local", "--free-ports", "--edges=2", "--processor-cores=2", *arguments])
         text = ""
         assert cluster.stdout
         while "is ready" not in (line := cluster.stdout.readline()):
@@ -89,6 +116,7 @@ class PlaybackTest(unittest.TestCase):
         self.process_ids: dict[str, int] = {name: int(pid) for name, pid in rows}
         self.edge_addresses: list[str] = re.findall(r"http=(\S+)", text)
         self.admin_address: str = re.findall(r"admin=(\S+)", text)[0]
+        self.coordinator_address: str = re.findall(r"coordinator-0 +\d+ +(\S+)", text)[0]
         self.rtmp_address: str = re.findall(r"rtmp=(\S+)", text)[0]
 
     def start_process(self, arguments: list[str]) -> "subprocess.Popen[str]":
@@ -97,13 +125,13 @@ class PlaybackTest(unittest.TestCase):
         self.addCleanup(process.terminate)
         return process
 
-    def start_encoder(self, *output_arguments: str) -> "subprocess.Popen[str]":
+    def start_encoder(self, *output_arguments: str, key: str = "news") -> "subprocess.Popen[str]":
         encoder = self.start_process([
             "ffmpeg", "-v", "error", "-progress", "pipe:1",
             "-re", "-f", "lavfi", "-i", "testsrc2=s=480x270:r=30", "-re", "-f", "lavfi", "-i", SPEECH_SOURCE,
             "-t", "300", "-c:v", "libx264", "-preset", "veryfast", "-tune", "zerolatency", "-g", "60",
             "-c:a", "aac", "-ar", "48000", *output_arguments,
-            "-f", "flv", f"rtmp://{self.rtmp_address}/live/news"])
+            "-f", "flv", f"rtmp://{self.rtmp_address}/live/{key}"])
         # The wall-clock time of source timestamp zero.
         self.source_origin_s = float("inf")
 
@@ -118,20 +146,35 @@ class PlaybackTest(unittest.TestCase):
         self.addCleanup(encoder.terminate)
         return encoder
 
-    def start_nginx(self) -> str:
+    def start_nginx(self, scheme: str) -> str:
         with socket.create_server(("127.0.0.1", 0)) as probe:
             port = probe.getsockname()[1]
-        (self.directory / "nginx.conf").write_text(NGINX_CONFIG.format(*self.edge_addresses, port=port))
+        edits = {"control-a.example.com:8080": self.edge_addresses[0],
+                 "control-b.example.com:8080": self.edge_addresses[1],
+                 "default https": f"default {scheme}", "CDN_TOKEN": self.issue_token("playback", "*"),
+                 "listen 8088": f"listen 127.0.0.1:{port}", "/var/lib/nginx": str(self.directory),
+                 "/etc/nginx/tracksplit-ca.crt": f"{self.directory}/keys/ca.crt"}
+        text = NGINX_SITE_PATH.read_text()
+        for example, value in edits.items():
+            self.assertIn(example, text)
+            text = text.replace(example, value)
+        (self.directory / "tracksplit.conf").write_text(text)
+        (self.directory / "nginx.conf").write_text(NGINX_CONFIG)
         self.start_process([NGINX_PROGRAM, "-p", str(self.directory), "-e", "stderr", "-c", "nginx.conf"])
         return f"127.0.0.1:{port}"
 
-    def wait_for_playlist(self, address: str, segment_count: int) -> str:
+    def wait_for_playlist(self, address: str, segment_count: int, path: str = "news/index.m3u8") -> str:
         """Returns the URL of the video playlist."""
-        base_url = f"http://{address}/live/news/"
-        playlist = wait_until(lambda: fetch_url(base_url + "index.m3u8"), "the playlist")
-        url = base_url + playlist.decode().split()[-1]
+        index_url = f"http://{address}/live/{path}"
+        playlist = wait_until(lambda: fetch_url(index_url), "the playlist")
+        url = urljoin(index_url, playlist.decode().split()[-1])
         wait_until(lambda: (fetch_url(url) or b"").count(b"#EXTINF") >= segment_count, "segments")
         return url
+
+    def start_browser(self, *arguments: str) -> Chromium:
+        browser = Chromium(self.directory / "profile", *arguments)
+        self.addCleanup(browser.close)
+        return browser
 
     def kill_node(self, name: str) -> None:
         os.kill(self.process_ids[name], signal.SIGKILL)
@@ -149,6 +192,7 @@ class PlaybackTest(unittest.TestCase):
         return None
 
     def test_cache_serves_a_valid_stream_while_an_edge_dies(self) -> None:
+        self.start_cluster()
         # This keyframe interval is the default of x264 and OBS.
         self.start_encoder("-g", "250")
         first_url = self.wait_for_playlist(self.edge_addresses[0], 3)
@@ -166,7 +210,7 @@ class PlaybackTest(unittest.TestCase):
                 second_url = file_url.replace(self.edge_addresses[0], self.edge_addresses[1])
                 self.assertEqual(content, fetch_url(second_url), file_url)
 
-        proxy_address = self.start_nginx()
+        proxy_address = self.start_nginx("http")
         playlist_url = self.wait_for_playlist(proxy_address, 3)
         segment_url = playlist_url.replace("playlist.m3u8", f"segment-{FIRST_SEGMENT_NUMBER + 1}.m4s")
         fetch_url(segment_url)
@@ -188,7 +232,116 @@ class PlaybackTest(unittest.TestCase):
         self.assertGreaterEqual(len(set(frame_numbers)), 14 * 30 - 3)
         self.assertGreaterEqual(len(re.findall(r"^1,", decoder.stdout, re.MULTILINE)), 14 * 48000 // 1024 - 3)
 
+    def test_cdn_shares_a_protected_channel_and_isolates_a_stalled_one(self) -> None:
+        self.start_secured_cluster()
+        address = self.start_nginx("https")
+        encoders = {name: self.start_encoder(key=f"{name}?token={self.issue_token('publish', name)}")
+                    for name in ("news", "sport")}
+        names = ("news", "news", "news", "sport")
+        tokens = [self.issue_token("playback", name) for name in names]
+        *urls, stalled_url = (self.wait_for_playlist(address, 2, f"{name}/index.m3u8?token={token}")
+                              for name, token in zip(names, tokens))
+
+        def find_urls(playlist_url: str, prefix: str) -> list[str]:
+            text = fetch_response(playlist_url).body.decode()
+            return [urljoin(playlist_url, uri) for uri in re.findall(rf'{prefix}-[^"\s]+\?[^"\s]+', text)]
+
+        for url, token in zip(urls, tokens):
+            response = fetch_response(url)
+            self.assertEqual(set(re.findall(r"token=([\w.-]+)", response.body.decode())), {token})
+            self.assertRegex(response.headers["Cache-Control"], "^private")
+        subprocess.run(["ffmpeg", "-nostdin", "-v", "error", "-xerror", "-i", urls[0], "-t", "1",
+                        "-f", "null", "-"], check=True, timeout=120)
+
+        def find_coming_segment_url(playlist_url: str) -> str:
+            return re.sub(r"segment-(\d+)", lambda match: f"segment-{int(match[1]) + 2}",
+                          find_urls(playlist_url, "segment")[-1])
+
+        pool = self.enterContext(ThreadPoolExecutor())
+        url = find_coming_segment_url(urls[0])
+        responses = list(pool.map(fetch_response, [url.replace(tokens[0], each) for each in tokens[:3]]))
+        self.assertEqual(sorted(each.headers["X-Cache"] for each in responses), ["HIT", "HIT", "MISS"])
+        for token, reason in (("", b"missing"), (tokens[3], b"not valid")):
+            response = fetch_response(url.replace(tokens[0], token))
+            self.assertEqual((response.status, reason in response.body), (403, True))
+
+        # The playlists of a channel stay open while its encoder may reconnect.
+        self.addCleanup(encoders["sport"].kill)
+        encoders["sport"].send_signal(signal.SIGSTOP)
+        stalled_request = pool.submit(
+            wait_until, lambda: not fetch_url(find_coming_segment_url(stalled_url)), "the stall")
+        while not stalled_request.done():
+            self.assertEqual(fetch_response(find_coming_segment_url(urls[0])).status, 200)
+        self.assertEqual(fetch_response(find_coming_segment_url(urls[0])).status, 200)
+        stalled_request.result()
+
+        self.run_secured_command("token", "revoke", tokens[1])
+        wait_until(lambda: b"revoked" in fetch_response(urls[1]).body, "the revocation")
+        cached_url = find_urls(urls[0], "segment")[-1]
+        self.assertEqual(fetch_response(cached_url).status, 200)
+        self.run_secured_command("channel", "stop", "news")
+        wait_until(lambda: fetch_response(urls[0]).status == 410, "the stop")
+        self.assertEqual(fetch_response(cached_url).status, 410)
+
+    def test_page_follows_the_viewer_and_names_each_refusal(self) -> None:
+        self.start_secured_cluster("client_tls = false")
+        browser = self.start_browser("--autoplay-policy=document-user-activation-required")
+        evaluate = browser.evaluate_expression
+        token = self.issue_token("playback", "news")
+        expired_token = self.issue_token("playback", "news", "--expires-in-s=1")
+
+        def open_page(page_token: str) -> None:
+            url = f"http://{self.edge_addresses[0]}/?channel=news&token={page_token}"
+            browser.call_method("Page.navigate", url=url)
+
+        def wait_for_page(expression: str) -> None:
+            wait_until(lambda: bool(evaluate(expression)), expression)
+
+        def wait_for_status(text: str) -> None:
+            wait_for_page(f"{STATUS_TEXT}.includes('{text}')")
+
+        time.sleep(2)
+        for page_token, text in (("", "needs a link"), (token[:-1], "not valid"), (expired_token, "expired"),
+                                 (token, "Check the name")):
+            open_page(page_token)
+            wait_for_status(text)
+        self.start_encoder("-s", "270x480", key=f"news?token={self.issue_token('publish', 'news')}")
+        wait_for_page("player.state == 'live' && video.muted && !sound.hidden")
+        evaluate("sound.click()", has_gesture=True)
+        wait_for_page("!video.muted && !video.paused && sound.hidden")
+
+        for width, height, min_picture_height in ((390, 844, 600), (844, 390, 300)):
+            browser.call_method("Emulation.setDeviceMetricsOverride", width=width, height=height,
+                                deviceScaleFactor=1, mobile=True)
+            wait_for_page(f"document.documentElement.scrollHeight == {height} && "
+                          f"document.documentElement.scrollWidth == {width} && "
+                          f"video.clientHeight >= {min_picture_height}")
+
+        wait_for_page("[...video.textTracks].some((track) => track.mode == 'showing')")
+        # This is what the video element's own menu does.
+        evaluate("[...video.textTracks].find((track) => track.mode == 'showing').mode = 'disabled'")
+        wait_for_page("!captions.checked")
+        evaluate("language.value = 'es'; language.dispatchEvent(new Event('change'))")
+        open_page(token)
+        wait_for_status("Live")
+        self.assertEqual(evaluate("[player.language, captions.checked, player.hls.subtitleTrack]"),
+                         ["es", False, -1])
+
+        evaluate("video.pause()")
+        wait_for_page("!live.hidden")
+        paused_time_s = evaluate("video.currentTime")
+        time.sleep(5)
+        self.assertEqual(evaluate("[player.state, video.currentTime]"), ["paused", paused_time_s])
+        evaluate("live.click()", has_gesture=True)
+        wait_for_status("Live")
+
+        self.run_secured_command("channel", "stop", "news")
+        wait_for_page("player.state == 'stopped' && video.readyState == 0")
+        self.run_secured_command("token", "revoke", token)
+        wait_for_status("revoked")
+
     def test_privacy_holds_and_audio_continues_without_video_processors(self) -> None:
+        self.start_cluster()
         self.start_encoder()
         video_url = self.wait_for_playlist(self.edge_addresses[0], 1)
 
@@ -233,41 +386,43 @@ class PlaybackTest(unittest.TestCase):
             self.assertGreater(max(samples) - min(samples), 20, language)
 
     def test_browser_plays_switches_language_and_survives_failures(self) -> None:
+        self.start_cluster()
         first_encoder = self.start_encoder()
-        browser = Chromium(self.directory / "profile")
-        self.addCleanup(browser.close)
+        browser = self.start_browser("--autoplay-policy=no-user-gesture-required")
         evaluate = browser.evaluate_expression
 
         def wait_for_page(expression: str) -> None:
             wait_until(lambda: bool(evaluate(expression)), expression)
 
         def measure_delay_s() -> float:
-            source_time_s: float = evaluate("hls.playingDate.getTime()") / 1000 - MEDIA_TIME_MARGIN_S
+            source_time_s: float = evaluate("player.hls.playingDate.getTime()") / 1000 - MEDIA_TIME_MARGIN_S
             return time.time() - self.source_origin_s - source_time_s
 
         def expect_playback(step: str) -> None:
             frame_count = "video.getVideoPlaybackQuality().totalVideoFrames"
             wait_for_page(f"{frame_count} > {evaluate(frame_count) + 150} && video.readyState > 2")
-            self.assertEqual(evaluate("[hls === firstPlayer, video.error]"), [True, None], step)
+            self.assertEqual(evaluate("[player.hls === firstPlayer, video.error]"), [True, None], step)
             print(f"{step}: publisher_to_picture_s={measure_delay_s():.2f}")
 
         # Phone keyboards append a space.
         browser.call_method("Page.navigate", url=f"http://{self.edge_addresses[0]}/?channel=news+")
         wait_for_page("video.currentTime > 0")
         first_encoder.terminate()
-        wait_for_page("statusLabel.textContent == 'The stream has ended.'")
+        wait_for_page(f"{STATUS_TEXT} == 'The stream has ended.'")
         # Like an encoder on a congested link, the next one drops some video, and later both sources.
         both_sources = "not(between(t,19,20.4))"
         self.start_encoder("-vf", f"select='not(between(t,13,13.45))*{both_sources}'",
                            "-af", f"aselect='{both_sources}'", "-fps_mode", "passthrough")
-        wait_for_page("statusLabel.textContent == 'Live' && !!(window.firstPlayer = hls)")
+        wait_for_page(f"{STATUS_TEXT} == 'Live' && !!(window.firstPlayer = player.hls)")
         expect_playback("start")
 
-        self.assertEqual(evaluate("[...languageSelect.options].map((option) => option.text)"),
-                         ["es", "fr (untranslated)", "de (untranslated)", "ja (untranslated)"])
-        evaluate("hls.on(Hls.Events.FRAG_BUFFERED, (_, {frag}) => "
+        self.assertEqual(evaluate("[...language.options].map((option) => option.text)"),
+                         ["English (original)", "Spanish", "French (untranslated)", "German (untranslated)",
+                          "Japanese (untranslated)"])
+        self.assertEqual(evaluate("language.value"), "original")
+        evaluate("player.hls.on(Hls.Events.FRAG_BUFFERED, (_, {frag}) => "
                  "frag.type == 'audio' && (window.audioUrl = frag.url));"
-                 "languageSelect.value = 'de'; languageSelect.dispatchEvent(new Event('change'))")
+                 "language.value = 'de'; language.dispatchEvent(new Event('change'))")
         wait_for_page("audioUrl.includes('/audio-de/')")
         expect_playback("language switch")
 
@@ -284,7 +439,7 @@ class PlaybackTest(unittest.TestCase):
         wait_until(lambda: 0 < measure_delay_s() <= MAX_DELAY_S, f"a delay of at most {MAX_DELAY_S} s")
 
         self.kill_node(wait_until(self.find_video_processor, "a video lease"))
-        wait_for_page("fallbackLabel.textContent.includes('Picture withheld')")
+        wait_for_page("fallback.textContent.includes('Picture withheld')")
         expect_playback("no video processor")
         self.assertLess(evaluate("""{
             const context = new OffscreenCanvas(16, 9).getContext('2d');

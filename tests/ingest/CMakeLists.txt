@@ -1,3 +1,3 @@
-add_component_test(ingest tracksplit_ingest tracksplit_simulation)
+add_component_test(ingest tracksplit_ingest tracksplit_config tracksplit_simulation)
 
 add_subdirectory(sources)

@@ -103,8 +103,8 @@ FakeLog* FakeMerger::find_log(Link& link, const StreamKey& stream) {
 
 FakeClusterTest::FakeClusterTest() {
   const auto check_token = [](std::string_view channel, std::string_view token) {
-    return channel == "protected" && token != "secret" ? std::optional<std::string>("wrong token")
-                                                       : std::nullopt;
+    return channel == "protected" && token != "secret" ? TokenVerdict{"wrong token"}
+                                                       : TokenVerdict{.grant = {.is_unrestricted = true}};
   };
   for (size_t index = 0; index < merger_count; ++index) {
     merger_hosts.push_back(&simulation.add_host("merger" + std::to_string(index)));

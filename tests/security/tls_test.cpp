@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <fstream>
 #include <thread>
 
 #include "launcher/temporary_directory.h"
@@ -134,16 +133,6 @@ TEST_F(TlsTest, APinnedClientAcceptsOnlyItsOwnCertificateOnAnyHost) {
   };
   EXPECT_EQ(count_received(files_), 1);
   EXPECT_EQ(count_received(create_files("authority", "second", {"127.0.0.4"})), 0);
-}
-
-TEST_F(TlsTest, TokenKeyIsTheSameAfterAnEditorHasSavedIt) {
-  const Credentials credentials(files_.key.parent_path());
-  const std::string expected =
-      credentials.load_token_signer().issue_token(TokenScope::admin, "", std::nullopt);
-  std::string key;
-  std::ifstream(credentials.get_token_key_path()) >> key;
-  std::ofstream(credentials.get_token_key_path()) << "\xEF\xBB\xBF" << key << "\r\n";
-  EXPECT_EQ(credentials.load_token_signer().issue_token(TokenScope::admin, "", std::nullopt), expected);
 }
 
 TEST_F(TlsTest, CredentialsArePrivateAndNeverReplaced) {

@@ -27,9 +27,10 @@ void ChannelLoad::start_publisher(const ChannelRequest& request) {
       context_.runtime,
       PublisherOptions{.addresses = rotate_addresses(context_.endpoints.ingests, channel_.get_index()),
                        .channel = request,
-                       .token = context_.token_signer ? context_.token_signer->issue_token(
-                                                            TokenScope::publish, request.name, std::nullopt)
-                                                      : ""},
+                       .token = context_.token_signer
+                                    ? context_.token_signer->issue_token(request.name, std::nullopt,
+                                                                         {.is_unrestricted = true})
+                                    : ""},
       Publisher::Handlers{
           .on_accepted = std::bind_front(&ChannelLoad::handle_accepted, this),
           .on_outcome = std::bind_front(&ChannelLoad::handle_outcome, this),

@@ -70,7 +70,9 @@ class LoadGenerator::Worker {
                  recorder_,
                  options.clock,
                  options.endpoints,
-                 options.credentials ? std::optional(options.credentials->load_token_signer()) : std::nullopt,
+                 options.credentials
+                     ? std::optional(options.credentials->load_token_signer(TokenScope::publish))
+                     : std::nullopt,
                  options.on_acknowledgement},
         progress_timer_(loop_.create_timer([this] { publish_progress(); })) {
     progress_timer_->start_at(options.clock.origin);

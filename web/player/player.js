@@ -1,128 +1,114 @@
-'use strict';
+import { TracksplitPlayer } from './tracksplit_player.js';
 
-const RETRY_DELAY_MS = 1000;
-const FALLBACK_TEXTS = { withheld: 'Picture withheld', unprocessed: 'Unprocessed' };
+const STATE_TEXTS = {
+  connecting: 'Connecting…',
+  live: 'Live',
+  buffering: 'Buffering…',
+  paused: 'Paused',
+  reconnecting: 'The connection was lost. Reconnecting…',
+  offline: 'No channel with this name is live. Check the name, or wait for it to start.',
+  ended: 'The stream has ended.',
+  stopped: 'The broadcaster has stopped this channel.',
+  unplayable: 'This channel carries no video that a browser can play.',
+  unsupported: 'This browser cannot play live video.',
+  'token-missing': 'This channel needs a link with a token.',
+  'token-expired': 'This link has expired. Ask for a new one.',
+  'token-revoked': 'This link has been revoked.',
+  'token-invalid': 'This link is not valid for this channel.',
+};
+const PREFERENCES_KEY = 'tracksplit-player';
 
-const [video, channelInput, tokenInput, languageSelect, captionsCheckbox, fallbackLabel, statusLabel] = [
-  'video', 'channel', 'token', 'language', 'captions', 'fallback', 'status',
-].map((id) => document.getElementById(id));
+const [video, channelInput, tokenInput, languageSelect, captionsCheckbox, soundButton, liveButton, fallbackLabel,
+  statusLabel] = ['video', 'channel', 'token', 'language', 'captions', 'sound', 'live', 'fallback', 'status']
+  .map((id) => document.getElementById(id));
 const parameters = new URLSearchParams(location.search);
 const channel = parameters.get('channel')?.trim();
 const token = parameters.get('token');
+const preferences = loadPreferences();
 
-let hls = null;
-let hasEnded = false;
-let retryTimer = null;
-let selectedLanguage = parameters.get('language');
-// The latest playlists of the video and of the selected language, for their fallback marks.
-let playlists = {};
-
-function startPlayback() {
-  hls?.destroy();
-  playlists = {};
-  hasEnded = false;
-  hls = new Hls({
-    backBufferLength: 30,
-    // After a stall, playback catches up slowly, or jumps if it is far behind.
-    liveSyncDuration: 1,
-    liveSyncOnStallIncrease: 0.1,
-    liveMaxLatencyDuration: 3,
-    maxLiveSyncPlaybackRate: 1.1,
-  });
-  hls.on(Hls.Events.AUDIO_TRACKS_UPDATED, (_, { audioTracks }) => listLanguages(audioTracks));
-  // hls.js applies its own default after this event.
-  hls.on(Hls.Events.SUBTITLE_TRACKS_UPDATED, () => setTimeout(applyCaptionChoice));
-  hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
-    playlists.video = details;
-    if (!details.live && !hasEnded) waitForNextIncarnation();
-  });
-  hls.on(Hls.Events.AUDIO_TRACK_LOADED, (_, { details }) => { playlists.audio = details; });
-  hls.on(Hls.Events.ERROR, (_, error) => { if (error.fatal) retryPlayback(describeError(error)); });
-  hls.attachMedia(video);
-  hls.loadSource(getPlaylistUrl());
-}
-
-function getPlaylistUrl() {
-  const query = token ? `?token=${encodeURIComponent(token)}` : '';
-  return `live/${encodeURIComponent(channel)}/index.m3u8${query}`;
-}
-
-function retryPlayback(reason) {
-  statusLabel.textContent = reason;
-  clearTimeout(retryTimer);
-  retryTimer = setTimeout(startPlayback, getRetryDelayMs());
-}
-
-function describeError(error) {
-  const texts = {
-    403: 'This channel needs a valid token.',
-    404: 'The channel is not live. Waiting…',
-    415: 'The channel does not carry playable H.264 and AAC.',
-  };
-  return texts[error.response?.code] ?? `Reconnecting (${error.details})…`;
-}
-
-// A channel that continues does so as a new incarnation, under other URLs. The wait starts when the playlist
-// ends, because the video element never ends if the last part is a gap.
-async function waitForNextIncarnation() {
-  const endedPlayer = hls;
-  hasEnded = true;
-  statusLabel.textContent = 'The stream has ended.';
-  for (;;) {
-    await new Promise((resolve) => setTimeout(resolve, getRetryDelayMs()));
-    const response = await fetch(getPlaylistUrl()).catch(() => null);
-    const uri = response?.ok && (await response.text()).trim().split('\n').pop();
-    if (hls !== endedPlayer) return;
-    if (uri && new URL(uri, response.url).href !== hls.levels[0].uri) return startPlayback();
+// Storage throws where the user or an embedding page has disabled it.
+function loadPreferences() {
+  try {
+    return { ...JSON.parse(localStorage.getItem(PREFERENCES_KEY)) };
+  } catch {
+    return {};
   }
 }
 
-function getRetryDelayMs() {
-  return RETRY_DELAY_MS * (1 + Math.random());
+function savePreferences(changes) {
+  try {
+    localStorage.setItem(PREFERENCES_KEY, JSON.stringify(Object.assign(preferences, changes)));
+  } catch {}
 }
 
-function showPlaybackState(text) {
-  if (!hasEnded) statusLabel.textContent = text;
-}
-
-function listLanguages(tracks) {
-  languageSelect.replaceChildren(...tracks.map((track) => new Option(track.name, track.name.split(' ')[0])));
-  languageSelect.disabled = false;
-  if ([...languageSelect.options].some((option) => option.value === selectedLanguage)) {
-    languageSelect.value = selectedLanguage;
-    hls.audioTrack = languageSelect.selectedIndex;
+function formatLanguageName(code) {
+  try {
+    return new Intl.DisplayNames('en', { type: 'language' }).of(code.replaceAll('_', '-'));
+  } catch {
+    return code;
   }
 }
 
-function applyCaptionChoice() {
-  if (hls) hls.subtitleTrack = captionsCheckbox.checked ? 0 : -1;
+function formatLanguageOption({ name, spokenLanguage }) {
+  if (name !== 'original') return formatLanguageName(name) + (spokenLanguage ? '' : ' (untranslated)');
+  return spokenLanguage === 'und' ? 'Original' : `${formatLanguageName(spokenLanguage)} (original)`;
 }
 
-function showFallback() {
-  const now = hls?.playingDate;
-  const texts = Object.entries(playlists).flatMap(([kind, playlist]) => {
-    const range = Object.values(playlist.dateRanges).find((item) => item.startDate <= now && now <= item.endDate);
-    if (!range) return [];
-    const content = range.attr['X-CONTENT'];
-    return content === 'withheld' ? FALLBACK_TEXTS.withheld : `${FALLBACK_TEXTS.unprocessed} ${kind}`;
+function formatMark({ track, content }) {
+  return { withheld: `${track === 'video' ? 'Picture' : 'Sound'} withheld`, unprocessed: `Unprocessed ${track}` }[content];
+}
+
+// Screen readers announce every write to a status element.
+function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+function startPlayer() {
+  video.muted = preferences.isMuted ?? false;
+  video.volume = preferences.volume ?? 1;
+  const language = parameters.get('language') ?? preferences.language;
+  const player = new TracksplitPlayer(video, { channel, token, language, showsCaptions: preferences.showsCaptions });
+  let listedLanguages = null;
+
+  function renderPage() {
+    setText(statusLabel, STATE_TEXTS[player.state]);
+    setText(fallbackLabel, player.marks.map(formatMark).filter(Boolean).join(', '));
+    if (listedLanguages !== player.languages) {
+      listedLanguages = player.languages;
+      languageSelect.replaceChildren(...listedLanguages.map((item) => new Option(formatLanguageOption(item), item.name)));
+      languageSelect.disabled = listedLanguages.length === 0;
+    }
+    if (languageSelect.value !== player.language) languageSelect.value = player.language;
+    captionsCheckbox.checked = player.showsCaptions;
+    soundButton.hidden = !video.muted || !['live', 'buffering'].includes(player.state);
+    liveButton.hidden = player.state !== 'paused';
+  }
+
+  player.addEventListener('change', () => {
+    if (player.showsCaptions !== preferences.showsCaptions) savePreferences({ showsCaptions: player.showsCaptions });
+    renderPage();
   });
-  fallbackLabel.textContent = texts.join(', ');
+  languageSelect.addEventListener('change', () => {
+    savePreferences({ language: languageSelect.value });
+    player.language = languageSelect.value;
+    parameters.delete('language');
+    history.replaceState(null, '', `?${parameters}`);
+  });
+  captionsCheckbox.addEventListener('change', () => { player.showsCaptions = captionsCheckbox.checked; });
+  soundButton.addEventListener('click', () => { video.muted = false; });
+  liveButton.addEventListener('click', () => player.playLive());
+  video.addEventListener('volumechange', () => {
+    // Before playback, it is the browser's autoplay policy that mutes.
+    if (video.readyState > 0) savePreferences({ isMuted: video.muted, volume: video.volume });
+    renderPage();
+  });
+  renderPage();
+  return player;
 }
-
-languageSelect.addEventListener('change', () => {
-  selectedLanguage = languageSelect.value;
-  hls.audioTrack = languageSelect.selectedIndex;
-});
-captionsCheckbox.addEventListener('change', applyCaptionChoice);
-video.addEventListener('playing', () => showPlaybackState('Live'));
-video.addEventListener('waiting', () => showPlaybackState('Buffering…'));
-video.addEventListener('timeupdate', showFallback);
 
 if (token) Object.assign(tokenInput, { value: token, disabled: false });
 if (channel) {
   channelInput.value = channel;
   document.title = `${channel} – Tracksplit`;
-  statusLabel.textContent = 'Connecting…';
-  if (Hls.isSupported()) startPlayback();
-  else video.src = getPlaylistUrl();
+  window.player = startPlayer();
 }

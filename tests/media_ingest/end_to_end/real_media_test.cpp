@@ -68,7 +68,8 @@ class RealMediaTest : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_TRUE(cluster.wait_until_ready());
-    for (const char* language : {"es", "fr", "de", "ja"}) recordings.emplace_back(loop, cluster, language);
+    for (const char* language : {"original", "es", "fr", "de", "ja"})
+      recordings.emplace_back(loop, cluster, language);
   }
   void TearDown() override { EXPECT_THAT(cluster.take_unexpected_exits(), testing::IsEmpty()); }
 
@@ -271,7 +272,7 @@ TEST_F(RealMediaTest, VoiceOverDoesNotShiftTheOriginalAudio) {
       std::erase_if(units[source], [&](const Unit& unit) { return unit.timestamp >= end; });
     return analyze_clip(units);
   };
-  while (!has_voice_over(analyze_start(recordings.front()), analyze_start(recordings.back()))) {
+  while (!has_voice_over(analyze_start(*std::next(recordings.begin())), analyze_start(recordings.front()))) {
     duration_s += 7;
     ASSERT_LT(duration_s, max_duration_s) << "no voice-over";
   }
@@ -283,7 +284,7 @@ TEST_F(RealMediaTest, VoiceOverDoesNotShiftTheOriginalAudio) {
   // The beeps are in the middle of each second.
   for (const Recording& recording : recordings)
     EXPECT_EQ(recording.analysis.beep_times.size(), (frame_count + frame_rate / 2) / frame_rate);
-  EXPECT_TRUE(has_voice_over(recordings.front().analysis, recordings.back().analysis));
+  EXPECT_TRUE(has_voice_over(std::next(recordings.begin())->analysis, recordings.front().analysis));
 }
 
 TEST_F(RealMediaTest, WithoutVideoProcessorsPictureIsWithheldAndAudioContinues) {
