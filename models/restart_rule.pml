@@ -1,4 +1,4 @@
-/* The restart and survivor rules of src/replication, together with a membership change. See README.md.
+/* The restart and last-copy rules of src/replication, together with a membership change. See README.md.
  *
  * Nodes 0, 1 and 2 are the voters, and node 3 replaces node 2. A request and its reply are one step. What
  * the sender learned (a vote, an acknowledgement, an answer) stays valid for it however the peer changes
@@ -90,7 +90,10 @@ mtype role[NODE_COUNT];
 byte votes[NODE_COUNT];
 byte matched_index[NODE_COUNT * NODE_COUNT];
 byte commit_index[NODE_COUNT];
-/* Candidates and leaders that follow the survivor rule. Any node may not know of a loss yet. */
+/* The last entry that each node has reported to the coordinator, plus one; and the node that it has chosen. */
+byte orphan_reports[NODE_COUNT];
+byte last_copy_nodes;
+/* The chosen node has started to lead alone. */
 byte survivor_nodes;
 
 /* The answers of the current recovery round, as sets of nodes and as maxima. */
@@ -117,7 +120,7 @@ byte rollback_count;
 byte restart_count;
 byte lost_count;
 byte reopen_count;
-/* Allows the election that follows. */
+/* Allows the election that follows, unless SURVIVOR_TERM is needed for a last copy. */
 bool has_skipped_terms;
 byte rolled_back_nodes;
 
@@ -349,19 +352,18 @@ inline erase_node(node) {
 #define has_lost_majority(node) (get_membership(node) != NO_MEMBERSHIP && !is_quorum(~lost_nodes, get_membership(node)))
 #define get_surviving_voters(node) ((get_voters(get_membership(node)) | get_bit(node)) & ~lost_nodes)
 #define count_nodes(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
-/* Without a majority no two quorums intersect, so every node that may hold a more current log must agree. */
-#ifdef WITHOUT_SURVIVOR_ELECTORS
-#define get_survivor_electors(node) get_surviving_voters(node)
+#define get_electors(node) get_voters(get_membership(node))
+#define has_won(node) is_quorum(votes[node], get_membership(node))
+#define can_commit(node, set) (is_survivor(node) || is_quorum(set, get_membership(node)))
+/* Without a majority no two quorums intersect, so every remaining node must have reported, and none more. */
+#if defined(WITHOUT_ALL_REPORTS)
+#define yields_to(peer, node) (orphan_reports[peer] <= orphan_reports[node])
+#elif defined(WITH_ANY_LAST_COPY)
+#define yields_to(peer, node) (role[peer] == lost || orphan_reports[peer] != 0)
 #else
-#define get_survivor_electors(node) (ALL_NODES & ~lost_nodes)
+#define yields_to(peer, node) \
+  (role[peer] == lost || (orphan_reports[peer] != 0 && orphan_reports[peer] <= orphan_reports[node]))
 #endif
-#define get_electors(node) (is_survivor(node) -> get_survivor_electors(node) : get_voters(get_membership(node)))
-#define has_won(node) \
-  (is_survivor(node) -> (get_survivor_electors(node) & ~votes[node]) == 0 \
-                      : is_quorum(votes[node], get_membership(node)))
-#define can_commit(node, set) \
-  (is_survivor(node) -> 2 * count_nodes((set) & get_surviving_voters(node)) > count_nodes(get_surviving_voters(node)) \
-                      : is_quorum(set, get_membership(node)))
 
 /* Election and replication */
 
@@ -379,7 +381,7 @@ inline request_vote(node, peer) {
   /* A demoted voter cannot campaign, so it requires only what was committed before its demotion. */
   log_index = length[peer];
   do
-  :: peer == LEAVING_NODE && !is_survivor(node) && get_membership(peer) == REMOVING_LEARNER &&
+  :: peer == LEAVING_NODE && get_membership(peer) == REMOVING_LEARNER &&
      (get_entry(peer, log_index) & 3) == REMOVING_LEARNER -> log_index--
   :: else -> break
   od;
@@ -478,7 +480,7 @@ end:
   PEER_ACTIONS((self + 3) % NODE_COUNT)
   :: d_step {
     !is_recovering(self) && (get_voters(get_membership(self)) & ~lost_nodes & get_bit(self)) != 0 &&
-    term[self] < MAX_TERM + has_skipped_terms ->
+    term[self] < MAX_TERM + (has_skipped_terms && MAX_LOST_COUNT < 2) ->
     start_campaign(self, term[self] + 1)
   }
   :: d_step { role[self] == candidate && has_won(self) -> become_leader(self) }
@@ -512,14 +514,29 @@ end:
   }
   :: d_step { role[self] == querying && lost_nodes != 0 -> evaluate_answers(self) }
   :: d_step {
-    /* The most current log may be a learner's, so any member campaigns. */
-    !is_recovering(self) && role[self] != lost && has_lost_majority(self) && term[self] < SURVIVOR_TERM ->
+    /* A report may be out of date when it counts, and a node that is still recovering reports too. */
+    lost_count >= 2 && last_copy_nodes == 0 && role[self] != lost && role[self] != leader ->
+    orphan_reports[self] = get_last_entry(self) + 1
+  }
+  :: d_step {
+    last_copy_nodes == 0 && orphan_reports[self] != 0 &&
+    yields_to(0, self) && yields_to(1, self) && yields_to(2, self) && yields_to(3, self) ->
+    printf("node %d is chosen as the last copy\n", self);
+    last_copy_nodes = get_bit(self);
+    for (log_index : 0 .. NODE_COUNT - 1) { orphan_reports[log_index] = 0 }
+    skip
+  }
+  :: d_step {
+    /* The other nodes may never learn of the choice. */
+    last_copy_nodes == get_bit(self) && term[self] < SURVIVOR_TERM && !is_survivor(self) ->
+    clear_answers(self);
 #ifdef WITHOUT_SKIPPED_TERMS
     start_campaign(self, term[self] + 1);
 #else
     start_campaign(self, SURVIVOR_TERM);
 #endif
-    survivor_nodes = survivor_nodes | get_bit(self)
+    survivor_nodes = get_bit(self);
+    become_leader(self)
   }
   :: d_step { role[self] == leader && is_survivor(self) -> advance_commit_index(self) }
 #endif
@@ -533,7 +550,7 @@ end:
   }
 #endif
   :: d_step {
-    /* The next step of the change. A leader never starts its own removal, and survivors change nothing. */
+    /* The next step of the change. A leader never starts its own removal, and the last copy changes nothing. */
     role[self] == leader && commit_index[self] == length[self] && get_membership(self) != CHANGED &&
     !is_survivor(self) && (self != LEAVING_NODE || get_membership(self) != ADDING_LEARNER) ->
 #ifdef WITHOUT_REMOVING_LEARNER

@@ -27,7 +27,7 @@ groups:
         for: 2m
         labels: {severity: critical, promise: "3"}
         annotations:
-          summary: "Replicas on {{ $labels.node }} wait for a peer; restart that merger or remove it."
+          summary: "Channels on {{ $labels.node }} lack a complete replica; restart the missing merger or add one."
       - alert: TracksplitTracksInFallback
         expr: tracksplit_fallback_tracks > 0
         for: 15s

@@ -28,12 +28,20 @@ DrainView describe_drain(const ChannelScheduler& channels, const Directory& dire
       ++view.active_count;
     }
     if (has_vote && (!is_directory_current || !is_quorum(membership, is_up))) ++view.dependent_count;
+    // The coordinator lists a former voter until two others hold the history.
+    const ChannelEntry* entry = directory.find_channel(id);
+    if (!has_vote && entry != nullptr && contains_node(entry->retiring, self)) {
+      ++view.dependent_count;
+      view.served_entry_count += slot.channel.get_served_entry_count();
+    }
   }
   return view;
 }
 
 bool DrainPolicy::may_leave(const DrainView& view, Instant now) {
-  if (dependent_count_ == 0 || view.dependent_count < dependent_count_) progress_time_ = now;
+  const bool has_served =
+      std::exchange(served_entry_count_, view.served_entry_count) != view.served_entry_count;
+  if (has_served || dependent_count_ == 0 || view.dependent_count < dependent_count_) progress_time_ = now;
   dependent_count_ = view.dependent_count;
   if (view.dependent_count != 0) return now - progress_time_ >= timeout;
   const bool can_move_replicas = view.has_spare && view.replica_count != 0;

@@ -21,6 +21,8 @@ class HostedChannel {
 
   ChannelId get_id() const { return replica_.get_log().get_channel(); }
   const Replica& get_replica() const { return replica_; }
+  /// Of the history that other replicas have fetched.
+  uint64_t get_served_entry_count() const { return driver_.get_served_entry_count(); }
   /// Null unless this node serves the channel.
   ChannelLeader* get_leader() { return leader_.get(); }
   const ChannelLeader* get_leader() const { return leader_.get(); }

@@ -20,9 +20,20 @@ void Backfill::request_next_chunk() {
   next_request_time_ = now + environment_.timing.get_fast_retry_delay();
 
   const EntryId base = log_.get_state().base.last_removed;
-  if (std::exchange(requested_entry_, base) != base) absent_holders_.clear();
+  if (std::exchange(requested_entry_, base) != base) {
+    absent_holders_.clear();
+    is_second_round_ = false;
+  }
   std::vector<NodeId> holders = list_holders();
   const auto is_absent = [&](NodeId node) { return contains_node(absent_holders_, node); };
+  // One round of answers does not prove a loss:
+  //   1. two voters lack the entry;
+  //   2. they fetch it from a former member, which then deletes its copy;
+  //   3. the former member lacks the entry.
+  if (!is_second_round_ && !absent_holders_.empty() && std::ranges::all_of(holders, is_absent)) {
+    is_second_round_ = true;
+    absent_holders_.clear();
+  }
   log_.set_history_lost(!placement_.replicas.empty() && std::ranges::all_of(holders, is_absent));
   const bool is_expired =
       std::ranges::any_of(expired_indexes_, [&](const auto& item) { return item.second >= base.index; });

@@ -30,6 +30,7 @@ class Backfill {
   /// The log's base, and the peers that lack that entry.
   EntryId requested_entry_;
   std::vector<NodeId> absent_holders_;
+  bool is_second_round_ = false;
   /// How far each peer has expired its log. One that is low on space does so early.
   std::map<NodeId, LogIndex> expired_indexes_;
   Instant next_request_time_;

@@ -27,7 +27,7 @@ Leadership::Leadership(ReplicaEnvironment& environment, ReplicaLog& log, const P
 
 size_t Leadership::count_complete_voters() const {
   return std::ranges::count_if(log_.get_membership().voters, [&](NodeId node) {
-    return node == environment_.self ? log_.has_synced_history() : replicator_.is_complete(node);
+    return node == environment_.self ? !log_.is_history_pending() : replicator_.is_complete(node);
   });
 }
 

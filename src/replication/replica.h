@@ -35,7 +35,7 @@ class Replica {
   bool has_live_leader() const { return is_leader() || std::holds_alternative<Following>(state_); }
   bool is_recovering() const { return recovery_ != nullptr; }
   /// It may vote, and has synced all retained history that still exists.
-  bool is_complete() const { return !is_recovering() && log_.has_synced_history(); }
+  bool is_complete() const { return !is_recovering() && !log_.is_history_pending(); }
   /// The leader could not commit without this follower, because another voter is down or lags.
   bool is_needed_by_leader() const;
   Term get_term() const { return log_.get_state().term; }

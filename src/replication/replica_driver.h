@@ -24,6 +24,7 @@ class ReplicaDriver {
     apply_effects();
   }
   void serve_history(NodeId peer, const HistoryRequest& request);
+  uint64_t get_served_entry_count() const { return served_entry_count_; }
   void tick();
   /// Call it again when the store has synced the returned ticket.
   WriteTicket flush();
@@ -40,6 +41,7 @@ class ReplicaDriver {
   ReplicaContext& context_;
   StoredLog log_;
   Replica replica_;
+  uint64_t served_entry_count_ = 0;
   Instant next_link_check_time_;
 };
 

@@ -57,12 +57,14 @@ void ReplicaLog::allow_skip(LogSuffix& suffix) const {
 }
 
 std::optional<LogIndex> ReplicaLog::find_checkpoint(BundleIndex bundle, LogIndex max_index) const {
+  const LogIndex base_index =
+      std::max(get_base_index(), has_unsynced_history() ? unsynced_history_index_ : 0);
   for (const auto& [index, checkpoint] : outline_.get_checkpoints() | std::views::reverse) {
-    if (index <= max_index && checkpoint.next_bundle <= bundle && checkpoint.replay_from > get_base_index()) {
+    if (index <= max_index && checkpoint.next_bundle <= bundle && checkpoint.replay_from > base_index) {
       return index;
     }
   }
-  if (get_base_index() == 0) return 0;
+  if (base_index == 0) return 0;
   return std::nullopt;
 }
 

@@ -49,7 +49,7 @@ class ReplicaLog {
   /// Lets the receiver start its log with `suffix`, unless that omits part of the head.
   void allow_skip(LogSuffix& suffix) const;
   /// Returns the latest checkpoint up to `max_index` from which a replay releases `bundle`, zero for the
-  /// start of the log, or nothing if that bundle precedes the base.
+  /// start of the log, or nothing if that bundle is not on this disk.
   std::optional<LogIndex> find_checkpoint(BundleIndex bundle, LogIndex max_index) const;
   const CheckpointRecord& get_checkpoint(LogIndex index) const;
 
@@ -61,11 +61,11 @@ class ReplicaLog {
   /// Returns the suffix without entries that starts at `first_index`.
   LogSuffix get_empty_suffix(LogIndex first_index) const;
 
-  /// Retained entries before the base are missing here, and another node may hold them.
-  bool is_history_pending() const { return state_.is_history_missing && !is_history_lost_; }
+  /// Some retained history is not on this disk yet, and another node may hold it.
+  bool is_history_pending() const {
+    return (state_.is_history_missing && !is_history_lost_) || has_unsynced_history();
+  }
   bool has_unsynced_history() const { return synced_write_count_ < history_write_count_; }
-  /// All retained history that still exists is on this disk.
-  bool has_synced_history() const { return !is_history_pending() && !has_unsynced_history(); }
   /// Returns the outline of the log or the fragment that holds `entry`, or null.
   const LogOutline* find_outline(EntryId entry) const;
   /// `entries` end with `last_entry`, or are none.
@@ -153,6 +153,8 @@ class ReplicaLog {
   SlidingWindow<Indexed<uint64_t>> pending_writes_;
   uint64_t state_write_count_ = 0;
   uint64_t history_write_count_ = 0;
+  /// While history is unsynced, the entries up to here cannot be read.
+  LogIndex unsynced_history_index_ = 0;
 };
 
 }  // namespace tracksplit

@@ -81,6 +81,7 @@ void ReplicaLog::prepend_entries(const LogBase& base, const EncodedEntries& entr
   for (const LogEntry& entry : decode_entries(entries)) older.add_entry(++index, entry);
   if (EntryId{older.get_entry_term(index), index} != state_.base.last_removed)
     throw ProtocolError("the history does not end with the requested entry");
+  if (!has_unsynced_history()) unsynced_history_index_ = index;
   outline_.prepend(older);
 
   while (!fragments_.empty() && fragments_.back().last_index >= get_base_index()) {

@@ -116,9 +116,10 @@ TEST_F(ReplicaLogTest, CopiedHistoryExpiresWhenItsOriginalDoes) {
   log.read_history(head.previous, Instant(13s),
                    [&](const HistoryReply& reply) { copy.add_history(reply, Instant(500s)); });
   sync();
-  EXPECT_EQ(copy.find_checkpoint(60, 11), 4);
+  EXPECT_EQ(copy.find_checkpoint(60, 11), std::nullopt) << "a replay reads only synced entries";
   copy.write_new_entries();
   copy.set_synced_write_count(UINT64_MAX);
+  EXPECT_EQ(copy.find_checkpoint(60, 11), 4);
   copy.advance_commit_index(11);
   copy.trim(Instant(500s));
   EXPECT_EQ(copy.get_base_index(), 7);

@@ -1,0 +1,111 @@
+#include <nlohmann/json.hpp>
+
+#include "net/status_query.h"
+#include "simulation/checks/scripted_run.h"
+
+namespace tracksplit {
+namespace {
+
+/// The disks are so slow that copying the history takes about ten seconds.
+class RepairTest : public ScriptedRunTest {
+ protected:
+  RepairTest() {
+    plan.cluster.node_counts[Role::merger] = 7;
+    plan.cluster.policy.retention = 10min;
+    plan.cluster.disk.bytes_per_second = 1'000'000;
+    plan.workloads.front().request.rates.video.kbps = 400;
+    plan.workloads.front().source.has_full_payloads = true;
+    start_run();
+    run_for(60s);
+  }
+
+  /// The sum of the RECOVERING column.
+  int count_recovering_replicas() {
+    int count = 0;
+    for (const SimulatedNode* merger : get_cluster().list_nodes(Role::merger)) {
+      if (merger->process == nullptr || merger->host.is_paused()) continue;
+      std::optional<StatusResult> result;
+      const auto query = query_status(get_workload().get_viewer_host(), merger->get_peer_address(), {}, 1s,
+                                      [&](StatusResult outcome) { result = std::move(outcome); });
+      EXPECT_TRUE(run->get_simulation().run_until([&] { return result.has_value(); }, 2s));
+      count +=
+          nlohmann::json::parse(result.value().json.value())["gauges"]["recovering_replica_count"].get<int>();
+    }
+    return count;
+  }
+
+  size_t count_copies_of_first_entry() {
+    return std::ranges::count_if(get_cluster().list_nodes(Role::merger), [](const SimulatedNode* merger) {
+      const auto& replicas = merger->data.disk.replicas;
+      return !merger->host.is_paused() && !replicas.empty() &&
+             replicas.begin()->second.find_entry(1) != nullptr;
+    });
+  }
+};
+
+TEST_F(RepairTest, SurvivesASilentMergerEveryThreeSecondsAndACursorWaitsForTheHistory) {
+  const std::vector<SimulatedNode*> founders = list_replicas();
+  for (SimulatedNode* merger : founders) {
+    merger->host.pause();
+    run_for(3s);
+  }
+  expect_live_viewer(1s);
+  EXPECT_EQ(get_workload().get_incarnation_count(), 1);
+  ASSERT_EQ(count_copies_of_first_entry(), 0);
+
+  size_t bundle_count = 0;
+  const Viewer viewer(
+      get_workload().get_viewer_host(),
+      {.addresses = get_cluster().list_client_addresses(Role::edge),
+       .channel = "news",
+       .language = get_workload().get_config().outputs.front().language,
+       .cursor = Cursor{get_workload().get_current_incarnation()}},
+      {.on_bundle = [&](const Bundle&) { ++bundle_count; },
+       .on_finished = [](const std::optional<Error>& error) { EXPECT_FALSE(error) << error->message; }});
+  run_for(10s);
+  EXPECT_EQ(bundle_count, 0);
+  EXPECT_GT(count_recovering_replicas(), 0);
+
+  // It has been replaced, yet keeps its copy.
+  founders.back()->host.resume();
+  run_for(80s);
+  EXPECT_GT(bundle_count, 30 * 160);
+  EXPECT_EQ(count_copies_of_first_entry(), 3);
+  finish_run();
+}
+
+TEST_F(RepairTest, StatusShowsRecoveryFromTheFailureUntilThreeVotersHoldTheHistory) {
+  EXPECT_EQ(count_recovering_replicas(), 0);
+  list_replicas().back()->host.pause();
+  run_for(300ms);
+  int poll_count = 0;
+  for (; count_recovering_replicas() != 0; run_for(100ms)) ASSERT_LT(++poll_count, 300);
+  EXPECT_GT(poll_count, 50);
+  EXPECT_EQ(count_copies_of_first_entry(), 3);
+  finish_run();
+}
+
+TEST_F(RepairTest, HistoryKeepsTwoCopiesWhileAllItsMergersDrain) {
+  const std::vector<SimulatedNode*> founders = list_replicas();
+  // The copy then outlasts the timeout of a drain.
+  run_for(3min);
+  size_t drained_count = 0;
+  for (SimulatedNode* merger : founders) {
+    const auto exit = [&, merger] {
+      ++drained_count;
+      merger->host.pause();
+    };
+    merger->host.post([=, this] {
+      merger->process->service->drain([=, this] { run->get_simulation().schedule({}, exit); });
+    });
+  }
+  for (int poll_count = 0; drained_count < founders.size(); run_for(50ms)) {
+    ASSERT_LT(++poll_count, 2000);
+    ASSERT_GE(count_copies_of_first_entry(), 2);
+  }
+  EXPECT_GE(count_copies_of_first_entry(), 2);
+  finish_run();
+}
+
+}  // namespace
+}  // namespace tracksplit
