@@ -110,7 +110,7 @@ class Cluster:
         self.edge_ports = [self.reserve_port() for _ in range(2)]
         self.encoder_ports: dict[str, list[int]] = {}
         self.http_ports: list[int] = []
-        self.replacement_count = 0
+        self.replaced_nodes: list[Node] = []
 
         for address in coordinator_addresses:
             self.add_node("coordinator", "coordinator", "--etcd-client-listen", self.reserve_address(),
@@ -133,12 +133,18 @@ class Cluster:
 
     def create_successor(self, group: str, node: Node) -> Node:
         """Replaces `node` with one that has a new name and peer address, and the same client address."""
-        self.replacement_count += 1
+        self.replaced_nodes.append(node)
         command = node.command[node.command.index(str(self.program)):node.command.index("--name")]
         command[command.index("--listen") + 1] = self.reserve_address()
-        successor = Node(f"{group}-r{self.replacement_count}", command, self.directory)
+        successor = Node(f"{group}-r{len(self.replaced_nodes)}", command, self.directory)
         self.nodes[group][self.nodes[group].index(node)] = successor
         return successor
+
+    async def remove_replaced_nodes(self) -> None:
+        """Declares them lost, as the cluster does by itself only after ten minutes."""
+        for node in self.replaced_nodes:
+            command = [str(self.program), "node", "remove", node.name, *self.coordinator_flags]
+            await asyncio.to_thread(lambda: subprocess.run(command, capture_output=True))
 
     def enable_media(self) -> None:
         """Adds the RTMP, SRT and HTTP ports, and loads the fault shim into every node."""

@@ -120,6 +120,8 @@ class FleetScenario(Scenario):
         await asyncio.gather(*churns)
         self.record.continuous_intervals.append(Interval(start, time.monotonic()))
         await self.wait_for_processed_output()
+        # A log with one replaced and one restarted replica waits for this.
+        await self.cluster.remove_replaced_nodes()
         follower.cancel()
         await self.read_all_outputs()
         if status := await load:
