@@ -38,7 +38,6 @@ void run_merger(const MergerFlags& flags) {
   const uint64_t usable_size =
       std::filesystem::space(log_options.directory).available + log.get_statistics().disk_size;
   options.max_disk_bytes = flags.max_disk_mib ? *flags.max_disk_mib << 20 : usable_size / 10 * 9;
-  options.has_video_standby = runner.get_config().has_video_standby;
   options.get_store_metrics = [&log] { return get_store_metrics(log.get_statistics()); };
   Merger merger(runner.get_loop(), runner.get_directory(), log, options);
   runner.run(merger);

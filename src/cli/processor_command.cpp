@@ -41,6 +41,7 @@ void run_processor(const ProcessorFlags& flags) {
   ThreadPool thread_pool(loop, pool_options);
   Processor processor(loop, runner.get_directory(), thread_pool,
                       {.node = runner.get_node_options(),
+                       .links = runner.get_config().links,
                        .pool = pool,
                        .max_track_count = flags.max_track_count,
                        .launcher = &launcher});

@@ -127,7 +127,6 @@ Config read_config(const ConfigTable& root) {
   read_publish_policy(root.get_table("security"), config.policy.pipelines, config.ingest.publish_policy);
   read_ingest(root.get_table("ingest"), config.ingest);
   read_processor(root.get_table("processor"), config.processor);
-  root.get_table("leases").read("video_standby", config.has_video_standby);
   read_links(root.get_table("links"), config.links);
   root.reject_unknown_keys();
   return config;

@@ -31,8 +31,6 @@ struct Config {
   IngestOptions ingest;
   ThreadPoolOptions processor;
   LinkOptions links;
-  /// See MergerOptions::has_video_standby.
-  bool has_video_standby = false;
   std::map<Role, EventLoopOptions> event_loops;
   WriteAheadLogOptions storage;
 };

@@ -44,6 +44,7 @@ void MergeState::apply(const Record& record, std::vector<Release>& releases) {
   const auto* decision = std::get_if<DecisionRecord>(&record);
   if (decision != nullptr) buffers_.add_decision(*decision);
   if (const auto* unit = std::get_if<UnitRecord>(&record)) buffers_.add_unit(index, *unit);
+  if (const auto* grant = std::get_if<GrantRecord>(&record)) buffers_.add_grant(*grant);
   // The snapshot already reflects every other effect of the entries before its checkpoint.
   if (index < checkpoint_index_) return;
 
@@ -56,8 +57,6 @@ void MergeState::apply(const Record& record, std::vector<Release>& releases) {
             input_.apply(value);
           } else if constexpr (std::is_same_v<Type, GrantRecord>) {
             leases_[value.track] = {value.epoch, value.processor};
-          } else if constexpr (std::is_same_v<Type, TermStartRecord>) {
-            for (TrackLease& lease : leases_) lease.epoch = {};
           } else if constexpr (std::is_same_v<Type, CheckpointRecord>) {
             checkpoint_index_ = index;
             checkpoint_bundle_ = outputs_.get_slowest_bundle();

@@ -7,7 +7,7 @@ namespace tracksplit {
 /// The latest grant of a track.
 struct TrackLease {
   static constexpr size_t base_field_count = 2;
-  /// Zero once a fallback or a new term has ended the lease.
+  /// Zero once a fallback has ended the lease.
   Epoch epoch;
   NodeId processor = NodeId::none;
 };

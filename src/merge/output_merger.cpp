@@ -137,19 +137,8 @@ VideoRelease OutputMerger::build_video(const TrackBuffers& buffers, BundleIndex 
   }
 
   OutputUnit frame = buffers.get_output(video_track, position);
-  if (frame.unit.has_flag(unit_flags::fallback)) {
-    release.is_private = config_.tracks[video_track].stage.privacy;
-    // A raw delta frame cannot reference processed frames, so the viewer first gets its raw references.
-    if (!frame.unit.has_flag(unit_flags::keyframe) &&
-        buffers.get_decision(video_track, position - 1).fallback_reason == FallbackReason::none) {
-      for (Position earlier = buffers.find_decode_start(Source::video, position); earlier < position;
-           ++earlier) {
-        OutputUnit& reference = release.video.frames.emplace_back(frame);
-        reference.unit = frames[earlier].unit;
-        reference.unit.flags |= unit_flags::decode_only | unit_flags::fallback;
-      }
-    }
-  }
+  release.is_private = frame.unit.has_flag(unit_flags::fallback) && config_.tracks[video_track].stage.privacy;
+  release.video.frames = buffers.list_reference_frames(position);
   release.video.frames.push_back(std::move(frame));
   release.is_join_point = release.video.frames.front().unit.has_flag(unit_flags::keyframe);
   return release;

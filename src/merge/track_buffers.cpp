@@ -33,9 +33,15 @@ void TrackBuffers::add_decision(const DecisionRecord& record) {
   decisions.push_back(record);
 }
 
+void TrackBuffers::add_grant(const GrantRecord& record) {
+  if (record.track == video_track) reference_frames_[record.first_position] = record.reference_frames;
+}
+
 void TrackBuffers::drop_before(Source source, Position position) {
   if (position <= units_[source].get_first()) return;
   units_[source].drop_before(position);
+  if (source == Source::video)
+    reference_frames_.erase(reference_frames_.begin(), reference_frames_.lower_bound(position));
   for (size_t track = 0; track < decisions_.size(); ++track) {
     if (config_.tracks[track].source == source) decisions_[track].drop_before(position);
   }
@@ -74,6 +80,33 @@ Position TrackBuffers::find_decode_start(Source source, Position position) const
 Unit TrackBuffers::get_input(TrackIndex track, Position position) const {
   const TrackConfig& config = config_.tracks[track];
   return config.input ? get_output(*config.input, position).unit : units_[config.source][position].unit;
+}
+
+std::vector<OutputUnit> TrackBuffers::list_reference_frames(Position position) const {
+  std::vector<OutputUnit> frames;
+  const DecisionRecord& decision = decisions_[video_track][position];
+  const auto add_frame = [&](Position earlier) -> Unit& {
+    frames.push_back({units_.video[earlier].unit, {decision.epoch}, decision.fallback_reason});
+    return frames.back().unit;
+  };
+  if (decision.fallback_reason != FallbackReason::none) {
+    const Position start = find_decode_start(Source::video, position);
+    if (start == position || decisions_[video_track][position - 1].fallback_reason != FallbackReason::none)
+      return frames;
+    for (Position earlier = start; earlier < position; ++earlier) {
+      add_frame(earlier).flags |= unit_flags::decode_only | unit_flags::fallback;
+    }
+  } else if (const auto found = reference_frames_.find(position); found != reference_frames_.end()) {
+    for (Position earlier = position - found->second.size();
+         const ReferenceResult& reference : found->second) {
+      Unit& unit = add_frame(earlier++);
+      unit.flags = reference.flags | unit_flags::decode_only;
+      unit.presentation_offset_us = 0;
+      unit.checksum = reference.checksum;
+      unit.payload = reference.payload;
+    }
+  }
+  return frames;
 }
 
 OutputUnit TrackBuffers::get_output(TrackIndex track, Position position) const {

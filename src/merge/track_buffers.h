@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "core/prefetch.h"
 #include "merge/pairing.h"
 #include "protocol/log_records.h"
@@ -14,9 +16,10 @@ class TrackBuffers {
  public:
   TrackBuffers(const ChannelConfig& config, PerSource<Position> first_positions);
 
-  /// Both ignore a position before the buffers' start, as a replay from a checkpoint delivers some.
+  /// Each ignores a position before the buffers' start, as a replay from a checkpoint delivers some.
   void add_unit(LogIndex index, const UnitRecord& record);
   void add_decision(const DecisionRecord& record);
+  void add_grant(const GrantRecord& record);
   void drop_before(Source source, Position position);
 
   void prefetch_members() const {
@@ -42,6 +45,9 @@ class TrackBuffers {
 
   Unit get_input(TrackIndex track, Position position) const;
   OutputUnit get_output(TrackIndex track, Position position) const;
+  /// The decode-only frames that a viewer needs before the video output at `position`, where that continues
+  /// another bitstream than the frame before it.
+  std::vector<OutputUnit> list_reference_frames(Position position) const;
   const DecisionRecord& get_decision(TrackIndex track, Position position) const {
     return decisions_[track][position];
   }
@@ -50,6 +56,8 @@ class TrackBuffers {
   const ChannelConfig& config_;
   UnitWindows units_;
   std::vector<SlidingWindow<DecisionRecord>> decisions_;
+  /// By the first position of their grant.
+  std::map<Position, std::vector<ReferenceResult>> reference_frames_;
 };
 
 }  // namespace tracksplit

@@ -16,20 +16,21 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, Playo
       input_(runtime_, driver.get_log().get_channel(), state_,
              [this](Record record) { append(std::move(record)); }) {
   if (state_.get_outputs().is_finished) finish_index_ = inherited_index_;
-  leases_.tick();
+  leases_.tick(replica_.get_commit_index());
 }
 
 void ChannelLeader::prefetch(const ChannelAccess& access, size_t depth) const {
   using Kind = ChannelAccess::Kind;
+  const LeaseTable& leases = leases_.get_table();
   if (depth == 0) {
     outputs_.prefetch_members();
     if (access.kind != Kind::result) input_.prefetch_members();
     if (access.kind != Kind::replication) state_.prefetch_members();
   }
-  if (access.kind == Kind::unit) leases_.prefetch_tracks(leases_.get_source_readers(access.source), depth);
-  if (access.kind == Kind::tick) leases_.prefetch_tracks(leases_.get_all_tracks(), depth);
+  if (access.kind == Kind::unit) leases.prefetch_tracks(leases.get_source_readers(access.source), depth);
+  if (access.kind == Kind::tick) leases.prefetch_tracks(leases.get_all_tracks(), depth);
   if (access.kind == Kind::result) {
-    leases_.prefetch_tracks(leases_.get_dependent_tracks(access.track), depth);
+    leases.prefetch_tracks(leases.get_dependent_tracks(access.track), depth);
     // Video is usually the slowest track, so its result releases a bundle.
     if (access.track == video_track && depth == 1) state_.prefetch_next_bundle();
   }

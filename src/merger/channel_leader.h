@@ -1,6 +1,6 @@
 #pragma once
 
-#include "lease/lease_table.h"
+#include "lease/lease_driver.h"
 #include "merger/input_stream.h"
 #include "merger/output_streams.h"
 #include "replication/replica_driver.h"
@@ -25,8 +25,8 @@ class ChannelLeader {
                 std::function<void()> request_flush);
 
   const MergeState& get_state() const { return state_; }
-  LeaseTable& get_leases() { return leases_; }
-  const LeaseTable& get_leases() const { return leases_; }
+  LeaseDriver& get_leases() { return leases_; }
+  const LeaseTable& get_lease_table() const { return leases_.get_table(); }
   InputStream& get_input() { return input_; }
   const InputStream& get_input() const { return input_; }
   OutputStreams& get_outputs() { return outputs_; }
@@ -57,7 +57,7 @@ class ChannelLeader {
   std::optional<LogIndex> finish_index_;
   std::vector<Release> releases_;
   OutputStreams outputs_;
-  LeaseTable leases_;
+  LeaseDriver leases_;
   InputStream input_;
 };
 

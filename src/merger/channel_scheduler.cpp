@@ -21,6 +21,7 @@ ChannelScheduler::ChannelScheduler(ReplicaContext& replica_context, LeaseContext
       lease_context_(lease_context),
       directory_(directory),
       handlers_(std::move(handlers)),
+      hedge_timer_(runtime_.create_timer([this] { tick_overdue_channels(); })),
       flush_timer_(runtime_.create_timer([this] { flush_channels(); })),
       throttle_timer_(runtime_.create_timer([this] {
         for (const ChannelId id : std::exchange(throttled_channels_, {})) touch_channel(id);
@@ -87,6 +88,8 @@ void ChannelScheduler::flush_channel(Slot& slot) {
   slot.is_flush_pending = false;
   const auto [ticket, is_throttled, tick_interval] = slot.channel.flush();
   slot.tick_interval = tick_interval;
+  const ChannelLeader* leader = slot.channel.get_leader();
+  slot.hedge_time = leader == nullptr ? Instant::max() : leader->get_lease_table().get_hedge_time();
   if (ticket > slot.awaited_ticket) {
     slot.awaited_ticket = ticket;
     sync_waiters_.emplace_back(ticket, slot.channel.get_id());
@@ -106,7 +109,10 @@ void ChannelScheduler::handle_sync() {
 void ChannelScheduler::tick_channels(bool ticks_all_leaders) {
   const Instant now = runtime_.now();
   std::vector<Slot*> due_slots;
+  const Instant overdue_limit = runtime_.get_observed_time() + lease_context_.timing.get_hedge_margin();
+  overdue_channels_.clear();
   for (auto& [id, slot] : slots_) {
+    if (slot.hedge_time < overdue_limit) overdue_channels_.push_back(id);
     if (now - slot.last_tick_time >= slot.tick_interval ||
         (ticks_all_leaders && slot.channel.get_leader() != nullptr)) {
       due_slots.push_back(&slot);
@@ -118,12 +124,29 @@ void ChannelScheduler::tick_channels(bool ticks_all_leaders) {
   for_each_prefetched(
       due_slots, HostedChannel::prefetch_depth_count,
       [](const Slot* slot, size_t depth) { slot->prefetch({ChannelAccess::Kind::tick}, depth); },
-      [&](size_t index) {
-        Slot& slot = *due_slots[index];
-        slot.last_tick_time = now;
-        slot.channel.tick();
-        schedule_flush(slot);
-      });
+      [&](size_t index) { tick_channel(*due_slots[index]); });
+  tick_overdue_channels();
+}
+
+void ChannelScheduler::tick_channel(Slot& slot) {
+  slot.last_tick_time = runtime_.now();
+  slot.channel.tick();
+  schedule_flush(slot);
+}
+
+void ChannelScheduler::tick_overdue_channels() {
+  handlers_.before_flush();
+  Duration next_delay = Duration::max();
+  std::erase_if(overdue_channels_, [&](ChannelId id) {
+    Slot* slot = find_slot(id);
+    if (slot == nullptr || slot->hedge_time == Instant::max()) return true;
+    const Duration delay = slot->hedge_time - runtime_.get_observed_time();
+    if (delay <= 0us) tick_channel(*slot);
+    if (delay <= 0us || delay > lease_context_.timing.get_hedge_margin()) return true;
+    next_delay = std::min(next_delay, delay);
+    return false;
+  });
+  if (!overdue_channels_.empty()) hedge_timer_->start_at(runtime_.now() + next_delay);
 }
 
 }  // namespace tracksplit

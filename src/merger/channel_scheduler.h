@@ -17,6 +17,8 @@ class ChannelScheduler {
     WriteTicket awaited_ticket = 0;
     Instant last_tick_time;
     Duration tick_interval{};
+    /// See LeaseTable::get_hedge_time; an observed time.
+    Instant hedge_time = Instant::max();
     /// Inline, which saves a cache miss per message.
     HostedChannel channel;
 
@@ -60,6 +62,9 @@ class ChannelScheduler {
   void flush_channels();
   void flush_channel(Slot& slot);
   void handle_sync();
+  void tick_channel(Slot& slot);
+  /// Ticks those of overdue_channels_ whose hedge time has come, and waits for the next one.
+  void tick_overdue_channels();
 
   Runtime& runtime_;
   ReplicaContext& replica_context_;
@@ -72,6 +77,9 @@ class ChannelScheduler {
   std::vector<Slot*> flush_queue_;
   std::vector<std::pair<WriteTicket, ChannelId>> sync_waiters_;
   std::vector<ChannelId> throttled_channels_;
+  /// The channels whose hedge time may come before the next regular tick.
+  std::vector<ChannelId> overdue_channels_;
+  std::unique_ptr<Timer> hedge_timer_;
   std::unique_ptr<Timer> flush_timer_;
   std::unique_ptr<Timer> throttle_timer_;
 };

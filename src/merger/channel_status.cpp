@@ -33,24 +33,31 @@ std::pair<SourceTime, SourceTime> get_track_times(const MergeState& state, Track
   return {units.contains(watermark) ? units[watermark].unit.timestamp : end, end};
 }
 
-json describe_track(const ChannelLeader& leader, TrackIndex index, const Directory& directory) {
+json get_processor_name(const Lease* lease) {
+  return lease == nullptr ? json() : json(lease->get_processor().entry.name);
+}
+
+json describe_track(const ChannelLeader& leader, TrackIndex index) {
   const MergeState& state = leader.get_state();
   const TrackConfig& config = state.get_config().tracks[index];
-  const LeaseTable::Track& track = leader.get_leases().get_tracks()[index];
-  const Epoch epoch = state.get_lease(index).epoch;
+  const Track& track = leader.get_lease_table().get_tracks()[index];
+  const Lease* lease = track.get_holder() != nullptr ? track.get_holder() : track.get_candidate();
+  const Epoch epoch = lease == nullptr ? Epoch{} : lease->get_epoch();
   const auto [watermark, end] = get_track_times(state, index);
   return {{"name", config.name},
-          {"processor", track.current ? json(track.current->get_processor().entry.name) : json()},
-          {"successor", track.successor ? get_node_name(directory, track.successor->get_node()) : json()},
+          {"state", get_state_name(track.get_state())},
+          {"processor", get_processor_name(lease)},
+          {"successor", get_processor_name(track.get_successor() != lease ? track.get_successor() : nullptr)},
+          {"standby", get_processor_name(track.get_successor() == nullptr ? track.get_candidate() : nullptr)},
           {"epoch", {epoch.term, epoch.counter}},
           {"watermark_us", watermark.time_since_epoch().count()},
           {"lag_us", (end - watermark).count()},
           {"pending_count", state.get_buffers().get_units()[config.source].get_end() -
                                 state.get_buffers().get_watermark(index)},
-          {"is_in_fallback", track.passthrough_reason != FallbackReason::none},
-          {"fallback_count", track.fallback_count},
-          {"last_fallback_reason", get_reason_name(track.last_fallback_reason)},
-          {"last_lease_end", track.last_failure}};
+          {"is_in_fallback", track.get_fallback_reason() != FallbackReason::none},
+          {"fallback_count", track.get_fallback_count()},
+          {"last_fallback_reason", get_reason_name(track.get_last_fallback_reason())},
+          {"last_lease_end", track.get_last_lease_end()}};
 }
 
 json describe_move(const LeaseMove& move, const ChannelConfig& config, const Directory& directory,
@@ -81,7 +88,7 @@ json describe_disturbed_channels(const std::vector<const HostedChannel*>& led_ch
     const std::string& name = leader.get_state().get_config().request.name;
     if (count_fallback_tracks(leader) != 0) summary["fallback"].push_back(name);
     if (compute_watermark_lag(leader) > max_normal_lag) summary["lagging"].push_back(name);
-    for (const LeaseMove& move : leader.get_leases().get_recent_moves()) {
+    for (const LeaseMove& move : leader.get_lease_table().get_recent_moves()) {
       const int64_t second = move.time.time_since_epoch() / 1s;
       ++move_groups.try_emplace({second, move.from, move.reason}, channel, &move).first->second.track_count;
     }
@@ -97,8 +104,8 @@ json describe_disturbed_channels(const std::vector<const HostedChannel*>& led_ch
 }
 
 size_t count_fallback_tracks(const ChannelLeader& leader) {
-  return std::ranges::count_if(leader.get_leases().get_tracks(), [](const LeaseTable::Track& track) {
-    return track.passthrough_reason != FallbackReason::none;
+  return std::ranges::count_if(leader.get_lease_table().get_tracks(), [](const Track& track) {
+    return track.get_fallback_reason() != FallbackReason::none;
   });
 }
 
@@ -126,10 +133,10 @@ json describe_channel(const HostedChannel& channel, const Directory& directory, 
   status["has_publisher"] = leader->get_input().has_publisher();
   status["subscriber_count"] = leader->get_outputs().size();
   for (size_t track = 0; track < log.get_config().tracks.size(); ++track) {
-    status["tracks"].push_back(describe_track(*leader, track, directory));
+    status["tracks"].push_back(describe_track(*leader, track));
   }
   status["recent_moves"] = json::array();
-  for (const LeaseMove& move : leader->get_leases().get_recent_moves()) {
+  for (const LeaseMove& move : leader->get_lease_table().get_recent_moves()) {
     status["recent_moves"].push_back(describe_move(move, log.get_config(), directory, now));
   }
   return status;

@@ -99,7 +99,7 @@ void HostedChannel::tick() {
   follow_role();
   orphan_reporter_.tick(replica_, directory_, replica_context_.runtime.get_observed_time());
   if (leader_ == nullptr) return;
-  leader_->get_leases().tick();
+  leader_->get_leases().tick(replica_.get_commit_index());
   leader_->get_input().tick();
   if (is_stopping_) leader_->get_input().end_stream();
   report_to_coordinator();
@@ -128,8 +128,8 @@ void HostedChannel::report_to_coordinator() {
   ChannelReport report{.channel = get_id(),
                        .term = led_term_,
                        .settled_placement_version = replica_.get_settled_placement_version(),
-                       .is_started = leader_->get_leases().is_started(),
-                       .exhausted_pool = leader_->get_leases().find_exhausted_pool(),
+                       .is_started = leader_->get_lease_table().is_started(),
+                       .exhausted_pool = leader_->get_lease_table().find_exhausted_pool(),
                        .is_ended = leader_->is_finished(),
                        .complete_voter_count = static_cast<uint8_t>(replica_.count_complete_voters())};
   leader_->get_input().describe_timeline(report);

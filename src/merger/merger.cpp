@@ -45,7 +45,7 @@ class Merger::Impl {
                           .timing = {options.links},
                           .get_peer_state = [this](NodeId node) { return peers_.get_state(node); },
                           .generate_random = std::mt19937_64(runtime.generate_random())}},
-        lease_context_{runtime, {&video_pool_, &audio_pool_}, options.has_video_standby},
+        lease_context_{runtime, {&video_pool_, &audio_pool_}, {options.links}},
         channels_(replica_context_, lease_context_, directory,
                   {.before_flush = [this] { batch_.handle_messages(); },
                    .on_leadership = [this](ChannelId id) { announce_leadership(id); }}),
@@ -159,7 +159,7 @@ class Merger::Impl {
       if (link.get_peer_role() == Role::merger) {
         slot.channel.handle_peer_down(link.get_peer());
       } else if (leader != nullptr && pool != nullptr) {
-        leader->get_leases().handle_link_down(link.get_peer(), loss);
+        if (loss == LinkLoss::closed) leader->get_leases().handle_disconnect(link.get_peer());
       } else if (leader != nullptr && loss == LinkLoss::closed) {
         leader->get_input().close_all(link);
         leader->get_outputs().close_all(link);
@@ -288,6 +288,8 @@ class Merger::Impl {
                             {"failover_count", counters.failover_count},
                             {"stall_count", counters.stall_count},
                             {"hedge_count", counters.hedge_count},
+                            {"cancelled_hedge_count", counters.cancelled_hedge_count},
+                            {"duplicate_failover_count", counters.duplicate_failover_count},
                             {"planned_move_count", counters.planned_move_count},
                             {"leadership_count", leadership_count_}}},
                           {"gauges",

@@ -19,11 +19,6 @@ struct MergerOptions {
   uint64_t max_kbps = 0;
   uint64_t max_disk_bytes = 0;
   LinkOptions links;
-  /// Keeps a decode-only lease of each video track on a second processor, so that a failover skips the
-  /// replay: up to 140 ms less at 2.5 ms of decoding per frame. Off, because it doubles decoding, video input
-  /// traffic and reserved video capacity. Turn it on if decoding one group of pictures takes over 300 ms and
-  /// the video pool is less than half full. See journal/warm-standby.md.
-  bool has_video_standby = false;
   /// Optional; its figures are added to the status.
   std::function<StoreMetrics()> get_store_metrics;
 };

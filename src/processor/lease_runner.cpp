@@ -2,103 +2,95 @@
 
 #include <fmt/format.h>
 
-#include "core/check.h"
-
 namespace tracksplit {
 
 LeaseRunner::LeaseRunner(const StageEnvironment& environment, const OfferLease& offer, Link& link,
-                         LeaseCounters& counters, AbandonHandler on_abandon)
+                         LeaseStatistics& statistics, AbandonHandler on_abandon)
     : key_(offer.lease),
-      link_(link),
-      counters_(counters),
+      runtime_(environment.runtime),
+      link_(&link),
+      statistics_(statistics),
       stage_(create_stage(environment, offer, *this)),
-      cost_microcores_(offer.track.cost_microcores),
+      start_time_(runtime_.get_observed_time()),
+      stage_key_(offer.track.stage.kind + offer.track.stage.parameters),
       channel_name_(offer.channel_name),
       track_name_(offer.track.name),
-      on_abandon_(std::move(on_abandon)) {}
-
-void LeaseRunner::submit_work(Position position, Unit unit) {
-  if (auto error = find_work_error(position, unit)) [[unlikely]] {
-    return abandon({.lease = key_, .reason = std::move(*error)});
-  }
-  if (!std::exchange(has_work_, true)) first_pending_position_ = position;
-  if (unit.has_flag(unit_flags::decode_only)) {
-    ++undecoded_count_;
-  } else {
-    has_live_work_ = true;
-  }
-  pending_sizes_.push_back(static_cast<uint32_t>(unit.payload.size()));
-  pending_byte_count_ += unit.payload.size();
-  stage_->submit(position, std::move(unit));
+      on_abandon_(std::move(on_abandon)) {
+  if (stage_->is_ready()) startup_time_ = 0us;
+  link.send(LeaseAccepted{key_, startup_time_});
 }
 
-std::optional<std::string> LeaseRunner::find_work_error(Position position, const Unit& unit) const {
-  const Position expected_position = first_pending_position_ + pending_sizes_.size();
-  if (has_work_ && position != expected_position) {
-    return fmt::format("position={} differs from expected_position={}", position, expected_position);
+void LeaseRunner::submit_work(Work work) {
+  history_.drop_committed(work.committed_end);
+  std::optional<std::string> error = history_.find_input_error(work.position, work.unit);
+  if (is_flushed_ && history_.is_input_confirmed()) [[unlikely]] {
+    error = fmt::format("unit at position={} follows FlushLease", work.position);
   }
-  if (has_live_work_ && unit.has_flag(unit_flags::decode_only)) {
-    return fmt::format("decode-only unit at position={} follows a live unit", position);
+  if (error) [[unlikely]] {
+    return abandon({.lease = key_, .reason = std::move(*error)});
   }
-  if (is_flushed_) return fmt::format("unit at position={} follows FlushLease", position);
-  if (unit.payload.size() > max_payload_size) {
-    return fmt::format("payload_size={} exceeds max_payload_size={}", unit.payload.size(), max_payload_size);
-  }
-  if (pending_sizes_.size() >= max_pending_unit_count ||
-      pending_byte_count_ + unit.payload.size() > max_pending_byte_count) {
-    return fmt::format("lease queue is full: unit_count={} byte_count={}", pending_sizes_.size(),
-                       pending_byte_count_);
-  }
-  return std::nullopt;
+  check_readiness();
+  if (history_.add_input(work.position, work.unit))
+    return stage_->submit(work.position, std::move(work.unit));
+  if (!history_.is_input_confirmed()) return;
+  for (const StageResult& result : history_.list_results()) send_result(result);
+}
+
+bool LeaseRunner::resume(Link& link, Position watermark) {
+  if (!history_.rewind(watermark)) return false;
+  link_ = &link;
+  link.send(LeaseAccepted{key_, startup_time_});
+  return true;
 }
 
 void LeaseRunner::probe_warmth() {
-  if (undecoded_count_ == 0) return link_.send(LeaseWarm{.lease = key_});
-  probe_position_ = first_pending_position_ + undecoded_count_;
+  probed_unit_count_ = history_.get_undecoded_count();
+  if (probed_unit_count_ == 0) link_->send(LeaseWarm{.lease = key_});
 }
 
 void LeaseRunner::flush() {
   if (!std::exchange(is_flushed_, true)) stage_->flush();
 }
 
+void LeaseRunner::check_readiness() {
+  if (startup_time_ || !stage_->is_ready()) return;
+  const Duration elapsed = runtime_.get_observed_time() - start_time_;
+  Duration& lowest = statistics_.startup_times.try_emplace(stage_key_, elapsed).first->second;
+  startup_time_ = lowest = std::min(lowest, elapsed);
+  if (link_ != nullptr) link_->send(LeaseAccepted{key_, startup_time_});
+}
+
 void LeaseRunner::handle_result(StageResult result) {
-  if (link_.get_queued_size() > max_unsent_byte_count) [[unlikely]] {
+  if (link_ != nullptr && link_->get_queued_size() > max_unsent_byte_count) [[unlikely]] {
     return abandon(
         {.lease = key_,
-         .reason = fmt::format("merger does not read: unsent_byte_count={}", link_.get_queued_size())});
+         .reason = fmt::format("merger does not read: unsent_byte_count={}", link_->get_queued_size())});
   }
-  finish_unit(result.position);
-  ++counters_.result_count;
-  link_.send(WorkResult{.lease = key_,
-                        .position = result.position,
-                        .flags = result.flags,
-                        .checksum = result.checksum,
-                        .payload = std::move(result.payload)});
+  check_readiness();
+  ++statistics_.result_count;
+  if (link_ != nullptr && history_.is_input_confirmed()) send_result(result);
+  history_.add_result(std::move(result));
+}
+
+void LeaseRunner::send_result(const StageResult& result) {
+  link_->send(WorkResult{.lease = key_,
+                         .position = result.position,
+                         .flags = result.flags,
+                         .checksum = result.checksum,
+                         .payload = result.payload});
 }
 
 void LeaseRunner::handle_decoded(size_t unit_count) {
-  TRACKSPLIT_CHECK(unit_count <= undecoded_count_);
-  undecoded_count_ -= unit_count;
-  counters_.decoded_unit_count += unit_count;
-  for (size_t index = 0; index < unit_count; ++index) finish_unit(first_pending_position_);
-  if (probe_position_ && first_pending_position_ >= *probe_position_) {
-    probe_position_.reset();
-    link_.send(LeaseWarm{.lease = key_});
-  }
+  check_readiness();
+  history_.finish_decode_only_units(unit_count);
+  statistics_.decoded_unit_count += unit_count;
+  if (probed_unit_count_ == 0) return;
+  probed_unit_count_ -= std::min(probed_unit_count_, unit_count);
+  if (probed_unit_count_ == 0 && link_ != nullptr) link_->send(LeaseWarm{.lease = key_});
 }
 
 void LeaseRunner::handle_failure(const std::string& reason) {
   abandon({.lease = key_, .is_stage_error = true, .reason = reason});
-}
-
-void LeaseRunner::finish_unit(Position position) {
-  const uint64_t index = position - first_pending_position_;
-  TRACKSPLIT_CHECK(index < pending_sizes_.size() && pending_sizes_[index] != finished_marker);
-  pending_byte_count_ -= std::exchange(pending_sizes_[index], finished_marker);
-  while (!pending_sizes_.empty() && pending_sizes_.front() == finished_marker) {
-    pending_sizes_.pop_front();
-    ++first_pending_position_;
-  }
 }
 
 void LeaseRunner::abandon(const LeaseRefused& refusal) {

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "processor/lease_runner.h"
+#include "processor/reservation_table.h"
 #include "processor/utilization_meter.h"
 #include "stage/program_launcher.h"
 
@@ -17,6 +18,8 @@ constexpr Duration load_report_delay = 25ms;
 /// How long a channel's term is remembered after its last offer or lease. Forgetting it wastes work at worst:
 /// the merger's epoch check keeps stale results out.
 constexpr Duration term_retention = 60s;
+
+constexpr const char* drain_reason = "the processor is draining";
 
 struct LeaseKeyHash {
   size_t operator()(const LeaseKey& key) const {
@@ -49,7 +52,12 @@ class Processor::Impl {
                {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
                 .on_up = [this](Link& link) { handle_link_up(link); },
                 .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
-                .on_status = [this](const StatusRequest& request) { return format_status(request); }}),
+                .on_status = [this](const StatusRequest& request) { return format_status(request); },
+                .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
+               options_.links),
+        reservations_(capacity_microcores_, options_.max_track_count,
+                      [this](const LeaseKey& key) { return is_orphan(key); }),
+        resume_timer_(runtime.create_timer([this] { expire_detached_leases(); })),
         load_timer_(runtime.create_timer([this] { report_load(); })),
         drain_timer_(runtime.create_timer([this] { finish_drain(); })),
         term_expiry_timer_(runtime, term_retention / 4, [this] { expire_terms(); }) {
@@ -70,6 +78,10 @@ class Processor::Impl {
     on_drained_ = std::move(on_drained);
     is_draining_ = true;
     directory_.announce_drain();
+    for (const LeaseKey& key : list_leases([](const LeaseRunner&) { return true; })) {
+      if (is_preemptible(reservations_.get_reservation(key)))
+        abandon_lease({.lease = key, .reason = drain_reason});
+    }
     report_load();
     drain_timer_->start_at(runtime_.now() + (leases_.empty() ? 0us : options_.drain_timeout));
   }
@@ -79,17 +91,17 @@ class Processor::Impl {
     Term term = 0;
     Instant last_use_time;
   };
-  using LeaseMap = std::map<LeaseKey, std::unique_ptr<LeaseRunner>>;
 
   void handle_frame(Link& link, const Frame& frame) {
-    const bool is_known = dispatch_frame<Work, OfferLease, ReleaseLease, ProbeLease, FlushLease>(
+    const bool is_known = dispatch_frame<Work, OfferLease, ReleaseLease, ProbeLease, FlushLease, ResumeLease,
+                                         DetachLease, ReserveLease>(
         frame, [&](auto&& message) { handle_message(link, std::forward<decltype(message)>(message)); });
     if (!is_known) link.handle_unknown_frame(frame);
   }
 
   // Messages for an unknown lease are normal: they were sent before the merger learned of its end.
   void handle_message(Link& link, Work&& work) {
-    if (auto* lease = find_lease(link, work.lease)) lease->submit_work(work.position, std::move(work.unit));
+    if (auto* lease = find_lease(link, work.lease)) lease->submit_work(std::move(work));
   }
   void handle_message(Link& link, const ProbeLease& probe) {
     if (auto* lease = find_lease(link, probe.lease)) lease->probe_warmth();
@@ -98,91 +110,112 @@ class Processor::Impl {
     if (auto* lease = find_lease(link, flush.lease)) lease->flush();
   }
   void handle_message(Link& link, const ReleaseLease& release) {
-    if (find_lease(link, release.lease) != nullptr) remove_lease(leases_.find(release.lease));
+    if (find_lease(link, release.lease) != nullptr) remove_lease(release.lease);
+  }
+  void handle_message(Link& link, const DetachLease& detach) {
+    if (find_lease(link, detach.lease) != nullptr) detach_lease(detach.lease);
+  }
+  void handle_message(Link& link, const ReserveLease& request) {
+    if (find_lease(link, request.lease) == nullptr) return;
+    if (auto refusal = reserve_capacity(request)) abandon_lease({.lease = request.lease, .reason = *refusal});
   }
 
   void handle_message(Link& link, const OfferLease& offer) {
-    // A repeated offer starts the lease over, such as on a new link whose predecessor is not yet closed here.
-    if (const auto found = leases_.find(offer.lease); found != leases_.end()) remove_lease(found);
-    std::optional<std::string> refusal = check_term(offer.lease);
-    if (!refusal) refusal = check_admission(offer);
+    std::optional<std::string> refusal = check_term(offer.lease.channel, offer.lease.epoch.term);
+    if (!refusal) refusal = admit_offer(offer);
     if (refusal) {
       ++refused_offer_count_;
       return link.send(LeaseRefused{.lease = offer.lease, .reason = std::move(*refusal)});
     }
     try {
-      add_lease(link, offer);
+      auto lease =
+          std::make_unique<LeaseRunner>(environment_, offer, link, lease_statistics_,
+                                        [this](const LeaseRefused& cause) { handle_abandon(cause); });
+      lease_index_.emplace(offer.lease, lease.get());
+      leases_.emplace(offer.lease, std::move(lease));
+      ++accepted_offer_count_;
     } catch (const std::exception& error) {
+      reservations_.release(offer.lease);
       ++stage_error_count_;
       spdlog::warn("cannot start stage: channel={:?} track={:?}: {}", offer.channel_name, offer.track.name,
                    error.what());
-      return link.send(LeaseRefused{.lease = offer.lease, .is_stage_error = true, .reason = error.what()});
+      link.send(LeaseRefused{.lease = offer.lease, .is_stage_error = true, .reason = error.what()});
     }
-    ++accepted_offer_count_;
-    link.send(LeaseAccepted{.lease = offer.lease});
   }
 
-  /// Fences the channel's lower terms. Returns the refusal if the term of `key` is itself fenced.
-  std::optional<std::string> check_term(const LeaseKey& key) {
-    ChannelTerm& channel = terms_[key.channel];
+  void handle_message(Link& link, const ResumeLease& request) {
+    const LeaseKey& key = request.lease;
+    if (auto refusal = check_term(key.channel, request.term)) {
+      return link.send(LeaseRefused{.lease = key, .reason = std::move(*refusal)});
+    }
+    if (resume_deadlines_.erase(key) != 0 && leases_.at(key)->resume(link, request.watermark)) {
+      ++resumed_lease_count_;
+      return schedule_load_report();
+    }
+    remove_lease(key);
+    link.send(LeaseRefused{.lease = key,
+                           .reason = fmt::format("no lease can resume at watermark={}", request.watermark)});
+  }
+
+  /// Fences the leaders of the channel's lower terms. Returns the refusal if `term` is itself fenced.
+  std::optional<std::string> check_term(ChannelId id, Term term) {
+    ChannelTerm& channel = terms_[id];
     channel.last_use_time = runtime_.now();
-    const auto describe_fence = [&](Term term) {
-      return fmt::format("term={} is below current_term={}", term, channel.term);
+    const auto describe_fence = [&](Term fenced_term) {
+      return fmt::format("term={} is below current_term={}", fenced_term, channel.term);
     };
-    if (key.epoch.term < channel.term) return describe_fence(key.epoch.term);
-    if (std::exchange(channel.term, key.epoch.term) == key.epoch.term) return std::nullopt;
-    auto lease = leases_.lower_bound({.channel = key.channel});
-    while (lease != leases_.end() && lease->first.channel == key.channel) {
-      const LeaseKey fenced_key = (lease++)->first;
-      abandon_lease({.lease = fenced_key, .reason = describe_fence(fenced_key.epoch.term)});
+    if (term < channel.term) return describe_fence(term);
+    const Term previous_term = std::exchange(channel.term, term);
+    if (previous_term == term) return std::nullopt;
+    auto lease = leases_.lower_bound({.channel = id});
+    while (lease != leases_.end() && lease->first.channel == id) {
+      Link* link = lease->second->get_link();
+      const LeaseKey key = (lease++)->first;
+      if (link != nullptr) link->send(LeaseRefused{.lease = key, .reason = describe_fence(previous_term)});
+      detach_lease(key);
     }
     return std::nullopt;
   }
 
-  std::optional<std::string> check_admission(const OfferLease& offer) {
-    if (is_draining_) return "the processor is draining";
+  std::optional<std::string> admit_offer(const OfferLease& offer) {
+    // A repeated offer starts the lease over, such as on a new link whose predecessor is not yet closed here.
+    remove_lease(offer.lease);
+    if (is_draining_) return drain_reason;
     if (offer.track.source != options_.pool) {
       return fmt::format("track {:?} does not run on a {}", offer.track.name, get_role_name(options_.pool));
     }
-    std::optional<std::string> refusal = check_capacity(offer);
-    // A silent merger's channels fail over to other leaders, whose tracks need its share of this node.
-    while (refusal && offer.is_failover && abandon_silent_lease()) refusal = check_capacity(offer);
-    return refusal;
+    return reserve_capacity(
+        {offer.lease, offer.reservation, offer.viewer_count, offer.track.cost_microcores});
   }
 
-  std::optional<std::string> check_capacity(const OfferLease& offer) const {
-    if (options_.max_track_count != 0 && leases_.size() >= options_.max_track_count) {
-      return fmt::format("track_count has reached max_track_count={}", options_.max_track_count);
+  std::optional<std::string> reserve_capacity(const ReserveLease& request) {
+    ReservationTable::Outcome outcome = reservations_.reserve(request);
+    for (const LeaseKey& key : outcome.preempted) {
+      abandon_lease({.lease = key,
+                     .reason = is_orphan(key) ? "the lease was not renewed and its capacity is needed"
+                                              : "the duplicate was preempted"});
     }
-    const double share = offer.is_failover ? failover_utilization_limit : planned_utilization_limit;
-    const auto limit = static_cast<uint64_t>(share * capacity_microcores_);
-    const uint64_t cost = offer.track.cost_microcores;
-    if (cost <= limit && reserved_microcores_ <= limit - cost) return std::nullopt;
-    return fmt::format("cost_microcores={} with reserved_microcores={} exceeds limit_microcores={}", cost,
-                       reserved_microcores_, limit);
+    schedule_load_report();
+    return std::move(outcome.refusal);
   }
 
-  bool abandon_silent_lease() {
-    const auto found =
-        std::ranges::find_if(leases_, [](const auto& lease) { return !lease.second->get_link().is_up(); });
-    if (found == leases_.end()) return false;
-    abandon_lease({.lease = found->first, .reason = "the lease was not renewed and its capacity is needed"});
-    return true;
+  bool is_orphan(const LeaseKey& key) const {
+    const Link* link = lease_index_.at(key)->get_link();
+    return link == nullptr || !link->is_up();
   }
 
   LeaseRunner* find_lease(const Link& link, const LeaseKey& key) {
     const auto found = lease_index_.find(key);
-    return found != lease_index_.end() && &found->second->get_link() == &link ? found->second : nullptr;
+    return found != lease_index_.end() && found->second->get_link() == &link ? found->second : nullptr;
   }
 
-  void add_lease(Link& link, const OfferLease& offer) {
-    auto lease =
-        std::make_unique<LeaseRunner>(environment_, offer, link, lease_counters_,
-                                      [this](const LeaseRefused& refusal) { handle_abandon(refusal); });
-    reserved_microcores_ += lease->get_cost_microcores();
-    lease_index_.emplace(offer.lease, lease.get());
-    leases_.emplace(offer.lease, std::move(lease));
-    schedule_load_report();
+  template <class Predicate>
+  std::vector<LeaseKey> list_leases(Predicate predicate) const {
+    std::vector<LeaseKey> keys;
+    for (const auto& [key, lease] : leases_) {
+      if (predicate(*lease)) keys.push_back(key);
+    }
+    return keys;
   }
 
   void handle_abandon(const LeaseRefused& refusal) {
@@ -194,32 +227,56 @@ class Processor::Impl {
   }
 
   void abandon_lease(const LeaseRefused& refusal) {
-    const auto found = leases_.find(refusal.lease);
     ++abandoned_lease_count_;
-    found->second->get_link().send(refusal);
-    remove_lease(found);
+    if (Link* link = leases_.at(refusal.lease)->get_link()) link->send(refusal);
+    remove_lease(refusal.lease);
   }
 
-  LeaseMap::iterator remove_lease(LeaseMap::iterator lease) {
-    reserved_microcores_ -= lease->second->get_cost_microcores();
-    terms_[lease->first.channel].last_use_time = runtime_.now();
-    lease_index_.erase(lease->first);
+  void detach_lease(const LeaseKey& key) {
+    if (is_preemptible(reservations_.get_reservation(key))) return remove_lease(key);
+    leases_.at(key)->detach();
+    resume_deadlines_[key] = runtime_.now() + lease_resume_timeout;
+    if (!resume_timer_->is_running()) resume_timer_->start_at(resume_deadlines_[key]);
     schedule_load_report();
-    if (is_draining_ && leases_.size() == 1) drain_timer_->start_at(runtime_.now());
-    return leases_.erase(lease);
+  }
+
+  void expire_detached_leases() {
+    Instant next_deadline = Instant::max();
+    for (auto entry = resume_deadlines_.begin(); entry != resume_deadlines_.end();) {
+      const auto [key, deadline] = *entry++;
+      if (deadline <= runtime_.now()) {
+        remove_lease(key);
+      } else {
+        next_deadline = std::min(next_deadline, deadline);
+      }
+    }
+    if (!resume_deadlines_.empty()) resume_timer_->start_at(next_deadline);
+  }
+
+  void remove_lease(const LeaseKey& key) {
+    if (lease_index_.erase(key) == 0) return;
+    reservations_.release(key);
+    resume_deadlines_.erase(key);
+    terms_[key.channel].last_use_time = runtime_.now();
+    leases_.erase(key);
+    schedule_load_report();
+    if (is_draining_ && leases_.empty()) drain_timer_->start_at(runtime_.now());
   }
 
   void handle_link_up(Link& link) {
     merger_links_.emplace(link.get_id(), &link);
     link.send(get_load_message());
+    schedule_load_report();
   }
 
   void handle_link_down(Link& link, LinkLoss loss) {
+    schedule_load_report();
     // A silent link loses no message, so keeping its leases makes a false suspicion free.
     if (loss == LinkLoss::silent) return;
     merger_links_.erase(link.get_id());
-    for (auto lease = leases_.begin(); lease != leases_.end();) {
-      lease = &lease->second->get_link() == &link ? remove_lease(lease) : std::next(lease);
+    for (const LeaseKey& key :
+         list_leases([&](const LeaseRunner& lease) { return lease.get_link() == &link; })) {
+      detach_lease(key);
     }
   }
 
@@ -232,9 +289,9 @@ class Processor::Impl {
   }
 
   ProcessorLoad get_load_message() const {
-    return {.reserved_microcores = reserved_microcores_,
-            .track_count = static_cast<uint32_t>(leases_.size()),
-            .is_draining = is_draining_};
+    ProcessorLoad load = reservations_.compute_load();
+    load.is_draining = is_draining_;
+    return load;
   }
 
   void schedule_load_report() {
@@ -242,7 +299,8 @@ class Processor::Impl {
   }
 
   void report_load() {
-    for (const auto& [id, link] : merger_links_) link->send(get_load_message());
+    const ProcessorLoad load = get_load_message();
+    for (const auto& [id, link] : merger_links_) link->send(load);
   }
 
   /// Includes the stage programs, so that admission stops if they cost more than their pipeline declares.
@@ -254,7 +312,7 @@ class Processor::Impl {
   }
 
   NodeLoad measure_load() {
-    return {.item_count = static_cast<uint32_t>(leases_.size()),
+    return {.item_count = reservations_.compute_load().reserved.track_count,
             .pressure = std::max(runtime_.get_utilization(), measure_work_utilization())};
   }
 
@@ -276,25 +334,29 @@ class Processor::Impl {
                         {"epoch", {key.epoch.term, key.epoch.counter}},
                         {"pending_count", lease->get_pending_count()}});
     }
+    const ProcessorLoad load = reservations_.compute_load();
     nlohmann::json status{
         {"name", options_.node.name},
         {"role", get_role_name(options_.pool)},
         {"node_id", to_integer(directory_.get_self_id())},
         {"is_ready", !is_draining_ && directory_.find_node(directory_.get_self_id()) != nullptr},
         {"is_draining", is_draining_},
-        {"item_count", leases_.size()},
+        {"item_count", load.reserved.track_count},
         {"counters",
          {{"stage_cpu_us", to_microseconds(environment_.counters->cpu_time)},
           {"decode_cpu_us", to_microseconds(environment_.counters->decode_cpu_time)},
-          {"result_count", lease_counters_.result_count},
-          {"decoded_unit_count", lease_counters_.decoded_unit_count},
+          {"result_count", lease_statistics_.result_count},
+          {"decoded_unit_count", lease_statistics_.decoded_unit_count},
           {"accepted_offer_count", accepted_offer_count_},
           {"refused_offer_count", refused_offer_count_},
+          {"resumed_lease_count", resumed_lease_count_},
           {"abandoned_lease_count", abandoned_lease_count_},
           {"stage_error_count", stage_error_count_}}},
         {"gauges",
          {{"capacity_microcores", capacity_microcores_},
-          {"reserved_microcores", reserved_microcores_},
+          {"reserved_microcores", load.reserved.microcores},
+          {"duplicate_count", load.duplicates.track_count},
+          {"standby_count", leases_.size() - (load.reserved + load.duplicates).track_count},
           {"pending_unit_count", pending_unit_count},
           {"merger_link_count", merger_links_.size()},
           {"loop_utilization", runtime_.get_utilization()},
@@ -312,17 +374,21 @@ class Processor::Impl {
   LinkPool links_;
   std::map<LinkId, Link*> merger_links_;
   std::map<ChannelId, ChannelTerm> terms_;
-  LeaseCounters lease_counters_;
+  LeaseStatistics lease_statistics_;
   /// Ordered for deterministic iteration; lease_index_ serves the lookup per unit.
-  LeaseMap leases_;
+  std::map<LeaseKey, std::unique_ptr<LeaseRunner>> leases_;
   absl::flat_hash_map<LeaseKey, LeaseRunner*, LeaseKeyHash> lease_index_;
-  uint64_t reserved_microcores_ = 0;
+  ReservationTable reservations_;
+  /// When each detached lease ends unless it is resumed.
+  std::map<LeaseKey, Instant> resume_deadlines_;
+  uint64_t resumed_lease_count_ = 0;
   uint64_t accepted_offer_count_ = 0;
   uint64_t refused_offer_count_ = 0;
   uint64_t abandoned_lease_count_ = 0;
   uint64_t stage_error_count_ = 0;
   bool is_draining_ = false;
   std::function<void()> on_drained_;
+  std::unique_ptr<Timer> resume_timer_;
   std::unique_ptr<Timer> load_timer_;
   std::unique_ptr<Timer> drain_timer_;
   PeriodicTimer term_expiry_timer_;

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "core/timing.h"
 #include "directory/directory.h"
 #include "directory/service.h"
 #include "net/runtime.h"
@@ -13,6 +14,7 @@ class ProgramLauncher;
 
 struct ProcessorOptions {
   NodeOptions node;
+  Timing links;
   /// The source whose tracks this node processes.
   Source pool = Source::video;
   /// Zero is unlimited. The CPU capacity is the executor's core count.

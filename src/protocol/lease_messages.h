@@ -1,7 +1,8 @@
 #pragma once
 
-// Messages between a channel leader and the processors that it dials. A lease ends with ReleaseLease, with
-// LeaseRefused, or when the link closes.
+// Messages between a channel leader and the processors that it dials. A lease ends with ReleaseLease or
+// LeaseRefused. One whose leader is gone is detached: its stage keeps working, and it ends unless the next
+// leader resumes it within lease_resume_timeout.
 
 #include "core/channel_config.h"
 #include "protocol/frame.h"
@@ -21,21 +22,38 @@ inline constexpr double planned_utilization_limit = 0.75;
 /// Share that a failover may reserve.
 inline constexpr double failover_utilization_limit = 0.95;
 
+inline constexpr Duration lease_resume_timeout = 2s;
+
+/// A lease's claim to its processor's capacity.
+enum class Reservation : uint8_t {
+  /// Up to planned_utilization_limit.
+  planned,
+  /// The track is live and has no working processor, so it may use the headroom.
+  failover,
+  /// A second copy of a track, on idle capacity. Any other lease preempts it, as does one with more viewers.
+  duplicate,
+  /// The stage is started, but it receives no input and reserves no processor time.
+  standby,
+};
+
 /// Work may follow without waiting for the answer. The processor refuses a term below the highest that it
-/// has seen for the channel, and drops the channel's leases of lower terms when it sees a higher one.
+/// has seen for the channel, and detaches the channel's leases when it sees a higher one.
 struct OfferLease {
   static constexpr MessageType type = 400;
   LeaseKey lease;
-  /// The track is live and has no other processor, so it may use the headroom.
-  bool is_failover = false;
+  Reservation reservation = Reservation::planned;
+  uint32_t viewer_count = 0;
   std::string channel_name;
   MediaFormat format = MediaFormat::synthetic;
   TrackConfig track;
 };
 
+/// Answers OfferLease and ResumeLease. If the stage is still starting, it is sent again when that has ended.
 struct LeaseAccepted {
   static constexpr MessageType type = 401;
   LeaseKey lease;
+  /// How long such a stage takes to start on this processor; empty while this one is starting.
+  std::optional<Duration> startup_time;
 };
 
 /// Refuses an offer, or gives up a lease whose stage has failed.
@@ -57,6 +75,8 @@ struct Work {
   static constexpr MessageType type = 404;
   LeaseKey lease;
   Position position = 0;
+  /// The decisions below this position are committed, so no later leader needs their results.
+  Position committed_end = 0;
   Unit unit;
 };
 
@@ -88,13 +108,66 @@ struct FlushLease {
   LeaseKey lease;
 };
 
+/// What a set of leases reserves.
+struct LeaseUsage {
+  uint64_t microcores = 0;
+  uint32_t track_count = 0;
+
+  LeaseUsage operator+(const LeaseUsage& other) const {
+    return {microcores + other.microcores, track_count + other.track_count};
+  }
+  LeaseUsage operator-(const LeaseUsage& other) const {
+    return {microcores - other.microcores, track_count - other.track_count};
+  }
+};
+
 /// Sent to each merger when its link comes up, and within 50 ms of any change.
 struct ProcessorLoad {
   static constexpr MessageType type = 409;
-  uint64_t reserved_microcores = 0;
-  uint32_t track_count = 0;
+  /// The planned and failover reservations.
+  LeaseUsage reserved;
+  /// The part of `reserved` whose leader is silent or gone, which a failover may take.
+  LeaseUsage reclaimable;
+  LeaseUsage duplicates;
+  /// Of the duplicate that is preempted first.
+  uint32_t min_duplicate_viewer_count = 0;
   /// The processor accepts no lease and exits once it has none.
   bool is_draining = false;
 };
+
+/// Takes over the lease of an earlier leader, whose decisions reach `watermark` in the new leader's log. Work
+/// then restarts at `watermark`. The processor compares it with what the stage has already consumed: it
+/// sends the results from `watermark` on once all of that has matched, and refuses the lease at a mismatch.
+struct ResumeLease {
+  static constexpr MessageType type = 410;
+  LeaseKey lease;
+  Term term = 0;
+  Position watermark = 0;
+};
+
+/// The sender no longer leads the channel.
+struct DetachLease {
+  static constexpr MessageType type = 411;
+  LeaseKey lease;
+};
+
+/// Changes what a lease reserves. The processor refuses the lease if a new kind of reservation does not fit.
+struct ReserveLease {
+  static constexpr MessageType type = 412;
+  LeaseKey lease;
+  Reservation reservation = Reservation::planned;
+  uint32_t viewer_count = 0;
+  uint64_t cost_microcores = 0;
+
+  bool operator==(const ReserveLease&) const = default;
+};
+
+inline bool is_preemptible(Reservation reservation) { return reservation >= Reservation::duplicate; }
+
+inline uint64_t get_limit_microcores(Reservation reservation, uint64_t capacity_microcores) {
+  const double share =
+      reservation == Reservation::failover ? failover_utilization_limit : planned_utilization_limit;
+  return static_cast<uint64_t>(share * static_cast<double>(capacity_microcores));
+}
 
 }  // namespace tracksplit

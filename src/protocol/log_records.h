@@ -8,7 +8,7 @@
 
 namespace tracksplit {
 
-/// The first entry of every term. It ends all leases of earlier terms.
+/// The first entry of every term.
 struct TermStartRecord {
   static constexpr size_t base_field_count = 1;
   NodeId leader = NodeId::none;
@@ -69,12 +69,21 @@ struct GapRecord {
   SourceTime until;
 };
 
+struct ReferenceResult {
+  uint8_t flags = 0;
+  uint32_t checksum = 0;
+  Bytes payload;
+};
+
+/// Valid until the track's next grant or fallback, in later terms too.
 struct GrantRecord {
   static constexpr size_t base_field_count = 4;
   TrackIndex track = 0;
   Epoch epoch;
   NodeId processor = NodeId::none;
   Position first_position = 0;
+  /// If the lease's video result at `first_position` is no keyframe: its earlier results, from one on.
+  std::vector<ReferenceResult> reference_frames;
 };
 
 /// The one outcome of a unit on a track. A fallback has the zero epoch and no payload, and ends the lease.

@@ -75,6 +75,9 @@ class ExternalStage final : public Stage {
     write_timer_->start_at(runtime_.now());
   }
 
+  /// A program may load its model as late as for its first live unit.
+  bool is_ready() const override { return has_result_; }
+
  private:
   struct PendingUnit {
     Position position = 0;
@@ -139,6 +142,7 @@ class ExternalStage final : public Stage {
     if (std::exchange(is_keyframe_required_, false) && (flags & unit_flags::keyframe) == 0) {
       return fail_stage("did not start its video with a keyframe");
     }
+    if (!std::exchange(has_result_, true)) progress_timer_->start_at(runtime_.now() + progress_timeout_);
     const uint32_t checksum = compute_checksum(payload);
     listener_.handle_result({.position = unit.position,
                              .flags = static_cast<uint8_t>(flags),
@@ -148,10 +152,11 @@ class ExternalStage final : public Stage {
 
   void check_progress() {
     if (pending_units_.empty()) return;
-    const Duration remaining_time = last_progress_time_ + progress_timeout_ - runtime_.get_observed_time();
+    const Duration timeout = progress_timeout_ + (is_ready() ? 0us : external_stage_startup_timeout);
+    const Duration remaining_time = last_progress_time_ + timeout - runtime_.get_observed_time();
     if (remaining_time > 0us) return progress_timer_->start_at(runtime_.now() + remaining_time);
     fail_stage(fmt::format("did not answer position={} within timeout_ms={}", pending_units_.front().position,
-                           progress_timeout_ / 1ms));
+                           timeout / 1ms));
   }
 
   void stop_polling() {
@@ -177,6 +182,7 @@ class ExternalStage final : public Stage {
   ExternalOutputHeader header_;
   Bytes payload_;
   size_t read_size_ = 0;
+  bool has_result_ = false;
   bool has_header_ = false;
   bool is_keyframe_required_;
   bool is_flushed_ = false;

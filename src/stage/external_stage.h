@@ -7,6 +7,8 @@ namespace tracksplit {
 /// A program that has units and answers none for StageConfig::max_latency plus this time is killed. It is a
 /// backstop: the merger enforces each unit's deadline by itself.
 inline constexpr Duration external_stage_grace = 2s;
+/// The additional time until its first result.
+inline constexpr Duration external_stage_startup_timeout = 60s;
 
 /// Returns a stage that runs in a process of its own, which lasts as long as the lease. A crash, a timeout or
 /// a malformed answer of that process fails this lease and no other.

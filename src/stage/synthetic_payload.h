@@ -14,18 +14,11 @@
 #include <span>
 #include <string_view>
 
+#include "core/hash.h"
 #include "core/identifiers.h"
 #include "core/unit.h"
 
 namespace tracksplit {
-
-/// Returns a well-mixed function of both arguments (the SplitMix64 finalizer).
-constexpr uint64_t combine_keys(uint64_t key, uint64_t value) {
-  key += (value + 1) * 0x9e3779b97f4a7c15;
-  key = (key ^ (key >> 30)) * 0xbf58476d1ce4e5b9;
-  key = (key ^ (key >> 27)) * 0x94d049bb133111eb;
-  return key ^ (key >> 31);
-}
 
 uint64_t derive_source_key(uint64_t seed, std::string_view channel_name, Source source, uint64_t sequence);
 

@@ -261,8 +261,9 @@ def check_frame(bundle: Bundle, previous: OutputUnit | None,
     reference = previous.unit if previous and previous.epochs == frame.epochs else None
     for output in bundle.video_frames:
         unit, sent = output.unit, sent_units.get(get_unit_key(output.unit))
-        if bool(unit.flags & DECODE_ONLY) == (output is frame) or (
-                output is not frame and (sent is None or sent.unit.payload != unit.payload)):
+        if bool(unit.flags & DECODE_ONLY) == (output is frame) or output.epochs != frame.epochs or (
+                output is not frame
+                and (sent is None or (sent.unit.payload == unit.payload) != is_fallback(frame))):
             yield Violation("wrong_decode_only", f"{unit[:4]}")
         if not unit.flags & KEYFRAME and (
                 reference is None or get_unit_key(reference) != (VIDEO, unit.sequence - 1, unit.duration_us)):

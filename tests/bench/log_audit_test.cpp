@@ -72,7 +72,7 @@ TEST(LogAuditCheckerTest, RequiresTwoDisksAtTheTimeOfTheAck) {
   }
 }
 
-TEST(LogAuditCheckerTest, RequiresTheEpochOfTheLatestGrantOfTheTerm) {
+TEST(LogAuditCheckerTest, RequiresTheEpochOfTheLatestGrant) {
   const Sync granted{0, 0, 1, {make_term_start(1), make_grant(1, {1, 2})}};
   const LogEntry fallback{1, DecisionRecord{.fallback_reason = FallbackReason::deadline}};
   const std::vector<AuditCase> cases{
@@ -80,7 +80,18 @@ TEST(LogAuditCheckerTest, RequiresTheEpochOfTheLatestGrantOfTheTerm) {
       {"replaced epoch", {granted, {0, 0, 3, {make_grant(1, {1, 3}), make_decision(1, {1, 2})}}}, 1},
       {"epoch before its grant", {granted, {0, 0, 3, {make_decision(1, {1, 3})}}}, 1},
       {"grant of another track", {granted, {0, 0, 3, {{1, DecisionRecord{.track = 1, .epoch = {1, 2}}}}}}, 1},
-      {"epoch of an earlier term", {granted, {0, 0, 3, {make_term_start(2), make_decision(2, {1, 2})}}}, 1},
+      {"resumed lease",
+       {granted, {0, 0, 3, {make_term_start(2), make_term_start(3), make_decision(3, {1, 2})}}},
+       0},
+      {"resumed lease whose grant was discarded",
+       {granted, {1, 0, 2, {make_term_start(2), make_decision(2, {1, 2})}}},
+       1},
+      {"resumed lease that was replaced",
+       {granted, {0, 0, 3, {make_grant(1, {1, 3}), make_term_start(2), make_decision(2, {1, 2})}}},
+       1},
+      {"resumed lease that fell back",
+       {granted, {0, 0, 3, {fallback, make_term_start(2), make_decision(2, {1, 2})}}},
+       1},
       {"result without an epoch", {granted, {0, 0, 3, {make_decision(1, {})}}}, 1},
       {"decreasing grant", {granted, {0, 0, 3, {make_grant(1, {1, 1})}}}, 1},
       {"reused epoch", {granted, {0, 0, 3, {make_grant(1, {1, 2})}}}, 1},

@@ -1,1 +1,2 @@
-add_component_test(lease tracksplit_lease tracksplit_simulation)
+add_component_test(lease tracksplit_lease)
+target_compile_definitions(lease_test PRIVATE SCRIPT_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/scripts")

@@ -10,7 +10,7 @@ namespace {
 using testing::HasSubstr;
 
 OfferLease as_failover(OfferLease offer) {
-  offer.is_failover = true;
+  offer.reservation = Reservation::failover;
   return offer;
 }
 
@@ -26,8 +26,8 @@ TEST(ProcessorLease, OnlyAFailoverUsesTheHeadroom) {
   cluster.merger.send(ReleaseLease{make_offer(1).lease});
   EXPECT_EQ(cluster.merger.offer_lease(make_offer(6, {}, 1'000'000)), "accepted");
   cluster.simulation.run_for(50ms);
-  EXPECT_EQ(cluster.merger.load->reserved_microcores, 1'400'000);
-  EXPECT_EQ(cluster.merger.load->track_count, 2);
+  EXPECT_EQ(cluster.merger.load->reserved.microcores, 1'400'000);
+  EXPECT_EQ(cluster.merger.load->reserved.track_count, 2);
   EXPECT_EQ(cluster.directory.get_load().item_count, 2);
 }
 
@@ -79,15 +79,95 @@ TEST(ProcessorLease, OnlyTheOfferingLinkControlsALease) {
   other.send(ReleaseLease{offer.lease});
   cluster.simulation.run_for(100ms);
   EXPECT_TRUE(cluster.merger.results.empty());
-  EXPECT_EQ(cluster.merger.load->track_count, 1);
+  EXPECT_EQ(cluster.merger.load->reserved.track_count, 1);
 }
 
-TEST(ProcessorLease, ClosedLinkEndsItsLeases) {
+TEST(ProcessorLease, LeaseOfAClosedLinkEndsUnlessItIsResumed) {
   ProcessorCluster cluster;
   ASSERT_EQ(cluster.merger.offer_lease(make_offer(1)), "accepted");
   cluster.simulation.get_network().reset_connections(cluster.merger.host);
   cluster.simulation.run_for(100ms);
+  EXPECT_EQ(cluster.merger.load->reclaimable.track_count, 1);
+  cluster.simulation.run_for(lease_resume_timeout);
   EXPECT_EQ(cluster.directory.get_load().item_count, 0);
+}
+
+/// The first leader has sent positions 0 to 3, and the second one's log has decided position 0.
+class ResumeTest : public testing::Test {
+ protected:
+  ResumeTest() {
+    cluster.merger.offer_lease(offer);
+    for (Position position = 0; position < 4; ++position) cluster.merger.send(make_work(offer, position));
+    cluster.simulation.run_for(200ms);
+    new_leader.send(ResumeLease{offer.lease, 2, 1});
+  }
+
+  std::vector<Position> send_and_list_results(const Work& work) {
+    new_leader.send(work);
+    cluster.simulation.run_for(5ms);
+    std::vector<Position> positions;
+    for (const auto& [time, result] : new_leader.results[offer.lease]) positions.push_back(result.position);
+    return positions;
+  }
+
+  ProcessorCluster cluster;
+  RecordingMerger new_leader{cluster.simulation, 3};
+  const OfferLease offer = make_offer(1, {.delay = 150ms});
+};
+
+TEST_F(ResumeTest, ReturnsTheResultsAtOnceWhenAllConsumedInputHasMatched) {
+  EXPECT_THAT(send_and_list_results(make_work(offer, 1)), testing::IsEmpty());
+  EXPECT_THAT(send_and_list_results(make_work(offer, 2)), testing::IsEmpty());
+  EXPECT_THAT(send_and_list_results(make_work(offer, 3)), testing::ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(cluster.merger.answers[offer.lease], "term=1 is below current_term=2");
+}
+
+TEST_F(ResumeTest, ReturnsNoResultIfTheStageHasConsumedDiscardedInput) {
+  new_leader.send(make_work(offer, 1));
+  new_leader.send(make_work(offer, 2));
+  Work other_work = make_work(offer, 9);
+  other_work.position = 3;
+  EXPECT_THAT(send_and_list_results(other_work), testing::IsEmpty());
+  EXPECT_EQ(new_leader.answers[offer.lease], "the stage has consumed another unit at position=3");
+}
+
+TEST_F(ResumeTest, RefusesAnEarlierTermAndAWatermarkWhoseResultsAreDropped) {
+  for (Position position = 1; position < 5; ++position) {
+    Work work = make_work(offer, position);
+    work.committed_end = position;
+    send_and_list_results(work);
+  }
+  cluster.merger.answers.clear();
+  cluster.merger.send(ResumeLease{offer.lease, 1, 4});
+  cluster.simulation.run_for(5ms);
+  EXPECT_EQ(cluster.merger.answers[offer.lease], "term=1 is below current_term=2");
+  cluster.merger.send(ResumeLease{offer.lease, 3, 3});
+  cluster.simulation.run_for(5ms);
+  EXPECT_EQ(cluster.merger.answers[offer.lease], "no lease can resume at watermark=3");
+}
+
+TEST(ProcessorLease, DuplicatesYieldInTheOrderOfTheirAudiences) {
+  ProcessorCluster cluster(1, Source::video, 2);
+  const auto offer_lease = [&](uint64_t channel, Reservation reservation, uint32_t viewer_count = 0) {
+    OfferLease offer = make_offer(channel);
+    offer.reservation = reservation;
+    offer.viewer_count = viewer_count;
+    return cluster.merger.offer_lease(offer);
+  };
+  EXPECT_EQ(offer_lease(1, Reservation::duplicate, 500), "accepted");
+  EXPECT_EQ(offer_lease(2, Reservation::duplicate, 50), "accepted");
+  EXPECT_THAT(offer_lease(3, Reservation::duplicate, 50), HasSubstr("max_track_count"));
+  EXPECT_EQ(offer_lease(4, Reservation::duplicate, 100), "accepted");
+  EXPECT_EQ(offer_lease(5, Reservation::planned), "accepted");
+  EXPECT_EQ(offer_lease(6, Reservation::standby), "accepted");
+  EXPECT_THAT(cluster.merger.answers[make_offer(2).lease], HasSubstr("preempted"));
+  EXPECT_THAT(cluster.merger.answers[make_offer(4).lease], HasSubstr("preempted"));
+  EXPECT_EQ(cluster.merger.answers[make_offer(1).lease], "accepted");
+
+  cluster.merger.send(ReserveLease{make_offer(6).lease, Reservation::failover});
+  cluster.simulation.run_for(50ms);
+  EXPECT_THAT(cluster.merger.answers[make_offer(1).lease], HasSubstr("preempted"));
+  EXPECT_EQ(cluster.merger.load->reserved.track_count, 2);
 }
 
 TEST(ProcessorLease, SilentMergerKeepsItsLeaseUntilAFailoverNeedsTheCapacity) {
@@ -128,7 +208,7 @@ TEST(ProcessorLease, InvalidWorkEndsOnlyItsLease) {
   EXPECT_THAT(cluster.merger.answers[offers[3].lease], HasSubstr("checksum mismatch"));
   EXPECT_THAT(cluster.merger.answers[offers[4].lease], HasSubstr("lease queue is full"));
   EXPECT_EQ(cluster.merger.results[offers[5].lease].size(), 1);
-  EXPECT_EQ(cluster.merger.load->track_count, 1);
+  EXPECT_EQ(cluster.merger.load->reserved.track_count, 1);
 }
 
 TEST(ProcessorDrain, RefusesOffersAndEndsWithTheLastLease) {

@@ -138,7 +138,7 @@ TEST(SyntheticStage, WorkOfAReleasedLeaseIsSkipped) {
   cluster.simulation.run_for(10ms);
   cluster.host.resume();
   cluster.simulation.run_for(100ms);
-  EXPECT_EQ(cluster.merger.load->track_count, 0);
+  EXPECT_EQ(cluster.merger.load->reserved.track_count, 0);
   EXPECT_TRUE(cluster.merger.results.empty());
 }
 

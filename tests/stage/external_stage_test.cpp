@@ -85,11 +85,22 @@ TEST(ExternalStage, FlushReleasesHeldResults) {
 }
 
 TEST(ExternalStage, TimesOutAProgramThatDoesNotAnswer) {
-  OfferLease offer = make_scripted_offer("hold");
+  OfferLease offer = make_scripted_offer("answer_once");
   offer.track.stage.max_latency = 10ms;
   StageHarness harness(TEST_PROGRAM_DIRECTORY, offer);
+  harness.stage->submit(3, make_unit("x"));
   harness.stage->submit(4, make_unit("x"));
   EXPECT_THAT(harness.wait_for_failure(), HasSubstr("did not answer position=4 within timeout_ms=2010"));
+}
+
+TEST(ExternalStage, WaitsForAProgramThatLoadsForLongerThanItsTimeout) {
+  OfferLease offer = make_scripted_offer("load");
+  offer.track.stage.max_latency = 10ms;
+  StageHarness harness(TEST_PROGRAM_DIRECTORY, offer);
+  harness.stage->submit(0, make_unit("x"));
+  EXPECT_FALSE(harness.stage->is_ready());
+  ASSERT_TRUE(harness.wait_for_results(1));
+  EXPECT_TRUE(harness.stage->is_ready());
 }
 
 TEST(ExternalStage, NamesEachDefectOfAProgram) {

@@ -16,7 +16,11 @@ void LogAuditChecker::add_synced_entries(size_t node_index, ChannelId channel, L
   for (LogIndex index = first_index; const LogEntry& entry : entries) {
     const EntryId entry_id{entry.term, index++};
     if (add_entry_term(node, entry_id)) mark_truncated(history, node_index, entry_id.index, sync_time);
-    check_epoch(channel, history.terms[entry.term], entry_id.index, entry);
+    result_.checked_decision_count -= history.grants.get_checked_decision_count();
+    if (const auto violation = history.grants.add_entry(entry_id.index, entry)) {
+      result_.violations.add(Violation::stale_epoch, format_subject(channel), "{}", *violation);
+    }
+    result_.checked_decision_count += history.grants.get_checked_decision_count();
     if (const auto* record = std::get_if<UnitRecord>(&entry.record)) {
       SourceHistory& source = history.sources[record->unit.source];
       if (record->unit.sequence < source.judged_end_sequence) continue;
@@ -46,39 +50,6 @@ void LogAuditChecker::mark_truncated(ChannelHistory& history, size_t node_index,
         if (copy.node_index != node_index || copy.entry.index < first_index) continue;
         copy.truncation_time = std::min(copy.truncation_time, time);
       }
-    }
-  }
-}
-
-void LogAuditChecker::check_epoch(ChannelId channel, TermHistory& term, LogIndex index,
-                                  const LogEntry& entry) {
-  if (index < term.next_index) return;
-  if (index > term.next_index) {
-    term.is_complete = term.next_index == 0 && std::holds_alternative<TermStartRecord>(entry.record);
-    term.granted_epochs.clear();
-  }
-  term.next_index = index + 1;
-
-  const auto report = [&](const char* record_name, TrackIndex track, Epoch epoch, Epoch granted_epoch) {
-    result_.violations.add(Violation::stale_epoch, format_subject(channel),
-                           "{} at index={} term={} has track={} epoch={}.{}, but granted_epoch={}.{}",
-                           record_name, index, entry.term, track, epoch.term, epoch.counter,
-                           granted_epoch.term, granted_epoch.counter);
-  };
-  if (const auto* grant = std::get_if<GrantRecord>(&entry.record)) {
-    Epoch& granted_epoch = term.granted_epochs[grant->track];
-    if (grant->epoch <= granted_epoch || grant->epoch.term != entry.term) {
-      report("grant", grant->track, grant->epoch, granted_epoch);
-    }
-    granted_epoch = grant->epoch;
-  } else if (const auto* decision = std::get_if<DecisionRecord>(&entry.record)) {
-    const auto granted = term.granted_epochs.find(decision->track);
-    const bool has_grant = granted != term.granted_epochs.end();
-    if (!has_grant && !term.is_complete) return;
-    ++result_.checked_decision_count;
-    const bool is_fallback = decision->epoch == Epoch{} && decision->fallback_reason != FallbackReason::none;
-    if (!is_fallback && (!has_grant || decision->epoch != granted->second)) {
-      report("decision", decision->track, decision->epoch, has_grant ? granted->second : Epoch{});
     }
   }
 }

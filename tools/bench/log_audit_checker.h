@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "bench/grant_history.h"
 #include "bench/violations.h"
 #include "protocol/log_records.h"
 
@@ -58,14 +59,6 @@ class LogAuditChecker {
     std::map<uint64_t, UnitCopies> unjudged_units;
   };
 
-  /// One leader wrote all entries of a term, so they are checked once, from whichever node has them first.
-  struct TermHistory {
-    LogIndex next_index = 0;
-    /// False if entries of the term were missed, any of which may have been a grant.
-    bool is_complete = false;
-    absl::flat_hash_map<TrackIndex, Epoch> granted_epochs;
-  };
-
   /// The terms of the entries that one node has synced. A rollback or a wipe does not shorten it.
   struct NodeHistory {
     LogIndex end_index = 0;
@@ -74,7 +67,7 @@ class LogAuditChecker {
 
   struct ChannelHistory {
     PerSource<SourceHistory> sources;
-    std::map<Term, TermHistory> terms;
+    GrantHistory grants;
     std::map<size_t, NodeHistory> nodes;
   };
 
@@ -82,7 +75,6 @@ class LogAuditChecker {
   static bool add_entry_term(NodeHistory& node, EntryId entry);
   static void mark_truncated(ChannelHistory& history, size_t node_index, LogIndex first_index, Instant time);
   static bool has_two_copies(const UnitCopies& copies, Instant time);
-  void check_epoch(ChannelId channel, TermHistory& term, LogIndex index, const LogEntry& entry);
 
   absl::flat_hash_map<ChannelId, ChannelHistory> channels_;
   LogAuditResult result_;

@@ -14,6 +14,7 @@ toml::table make_work_table(const SyntheticWork& work, Source source) {
   toml::table table{{"seed", static_cast<int64_t>(work.seed)},
                     {"cpu_us", work.cpu.count()},
                     {"delay_ms", to_milliseconds(work.delay)},
+                    {"startup_ms", to_milliseconds(work.startup)},
                     {"jitter_ms", to_milliseconds(work.jitter)},
                     {"burst_delay_ms", to_milliseconds(work.burst_delay)},
                     {"burst_duration_ms", to_milliseconds(work.burst_duration)},

@@ -96,6 +96,7 @@ class LoadGenerator {
       send_times_[index] = loop_.now();
       links_[merger]->send(Work{.lease = {.channel = ChannelId{track}},
                                 .position = index / options_.track_count,
+                                .committed_end = index / options_.track_count,
                                 .unit = {.checksum = checksum_, .payload = payload_}});
     }
   }

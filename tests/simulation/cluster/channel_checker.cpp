@@ -86,9 +86,10 @@ void ChannelChecker::check_video(ViewerHistory& viewer, const Bundle& bundle, bo
   uint64_t sequence = frame.unit.sequence + 1 - bundle.video.frames.size();
   for (const OutputUnit& reference : std::span(bundle.video.frames).first(bundle.video.frames.size() - 1)) {
     const auto source = source_units_.find(UnitKey(reference.unit));
-    is_decodable = is_decodable && epoch == Epoch{} && reference.unit.has_flag(unit_flags::decode_only) &&
-                   reference.unit.sequence == sequence++ && source != source_units_.end() &&
-                   reference.unit.payload == source->second.unit.payload;
+    is_decodable = is_decodable && reference.epochs == frame.epochs &&
+                   reference.unit.has_flag(unit_flags::decode_only) &&
+                   reference.unit.sequence == sequence++ && source != source_units_.end();
+    if (is_decodable) check_content(video_track, reference, source->second);
   }
   if (!is_decodable && !log_.has_lost_entries(viewer.incarnation)) {
     violations_.add("undecodable_frame", "{} in bundle={} lacks its references",

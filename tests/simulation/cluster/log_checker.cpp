@@ -64,24 +64,8 @@ void LogChecker::record_disk_loss(ChannelId channel, EntryId surviving_end) {
 
 // The entries of one term first become durable in index order, because every disk holds a prefix of them.
 void LogChecker::check_epochs(ChannelId channel, LogIndex index, const LogEntry& entry) {
-  TermRecord& term = channels_[channel].terms[entry.term];
-  if (const auto* grant = std::get_if<GrantRecord>(&entry.record)) {
-    if (grant->epoch.term != entry.term || grant->epoch <= term.granted_epochs[grant->track]) {
-      violations_.add("stale_epoch", "channel={} term={} index={} grants track={} the old epoch {}.{}",
-                      to_integer(channel), entry.term, index, grant->track, grant->epoch.term,
-                      grant->epoch.counter);
-    }
-    term.granted_epochs[grant->track] = term.valid_epochs[grant->track] = grant->epoch;
-  } else if (const auto* decision = std::get_if<DecisionRecord>(&entry.record)) {
-    Epoch& valid_epoch = term.valid_epochs[decision->track];
-    if (decision->fallback_reason != FallbackReason::none) {
-      valid_epoch = {};
-    } else if (decision->epoch != valid_epoch || valid_epoch == Epoch{}) {
-      violations_.add("stale_epoch",
-                      "channel={} index={} decides track={} under epoch {}.{}, current_epoch={}.{}",
-                      to_integer(channel), index, decision->track, decision->epoch.term,
-                      decision->epoch.counter, valid_epoch.term, valid_epoch.counter);
-    }
+  if (const auto violation = channels_[channel].grants.add_entry(index, entry)) {
+    violations_.add("stale_epoch", "channel={} {}", to_integer(channel), *violation);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "bench/grant_history.h"
 #include "protocol/log_records.h"
 #include "replication/replica.h"
 #include "simulation/cluster/violations.h"
@@ -50,8 +51,6 @@ class LogChecker {
   };
   struct TermRecord {
     std::map<LogIndex, EntryRecord> entries;
-    std::map<TrackIndex, Epoch> granted_epochs;
-    std::map<TrackIndex, Epoch> valid_epochs;
     bool is_led_twice = false;
   };
   struct UnitCopy {
@@ -60,6 +59,7 @@ class LogChecker {
   };
   struct ChannelRecord {
     std::map<Term, TermRecord> terms;
+    bench::GrantHistory grants;
     /// A unit has several copies if a term that logged it did not commit it.
     std::multimap<UnitKey, UnitCopy> units;
     std::map<std::tuple<TrackIndex, Position, Epoch>, std::vector<EntryId>> decisions;

@@ -132,9 +132,8 @@ std::unique_ptr<Service> SimulatedCluster::create_service(SimulatedNode& node, S
           [this, id = node.data.id](ChannelId channel, LogIndex index, const LogEntry& entry) {
             for (const EntryObserver& observer : entry_observers_) observer(id, channel, index, entry);
           });
-      return std::make_unique<Merger>(
-          host, *process.directory, *process.log_store,
-          MergerOptions{.node = options, .has_video_standby = options_.has_video_standby});
+      return std::make_unique<Merger>(host, *process.directory, *process.log_store,
+                                      MergerOptions{.node = options});
     case Role::video_processor:
     case Role::audio_processor: {
       const Source pool = node.role == Role::video_processor ? Source::video : Source::audio;

@@ -20,7 +20,6 @@ struct SimulatedClusterOptions {
   /// Per processor of each pool; zero is unlimited.
   PerSource<uint32_t> max_track_counts;
   ClusterPolicy policy;
-  bool has_video_standby = false;
   /// The node and its addresses are filled in.
   EdgeOptions edge;
   DiskOptions disk;

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/channel_config.h"
+#include "lease/lease_timing.h"
+
+namespace tracksplit {
+
+/// How long after its admission a unit of one track falls back.
+class FallbackSchedule {
+ public:
+  FallbackSchedule(const ChannelConfig& config, TrackIndex index, const LeaseTiming& timing);
+
+  /// The declared latency of the track's stage and of those before it.
+  Duration get_declared_delay() const { return declared_delay_; }
+  /// From admission to decision, for the latest processed unit.
+  Duration get_current_delay() const { return current_delay_; }
+  void set_current_delay(Duration delay) { current_delay_ = delay; }
+  /// Slows the fallback down, so that a stage that has become slower than its predecessor can catch up.
+  void extend_passthrough_delay(Duration step) {
+    current_delay_ = std::min(current_delay_ + step, get_max_passthrough_delay());
+  }
+
+  /// For a unit whose result may still arrive: the declared latencies and one failover.
+  Duration get_deadline() const { return declared_delay_ + timing_.get_failover_budget() + upstream_margin_; }
+  /// The same, but no later than the output must resume, however much latency the stages declare.
+  Duration get_stall_deadline() const;
+  /// For a unit that nobody will process in time. Keeping the current delay makes the output steady: faster
+  /// fallback would have to stall for the stage's whole latency when processing resumes.
+  Duration get_passthrough_delay() const {
+    return std::min(current_delay_, get_max_passthrough_delay()) + upstream_margin_ +
+           LeaseTiming::downstream_margin;
+  }
+
+ private:
+  /// A lease that takes over at this delay still has half of the failover budget for its jitter.
+  Duration get_max_passthrough_delay() const { return declared_delay_ + timing_.get_failover_budget() / 2; }
+
+  const LeaseTiming& timing_;
+  Duration declared_delay_{};
+  Duration current_delay_{};
+  Duration upstream_margin_{};
+  Duration playout_delay_{};
+  /// False for a track that only captions depend on.
+  bool can_stall_output_ = false;
+};
+
+}  // namespace tracksplit

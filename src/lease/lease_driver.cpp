@@ -1,0 +1,63 @@
+#include "lease/lease_driver.h"
+
+namespace tracksplit {
+namespace {
+
+/// Also dials the holders of the leases in `state`, so that the table can resume them.
+LeaseEnvironment prepare_environment(LeaseContext& context, const MergeState& state) {
+  const std::vector<TrackConfig>& tracks = state.get_config().tracks;
+  for (size_t index = 0; index < tracks.size(); ++index) {
+    const TrackLease& lease = state.get_lease(index);
+    if (lease.epoch != Epoch{}) context.pools[tracks[index].source]->add_inherited_processor(lease.processor);
+  }
+  return {.placements = {&context.pools.video->get_placement(), &context.pools.audio->get_placement()},
+          .timing = context.timing,
+          .counters = context.counters,
+          .effects = context.effects};
+}
+
+}  // namespace
+
+LeaseDriver::LeaseDriver(LeaseContext& context, ChannelId channel, Term term, const MergeState& state,
+                         std::function<void(Record)> append)
+    : context_(context),
+      append_(std::move(append)),
+      table_(prepare_environment(context, state), channel, term, state, get_time()) {}
+
+LeaseDriver::~LeaseDriver() {
+  table_.detach();
+  perform_effects();
+}
+
+void LeaseDriver::handle_disconnect(NodeId processor) {
+  table_.handle_disconnect(processor, get_time());
+  perform_effects();
+}
+
+bool LeaseDriver::scatter() {
+  if (is_throttled_) {
+    for (const Source source : all_sources) context_.pools[source]->refresh_links();
+  }
+  is_throttled_ = !table_.scatter(get_time());
+  perform_effects();
+  return !is_throttled_;
+}
+
+void LeaseDriver::tick(LogIndex commit_index) {
+  table_.tick(commit_index, get_time());
+  perform_effects();
+}
+
+void LeaseDriver::perform_effects() {
+  LeaseEffects& effects = context_.effects;
+  for (Record& record : effects.records) append_(std::move(record));
+  effects.records.clear();
+  for (const LeaseEffects::Message& message : effects.messages) {
+    Link& link = *message.processor->link;
+    std::visit([&](const auto& body) { link.send(body); }, message.body);
+    message.processor->queued_size = link.get_queued_size();
+  }
+  effects.messages.clear();
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+
+#include "protocol/directory_entries.h"
+#include "protocol/lease_messages.h"
+
+namespace tracksplit {
+
+class Link;
+
+enum class ProcessorHealth : uint8_t { disconnected, silent, suspected, responsive };
+
+/// What one merger knows about a processor.
+struct ProcessorView {
+  /// For the code that performs effects. The next three members are copies of its state.
+  Link* link = nullptr;
+  ProcessorHealth health = ProcessorHealth::disconnected;
+  size_t queued_size = 0;
+  Duration jitter{};
+  /// Empty until the processor has reported on the current connection.
+  std::optional<ProcessorLoad> load;
+  /// Leases offered since `load` was reported.
+  LeaseUsage offered;
+  /// This merger's planned moves that are warming up here.
+  uint32_t warming_count = 0;
+  /// One of the processors that this merger places new leases on.
+  bool is_in_window = false;
+  /// Dialed only for the leases of an earlier leader, which move away so that links do not accumulate.
+  bool is_inherited = false;
+  Instant dial_time;
+  Instant up_time;
+  /// A processor that was slow is the last resort until then.
+  Instant penalty_end;
+  NodeEntry entry;
+
+  bool is_up() const { return health >= ProcessorHealth::suspected; }
+  bool is_responsive() const { return health == ProcessorHealth::responsive; }
+  bool is_draining() const { return (load && load->is_draining) || entry.state == NodeState::draining; }
+};
+/// Each lease holds one, which keeps the link open.
+using ProcessorHandle = std::shared_ptr<ProcessorView>;
+
+struct PlacementRequest {
+  uint64_t cost_microcores = 0;
+  Reservation reservation = Reservation::planned;
+  uint32_t viewer_count = 0;
+  /// Standbys reserve nothing, so they are spread by a hash of this and the node.
+  uint64_t standby_key = 0;
+  /// Whether a processor that is suspected, or was slow, may serve as the last resort.
+  bool allows_suspect = false;
+  std::span<const NodeId> excluded;
+  /// Taken only if no other processor has room.
+  std::span<const NodeId> avoided;
+};
+
+/// Chooses among the video or audio processors that one merger works with. It performs no I/O.
+class ProcessorPlacement {
+ public:
+  std::map<NodeId, ProcessorHandle>& get_processors() { return processors_; }
+  const std::map<NodeId, ProcessorHandle>& get_processors() const { return processors_; }
+  ProcessorHandle find_processor(NodeId node) const;
+  /// `covers_pool` tells that the window holds every processor of the pool.
+  void set_covers_pool(bool covers_pool) { covers_pool_ = covers_pool; }
+  /// Returns whether a track has found no room since the previous call.
+  bool take_shortage() { return std::exchange(has_shortage_, false); }
+  /// Decides how many leases may move until the next call. `rounding` is random, from 0 to 1.
+  void update_move_budget(double sharing_merger_count, double rounding, Instant now);
+
+  /// Returns the least loaded processor that fits, or null, and counts the lease against it.
+  ProcessorHandle choose_processor(const PlacementRequest& request, Instant now);
+  /// Returns where to move a lease that `holder` should shed, or null.
+  ProcessorHandle choose_move_target(const ProcessorView& holder, PlacementRequest request, Instant now);
+  bool should_shed(const ProcessorView& holder) const {
+    return holder.is_draining() || (move_budget_ > 0 && &holder == shedding_processor_);
+  }
+  /// False while a processor is merely silent or still connecting, so that waiting may yet avoid a fallback.
+  bool is_exhaustion_certain(Instant now) const;
+  static void penalize_processor(ProcessorView& processor, Instant now);
+
+ private:
+  ProcessorHandle find_best(const PlacementRequest& request, Instant now) const;
+
+  std::map<NodeId, ProcessorHandle> processors_;
+  bool covers_pool_ = false;
+  bool has_shortage_ = false;
+  const ProcessorView* shedding_processor_ = nullptr;
+  uint32_t move_budget_ = 0;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,171 @@
+// The records that a Track logs: decisions and grants. Checking and granting an epoch in this one place
+// leaves no window for a stale result.
+
+#include "core/checksum.h"
+#include "lease/track.h"
+
+namespace tracksplit {
+namespace {
+
+/// A lease must deliver for a while before the next failure counts as a first one again.
+constexpr Duration retry_credit_per_result = 10ms;
+
+}  // namespace
+
+Lease* Track::find_lease(NodeId processor, const LeaseKey& key) const {
+  for (Lease* lease : {holder_.get(), candidate_.get()}) {
+    if (lease != nullptr && lease->get_epoch() == key.epoch && lease->get_node() == processor) return lease;
+  }
+  return nullptr;
+}
+
+void Track::handle(NodeId processor, WorkResult message, Instant now) {
+  Lease* lease = find_lease(processor, message.lease);
+  if (lease == nullptr) {
+    ++context_.counters.fenced_result_count;
+    return;
+  }
+  const bool lacks_keyframe = source_ == Source::video && lease == candidate_.get() &&
+                              message.position == lease->get_first_position() &&
+                              (message.flags & unit_flags::keyframe) == 0;
+  if (lacks_keyframe || message.payload.size() > max_payload_size ||
+      compute_checksum(message.payload) != message.checksum) {
+    return handle(processor, LeaseRefused{message.lease, true, "the stage returned an invalid result"}, now);
+  }
+  const std::optional<Duration> latency = lease->store_result(std::move(message), now);
+  // The outliers of a failing holder must not become its norm.
+  const bool is_failing = state_ == TrackState::hedging && latency > config_.stage.max_latency;
+  if (latency && lease == holder_.get() && !is_failing) latency_.add_sample(*latency, now);
+  decide_results(now);
+}
+
+void Track::decide_results(Instant now) {
+  while (true) {
+    const Position watermark = get_watermark();
+    if (is_at_cutover(now)) {
+      if (find_candidate_start() == watermark) {
+        grant_candidate(watermark, now);
+      } else if (is_candidate_awaited(now)) {
+        return;
+      }
+    }
+    DecisionRecord* result = holder_ ? holder_->find_result(watermark) : nullptr;
+    if (result == nullptr) {
+      const bool is_vacant =
+          state_ == TrackState::starting || (state_ == TrackState::hedging && !is_holder_on_time(now));
+      const std::optional<Position> start = is_vacant ? find_candidate_start() : std::nullopt;
+      if (!start) return;
+      grant_candidate(*start, now);
+      continue;
+    }
+    context_.effects.records.emplace_back(std::move(*result));
+    decided_end_ = watermark + 1;
+    holder_->drop_results_before(decided_end_);
+    schedule_.set_current_delay(now - get_admission_time(watermark));
+    fallback_reason_ = FallbackReason::none;
+    is_last_decision_fallback_ = false;
+    retry_delay_ -= std::min(retry_delay_, retry_credit_per_result);
+  }
+}
+
+void Track::decide_fallbacks(Instant now) {
+  while (get_watermark() < buffers_.get_input_end(index_) && now >= get_fallback_time(now)) {
+    if (holder_) {
+      ProcessorPlacement::penalize_processor(holder_->get_processor(), now);
+      if (!candidate_) delay_next_offer(now);
+      end_holder("deadline missed", now);
+      continue;
+    }
+    if (fallback_reason_ == FallbackReason::none) {
+      fallback_reason_ =
+          candidate_ || retry_delay_ > 0us ? FallbackReason::deadline : FallbackReason::no_processor;
+    }
+    const Position watermark = get_watermark();
+    context_.effects.records.emplace_back(
+        DecisionRecord{.track = index_, .fallback_reason = fallback_reason_, .position = watermark});
+    decided_end_ = watermark + 1;
+    is_last_decision_fallback_ = true;
+    last_fallback_reason_ = fallback_reason_;
+    ++fallback_count_;
+    ++context_.counters.fallback_count;
+    if (candidate_ && candidate_->has_delivered() && watermark >= candidate_->get_first_position()) {
+      schedule_.extend_passthrough_delay(context_.state.get_config().request.rates[source_].unit_interval /
+                                         2);
+    }
+    decide_results(now);
+  }
+}
+
+bool Track::is_at_cutover(Instant now) const {
+  if (state_ != TrackState::moving && state_ != TrackState::hedging) return false;
+  const Position watermark = get_watermark();
+  if (candidate_->get_phase() != Lease::Phase::processing || watermark < candidate_->get_first_position() ||
+      watermark == buffers_.get_input_end(index_)) {
+    return false;
+  }
+  if (state_ == TrackState::hedging) {
+    return source_ == Source::video && watermark == candidate_->get_first_position() &&
+           !is_holder_on_time(now);
+  }
+  return source_ == Source::audio || watermark == candidate_->get_first_position() ||
+         buffers_.get_units().video[watermark].unit.has_flag(unit_flags::keyframe);
+}
+
+bool Track::is_candidate_awaited(Instant now) const {
+  const Duration replay_time = state_ == TrackState::hedging ? LeaseTiming::max_replay_time : 0us;
+  return candidate_->find_result(get_watermark()) == nullptr &&
+         now - replay_time < get_late_time(*candidate_, now) && now < get_fallback_time(now);
+}
+
+std::optional<Position> Track::find_candidate_start() {
+  const Position watermark = get_watermark();
+  if (source_ == Source::audio) {
+    candidate_->drop_results_before(watermark);
+    return candidate_->find_result(watermark) != nullptr ? std::optional(watermark) : std::nullopt;
+  }
+  // A reference frame takes its timestamp from its source unit, which is buffered from this keyframe on.
+  candidate_->drop_results_before(buffers_.find_decode_start(source_, watermark));
+  return candidate_->find_keyframe(watermark);
+}
+
+void Track::grant_candidate(Position start, Instant now) {
+  LeaseTotals& counters = context_.counters;
+  const NodeId previous_node = std::exchange(last_node_, candidate_->get_node());
+  if (state_ == TrackState::moving) {
+    ++counters.planned_move_count;
+    last_lease_end_ = holder_->get_processor().is_draining() ? "drain" : "imbalance";
+  } else if (previous_node != NodeId::none) {
+    ++counters.failover_count;
+    if (has_duplicate()) ++counters.duplicate_failover_count;
+  }
+  if (state_ == TrackState::hedging) {
+    const bool is_slow = holder_->get_processor().is_responsive();
+    last_lease_end_ = is_slow ? "processor slow" : "processor silent";
+    if (is_slow) {
+      ++counters.stall_count;
+      ProcessorPlacement::penalize_processor(holder_->get_processor(), now);
+    }
+  }
+  if (previous_node != NodeId::none && previous_node != candidate_->get_node()) {
+    constexpr size_t max_recent_move_count = 16;
+    if (context_.recent_moves.size() == max_recent_move_count) context_.recent_moves.pop_front();
+    context_.recent_moves.push_back({index_, previous_node, candidate_->get_node(), last_lease_end_, now});
+  }
+
+  GrantRecord grant{index_, candidate_->get_epoch(), candidate_->get_node(), get_watermark()};
+  for (Position position = start; position < grant.first_position; ++position) {
+    DecisionRecord& result = *candidate_->find_result(position);
+    grant.reference_frames.push_back({result.flags, result.checksum, std::move(result.payload)});
+  }
+  context_.effects.records.emplace_back(std::move(grant));
+  if (has_duplicate()) candidate_->reserve_capacity(Reservation::failover, 0, config_.cost_microcores);
+  // The results that the old epoch still holds go with it.
+  if (holder_) holder_->send_end<ReleaseLease>();
+  holder_ = std::move(candidate_);
+  state_ = TrackState::serving;
+  next_hedge_time_ = now;
+  // The start of the next standby must not compete with the recovery.
+  next_standby_time_ = now + LeaseTiming::speculation_interval;
+}
+
+}  // namespace tracksplit
