@@ -32,7 +32,8 @@ def replace_pattern(path: Path, pattern: str, replacement: str) -> None:
 
 def extend_struct(match: re.Match[str]) -> str:
     name, body = match.groups()
-    if "EncodedTail" in body or not ("MessageType type" in body or re.fullmatch(STORED_STRUCT_PATTERN, name)):
+    has_tail = "EncodedTail" in body or "Body body" in body
+    if has_tail or not ("MessageType type" in body or re.fullmatch(STORED_STRUCT_PATTERN, name)):
         return match[0]
     if "base_field_count" not in body:
         field_count = len(re.findall(FIELD_PATTERN, body, re.MULTILINE))
