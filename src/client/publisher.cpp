@@ -31,9 +31,10 @@ class Publisher::Impl {
         handlers_(std::make_shared<Handlers>(std::move(handlers))),
         session_{.id = generate_session_id()},
         connection_(runtime, std::move(options_.addresses),
-                    {.on_open = [this] { send_request(); },
+                    {.on_open = [this](ServerConnection& server, uint8_t) { send_request(server); },
                      .on_frame = [this](const Frame& frame) { handle_frame(frame); },
-                     .on_loss = [this](const Error& cause, bool) { handle_loss(cause); }}),
+                     .on_loss = [this](const Error& cause, bool) { handle_loss(cause); }},
+                    ReconnectingConnection::ClientKind::publisher),
         heartbeat_timer_(runtime, heartbeat_interval, [this] { connection_.send(Heartbeat{}); }) {}
 
   bool publish(Unit unit) {
@@ -81,13 +82,14 @@ class Publisher::Impl {
 
   uint64_t generate_session_id() { return runtime_.generate_random() | 1; }
 
-  void send_request() {
+  void send_request(ServerConnection& server) {
     ++session_.attempt;
-    if (options_.is_backup) connection_.send(PublishAsBackup{});
-    connection_.send(PublishRequest{.channel = options_.channel,
-                                    .token = options_.token,
-                                    .session = session_,
-                                    .lost_incarnation = lost_incarnation_});
+    may_be_overtaken_ = is_streaming_;
+    if (options_.is_backup) server.send(PublishAsBackup{});
+    server.send(PublishRequest{.channel = options_.channel,
+                               .token = options_.token,
+                               .session = session_,
+                               .lost_incarnation = lost_incarnation_});
   }
 
   void send_unit(const Unit& unit) {
@@ -113,10 +115,12 @@ class Publisher::Impl {
     const bool is_expected = session_.resumed_incarnation == ChannelId::none
                                  ? accepted.incarnation > lost_incarnation_
                                  : accepted.incarnation == session_.resumed_incarnation;
-    if (!is_expected || is_streaming_) {
+    if (!is_expected || connection_.is_accepted()) {
       throw ProtocolError(
           fmt::format("unexpected PublishAccepted for incarnation={}", to_integer(accepted.incarnation)));
     }
+    // After a change of leader, the previous connection may have overtaken this hedge.
+    if (std::exchange(may_be_overtaken_, false) && is_behind(accepted.progress)) return reconnect_after(0us);
     session_.resumed_incarnation = accepted.incarnation;
     lost_incarnation_ = ChannelId::none;
     has_been_accepted_ = true;
@@ -129,7 +133,14 @@ class Publisher::Impl {
     if (is_end_requested_) connection_.send(PublishEnd{});
   }
 
+  bool is_behind(const PublishProgress& progress) const {
+    return std::ranges::any_of(all_sources, [&](Source source) {
+      return progress.next_sequence[source] < settled_sequence_[source];
+    });
+  }
+
   void apply_progress(const PublishProgress& progress) {
+    settled_sequence_ = progress.next_sequence;
     rejected_ranges_.insert(rejected_ranges_.end(), progress.rejected.begin(), progress.rejected.end());
     for (const Source source : all_sources) {
       while (auto unit = window_.pop_below(source, progress.next_sequence[source])) {
@@ -157,8 +168,13 @@ class Publisher::Impl {
   void handle_loss(const Error& cause) {
     is_streaming_ = false;
     if (is_retryable(cause.code)) {
-      if (is_incarnation_lost(cause.code)) leave_incarnation();
-      connection_.retry(cause);
+      if (is_incarnation_lost(cause.code) && session_.resumed_incarnation != ChannelId::none) {
+        leave_incarnation();
+        // This ingest knows the successor, whereas the next one may be cut off together with the old log.
+        connection_.reconnect_after(0us);
+      } else {
+        connection_.retry(cause);
+      }
       notifications_.interruption = cause;
     } else {
       finish(cause);
@@ -173,12 +189,11 @@ class Publisher::Impl {
   }
 
   void leave_incarnation() {
-    if (session_.resumed_incarnation == ChannelId::none) return;
     if (timestamp_offset_) {
       lost_incarnation_ = std::exchange(session_.resumed_incarnation, ChannelId::none);
       session_.timestamp_offset = *timestamp_offset_;
     } else {
-      // Only the log knows the offset that continues the timeline, and a new session waits for its quorum.
+      // The cluster chooses an offset for a new session.
       session_ = {.id = generate_session_id()};
     }
     session_.first_sequence = first_unsent_sequence_;
@@ -237,12 +252,15 @@ class Publisher::Impl {
   UnitWindow window_;
   PerSource<uint64_t> next_sequence_;
   PerSource<uint64_t> first_unsent_sequence_;
+  PerSource<uint64_t> settled_sequence_;
   std::vector<RejectedRange> rejected_ranges_;
   Notifications notifications_;
 
   bool has_been_accepted_ = false;
   /// The current connection is accepted and has carried every unit of the window.
   bool is_streaming_ = false;
+  /// The latest request was a hedge.
+  bool may_be_overtaken_ = false;
   bool is_end_requested_ = false;
   bool is_finished_ = false;
 

@@ -7,13 +7,10 @@
 namespace tracksplit {
 namespace {
 
-/// Four heartbeat intervals. It doubles with each timeout of an address, so that the clients of a server that
+/// It doubles with each timeout of an address, so that the clients of a server that
 /// is merely overloaded do not keep it busy with reconnects.
 constexpr Duration min_idle_timeout = 400ms;
 constexpr uint32_t max_idle_timeout_doubling_count = 3;
-constexpr Duration max_extra_silence = 10s;
-/// TCP's minimum retransmission timeout; after a longer silence it acknowledges every segment.
-constexpr Duration min_burst_interval = 200ms;
 constexpr Duration min_backoff = 20ms;
 constexpr Duration max_backoff = 500ms;
 constexpr Duration max_retry_after = 60s;
@@ -21,19 +18,27 @@ constexpr Duration max_retry_after = 60s;
 constexpr Duration stable_connection_age = 2s;
 constexpr Duration failed_address_expiry = 5s;
 constexpr uint8_t max_redirect_count = 4;
-constexpr size_t max_earlier_attempt_count = 3;
+/// Per silence or advice.
+constexpr size_t max_hedge_count = 4;
 
 }  // namespace
 
 ReconnectingConnection::ReconnectingConnection(Runtime& runtime, std::vector<std::string> addresses,
-                                               Handlers handlers, Attempts attempts)
+                                               Handlers handlers, ClientKind kind)
     : runtime_(runtime),
       handlers_(std::move(handlers)),
-      attempts_(attempts),
-      timer_(runtime.create_timer([this] { connection_ == nullptr ? open() : check_idle_timeout(); })) {
+      kind_(kind),
+      server_handlers_{.on_frame = std::bind_front(&ReconnectingConnection::handle_frame, this),
+                       .on_suspicion = std::bind_front(&ReconnectingConnection::handle_suspicion, this),
+                       .on_failure = std::bind_front(&ReconnectingConnection::handle_failure, this)},
+      backoff_timer_(runtime.create_timer([this] {
+        accept_time_.reset();
+        has_answer_ = is_superseded_ = false;
+        connection_ = open(address_, redirect_count_);
+      })) {
   set_addresses(std::move(addresses));
   address_ = addresses_.front();
-  timer_->start_at(runtime_.now());
+  backoff_timer_->start_at(runtime_.now());
 }
 
 void ReconnectingConnection::set_addresses(std::vector<std::string> addresses) {
@@ -44,15 +49,16 @@ void ReconnectingConnection::set_addresses(std::vector<std::string> addresses) {
 void ReconnectingConnection::mark_accepted(Duration extra_silence) {
   if (!accept_time_) {
     accept_time_ = runtime_.now();
-    idle_timeout_ += std::clamp(extra_silence, 0us, max_extra_silence);
-    if (extra_silence >= min_burst_interval) connection_->delay_acknowledgements();
+    connection_->mark_accepted(extra_silence);
   }
+  cancel_hedges();
   redirect_count_ = 0;
 }
 
 void ReconnectingConnection::retry(const Error& cause) {
+  if (!hedges_.empty()) return promote_hedge(*hedges_.back());
   close();
-  if (follow_redirect(cause.redirect)) return timer_->start_at(runtime_.now());
+  if (follow_redirect(cause.redirect)) return backoff_timer_->start_at(runtime_.now());
 
   // A server that refuses to serve the client itself may know a better one next time.
   if (redirect_count_ == redirect_counts::declined && !has_failed_recently(address_)) redirect_count_ = 0;
@@ -67,17 +73,21 @@ void ReconnectingConnection::retry(const Error& cause) {
     const Duration retry_after = std::clamp(cause.retry_after, Duration{}, max_retry_after);
     delay = std::max(delay, add_jitter(retry_after, retry_after / 4));
   }
-  timer_->start_at(runtime_.now() + delay);
+  backoff_timer_->start_at(runtime_.now() + delay);
 }
 
 void ReconnectingConnection::reconnect_after(Duration delay) {
   close();
-  timer_->start_at(runtime_.now() + delay);
+  backoff_timer_->start_at(runtime_.now() + delay);
 }
 
 void ReconnectingConnection::close() {
-  timer_->cancel();
-  earlier_attempts_.clear();
+  backoff_timer_->cancel();
+  cancel_hedges();
+  drop_connection();
+}
+
+void ReconnectingConnection::drop_connection() {
   if (connection_ == nullptr) return;
   connection_.reset();
   if (accept_time_ && runtime_.now() - *accept_time_ >= stable_connection_age) {
@@ -88,26 +98,22 @@ void ReconnectingConnection::close() {
 
 void ReconnectingConnection::set_reading_paused(bool is_paused) {
   if (std::exchange(is_reading_paused_, is_paused) == is_paused || connection_ == nullptr) return;
-  earlier_attempts_.clear();
+  cancel_hedges();
   connection_->set_reading_paused(is_paused);
-  restart_idle_timeout();
 }
 
-void ReconnectingConnection::open() {
-  accept_time_.reset();
-  has_answer_ = false;
-  connection_ = runtime_.connect(address_);
-  const Connection& opened = *connection_;
-  connection_->set_handlers(
-      {.on_frame = [this, &opened](const Frame& frame) { handle_frame(opened, frame); },
-       .on_close = [this, &opened](const std::string& reason) { handle_close(opened, reason); }});
-  if (is_reading_paused_) connection_->set_reading_paused(true);
-  const auto counted = idle_timeout_counts_.find(address_);
+std::unique_ptr<ServerConnection> ReconnectingConnection::open(const std::string& address,
+                                                               uint8_t redirect_count) {
+  const auto counted = idle_timeout_counts_.find(address);
   const uint32_t timeout_count = counted == idle_timeout_counts_.end() ? 0 : counted->second;
   const Duration timeout = min_idle_timeout * (1 << std::min(timeout_count, max_idle_timeout_doubling_count));
-  idle_timeout_ = add_jitter(timeout, timeout / 8);
-  restart_idle_timeout();
-  handlers_.on_open();
+  auto server = std::make_unique<ServerConnection>(
+      runtime_, address, kind_ == ClientKind::viewer ? max_edge_silence : max_ingest_silence,
+      add_jitter(timeout, timeout / 8), jitter_, server_handlers_);
+  if (is_reading_paused_) server->set_reading_paused(true);
+  server->send(Heartbeat{});
+  handlers_.on_open(*server, redirect_count);
+  return server;
 }
 
 void ReconnectingConnection::advance_address() {
@@ -121,82 +127,118 @@ void ReconnectingConnection::advance_address() {
   address_ = addresses_[address_index_];
 }
 
-bool ReconnectingConnection::can_hedge() const {
-  const size_t attempt_count = earlier_attempts_.size() + 1;
-  return attempts_ == Attempts::hedged && !has_answer_ && attempt_count <= max_earlier_attempt_count &&
-         (attempt_count < addresses_.size() || std::ranges::count(addresses_, address_) == 0);
-}
-
-void ReconnectingConnection::hedge_attempt() {
-  record_failure();
-  earlier_attempts_.push_back({std::move(connection_), address_});
-  advance_address();
-  open();
-}
-
-void ReconnectingConnection::handle_frame(const Connection& connection, const Frame& frame) {
-  if (!std::exchange(has_answer_, true)) {
-    for (Attempt& attempt : earlier_attempts_) {
-      if (attempt.connection.get() != &connection) continue;
-      connection_ = std::move(attempt.connection);
-      address_ = std::move(attempt.address);
+void ReconnectingConnection::start_hedge(const std::string& redirect) {
+  const auto is_untried = [this](const std::string& address) {
+    return address != address_ && std::ranges::count(hedged_addresses_, address) == 0;
+  };
+  if (!redirect.empty() && is_untried(redirect) && !has_failed_recently(redirect))
+    return open_hedge(redirect, hedged_addresses_.size() + 1);
+  for (const bool may_have_failed : {false, true}) {
+    for (size_t offset = 1; offset <= addresses_.size(); ++offset) {
+      const std::string& address = addresses_[(address_index_ + offset) % addresses_.size()];
+      if (is_untried(address) && (may_have_failed || !has_failed_recently(address)))
+        return open_hedge(address, accept_time_ ? redirect_counts::after_failure : redirect_count_);
     }
-    earlier_attempts_.clear();
-    failure_times_.erase(address_);
-    restart_idle_timeout();
   }
+}
+
+void ReconnectingConnection::open_hedge(const std::string& address, uint8_t redirect_count) {
+  if (hedge_cause_ == HedgeCause::none || hedged_addresses_.size() == max_hedge_count) return;
+  if (kind_ == ClientKind::publisher && (!accept_time_ || !hedges_.empty())) return;
+  is_superseded_ = true;
+  hedged_addresses_.push_back(address);
+  hedges_.push_back(open(address, redirect_count));
+}
+
+std::unique_ptr<ServerConnection> ReconnectingConnection::take_hedge(const ServerConnection& hedge) {
+  const auto found = std::ranges::find_if(hedges_, [&](const auto& item) { return item.get() == &hedge; });
+  std::unique_ptr<ServerConnection> taken = std::move(*found);
+  hedges_.erase(found);
+  return taken;
+}
+
+void ReconnectingConnection::promote_hedge(const ServerConnection& hedge) {
+  drop_connection();
+  connection_ = take_hedge(hedge);
+  address_ = connection_->get_address();
+  if (const auto found = std::ranges::find(addresses_, address_); found != addresses_.end())
+    address_index_ = found - addresses_.begin();
+  accept_time_.reset();
+  has_answer_ = is_superseded_ = false;
+  hedge_cause_ = HedgeCause::silence;
+}
+
+void ReconnectingConnection::cancel_hedges() {
+  hedge_cause_ = HedgeCause::none;
+  hedges_.clear();
+  hedged_addresses_.clear();
+}
+
+void ReconnectingConnection::handle_frame(ServerConnection& server, const Frame& frame) {
+  if (&server != connection_.get()) {
+    if (has_answer_) {
+      if (frame.type == Heartbeat::type) return;
+      const auto handle_refusal = [&](const auto& message) {
+        handle_hedge_refusal(server, message.redirect);
+      };
+      if (dispatch_frame<Error, SwitchServer>(frame, handle_refusal)) return;
+    }
+    promote_hedge(server);
+  }
+  if (!std::exchange(has_answer_, true) || hedge_cause_ == HedgeCause::silence) {
+    failure_times_.erase(address_);
+    hedge_cause_ = HedgeCause::none;
+    hedged_addresses_.clear();
+    if (kind_ == ClientKind::viewer) hedges_.clear();
+  }
+
   if (frame.type == Heartbeat::type) return;
+  if (frame.type == SwitchServer::type) {
+    hedge_cause_ = HedgeCause::advice;
+    if (hedges_.empty()) hedged_addresses_.clear();
+    return start_hedge(decode<SwitchServer>(frame.body).redirect);
+  }
   if (frame.type != Error::type) return handlers_.on_frame(frame);
-  const auto error = decode<Error>(frame.body);
-  close();
+  auto error = decode<Error>(frame.body);
+  // If it was not this client's own hedge, the next request is refused in the same way.
+  if (error.code == ErrorCode::replaced && is_superseded_) error.code = ErrorCode::unavailable;
+  drop_connection();
   handlers_.on_loss(error, true);
 }
 
-void ReconnectingConnection::handle_close(const Connection& connection, const std::string& reason) {
-  if (&connection == connection_.get()) return handle_failure(reason);
-  std::erase_if(earlier_attempts_,
-                [&](const Attempt& attempt) { return attempt.connection.get() == &connection; });
+void ReconnectingConnection::handle_hedge_refusal(const ServerConnection& hedge,
+                                                  const std::string& redirect) {
+  const std::string address = take_hedge(hedge)->get_address();
+  const bool is_sent_back = redirect == address_ || has_failed_recently(redirect);
+  if (is_sent_back && std::ranges::count(hedged_addresses_, address) == 1)
+    return open_hedge(address, redirect_counts::declined);
+  start_hedge(redirect);
 }
 
-void ReconnectingConnection::record_failure() {
-  std::erase_if(failure_times_, [&](const auto& item) { return !has_failed_recently(item.first); });
-  failure_times_[address_] = runtime_.now();
-  if (accept_time_) redirect_count_ = redirect_counts::after_failure;
+void ReconnectingConnection::handle_suspicion(const ServerConnection& server) {
+  record_failure(server.get_address());
+  if (&server == connection_.get() && hedge_cause_ == HedgeCause::none) hedge_cause_ = HedgeCause::silence;
+  start_hedge({});
 }
 
-void ReconnectingConnection::handle_failure(const std::string& reason) {
+void ReconnectingConnection::handle_failure(const ServerConnection& server, const std::string& reason,
+                                            bool is_timeout) {
+  record_failure(server.get_address());
+  if (&server != connection_.get()) {
+    if (is_timeout) ++idle_timeout_counts_[server.get_address()];
+    take_hedge(server);
+    return start_hedge({});
+  }
   const Error cause{.code = ErrorCode::unavailable, .message = fmt::format("{}: {}", address_, reason)};
-  close();
-  record_failure();
+  drop_connection();
+  if (is_timeout) ++idle_timeout_counts_[address_];
+  if (accept_time_) redirect_count_ = redirect_counts::after_failure;
   handlers_.on_loss(cause, false);
 }
 
-void ReconnectingConnection::restart_idle_timeout() {
-  if (is_reading_paused_) return timer_->cancel();
-  last_receive_time_ = connection_->get_last_receive_time();
-  silence_start_ = runtime_.get_observed_time();
-  stall_total_ = runtime_.now() - silence_start_;
-  timer_->start_at(runtime_.now() + get_silence_limit());
-}
-
-// The timer is not restarted per frame: it fires about once per timeout and looks at the last receive time.
-void ReconnectingConnection::check_idle_timeout() {
-  const Instant observed_time = runtime_.get_observed_time();
-  const Instant receive_time = connection_->get_last_receive_time();
-  if (std::exchange(last_receive_time_, receive_time) != receive_time) {
-    // Any stall of this loop since the last check counts in the server's favour.
-    silence_start_ = std::min(receive_time - stall_total_, observed_time);
-  }
-  stall_total_ = runtime_.now() - observed_time;
-  const Duration remaining = silence_start_ + get_silence_limit() - observed_time;
-  if (remaining > 0us) return timer_->start_at(runtime_.now() + remaining);
-  if (can_hedge()) {
-    ++idle_timeout_counts_[address_];
-    return hedge_attempt();
-  }
-  close();
-  ++idle_timeout_counts_[address_];
-  handle_failure(fmt::format("no data for {} ms", idle_timeout_ / 1ms));
+void ReconnectingConnection::record_failure(const std::string& address) {
+  std::erase_if(failure_times_, [&](const auto& item) { return !has_failed_recently(item.first); });
+  failure_times_[address] = runtime_.now();
 }
 
 bool ReconnectingConnection::has_failed_recently(const std::string& address) const {

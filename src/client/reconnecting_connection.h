@@ -3,36 +3,39 @@
 #include <map>
 #include <vector>
 
-#include "net/runtime.h"
+#include "client/server_connection.h"
 #include "protocol/client_messages.h"
 
 namespace tracksplit {
 
-/// A client's connection to any one of several servers: address rotation, redirects, backoff and the idle
-/// timeout. It connects in the next loop iteration and reconnects when its owner calls retry.
+/// A client's connection to any one of several servers: address rotation, redirects, backoff and hedging. It
+/// connects in the next loop iteration and reconnects when its owner calls retry.
+///
+/// A hedge repeats the request at another server while the current one is silent or has sent SwitchServer.
+/// The first hedge to be accepted replaces the current connection: its acceptance reaches on_frame without an
+/// on_loss.
 class ReconnectingConnection {
  public:
-  /// Each handler may destroy this object.
+  /// on_frame and on_loss may destroy this object.
   struct Handlers {
-    /// Send the request now.
-    std::function<void()> on_open;
-    /// Every frame except Heartbeat and Error.
+    /// Send the request on `server` now.
+    std::function<void(ServerConnection& server, uint8_t redirect_count)> on_open;
+    /// Every frame except Heartbeat, SwitchServer and Error.
     std::function<void(const Frame&)> on_frame;
     /// The connection is gone. Without `is_from_server` it failed, closed or timed out, and the code is
     /// `unavailable`.
     std::function<void(const Error& cause, bool is_from_server)> on_loss;
   };
 
-  enum class Attempts : uint8_t {
-    sequential,
-    /// While a server has not answered, the request also goes to the next ones, and the first to answer wins.
-    /// Only for requests without side effects.
-    hedged,
+  enum class ClientKind : uint8_t {
+    /// Its request fences its earlier connections, so it has one hedge at most and never cancels it.
+    publisher,
+    viewer,
   };
 
   /// Throws std::invalid_argument if `addresses` is empty.
   ReconnectingConnection(Runtime& runtime, std::vector<std::string> addresses, Handlers handlers,
-                         Attempts attempts = Attempts::sequential);
+                         ClientKind kind);
   ReconnectingConnection(const ReconnectingConnection&) = delete;
   ReconnectingConnection& operator=(const ReconnectingConnection&) = delete;
 
@@ -45,12 +48,12 @@ class ReconnectingConnection {
   /// The server has accepted the request.
   /// `extra_silence` extends this connection's idle timeout.
   void mark_accepted(Duration extra_silence = {});
-  /// Follows the redirect of `cause`, or moves to the next address: at once the first time, then with
-  /// backoff.
+  /// Continues with a hedge, follows the redirect of `cause`, or moves to the next address: at once the first
+  /// time, then with backoff.
   void retry(const Error& cause);
   /// Drops the connection and connects to the same address after `delay`.
   void reconnect_after(Duration delay);
-  /// Drops the connection without a callback.
+  /// Drops the connection and its hedges without a callback.
   void close();
   /// Also suspends the idle timeout, and carries over to later connections.
   void set_reading_paused(bool is_paused);
@@ -58,28 +61,26 @@ class ReconnectingConnection {
   /// Whether the current connection, or the one just lost, was accepted.
   bool is_accepted() const { return accept_time_.has_value(); }
   const std::string& get_address() const { return address_; }
-  /// For WatchRequest::redirect_count.
-  uint8_t get_redirect_count() const { return redirect_count_; }
   /// Retries since the last stable connection, redirects aside.
   uint32_t get_failure_count() const { return failure_count_; }
 
  private:
-  struct Attempt {
-    std::unique_ptr<Connection> connection;
-    std::string address;
-  };
-
-  void open();
+  std::unique_ptr<ServerConnection> open(const std::string& address, uint8_t redirect_count);
+  void drop_connection();
   void advance_address();
-  bool can_hedge() const;
-  Duration get_silence_limit() const { return can_hedge() ? idle_timeout_ / 2 : idle_timeout_; }
-  void hedge_attempt();
-  void handle_frame(const Connection& connection, const Frame& frame);
-  void handle_close(const Connection& connection, const std::string& reason);
-  void record_failure();
-  void handle_failure(const std::string& reason);
-  void restart_idle_timeout();
-  void check_idle_timeout();
+
+  /// `redirect` is preferred to the next address.
+  void start_hedge(const std::string& redirect);
+  void open_hedge(const std::string& address, uint8_t redirect_count);
+  std::unique_ptr<ServerConnection> take_hedge(const ServerConnection& hedge);
+  void promote_hedge(const ServerConnection& hedge);
+  void cancel_hedges();
+
+  void handle_frame(ServerConnection& server, const Frame& frame);
+  void handle_hedge_refusal(const ServerConnection& hedge, const std::string& redirect);
+  void handle_suspicion(const ServerConnection& server);
+  void handle_failure(const ServerConnection& server, const std::string& reason, bool is_timeout);
+  void record_failure(const std::string& address);
   bool has_failed_recently(const std::string& address) const;
   bool follow_redirect(const std::string& redirect);
   Duration add_jitter(Duration base, Duration max_jitter);
@@ -87,13 +88,20 @@ class ReconnectingConnection {
   Runtime& runtime_;
   std::vector<std::string> addresses_;
   Handlers handlers_;
-  Attempts attempts_;
-  std::unique_ptr<Connection> connection_;
+  ClientKind kind_;
+  ServerConnection::Handlers server_handlers_;
+  JitterEstimator jitter_;
+  std::unique_ptr<ServerConnection> connection_;
+  std::unique_ptr<Timer> backoff_timer_;
+
+  enum class HedgeCause : uint8_t { none, silence, advice };
+  HedgeCause hedge_cause_ = HedgeCause::none;
+  std::vector<std::unique_ptr<ServerConnection>> hedges_;
+  /// The address of each hedge since `hedge_cause_` was set.
+  std::vector<std::string> hedged_addresses_;
   bool has_answer_ = false;
-  /// Opened before `connection_`, and still without an answer.
-  std::vector<Attempt> earlier_attempts_;
-  /// The idle timeout while connected, and the backoff otherwise.
-  std::unique_ptr<Timer> timer_;
+  /// A request was sent after that of `connection_`.
+  bool is_superseded_ = false;
 
   size_t address_index_ = 0;
   std::string address_;
@@ -106,12 +114,6 @@ class ReconnectingConnection {
   bool is_reading_paused_ = false;
   /// Per address: the silence of one server says nothing about the load of the next.
   std::map<std::string, uint32_t> idle_timeout_counts_;
-  Duration idle_timeout_{};
-  Instant last_receive_time_;
-  /// In observed time.
-  Instant silence_start_;
-  /// now() less the observed time, at the last check.
-  Duration stall_total_{};
 };
 
 }  // namespace tracksplit

@@ -18,24 +18,24 @@ class Viewer::Impl {
       : options_(std::move(options)),
         handlers_(std::move(handlers)),
         connection_(runtime, std::move(options_.addresses),
-                    {.on_open = [this] { send_request(); },
+                    {.on_open = std::bind_front(&Impl::send_request, this),
                      .on_frame = [this](const Frame& frame) { handle_frame(frame); },
                      .on_loss = [this](const Error& cause,
                                        bool is_from_server) { handle_loss(cause, is_from_server); }},
-                    ReconnectingConnection::Attempts::hedged) {}
+                    ReconnectingConnection::ClientKind::viewer) {}
 
   void set_reading_paused(bool is_paused) { connection_.set_reading_paused(is_paused); }
   void set_addresses(std::vector<std::string> addresses) { connection_.set_addresses(std::move(addresses)); }
   std::optional<Cursor> get_cursor() const { return options_.cursor; }
 
  private:
-  void send_request() {
-    connection_.send(WatchRequest{.channel = options_.channel,
-                                  .language = options_.language,
-                                  .token = options_.token,
-                                  .cursor = options_.cursor,
-                                  .pin_incarnation = options_.pin_incarnation,
-                                  .redirect_count = connection_.get_redirect_count()});
+  void send_request(ServerConnection& server, uint8_t redirect_count) const {
+    server.send(WatchRequest{.channel = options_.channel,
+                             .language = options_.language,
+                             .token = options_.token,
+                             .cursor = options_.cursor,
+                             .pin_incarnation = options_.pin_incarnation,
+                             .redirect_count = redirect_count});
   }
 
   // Each path calls the application last, because a handler may destroy the viewer.
@@ -46,15 +46,20 @@ class Viewer::Impl {
 
   void handle(const Bundle& bundle) {
     if (!connection_.is_accepted()) return reject_server("received a bundle before WatchAccepted");
-    if (bundle.index != options_.cursor->next_bundle) {
-      return reject_server(
-          fmt::format("received bundle index={}, expected {}", bundle.index, options_.cursor->next_bundle));
+    if (bundle.index != next_index_) {
+      return reject_server(fmt::format("received bundle index={}, expected {}", bundle.index, next_index_));
     }
+    if (next_index_++ < options_.cursor->next_bundle) return;
     ++options_.cursor->next_bundle;
     if (handlers_.on_bundle) handlers_.on_bundle(bundle);
   }
 
-  void handle(const WatchAccepted& accepted) {
+  void handle(WatchAccepted accepted) {
+    next_index_ = accepted.cursor.next_bundle;
+    // The previous connection has kept delivering since this hedge sent its request.
+    if (options_.cursor && !connection_.is_accepted() &&
+        accepted.cursor.incarnation == options_.cursor->incarnation)
+      accepted.cursor.next_bundle = std::max(next_index_, options_.cursor->next_bundle);
     if (options_.cursor && accepted.cursor != options_.cursor &&
         accepted.cursor.incarnation <= options_.cursor->incarnation) {
       return reject_server(
@@ -104,6 +109,8 @@ class Viewer::Impl {
   ViewerOptions options_;
   Handlers handlers_;
   ReconnectingConnection connection_;
+  /// Of the current connection.
+  BundleIndex next_index_ = 0;
   bool has_been_accepted_ = false;
 };
 

@@ -4,6 +4,7 @@
 
 #include "coordinator/access_control.h"
 #include "coordinator/admission.h"
+#include "coordinator/quorum_loss.h"
 #include "coordinator/stored_directory.h"
 #include "directory/control_link.h"
 
@@ -157,14 +158,8 @@ void ActiveCoordinator::handle_message(LinkId link, NodeId, const OpenChannel& m
     if (!try_send_reply(link, reply)) waiting_replies_.emplace_back(link, reply);
   };
   update_suspicions();
-  const auto may_be_running = [this](NodeId merger) {
-    if (state_.get_node_state(merger) == NodeState::lost) return false;
-    const NodeStatus& status = state_.get_status(merger);
-    if (status.is_connected) return !status.is_suspected;
-    return registry_.is_in_grace_period() && state_.get_node_state(merger) != NodeState::down;
-  };
-  if (std::ranges::any_of(message.lost_incarnation.unreachable_mergers, may_be_running))
-    return send_reply(make_unavailable_error("a merger that the ingest cannot reach may be running"));
+  if (auto refusal = check_quorum_loss(state_, message.lost_incarnation, !registry_.is_in_grace_period()))
+    return send_reply(*refusal);
   lifecycle_->open_channel(message.request, message.lost_incarnation.id, send_reply);
 }
 

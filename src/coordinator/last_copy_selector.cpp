@@ -18,7 +18,7 @@ bool has_pending_output(const ChannelEntry& channel) {
 
 void LastCopySelector::handle_report(NodeId merger, const ChannelReport& report) {
   const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
-  const auto orphans = find_orphans(channel, state_.get_view().get_nodes());
+  auto orphans = find_orphans(channel, state_.get_view().get_nodes());
   if (channel.state == ChannelState::starting || !orphans || orphans->empty()) return;
   copies_[{channel.id, merger}] = {*report.orphan, state_.now()};
   if (!std::ranges::all_of(*orphans, [&](NodeId node) { return copies_.contains({channel.id, node}); }))
@@ -32,7 +32,9 @@ void LastCopySelector::handle_report(NodeId merger, const ChannelReport& report)
   state_.record_event(
       fmt::format("channel {:?} incarnation={} has lost a majority of its mergers; {:?} finishes its output",
                   channel.name, to_integer(channel.id), state_.get_view().find_node(holder)->name));
-  state_.set_placement(channel.id, {holder}, {});
+  // The others may hold history that a new member has not fetched yet.
+  std::erase(*orphans, holder);
+  state_.set_placement(channel.id, {holder}, *orphans);
   if (has_pending_output(channel)) state_.interrupt_channel(channel.id, ChannelState::stopping);
 }
 

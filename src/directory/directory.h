@@ -45,6 +45,8 @@ class Directory {
 
   /// The link to the active coordinator is up.
   virtual bool is_coordinator_reachable() const { return true; }
+  /// In addition, it has not missed its last heartbeats.
+  virtual bool is_coordinator_responsive() const { return is_coordinator_reachable(); }
   /// Admits the channel, or returns its live incarnation unless that is `lost_incarnation`. `on_open` always
   /// runs once, with `unavailable` if no coordinator answers in time.
   virtual void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,

@@ -54,6 +54,10 @@ class DirectoryClient::Impl {
   NodeId get_self_id() const { return options_.self_id; }
   const NodeEntry& get_self() const { return self_; }
   bool is_registered() const { return is_registered_; }
+  bool is_coordinator_responsive() {
+    const Link* link = links_.find(coordinator_link_);
+    return is_registered_ && link != nullptr && !link->is_quiet();
+  }
   const DirectoryView& get_view() const { return view_; }
 
   bool is_channel_removed(ChannelId channel) const {
@@ -347,6 +351,8 @@ bool DirectoryClient::is_blocked(BlockKind kind, const std::string& name) const 
 uint64_t DirectoryClient::get_cluster_id() const { return impl_->get_view().get_version().cluster_id; }
 
 bool DirectoryClient::is_coordinator_reachable() const { return impl_->is_registered(); }
+
+bool DirectoryClient::is_coordinator_responsive() const { return impl_->is_coordinator_responsive(); }
 
 void DirectoryClient::open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
                                    OpenHandler on_open) {

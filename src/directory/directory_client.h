@@ -44,6 +44,7 @@ class DirectoryClient final : public Directory {
   bool is_blocked(BlockKind kind, const std::string& name) const override;
   uint64_t get_cluster_id() const override;
   bool is_coordinator_reachable() const override;
+  bool is_coordinator_responsive() const override;
   void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
                     OpenHandler on_open) override;
   void report_channel(const ChannelReport& report) override;

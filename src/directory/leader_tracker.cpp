@@ -23,6 +23,7 @@ void LeaderTracker::track(ChannelId channel) {
   Channel& state = channels_[channel];
   if (state.user_count++ != 0) return;
   state.retry_timer = runtime_.create_timer([this, channel] { offer_leader(channel); });
+  state.tracking_start_time = runtime_.get_observed_time();
   mark_leaderless(state);
   update_members(channel, state);
 }
@@ -58,7 +59,8 @@ void LeaderTracker::report_unavailable(ChannelId channel) {
 ChannelOutage LeaderTracker::describe_outage(ChannelId id, Duration stall_time) const {
   const Channel& channel = channels_.at(id);
   const Instant now = runtime_.get_observed_time();
-  ChannelOutage outage{.stall_time = stall_time};
+  ChannelOutage outage{.stall_time = std::min(stall_time, now - channel.tracking_start_time)};
+  outage.is_coordinator_responsive = directory_.is_coordinator_responsive();
   if (channel.leaderless_since) {
     outage.leaderless_time = std::min(now - *channel.leaderless_since, stall_time);
   } else if (!channel.leader_link->is_up_both_ways()) {
@@ -68,6 +70,7 @@ ChannelOutage LeaderTracker::describe_outage(ChannelId id, Duration stall_time) 
     const Member& member = members_.at(node);
     if (member.link != nullptr && member.link->is_up_both_ways()) {
       ++outage.reachable_count;
+      if (!member.link->is_quiet()) ++outage.responsive_count;
       if (member.close_time && now - *member.close_time < links_.get_timing().close_timeout)
         ++outage.restarted_count;
       continue;
@@ -75,8 +78,7 @@ ChannelOutage LeaderTracker::describe_outage(ChannelId id, Duration stall_time) 
     outage.unreachable_mergers.push_back(node);
     const NodeEntry* entry = directory_.find_node(node);
     outage.is_disputed |=
-        !directory_.is_coordinator_reachable() ||
-        (entry != nullptr && entry->state != NodeState::down && entry->state != NodeState::lost);
+        entry != nullptr && entry->state != NodeState::down && entry->state != NodeState::lost;
   }
   return outage;
 }
@@ -182,8 +184,13 @@ void LeaderTracker::hang_up_unused_links() {
 
 void LeaderTracker::handle_notice(const LeaderNotice& notice) {
   Channel* channel = find_channel(notice.channel);
-  if (channel == nullptr || notice.term < channel->term || notice.leader == NodeId::none) return;
-  if (notice.term > channel->term || channel->leader == NodeId::none) {
+  if (channel == nullptr || notice.leader == NodeId::none) return;
+  // The last copy of a log leads without an election, so it may not know the term of its predecessor.
+  const ChannelEntry* entry = directory_.find_channel(notice.channel);
+  const bool is_last_copy = entry != nullptr && entry->replicas == std::vector{notice.leader};
+  if (notice.term < channel->term && !is_last_copy) return;
+  if (notice.term > channel->term ||
+      (channel->leader != notice.leader && (is_last_copy || channel->leader == NodeId::none))) {
     channel->term = notice.term;
     channel->leader = notice.leader;
     channel->retry_delay = {};

@@ -51,6 +51,7 @@ class LeaderTracker {
  private:
   struct Channel {
     size_t user_count = 0;
+    Instant tracking_start_time;
     std::set<NodeId> members;
     Term term = 0;
     NodeId leader = NodeId::none;

@@ -106,6 +106,7 @@ class Edge::Impl {
           {"refused_viewer_count", viewers.refused_viewer_count},
           {"slow_viewer_count", viewers.slow_viewer_count},
           {"cut_off_viewer_count", viewers.cut_off_viewer_count},
+          {"switch_advice_count", viewers.switch_advice_count},
           {"sent_bundle_count", viewers.sent_bundle_count + write_groups_.get_sent_bundle_count()},
           {"group_write_count", write_groups_.get_write_count()},
           {"subscription_count", feeds.subscription_count},
@@ -140,6 +141,10 @@ class Edge::Impl {
                   if (loss == LinkLoss::closed) relay_.handle_link_close(link);
                 },
             .on_status = [this](const StatusRequest&) { return get_status(); },
+            .on_quiet_change =
+                [this](Link& link) {
+                  if (link.is_dialed() && link.is_quiet()) feeds_.handle_link_quiet(link);
+                },
             .is_fenced = [this](NodeId node) { return directory_.is_node_lost(node); }};
   }
 
@@ -173,8 +178,14 @@ class Edge::Impl {
   void run_drain_step() {
     auto session = sessions_.lower_bound(drain_next_id_);
     for (size_t count = 0; count < drain_step_size_ && session != sessions_.end(); ++count, ++session) {
-      session->second->close(admission_.make_redirect("this edge is draining"));
+      if (!session->second->advise_switch())
+        session->second->close(admission_.make_redirect("this edge is draining"));
       drain_next_id_ = session->first + 1;
+    }
+    // These viewers have found no other edge in time.
+    if (runtime_.now() >= drain_deadline_ - drain_flush_timeout / 2) {
+      for (const auto& [id, remaining] : sessions_)
+        remaining->close(admission_.make_redirect("this edge is draining"));
     }
     // Later connections are refused, and do not hold the drain up.
     const bool is_empty = sessions_.empty() || sessions_.begin()->first >= drain_end_id_;

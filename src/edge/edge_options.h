@@ -2,6 +2,7 @@
 
 #include "directory/service.h"
 #include "net/link_pool.h"
+#include "protocol/client_messages.h"
 
 namespace tracksplit {
 
@@ -9,7 +10,9 @@ namespace tracksplit {
 inline constexpr Duration max_write_interval = 500ms;
 /// Viewers are not told about adaptive coalescing, so it must stay well within their idle timeout.
 inline constexpr Duration adaptive_write_interval_limit = 105ms;
-inline constexpr Duration viewer_heartbeat_interval = 100ms;
+/// Session timers expire on multiples of this, so that thousands of them share few wake-ups.
+inline constexpr Duration viewer_timer_resolution = 10ms;
+inline constexpr Duration viewer_heartbeat_interval = max_edge_silence - viewer_timer_resolution;
 /// A viewer's connection is given no further bundle while this much is queued.
 inline constexpr size_t max_viewer_queue_size = 256 * 1024;
 

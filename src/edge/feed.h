@@ -24,6 +24,8 @@ struct FeedStatus {
   bool is_abandoned = false;
   /// This edge cannot reach the channel's mergers, so its viewers should try another edge.
   bool is_cut_off = false;
+  /// The same is suspected, so viewers that can hedge should do so.
+  bool may_be_cut_off = false;
   /// The feed is incomplete, and no copy of its log remains.
   bool is_lost = false;
 

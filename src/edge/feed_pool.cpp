@@ -25,7 +25,6 @@ constexpr Duration cursor_request_timeout = 1500ms;
 constexpr Duration unused_live_feed_timeout = 5s;
 constexpr Duration unused_replay_feed_timeout = 500ms;
 constexpr Duration unused_relay_timeout = 10s;
-constexpr Duration relay_accept_timeout = 300ms;
 constexpr Duration relay_check_interval = 2s;
 
 }  // namespace
@@ -126,8 +125,13 @@ void FeedPool::handle_link_up(Link& link) {
 
 void FeedPool::handle_link_down(Link& link, LinkLoss loss) {
   if (link.get_peer_role() != Role::edge) return leaders_.handle_link_down(link, loss);
+  handle_link_quiet(link);
+}
+
+void FeedPool::handle_link_quiet(const Link& link) {
   for (const auto& [key, route] : routes_) {
     if (route->relay == link.get_peer()) bypass_relay(*route);
+    if (route->is_tracking_leader) route->feed->set_status(compute_status(*route));
   }
 }
 
@@ -140,7 +144,7 @@ Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange>
                                         .last_use_time = now});
   const NodeEntry* parent = range ? nullptr : topology_.find_parent(channel.name);
   Link* parent_link = parent != nullptr ? &dial_relay(*parent) : nullptr;
-  if (parent_link != nullptr && parent_link->is_up()) {
+  if (parent_link != nullptr && parent_link->is_up() && !parent_link->is_quiet()) {
     follow_relay(*route, *parent_link);
   } else {
     // A live parent answers one round trip before the leader does, and a dead one costs no timeout.
@@ -175,7 +179,8 @@ void FeedPool::follow_leader(Route& route) {
 void FeedPool::follow_relay(Route& route, Link& link) {
   stop_following(route);
   route.relay = link.get_peer();
-  route.relay_accept_deadline = runtime_.get_observed_time() + relay_accept_timeout;
+  route.relay_accept_deadline =
+      runtime_.get_observed_time() + links_.get_timing().get_failure_timeout(link.get_jitter());
   open_subscription(route, link);
 }
 
@@ -292,7 +297,7 @@ void FeedPool::maintain_relay(Route& route) {
     if (route.relay != NodeId::none) follow_leader(route);
   } else if (parent->id != route.relay) {
     // The current source is kept until the parent is known to be reachable.
-    if (Link& link = dial_relay(*parent); link.is_up()) follow_relay(route, link);
+    if (Link& link = dial_relay(*parent); link.is_up() && !link.is_quiet()) follow_relay(route, link);
   }
 }
 
@@ -310,22 +315,27 @@ FeedStatus FeedPool::compute_status(Route& route) {
   if (channel != nullptr && channel->state == ChannelState::ended && feed.is_incomplete())
     status.is_lost = find_orphans(*channel, directory_.get_nodes()) == std::vector<NodeId>{};
   // Without a coordinator the view may lack an edge that has started since, and that the viewers know.
-  status.is_cut_off = !status.is_lost && route.is_tracking_leader && channel != nullptr && is_cut_off(feed) &&
-                      (topology_.choose_other_edge() != nullptr || !directory_.is_coordinator_reachable());
+  if (!status.is_lost && route.is_tracking_leader && channel != nullptr &&
+      feed.get_idle_time() >= links_.get_timing().heartbeat_interval &&
+      (topology_.choose_other_edge() != nullptr || !directory_.is_coordinator_reachable()))
+    judge_outage(feed, status);
   return status;
 }
 
-bool FeedPool::is_cut_off(const Feed& feed) const {
+void FeedPool::judge_outage(const Feed& feed, FeedStatus& status) const {
   ChannelOutage outage = leaders_.describe_outage(feed.get_channel(), feed.get_idle_time());
-  // Only a coordinator can tell that an idle leader has not been replaced beyond a partition.
-  if (!directory_.is_coordinator_reachable()) outage.leaderless_time = outage.stall_time;
   const Timing& timing = links_.get_timing();
-  // A wrong verdict moves a whole audience, so it waits for a slow election, or else for the coordinator to
-  // mark the failed mergers as down.
-  const Duration election_time = 6 * timing.silence_timeout;
-  return outage.is_cut_off(
-      timing,
-      election_time + (outage.has_failed_majority() ? 2 * control_link_options.silence_timeout : 0us));
+  // A wrong verdict disconnects a whole audience, so it waits for a slow election, or else for the
+  // coordinator to mark the failed mergers as down.
+  Duration resolution_time = 8 * timing.silence_timeout;
+  if (outage.has_failed_majority()) resolution_time += 2 * control_link_options.silence_timeout;
+  if (outage.is_partitioned()) {
+    outage.leaderless_time = outage.stall_time;
+    resolution_time /= 2;
+  }
+  status.is_cut_off = outage.is_cut_off(timing, resolution_time);
+  // The links of a new feed may still be connecting.
+  status.may_be_cut_off = feed.get_cache() != nullptr && outage.may_be_cut_off(timing);
 }
 
 }  // namespace tracksplit

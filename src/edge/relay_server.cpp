@@ -26,7 +26,8 @@ class RelayServer::Subscriber final : public FeedReader {
 
   /// May destroy this object.
   void handle_feed_change() override {
-    if (feed_.get_error() || feed_.get_status().is_cut_off) return close("the relay has no source");
+    if (feed_.get_error() || feed_.get_status().is_cut_off || feed_.get_status().may_be_cut_off)
+      return close("the relay has no source");
     const BundleCache* cache = feed_.get_cache();
     if (cache == nullptr) return;
     if (next_audio_.empty()) {

@@ -8,8 +8,6 @@ namespace {
 
 constexpr size_t max_request_size = 16 * 1024;
 constexpr Duration handshake_timeout = 5s;
-/// Session timers expire on multiples of this, so that thousands of them share few wake-ups.
-constexpr Duration timer_resolution = 10ms;
 /// A channel that its publisher has just opened may not be in this edge's directory view yet.
 constexpr Duration directory_timeout = 500ms;
 constexpr Duration channel_start_timeout = 5s;
@@ -71,7 +69,15 @@ void ViewerSession::handle_channel_stop(ChannelId channel) {
   if (channel == channel_) close({.code = ErrorCode::channel_ended, .message = stopped_channel_message});
 }
 
+bool ViewerSession::advise_switch() {
+  if (!can_switch_ || state_ != State::watching) return false;
+  connection_->send(SwitchServer{context_.admission.make_redirect({}).redirect});
+  ++context_.counters.switch_advice_count;
+  return true;
+}
+
 void ViewerSession::handle_frame(const Frame& frame) {
+  can_switch_ |= frame.type == Heartbeat::type && state_ == State::awaiting_request;
   if (frame.type == Heartbeat::type || state_ == State::closing) return;
   if (frame.type != WatchRequest::type || state_ != State::awaiting_request) {
     return close(
@@ -124,7 +130,7 @@ void ViewerSession::handle_timer() {
 void ViewerSession::schedule_timer() {
   if (write_group_ != nullptr) return;
   const Instant now = context_.runtime.now();
-  Instant deadline = now + timer_resolution;
+  Instant deadline = now + viewer_timer_resolution;
   if (state_ == State::closing && !is_accepted_) {
     // The refused viewer keeps its socket until this side closes.
     return timer_->start_at(now);
@@ -135,7 +141,8 @@ void ViewerSession::schedule_timer() {
     deadline = last_send_time_ + viewer_heartbeat_interval;
   }
   timer_->start_at(deadline +
-                   (timer_resolution - deadline.time_since_epoch() % timer_resolution) % timer_resolution);
+                   (viewer_timer_resolution - deadline.time_since_epoch() % viewer_timer_resolution) %
+                       viewer_timer_resolution);
 }
 
 void ViewerSession::resolve_channel() {
@@ -208,6 +215,10 @@ bool ViewerSession::read_feed() {
     close(context_.admission.make_redirect("this edge cannot reach the channel's mergers"));
     return false;
   }
+  const bool may_be_cut_off = status.may_be_cut_off && can_switch_ && !has_successor;
+  if (!std::exchange(is_switch_advised_, may_be_cut_off) && may_be_cut_off) advise_switch();
+  // An acceptance would make a viewer that hedges leave an edge that is no worse.
+  if (may_be_cut_off && !is_accepted_) return false;
   if (const BundleCache* cache = feed_->get_cache()) {
     if (next_bundle_ && select_feed()) return true;
     if (state_ == State::closing) return false;
@@ -324,6 +335,10 @@ bool ViewerSession::accept_request() {
            .message = fmt::format("the channel's languages are {}", fmt::join(languages, ", "))});
     return false;
   }
+  // A viewer that hedges keeps its previous edge until this one has caught up.
+  if (can_switch_ && next_bundle_ > feed_->get_cache()->get_video_end() && feed_->is_incomplete() &&
+      context_.runtime.get_observed_time() - transition_time_ < context_.options.links.silence_timeout)
+    return false;
   if (!next_bundle_) next_bundle_ = feed_->get_cache()->find_join_point(output_index_);
   // Without a join point, the viewer waits for the next one, unless the stream has ended.
   if (!next_bundle_ && feed_->is_ended()) next_bundle_ = feed_->get_cache()->get_video_end();

@@ -10,6 +10,7 @@ struct ViewerCounters {
   uint64_t refused_viewer_count = 0;
   uint64_t slow_viewer_count = 0;
   uint64_t cut_off_viewer_count = 0;
+  uint64_t switch_advice_count = 0;
   uint64_t sent_bundle_count = 0;
 };
 
@@ -42,6 +43,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   void close(const Error& error);
   /// Closes the session if it reads `channel`.
   void handle_channel_stop(ChannelId channel);
+  /// Sends SwitchServer, or returns false if the viewer would not understand it.
+  bool advise_switch();
 
  private:
   enum class State : uint8_t { awaiting_request, awaiting_channel, watching, closing };
@@ -89,6 +92,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   /// Released bundles are waiting for room in the connection's queue.
   bool is_blocked_ = false;
   const bool is_internal_;
+  bool can_switch_ = false;
+  bool is_switch_advised_ = false;
   bool is_admitted_ = false;
   bool has_changed_incarnation_ = false;
 

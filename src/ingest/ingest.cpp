@@ -10,7 +10,7 @@
 namespace tracksplit {
 namespace {
 
-constexpr Duration tick_interval = 50ms;
+constexpr Duration tick_interval = max_ingest_silence - publisher_heartbeat_interval;
 /// Lets the redirects and the drain announcement leave before the process exits.
 constexpr Duration drain_delay = 200ms;
 
@@ -61,9 +61,9 @@ class Ingest::Impl {
 
   void drain(std::function<void()> on_drained) {
     context_.directory.announce_drain();
-    redirect_all_publishers();
+    drain_publishers();
     drain_timer_ = context_.runtime.create_timer(std::move(on_drained));
-    drain_timer_->start_at(context_.runtime.now() + drain_delay);
+    drain_timer_->start_at(context_.runtime.now() + get_switch_timeout(options_.links) + drain_delay);
   }
 
   const std::string& get_client_address() const { return client_address_; }
@@ -85,14 +85,14 @@ class Ingest::Impl {
     return drain_timer_ != nullptr || (self != nullptr && self->state == NodeState::draining);
   }
 
-  void redirect_all_publishers() {
-    for (const auto& [id, publisher] : publishers_) publisher->redirect("this ingest is draining");
+  void drain_publishers() {
+    for (const auto& [id, publisher] : publishers_) publisher->drain();
   }
 
   void handle_node_change(NodeId id) {
     leaders_.handle_node_change(id);
     // An operator can also drain this node through the coordinator.
-    if (id == context_.directory.get_self_id() && is_draining()) redirect_all_publishers();
+    if (id == context_.directory.get_self_id() && is_draining()) drain_publishers();
   }
 
   void handle_link_frame(Link& link, const Frame& frame) {
@@ -138,6 +138,7 @@ class Ingest::Impl {
                             {"duplicate_unit_count", counters.duplicate_unit_count},
                             {"stream_open_count", counters.stream_open_count},
                             {"error_count", counters.error_count},
+                            {"switch_advice_count", counters.switch_advice_count},
                             {"redirect_count", counters.redirect_count},
                             {"lost_incarnation_count", counters.lost_incarnation_count}}},
                           {"gauges",

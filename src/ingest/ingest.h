@@ -18,7 +18,7 @@ struct IngestOptions {
   /// How long a channel may lack a leader, although most of its mergers run, before it moves to a new
   /// incarnation.
   Duration quorum_loss_timeout = 5s;
-  /// From this loop utilization on, a publisher gets one acknowledgement per 50 ms instead of one per commit.
+  /// From this loop utilization on, a publisher gets one acknowledgement per 40 ms instead of one per commit.
   /// That saves most of the sends, but only a busy ingest should trade acknowledgement latency for it
   /// (journal/ingest-cost.md). The viewers' delay does not change.
   double ack_batching_utilization = 0.6;

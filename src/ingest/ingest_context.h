@@ -8,6 +8,12 @@
 
 namespace tracksplit {
 
+/// Checked at each tick.
+inline constexpr Duration publisher_heartbeat_interval = max_ingest_silence * 2 / 3;
+
+/// How long a draining ingest serves a publisher that it has sent SwitchServer.
+constexpr Duration get_switch_timeout(const Timing& timing) { return timing.get_handshake_timeout(); }
+
 /// Never reused within a process.
 enum class ConnectionId : uint64_t {};
 
@@ -18,6 +24,7 @@ struct IngestCounters {
   uint64_t duplicate_unit_count = 0;
   uint64_t stream_open_count = 0;
   uint64_t error_count = 0;
+  uint64_t switch_advice_count = 0;
   uint64_t redirect_count = 0;
   uint64_t lost_incarnation_count = 0;
 };

@@ -4,27 +4,30 @@
 
 namespace tracksplit {
 
-OutageAction OutagePolicy::decide_action(const ChannelOutage& outage, bool is_coordinator_reachable,
-                                         Instant now) {
+OutageAction OutagePolicy::decide_action(const ChannelOutage& outage, Instant now) {
   // The detection of a failure, an election and the first commit.
   const Duration failover_time = 3 * timing_.silence_timeout;
-  if (!is_coordinator_reachable) recovery_end_time_ = now + quorum_loss_timeout_;
-  const bool lacks_quorum = outage.has_failed_majority()
-                                ? outage.stall_time >= failover_time
-                                : outage.leaderless_time >= quorum_loss_timeout_ && now >= recovery_end_time_;
-  if (lacks_quorum && is_coordinator_reachable && now >= next_request_time_ &&
-      !std::exchange(is_request_pending_, true))
+  if (!outage.is_coordinator_responsive) recovery_end_time_ = now + quorum_loss_timeout_;
+  const bool is_leader_stuck = outage.leaderless_time == 0us;
+  const bool may_lack_quorum =
+      outage.has_failed_majority() || is_leader_stuck
+          ? outage.stall_time >= failover_time
+          : outage.leaderless_time >= quorum_loss_timeout_ && now >= recovery_end_time_;
+  if (may_lack_quorum && outage.is_coordinator_responsive && now >= next_request_time_ &&
+      !is_request_pending_) {
+    is_request_pending_ = true;
+    next_request_time_ = now + std::min(outage.stall_time / 4, failover_time);
     return OutageAction::request_successor;
+  }
   // Another ingest would measure the stall from its start again.
-  const bool awaits_answer = is_request_pending_ && is_coordinator_reachable;
-  return !awaits_answer && outage.is_cut_off(timing_, failover_time + timing_.silence_timeout / 2)
-             ? OutageAction::redirect_publisher
-             : OutageAction::wait;
+  if (is_request_pending_ && outage.is_coordinator_responsive) return OutageAction::wait;
+  if (outage.is_cut_off(timing_, failover_time + timing_.silence_timeout / 2))
+    return OutageAction::redirect_publisher;
+  return outage.may_be_cut_off(timing_) ? OutageAction::advise_switch : OutageAction::wait;
 }
 
 void OutagePolicy::handle_answer(bool is_cluster_available, Instant now) {
   is_request_pending_ = false;
-  next_request_time_ = now + timing_.silence_timeout / 2;
   if (!is_cluster_available) recovery_end_time_ = now + quorum_loss_timeout_;
 }
 

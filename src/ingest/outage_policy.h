@@ -6,6 +6,8 @@ namespace tracksplit {
 
 enum class OutageAction : uint8_t {
   wait,
+  /// Tell a publisher that can hedge to do so.
+  advise_switch,
   /// The fault may be this ingest's. Another one may do better, and moving loses nothing.
   redirect_publisher,
   /// The log seems to have no quorum. The coordinator decides whether a new incarnation replaces it.
@@ -19,7 +21,7 @@ class OutagePolicy {
       : timing_(timing), quorum_loss_timeout_(quorum_loss_timeout) {}
 
   /// Call periodically. After request_successor, call handle_answer.
-  OutageAction decide_action(const ChannelOutage& outage, bool is_coordinator_reachable, Instant now);
+  OutageAction decide_action(const ChannelOutage& outage, Instant now);
   /// `is_cluster_available` is false if the coordinator was away, lacked mergers or disputed a failure.
   void handle_answer(bool is_cluster_available, Instant now);
 

@@ -12,8 +12,6 @@ constexpr size_t unit_header_size = 34;
 constexpr size_t max_output_size = 1024 * 1024;
 constexpr int stream_counter_bit_count = 24;
 
-/// With the owner's 50 ms tick, heartbeats are 100 ms apart.
-constexpr Duration heartbeat_threshold = 75ms;
 constexpr Duration request_timeout = 5s;
 constexpr Duration idle_timeout = 30s;
 constexpr Duration directory_timeout = 1s;
@@ -239,9 +237,10 @@ void PublisherConnection::handle_tick() {
       close();
     return;
   }
-  if (!is_closed()) flush_ack();
   if (const auto error = access_.check_blocks(request_.channel.name); error && !is_closed())
     return close_with_error(*error);
+  if (drain_deadline_ && context_.runtime.get_observed_time() >= *drain_deadline_)
+    redirect("this ingest is draining");
   if (state_ == State::awaiting_directory && !is_closed()) resume_channel();
   if (state_ == State::awaiting_takeover && stream_ && stream_->get_link() == nullptr) {
     if (Link* link = context_.leaders.find_leader_link(stream_->get_key().channel)) handle_leader(*link);
@@ -254,8 +253,8 @@ void PublisherConnection::handle_tick() {
         {.code = ErrorCode::too_slow,
          .message = fmt::format("over {} bytes of acknowledgements are unread", max_output_size)});
   } else if (state_ != State::awaiting_request &&
-             context_.runtime.get_observed_time() - last_send_time_ >= heartbeat_threshold) {
-    send(Heartbeat{});
+             context_.runtime.get_observed_time() - last_send_time_ >= publisher_heartbeat_interval) {
+    pending_ack_ ? flush_ack() : send(Heartbeat{});
   }
 }
 
@@ -271,6 +270,10 @@ void PublisherConnection::check_state_timeout() {
   } else if (state_ == State::awaiting_directory && state_age >= directory_timeout) {
     redirect(fmt::format("this ingest does not know incarnation={}",
                          to_integer(request_.session.resumed_incarnation)));
+  } else if (state_ == State::awaiting_admission && lost_incarnation_ != ChannelId::none &&
+             state_age >= context_.options.links.heartbeat_interval &&
+             !context_.directory.is_coordinator_responsive()) {
+    redirect("this ingest cannot ask a coordinator for the channel's next incarnation");
   } else if (state_ != State::accepted || is_reading_paused_) {
     last_frame_time_ = now;
   } else if (now - last_frame_time_ >= idle_timeout) {
@@ -288,18 +291,25 @@ void PublisherConnection::check_leader() {
 
   const Instant now = context_.runtime.get_observed_time();
   if (!stream_->is_awaiting_progress()) last_progress_time_ = now;
-  if (now - last_progress_time_ < context_.options.links.heartbeat_interval) return;
+  if (now - last_progress_time_ < context_.options.links.heartbeat_interval) {
+    is_switch_advised_ = false;
+    return;
+  }
   const ChannelOutage outage = context_.leaders.describe_outage(channel, now - last_progress_time_);
-  switch (outage_policy_.decide_action(outage, context_.directory.is_coordinator_reachable(), now)) {
+  switch (outage_policy_.decide_action(outage, now)) {
     case OutageAction::wait:
+      return;
+    case OutageAction::advise_switch:
+      if (!std::exchange(is_switch_advised_, true)) advise_switch();
       return;
     case OutageAction::redirect_publisher:
       return redirect("this ingest cannot reach the channel's leader");
     case OutageAction::request_successor:
       // An operator's stop is final, even if no leader is left to end the stream.
-      if (entry != nullptr && entry->state > ChannelState::live)
+      if (entry != nullptr && entry->state > ChannelState::live && outage.leaderless_time > 0us)
         return handle_channel_end({.code = ErrorCode::channel_ended, .message = "the stream has ended"});
-      return request_successor({channel, outage.unreachable_mergers});
+      return request_successor({channel, outage.unreachable_mergers,
+                                outage.leaderless_time == 0us && !outage.has_failed_majority()});
   }
 }
 
@@ -346,6 +356,19 @@ void PublisherConnection::redirect(std::string reason) {
   close_with_error({.code = ErrorCode::unavailable,
                     .message = std::move(reason),
                     .redirect = context_.choose_other_ingest()});
+}
+
+void PublisherConnection::drain() {
+  if (is_closed() || drain_deadline_) return;
+  if (!advise_switch()) return redirect("this ingest is draining");
+  drain_deadline_ = context_.runtime.get_observed_time() + get_switch_timeout(context_.options.links);
+}
+
+bool PublisherConnection::advise_switch() {
+  if (!can_switch_ || state_ != State::accepted) return false;
+  ++context_.counters.switch_advice_count;
+  send(SwitchServer{context_.choose_other_ingest()});
+  return true;
 }
 
 void PublisherConnection::set_state(State state) {

@@ -25,6 +25,8 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   void handle_tick();
   /// Closes the connection with `unavailable` and the address of another ingest.
   void redirect(std::string reason);
+  /// Like redirect, but a publisher that can hedge first gets time to be accepted elsewhere.
+  void drain();
 
   bool is_closed() const { return connection_ == nullptr; }
 
@@ -47,7 +49,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   void handle_message(PublishRequest&& request);
   void handle_message(PublishUnit&& message);
   void handle_message(PublishEnd&&);
-  void handle_message(Heartbeat&&) {}
+  void handle_message(Heartbeat&&) { can_switch_ |= state_ == State::awaiting_request; }
 
   void resolve_channel();
   void resume_channel();
@@ -60,6 +62,8 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
 
   void check_state_timeout();
   void check_leader();
+  /// Sends SwitchServer, or returns false if the publisher could not act on it.
+  bool advise_switch();
   void request_successor(const LostIncarnation& lost_incarnation);
   /// `channel` is interrupted, so the publisher continues on a later incarnation.
   void leave_incarnation(ChannelId channel);
@@ -95,10 +99,13 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   std::optional<PublishAck> pending_ack_;
   std::optional<Error> pending_error_;
   bool is_reading_paused_ = false;
+  bool can_switch_ = false;
+  bool is_switch_advised_ = false;
 
   // All in observed time.
   Instant state_start_time_;
   Instant last_send_time_;
+  std::optional<Instant> drain_deadline_;
   Instant last_frame_time_;
   /// The last moment at which the leader owed nothing or made progress.
   Instant last_progress_time_;

@@ -23,6 +23,8 @@ constexpr Duration gap_margin = 200ms;
 constexpr Duration max_source_lag = 10s;
 /// The references come from the session's previous ingest, which may have none.
 constexpr Duration reference_timeout = silence_timeout / 3;
+/// Covers a commit and the round trip to a distant publisher.
+constexpr Duration overlap_timeout = silence_timeout / 2;
 
 Source get_other_source(Source source) { return source == Source::video ? Source::audio : Source::video; }
 
@@ -43,7 +45,15 @@ InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& 
 
 InputStream::~InputStream() { disconnect(ErrorCode::unavailable, "the channel leader has changed"); }
 
+void InputStream::close_previous_stream() {
+  if (!previous_) return;
+  previous_->link->send(
+      CloseStream{previous_->stream, {ErrorCode::replaced, "the session has a newer connection"}});
+  previous_.reset();
+}
+
 void InputStream::disconnect(ErrorCode code, std::string message) {
+  close_previous_stream();
   if (!publisher_) return;
   publisher_->link->send(CloseStream{publisher_->stream, {code, std::move(message)}});
   publisher_.reset();
@@ -54,6 +64,7 @@ void InputStream::handle(Link& link, const OpenInput& message) {
   const auto refuse = [&](ErrorCode code, const char* text) {
     link.send(CloseStream{message.stream, {code, text}});
   };
+  const bool is_later_attempt = session.id == input_.session_id && session.attempt > highest_attempt_;
   const bool is_same_attempt = session.id == input_.session_id && session.attempt == highest_attempt_;
   if (timeline_.is_interrupted || input_.is_interrupted)
     return refuse(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
@@ -88,6 +99,8 @@ void InputStream::handle(Link& link, const OpenInput& message) {
     for (const Source source : all_sources) activity_[source].silence = 0us;
   }
 
+  std::optional<Publisher> previous =
+      is_later_attempt ? std::exchange(publisher_, std::nullopt) : std::nullopt;
   // The request may be a delayed one from a closed link, so the stream that it displaces must open again.
   if (is_same_attempt) disconnect(ErrorCode::unavailable, "the input was opened again");
   disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
@@ -100,6 +113,11 @@ void InputStream::handle(Link& link, const OpenInput& message) {
       .requested_offset = find_requested_offset(message),
       .reference_deadline = runtime_.now() + (message.has_timestamp_offset ? reference_timeout : 0us),
       .next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence}});
+  if (previous) {
+    previous_ = {previous->link, previous->stream, runtime_.now() + overlap_timeout};
+    publisher_->next_sequence = previous->next_sequence;
+    publisher_->waiting_units = std::move(previous->waiting_units);
+  }
   queue_progress();
 }
 
@@ -118,7 +136,10 @@ void InputStream::handle(Link& /*link*/, const ReferenceFrame& message) {
 }
 
 void InputStream::handle(Link& link, InputUnit message) {
-  if (!is_current(link, message.stream) || publisher_->is_ending || input_.is_ended) return;
+  const bool is_previous =
+      publisher_ && previous_ && previous_->link == &link && previous_->stream == message.stream;
+  if (!(is_previous || is_current(link, message.stream)) || publisher_->is_ending || input_.is_ended) return;
+  if (!is_previous) close_previous_stream();
   const Unit& unit = message.unit;
   if (unit.source > Source::audio || !state_.get_config().request.rates[unit.source].is_present()) {
     return disconnect(ErrorCode::invalid_request,
@@ -146,6 +167,7 @@ void InputStream::close(const Link& link, const StreamKey& stream) {
 }
 
 void InputStream::close_all(const Link& link) {
+  if (previous_ && previous_->link == &link) previous_.reset();
   if (publisher_ && publisher_->link == &link) publisher_.reset();
 }
 
@@ -268,6 +290,7 @@ void InputStream::acknowledge(LogIndex commit_index) {
 }
 
 void InputStream::tick() {
+  if (previous_ && (!publisher_ || runtime_.now() >= previous_->deadline)) close_previous_stream();
   const Instant now = runtime_.get_observed_time();
   if (publisher_) last_publisher_time_ = now;
   const Duration timeout =

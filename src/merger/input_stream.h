@@ -70,6 +70,12 @@ class InputStream {
     uint64_t session_id = 0;
     Duration timestamp_offset{};
   };
+  /// An earlier connection of the current session.
+  struct PreviousStream {
+    Link* link = nullptr;
+    StreamKey stream;
+    Instant deadline;
+  };
   struct SourceActivity {
     BacklogPacer pacer;
     /// How long the other source has been running without this one.
@@ -84,6 +90,7 @@ class InputStream {
   }
   /// Among backups, the end of one session does not end the stream while another waits to continue it.
   bool is_successor_waiting() const;
+  void close_previous_stream();
   std::optional<Duration> find_requested_offset(const OpenInput& message) const;
   /// Logs the references of an incarnation's first frame. Returns false if `unit` must wait for them.
   bool log_references(const Unit& unit);
@@ -104,6 +111,8 @@ class InputStream {
   const InputState& input_;
   std::function<void(Record)> append_;
   std::optional<Publisher> publisher_;
+  /// Its units count until `publisher_` sends one, so that a change of ingest interrupts nothing.
+  std::optional<PreviousStream> previous_;
   uint32_t highest_attempt_ = 0;
   Timeline timeline_;
   /// The log commits on one disk, so nothing may be acknowledged.

@@ -42,9 +42,22 @@ struct Error {
   std::string redirect;
 };
 
-/// Sent on an otherwise idle connection, so that silence means failure.
+/// Sent on an otherwise idle connection, so that silence means failure. A client sends one before its request
+/// to say that it understands SwitchServer.
 struct Heartbeat {
   static constexpr MessageType type = 2;
+};
+
+/// The longest silence of a healthy server, apart from WatchAccepted::write_interval. A viewer's exceeds the
+/// frame interval at 15 frames per second, because a heartbeat costs an edge as much as a bundle.
+inline constexpr Duration max_ingest_silence = 60ms;
+inline constexpr Duration max_edge_silence = 80ms;
+
+/// The server is draining, or suspects that it is cut off. It keeps serving while the client opens a
+/// connection to `redirect` or another address.
+struct SwitchServer {
+  static constexpr MessageType type = 3;
+  std::string redirect;
 };
 
 struct PublisherSession {

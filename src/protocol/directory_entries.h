@@ -102,6 +102,8 @@ struct LostIncarnation {
   ChannelId id = ChannelId::none;
   /// The mergers that the ingest cannot reach. The coordinator refuses if it hears from one of them.
   std::vector<NodeId> unreachable_mergers;
+  /// The log has a leader that commits nothing. The coordinator refuses unless most of its mergers are unfit.
+  bool has_leader = false;
 };
 
 /// The state of a replica that has no leader, while a majority of the channel's mergers is lost.

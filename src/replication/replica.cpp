@@ -173,7 +173,9 @@ bool Replica::flush() {
 // Elections
 
 bool Replica::can_campaign() const {
-  return !is_recovering() && is_voter(log_.get_membership(), environment_.self);
+  // A campaign would only delay the last copy.
+  return !is_recovering() && placement_.replicas.size() != 1 &&
+         is_voter(log_.get_membership(), environment_.self);
 }
 
 void Replica::delay_campaign(Duration min_delay) {

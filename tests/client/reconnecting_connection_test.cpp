@@ -25,12 +25,14 @@ TEST(ReconnectingConnectionTest, IdleTimeoutDoublesPerAddress) {
   std::vector<Duration> timeouts;
   std::optional<ReconnectingConnection> client;
   client.emplace(simulation.add_host("client"), addresses,
-                 ReconnectingConnection::Handlers{.on_open = [&] { open_time = simulation.get_time(); },
-                                                  .on_loss =
-                                                      [&](const Error& cause, bool) {
-                                                        timeouts.push_back(simulation.get_time() - open_time);
-                                                        client->retry(cause);
-                                                      }});
+                 ReconnectingConnection::Handlers{
+                     .on_open = [&](ServerConnection&, uint8_t) { open_time = simulation.get_time(); },
+                     .on_loss =
+                         [&](const Error& cause, bool) {
+                           timeouts.push_back(simulation.get_time() - open_time);
+                           client->retry(cause);
+                         }},
+                 ReconnectingConnection::ClientKind::publisher);
   ASSERT_TRUE(simulation.run_until([&] { return timeouts.size() == 5; }, 20s));
   EXPECT_LT(timeouts[3], 500ms);
   EXPECT_GE(timeouts[4], 800ms);

@@ -15,7 +15,7 @@ struct ScriptedEdge {
   ScriptedEdge(Simulation& simulation, const std::string& name)
       : host(simulation.add_host(name)),
         listener(host.listen(name + ":1", [this](auto accepted) { accept_connection(std::move(accepted)); })),
-        heartbeat_timer(host, 100ms, [this] {
+        heartbeat_timer(host, max_edge_silence, [this] {
           if (connection != nullptr) connection->send(Heartbeat{});
         }) {}
 
@@ -23,6 +23,7 @@ struct ScriptedEdge {
     connection = std::move(accepted);
     connection->set_handlers({.on_frame =
                                   [this](const Frame& frame) {
+                                    if (frame.type == Heartbeat::type) return;
                                     requests.push_back(decode<WatchRequest>(frame.body));
                                     on_request(requests.back());
                                   },
@@ -90,9 +91,9 @@ TEST_F(ViewerTest, LeavesSilentEdgeAndDeclinesRedirectBackToIt) {
     second.connection->send(Error{.code = ErrorCode::unavailable, .redirect = "first:1"});
   };
   first.host.pause();
-  simulation.run_for(290ms);
+  simulation.run_for(30ms);
   EXPECT_TRUE(second.requests.empty());
-  simulation.run_for(170ms);
+  simulation.run_for(110ms);
   EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
 }
 
@@ -125,10 +126,52 @@ TEST_F(ViewerTest, KeepsAnEarlierAttemptThatAnswersFirst) {
   second.host.pause();
   third.host.pause();
   first.host.pause();
-  simulation.run_for(950ms);
+  simulation.run_for(390ms);
   second.host.resume();
   simulation.run_for(5ms);
   EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
+  EXPECT_EQ(second.requests.size(), 1);
+}
+
+TEST_F(ViewerTest, HeartbeatsAloneCauseNoHedge) {
+  start_viewer();
+  simulation.run_for(1min);
+  EXPECT_TRUE(second.requests.empty());
+}
+
+TEST_F(ViewerTest, CancelsItsHedgeWhenTheEdgeAnswersAndLearnsItsLateness) {
+  start_viewer();
+  second.on_request = [](const WatchRequest&) {};
+  for (int count = 0; count < 20; ++count) {
+    first.host.pause();
+    simulation.run_for(160ms);
+    first.host.resume();
+    simulation.run_for(410ms);
+    EXPECT_EQ(second.connection, nullptr);
+  }
+  EXPECT_EQ(second.requests.size(), 2);
+  EXPECT_EQ(first.requests.size(), 1);
+  EXPECT_TRUE(causes.empty());
+}
+
+TEST_F(ViewerTest, SwitchesWithoutAnInterruptionOrADuplicate) {
+  start_viewer({.addresses = {"first:1"}});
+  first.connection->send(SwitchServer{"second:1"});
+  first.connection->send(Bundle{.index = 12});
+  simulation.run_for(5ms);
+  EXPECT_THAT(indexes, ElementsAre(10, 11, 12, 13));
+  EXPECT_EQ(first.connection, nullptr);
+  EXPECT_TRUE(causes.empty());
+}
+
+TEST_F(ViewerTest, StaysIfNoOtherEdgeAccepts) {
+  start_viewer();
+  second.refuse_with({.code = ErrorCode::capacity_exhausted});
+  first.connection->send(SwitchServer{});
+  simulation.run_for(1s);
+  first.connection->send(Bundle{.index = 12});
+  simulation.run_for(5ms);
+  EXPECT_THAT(indexes, ElementsAre(10, 11, 12));
   EXPECT_EQ(second.requests.size(), 1);
 }
 

@@ -64,7 +64,7 @@ TEST_F(RelayTreeTest, ViewersOfASilentRootGatherOnOneEdgeAfterOneTimeout) {
   simulation.run_for(1500ms);
   // The paused root still counts its viewers.
   EXPECT_EQ(count_edges_with("/item_count"), 2);
-  expect_all_live(520ms);
+  expect_all_live(200ms);
 }
 
 TEST_F(RelayTreeTest, ViewersResumeAlthoughTheirNextEdgesAreSilentToo) {
@@ -80,11 +80,11 @@ TEST_F(RelayTreeTest, ChildrenBypassAPausedRootAndReturnToIt) {
   EdgeNode& root = find_root();
   root.host->pause();
   simulation.run_for(3s);
-  expect_all_live(1s);
+  expect_all_live(200ms);
   root.host->resume();
   simulation.run_for(5s);
   EXPECT_EQ(count_merger_subscriptions(), 1);
-  expect_all_live(1s);
+  expect_all_live(200ms);
 }
 
 TEST_F(RelayTreeTest, TreeIsRebuiltWithoutADeadRoot) {

@@ -116,12 +116,12 @@ TEST_F(IngestFailoverTest, CrashedIngestIsLeftAtOnceWithoutCoordinator) {
   expect_complete_stream(30ms);
 }
 
-TEST_F(IngestFailoverTest, PausedIngestIsLeftAfterIdleTimeout) {
+TEST_F(IngestFailoverTest, PausedIngestIsLeftByAHedge) {
   start_publisher(addresses);
   ingest_hosts[0]->pause();
   simulation.run_for(1s);
   ingest_hosts[0]->resume();
-  expect_complete_stream(480ms);
+  expect_complete_stream(120ms);
 }
 
 TEST_F(IngestFailoverTest, PausedPublisherKeepsItsIngest) {
@@ -136,7 +136,7 @@ TEST_F(IngestFailoverTest, PausedPublisherKeepsItsIngest) {
 TEST_F(IngestFailoverTest, IsolatedIngestRedirects) {
   start_publisher({addresses[0]});
   for (const auto* merger : merger_hosts) simulation.get_network().partition(*ingest_hosts[0], *merger);
-  expect_complete_stream(600ms);
+  expect_complete_stream(120ms);
 }
 
 TEST_F(IngestFailoverTest, IngestThatCannotSendRedirects) {

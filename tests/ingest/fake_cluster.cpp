@@ -18,7 +18,8 @@ void FakeDirectory::open_channel(const ChannelRequest& request, const LostIncarn
     if (!state_.is_coordinator_reachable) return on_open(Error{.code = ErrorCode::unavailable});
     if (state_.admission_refusal) return on_open(*state_.admission_refusal);
     const auto is_up = [this](NodeId node) { return state_.nodes[node].state == NodeState::up; };
-    if (std::ranges::any_of(lost_incarnation.unreachable_mergers, is_up) || !state_.can_place_channel)
+    if (std::ranges::any_of(lost_incarnation.unreachable_mergers, is_up) || lost_incarnation.has_leader ||
+        !state_.can_place_channel)
       return on_open(Error{.code = ErrorCode::unavailable});
     if (const ChannelEntry* latest = find_channel_by_name(request.name);
         latest != nullptr && latest->id == lost_incarnation.id)
@@ -61,13 +62,15 @@ void FakeMerger::handle(Link& link, const WatchLeader& message) {
 
 void FakeMerger::handle(Link& link, const OpenInput& message) {
   const PublisherSession& session = message.session;
-  session_ids_[{link.get_id(), message.stream.serial}] = session.id;
+  sessions_[{link.get_id(), message.stream.serial}] = session;
   FakeLog& log = state_.logs[message.stream.channel];
   if (is_leading(message.stream.channel) && log.session_id != session.id &&
       session.resumed_incarnation == ChannelId::none) {
     log.session_id = session.id;
     log.progress = {.next_sequence = session.first_sequence};
+    log.attempt = 0;
   }
+  if (log.session_id == session.id) log.attempt = std::max(log.attempt, session.attempt);
   if (find_log(link, message.stream) != nullptr && !state_.is_leader_uncommitted) {
     link.send(InputProgress{message.stream, log.progress});
   }
@@ -96,7 +99,8 @@ void FakeMerger::handle(Link& link, const EndInput& message) {
 FakeLog* FakeMerger::find_log(Link& link, const StreamKey& stream) {
   FakeLog& log = state_.logs[stream.channel];
   const bool is_leader = is_leading(stream.channel);
-  if (is_leader && session_ids_.at({link.get_id(), stream.serial}) == log.session_id) return &log;
+  const PublisherSession& session = sessions_.at({link.get_id(), stream.serial});
+  if (is_leader && session.id == log.session_id && session.attempt == log.attempt) return &log;
   link.send(CloseStream{stream, {.code = is_leader ? ErrorCode::replaced : ErrorCode::unavailable}});
   return nullptr;
 }

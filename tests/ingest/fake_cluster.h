@@ -15,6 +15,7 @@ namespace tracksplit {
 /// The committed state of one incarnation, shared by all fake mergers.
 struct FakeLog {
   uint64_t session_id = 0;
+  uint32_t attempt = 0;
   PublishProgress progress;
   std::vector<Unit> units;
 };
@@ -82,7 +83,7 @@ class FakeMerger {
   NodeId id_;
   LinkPool links_;
   std::vector<std::pair<LinkId, ChannelId>> watches_;
-  std::map<std::pair<LinkId, uint64_t>, uint64_t> session_ids_;
+  std::map<std::pair<LinkId, uint64_t>, PublisherSession> sessions_;
 };
 
 class FakeClusterTest : public testing::Test {

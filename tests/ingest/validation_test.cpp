@@ -173,7 +173,7 @@ TEST_F(IngestValidationTest, BusyIngestBatchesAcknowledgementsAndSendsTheLastBef
   client.connection->send(PublishUnit{make_unit(Source::audio, 999)});
   expect_error(client, ErrorCode::sequence_gap, "expected sequence=100");
   EXPECT_EQ(client.progress->next_sequence.audio, 100);
-  EXPECT_THAT(client.ack_count, testing::AllOf(testing::Ge(10), testing::Le(12)));
+  EXPECT_THAT(client.ack_count, testing::AllOf(testing::Ge(12), testing::Le(14)));
 }
 
 TEST_F(IngestValidationTest, FullWindowPausesReading) {

@@ -14,8 +14,9 @@ class ScriptedRunTest : public testing::Test {
     plan.workloads.push_back({.request = {.name = "news", .rates = {{33'333us, 100}, {20ms, 16}}}});
   }
 
-  void start_run() {
+  void start_run(SimulatedNetwork::FrameObserver frame_observer = {}) {
     run.emplace(plan);
+    if (frame_observer) get_network().add_frame_observer(std::move(frame_observer));
     get_cluster().add_entry_observer([this](NodeId, ChannelId, LogIndex, const LogEntry& entry) {
       if (const auto* start = std::get_if<TermStartRecord>(&entry.record)) leader_id = start->leader;
     });

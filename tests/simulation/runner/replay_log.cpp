@@ -82,10 +82,10 @@ void log_frame(const SimulatedRuntime& sender, const SimulatedRuntime&, const Fr
   const bool is_known = dispatch_frame<
       Error, PublishRequest, PublishAccepted, PublishAck, WatchRequest, WatchAccepted, Hello, RegisterNode,
       RedirectNode, DirectoryUpdate, OpenChannel, OpenChannelReply, ReportChannel, WatchLeader, LeaderNotice,
-      CloseStream, OpenInput, InputUnit, InputProgress, ReferenceFrame, Subscribe, SubscribeAccepted,
-      VideoPart, AudioPart, OutputEnded, OfferLease, ResumeLease, DetachLease, ReserveLease, LeaseAccepted,
-      LeaseRefused, ReleaseLease, Work, WorkResult, Append, AppendReply, VoteRequest, VoteReply,
-      TakeLeadership, RecoveryQuery, RecoveryAnswer, RecoveryFetch, RecoveryEntries>(
+      CloseStream, OpenInput, InputUnit, InputProgress, SwitchServer, ReferenceFrame, Subscribe,
+      SubscribeAccepted, VideoPart, AudioPart, OutputEnded, OfferLease, ResumeLease, DetachLease,
+      ReserveLease, LeaseAccepted, LeaseRefused, ReleaseLease, Work, WorkResult, Append, AppendReply,
+      VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer, RecoveryFetch, RecoveryEntries>(
       frame, [&](const auto& message) {
         spdlog::debug("from {}: {}{}", sender.get_name(), get_type_name(message), describe_value(message));
       });

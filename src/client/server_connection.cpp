@@ -1,0 +1,96 @@
+#include "client/server_connection.h"
+
+#include <fmt/format.h>
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration max_extra_silence = 10s;
+/// TCP's minimum retransmission timeout; after a longer silence it acknowledges every segment.
+constexpr Duration min_burst_interval = 200ms;
+
+}  // namespace
+
+ServerConnection::ServerConnection(Runtime& runtime, std::string address, Duration max_silence,
+                                   Duration idle_timeout, JitterEstimator& jitter, const Handlers& handlers)
+    : runtime_(runtime),
+      address_(std::move(address)),
+      max_silence_(max_silence),
+      idle_timeout_(idle_timeout),
+      random_delay_(runtime.generate_random() % (max_silence / 4).count()),
+      jitter_(jitter),
+      handlers_(handlers),
+      connection_(runtime.connect(address_)),
+      timer_(runtime.create_timer([this] { check_silence(); })) {
+  connection_->set_handlers(
+      {.on_frame = [this](const Frame& frame) { handle_frame(frame); },
+       .on_close = [this](const std::string& reason) { handlers_.on_failure(*this, reason, false); }});
+  restart_silence();
+}
+
+// A client whose hedges keep winning would otherwise never learn that its servers are merely late.
+ServerConnection::~ServerConnection() {
+  if (is_suspected_) record_silence();
+}
+
+void ServerConnection::mark_accepted(Duration extra_silence) {
+  is_accepted_ = true;
+  extra_silence = std::clamp(extra_silence, 0us, max_extra_silence);
+  max_silence_ += extra_silence;
+  idle_timeout_ += extra_silence;
+  if (extra_silence >= min_burst_interval) connection_->delay_acknowledgements();
+  restart_silence();
+}
+
+void ServerConnection::set_reading_paused(bool is_paused) {
+  connection_->set_reading_paused(is_paused);
+  is_paused ? timer_->cancel() : restart_silence();
+}
+
+void ServerConnection::record_silence() {
+  const Instant now = runtime_.get_observed_time();
+  const Duration silence = now - std::exchange(silence_start_, now);
+  if (is_accepted_ && silence > max_silence_) jitter_.add_sample(now, silence - max_silence_);
+}
+
+void ServerConnection::handle_frame(const Frame& frame) {
+  record_silence();
+  if (is_suspected_) restart_silence();
+  handlers_.on_frame(*this, frame);
+}
+
+Duration ServerConnection::get_suspicion_timeout() const {
+  // A handshake takes several round trips of unknown length.
+  if (!is_accepted_) return idle_timeout_ / 2;
+  const Timing timing{.heartbeat_interval = max_silence_, .silence_timeout = idle_timeout_};
+  return timing.get_suspicion_timeout(jitter_.get_jitter(runtime_.get_observed_time())) + random_delay_;
+}
+
+void ServerConnection::restart_silence() {
+  is_suspected_ = false;
+  last_receive_time_ = connection_->get_last_receive_time();
+  silence_start_ = runtime_.get_observed_time();
+  stall_total_ = runtime_.now() - silence_start_;
+  timer_->start_at(runtime_.now() + get_suspicion_timeout());
+}
+
+// The timer is not restarted per frame: it fires about once per timeout and looks at the last receive time.
+void ServerConnection::check_silence() {
+  const Instant observed_time = runtime_.get_observed_time();
+  const Instant receive_time = connection_->get_last_receive_time();
+  if (std::exchange(last_receive_time_, receive_time) != receive_time) {
+    // Any stall of this loop since the last check counts in the server's favour.
+    silence_start_ = std::min(receive_time - stall_total_, observed_time);
+  }
+  stall_total_ = runtime_.now() - observed_time;
+  const Duration silence = observed_time - silence_start_;
+  if (silence >= idle_timeout_)
+    return handlers_.on_failure(*this, fmt::format("no data for {} ms", idle_timeout_ / 1ms), true);
+
+  const Duration suspicion_timeout = get_suspicion_timeout();
+  const bool was_suspected = std::exchange(is_suspected_, silence >= suspicion_timeout);
+  timer_->start_at(runtime_.now() + (is_suspected_ ? idle_timeout_ : suspicion_timeout) - silence);
+  if (is_suspected_ && !was_suspected) handlers_.on_suspicion(*this);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "core/timing.h"
+#include "net/runtime.h"
+
+namespace tracksplit {
+
+/// One connection of a client, and the detection of its server's silence.
+class ServerConnection {
+ public:
+  /// Each handler may destroy this object.
+  struct Handlers {
+    std::function<void(ServerConnection&, const Frame&)> on_frame;
+    /// Once per silence, well before the idle timeout.
+    std::function<void(ServerConnection&)> on_suspicion;
+    std::function<void(ServerConnection&, const std::string& reason, bool is_timeout)> on_failure;
+  };
+
+  /// `max_silence` is that of a healthy server. `jitter` is shared by the connections of one client.
+  ServerConnection(Runtime& runtime, std::string address, Duration max_silence, Duration idle_timeout,
+                   JitterEstimator& jitter, const Handlers& handlers);
+  ~ServerConnection();
+  ServerConnection(const ServerConnection&) = delete;
+  ServerConnection& operator=(const ServerConnection&) = delete;
+
+  template <class Message>
+  void send(const Message& message) {
+    connection_->send(message);
+  }
+  /// `extra_silence` extends both timeouts.
+  void mark_accepted(Duration extra_silence);
+  /// Also suspends the timeouts.
+  void set_reading_paused(bool is_paused);
+
+  const std::string& get_address() const { return address_; }
+
+ private:
+  void handle_frame(const Frame& frame);
+  void record_silence();
+  Duration get_suspicion_timeout() const;
+  void restart_silence();
+  void check_silence();
+
+  Runtime& runtime_;
+  std::string address_;
+  Duration max_silence_;
+  Duration idle_timeout_;
+  /// Keeps the clients of one server from reacting in the same instant.
+  Duration random_delay_;
+  JitterEstimator& jitter_;
+  const Handlers& handlers_;
+  std::unique_ptr<Connection> connection_;
+  std::unique_ptr<Timer> timer_;
+  bool is_accepted_ = false;
+  bool is_suspected_ = false;
+
+  Instant last_receive_time_;
+  /// In observed time.
+  Instant silence_start_;
+  /// now() less the observed time, at the last check.
+  Duration stall_total_{};
+};
+
+}  // namespace tracksplit

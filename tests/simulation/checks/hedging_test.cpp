@@ -1,0 +1,87 @@
+#include "protocol/client_messages.h"
+#include "simulation/checks/scripted_run.h"
+
+namespace tracksplit {
+namespace {
+
+class HedgingTest : public ScriptedRunTest {
+ protected:
+  /// Also finds the servers of the publisher and of a viewer, and counts the requests from then on.
+  void start_observed_run() {
+    start_run([this](const SimulatedRuntime& sender, const SimulatedRuntime&, const Frame& frame) {
+      if (frame.type == PublishAck::type) server_hosts[Role::ingest] = &sender;
+      if (frame.type == Bundle::type) server_hosts[Role::edge] = &sender;
+      if (frame.type == WatchRequest::type || frame.type == PublishRequest::type) ++request_count;
+    });
+    request_count = 0;
+  }
+
+  SimulatedNode& get_server(Role role) {
+    return *std::ranges::find(get_cluster().get_nodes(), server_hosts.at(role),
+                              [](const SimulatedNode& node) { return &node.host; });
+  }
+
+  void expect_gaps_below(Duration max_gap) {
+    run_for(4s);
+    for (const auto& viewer : get_workload().get_viewers()) {
+      EXPECT_GT(viewer.last_bundle_time, run->get_simulation().get_time() - max_gap);
+      EXPECT_LT(viewer.longest_gap / 1ms, max_gap / 1ms);
+    }
+    EXPECT_EQ(get_workload().get_incarnation_count(), 1);
+    finish_run();
+  }
+
+  std::map<Role, const SimulatedRuntime*> server_hosts;
+  size_t request_count = 0;
+};
+
+class ServerFaultTest : public HedgingTest, public testing::WithParamInterface<Role> {};
+INSTANTIATE_TEST_SUITE_P(Roles, ServerFaultTest, testing::Values(Role::ingest, Role::edge),
+                         [](const auto& test) { return test.param == Role::ingest ? "ingest" : "edge"; });
+
+TEST_P(ServerFaultTest, SilentServer) {
+  start_observed_run();
+  get_server(GetParam()).host.pause();
+  expect_gaps_below(170ms);
+}
+
+TEST_P(ServerFaultTest, ServerThatReachesOnlyItsClients) {
+  start_observed_run();
+  const SimulatedNode& server = get_server(GetParam());
+  for (const SimulatedNode& node : get_cluster().get_nodes()) get_network().partition(server.host, node.host);
+  expect_gaps_below(170ms);
+}
+
+// A new connection takes over 100 ms here, which would show in the gap if the old one ended first.
+TEST_P(ServerFaultTest, DrainOverLongLinks) {
+  plan.network.min_delay = plan.network.max_delay = 20ms;
+  start_observed_run();
+  SimulatedNode& server = get_server(GetParam());
+  server.host.post([&] {
+    server.process->service->drain(
+        [&] { run->get_simulation().schedule({}, [&] { SimulatedCluster::stop_node(server); }); });
+  });
+  expect_gaps_below(60ms);
+  EXPECT_EQ(server.process, nullptr);
+}
+
+TEST_F(HedgingTest, StalledPublisherCausesNoRequest) {
+  start_observed_run();
+  get_workload().get_publisher_host().pause();
+  run_for(10s);
+  get_workload().get_publisher_host().resume();
+  run_for(5s);
+  EXPECT_EQ(request_count, 0);
+  finish_run();
+}
+
+TEST_F(HedgingTest, SilentLeaderCausesNoRequest) {
+  start_observed_run();
+  list_replicas().front()->host.pause();
+  run_for(3s);
+  EXPECT_EQ(request_count, 0);
+  finish_run();
+}
+
+}  // namespace
+}  // namespace tracksplit
