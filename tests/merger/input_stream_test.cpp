@@ -106,5 +106,58 @@ TEST_F(ContinuationTest, RestartedEncoderTakesItOverOnceItHasAUnit) {
   EXPECT_FALSE(log.state.get_input().is_ended);
 }
 
+/// Session 1 has published to the lost incarnation, up to the delta frame with sequence 89.
+class SuccessorTest : public InputStreamTest {
+ protected:
+  SuccessorTest() {
+    input.follow_entry({.id = ChannelId{2},
+                        .timeline_start = ChannelId{1},
+                        .timeline_floor = SourceTime(1h),
+                        .session_id = 1,
+                        .timestamp_offset = 5s});
+  }
+
+  static Unit make_frame(uint64_t sequence, uint8_t flags = 0) {
+    return {.flags = flags,
+            .sequence = sequence,
+            .timestamp = SourceTime(40ms * sequence),
+            .duration_us = 40'000};
+  }
+  void send_first_frame(uint64_t session_id, uint8_t flags) {
+    input.handle(link, OpenInput{.session = {.id = session_id, .first_sequence = {90, 0}},
+                                 .has_timestamp_offset = true});
+    input.handle(link, InputUnit{.unit = make_frame(90, flags)});
+    input.admit_units();
+  }
+  std::optional<SourceTime> get_last_timestamp() const {
+    return log.state.get_input().sources.video.last_timestamp;
+  }
+};
+
+TEST_F(SuccessorTest, DeltaFrameWaitsForItsReferencesWhichAreNeverDecided) {
+  send_first_frame(1, 0);
+  EXPECT_FALSE(get_last_timestamp());
+  input.handle(link, ReferenceFrame{.session_id = 1, .unit = make_frame(88, unit_flags::keyframe)});
+  input.handle(link, ReferenceFrame{.session_id = 1, .unit = make_frame(89)});
+  input.admit_units();
+  EXPECT_EQ(get_last_timestamp(), SourceTime(8600ms));
+  EXPECT_EQ(log.state.get_buffers().get_watermark(video_track), 2);
+  EXPECT_EQ(log.state.get_outputs().slowest_positions.video, 2);
+}
+
+TEST_F(SuccessorTest, DeltaFrameIsRejectedIfAReferenceNeverArrives) {
+  input.handle(link, ReferenceFrame{.session_id = 1, .unit = make_frame(88, unit_flags::keyframe)});
+  send_first_frame(1, 0);
+  tick_for(400ms);
+  input.admit_units();
+  EXPECT_EQ(log.state.get_input().rejected,
+            (std::vector<RejectedRange>{{Source::video, RejectReason::missing_keyframe, 90, 91}}));
+}
+
+TEST_F(SuccessorTest, SessionThatWasTakenOverStartsAtTheFloor) {
+  send_first_frame(7, unit_flags::keyframe);
+  EXPECT_EQ(get_last_timestamp(), SourceTime(1h));
+}
+
 }  // namespace
 }  // namespace tracksplit

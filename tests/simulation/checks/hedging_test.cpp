@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "protocol/client_messages.h"
 #include "simulation/checks/scripted_run.h"
 
@@ -21,12 +23,25 @@ class HedgingTest : public ScriptedRunTest {
                               [](const SimulatedNode& node) { return &node.host; });
   }
 
+  void drain_node(SimulatedNode& node) {
+    node.host.post([this, &node] {
+      node.process->service->drain([this, &node] {
+        run->get_simulation().schedule({}, [&node] { SimulatedCluster::stop_node(node); });
+      });
+    });
+  }
+
   void expect_gaps_below(Duration max_gap) {
     run_for(4s);
     for (const auto& viewer : get_workload().get_viewers()) {
       EXPECT_GT(viewer.last_bundle_time, run->get_simulation().get_time() - max_gap);
       EXPECT_LT(viewer.longest_gap / 1ms, max_gap / 1ms);
     }
+    RecordProperty("gap_ms",
+                   static_cast<int>(
+                       std::ranges::max(get_workload().get_viewers() |
+                                        std::views::transform(&ChannelWorkload::ViewerRecord::longest_gap)) /
+                       1ms));
     EXPECT_EQ(get_workload().get_incarnation_count(), 1);
     finish_run();
   }
@@ -57,12 +72,36 @@ TEST_P(ServerFaultTest, DrainOverLongLinks) {
   plan.network.min_delay = plan.network.max_delay = 20ms;
   start_observed_run();
   SimulatedNode& server = get_server(GetParam());
-  server.host.post([&] {
-    server.process->service->drain(
-        [&] { run->get_simulation().schedule({}, [&] { SimulatedCluster::stop_node(server); }); });
-  });
+  drain_node(server);
   expect_gaps_below(60ms);
   EXPECT_EQ(server.process, nullptr);
+}
+
+TEST_F(HedgingTest, PlannedMoveOfTheLeaderIsInvisible) {
+  plan.cluster.node_counts[Role::merger] = 4;
+  start_observed_run();
+  SimulatedNode& leader = *list_replicas().front();
+  drain_node(leader);
+  run_for(3s);
+  EXPECT_NE(leader_id, leader.data.id);
+  EXPECT_EQ(request_count, 0);
+  expect_gaps_below(50ms);
+}
+
+TEST_F(HedgingTest, LateSegmentsCauseFewRequests) {
+  plan.network.min_delay = plan.network.max_delay = 30ms;
+  start_observed_run();
+  const SimulatedRuntime& viewer_host = get_workload().get_viewer_host();
+  // Twice a second, a lost segment holds the viewers' input back for a round trip and more.
+  for (int count = 0; count < 60; ++count) {
+    for (const SimulatedNode* edge : get_cluster().list_nodes(Role::edge))
+      get_network().block(edge->host, viewer_host);
+    run_for(100ms);
+    get_network().heal();
+    run_for(407ms);
+  }
+  EXPECT_LE(request_count, 3 * get_workload().get_viewers().size());
+  finish_run();
 }
 
 TEST_F(HedgingTest, StalledPublisherCausesNoRequest) {
