@@ -24,6 +24,8 @@ FULL_RATE_KBPS = 2500
 FULL_RATE_FRAME_SIZE = 10_000
 RETRIED_VIEWER_ERRORS = (ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN_CHANNEL, ErrorCode.CAPACITY_EXHAUSTED,
                          ErrorCode.TOO_SLOW)
+# Longer than the 500 ms for which units on the earlier connection may count.
+HEDGE_OVERLAP_S = 0.7
 CONNECTION_FAILURES = (OSError, asyncio.IncompleteReadError)
 
 
@@ -51,6 +53,7 @@ class Connection:
         self.reader = reader
         self.writer = writer
         self.silence_timeout_s = silence_timeout_s
+        self.close_delay_s = 0.0
 
     def send_message(self, message: ClientMessage) -> None:
         if not self.writer.is_closing():
@@ -71,10 +74,11 @@ class Connection:
 @asynccontextmanager
 async def open_connection(client: Client, port: int, silence_timeout_s: float) -> AsyncIterator[Connection]:
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    connection = Connection(client, reader, writer, silence_timeout_s)
     try:
-        yield Connection(client, reader, writer, silence_timeout_s)
+        yield connection
     finally:
-        writer.transport.abort()
+        asyncio.get_running_loop().call_later(connection.close_delay_s, writer.transport.abort)
 
 
 class ReconnectingClient:
@@ -126,6 +130,8 @@ class Publisher(ReconnectingClient):
         self.start_time: float | None = None
         self.end_time = float("inf")
         self.is_acknowledged = False
+        self.is_hedge_requested = False
+        self.senders: list[asyncio.Task[None]] = []
 
     def get_output_timestamp_us(self) -> float:
         """Returns the timestamp that viewers will see on a unit that is captured now."""
@@ -134,6 +140,10 @@ class Publisher(ReconnectingClient):
 
     def end_stream(self) -> None:
         self.end_time = min(self.end_time, time.monotonic())
+
+    def start_hedge(self) -> None:
+        """Resumes at the next ingest, and meanwhile sends every unit on the current connection too."""
+        self.is_hedge_requested = True
 
     def abandon_session(self) -> None:
         self.is_finished = self.client.is_abandoned = True
@@ -170,14 +180,21 @@ class Publisher(ReconnectingClient):
                     self.request = self.request._replace(resumed_incarnation=message.incarnation,
                                                          lost_incarnation=0)
                     sender = asyncio.create_task(self.send_units(connection, list(message.next_sequences)))
+                    self.senders.append(sender)
+                elif self.is_hedge_requested:
+                    self.is_hedge_requested, connection.close_delay_s = False, HEDGE_OVERLAP_S
+                    asyncio.get_running_loop().call_later(HEDGE_OVERLAP_S, self.senders[-1].cancel)
+                    return
         finally:
-            if sender:
+            if sender and not connection.close_delay_s:
                 sender.cancel()
         assert isinstance(message, Error), message
         self.handle_error(message)
 
     def handle_error(self, error: Error) -> None:
         if error.code == ErrorCode.INCARNATION_LOST and self.request.resumed_incarnation:
+            for sender in self.senders:
+                sender.cancel()
             self.request = self.request._replace(
                 resumed_incarnation=0, lost_incarnation=self.request.resumed_incarnation,
                 first_sequences=tuple(self.first_unsent), timestamp_offset_us=self.timestamp_offset_us)

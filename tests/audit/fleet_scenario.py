@@ -89,6 +89,11 @@ class FleetScenario(Scenario):
             node = self.random.choice(self.cluster.nodes[group])
             await self.fail_node(action, group, node, self.random.choice((0.1, 0.3, 3)))
 
+    async def hedge_publishers(self, stop_request: asyncio.Event) -> None:
+        while not stop_request.is_set():
+            self.publishers[self.random.choice(self.channels)].start_hedge()
+            await asyncio.sleep(self.random.uniform(0, 0.5))
+
     async def churn_mergers(self) -> None:
         for _ in range(REPLACEMENT_COUNT):
             node = self.random.choice(self.cluster.nodes["merger"])
@@ -114,6 +119,7 @@ class FleetScenario(Scenario):
         stop_request = asyncio.Event()
         churns = [self.tasks.create_task(self.churn_group(group, stop_request))
                   for group in ("ingest", "video", "audio", "edge")]
+        churns.append(self.tasks.create_task(self.hedge_publishers(stop_request)))
         for _ in range(round_count):
             await self.churn_mergers()
         stop_request.set()

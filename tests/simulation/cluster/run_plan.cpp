@@ -19,6 +19,16 @@ PipelineConfig draw_pipeline(Random& random, bool has_jitter) {
       {draw_stage(draw_one_of(random, {10ms, 150ms})), draw_stage(20ms), draw_stage(20ms), draw_stage(20ms)});
 }
 
+/// Stages that load for seconds, or have seconds of latency.
+PipelineConfig draw_slow_pipeline(Random& random) {
+  const auto draw_stage = [&](Duration delay) {
+    return make_synthetic_stage_config(
+        {.delay = delay, .jitter = delay / 8, .startup = draw_one_of(random, {0ms, 1500ms, 8000ms})});
+  };
+  return make_synthetic_pipeline({draw_stage(150ms), draw_stage(20ms), draw_stage(20ms),
+                                  draw_stage(draw_one_of(random, {20ms, 2500ms}))});
+}
+
 WorkloadOptions draw_workload(Random& random, size_t index, bool is_calm) {
   WorkloadOptions workload;
   workload.request.name = fmt::format("channel{}", index);
@@ -165,6 +175,7 @@ void draw_fleet_plan(Random& random, RunPlan& plan) {
   plan.faults = draw_fleet_faults(random, plan.profile);
   plan.fault_start_time = plan.cluster.policy.retention;
   plan.fault_end_time = plan.fault_start_time + random.draw_duration(10s, 25s);
+  if (random.draw_boolean(0.25)) plan.cluster.policy.pipelines = {draw_slow_pipeline(random)};
 }
 
 }  // namespace
