@@ -12,7 +12,7 @@ struct ClusterPolicy {
   /// is kept free if that is more.
   double headroom_fraction = 0;
   /// The replicas of a merger that has been silent for this long move to other mergers.
-  Duration repair_delay = 2s;
+  Duration repair_delay = 1500ms;
   /// A merger that has been silent for this long is declared lost; any other node is removed.
   Duration lost_timeout = 10min;
 };

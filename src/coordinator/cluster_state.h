@@ -56,6 +56,8 @@ struct ChannelStatus {
   Term term = 0;
   uint32_t settled_placement_version = 0;
   size_t complete_voter_count = 0;
+  NodeId lagging_voter = NodeId::none;
+  Instant lagging_since;
   Instant state_time;
   Instant placement_time;
   /// Until then, a leader other than the preferred one is expected to hand over.

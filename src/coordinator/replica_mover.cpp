@@ -38,6 +38,8 @@ void ReplicaMover::handle_report(NodeId leader, const ChannelReport& report) {
   ChannelStatus& status = state_.get_status(channel.id);
   status.settled_placement_version = report.settled_placement_version;
   status.complete_voter_count = report.complete_voter_count;
+  if (std::exchange(status.lagging_voter, report.lagging_voter) != report.lagging_voter)
+    status.lagging_since = state_.now();
   if (!channel.retiring.empty() && !is_changing_member(channel) &&
       report.complete_voter_count >= min_history_copy_count) {
     state_.set_placement(channel.id, channel.replicas, {});
@@ -110,8 +112,13 @@ void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move
 
 void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   const ChannelStatus& status = state_.get_status(channel.id);
-  // A failed member goes before an evacuating one, which still votes.
-  auto member = std::ranges::find_if(channel.replicas, [this](NodeId merger) { return has_failed(merger); });
+  // A merger may reach the coordinator, and yet not the leader or its own disk.
+  const auto is_inactive = [&](NodeId merger) {
+    return has_failed(merger) || (merger == status.lagging_voter && is_running(status.leader) &&
+                                  state_.now() - status.lagging_since >= state_.get_policy().repair_delay);
+  };
+  // Such a member goes before an evacuating one, which still votes.
+  auto member = std::ranges::find_if(channel.replicas, is_inactive);
   if (member == channel.replicas.end()) {
     member = std::find_if(channel.replicas.begin() + 1, channel.replicas.end(),
                           [&](NodeId merger) { return merger != status.leader && is_evacuating(merger); });

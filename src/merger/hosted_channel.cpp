@@ -65,10 +65,17 @@ void HostedChannel::follow_role() {
 
 void HostedChannel::continue_rebuild() {
   const StoredLog& log = driver_.get_log();
-  if (led_term_ == 0) {
-    led_term_ = replica_.get_term();
+  led_term_ = replica_.get_term();
+  if (rebuild_ == nullptr) {
     rebuild_ = LogReplay::create(log, std::numeric_limits<BundleIndex>::max(), log.get_last_index(),
                                  handlers_.request_flush);
+  }
+  // The last copy of a log lacks a checkpoint if its peers were lost while it received the head. It can
+  // output nothing then.
+  if (rebuild_ == nullptr && replica_.is_last_copy()) {
+    if (report_ || log.is_history_pending()) return;
+    report_ = {.channel = get_id(), .term = led_term_, .is_ended = true};
+    return directory_.report_channel(*report_);
   }
   auto status = LogReplay::Status::failed;
   if (rebuild_ != nullptr) {
@@ -131,7 +138,8 @@ void HostedChannel::report_to_coordinator() {
                        .is_started = leader_->get_lease_table().is_started(),
                        .exhausted_pool = leader_->get_lease_table().find_exhausted_pool(),
                        .is_ended = leader_->is_finished(),
-                       .complete_voter_count = static_cast<uint8_t>(replica_.count_complete_voters())};
+                       .complete_voter_count = static_cast<uint8_t>(replica_.count_complete_voters()),
+                       .lagging_voter = replica_.find_lagging_voter()};
   leader_->get_input().describe_timeline(report);
   if (report == report_) return;
   report_ = report;

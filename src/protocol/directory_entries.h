@@ -154,6 +154,8 @@ struct ChannelReport {
   Duration timestamp_offset{};
   /// If set, the sender does not lead, and the fields after `channel` are unused.
   std::optional<OrphanReport> orphan;
+  /// The voter that is unreachable or behind, if it is the only one.
+  NodeId lagging_voter = NodeId::none;
 
   bool operator==(const ChannelReport&) const = default;
 };

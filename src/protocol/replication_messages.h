@@ -25,6 +25,8 @@ struct Append {
   /// The other voters that are caught up form no quorum, so the receiver must not finish a drain.
   bool is_receiver_needed = true;
   LogSuffix suffix;
+  /// The sender hears no quorum. If this arrives nevertheless, it may be able to send but not to receive.
+  bool is_sender_isolated = false;
 };
 
 enum class AppendStatus : uint8_t {
@@ -115,6 +117,8 @@ struct HistoryRequest {
   static constexpr MessageType type = 509;
   ChannelId channel = ChannelId::none;
   EntryId last_entry;
+  /// The sender leads, so viewers may be waiting.
+  bool is_urgent = false;
 };
 
 struct HistoryReply {

@@ -11,12 +11,12 @@ std::vector<NodeId> Backfill::list_holders() const {
   return holders;
 }
 
-void Backfill::request_next_chunk() {
+void Backfill::request_next_chunk(bool is_urgent) {
   const Instant now = environment_.now;
   if (now < next_request_time_ && environment_.is_up(holder_)) return;
   slot_ = nullptr;
   // One unsynced chunk per channel bounds what history adds to a commit of live entries.
-  if (log_.has_unsynced_history()) return;
+  if (log_.has_unsynced_history() || (environment_.is_copying_head() && !is_urgent)) return;
   next_request_time_ = now + environment_.timing.get_fast_retry_delay();
 
   const EntryId base = log_.get_state().base.last_removed;
@@ -50,7 +50,7 @@ void Backfill::request_next_chunk() {
     if (slot_ == nullptr) continue;
     holder_ = node;
     next_request_time_ = now + 2 * environment_.timing.get_stall_timeout();
-    return environment_.send(node, HistoryRequest{log_.get_channel(), base});
+    return environment_.send(node, HistoryRequest{log_.get_channel(), base, is_urgent});
   }
 }
 

@@ -4,7 +4,7 @@ namespace tracksplit {
 
 std::optional<AppendReply> Following::handle_append(Append message) {
   is_needed_ = message.is_receiver_needed;
-  is_leader_suspected_ = false;
+  is_leader_suspected_ = message.is_sender_isolated;
   const EntryId previous = message.suffix.previous;
   if (environment_.is_store_congested) {
     // Retention follows the commit index, and may be what ends the congestion.
@@ -21,6 +21,7 @@ std::optional<AppendReply> Following::handle_append(Append message) {
   }
   is_reply_requested_ |=
       last_index == previous.index || round_ != message.round || last_index <= acknowledged_index_;
+  if (last_index < message.commit_index) environment_.extend_head_copy();
   round_ = message.round;
   matched_index_ = std::max(matched_index_, last_index);
   log_.advance_commit_index(std::min(message.commit_index, matched_index_));

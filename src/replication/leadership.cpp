@@ -31,6 +31,16 @@ size_t Leadership::count_complete_voters() const {
   });
 }
 
+NodeId Leadership::find_lagging_voter() const {
+  NodeId lagging = NodeId::none;
+  for (const NodeId node : log_.get_membership().voters) {
+    if (node == environment_.self || (replicator_.is_caught_up(node) && environment_.is_responsive(node)))
+      continue;
+    if (std::exchange(lagging, node) != NodeId::none) return NodeId::none;
+  }
+  return lagging;
+}
+
 void Leadership::request_batched_commit() {
   const float excess = (environment_.utilization - min_batching_utilization) / batching_utilization_range;
   const auto interval = std::chrono::duration_cast<Duration>(std::min(excess, 1.0F) * max_batching_interval);
@@ -101,11 +111,13 @@ NodeId Leadership::choose_successor() const {
   const Membership& membership = log_.get_membership();
   const bool is_placement_current =
       placement_.version >= membership.placement_version && !placement_.replicas.empty();
-  // A leader whose store stays congested admits nothing.
+  // A leader whose store stays congested admits nothing. As a follower it would store nothing, so a handover
+  // helps only if the others form a quorum.
+  const bool is_obstructing =
+      environment_.now - last_uncongested_time_ > environment_.timing.get_slow_retry_delay() &&
+      is_quorum(membership, [&](NodeId node) { return replicator_.is_caught_up(node); });
   const bool must_leave =
-      environment_.is_draining ||
-      environment_.now - last_uncongested_time_ > environment_.timing.get_slow_retry_delay() ||
-      !contains_node(membership.voters, environment_.self);
+      environment_.is_draining || is_obstructing || !contains_node(membership.voters, environment_.self);
   if (must_leave || (is_placement_current && !contains_node(placement_.replicas, environment_.self))) {
     for (const NodeId node :
          must_leave ? merge_nodes(placement_.replicas, membership.voters) : placement_.replicas) {

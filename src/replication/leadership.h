@@ -22,6 +22,8 @@ class Leadership {
   Replicator& get_replicator() { return replicator_; }
   /// The voters that are reachable, caught up, may vote and hold the history.
   size_t count_complete_voters() const;
+  /// Returns none if several lag, because the leader itself is then the likely cause.
+  NodeId find_lagging_voter() const;
 
   void request_commit() { is_commit_requested_ = true; }
   void request_batched_commit();

@@ -24,12 +24,13 @@ Link* PeerTable::get_link(NodeId node) {
 PeerState PeerTable::get_state(NodeId node) {
   const Link* link = get_link(node);
   if (link == nullptr || !link->is_up()) return {.is_lost = directory_.is_node_lost(node)};
-  PeerState state{.is_up = true, .queued_size = link->get_queued_size()};
+  PeerState state{
+      .is_up = true, .is_suspected = !link->is_up_both_ways(), .queued_size = link->get_queued_size()};
   // The dialed link carries only the peer's heartbeats, so a much shorter stall can make it quiet.
   if (link->is_quiet()) {
     const auto found = accepted_links_.find(node);
     const Link* accepted = found == accepted_links_.end() ? nullptr : links_.find(found->second);
-    state.is_suspected = accepted == nullptr || accepted->is_quiet();
+    state.is_suspected |= accepted == nullptr || accepted->is_quiet();
   }
   return state;
 }

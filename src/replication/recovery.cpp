@@ -128,7 +128,10 @@ std::optional<Term> Recovery::evaluate_answers() {
 
   is_round_open_ = false;
   last_progress_time_ = environment_.now;
-  next_fetch_time_ = {};
+  // A leader is probably about to send the same entries to a new member.
+  next_fetch_time_ =
+      environment_.now +
+      (is_voter(membership, environment_.self) ? 0us : environment_.timing.get_reply_timeout());
   source_ = find_most_current_peer();
   required_entry_ = source_ == NodeId::none ? log_.get_last_entry() : answers_.at(source_).last_entry;
   Term term = log_.get_state().term;

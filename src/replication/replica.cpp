@@ -122,10 +122,7 @@ void Replica::tick() {
   if (environment_.is_low_on_space) log_.expire_oldest_checkpoint(environment_.now);
   log_.trim(environment_.now);
   auto* leadership = std::get_if<Leadership>(&state_);
-  // The coordinator has chosen this replica as the last copy of a log that has lost its majority.
-  const bool is_last_copy =
-      placement_.replicas.size() == 1 && placement_.replicas.front() == environment_.self;
-  if (is_last_copy && (leadership == nullptr || leadership->get_quorum() != Leadership::Quorum::self)) {
+  if (is_last_copy() && (leadership == nullptr || leadership->get_quorum() != Leadership::Quorum::self)) {
     if (environment_.now < campaign_time_) return;
     recovery_.reset();
     log_.set_term(get_term() + survivor_term_step, environment_.self);
@@ -145,7 +142,7 @@ void Replica::tick() {
 bool Replica::flush() {
   if (log_.get_state().is_history_missing) {
     if (backfill_ == nullptr) backfill_ = std::make_unique<Backfill>(environment_, log_, placement_);
-    backfill_->request_next_chunk();
+    backfill_->request_next_chunk(is_leader());
   } else {
     backfill_.reset();
   }

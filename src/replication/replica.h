@@ -36,6 +36,10 @@ class Replica {
   bool is_recovering() const { return recovery_ != nullptr; }
   /// It may vote, and has synced all retained history that still exists.
   bool is_complete() const { return !is_recovering() && !log_.is_history_pending(); }
+  /// The coordinator has chosen it as the last copy of a log that has lost its majority.
+  bool is_last_copy() const {
+    return placement_.replicas.size() == 1 && placement_.replicas.front() == environment_.self;
+  }
   /// The leader could not commit without this follower, because another voter is down or lags.
   bool is_needed_by_leader() const;
   Term get_term() const { return log_.get_state().term; }
@@ -45,6 +49,7 @@ class Replica {
 
   // Only on the leader. None of these has an effect before the next flush().
   size_t count_complete_voters() const { return std::get<Leadership>(state_).count_complete_voters(); }
+  NodeId find_lagging_voter() const { return std::get<Leadership>(state_).find_lagging_voter(); }
   /// The entry waits for request_commit, or at most a few ticks, so that entries which nobody awaits share
   /// the messages and syncs of those that somebody does.
   void append(const LogEntry& entry);

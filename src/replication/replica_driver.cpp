@@ -26,12 +26,14 @@ void ReplicaDriver::apply_effects() {
 }
 
 void ReplicaDriver::serve_history(NodeId peer, const HistoryRequest& request) {
-  const Instant now = context_.runtime.get_observed_time();
+  update_inputs();
+  const Instant now = context_.environment.now;
   const auto send_reply = [this, peer](const HistoryReply& reply) {
     served_entry_count_ += reply.entries.count;
     context_.peers.send(peer, reply);
   };
-  if (!context_.peers.try_start_history_chunk())
+  if (!request.is_urgent &&
+      (context_.environment.is_copying_head() || !context_.peers.try_start_history_chunk()))
     return send_reply(log_.make_history_reply(request.last_entry, {}, now));
   log_.read_history(request.last_entry, now, send_reply);
 }

@@ -12,7 +12,7 @@ namespace tracksplit {
 
 struct PeerState {
   bool is_up = false;
-  /// It is up, but has missed a heartbeat.
+  /// It is up, but has missed a heartbeat or does not hear this node.
   bool is_suspected = false;
   bool is_lost = false;
   /// Bytes that wait to be sent to it.
@@ -62,9 +62,17 @@ struct ReplicaEnvironment {
   bool is_draining = false;
   ReplicaEffects effects;
   TransferSlots transfer_slots;
+  Instant head_copy_end_time;
   std::mt19937_64 generate_random;
 
   bool is_up(NodeId peer) const { return get_peer_state(peer).is_up; }
+  bool is_responsive(NodeId peer) const {
+    const PeerState state = get_peer_state(peer);
+    return state.is_up && !state.is_suspected;
+  }
+  /// History then waits, because a quorum matters more.
+  bool is_copying_head() const { return now < head_copy_end_time; }
+  void extend_head_copy() { head_copy_end_time = now + timing.get_heartbeat_interval(); }
   bool is_lost(NodeId node) const { return node != self && get_peer_state(node).is_lost; }
   template <class Message>
   void send(NodeId peer, Message&& message) {

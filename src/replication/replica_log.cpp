@@ -14,6 +14,8 @@ constexpr size_t max_checkpoints_per_second = 16;
 /// a failed edge need.
 constexpr Duration early_expiry_interval = 100ms;
 constexpr Duration min_retention = 3s;
+/// After a failover, edges resume slightly before the latest checkpoint.
+constexpr size_t resume_checkpoint_count = 2;
 /// The store would decode a much larger append in order to split it.
 constexpr size_t write_chunk_size = 64 * 1024;
 
@@ -43,11 +45,11 @@ size_t ReplicaLog::count_checkpoints(LogIndex max_index) const {
   return count;
 }
 
-LogIndex ReplicaLog::find_head_base(LogIndex commit_index) const {
-  // After a failover, edges resume slightly before the latest checkpoint, so the head has the one before it.
-  const size_t count = count_checkpoints(commit_index);
-  if (count < 2) return get_base_index();
-  return std::max(get_base_index(), outline_.get_checkpoints()[count - 2].value.replay_from - 1);
+LogIndex ReplicaLog::find_replay_base(LogIndex max_index, size_t checkpoint_count) const {
+  const size_t count = count_checkpoints(max_index);
+  if (count < checkpoint_count) return get_base_index();
+  return std::max(get_base_index(),
+                  outline_.get_checkpoints()[count - checkpoint_count].value.replay_from - 1);
 }
 
 void ReplicaLog::allow_skip(LogSuffix& suffix) const {
@@ -164,7 +166,7 @@ void ReplicaLog::trim(Instant now) {
   if (latest.index > get_synced_index()) return;
   trimmed_checkpoint_index_ = latest.index;
 
-  cache_.drop_before(find_head_base() + 1);
+  cache_.drop_before(find_replay_base(commit_index_, resume_checkpoint_count) + 1);
 
   // Source time alone would expire a backlog that was output in one burst before viewers could read it.
   commit_times_.push_back({latest.index, now});
@@ -188,7 +190,7 @@ void ReplicaLog::expire_oldest_checkpoint(Instant now) {
   if (now < next_early_expiry_time_) return;
   next_early_expiry_time_ = now + early_expiry_interval;
   if (!fragments_.empty()) return expire_fragments(fragments_.front().last_index);
-  const LogIndex head_base = find_head_base(trimmed_checkpoint_index_);
+  const LogIndex head_base = find_replay_base(trimmed_checkpoint_index_, resume_checkpoint_count);
   if (head_base == get_base_index() || commit_times_.empty()) return;
   const auto& checkpoints = outline_.get_checkpoints();
   const CheckpointRecord& first_kept = std::ranges::find_if(checkpoints, [&](const auto& item) {

@@ -45,7 +45,7 @@ class ReplicaLog {
   const LogOutline& get_outline() const { return outline_; }
   const Membership& get_membership() const { return outline_.get_membership_at(get_last_index()); }
   /// Returns the index after which a replica needs every entry in order to lead: the start of the head.
-  LogIndex find_head_base() const { return find_head_base(commit_index_); }
+  LogIndex find_head_base() const { return find_replay_base(commit_index_, 1); }
   /// Lets the receiver start its log with `suffix`, unless that omits part of the head.
   void allow_skip(LogSuffix& suffix) const;
   /// Returns the latest checkpoint up to `max_index` from which a replay releases `bundle`, zero for the
@@ -114,7 +114,9 @@ class ReplicaLog {
     LogIndex last_index = 0;
   };
 
-  LogIndex find_head_base(LogIndex commit_index) const;
+  /// Returns the index before the entries that the last `checkpoint_count` checkpoints up to `max_index`
+  /// need.
+  LogIndex find_replay_base(LogIndex max_index, size_t checkpoint_count) const;
   size_t count_checkpoints(LogIndex max_index) const;
   void truncate_from(LogIndex index);
   /// Retention has expired the entries up to `last_removed_index`, which completes the history.

@@ -47,8 +47,8 @@ bool Replicator::is_caught_up(NodeId peer) const {
 }
 
 bool Replicator::can_take_leadership(NodeId peer) const {
-  return is_caught_up(peer) && find_follower(peer)->can_lead &&
-         !environment_.get_peer_state(peer).is_suspected && contains_node(log_.get_membership().voters, peer);
+  return is_caught_up(peer) && find_follower(peer)->can_lead && environment_.is_responsive(peer) &&
+         contains_node(log_.get_membership().voters, peer);
 }
 
 bool Replicator::is_complete(NodeId peer) const {
@@ -60,7 +60,7 @@ void Replicator::rewind(Follower& follower, Mode mode, LogIndex next_index) {
   follower.round = ++last_round_;
   follower.next_index = std::max(next_index, log_.get_base_index() + 1);
   follower.is_reading = false;
-  follower.has_chunk_in_flight = false;
+  follower.awaited_index = follower.last_chunk_index = 0;
   if (mode == Mode::probing) follower.catch_up_slot = nullptr;
 }
 
@@ -74,8 +74,9 @@ void Replicator::restart_follower(NodeId peer) {
 void Replicator::send_suffix(Follower& follower, LogSuffix suffix) {
   follower.next_index = suffix.previous.index + suffix.entries.count + 1;
   if (follower.catch_up_slot != nullptr) log_.allow_skip(suffix);
-  environment_.send(follower.node, Append{log_.get_channel(), log_.get_state().term, follower.round,
-                                          log_.get_commit_index(), follower.is_needed, std::move(suffix)});
+  environment_.send(follower.node,
+                    Append{log_.get_channel(), log_.get_state().term, follower.round, log_.get_commit_index(),
+                           follower.is_needed, std::move(suffix), is_isolated_});
   follower.last_send_time = environment_.now;
 }
 
@@ -107,7 +108,7 @@ bool Replicator::is_needed_for_commit(NodeId peer) const {
 }
 
 void Replicator::continue_catch_up(Follower& follower) {
-  if (follower.is_reading || follower.has_chunk_in_flight) return;
+  if (follower.is_reading || follower.synced_index < follower.awaited_index) return;
   follower.next_index = std::max(follower.next_index, log_.get_base_index() + 1);
   if (log_.is_cached(follower.next_index) &&
       follower.next_index + max_streaming_lag > log_.get_last_index()) {
@@ -122,6 +123,7 @@ void Replicator::continue_catch_up(Follower& follower) {
     follower.next_index = std::max(follower.next_index, log_.find_head_base() + 1);
   }
 
+  environment_.extend_head_copy();
   follower.is_reading = true;
   environment_.effects.reads.push_back(
       {LogRead::Purpose::catch_up, follower.node, make_read_token(follower), follower.next_index,
@@ -138,11 +140,16 @@ void Replicator::handle_read(const LogRead& read, LogSuffix suffix) {
   if (follower == nullptr || make_read_token(*follower) != read.token) return;
   if (suffix.entries.count == 0) return rewind(*follower, Mode::probing, follower->next_index);
   follower->is_reading = false;
-  follower->has_chunk_in_flight = true;
+  follower->awaited_index =
+      std::exchange(follower->last_chunk_index, suffix.previous.index + suffix.entries.count);
   send_suffix(*follower, std::move(suffix));
 }
 
 void Replicator::tick() {
+  const bool was_isolated =
+      std::exchange(is_isolated_, !is_quorum(log_.get_membership(), [&](NodeId node) {
+                      return node == environment_.self || environment_.is_responsive(node);
+                    }));
   for (Follower& follower : followers_) {
     follower.is_needed = is_needed_for_commit(follower.node);
     if (follower.mode != Mode::streaming || !environment_.is_up(follower.node))
@@ -153,7 +160,7 @@ void Replicator::tick() {
     }
     const Duration interval = follower.mode == Mode::probing ? environment_.timing.get_probe_interval()
                                                              : environment_.timing.get_heartbeat_interval();
-    if (environment_.now - follower.last_send_time >= interval) {
+    if (environment_.now - follower.last_send_time >= interval || is_isolated_ != was_isolated) {
       send_suffix(follower, log_.get_empty_suffix(std::max(follower.next_index, log_.get_base_index() + 1)));
     }
   }
@@ -173,10 +180,10 @@ void Replicator::handle_reply(NodeId peer, const AppendReply& reply) {
     rewind(*follower, Mode::catching_up, log_.find_possible_match(reply.position).index + 1);
   } else {
     follower->synced_index = std::max(follower->synced_index, reply.position.index);
-    if (follower->synced_index + 1 < follower->next_index || follower->is_reading) return;
-    follower->next_index = follower->synced_index + 1;
-    follower->has_chunk_in_flight = false;
-    if (follower->mode == Mode::probing) follower->mode = Mode::catching_up;
+    if (follower->synced_index + 1 >= follower->next_index && !follower->is_reading) {
+      follower->next_index = follower->synced_index + 1;
+      if (follower->mode == Mode::probing) follower->mode = Mode::catching_up;
+    }
   }
   if (follower->mode == Mode::catching_up) continue_catch_up(*follower);
 }

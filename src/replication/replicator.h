@@ -35,7 +35,7 @@ class Replicator {
   enum class Mode : uint8_t {
     /// Only empty appends are sent, until the follower reports its position.
     probing,
-    /// One chunk of the head at a time. The follower fetches older entries by itself.
+    /// Two chunks of the head at a time. The follower fetches older entries by itself.
     catching_up,
     streaming,
   };
@@ -53,8 +53,9 @@ class Replicator {
     Instant last_send_time;
     std::shared_ptr<void> catch_up_slot;
     Transfer transfer = Transfer::head;
-    /// Set while the last chunk awaits its acknowledgement.
-    bool has_chunk_in_flight = false;
+    /// The next chunk is read once this index is synced, and the one after it once last_chunk_index is.
+    LogIndex awaited_index = 0;
+    LogIndex last_chunk_index = 0;
   };
 
   const Follower* find_follower(NodeId node) const;
@@ -70,6 +71,8 @@ class Replicator {
   ReplicaLog& log_;
   std::vector<Follower> followers_;
   uint32_t last_round_ = 0;
+  /// As of the last tick: the responsive followers form no quorum.
+  bool is_isolated_ = false;
 };
 
 }  // namespace tracksplit

@@ -140,6 +140,17 @@ TEST_F(PlacementTest, UnfitMergerLosesItsLeadershipsAndWithASpareItsReplicas) {
   EXPECT_EQ(state.get_status(NodeId{99}).usage.replica_count, 8);
 }
 
+TEST_F(PlacementTest, VoterThatLagsForTheRepairDelayIsReplacedAlthoughItIsConnected) {
+  start_with_channels(4, 1);
+  const NodeId lagging = get_entry(ChannelId{1}).replicas.back();
+  edit_report_ = [&](ChannelReport& report) { report.lagging_voter = lagging; };
+  refresh_reports();
+  simulation_.run_for(policy_.repair_delay - 500ms);
+  EXPECT_EQ(count_replicas(get_node(lagging)), 1);
+  simulation_.run_for(1s);
+  EXPECT_EQ(count_replicas(get_node(lagging)), 0);
+}
+
 TEST_F(PlacementTest, FailedTargetOfAnUnsettledMoveIsReplaced) {
   start_with_channels(5, 1);
   const ChannelId id{1};

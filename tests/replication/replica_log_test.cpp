@@ -103,7 +103,7 @@ TEST_F(ReplicaLogTest, FullDiskExpiresTheOldestEntriesWithoutANewCheckpoint) {
 TEST_F(ReplicaLogTest, CopiedHistoryExpiresWhenItsOriginalDoes) {
   write_ten_seconds();
   trim_log(4, 0s);
-  trim_log(9, 10s);
+  trim_log(10, 10s);
   ASSERT_EQ(log.get_base_index(), 3);
   log.advance_commit_index(11);
   LogSuffix head = log.get_cached_suffix(log.find_head_base() + 1, 1000);

@@ -68,8 +68,10 @@ TEST_F(RepairTest, SurvivesASilentMergerEveryThreeSecondsAndACursorWaitsForTheHi
 
   // It has been replaced, yet keeps its copy.
   founders.back()->host.resume();
-  run_for(80s);
-  EXPECT_GT(bundle_count, 30 * 160);
+  const auto& first_viewer = get_workload().get_viewers().front();
+  ASSERT_TRUE(first_viewer.is_pinned);
+  EXPECT_TRUE(
+      run->get_simulation().run_until([&] { return bundle_count == first_viewer.bundle_count; }, 2min));
   EXPECT_EQ(count_copies_of_first_entry(), 3);
   finish_run();
 }

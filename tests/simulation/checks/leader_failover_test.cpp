@@ -1,0 +1,45 @@
+#include "simulation/checks/scripted_run.h"
+
+namespace tracksplit {
+namespace {
+
+class LeaderFailoverTest : public ScriptedRunTest {
+ protected:
+  LeaderFailoverTest() { start_run(); }
+
+  void expect_failover(Duration max_gap) {
+    const NodeId old_leader = leader_id;
+    run_for(1500ms);
+    EXPECT_NE(leader_id, old_leader);
+    expect_live_viewer(max_gap);
+    EXPECT_EQ(get_live_viewer().raw_bundle_count, 0);
+  }
+};
+
+TEST_F(LeaderFailoverTest, KilledLeaderCostsAboutOneFrame) {
+  SimulatedCluster::kill_node(*list_replicas().front());
+  expect_failover(100ms);
+}
+
+TEST_F(LeaderFailoverTest, SilentLeaderIsReplacedBeforeItsLinksFail) {
+  list_replicas().front()->host.pause();
+  expect_failover(200ms);
+}
+
+TEST_F(LeaderFailoverTest, LeaderThatCanOnlySendIsReplacedBeforeItsLinksFail) {
+  const SimulatedNode& leader = *list_replicas().front();
+  for (const SimulatedNode& node : get_cluster().get_nodes()) {
+    if (&node != &leader) get_network().block(node.host, leader.host);
+  }
+  expect_failover(200ms);
+}
+
+TEST_F(LeaderFailoverTest, PlannedMoveCostsLessThanOneFrame) {
+  const Duration normal_gap = get_live_viewer().longest_gap;
+  SimulatedNode& leader = *list_replicas().front();
+  leader.host.post([&] { leader.process->service->drain([] {}); });
+  expect_failover(normal_gap + 33ms);
+}
+
+}  // namespace
+}  // namespace tracksplit
