@@ -38,6 +38,37 @@ with a Web Audio analyser for the beep and `requestVideoFrameCallback` for the f
 - With hls.js's defaults, a language switch twice left the picture over 4 s behind the encoder (load average about 90).
   With a limit on the latency it stayed at 1.4 s (load 30), also through processor and merger failures.
 
+## The freeze at a segment boundary
+
+Four browsers did not freeze in 90 s on an idle loopback. The first guess, from reading hls.js, was an audio part without a
+sample, which it never counts as loaded; 16 kHz audio and a last part of one frame did not trigger that. With 15 ms of
+latency and a throttled CPU, its debug log showed the cause once in 60 s: a playlist completed the segment while the last but
+one part was being parsed, and hls.js then took the segment as buffered, because it tolerates 200 ms. The server cannot
+prevent it, since a slow client sees both changes in one playlist anyway. The player marks such a segment as partial. The
+page test holds that part in the worker, and times out without the mark. Other hls.js pages still have the freeze.
+
+## Still pictures
+
+A browser stalls the audio too unless video samples keep coming, and a delta frame after the pause must still decode.
+
+| Option | Verdict |
+| --- | --- |
+| Black keyframes after 500 ms | The first release. Slides turned black, and every frame up to the next keyframe was lost |
+| Lengthen the last sample | It has been served by then |
+| Send the group of pictures again in each part | Eight times the bit rate |
+| Decode and encode on the edge | A decoder in the process that holds the keys, and bytes that may differ between edges |
+| A non-reference P-frame that skips every macroblock | Chosen: about 20 bytes, and the decoder's state is unchanged |
+
+A new viewer needs a keyframe, so after 4 s each segment starts with the group of pictures again, in 12 µs a frame. H.264
+forbids two non-reference frames in a row with `pic_order_cnt_type` 2. FFmpeg's decoder, which Chromium used here, accepts
+them; hardware decoders are untested.
+
+## Audio below 22.05 kHz
+
+A packet lasts up to 139 ms, so a grid of whole packets moved it by up to 62 ms. Following the timestamps exactly would let
+a player that counts samples drift with each pause. The grid now has half or quarter packets, but still one packet per
+slot: continuous audio is within 24 ms, the error after a pause stays below one packet, and that part is marked.
+
 ## Each check can fail
 
 | Planted fault | Result |

@@ -38,6 +38,31 @@ SEGMENT_WINDOW_S = 2.25
 FIRST_SEGMENT_NUMBER = int(MEDIA_TIME_MARGIN_S / SEGMENT_WINDOW_S)
 MAX_DELAY_S = 2
 STATUS_TEXT = "document.getElementById('status').textContent"
+# Keeps the last but one audio part of a segment in the worker until a playlist has completed the segment.
+DELAY_ONE_PART_SCRIPT = """{
+  const { hls } = player;
+  const { postMessage } = Worker.prototype;
+  const calls = [];
+  let segmentNumber, lastPartIndex;
+  hls.config.liveMaxLatencyDuration = 60;
+  hls.on(Hls.Events.FRAG_LOADING, (_, { frag, part }) => {
+    if (segmentNumber || frag.type != 'audio' || frag.relurl || part?.index != 6) return;
+    segmentNumber = frag.sn;
+    Worker.prototype.postMessage = function (...values) {
+      calls.push(() => postMessage.apply(this, values));
+    };
+  });
+  hls.on(Hls.Events.AUDIO_TRACK_LOADED, (_, { details }) => {
+    if (!(details.endSN >= segmentNumber)) return;
+    lastPartIndex ??= details.partList.findLast((part) => part.fragment.sn == segmentNumber)?.index;
+    Worker.prototype.postMessage = postMessage;
+    for (const call of calls.splice(0)) call();
+  });
+  hls.on(Hls.Events.FRAG_LOADED, (_, { frag, part }) => {
+    if (frag.type == 'audio' && frag.sn == segmentNumber)
+      window.isSegmentLoaded ||= !part || part.index == lastPartIndex;
+  });
+}"""
 NGINX_PROGRAM = shutil.which("nginx") or "/usr/sbin/nginx"
 NGINX_SITE_PATH = Path(__file__).parents[2] / "deploy/nginx/tracksplit.conf"
 NGINX_CONFIG = """
@@ -269,7 +294,7 @@ class PlaybackTest(unittest.TestCase):
         self.addCleanup(encoders["sport"].kill)
         encoders["sport"].send_signal(signal.SIGSTOP)
         stalled_request = pool.submit(
-            wait_until, lambda: not fetch_url(find_coming_segment_url(stalled_url)), "the stall")
+            lambda: wait_until(lambda: not fetch_url(find_coming_segment_url(stalled_url)), "the stall"))
         while not stalled_request.done():
             self.assertEqual(fetch_response(find_coming_segment_url(urls[0])).status, 200)
         self.assertEqual(fetch_response(find_coming_segment_url(urls[0])).status, 200)
@@ -326,6 +351,9 @@ class PlaybackTest(unittest.TestCase):
         wait_for_status("Live")
         self.assertEqual(evaluate("[player.language, captions.checked, player.hls.subtitleTrack]"),
                          ["es", False, -1])
+
+        evaluate(DELAY_ONE_PART_SCRIPT)
+        wait_for_page("isSegmentLoaded")
 
         evaluate("video.pause()")
         wait_for_page("!live.hidden")

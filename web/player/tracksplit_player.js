@@ -18,6 +18,15 @@ function getOutputName(track) {
   return track.name.split(' ')[0];
 }
 
+// Avoids a freeze of 2 s in hls.js 1.7.5:
+// 1. It has loaded the last listed part, and is still parsing it.
+// 2. A playlist adds one short part, and completes the segment.
+// 3. It appends the first part, finds the segment buffered to within 200 ms, and never loads the second.
+function keepSegmentPartial({ frag, part }, playlist) {
+  if (!playlist?.partList?.some(({ fragment, index }) => fragment.sn === frag.sn && index > part?.index)) return;
+  for (const stream of Object.values(frag.elementaryStreams)) if (stream) stream.partial = true;
+}
+
 // Fires "change" when `state`, `languages`, `language`, `showsCaptions` or `marks` may have changed.
 export class TracksplitPlayer extends EventTarget {
   state = 'connecting';
@@ -126,6 +135,8 @@ export class TracksplitPlayer extends EventTarget {
       this.#playlists.video = details;
       if (!details.live) this.#pollForStream(hls.levels[0].uri);
     });
+    addListener(Hls.Events.FRAG_PARSED, (data) =>
+      keepSegmentPartial(data, this.#playlists[data.frag.type === 'audio' ? 'audio' : 'video']));
     addListener(Hls.Events.ERROR, ({ fatal, response }) => {
       if (fatal || [403, 410].includes(response?.code)) this.#pollForStream();
     });
