@@ -22,6 +22,7 @@ class SharedBandwidth {
     Duration& end_time = end_times_.try_emplace(flow, now).first->second;
     return end_time += duration * std::ssize(end_times_);
   }
+  void cancel_transfers(uint64_t flow) { end_times_.erase(flow); }
 
  private:
   std::map<uint64_t, Duration> end_times_;

@@ -11,6 +11,8 @@ namespace {
 
 /// After a partition heals, each stream waits for its next retransmission.
 constexpr Duration max_retransmission_delay = 50ms;
+/// With limited bandwidth, a large write arrives in parts, so that its receiver sees progress.
+constexpr size_t max_segment_size = 32 * 1024;
 
 }  // namespace
 
@@ -247,10 +249,11 @@ bool SimulatedNetwork::is_blocked(const Socket& receiver) const {
 
 void SimulatedNetwork::send_data(Socket& receiver, const Bytes& data) {
   Random& random = simulation_.get_random();
-  const size_t split_size =
-      random.draw_boolean(options_.split_probability) ? random.draw_index(data.size()) : 0;
+  const size_t step = options_.bytes_per_second == 0 ? data.size() : std::min(data.size(), max_segment_size);
+  const size_t split_size = random.draw_boolean(options_.split_probability) ? random.draw_index(step) : 0;
   if (split_size > 0) send_segment(receiver, {.data = data.slice(0, split_size)});
-  send_segment(receiver, {.data = data.slice(split_size, data.size() - split_size)});
+  for (size_t offset = split_size; offset < data.size(); offset += step)
+    send_segment(receiver, {.data = data.slice(offset, std::min(step, data.size() - offset))});
 }
 
 void SimulatedNetwork::send_segment(Socket& receiver, Segment segment) {
@@ -291,6 +294,8 @@ void SimulatedNetwork::send_reset(Socket& receiver) {
 
 void SimulatedNetwork::close_socket(Socket& socket) {
   socket.is_closed = true;
+  uplinks_[socket.peer->host].cancel_transfers(socket.id);
+  downlinks_[socket.host].cancel_transfers(socket.id);
   socket.input.clear();
   socket.arrived_count = socket.input_size = 0;
   if (!socket.peer->is_closed) return;
