@@ -21,14 +21,18 @@ void LastCopySelector::handle_report(NodeId merger, const ChannelReport& report)
   auto orphans = find_orphans(channel, state_.get_view().get_nodes());
   if (channel.state == ChannelState::starting || !orphans || orphans->empty()) return;
   copies_[{channel.id, merger}] = {*report.orphan, state_.now()};
-  if (!std::ranges::all_of(*orphans, [&](NodeId node) { return copies_.contains({channel.id, node}); }))
-    return;
+  // A merger that has restarted since its report may have been rolled back.
+  const auto has_reported = [&](NodeId node) {
+    const auto found = copies_.find({channel.id, node});
+    return found != copies_.end() && found->second.report_time > state_.get_status(node).disconnect_time;
+  };
+  if (!std::ranges::all_of(*orphans, has_reported)) return;
 
   const NodeId holder = std::ranges::max(*orphans, {}, [&](NodeId node) {
     return copies_.at({channel.id, node}).report;
   });
   // A lost merger that never became a voter does not count.
-  if (copies_.at({channel.id, holder}).report.has_quorum) return;
+  if (channel.replicas.size() > 1 && copies_.at({channel.id, holder}).report.has_quorum) return;
   state_.record_event(
       fmt::format("channel {:?} incarnation={} has lost a majority of its mergers; {:?} finishes its output",
                   channel.name, to_integer(channel.id), state_.get_view().find_node(holder)->name));

@@ -17,7 +17,9 @@ inline std::optional<std::vector<NodeId>> find_orphans(const ChannelEntry& chann
     const auto found = nodes.find(merger);
     return found != nodes.end() && found->second.state == NodeState::lost;
   });
-  return lost_count > channel.replicas.size() / 2 ? std::optional(holders) : std::nullopt;
+  // The entry of a last copy no longer lists the lost majority.
+  return lost_count > replication_factor / 2 || channel.replicas.size() == 1 ? std::optional(holders)
+                                                                             : std::nullopt;
 }
 
 }  // namespace tracksplit
