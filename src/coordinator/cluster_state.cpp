@@ -64,7 +64,8 @@ NodeState ClusterState::get_node_state(NodeId node) const {
 }
 
 void ClusterState::put_node(const NodeEntry& node) {
-  node_statuses_.try_emplace(node.id, NodeStatus{.disconnect_time = now_});
+  node_statuses_.try_emplace(node.id,
+                             NodeStatus{.disconnect_time = now_, .repair_time = now_ + policy_.repair_delay});
   if (view_.put_node(node)) changed_nodes_.insert(node.id);
 }
 

@@ -39,8 +39,8 @@ struct NodeStatus {
   /// It is connected, but has missed its last heartbeats.
   bool is_suspected = false;
   Instant disconnect_time;
-  /// How long it had been silent by then.
-  Duration silence_before_disconnect{};
+  /// While it is disconnected, its replicas move from this time on.
+  Instant repair_time;
   /// Mergers: why leaderships and replicas must move elsewhere although it runs, or null.
   const char* unfit_reason = nullptr;
   NodeLoad load;

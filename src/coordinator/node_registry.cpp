@@ -80,7 +80,9 @@ void NodeRegistry::handle_disconnect(NodeId id, Duration silence) {
   NodeStatus& status = state_.get_status(id);
   status.is_connected = false;
   status.disconnect_time = state_.now();
-  status.silence_before_disconnect = silence;
+  // A node that exits after a drain is not expected back soon, so its repair need not wait.
+  const bool has_drained = state_.get_node_state(id) == NodeState::draining;
+  status.repair_time = state_.now() + (has_drained ? 0us : state_.get_policy().repair_delay - silence);
   status.load = {};
   status.high_pressure_since.reset();
 }

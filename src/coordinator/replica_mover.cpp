@@ -77,8 +77,7 @@ bool ReplicaMover::has_failed(NodeId merger) const {
   if (node_state == NodeState::lost) return true;
   const NodeStatus& status = state_.get_status(merger);
   if (status.is_connected || (node_state == NodeState::up && !may_judge_links_)) return false;
-  const Duration silence = state_.now() - status.disconnect_time + status.silence_before_disconnect;
-  return node_state == NodeState::draining || silence >= state_.get_policy().repair_delay;
+  return state_.now() >= status.repair_time;
 }
 
 bool ReplicaMover::is_evacuating(NodeId merger) const { return is_running(merger) && !state_.is_fit(merger); }

@@ -16,6 +16,17 @@ ReplicaRole Replica::get_role() const {
   return is_leader() ? ReplicaRole::leader : ReplicaRole::follower;
 }
 
+bool Replica::is_last_copy() const {
+  // A choice from before a restart may rest on entries that a rollback has removed, and that others hold.
+  return placement_.replicas.size() == 1 && placement_.replicas.front() == environment_.self &&
+         (placement_.retiring.empty() || placement_.version > first_placement_version_);
+}
+
+void Replica::set_placement(Placement placement) {
+  if (first_placement_version_ == 0) first_placement_version_ = placement.version;
+  placement_ = std::move(placement);
+}
+
 bool Replica::is_needed_by_leader() const {
   const auto* following = std::get_if<Following>(&state_);
   return following != nullptr && following->is_needed();
@@ -125,7 +136,10 @@ void Replica::tick() {
   if (is_last_copy() && (leadership == nullptr || leadership->get_quorum() != Leadership::Quorum::self)) {
     if (environment_.now < campaign_time_) return;
     recovery_.reset();
-    log_.set_term(get_term() + survivor_term_step, environment_.self);
+    // The placement version keeps two successive last copies out of the same term.
+    log_.set_term(
+        (get_term() / survivor_term_step + 2) * survivor_term_step + placement_.version % survivor_term_step,
+        environment_.self);
     return become_leader(Leadership::Quorum::self);
   }
   if (leadership != nullptr) {

@@ -37,9 +37,7 @@ class Replica {
   /// It may vote, and has synced all retained history that still exists.
   bool is_complete() const { return !is_recovering() && !log_.is_history_pending(); }
   /// The coordinator has chosen it as the last copy of a log that has lost its majority.
-  bool is_last_copy() const {
-    return placement_.replicas.size() == 1 && placement_.replicas.front() == environment_.self;
-  }
+  bool is_last_copy() const;
   /// The leader could not commit without this follower, because another voter is down or lags.
   bool is_needed_by_leader() const;
   Term get_term() const { return log_.get_state().term; }
@@ -60,7 +58,7 @@ class Replica {
   /// Gives up the leadership and lets the other replicas campaign first.
   void resign() { become_leaderless(3 * environment_.timing.get_stall_timeout()); }
 
-  void set_placement(Placement placement) { placement_ = std::move(placement); }
+  void set_placement(Placement placement);
   void handle(NodeId peer, Append message);
   void handle(NodeId peer, const AppendReply& message);
   void handle(NodeId peer, const VoteRequest& message);
@@ -113,6 +111,7 @@ class Replica {
   ReplicaEnvironment& environment_;
   ReplicaLog& log_;
   Placement placement_;
+  uint32_t first_placement_version_ = 0;
   std::variant<Leaderless, Following, Campaign, Leadership> state_;
   std::unique_ptr<Recovery> recovery_;
   std::unique_ptr<Backfill> backfill_;
