@@ -9,9 +9,10 @@ namespace {
 
 struct MergerFlags {
   NodeFlags node;
-  /// About what one event loop carries. Measured pressure alone would react too late to a burst of starts.
+  /// About what one event loop carries. On a slower machine the measured queueing delay limits admission
+  /// first.
   MergerOptions merger{.max_replica_count = 1400, .max_kbps = 2'500'000};
-  std::optional<uint64_t> max_disk_mib;
+  uint64_t max_disk_mib = 0;
 };
 
 StoreMetrics get_store_metrics(const WriteAheadLogStatistics& statistics) {
@@ -35,9 +36,7 @@ void run_merger(const MergerFlags& flags) {
   MergerOptions options = flags.merger;
   options.node = runner.get_node_options();
   options.links = runner.get_config().links;
-  const uint64_t usable_size =
-      std::filesystem::space(log_options.directory).available + log.get_statistics().disk_size;
-  options.max_disk_bytes = flags.max_disk_mib ? *flags.max_disk_mib << 20 : usable_size / 10 * 9;
+  options.max_disk_bytes = flags.max_disk_mib << 20;
   options.get_store_metrics = [&log] { return get_store_metrics(log.get_statistics()); };
   Merger merger(runner.get_loop(), runner.get_directory(), log, options);
   runner.run(merger);
@@ -59,9 +58,8 @@ void add_merger_command(CLI::App& app) {
                    "Admission limit on the logged bandwidth; 0 is unlimited")
       ->capture_default_str();
   command
-      ->add_option(
-          "--max-disk-mib", flags->max_disk_mib,
-          "Admission limit on the log's size; 0 is unlimited, the default is 90% of the usable space")
+      ->add_option("--max-disk-mib", flags->max_disk_mib,
+                   "Admission limit on the log's size, beyond that of the free space; 0 is none")
       ->check(CLI::Range(0, 1 << 30));
   command->callback([flags] { run_merger(*flags); });
 }

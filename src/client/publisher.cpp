@@ -167,7 +167,7 @@ class Publisher::Impl {
 
   void handle_loss(const Error& cause) {
     is_streaming_ = false;
-    if (is_retryable(cause.code)) {
+    if (is_retryable(cause)) {
       if (is_incarnation_lost(cause.code) && session_.resumed_incarnation != ChannelId::none) {
         leave_incarnation();
         // This ingest knows the successor, whereas the next one may be cut off together with the old log.
@@ -182,9 +182,10 @@ class Publisher::Impl {
     notify();
   }
 
-  bool is_retryable(ErrorCode code) const {
-    // A channel that has been live waits for capacity; a new one takes the refusal as its answer.
-    if (code == ErrorCode::capacity_exhausted) return has_been_accepted_;
+  bool is_retryable(const Error& error) const {
+    const ErrorCode code = error.code;
+    // A channel that has been live waits for capacity, unless the cluster has ended it.
+    if (code == ErrorCode::capacity_exhausted) return has_been_accepted_ && error.retry_after > 0us;
     return code == ErrorCode::unavailable || is_incarnation_lost(code) || code == ErrorCode::too_slow;
   }
 

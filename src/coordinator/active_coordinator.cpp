@@ -5,6 +5,7 @@
 #include "coordinator/access_control.h"
 #include "coordinator/admission.h"
 #include "coordinator/quorum_loss.h"
+#include "coordinator/reservation_change.h"
 #include "coordinator/stored_directory.h"
 #include "directory/control_link.h"
 
@@ -152,15 +153,19 @@ void ActiveCoordinator::disconnect_all() {
   while (!view_requests_.empty()) disconnect(view_requests_.begin()->first);
 }
 
-void ActiveCoordinator::handle_message(LinkId link, NodeId, const OpenChannel& message) {
+void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChannel& message) {
   const auto send_reply = [this, link, serial = message.serial](const ChannelLifecycle::OpenResult& result) {
     OpenChannelReply reply{serial, result};
     if (!try_send_reply(link, reply)) waiting_replies_.emplace_back(link, reply);
   };
+  if (message.raised_incarnation != ChannelId::none) {
+    const auto refusal = raise_reservation(state_, message.raised_incarnation, message.request);
+    return refusal ? send_reply(*refusal) : send_reply(message.raised_incarnation);
+  }
   update_suspicions();
   if (auto refusal = check_quorum_loss(state_, message.lost_incarnation, !registry_.is_in_grace_period()))
     return send_reply(*refusal);
-  lifecycle_->open_channel(message.request, message.lost_incarnation.id, send_reply);
+  lifecycle_->open_channel(message.request, message.lost_incarnation.id, node, send_reply);
 }
 
 void ActiveCoordinator::update_suspicions() {
@@ -189,13 +194,16 @@ void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel&
 
 void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportLoad& message) {
   registry_.handle_load(node, message.load);
+  shedder_.add_progress(node, message.load.delayed_channels);
 }
 
 bool ActiveCoordinator::try_send_reply(LinkId link_id, OpenChannelReply& reply) {
   if (const ChannelId* id = std::get_if<ChannelId>(&reply.result)) {
     const ChannelEntry* committed = get_committed_view().find_channel(*id);
+    const ChannelEntry* intended = state_.get_view().find_channel(*id);
+    if (committed != nullptr && intended != nullptr && committed->config != intended->config) return false;
     if (committed == nullptr || committed->state == ChannelState::starting) {
-      if (state_.get_view().find_channel(*id) != nullptr) return false;
+      if (intended != nullptr) return false;
       reply.result = make_unavailable_error("the channel was removed while it started");
     }
   }
@@ -211,7 +219,7 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
     return send_reply({AdminOutcome::unavailable, "the directory is being restored"});
   switch (request.action) {
     case AdminAction::create_channel:
-      return lifecycle_->open_channel(request.channel, ChannelId::none,
+      return lifecycle_->open_channel(request.channel, ChannelId::none, NodeId::none,
                                       [=, this](const ChannelLifecycle::OpenResult& result) {
                                         send_reply(make_creation_reply(state_, request.channel, result));
                                       });
@@ -310,7 +318,17 @@ void ActiveCoordinator::advance_time() {
   update_suspicions();
   registry_.check_timeouts();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());
+  fitness_.update_mergers();
   mover_.plan_moves(!registry_.is_in_grace_period());
+  shed_load();
+}
+
+void ActiveCoordinator::shed_load() {
+  const LoadShedder::Actions actions = shedder_.plan_actions();
+  for (const auto& [ingest, message] : actions.moves) {
+    if (Link* link = links_.find(node_links_.at(ingest))) link->send(message);
+  }
+  for (const auto& [id, reason] : actions.ended_channels) lifecycle_->shed_channel(id, reason);
 }
 
 void ActiveCoordinator::complete_recovery() {

@@ -3,6 +3,8 @@
 #include "coordinator/channel_lifecycle.h"
 #include "coordinator/directory_publisher.h"
 #include "coordinator/directory_recovery.h"
+#include "coordinator/load_shedder.h"
+#include "coordinator/merger_fitness.h"
 #include "coordinator/metadata_store.h"
 #include "coordinator/node_registry.h"
 #include "coordinator/replica_mover.h"
@@ -42,13 +44,15 @@ class ActiveCoordinator {
   void handle_message(LinkId link, NodeId node, const OpenChannel& message);
   void handle_message(LinkId link, NodeId node, const ReportChannel& message);
   void handle_message(LinkId link, NodeId node, const ReportLoad& message);
-  /// Returns false, and sends nothing, while the channel of `reply` is not committed as live.
+  /// Returns false, and sends nothing, while the channel of `reply` is not committed as live, with its latest
+  /// reservation.
   bool try_send_reply(LinkId link, OpenChannelReply& reply);
   void handle_admin_request(LinkId link, const AdminRequest& request);
   AdminReply end_channel(const std::string& name);
   AdminReply change_node(AdminAction action, const std::string& name);
   void advance_time();
   void update_suspicions();
+  void shed_load();
   void complete_recovery();
 
   Runtime& runtime_;
@@ -57,7 +61,9 @@ class ActiveCoordinator {
   ClusterState state_;
   NodeRegistry registry_;
   std::optional<ChannelLifecycle> lifecycle_;
+  MergerFitness fitness_{state_};
   ReplicaMover mover_;
+  LoadShedder shedder_{state_};
   DirectoryPublisher publisher_;
 
   bool is_serving_;

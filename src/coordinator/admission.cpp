@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "coordinator/start_pacing.h"
 #include "protocol/lease_messages.h"
 
 namespace tracksplit {
@@ -70,7 +71,8 @@ int64_t count_track_slots(const NodeList& nodes, double headroom_fraction, int64
 
 double to_cores(int64_t microcores) { return static_cast<double>(microcores) / 1e6; }
 
-std::optional<Error> check_pool(const ClusterState& state, const ChannelConfig& config, Source pool) {
+std::optional<Error> check_pool(const ClusterState& state, const ChannelConfig& config, Source pool,
+                                const PoolUsage& usage) {
   const auto refuse = [pool](std::string_view resource, const std::string& detail) {
     return make_capacity_refusal(fmt::format("{} processor {}", get_pool_name(pool), resource), detail);
   };
@@ -85,7 +87,6 @@ std::optional<Error> check_pool(const ClusterState& state, const ChannelConfig& 
   }
   const double headroom_fraction = state.get_policy().headroom_fraction;
   const PoolCapacity capacity = compute_capacity(nodes, headroom_fraction);
-  const PoolUsage& usage = state.get_pool_usage(pool);
 
   const int64_t total_cost = std::accumulate(costs.begin(), costs.end(), int64_t{0});
   if (usage.microcores + total_cost > capacity.microcores) {
@@ -109,7 +110,7 @@ std::optional<Error> check_pool(const ClusterState& state, const ChannelConfig& 
     }
   }
   const size_t pressure_count =
-      std::ranges::count_if(nodes, [&](const NodeEntry* node) { return state.is_under_pressure(node->id); });
+      std::ranges::count_if(nodes, [&](const NodeEntry* node) { return state.is_overloaded(node->id); });
   if (pressure_count * 2 > nodes.size()) {
     return refuse(
         "CPU", fmt::format("{} of {} nodes measure sustained high pressure", pressure_count, nodes.size()));
@@ -123,11 +124,51 @@ PoolCapacity compute_pool_capacity(const ClusterState& state, Source pool) {
   return compute_capacity(list_processors(state, pool, NodeState::up), state.get_policy().headroom_fraction);
 }
 
-std::optional<Error> check_processor_capacity(const ClusterState& state, const ChannelConfig& config) {
+std::optional<Error> check_processor_capacity(const ClusterState& state, const ChannelConfig& config,
+                                              const std::vector<TrackConfig>& released) {
   for (const Source pool : all_sources) {
-    if (auto refusal = check_pool(state, config, pool)) return refusal;
+    const auto is_in_pool = [pool](const TrackConfig& track) { return track.source == pool; };
+    const bool is_reserved = std::ranges::all_of(config.tracks, [&](const TrackConfig& track) {
+      return !is_in_pool(track) || std::ranges::count(released, track) != 0;
+    });
+    if (is_reserved) continue;
+    PoolUsage usage = state.get_pool_usage(pool);
+    for (const TrackConfig& track : released) {
+      if (is_in_pool(track)) usage.count_track(track, -1);
+    }
+    if (auto refusal = check_pool(state, config, pool, usage)) return refusal;
   }
   return std::nullopt;
+}
+
+std::optional<Error> check_ingest_capacity(const ClusterState& state, NodeId ingest) {
+  const NodeEntry* node = state.get_view().find_node(ingest);
+  if (node == nullptr || !state.is_overloaded(ingest)) return std::nullopt;
+  if (const NodeEntry* spare = find_spare_ingest(state)) {
+    return Error{.code = ErrorCode::unavailable,
+                 .message = "this ingest is overloaded",
+                 .redirect = spare->client_address};
+  }
+  return make_capacity_refusal("ingest CPU (measured queueing delay)",
+                               fmt::format("ingest {:?} is overloaded, and no other has room", node->name));
+}
+
+const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& merger,
+                                    const ReplicaDemand& demand,
+                                    const std::optional<ReplicaDemand>& released) {
+  const NodeStatus& status = state.get_status(merger.id);
+  const auto exceeds = [](int64_t amount, uint64_t limit) {
+    return limit != 0 && std::cmp_greater(amount, limit);
+  };
+  const ReplicaDemand freed = released.value_or(ReplicaDemand{});
+  if (!released && exceeds(status.usage.replica_count + 1, merger.max_item_count)) return "merger replicas";
+  if (exceeds(status.usage.demand.kbps + demand.kbps - freed.kbps, merger.max_kbps))
+    return "merger bandwidth";
+  const int64_t disk_size = status.usage.demand.disk_bytes + demand.disk_bytes - freed.disk_bytes;
+  if (exceeds(disk_size, merger.max_disk_bytes) ||
+      std::cmp_greater(disk_size, status.load.disk.capacity.value_or(UINT64_MAX)))
+    return "merger disk";
+  return state.is_overloaded(merger.id) ? overloaded_merger_resource : status.unfit_reason;
 }
 
 Error make_capacity_refusal(std::string_view resource, std::string_view detail) {

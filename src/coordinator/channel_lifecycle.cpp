@@ -5,6 +5,9 @@
 #include "coordinator/access_control.h"
 #include "coordinator/admission.h"
 #include "coordinator/placement.h"
+#include "coordinator/reservation_change.h"
+#include "coordinator/start_pacing.h"
+#include "core/reservation.h"
 
 namespace tracksplit {
 namespace {
@@ -28,7 +31,7 @@ ChannelLifecycle::ChannelLifecycle(ClusterState& state, CoordinatorCounters& cou
   }
 }
 
-void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId lost_incarnation,
+void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId lost_incarnation, NodeId ingest,
                                     OpenHandler on_open) {
   if (state_.get_view().get_blocks().contains({BlockKind::channel, request.name}))
     return on_open(Error{.code = ErrorCode::unauthorized, .message = stopped_channel_message});
@@ -41,24 +44,34 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
   }
   const ChannelEntry* latest = state_.get_view().find_channel_by_name(request.name);
   const bool is_live = latest != nullptr && latest->state == ChannelState::live;
-  if (is_live && latest->id != lost_incarnation) return on_open(latest->id);
+  if (is_live && latest->id != lost_incarnation) {
+    const ChannelId id = latest->id;
+    const auto refusal = latest->config ? raise_reservation(state_, id, request) : std::nullopt;
+    return refusal ? on_open(*refusal) : on_open(id);
+  }
   if (queued_names_.size() >= max_queued_start_count) {
     return on_open(
         make_unavailable_error(fmt::format("max_queued_start_count={} reached", max_queued_start_count)));
   }
 
-  Start start{.lost_incarnation = lost_incarnation,
-              .is_continuation =
-                  lost_incarnation != ChannelId::none || (latest != nullptr && latest->is_interrupted)};
+  Start start{
+      .lost_incarnation = lost_incarnation,
+      .is_continuation = lost_incarnation != ChannelId::none || (latest != nullptr && latest->is_interrupted),
+      .ingest = ingest};
   try {
-    start.config = expand_request(request, state_.get_policy().pipelines, state_.get_policy().retention);
+    const bool keeps_reservation = start.is_continuation && latest != nullptr && latest->config;
+    start.config =
+        expand_request(keeps_reservation ? combine_reservations(request, latest->config->request) : request,
+                       state_.get_policy().pipelines, state_.get_policy().retention);
     if (start.is_continuation && latest != nullptr) inherit_operator_settings(start.config, *latest);
   } catch (const std::invalid_argument& error) {
     return on_open(Error{.code = ErrorCode::invalid_request, .message = error.what()});
   }
   start.handlers.push_back(std::move(on_open));
+  // A broadcast that is under way adds no load, so it does not wait.
+  start.is_continuation ? queued_names_.push_front(request.name) : queued_names_.push_back(request.name);
+  is_pacing_ = is_pacing_ && !start.is_continuation;
   starts_.emplace(request.name, std::move(start));
-  queued_names_.push_back(request.name);
   admit_queued_starts();
 }
 
@@ -136,6 +149,14 @@ void ChannelLifecycle::stop_channel(ChannelId id, std::string_view reason) {
   state_.set_channel_state(id, ChannelState::stopping);
 }
 
+void ChannelLifecycle::shed_channel(ChannelId id, const std::string& reason) {
+  ++counters_.shed_channel_count;
+  ChannelEntry channel = *state_.get_view().find_channel(id);
+  channel.shed_reason = reason;
+  state_.put_channel(std::move(channel));
+  stop_channel(id, reason);
+}
+
 void ChannelLifecycle::check_timeouts(bool may_judge_links) {
   const auto is_lost = [&](NodeId merger) { return state_.get_node_state(merger) == NodeState::lost; };
   const auto is_disconnected = [&](NodeId merger) {
@@ -164,16 +185,29 @@ void ChannelLifecycle::check_timeouts(bool may_judge_links) {
   last_copies_.expire_reports();
   for (const ChannelId id : expired) state_.remove_channel(id);
   for (const auto& [id, reason] : failed_starts) retry_start(id, reason);
+  is_pacing_ = false;
   admit_queued_starts();
 }
 
 void ChannelLifecycle::admit_queued_starts() {
-  while (!queued_names_.empty() && starts_.size() - queued_names_.size() < max_concurrent_start_count) {
-    const std::string name = std::move(queued_names_.front());
-    queued_names_.pop_front();
-    const auto refusal = admit(starts_.at(name));
+  if (is_pacing_) return;
+  size_t index = 0;
+  while (index < queued_names_.size() && starts_.size() - queued_names_.size() < max_concurrent_start_count) {
+    const std::string name = queued_names_[index];
+    Start& start = starts_.at(name);
+    const NodeId unmeasured_node =
+        start.is_continuation ? NodeId::none : find_unmeasured_node(state_, start.config, start.ingest);
+    if (unmeasured_node != NodeId::none) {
+      is_pacing_ = true;
+      // Only the publishers of another ingest may pass.
+      if (unmeasured_node != start.ingest) return;
+      ++index;
+      continue;
+    }
+    const auto refusal = admit(start);
     // The capacity may only be on its way to this coordinator.
-    if (refusal && state_.is_awaiting_nodes) return queued_names_.push_front(name);
+    if (refusal && state_.is_awaiting_nodes) return;
+    queued_names_.erase(queued_names_.begin() + static_cast<ptrdiff_t>(index));
     if (refusal) finish_start(name, *refusal);
   }
 }
@@ -181,6 +215,9 @@ void ChannelLifecycle::admit_queued_starts() {
 std::optional<Error> ChannelLifecycle::admit(Start& start) {
   if (state_.get_view().get_channels().size() >= max_channel_count) {
     return make_capacity_refusal("directory", fmt::format("max_channel_count={}", max_channel_count));
+  }
+  if (!start.is_continuation) {
+    if (auto refusal = check_ingest_capacity(state_, start.ingest)) return refusal;
   }
   // A channel that continues on a new incarnation keeps its processor reservation.
   const ChannelEntry* predecessor = find_predecessor(start);
@@ -194,6 +231,7 @@ std::optional<Error> ChannelLifecycle::admit(Start& start) {
   const bool is_name_unused = state_.get_view().find_channel_by_name(start.config.request.name) == nullptr;
   const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
   ChannelEntry channel = *state_.get_view().find_channel(id);
+  count_start(state_, channel.replicas, start.ingest);
   if (predecessor != nullptr) {
     channel.timeline_start = predecessor->timeline_start;
     channel.follows_interruption = predecessor->state == ChannelState::live || predecessor->is_interrupted;

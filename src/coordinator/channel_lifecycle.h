@@ -17,7 +17,9 @@ class ChannelLifecycle {
 
   ChannelLifecycle(ClusterState& state, CoordinatorCounters& counters);
 
-  void open_channel(const ChannelRequest& request, ChannelId lost_incarnation, OpenHandler on_open);
+  /// `ingest` is none for an operator's request.
+  void open_channel(const ChannelRequest& request, ChannelId lost_incarnation, NodeId ingest,
+                    OpenHandler on_open);
   /// `report` must name a channel of the view.
   void handle_report(const ChannelReport& report);
   void handle_orphan_report(NodeId merger, const ChannelReport& report) {
@@ -25,6 +27,8 @@ class ChannelLifecycle {
   }
   /// Makes the leader of a live channel end it.
   void stop_channel(ChannelId id, std::string_view reason);
+  /// Like stop_channel, but the publisher gets `reason` with capacity_exhausted.
+  void shed_channel(ChannelId id, const std::string& reason);
   /// Withdraws overdue starts and removes expired channels. `may_judge_links` is false while nodes are still
   /// reconnecting to this coordinator.
   void check_timeouts(bool may_judge_links);
@@ -35,6 +39,7 @@ class ChannelLifecycle {
     ChannelId lost_incarnation = ChannelId::none;
     /// The broadcast comes from an earlier incarnation, even if that is no longer live.
     bool is_continuation = false;
+    NodeId ingest = NodeId::none;
     int attempt_count = 0;
     std::vector<OpenHandler> handlers;
   };
@@ -58,6 +63,8 @@ class ChannelLifecycle {
   LastCopySelector last_copies_{state_};
   std::map<std::string, Start> starts_;
   std::deque<std::string> queued_names_;
+  /// The queued starts wait for load reports, so only check_timeouts() examines them again.
+  bool is_pacing_ = false;
 };
 
 }  // namespace tracksplit

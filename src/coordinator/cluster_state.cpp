@@ -10,8 +10,6 @@ constexpr int64_t record_overhead_bytes = 48;
 constexpr int64_t weight_per_record = 20;
 /// The log outlives the retention time by up to one checkpoint interval and one segment.
 constexpr Duration truncation_lag = 10s;
-/// A shorter burst of pressure does not affect admission.
-constexpr Duration min_pressure_duration = 3s;
 constexpr size_t max_event_count = 100;
 
 template <class Key>
@@ -38,6 +36,12 @@ ReplicaDemand compute_replica_demand(const ChannelConfig& config) {
   return demand;
 }
 
+void PoolUsage::count_track(const TrackConfig& track, int sign) {
+  microcores += sign * static_cast<int64_t>(track.cost_microcores);
+  track_count += sign;
+  add_count(track_counts_by_cost, track.cost_microcores, sign);
+}
+
 ClusterState::ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snapshot)
     : policy_(std::move(policy)),
       next_channel_id_(committed_snapshot.next_channel_id),
@@ -51,11 +55,6 @@ ClusterState::ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snaps
 
 bool ClusterState::is_available(NodeId node) const {
   return get_node_state(node) == NodeState::up && get_status(node).is_connected;
-}
-
-bool ClusterState::is_under_pressure(NodeId node) const {
-  const auto& since = get_status(node).high_pressure_since;
-  return since && now_ - *since >= min_pressure_duration;
 }
 
 NodeState ClusterState::get_node_state(NodeId node) const {
@@ -196,6 +195,7 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
   for (const NodeId merger : channel.replicas) {
     MergerUsage& usage = reserve_capacity(merger);
     if (!is_running) continue;
+    usage.running_count += sign;
     usage.demand.weight += sign * demand.weight;
     if (merger == channel.replicas.front()) {
       usage.leader_count += sign;
@@ -206,12 +206,7 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
     }
   }
   if (!is_running || !channel.config) return;
-  for (const TrackConfig& track : channel.config->tracks) {
-    PoolUsage& pool = pools_[track.source];
-    pool.microcores += sign * static_cast<int64_t>(track.cost_microcores);
-    pool.track_count += sign;
-    add_count(pool.track_counts_by_cost, track.cost_microcores, sign);
-  }
+  for (const TrackConfig& track : channel.config->tracks) pools_[track.source].count_track(track, sign);
 }
 
 }  // namespace tracksplit

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "coordinator/cluster_policy.h"
+#include "coordinator/load_history.h"
 #include "directory/directory_view.h"
 
 namespace tracksplit {
@@ -20,6 +21,8 @@ ReplicaDemand compute_replica_demand(const ChannelConfig& config);
 struct MergerUsage {
   /// Retiring replicas count for capacity, but not for `demand.weight`.
   int64_t replica_count = 0;
+  /// Of the replicas that take entries.
+  int64_t running_count = 0;
   ReplicaDemand demand;
   int64_t leader_count = 0;
   int64_t leader_weight = 0;
@@ -28,6 +31,9 @@ struct MergerUsage {
 };
 
 struct PoolUsage {
+  /// Adds (`sign` 1) or releases (`sign` -1) a track.
+  void count_track(const TrackConfig& track, int sign);
+
   int64_t microcores = 0;
   int64_t track_count = 0;
   std::map<uint64_t, int64_t> track_counts_by_cost;
@@ -44,8 +50,7 @@ struct NodeStatus {
   /// Mergers: why leaderships and replicas must move elsewhere although it runs, or null.
   const char* unfit_reason = nullptr;
   NodeLoad load;
-  /// Since when each load report has shown high pressure.
-  std::optional<Instant> high_pressure_since;
+  LoadHistory history;
   MergerUsage usage;
 };
 
@@ -95,7 +100,7 @@ class ClusterState {
   bool is_fit(NodeId merger) const {
     return is_available(merger) && get_status(merger).unfit_reason == nullptr;
   }
-  bool is_under_pressure(NodeId node) const;
+  bool is_overloaded(NodeId node) const { return get_status(node).history.get_overload().is_sustained(); }
   /// Returns the state of `node`, which counts as lost if it has no entry.
   NodeState get_node_state(NodeId node) const;
 

@@ -105,6 +105,7 @@ class Coordinator::Impl {
           {"rejected_registration_count", counters_.rejected_registration_count},
           {"admitted_channel_count", counters_.admitted_channel_count},
           {"refused_channel_count", counters_.refused_channel_count},
+          {"shed_channel_count", counters_.shed_channel_count},
           {"withdrawn_start_count", counters_.withdrawn_start_count},
           {"superseded_channel_count", counters_.superseded_channel_count},
           {"replica_move_count", counters_.replica_move_count},

@@ -12,6 +12,7 @@ struct CoordinatorCounters {
   uint64_t rejected_registration_count = 0;
   uint64_t admitted_channel_count = 0;
   uint64_t refused_channel_count = 0;
+  uint64_t shed_channel_count = 0;
   uint64_t withdrawn_start_count = 0;
   uint64_t superseded_channel_count = 0;
   uint64_t replica_move_count = 0;

@@ -11,7 +11,6 @@ constexpr Duration down_delay = 1s;
 constexpr Duration grace_period = 3s;
 /// A lost merger's entry stays this long, so that operators and other nodes see it.
 constexpr Duration lost_entry_lifetime = 1min;
-constexpr float high_pressure = 0.95F;
 constexpr size_t max_node_count = 10'000;
 constexpr size_t max_text_size = 255;
 /// Bounds capacities so that their sum over all nodes cannot overflow.
@@ -84,18 +83,15 @@ void NodeRegistry::handle_disconnect(NodeId id, Duration silence) {
   const bool has_drained = state_.get_node_state(id) == NodeState::draining;
   status.repair_time = state_.now() + (has_drained ? 0us : state_.get_policy().repair_delay - silence);
   status.load = {};
-  status.high_pressure_since.reset();
+  status.history = {};
 }
 
-void NodeRegistry::handle_load(NodeId id, NodeLoad load) {
-  if (state_.get_view().find_node(id) == nullptr) return;
+void NodeRegistry::handle_load(NodeId id, const NodeLoad& load) {
+  const NodeEntry* node = state_.get_view().find_node(id);
+  if (node == nullptr) return;
   NodeStatus& status = state_.get_status(id);
   status.load = load;
-  if (load.pressure >= high_pressure) {
-    if (!status.high_pressure_since) status.high_pressure_since = state_.now();
-  } else {
-    status.high_pressure_since.reset();
-  }
+  status.history.add_report(node->role, load, state_.now());
 }
 
 const NodeEntry* NodeRegistry::find_node_by_name(const std::string& name) const {

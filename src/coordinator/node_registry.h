@@ -13,7 +13,7 @@ class NodeRegistry {
   std::optional<std::string> register_node(NodeEntry node);
   /// `silence` has passed since the node was last heard.
   void handle_disconnect(NodeId id, Duration silence);
-  void handle_load(NodeId id, NodeLoad load);
+  void handle_load(NodeId id, const NodeLoad& load);
   /// Returns the node of that name that is not lost, or null.
   const NodeEntry* find_node_by_name(const std::string& name) const;
   /// Removes a node that is gone for good. A merger is declared lost instead, which never reverts.

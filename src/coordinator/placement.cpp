@@ -71,19 +71,6 @@ const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>
 
 }  // namespace
 
-const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& merger,
-                                    const ReplicaDemand& demand) {
-  const MergerUsage& usage = state.get_status(merger.id).usage;
-  const auto exceeds = [](int64_t amount, uint64_t limit) {
-    return limit != 0 && std::cmp_greater(amount, limit);
-  };
-  if (exceeds(usage.replica_count + 1, merger.max_item_count)) return "merger replicas";
-  if (exceeds(usage.demand.kbps + demand.kbps, merger.max_kbps)) return "merger bandwidth";
-  if (exceeds(usage.demand.disk_bytes + demand.disk_bytes, merger.max_disk_bytes)) return "merger disk";
-  if (state.is_under_pressure(merger.id)) return "merger CPU (sustained measured pressure)";
-  return state.get_status(merger.id).unfit_reason;
-}
-
 size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
                              const std::string& zone) {
   return std::ranges::count_if(members, [&](NodeId member) {

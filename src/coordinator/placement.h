@@ -16,10 +16,6 @@ using IncomingCounts = std::map<NodeId, int64_t>;
 NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel, NodeId leaving,
                           const IncomingCounts& incoming_counts);
 
-/// Returns the name of the resource that `merger` lacks for one more replica of `demand`, or null.
-const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& merger,
-                                    const ReplicaDemand& demand);
-
 /// Returns how many of `members`, apart from `excluded`, are in `zone`.
 size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
                              const std::string& zone);

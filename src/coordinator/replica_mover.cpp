@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordinator/admission.h"
+
 namespace tracksplit {
 namespace {
 

@@ -21,8 +21,10 @@ class Directory {
     std::function<void(NodeId)> on_node_change;
     /// The channel was added, changed or removed.
     std::function<void(ChannelId)> on_channel_change;
-    /// Polled about once per second.
+    /// Polled every load_report_interval.
     std::function<NodeLoad()> get_load;
+    /// Ingests: the publisher of the channel must continue at this address.
+    std::function<void(ChannelId, const std::string&)> on_publisher_move;
   };
   /// Receives the live incarnation, whose entry is in the view by then, or the refusal.
   using OpenHandler = std::function<void(std::variant<ChannelId, Error>)>;
@@ -47,10 +49,16 @@ class Directory {
   virtual bool is_coordinator_reachable() const { return true; }
   /// In addition, it has not missed its last heartbeats.
   virtual bool is_coordinator_responsive() const { return is_coordinator_reachable(); }
-  /// Admits the channel, or returns its live incarnation unless that is `lost_incarnation`. `on_open` always
-  /// runs once, with `unavailable` if no coordinator answers in time.
+  /// Admits the channel, or returns its live incarnation, with a reservation that covers `request`, unless
+  /// that is `lost_incarnation`. `on_open` always runs once, with `unavailable` if no coordinator answers in
+  /// time.
   virtual void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
                             OpenHandler on_open) = 0;
+  /// Raises the rates and the picture size of the live `channel` to those of `request`, or refuses and
+  /// changes nothing. `on_raise` runs like the handler of open_channel.
+  virtual void raise_reservation(ChannelId /*channel*/, const ChannelRequest& request, OpenHandler on_raise) {
+    open_channel(request, {}, std::move(on_raise));
+  }
   /// Keeps `report` current at the coordinator, across reconnects, until withdraw_report.
   virtual void report_channel(const ChannelReport& report) = 0;
   virtual void withdraw_report(ChannelId channel) = 0;

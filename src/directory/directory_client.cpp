@@ -16,7 +16,6 @@ constexpr Duration registration_timeout = 3s;
 constexpr Duration redirect_delay = 10ms;
 constexpr Duration retry_delay = 200ms;
 constexpr Duration open_timeout = 5s;
-constexpr Duration load_interval = 1s;
 /// How often a node that has no coordinator asks a merger for a view: without one, and with one.
 constexpr Duration first_fetch_interval = 200ms;
 constexpr Duration refresh_interval = 2s;
@@ -42,7 +41,7 @@ class DirectoryClient::Impl {
     self_ = self;
     self_.id = options_.self_id;
     handlers_ = std::move(handlers);
-    load_timer_.emplace(runtime_, load_interval, [this] {
+    load_timer_.emplace(runtime_, load_report_interval, [this] {
       if (is_registered_ && handlers_.get_load) send(ReportLoad{handlers_.get_load()});
     });
     next_coordinator_index_ = runtime_.generate_random();
@@ -65,11 +64,10 @@ class DirectoryClient::Impl {
            view_.find_channel(channel) == nullptr;
   }
 
-  void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
-                    OpenHandler on_open) {
-    const uint64_t serial = ++last_open_serial_;
-    const PendingOpen& open = opens_[serial] = {
-        {serial, request, lost_incarnation}, runtime_.now() + open_timeout, std::move(on_open)};
+  void open_channel(OpenChannel message, OpenHandler on_open) {
+    message.serial = ++last_open_serial_;
+    const PendingOpen& open =
+        opens_[last_open_serial_] = {std::move(message), runtime_.now() + open_timeout, std::move(on_open)};
     if (is_registered_) send(open.message);
     if (!open_timer_->is_running()) open_timer_->start_at(open.deadline);
   }
@@ -172,7 +170,7 @@ class DirectoryClient::Impl {
   void handle_frame(Link& link, const Frame& frame) {
     if (link.get_id() == coordinator_link_) {
       dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, FetchView,
-                     DrainNode>(
+                     DrainNode, MovePublisher>(
           frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
     } else if (frame.type == DirectoryUpdate::type) {
       auto update = decode<DirectoryUpdate>(frame.body);
@@ -204,6 +202,10 @@ class DirectoryClient::Impl {
 
   void handle_message(DrainNode) {
     if (options_.on_drain_request) options_.on_drain_request();
+  }
+
+  void handle_message(const MovePublisher& move) const {
+    if (handlers_.on_publisher_move) handlers_.on_publisher_move(move.channel, move.address);
   }
 
   void handle_message(const FetchView& request) { send_view(*links_.find(coordinator_link_), request); }
@@ -262,7 +264,7 @@ class DirectoryClient::Impl {
     for (const auto& [id, node] : view_.get_nodes()) {
       if (node.role == Role::merger) cache.mergers.push_back({id, node.peer_address});
     }
-    // Storing blocks the event loop for a disk sync, so a removed merger alone is not worth it.
+    // Storing costs two disk syncs, so a removed merger alone is not worth it.
     const auto is_cached = [this](const DirectoryCache::Merger& merger) {
       return std::find(cache_.mergers.begin(), cache_.mergers.end(), merger) != cache_.mergers.end();
     };
@@ -356,7 +358,12 @@ bool DirectoryClient::is_coordinator_responsive() const { return impl_->is_coord
 
 void DirectoryClient::open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
                                    OpenHandler on_open) {
-  impl_->open_channel(request, lost_incarnation, std::move(on_open));
+  impl_->open_channel({.request = request, .lost_incarnation = lost_incarnation}, std::move(on_open));
+}
+
+void DirectoryClient::raise_reservation(ChannelId channel, const ChannelRequest& request,
+                                        OpenHandler on_raise) {
+  impl_->open_channel({.request = request, .raised_incarnation = channel}, std::move(on_raise));
 }
 
 void DirectoryClient::report_channel(const ChannelReport& report) { impl_->report_channel(report); }

@@ -47,6 +47,7 @@ class DirectoryClient final : public Directory {
   bool is_coordinator_responsive() const override;
   void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
                     OpenHandler on_open) override;
+  void raise_reservation(ChannelId channel, const ChannelRequest& request, OpenHandler on_raise) override;
   void report_channel(const ChannelReport& report) override;
   void withdraw_report(ChannelId channel) override;
   void announce_drain() override;

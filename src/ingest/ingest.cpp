@@ -53,10 +53,9 @@ class Ingest::Impl {
                      .max_item_count = options_.max_connection_count},
                     {.on_node_change = [this](NodeId id) { handle_node_change(id); },
                      .on_channel_change = [this](ChannelId id) { leaders_.handle_channel_change(id); },
-                     .get_load =
-                         [this] {
-                           return NodeLoad{count_publishers(), context_.runtime.get_utilization()};
-                         }});
+                     .get_load = [this] { return measure_load(); },
+                     .on_publisher_move =
+                         [this](ChannelId id, const std::string& address) { move_publisher(id, address); }});
   }
 
   void drain(std::function<void()> on_drained) {
@@ -121,6 +120,25 @@ class Ingest::Impl {
   }
 
   uint32_t count_publishers() const { return context_.connections_by_channel.size(); }
+
+  NodeLoad measure_load() const {
+    NodeLoad load{.item_count = count_publishers(),
+                  .pressure = context_.runtime.get_utilization(),
+                  .queueing_delay = context_.runtime.get_lag()};
+    // What an overloaded ingest has not read yet queues in its sockets.
+    const Duration min_backlog = load.queueing_delay >= max_queueing_delay ? 0us : load_report_interval;
+    for (const auto& [id, publisher] : publishers_) {
+      if (const auto progress = publisher->find_delayed_progress(min_backlog))
+        load.delayed_channels.push_back(*progress);
+    }
+    return load;
+  }
+
+  void move_publisher(ChannelId channel, const std::string& address) {
+    const auto item = context_.connections_by_channel.lower_bound({channel, {}});
+    if (item != context_.connections_by_channel.end() && item->first == channel)
+      publishers_.at(item->second)->redirect("this ingest is overloaded", address);
+  }
 
   std::string format_status() const {
     const IngestCounters& counters = context_.counters;

@@ -17,6 +17,8 @@ void LeaderStream::close(bool should_notify) {
 }
 
 void LeaderStream::send_unit(Unit unit) {
+  sent_time_ = unit.timestamp;
+  if (!acknowledged_time_) acknowledged_time_ = sent_time_;
   InputUnit message{key_, std::move(unit)};
   if (link_ != nullptr) link_->send(message);
   window_.push(std::move(message.unit));
@@ -32,9 +34,15 @@ void LeaderStream::apply_progress(const PublishProgress& progress) {
   // From now on a leader that does not know the session must refuse it instead of letting it take over.
   session_.resumed_incarnation = key_.channel;
   for (const Source source : all_sources) {
-    while (window_.pop_below(source, progress.next_sequence[source])) {
-    }
+    while (const auto unit = window_.pop_below(source, progress.next_sequence[source]))
+      acknowledged_time_ = unit->timestamp;
   }
+}
+
+std::optional<ChannelProgress> LeaderStream::find_delayed_progress(Duration min_backlog) const {
+  if (!acknowledged_time_ || std::max(sent_time_ - *acknowledged_time_, 0us) < min_backlog)
+    return std::nullopt;
+  return ChannelProgress{key_.channel, *acknowledged_time_};
 }
 
 }  // namespace tracksplit

@@ -2,6 +2,7 @@
 
 #include "client/unit_window.h"
 #include "net/link_pool.h"
+#include "protocol/directory_entries.h"
 #include "protocol/stream_messages.h"
 
 namespace tracksplit {
@@ -38,6 +39,8 @@ class LeaderStream {
   bool is_awaiting_progress() const {
     return link_ == nullptr || !is_answered_ || !window_.empty() || is_end_sent_;
   }
+  /// Returns nothing if the unacknowledged units span less than `min_backlog`.
+  std::optional<ChannelProgress> find_delayed_progress(Duration min_backlog) const;
 
  private:
   StreamKey key_;
@@ -46,6 +49,9 @@ class LeaderStream {
   bool is_backup_;
   Link* link_ = nullptr;
   UnitWindow window_;
+  /// Starts at the first unit.
+  std::optional<SourceTime> acknowledged_time_;
+  SourceTime sent_time_;
   bool is_answered_ = false;
   bool is_end_sent_ = false;
 };

@@ -78,12 +78,19 @@ std::optional<Error> PublisherAccess::restrict_request(ChannelRequest& request,
     const uint32_t channel_kbps = operator_channel != nullptr ? operator_channel->operator_kbps[source] : 0;
     max_kbps_[source] = grant.max_kbps[source] != 0 ? grant.max_kbps[source]
                                                     : std::max(policy_.max_kbps[source], channel_kbps);
-    const SourceRate& rate = request.rates[source];
+  }
+  min_unit_interval_ = min_unit_interval;
+  return check_rates(request.rates);
+}
+
+std::optional<Error> PublisherAccess::check_rates(const PerSource<SourceRate>& rates) const {
+  for (const Source source : all_sources) {
+    const SourceRate& rate = rates[source];
     const std::string_view name = source == Source::video ? "video" : "audio";
     if (rate.kbps > max_kbps_[source])
       return refuse_value(fmt::format("{}_kbps={}", name, rate.kbps),
                           fmt::format("max_{}_kbps={}", name, max_kbps_[source]));
-    if (rate.is_present() && rate.unit_interval < min_unit_interval) {
+    if (rate.is_present() && rate.unit_interval < min_unit_interval_) {
       return make_refusal(
           fmt::format("the publish token does not allow {} unit_interval_us={}, which is below {}", name,
                       rate.unit_interval.count(), min_unit_interval.count()));

@@ -25,6 +25,8 @@ class PublisherAccess {
   std::optional<Error> check_blocks(const std::string& channel_name) const;
   /// Refuses unless the live channel has the settings of `request`.
   std::optional<Error> check_settings(const ChannelRequest& request, ChannelConfig live_config) const;
+  /// Refuses declared or measured rates that the token does not allow.
+  std::optional<Error> check_rates(const PerSource<SourceRate>& rates) const;
   const PerSource<uint32_t>& get_max_kbps() const { return max_kbps_; }
 
  private:
@@ -35,6 +37,7 @@ class PublisherAccess {
   const PublishPolicy& policy_;
   TokenVerdict verdict_;
   PerSource<uint32_t> max_kbps_{UINT32_MAX, UINT32_MAX};
+  Duration min_unit_interval_{};
 };
 
 }  // namespace tracksplit

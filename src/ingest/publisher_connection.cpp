@@ -72,6 +72,7 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
   request_ = std::move(request);
   lost_incarnation_ = request_.lost_incarnation;
   validator_ = UnitValidator(request_.channel.rates);
+  rates_.set_reserved_rates(request_.channel.rates);
   connection_->set_max_body_size(unit_header_size + max_payload_size);
   if (!is_resuming()) return resolve_channel();
   set_state(State::awaiting_directory);
@@ -87,6 +88,7 @@ void PublisherConnection::handle_message(PublishUnit&& message) {
     return;
   }
   if (auto error = validator_.append(message.unit)) return reject_input(std::move(*error));
+  rates_.add_unit(message.unit, context_.runtime.now());
   ++context_.counters.unit_count;
   context_.counters.payload_byte_count += message.unit.payload.size();
   if (!stream_->is_awaiting_progress()) last_progress_time_ = last_frame_time_;
@@ -186,6 +188,14 @@ void PublisherConnection::handle_message(const InputProgress& message) {
   stream_->apply_progress(progress);
   validator_.advance_to(progress.next_sequence);
 
+  if (message.end_cause && (state_ == State::accepted || is_resuming())) {
+    // A publisher takes is_ended as the last word, so the cause replaces it.
+    PublishProgress last_progress = progress;
+    last_progress.is_ended = false;
+    state_ == State::accepted ? queue_ack(last_progress)
+                              : send(PublishAccepted{message.stream.channel, last_progress});
+    return close_with_error(*message.end_cause);
+  }
   if (state_ == State::accepted) {
     queue_ack(progress);
   } else if (progress.is_ended && !is_resuming()) {
@@ -246,6 +256,7 @@ void PublisherConnection::handle_tick() {
     if (Link* link = context_.leaders.find_leader_link(stream_->get_key().channel)) handle_leader(*link);
   }
   if (stream_) check_leader();
+  if (stream_ && state_ == State::accepted && !pending_error_) check_rates();
   if (!is_closed()) check_state_timeout();
   if (is_closed() || state_ == State::leaving) return;
   if (connection_->get_queued_size() > max_output_size) {
@@ -280,6 +291,29 @@ void PublisherConnection::check_state_timeout() {
     close_with_error(
         {.code = ErrorCode::unavailable, .message = fmt::format("no message for {} s", idle_timeout / 1s)});
   }
+}
+
+void PublisherConnection::check_rates() {
+  const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel);
+  if (entry != nullptr && entry->config) rates_.set_reserved_rates(entry->config->request.rates);
+  update_reading();
+  const auto needed = rates_.find_needed_rates(access_.get_max_kbps());
+  if (!needed || context_.runtime.get_observed_time() < next_raise_time_) return;
+  if (auto error = access_.check_rates(*needed)) return reject_input(std::move(*error));
+  next_raise_time_ = Instant::max();
+  ChannelRequest request = request_.channel;
+  request.rates = *needed;
+  context_.directory.raise_reservation(
+      stream_->get_key().channel, request,
+      [weak_self = weak_from_this(), rates = *needed](const std::variant<ChannelId, Error>& result) {
+        if (const auto self = weak_self.lock()) self->handle_raise_result(rates, std::get_if<Error>(&result));
+      });
+}
+
+void PublisherConnection::handle_raise_result(const PerSource<SourceRate>& rates, const Error* refusal) {
+  next_raise_time_ = context_.runtime.get_observed_time() + (refusal == nullptr ? 0us : refusal->retry_after);
+  if (refusal == nullptr || refusal->code == ErrorCode::unavailable || !stream_ || pending_error_) return;
+  reject_input(make_excess_rate_error(rates, refusal->message));
 }
 
 void PublisherConnection::check_leader() {
@@ -350,12 +384,12 @@ void PublisherConnection::leave_incarnation(ChannelId channel) {
   connection_->set_reading_paused(false);
 }
 
-void PublisherConnection::redirect(std::string reason) {
+void PublisherConnection::redirect(std::string reason, const std::string& address) {
   if (is_closed()) return;
   ++context_.counters.redirect_count;
   close_with_error({.code = ErrorCode::unavailable,
                     .message = std::move(reason),
-                    .redirect = context_.choose_other_ingest()});
+                    .redirect = address.empty() ? context_.choose_other_ingest() : address});
 }
 
 void PublisherConnection::drain() {
@@ -377,7 +411,8 @@ void PublisherConnection::set_state(State state) {
 }
 
 void PublisherConnection::update_reading() {
-  const bool should_pause = pending_error_ || stream_->is_window_full();
+  const bool should_pause =
+      pending_error_ || stream_->is_window_full() || rates_.is_throttled(context_.runtime.now());
   if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
     connection_->set_reading_paused(should_pause);
   }

@@ -3,6 +3,7 @@
 #include "ingest/ingest_context.h"
 #include "ingest/leader_stream.h"
 #include "ingest/outage_policy.h"
+#include "ingest/rate_enforcer.h"
 #include "ingest/validation.h"
 
 namespace tracksplit {
@@ -23,8 +24,11 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   void handle_message(const CloseStream& message);
   /// Sends heartbeats and applies the timeouts.
   void handle_tick();
-  /// Closes the connection with `unavailable` and the address of another ingest.
-  void redirect(std::string reason);
+  /// Closes the connection with `unavailable` and `address`, by default that of any other ingest.
+  void redirect(std::string reason, const std::string& address = "");
+  std::optional<ChannelProgress> find_delayed_progress(Duration min_backlog) const {
+    return stream_ ? stream_->find_delayed_progress(min_backlog) : std::nullopt;
+  }
   /// Like redirect, but a publisher that can hedge first gets time to be accepted elsewhere.
   void drain();
 
@@ -61,6 +65,9 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   void handle_channel_end(const Error& error);
 
   void check_state_timeout();
+  /// Asks for a higher reservation if the publisher exceeds the current one.
+  void check_rates();
+  void handle_raise_result(const PerSource<SourceRate>& rates, const Error* refusal);
   void check_leader();
   /// Sends SwitchServer, or returns false if the publisher could not act on it.
   bool advise_switch();
@@ -89,6 +96,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   PublisherAccess access_{context_.directory, context_.options.publish_policy};
   bool is_backup_ = false;
   UnitValidator validator_;
+  RateEnforcer rates_;
   std::optional<LeaderStream> stream_;
   /// The latest incarnation that this connection must not publish to.
   ChannelId lost_incarnation_ = ChannelId::none;
@@ -105,6 +113,8 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   // All in observed time.
   Instant state_start_time_;
   Instant last_send_time_;
+  /// The maximum while a request for a higher reservation is unanswered.
+  Instant next_raise_time_;
   std::optional<Instant> drain_deadline_;
   Instant last_frame_time_;
   /// The last moment at which the leader owed nothing or made progress.

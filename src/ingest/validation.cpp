@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "core/checksum.h"
-#include "core/pipeline_selector.h"
 
 namespace tracksplit {
 namespace {
@@ -57,13 +56,6 @@ std::optional<Error> validate_takeover(const ChannelRequest& request, const Chan
   if (request.format != live_request.format) {
     return make_error(code, "format={} cannot take over the live channel, which has format={}",
                       to_integer(request.format), to_integer(live_request.format));
-  }
-  const std::optional<PictureSize> size = PipelineSelector::parse(request.pipeline).picture_size;
-  const std::optional<PictureSize> live_size = PipelineSelector::parse(live_request.pipeline).picture_size;
-  if (size && live_size && size->get_pixel_count() > live_size->get_pixel_count()) {
-    return make_error(
-        code, "picture_size={} cannot take over the live channel, which was admitted for picture_size={}",
-        size->format(), live_size->format());
   }
   return std::nullopt;
 }

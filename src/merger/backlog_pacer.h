@@ -6,19 +6,21 @@
 
 namespace tracksplit {
 
-/// Limits how much faster than its declared rate a source is admitted, so that a backlog neither misses its
+/// Limits how much faster than its reserved rate a source is admitted, so that a backlog neither misses its
 /// deadlines nor takes processor time from other channels. The costlier the stages, the lower the limit.
 class BacklogPacer {
  public:
   BacklogPacer() = default;
-  BacklogPacer(const ChannelConfig& config, Source source)
-      : unit_interval_(config.request.rates[source].unit_interval) {
+  BacklogPacer(const ChannelConfig& config, Source source) { set_rate(config, source); }
+
+  void set_rate(const ChannelConfig& config, Source source) {
     double cores = 0.001;
     for (const TrackConfig& track : config.tracks) {
       if (track.source == source) cores = std::max(cores, static_cast<double>(track.cost_microcores) / 1e6);
     }
     const double speedup = 1 + std::clamp(0.5 / cores, 0.25, 7.0);
-    unit_interval_ = std::chrono::duration_cast<Duration>(unit_interval_ / speedup);
+    unit_interval_ =
+        std::chrono::duration_cast<Duration>(config.request.rates[source].unit_interval / speedup);
     const std::chrono::duration<double> burst(std::clamp(0.25 / cores, 0.4, 2.0));
     burst_ = std::chrono::duration_cast<Duration>(burst / speedup);
   }

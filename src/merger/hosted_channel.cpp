@@ -38,6 +38,7 @@ bool HostedChannel::needs_repair() const {
 
 void HostedChannel::update_entry(const ChannelEntry& entry) {
   replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring});
+  if (entry.config) driver_.raise_reservation(*entry.config);
   is_stopping_ = entry.state == ChannelState::stopping;
   if (leader_ != nullptr) leader_->get_input().follow_entry(entry);
 }

@@ -10,6 +10,8 @@ namespace {
 /// For a timeline without a unit. The delayed request of a closed connection may have opened it, and
 /// viewers would wait on it for a publisher that never comes.
 constexpr Duration first_publisher_timeout = 5s;
+/// A publisher that sends only heartbeats for this long loses its channel, and with it the reservation.
+constexpr Duration idle_publisher_timeout = 5 * publisher_timeout;
 /// A source counts as silent after the other has run alone for this long; for longer if it has not started.
 constexpr Duration silence_timeout = 1s;
 constexpr Duration start_timeout = 3s;
@@ -284,7 +286,8 @@ void InputStream::acknowledge(LogIndex commit_index) {
     uncommitted.pop_front();
     const bool is_superseded = !uncommitted.empty() && uncommitted.front().first <= commit_index;
     if (!is_superseded || !progress.rejected.empty()) {
-      publisher_->link->send(InputProgress{publisher_->stream, std::move(progress)});
+      std::optional<Error> cause = progress.is_ended ? end_cause_ : std::nullopt;
+      publisher_->link->send(InputProgress{publisher_->stream, std::move(progress), std::move(cause)});
     }
   }
 }
@@ -296,6 +299,12 @@ void InputStream::tick() {
   const Duration timeout =
       has_unit() || timeline_.follows_interruption ? publisher_timeout : first_publisher_timeout;
   if (now - last_publisher_time_ > timeout) end_stream();
+  if (!input_.is_ended && runtime_.now() - last_unit_time_ > idle_publisher_timeout) {
+    end_cause_ = {
+        .code = ErrorCode::channel_ended,
+        .message = fmt::format("the channel has had no unit for {} s", idle_publisher_timeout / 1s)};
+    end_stream();
+  }
   if (!input_.is_ended && runtime_.now() - last_unit_time_ > publisher_timeout) log_gaps_after_last_units();
 }
 
@@ -322,6 +331,9 @@ void InputStream::follow_entry(const ChannelEntry& entry) {
                .floor = entry.timeline_floor,
                .session_id = entry.session_id,
                .timestamp_offset = entry.timestamp_offset};
+  if (!entry.shed_reason.empty())
+    end_cause_ = {.code = ErrorCode::capacity_exhausted, .message = entry.shed_reason};
+  for (const Source source : all_sources) activity_[source].pacer.set_rate(state_.get_config(), source);
   is_last_copy_ = entry.replicas.size() == 1;
   if (entry.is_interrupted) disconnect(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
   if (is_last_copy_) disconnect(ErrorCode::channel_ended, "the stream has ended");

@@ -30,7 +30,8 @@ class InputStream {
   /// Logs the waiting units that the pacers allow.
   void admit_units();
   void acknowledge(LogIndex commit_index);
-  /// Ends the stream if its publisher has been away for too long, and outputs the last units of a silent one.
+  /// Ends the stream if its publisher has been away or idle for too long, and outputs the last units of a
+  /// silent one.
   void tick();
   /// Ends the stream now. Units that are still waiting are not acknowledged.
   void end_stream();
@@ -117,6 +118,8 @@ class InputStream {
   Timeline timeline_;
   /// The log commits on one disk, so nothing may be acknowledged.
   bool is_last_copy_ = false;
+  /// Set if the cluster ends the stream for a cause that the publisher must learn.
+  std::optional<Error> end_cause_;
   ReferenceFrames references_;
   PerSource<SourceActivity> activity_;
   Instant last_unit_time_;

@@ -14,7 +14,6 @@ namespace tracksplit {
 namespace {
 
 constexpr Duration tick_interval = 20ms;
-constexpr Duration overload_lag = 10ms;
 
 }  // namespace
 
@@ -62,7 +61,7 @@ class Merger::Impl {
                      .max_disk_bytes = options.max_disk_bytes},
                     {.on_node_change = [this](NodeId node) { handle_node_change(node); },
                      .on_channel_change = [this](ChannelId channel) { follow_directory(channel); },
-                     .get_load = [this] { return get_load(); }});
+                     .get_load = [this] { return measure_load(); }});
   }
 
   void drain(std::function<void()> on_drained) {
@@ -245,12 +244,16 @@ class Merger::Impl {
                            directory_.get_self_id()});
   }
 
-  NodeLoad get_load() const {
-    // Only a loop that falls behind takes the pressure above 90%.
-    const float lateness = std::min(std::chrono::duration<float>(runtime_.get_lag()) / overload_lag, 1.0F);
+  uint32_t count_led_channels() const {
     const auto is_led = [](const auto& item) { return item.second.channel.get_leader() != nullptr; };
-    return {static_cast<uint32_t>(std::ranges::count_if(channels_.get_slots(), is_led)),
-            store_.is_congested() ? 1.0F : runtime_.get_utilization() * (0.9F + 0.1F * lateness)};
+    return std::ranges::count_if(channels_.get_slots(), is_led);
+  }
+
+  NodeLoad measure_load() {
+    return {.item_count = count_led_channels(),
+            .pressure = store_.is_congested() ? 1.0F : runtime_.get_utilization(),
+            .queueing_delay = runtime_.get_lag(),
+            .disk = store_.measure_load()};
   }
 
   std::string get_status(const StatusRequest& request) const {
@@ -281,7 +284,7 @@ class Merger::Impl {
                           {"node_id", to_integer(directory_.get_self_id())},
                           {"is_ready", directory_.find_node(directory_.get_self_id()) != nullptr &&
                                            !replica_context_.environment.is_draining},
-                          {"item_count", get_load().item_count},
+                          {"item_count", count_led_channels()},
                           {"counters",
                            {{"fenced_result_count", counters.fenced_result_count},
                             {"fallback_count", counters.fallback_count},
@@ -298,6 +301,7 @@ class Merger::Impl {
                             {"fallback_track_count", fallback_track_count},
                             {"max_watermark_lag_us", max_lag.count()},
                             {"is_store_congested", store_.is_congested() ? 1 : 0},
+                            {"is_store_low_on_space", store_.is_low_on_space() ? 1 : 0},
                             {"loop_utilization", runtime_.get_utilization()}}},
                           {"channels", std::move(channels)}};
     if (get_store_metrics_) {

@@ -313,7 +313,8 @@ class Processor::Impl {
 
   NodeLoad measure_load() {
     return {.item_count = reservations_.compute_load().reserved.track_count,
-            .pressure = std::max(runtime_.get_utilization(), measure_work_utilization())};
+            .pressure = std::max(runtime_.get_utilization(), measure_work_utilization()),
+            .queueing_delay = runtime_.get_lag()};
   }
 
   void finish_drain() {

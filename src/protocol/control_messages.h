@@ -77,6 +77,8 @@ struct OpenChannel {
   uint64_t serial = 0;
   ChannelRequest request;
   LostIncarnation lost_incarnation;
+  /// If set, the request raises the reservation of this incarnation and starts none.
+  ChannelId raised_incarnation = ChannelId::none;
 };
 
 struct OpenChannelReply {
@@ -98,6 +100,13 @@ struct ReportLoad {
 /// Asks a node to drain and exit, as SIGTERM does.
 struct DrainNode {
   static constexpr MessageType type = 214;
+};
+
+/// Asks an overloaded ingest to send the publisher of `channel` to the ingest at `address`.
+struct MovePublisher {
+  static constexpr MessageType type = 217;
+  ChannelId channel = ChannelId::none;
+  std::string address;
 };
 
 enum class AdminAction : uint8_t {

@@ -3,6 +3,7 @@
 // The cluster directory: the desired state that the coordinator publishes and the other roles act on.
 
 #include "core/channel_config.h"
+#include "protocol/disk_load.h"
 #include "protocol/link_messages.h"
 
 namespace tracksplit {
@@ -89,6 +90,8 @@ struct ChannelEntry {
   /// What edges, which get no `config`, need of it to label the outputs.
   std::string source_language;
   bool has_per_language_captions = false;
+  /// Why the cluster ends the channel for lack of capacity; otherwise empty.
+  std::string shed_reason;
 
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.
@@ -160,12 +163,28 @@ struct ChannelReport {
   bool operator==(const ChannelReport&) const = default;
 };
 
+inline constexpr Duration load_report_interval = 250ms;
+/// A node whose events wait this long has nearly used up what batching can gain.
+inline constexpr Duration max_queueing_delay = 20ms;
+
+struct ChannelProgress {
+  ChannelId channel = ChannelId::none;
+  /// The publisher's timestamp of its latest acknowledged unit.
+  SourceTime acknowledged_time;
+};
+
 /// Measured load, for admission and steering.
 struct NodeLoad {
   /// Tracks, led channels or clients, by role.
   uint32_t item_count = 0;
   /// Utilization of the node's scarcest resource, from 0 to 1.
   float pressure = 0;
+  /// Runtime::get_lag().
+  Duration queueing_delay{};
+  /// Mergers only.
+  DiskLoad disk;
+  /// Ingests only: the channels whose units queue, in the ingest or after it.
+  std::vector<ChannelProgress> delayed_channels;
 };
 
 }  // namespace tracksplit

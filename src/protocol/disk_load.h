@@ -8,7 +8,7 @@ namespace tracksplit {
 
 /// What a merger measures of its log.
 struct DiskLoad {
-  /// How long a recent write has waited for its sync.
+  /// How long even the fastest recent sync took.
   Duration sync_delay{};
   /// The log takes no entries.
   bool is_congested = false;

@@ -89,6 +89,8 @@ struct InputProgress {
   static constexpr MessageType type = 313;
   StreamKey stream;
   PublishProgress progress;
+  /// With progress.is_ended: what the publisher is told if the cluster has ended the stream for a cause.
+  std::optional<Error> end_cause;
 };
 
 /// Subscribes to all outputs of a channel. A link may hold several subscriptions to one channel.

@@ -49,7 +49,8 @@ LogAddress BatchWriter::add_record(const RecordHeader& header, std::span<const B
 
 void BatchWriter::extend_buffered_writes() { buffering_end_time_ = read_clock() + buffering_duration; }
 
-Duration BatchWriter::measure_sync_delay() const {
+Duration BatchWriter::measure_sync_delay() {
+  if (const Duration time = min_commit_time_.exchange(Duration::max()); time != Duration::max()) return time;
   const Duration running_time = read_clock() - commit_start_time_.load();
   return std::max(running_time, last_commit_time_.load());
 }
@@ -150,6 +151,7 @@ bool BatchWriter::commit_batches(std::span<Batch> batches) {
 
   const Duration commit_time = end_time - start_time;
   last_commit_time_ = commit_time;
+  if (commit_time < min_commit_time_.load()) min_commit_time_ = commit_time;
   commit_start_time_ = Instant::max();
   commit_time_us_ += commit_time.count();
   if (commit_time > max_commit_time_.load()) max_commit_time_ = commit_time;

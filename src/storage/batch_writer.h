@@ -34,8 +34,9 @@ class BatchWriter {
   /// The total time spent in writes and syncs.
   Duration get_commit_time() const { return Duration(commit_time_us_.load(std::memory_order_relaxed)); }
   Duration get_max_commit_time() const { return max_commit_time_.load(std::memory_order_relaxed); }
-  /// The duration of the latest commit, or of the one in progress if that is longer.
-  Duration measure_sync_delay() const;
+  /// Returns the duration of the shortest commit since the previous call, so that a burst of writes does not
+  /// make the disk look slow. Without one, that of the latest commit or the one in progress.
+  Duration measure_sync_delay();
 
  private:
   struct Batch {
@@ -80,6 +81,7 @@ class BatchWriter {
   std::atomic<int64_t> commit_time_us_ = 0;
   std::atomic<Duration> max_commit_time_{0us};
   std::atomic<Duration> last_commit_time_{0us};
+  std::atomic<Duration> min_commit_time_{Duration::max()};
   /// The maximum while no commit is in progress.
   std::atomic<Instant> commit_start_time_{Instant::max()};
   std::jthread thread_;

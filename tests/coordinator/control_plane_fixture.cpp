@@ -80,9 +80,17 @@ void ControlPlaneTest::start_node(TestNode& node) {
                                         .coordinator_addresses = coordinator_addresses_,
                                         .cache = node.cache,
                                         .store_cache = [&node](const Bytes& cache) { node.cache = cache; }});
-  node.directory->start(node.entry,
-                        {.on_channel_change = [this, &node](ChannelId id) { follow_channel(node, id); },
-                         .get_load = [&node] { return node.load; }});
+  node.directory->start(
+      node.entry,
+      {.on_channel_change = [this, &node](ChannelId id) { follow_channel(node, id); },
+       .get_load =
+           [&node] {
+             if (node.entry.role == Role::ingest)
+               node.load.item_count = node.directory->get_channels().size();
+             return node.load;
+           },
+       .on_publisher_move = [&node](ChannelId id,
+                                    const std::string& address) { node.moved_publishers[id] = address; }});
 }
 
 void ControlPlaneTest::kill_node(TestNode& node) {
@@ -165,14 +173,18 @@ ChannelId ControlPlaneTest::start_channel(const std::string& name) {
 std::vector<Error> ControlPlaneTest::open_channels(int count) {
   std::vector<Error> errors;
   int answer_count = 0;
-  for (int index = 0; index < count; ++index) {
-    ingest_->directory->open_channel(make_request(fmt::format("channel-{}", opened_count_++)), {},
-                                     [&](const OpenResult& result) {
-                                       ++answer_count;
-                                       if (const Error* error = std::get_if<Error>(&result))
-                                         errors.push_back(*error);
-                                     });
-  }
+  const std::function<void(const std::string&, bool)> send_request = [&](const std::string& name,
+                                                                         bool may_retry) {
+    ingest_->directory->open_channel(make_request(name), {}, [&, name, may_retry](const OpenResult& result) {
+      const Error* error = std::get_if<Error>(&result);
+      // A paced burst may outlast one request. A publisher then asks again.
+      if (error != nullptr && error->message.starts_with("no coordinator admitted") && may_retry)
+        return send_request(name, false);
+      ++answer_count;
+      if (error != nullptr) errors.push_back(*error);
+    });
+  };
+  for (int index = 0; index < count; ++index) send_request(fmt::format("channel-{}", opened_count_++), true);
   EXPECT_TRUE(simulation_.run_until([&] { return answer_count == count; }, 10s));
   return errors;
 }

@@ -24,6 +24,8 @@ struct TestNode {
   NodeEntry entry;
   Bytes cache;
   NodeLoad load;
+  /// The addresses to which the coordinator has sent publishers of this ingest.
+  std::map<ChannelId, std::string> moved_publishers;
   std::unique_ptr<LinkPool> links;
   /// Null while the node is stopped.
   std::unique_ptr<DirectoryClient> directory;

@@ -48,12 +48,27 @@ class IngestValidationTest : public FakeClusterTest {
   std::deque<RawClient> clients;
 };
 
-TEST(TakeoverValidation, RefusesALargerPictureThanTheAdmittedOne) {
-  EXPECT_FALSE(validate_takeover({.pipeline = "@720x1280"}, {.pipeline = "@1280x720"}));
-  EXPECT_FALSE(validate_takeover({.pipeline = "@1920x1080"}, {}));
-  EXPECT_EQ(validate_takeover({.pipeline = "@1920x1080"}, {.pipeline = "media@1280x720"}).value().message,
-            "picture_size=1920x1080 cannot take over the live channel, which was admitted for "
-            "picture_size=1280x720");
+TEST_F(IngestValidationTest, ExcessBytesWithoutRoomAreRefusedAfterEarlierUnitsAreAcknowledged) {
+  const RawClient& client = open_channel("news");
+  state.admission_refusal = {ErrorCode::capacity_exhausted, "merger disk exhausted", 5s};
+  uint64_t frame_count = 0;
+  for (; !client.is_closed && frame_count < 150; simulation.run_for(20ms))
+    client.connection->send(PublishUnit{make_unit(Source::video, frame_count++, 60'000)});
+  expect_error(client, ErrorCode::capacity_exhausted, "more than it reserved");
+  EXPECT_THAT(client.error->message, HasSubstr("merger disk exhausted"));
+  EXPECT_EQ(client.error->retry_after, 0s);
+  EXPECT_LT(frame_count, 150);
+  EXPECT_EQ(client.progress->next_sequence.video, state.logs.begin()->second.units.size());
+}
+
+TEST_F(IngestValidationTest, ExcessBytesAreSlowedWhileNoCoordinatorAnswers) {
+  const RawClient& client = open_channel("news");
+  state.admission_refusal = {ErrorCode::unavailable, "no coordinator", 200ms};
+  for (uint64_t sequence = 0; sequence < 200; ++sequence)
+    client.connection->send(PublishUnit{make_unit(Source::video, sequence, 500'000)});
+  simulation.run_for(4s);
+  EXPECT_FALSE(client.is_closed);
+  EXPECT_THAT(client.progress->next_sequence.video, testing::AllOf(testing::Gt(0), testing::Lt(100)));
 }
 
 TEST_F(IngestValidationTest, InvalidUnitIsRefusedAfterEarlierUnitsAreAcknowledged) {

@@ -40,6 +40,14 @@ TEST_F(InputStreamTest, IncarnationWithAUnitWaitsAMinuteForItsPublisher) {
   EXPECT_TRUE(log.state.get_input().is_ended);
 }
 
+TEST_F(InputStreamTest, PublisherWithoutUnitsLosesItsChannelAfterFiveMinutes) {
+  input.handle(link, OpenInput{.session = {.id = 1}});
+  tick_for(299s);
+  EXPECT_FALSE(log.state.get_input().is_ended);
+  tick_for(2s);
+  EXPECT_TRUE(log.state.get_input().is_ended);
+}
+
 TEST_F(InputStreamTest, LastUnitsOfASilentPublisherAreOutput) {
   input.handle(link, OpenInput{.session = {.id = 1}});
   log.add_unit(Source::video, 0s, 33ms, true);

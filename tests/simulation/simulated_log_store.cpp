@@ -165,14 +165,18 @@ WriteTicket SimulatedLogStore::enqueue_write(Write write) {
 DiskLoad SimulatedLogStore::measure_load() {
   // An idle disk measures what a probe would.
   if (syncing_count_ == 0) last_sync_time_ = std::min(last_sync_time_, options_.max_sync_latency);
-  return {
-      .sync_delay = std::max(last_sync_time_, syncing_count_ == 0 ? 0us : runtime_.now() - sync_start_time_),
-      .is_congested = is_congested(),
-      .capacity = options_.capacity / 8 * 7};
+  const Duration latest_time =
+      std::max(last_sync_time_, syncing_count_ == 0 ? 0us : runtime_.now() - sync_start_time_);
+  return {.sync_delay = std::exchange(min_sync_time_, std::nullopt).value_or(latest_time),
+          .is_congested = is_congested(),
+          .capacity = options_.capacity / 8 * 7};
 }
 
 void SimulatedLogStore::advance_sync() {
-  if (syncing_count_ > 0) last_sync_time_ = runtime_.now() - sync_start_time_;
+  if (syncing_count_ > 0) {
+    last_sync_time_ = runtime_.now() - sync_start_time_;
+    min_sync_time_ = std::min(min_sync_time_.value_or(last_sync_time_), last_sync_time_);
+  }
   sync_start_time_ = runtime_.now();
   persist_writes(syncing_count_);
   syncing_count_ = unsynced_writes_.size();

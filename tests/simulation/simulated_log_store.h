@@ -127,6 +127,7 @@ class SimulatedLogStore final : public LogStore {
   size_t syncing_count_ = 0;
   Instant sync_start_time_;
   Duration last_sync_time_{};
+  std::optional<Duration> min_sync_time_;
   WriteTicket last_ticket_ = 0;
   WriteTicket synced_ticket_ = 0;
   std::deque<PendingRead> reads_;

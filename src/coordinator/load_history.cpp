@@ -1,0 +1,54 @@
+#include "coordinator/load_history.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "directory/control_link.h"
+
+namespace tracksplit {
+namespace {
+
+/// A tenth of a core carries this many channels, so any node may get them unmeasured.
+constexpr int64_t initial_start_count = 24;
+/// Work threads that are this busy have a queue that does not empty.
+constexpr float max_processor_pressure = 0.95F;
+/// A unit and its result are synced one after the other, so viewers notice a slower disk.
+constexpr Duration max_sync_delay = 200ms;
+/// A starved node reports less often. One pause must still not count as a sustained condition.
+constexpr int64_t max_samples_per_report = 3;
+
+}  // namespace
+
+void SustainedCondition::add_sample(bool is_met, Instant now) {
+  samples_ <<= 1;
+  samples_[0] = is_met;
+  if (samples_.count() * 3 <= samples_.size()) {
+    start_time_.reset();
+  } else if (!start_time_ && samples_.count() * 6 >= samples_.size() * 5) {
+    start_time_ = now;
+  }
+}
+
+void LoadHistory::add_report(Role role, const NodeLoad& load, Instant now) {
+  const Duration interval = now - std::exchange(last_report_time_, now).value_or(now);
+  for (auto count = std::clamp<int64_t>(interval / load_report_interval, 1, max_samples_per_report);
+       count > 0; --count) {
+    overload_.add_sample(load.queueing_delay >= max_queueing_delay ||
+                             (is_processor(role) && load.pressure >= max_processor_pressure),
+                         now);
+    slow_disk_.add_sample(load.disk.sync_delay >= max_sync_delay, now);
+    congestion_.add_sample(load.disk.is_congested, now);
+  }
+  queueing_delay_ = std::clamp(load.queueing_delay, 0us, max_queueing_delay);
+  std::shift_right(start_counts_.begin(), start_counts_.end(), 1);
+  start_counts_.front() = 0;
+}
+
+int64_t LoadHistory::count_allowed_starts(int64_t channel_count) const {
+  if (overload_.is_sustained()) return 0;
+  const int64_t unmeasured_count = std::accumulate(start_counts_.begin(), start_counts_.end(), int64_t{0});
+  const int64_t window = std::max(initial_start_count, channel_count - unmeasured_count);
+  return std::max<int64_t>(window - window * queueing_delay_ / max_queueing_delay - unmeasured_count, 0);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,153 @@
+#include "coordinator/load_shedder.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "coordinator/admission.h"
+#include "coordinator/start_pacing.h"
+
+namespace tracksplit {
+namespace {
+
+/// The speed of a channel is measured over this time.
+constexpr Duration speed_window = 6 * load_report_interval;
+/// Channels are ended only once they have lost this much on average, and are not catching up.
+constexpr Duration max_mean_lag = 1s;
+constexpr double min_catch_up_speed = 1.05;
+/// The channels that stay need the rest of the capacity to catch up.
+constexpr double kept_capacity_share = 0.7;
+/// A node is less efficient the further it is behind, so one measurement does not end more than this.
+constexpr double max_shed_share = 0.6;
+/// Channels that stand still wait for a disk or a quorum. Ending some would not help the others.
+constexpr double min_speed = 0.02;
+
+}  // namespace
+
+void LoadShedder::add_progress(NodeId ingest, const std::vector<ChannelProgress>& channels) {
+  const Instant now = state_.now();
+  for (const auto& [id, acknowledged_time] : channels) {
+    DelayedChannel& channel = delayed_channels_[id];
+    channel.ingest = ingest;
+    const Duration step = acknowledged_time - std::exchange(channel.acknowledged_time, acknowledged_time);
+    auto& samples = channel.samples;
+    const Duration lag =
+        samples.empty() ? 0us : samples.back().lag + (now - samples.back().time) - std::max(step, 0us);
+    samples.push_back({now, std::max(lag, 0us)});
+    while (samples.size() > 2 && now - samples[1].time >= speed_window) samples.pop_front();
+  }
+}
+
+LoadShedder::Actions LoadShedder::plan_actions() {
+  const Instant now = state_.now();
+  std::erase_if(delayed_channels_,
+                [&](const auto& item) { return now - item.second.samples.back().time > speed_window; });
+  std::erase_if(next_action_times_, [&](const auto& item) { return item.second <= now; });
+  Actions actions;
+  if (delayed_channels_.empty()) return actions;
+  for (const auto& [id, node] : state_.get_view().get_nodes()) {
+    const bool carries_channels = node.role == Role::merger || node.role == Role::ingest;
+    if (carries_channels && is_saturated(id, speed_window) && !next_action_times_.contains(id))
+      relieve_node(node, actions);
+  }
+  for (const auto& [id, reason] : actions.ended_channels) {
+    std::vector<NodeId> nodes = state_.get_view().find_channel(id)->replicas;
+    if (const auto channel = delayed_channels_.find(id); channel != delayed_channels_.end())
+      nodes.push_back(channel->second.ingest);
+    for (const NodeId node : nodes) next_action_times_[node] = now + 2 * speed_window;
+  }
+  return actions;
+}
+
+bool LoadShedder::is_saturated(NodeId node, Duration min_duration) const {
+  const LoadHistory& history = state_.get_status(node).history;
+  return history.get_overload().has_lasted(min_duration, state_.now()) ||
+         history.get_congestion().has_lasted(min_duration, state_.now());
+}
+
+std::vector<const ChannelEntry*> LoadShedder::list_limited_channels(const NodeEntry& node) const {
+  const auto is_fast = [this](NodeId merger) {
+    return state_.is_available(merger) && !is_saturated(merger, 0us);
+  };
+  const auto is_limited = [&](const ChannelEntry& channel) {
+    if (node.role == Role::merger) {
+      return contains_node(channel.replicas, node.id) && std::ranges::count_if(channel.replicas, is_fast) < 2;
+    }
+    const auto delayed = delayed_channels_.find(channel.id);
+    return delayed != delayed_channels_.end() && delayed->second.ingest == node.id;
+  };
+  std::vector<const ChannelEntry*> channels;
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    if (channel.state == ChannelState::live && is_limited(channel)) channels.push_back(&channel);
+  }
+  std::ranges::sort(channels, std::greater(), &ChannelEntry::timeline_start);
+  return channels;
+}
+
+LoadShedder::Progress LoadShedder::measure_progress(const std::vector<const ChannelEntry*>& channels) const {
+  const auto channel_count = static_cast<double>(channels.size());
+  const auto compute_loss = [&](const Sample& first, const Sample& last) {
+    if (last.time == first.time) return 0.0;
+    return std::chrono::duration<double>(last.lag - first.lag) / (last.time - first.time) / channel_count;
+  };
+  Progress mean{.speed = 1, .half_speeds = {1, 1}};
+  for (const ChannelEntry* channel : channels) {
+    const auto delayed = delayed_channels_.find(channel->id);
+    if (delayed == delayed_channels_.end()) continue;
+    const auto& samples = delayed->second.samples;
+    mean.lag += samples.back().lag / std::ssize(channels);
+    mean.speed -= compute_loss(samples.front(), samples.back());
+    mean.half_speeds[0] -= compute_loss(samples.front(), samples[samples.size() / 2]);
+    mean.half_speeds[1] -= compute_loss(samples[samples.size() / 2], samples.back());
+  }
+  return mean;
+}
+
+bool LoadShedder::can_move_replica(const ChannelEntry& channel) const {
+  if (!channel.config) return false;
+  const ReplicaDemand demand = compute_replica_demand(*channel.config);
+  return std::ranges::any_of(state_.get_view().get_nodes(), [&](const auto& item) {
+    const auto& [id, node] = item;
+    return node.role == Role::merger && state_.is_available(id) && !contains_node(channel.replicas, id) &&
+           find_exhausted_resource(state_, node, demand) == nullptr;
+  });
+}
+
+void LoadShedder::relieve_node(const NodeEntry& node, Actions& actions) {
+  std::vector<const ChannelEntry*> channels = list_limited_channels(node);
+  if (channels.empty()) return;
+  const Progress progress = measure_progress(channels);
+  // A move costs a publisher one reconnect, so it needs less evidence than an end.
+  const bool can_move_publishers = node.role == Role::ingest && find_spare_ingest(state_) != nullptr;
+  if (progress.lag < (can_move_publishers ? max_mean_lag / 2 : max_mean_lag) ||
+      std::ranges::max(progress.half_speeds) >= min_catch_up_speed)
+    return;
+  const double share = 1 - progress.speed * kept_capacity_share;
+  const auto channel_count = static_cast<double>(channels.size());
+
+  if (can_move_publishers) {
+    channels.resize(static_cast<size_t>(std::ceil(channel_count * std::min(share, 1.0))));
+    for (const ChannelEntry* channel : channels) {
+      const NodeEntry* target = find_spare_ingest(state_);
+      if (target == nullptr) break;
+      count_start(state_, {}, target->id);
+      actions.moves.push_back({node.id, {channel->id, target->client_address}});
+    }
+    next_action_times_[node.id] = state_.now() + speed_window;
+    return;
+  }
+  const auto can_move = [this](const ChannelEntry* channel) { return can_move_replica(*channel); };
+  if (std::ranges::min(progress.half_speeds) < min_speed ||
+      (node.role == Role::merger && std::ranges::any_of(channels, can_move)))
+    return;
+  channels.resize(std::min(static_cast<size_t>(std::ceil(channel_count * std::min(share, max_shed_share))),
+                           channels.size() - 1));
+  for (const ChannelEntry* channel : channels) {
+    actions.ended_channels.try_emplace(channel->id,
+                                       fmt::format("the cluster has lost capacity and ends its newest "
+                                                   "channels: node {:?} carries {:.0f}% of its load",
+                                                   node.name, std::min(progress.speed, 1.0) * 100));
+  }
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "protocol/client_messages.h"
+
+namespace tracksplit {
+
+/// Compares what a publisher sends with the rates that its channel has reserved.
+class RateEnforcer {
+ public:
+  void set_reserved_rates(const PerSource<SourceRate>& reserved);
+  void add_unit(const Unit& unit, Instant now);
+
+  /// Returns the rates that the channel needs if, by its timestamps, it has exceeded the reserved ones. They
+  /// stay within `max_kbps` if that tolerates what it sends.
+  std::optional<PerSource<SourceRate>> find_needed_rates(const PerSource<uint32_t>& max_kbps) const;
+  /// The publisher must wait: whatever its timestamps say, it has sent more bytes than any backlog explains.
+  bool is_throttled(Instant now) const;
+
+ private:
+  /// A leaky bucket that drains in source time. Costs are in time at the reserved rate.
+  struct Meter {
+    void add_cost(Duration cost, Duration source_step);
+    /// Returns the rate as a multiple of the reserved one, if the bucket holds over `max_burst`.
+    std::optional<double> find_excess_factor(Duration max_burst) const;
+
+    /// Both since the bucket was last empty.
+    Duration cost_sum{};
+    Duration source_time{};
+  };
+  struct SourceMeters {
+    std::optional<SourceTime> last_timestamp;
+    Meter units;
+    Meter bytes;
+  };
+
+  Duration compute_throttle_time(size_t size) const;
+
+  PerSource<SourceRate> reserved_;
+  PerSource<SourceMeters> meters_;
+  Instant throttle_end_time_ = Instant::min();
+};
+
+/// The final error for a publisher whose measured `rates` the cluster has refused with `cause`.
+Error make_excess_rate_error(const PerSource<SourceRate>& rates, std::string_view cause);
+
+}  // namespace tracksplit
