@@ -170,8 +170,8 @@ void draw_fleet_plan(Random& random, RunPlan& plan) {
     workload.request.rates.video.kbps = draw_one_of(random, {300, 2400}) / count;
     workload.source.has_full_payloads = true;
   }
-  // Half as much again as a retention of the heaviest workload, whose payloads are logged twice.
-  plan.cluster.disk.capacity = plan.cluster.policy.retention / 1s * 1'000'000;
+  // An eighth more than admission requires of a merger that holds all channels of the heaviest workload.
+  plan.cluster.disk.capacity = (plan.cluster.policy.retention + 10s) / 1s * 800'000;
   plan.faults = draw_fleet_faults(random, plan.profile);
   plan.fault_start_time = plan.cluster.policy.retention;
   plan.fault_end_time = plan.fault_start_time + random.draw_duration(10s, 25s);
