@@ -181,6 +181,7 @@ void ChannelLoad::handle_publisher_finished(const std::optional<Error>& error) {
   ClusterState& cluster = context_.recorder.cluster;
   if (error && admission_time_) {
     ++measurements_.ended_channel_count;
+    context_.recorder.last_eviction_time = now;
     ledger_.record_eviction(*error, cluster.may_end_channel(channel_, now));
   } else if (error) {
     raise_maximum(measurements_.admission_delay, now - channel_.get_start_time());

@@ -164,7 +164,8 @@ class LoadGenerator::Worker {
                  .violation_count = measurements.violations.get_total_count(),
                  .pending_client_count = pending_count,
                  .activity_count = measurements.acked_unit_count + measurements.verified_unit_count,
-                 .output_gap = measurements.output_gap.value_or(0us)};
+                 .output_gap = measurements.output_gap.value_or(0us),
+                 .last_eviction_time = context_.recorder.last_eviction_time};
   }
 
   EventLoop loop_;
@@ -259,6 +260,7 @@ LoadProgress LoadGenerator::get_progress() const {
       total.*counter += progress.*counter;
     }
     total.output_gap = std::max(total.output_gap, progress.output_gap);
+    raise_maximum(total.last_eviction_time, progress.last_eviction_time);
   }
   return total;
 }

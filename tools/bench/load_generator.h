@@ -45,6 +45,8 @@ struct LoadProgress {
   /// does.
   uint64_t activity_count = 0;
   Duration output_gap{};
+  /// When the cluster last turned an admitted publisher away.
+  std::optional<Duration> last_eviction_time;
 };
 
 /// Runs a shard's publishers and viewers on several event loops. Channels and audience have separate threads,

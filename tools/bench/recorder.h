@@ -77,6 +77,7 @@ class Recorder {
   /// Without the added delay, which get_channel_states() has by channel.
   Measurements measurements;
   uint64_t connected_viewer_count = 0;
+  std::optional<Duration> last_eviction_time;
 
   const std::map<uint32_t, ChannelState>& get_channel_states() const { return channel_states_; }
 

@@ -19,7 +19,8 @@ constexpr Duration stopping_lead_time = 400ms;
 constexpr Duration drain_idle_timeout = 15s;
 constexpr Duration max_drain_time = 120s;
 constexpr Duration drain_stall_time = 5s;
-/// The cluster holds the last units of an abandoned channel until it stops waiting for the publisher.
+/// The cluster holds the last units of an abandoned or evicted channel until it stops waiting for the
+/// publisher.
 constexpr Duration publisher_timeout = 60s;
 constexpr int64_t max_report_point_count = 60;
 constexpr Duration min_report_interval = 5s;
@@ -95,6 +96,8 @@ class Driver {
           (hooks_.has_active_faults && hooks_.has_active_faults())) {
         idle_since = std::max(idle_since, now);
       }
+      if (progress.last_eviction_time)
+        idle_since = std::max(idle_since, *progress.last_eviction_time + publisher_timeout);
       if (now > idle_since + drain_idle_timeout || now > last_due_time + max_drain_time) {
         return options_.print_line(
             fmt::format("the drain timed out with {} unfinished clients", progress.pending_client_count));

@@ -191,6 +191,7 @@ RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
                                                mixed, mixed, mixed, disk_losses})};
   // Chosen without a draw, and only above the seeds of the test suite, whose runs therefore stay the same.
   if (plan.profile == disk_losses && seed > 1000 && seed % 2 == 0) plan.profile = wipes_and_rollbacks;
+  if (seed > 1000 && seed % 10 == 3) plan.profile = churn;
   plan.profile = profile.value_or(plan.profile);
   if (plan.profile == churn || plan.profile == double_failures) {
     draw_fleet_plan(random, plan);

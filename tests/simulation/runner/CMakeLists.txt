@@ -4,5 +4,6 @@ target_link_libraries(simulation_runner PUBLIC tracksplit_simulated_cluster CLI1
 add_executable(simulate)
 target_link_libraries(simulate PRIVATE simulation_runner)
 add_test(NAME simulation.seeds COMMAND simulate --first-seed 1 --seed-count 300)
-# COST starts it first: under the sanitizers it is the longest test.
-set_tests_properties(simulation.seeds PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 100)
+add_test(NAME simulation.churn_seeds COMMAND simulate --profile churn --seed-count 20)
+# COST starts them first: under the sanitizers they are the longest tests.
+set_tests_properties(simulation.seeds simulation.churn_seeds PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 100)
