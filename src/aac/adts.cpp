@@ -32,6 +32,19 @@ std::optional<AdtsHeader> parse_adts_header(std::span<const uint8_t> input) {
   return is_valid ? std::optional(header) : std::nullopt;
 }
 
+std::optional<AacFormat> parse_low_complexity_config(std::span<const uint8_t> config) {
+  if (config.size() < 2) return std::nullopt;
+  const int bits = config[0] << 8 | config[1];
+  const AacFormat format{.sample_rate_index = static_cast<uint8_t>(bits >> 7 & 0xf),
+                         .channel_configuration = static_cast<uint8_t>(bits >> 3 & 0xf),
+                         .object_type = static_cast<uint8_t>(bits >> 11)};
+  const bool has_short_frames = (bits & 4) != 0;
+  const bool is_expressible = format.object_type == AacFormat::low_complexity_object_type &&
+                              format.sample_rate_index < AacFormat::sample_rates.size() &&
+                              format.channel_configuration >= 1 && format.channel_configuration <= 7;
+  return is_expressible && !has_short_frames ? std::optional(format) : std::nullopt;
+}
+
 Bytes build_adts_frame(const AacFormat& format, std::span<const uint8_t> raw_frame) {
   Bytes frame = Bytes::allocate(AdtsHeader::min_size + raw_frame.size());
   uint8_t* header = frame.get_writable_data();

@@ -53,6 +53,8 @@ struct AdtsHeader {
 bool starts_with_adts_sync_word(std::span<const uint8_t> input);
 /// Returns nothing unless `input` starts with a valid header. The rest of the frame need not be present.
 std::optional<AdtsHeader> parse_adts_header(std::span<const uint8_t> input);
+/// Returns nothing unless `config` is an AudioSpecificConfig of AAC-LC that an ADTS header can express.
+std::optional<AacFormat> parse_low_complexity_config(std::span<const uint8_t> config);
 /// The frame must not exceed AdtsHeader::max_frame_size.
 Bytes build_adts_frame(const AacFormat& format, std::span<const uint8_t> raw_frame);
 

@@ -48,6 +48,16 @@ void add_replica_status(json& channel, const std::string& name, const json& merg
   }
 }
 
+std::vector<std::string> list_encoder_problems(const std::vector<json>& ingest_statuses) {
+  std::vector<std::string> findings;
+  for (const json& status : ingest_statuses) {
+    const std::string problem = get_text(status, "encoder_problem");
+    if (!problem.empty())
+      findings.push_back(fmt::format("an encoder on {} {}", get_text(status, "name"), problem));
+  }
+  return findings;
+}
+
 std::vector<std::string> diagnose_channel(const json& channel, const json& pools) {
   std::vector<std::string> findings;
   std::vector<std::string> past_findings;

@@ -10,6 +10,10 @@ namespace tracksplit {
 void add_replica_status(nlohmann::json& channel, const std::string& name,
                         const nlohmann::json& merger_status);
 
+/// Returns one sentence for each ingest that has refused an encoder of the channel, or gets no picture from
+/// one.
+std::vector<std::string> list_encoder_problems(const std::vector<nlohmann::json>& ingest_statuses);
+
 /// Returns one sentence for each thing that is wrong with `channel`, the most severe first. `pools` is that
 /// field of the active coordinator's status.
 std::vector<std::string> diagnose_channel(const nlohmann::json& channel, const nlohmann::json& pools);

@@ -85,32 +85,44 @@ void ClusterClient::list_channels(const Handler& on_result) {
 
 void ClusterClient::inspect_channel(const std::string& name, const Handler& on_result) {
   query_leader(name, on_result, [this, name, on_result](json status) {
-    json& channels = status["channels"];
-    if (channels.empty() || channels.back()["name"] != name) {
-      return on_result(
-          make_admin_error(AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)));
-    }
-    json channel = std::move(channels.back());
-    std::vector<std::string> names;
     std::vector<std::string> addresses;
     for (json& node : status["nodes"]) {
-      const auto is_listed = [&](const json& list) {
-        return std::count(list.begin(), list.end(), node["name"]) != 0;
-      };
-      if (!is_listed(channel["replicas"]) && !is_listed(channel["retiring"])) continue;
-      if (is_running(node)) {
-        names.push_back(node["name"]);
-        addresses.push_back(node["peer_address"]);
-      } else {
-        channel["members"].push_back({{"name", node["name"]}, {"state", node["state"]}});
-      }
+      if (node["role"] == "ingest" && is_running(node)) addresses.push_back(node["peer_address"]);
     }
-    query_statuses(addresses, name, [=, pools = status["pools"]](const Answers& answers) mutable {
-      for (size_t index = 0; index < names.size(); ++index)
-        add_replica_status(channel, names[index], answers.statuses[index]);
-      channel["diagnosis"] = diagnose_channel(channel, pools);
-      on_result({.body = std::move(channel)});
+    query_statuses(addresses, name, [=, this, status = std::move(status)](const Answers& answers) {
+      inspect_replicas(name, status, list_encoder_problems(answers.statuses), on_result);
     });
+  });
+}
+
+void ClusterClient::inspect_replicas(const std::string& name, json status, std::vector<std::string> findings,
+                                     const Handler& on_result) {
+  json& channels = status["channels"];
+  if (channels.empty() || channels.back()["name"] != name) {
+    findings.insert(findings.begin(), fmt::format("no channel is named {:?}", name));
+    return on_result(make_admin_error(AdminOutcome::not_found, fmt::format("{}", fmt::join(findings, "; "))));
+  }
+  json channel = std::move(channels.back());
+  std::vector<std::string> names;
+  std::vector<std::string> addresses;
+  for (json& node : status["nodes"]) {
+    const auto is_listed = [&](const json& list) {
+      return std::count(list.begin(), list.end(), node["name"]) != 0;
+    };
+    if (!is_listed(channel["replicas"]) && !is_listed(channel["retiring"])) continue;
+    if (is_running(node)) {
+      names.push_back(node["name"]);
+      addresses.push_back(node["peer_address"]);
+    } else {
+      channel["members"].push_back({{"name", node["name"]}, {"state", node["state"]}});
+    }
+  }
+  query_statuses(addresses, name, [=, pools = status["pools"]](const Answers& answers) mutable {
+    for (size_t index = 0; index < names.size(); ++index)
+      add_replica_status(channel, names[index], answers.statuses[index]);
+    std::ranges::copy(diagnose_channel(channel, pools), std::back_inserter(findings));
+    channel["diagnosis"] = findings;
+    on_result({.body = std::move(channel)});
   });
 }
 

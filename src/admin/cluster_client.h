@@ -50,6 +50,9 @@ class ClusterClient {
                       std::function<void(Answers)> on_done);
   /// Passes the status of the active coordinator, with `coordinators` added, or fails `on_result`.
   void query_leader(const std::string& channel, const Handler& on_result, LeaderHandler on_leader);
+  /// `status` is the active coordinator's; the diagnosis starts with `findings`.
+  void inspect_replicas(const std::string& name, nlohmann::json status, std::vector<std::string> findings,
+                        const Handler& on_result);
   void send_request(const std::string& address, const AdminRequest& request, const Handler& on_result);
   std::list<Operation>::iterator start_operation(Duration timeout, std::function<void(Operation&)> on_finish);
 

@@ -11,11 +11,15 @@
 
 namespace tracksplit {
 
+bool is_loopback_address(const std::string& address) {
+  const std::string resolved = format_address(resolve_address(address));
+  return resolved.starts_with("127.") || resolved.starts_with("[::1]");
+}
+
 void require_secure_listeners(const NodeFlags& flags) {
   if (!flags.credentials_directory.empty()) return;
   for (const auto& [flag, address] : flags.listen_addresses) {
-    const std::string resolved = format_address(resolve_address(address));
-    if (resolved.starts_with("127.") || resolved.starts_with("[::1]")) continue;
+    if (is_loopback_address(address)) continue;
     if (!flags.is_insecure) {
       throw std::runtime_error(fmt::format(
           "{} {} is beyond loopback, which needs --credentials (see 'tracksplit credentials') or, on a "

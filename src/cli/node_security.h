@@ -4,6 +4,8 @@
 
 namespace tracksplit {
 
+bool is_loopback_address(const std::string& address);
+
 /// Throws if a listener is beyond loopback and `flags` have neither credentials nor --insecure.
 void require_secure_listeners(const NodeFlags& flags);
 

@@ -24,7 +24,7 @@ class Ingest::Impl {
                {.on_frame = [this](Link& link, const Frame& frame) { handle_link_frame(link, frame); },
                 .on_up = [this](Link& link) { leaders_.handle_link_up(link); },
                 .on_down = [this](Link& link, LinkLoss loss) { leaders_.handle_link_down(link, loss); },
-                .on_status = [this](const StatusRequest&) { return format_status(); },
+                .on_status = [this](const StatusRequest& request) { return format_status(request.channel); },
                 .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
                options_.links),
         leaders_(runtime, directory, links_,
@@ -140,28 +140,30 @@ class Ingest::Impl {
       publishers_.at(item->second)->redirect("this ingest is overloaded", address);
   }
 
-  std::string format_status() const {
+  std::string format_status(const std::string& channel) const {
     const IngestCounters& counters = context_.counters;
     const NodeId id = context_.directory.get_self_id();
-    return nlohmann::json{{"name", options_.node.name},
-                          {"role", "ingest"},
-                          {"node_id", to_integer(id)},
-                          {"is_ready", context_.directory.find_node(id) != nullptr && !is_draining()},
-                          {"item_count", count_publishers()},
-                          {"client_address", client_address_},
-                          {"counters",
-                           {{"connection_count", counters.connection_count},
-                            {"unit_count", counters.unit_count},
-                            {"payload_byte_count", counters.payload_byte_count},
-                            {"duplicate_unit_count", counters.duplicate_unit_count},
-                            {"stream_open_count", counters.stream_open_count},
-                            {"error_count", counters.error_count},
-                            {"switch_advice_count", counters.switch_advice_count},
-                            {"redirect_count", counters.redirect_count},
-                            {"lost_incarnation_count", counters.lost_incarnation_count}}},
-                          {"gauges",
-                           {{"open_connection_count", publishers_.size()},
-                            {"utilization", context_.runtime.get_utilization()}}}}
+    return nlohmann::json{
+        {"name", options_.node.name},
+        {"role", "ingest"},
+        {"node_id", to_integer(id)},
+        {"is_ready", context_.directory.find_node(id) != nullptr && !is_draining()},
+        {"item_count", count_publishers()},
+        {"client_address", client_address_},
+        {"encoder_problem", options_.find_encoder_problem ? options_.find_encoder_problem(channel) : ""},
+        {"counters",
+         {{"connection_count", counters.connection_count},
+          {"unit_count", counters.unit_count},
+          {"payload_byte_count", counters.payload_byte_count},
+          {"duplicate_unit_count", counters.duplicate_unit_count},
+          {"stream_open_count", counters.stream_open_count},
+          {"error_count", counters.error_count},
+          {"switch_advice_count", counters.switch_advice_count},
+          {"redirect_count", counters.redirect_count},
+          {"lost_incarnation_count", counters.lost_incarnation_count}}},
+        {"gauges",
+         {{"open_connection_count", publishers_.size()},
+          {"utilization", context_.runtime.get_utilization()}}}}
         .dump();
   }
 

@@ -25,6 +25,8 @@ struct IngestOptions {
   LinkOptions links;
   /// Applies if `node` checks tokens.
   PublishPolicy publish_policy;
+  /// MediaGateway::find_encoder_problem, for status replies; may be null.
+  std::function<std::string(const std::string& channel)> find_encoder_problem;
 };
 
 /// Validates the units of publishers and forwards them to their channels' leaders, across leader changes.

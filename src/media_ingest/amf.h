@@ -9,7 +9,17 @@
 
 namespace tracksplit::amf {
 
-enum class Marker : uint8_t { number = 0, string = 2, object = 3, null = 5, object_end = 9 };
+enum class Marker : uint8_t {
+  number = 0,
+  boolean = 1,
+  string = 2,
+  object = 3,
+  null = 5,
+  undefined = 6,
+  ecma_array = 8,
+  object_end = 9,
+  strict_array = 10,
+};
 
 inline std::string encode_marker(Marker marker) { return {static_cast<char>(marker)}; }
 inline std::string encode_null() { return encode_marker(Marker::null); }
@@ -55,6 +65,44 @@ inline double read_number(BigEndianReader& reader) {
 inline std::string_view read_string(BigEndianReader& reader) {
   read_marker(reader, Marker::string);
   return as_text(reader.read_bytes(reader.read_integer(2)));
+}
+
+/// Reads any value. Returns its string property `key` if it is an object that has one, or an empty string.
+inline std::string_view read_property(BigEndianReader& reader, std::string_view key, int depth = 0) {
+  constexpr int max_depth = 8;
+  const auto marker = static_cast<Marker>(reader.read_integer(1));
+  if (depth > max_depth) throw MediaError(fmt::format("RTMP command is nested deeper than {}", max_depth));
+  switch (marker) {
+    case Marker::number:
+    case Marker::boolean:
+    case Marker::string:
+      reader.read_bytes(marker == Marker::string ? reader.read_integer(2) : marker == Marker::number ? 8 : 1);
+      return "";
+    case Marker::null:
+    case Marker::undefined:
+      return "";
+    case Marker::strict_array:
+      for (uint64_t count = reader.read_integer(4); count != 0; --count)
+        read_property(reader, key, depth + 1);
+      return "";
+    case Marker::ecma_array:
+      reader.read_bytes(4);  // A count that only repeats what the end marker says.
+      break;
+    case Marker::object:
+      break;
+    default:
+      throw MediaError(fmt::format("RTMP command has unsupported AMF0 type {}", static_cast<int>(marker)));
+  }
+  std::string_view value;
+  for (std::string_view name; !(name = as_text(reader.read_bytes(reader.read_integer(2)))).empty();) {
+    if (name == key) {
+      value = read_string(reader);
+    } else {
+      read_property(reader, key, depth + 1);
+    }
+  }
+  read_marker(reader, Marker::object_end);
+  return value;
 }
 
 }  // namespace tracksplit::amf

@@ -2,36 +2,50 @@
 
 #include <spdlog/spdlog.h>
 
-#include "media_ingest/stream_name.h"
-
 namespace tracksplit {
 namespace {
 
 /// Covers the handshake too.
 constexpr Duration frame_timeout = 10s;
+/// Slides without audio send nothing while they stay.
+constexpr Duration silent_still_timeout = 6 * frame_timeout;
 /// Longer than the usual retry delay of encoders, which is up to 10 s.
 constexpr Duration encoder_reconnect_timeout = 15s;
 
 }  // namespace
 
-EncoderConnection::EncoderConnection(Runtime& runtime, std::string ingest_address)
-    : runtime_(runtime),
-      ingest_address_(std::move(ingest_address)),
-      last_frame_time_(runtime.get_observed_time()) {}
+EncoderConnection::EncoderConnection(GatewayContext& context)
+    : context_(context), last_frame_time_(context.loop.get_observed_time()) {}
 
 void EncoderConnection::handle_tick() {
+  if (publisher_) publisher_->handle_tick();
   if (is_stream_closed_) return;
+  const Duration timeout = publisher_ && publisher_->is_silent_still() ? silent_still_timeout : frame_timeout;
   if (publisher_ && publisher_->get_refusal()) {
     refuse(*publisher_->get_refusal());
-  } else if (runtime_.get_observed_time() - last_frame_time_ >= frame_timeout) {
-    refuse(fmt::format("received no H.264 or AAC frame for {} s", frame_timeout / 1s));
+  } else if (context_.loop.get_observed_time() - last_frame_time_ >= timeout) {
+    refuse(fmt::format("received no video or audio frame for {} s", timeout / 1s));
+  } else if (publisher_) {
+    update_warning();
   }
+}
+
+void EncoderConnection::update_warning() {
+  const std::string previous_warning = std::exchange(warning_, publisher_->explain_missing_picture());
+  if (warning_.empty() && previous_warning.empty()) return;
+  const std::string& channel = publisher_->get_channel_name();
+  context_.problems.set_problem(channel, warning_.empty() ? "" : "has no picture: " + warning_,
+                                context_.loop.now());
+  if (warning_.empty() || warning_ == previous_warning) return;
+  spdlog::warn("encoder has no picture: channel={:?} cause={:?}", channel, warning_);
+  send_warning(warning_);
 }
 
 void EncoderConnection::refuse(const std::string& reason) {
   if (is_stream_closed_) return;
-  spdlog::warn("refused encoder: channel={:?} cause={:?}", publisher_ ? publisher_->get_channel_name() : "",
-               reason);
+  const std::string channel = publisher_ ? publisher_->get_channel_name() : "";
+  spdlog::warn("refused encoder: channel={:?} cause={:?}", channel, reason);
+  if (publisher_) context_.problems.set_problem(channel, "was refused: " + reason, context_.loop.now());
   interrupt_stream();
   disconnect(reason);
 }
@@ -40,14 +54,17 @@ bool EncoderConnection::is_finished() const {
   return is_stream_closed_ && (!publisher_ || publisher_->is_finished());
 }
 
-void EncoderConnection::start_stream(std::string_view stream_name) {
-  PublisherOptions options = parse_stream_name(stream_name);
-  options.addresses = {ingest_address_};
-  publisher_.emplace(runtime_, std::move(options));
+void EncoderConnection::start_stream(PublisherOptions options) {
+  if (const auto& check_token = context_.options.check_token) {
+    if (const auto refusal = check_token(options.channel.name, options.token)) throw MediaError(*refusal);
+  }
+  context_.problems.set_problem(options.channel.name, "", context_.loop.now());
+  options.addresses = {context_.options.ingest_address};
+  publisher_.emplace(context_, std::move(options), [this] { announce_start(); });
 }
 
 void EncoderConnection::add_frame(MediaFrame frame) {
-  last_frame_time_ = runtime_.get_observed_time();
+  last_frame_time_ = context_.loop.get_observed_time();
   publisher_->add_frame(std::move(frame));
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 #include <stdexcept>
 
+#include "core/pipeline_selector.h"
 #include "core/unit.h"
 
 namespace tracksplit {
@@ -17,17 +18,58 @@ class MediaError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// One H.264 access unit in Annex B or one ADTS frame, with the encoder's timestamps.
+enum class Codec : uint8_t {
+  /// These two in Annex B.
+  h264,
+  hevc,
+  mpeg2_video,
+  mpeg4_video,
+  sorenson_h263,
+  /// In ADTS, unless the frame has a configuration.
+  aac,
+  aac_latm,
+  mpeg_audio,
+  ac3,
+  dts,
+  opus,
+  smpte_302m,
+  pcm_u8,
+  pcm_s16,
+  pcm_alaw,
+  pcm_mulaw,
+  adpcm,
+  nellymoser,
+  speex,
+};
+
+/// One picture, or a piece of audio, with the encoder's timestamps.
 struct MediaFrame {
   Source source = Source::video;
+  Codec codec = Codec::h264;
+  /// An H.264 IDR picture with its parameter sets.
   bool is_keyframe = false;
+  /// A decoder can start here, though it may need further frames for its first picture.
+  bool is_recovery_point = false;
+  /// Earlier frames, to which this one may refer, are missing.
+  bool follows_loss = false;
   Duration decode_time{};
   /// Presentation time less decode time.
   Duration composition_offset{};
   Bytes payload;
+  /// The largest of the H.264 sequence parameter sets in `payload`.
+  std::optional<PictureSize> picture_size;
+  /// For audio whose payload does not describe itself: the codec's own header, or these two numbers.
+  Bytes configuration;
+  int32_t sample_rate = 0;
+  int32_t channel_count = 0;
+
+  Duration get_presentation_time() const { return decode_time + composition_offset; }
 };
 
-using FrameHandler = std::function<void(MediaFrame)>;
+using MediaFrameHandler = std::function<void(MediaFrame)>;
+
+/// Bounds each queue of one connection's frames.
+inline constexpr size_t max_queued_media_size = 64 * 1024 * 1024;
 
 /// Extends a counter that wraps at `bit_count` bits to the value nearest to the previous one.
 class TimestampUnwrapper {

@@ -8,7 +8,6 @@
 
 #include "media_ingest/rtmp_connection.h"
 #include "media_ingest/srt_connection.h"
-#include "media_ingest/stream_name.h"
 #include "net/tcp_listener.h"
 
 namespace tracksplit {
@@ -18,13 +17,12 @@ constexpr Duration tick_interval = 100ms;
 /// SRT data that the loop has not parsed yet. SRT has no backpressure, so a caller beyond it is closed.
 constexpr size_t max_posted_size = 64 * 1024 * 1024;
 
-bool is_valid_stream_id(const std::string& stream_id) {
+std::optional<std::string> find_passphrase(const MediaGatewayOptions& options, const std::string& stream_id) {
   try {
-    parse_stream_name(stream_id);
-    return true;
+    return resolve_srt_access(options, stream_id).passphrase;
   } catch (const MediaError& error) {
     spdlog::warn("refused SRT caller: cause={:?}", std::string_view(error.what()));
-    return false;
+    return std::nullopt;
   }
 }
 
@@ -35,11 +33,17 @@ class MediaGateway::Impl {
   explicit Impl(MediaGatewayOptions options)
       : options_(std::move(options)),
         loop_(options_.loop),
+        launcher_(loop_, loop_.get_poller(), {}),
+        context_{.loop = loop_,
+                 .options = options_,
+                 .converters = {launcher_,
+                                std::filesystem::read_symlink("/proc/self/exe")
+                                    .replace_filename(converter_program_name),
+                                options_.conversion_cores},
+                 .update_reservation = std::bind_front(&Impl::update_reservation, this)},
         tick_timer_(loop_, tick_interval, [this] { handle_tick(); }) {
-    if (!options_.rtmp_listen_address.empty()) {
-      rtmp_listener_.emplace(loop_, loop_.get_poller(), options_.rtmp_listen_address,
-                             [this](UniqueDescriptor socket) { accept_rtmp(std::move(socket)); });
-    }
+    listen_for_rtmp(rtmp_listener_, options_.rtmp_listen_address, nullptr);
+    listen_for_rtmp(rtmps_listener_, options_.rtmps_listen_address, options_.rtmps_tls.get());
     if (!options_.srt_listen_address.empty()) {
       srt_server_ = start_srt_server(options_.srt_listen_address, make_srt_handlers());
     }
@@ -54,6 +58,8 @@ class MediaGateway::Impl {
     });
   }
 
+  const ProblemLog& get_problems() const { return context_.problems; }
+  std::string get_rtmps_address() const { return rtmps_listener_ ? rtmps_listener_->get_address() : ""; }
   std::string get_rtmp_address() const { return rtmp_listener_ ? rtmp_listener_->get_address() : ""; }
 
   std::string get_srt_address() const {
@@ -63,9 +69,17 @@ class MediaGateway::Impl {
   }
 
  private:
+  void update_reservation(const PublishRequest& request, ChannelId incarnation,
+                          const ReservationHandler& on_result) {
+    options_.update_reservation(request, incarnation, [this, on_result](const ReservationStatus& status) {
+      loop_.post([on_result, status] { on_result(status); });
+    });
+  }
+
   SrtServer::Handlers make_srt_handlers() {
     return {
-        .is_acceptable = is_valid_stream_id,
+        .find_passphrase =
+            [this](const std::string& stream_id) { return find_passphrase(options_, stream_id); },
         .on_connect =
             [this](int socket, std::string stream_id) {
               loop_.post([this, socket, stream_id = std::move(stream_id)] { accept_srt(socket, stream_id); });
@@ -101,14 +115,17 @@ class MediaGateway::Impl {
     return false;
   }
 
-  void accept_rtmp(UniqueDescriptor socket) {
-    if (!can_accept()) return;
-    rtmp_connections_.emplace_back(loop_, loop_.get_poller(), std::move(socket), options_.ingest_address);
+  void listen_for_rtmp(std::optional<TcpListener>& listener, const std::string& address,
+                       const TlsContext* tls) {
+    if (address.empty()) return;
+    listener.emplace(loop_, loop_.get_poller(), address, [this, tls](UniqueDescriptor socket) {
+      if (can_accept()) rtmp_connections_.emplace_back(context_, std::move(socket), tls);
+    });
   }
 
   void accept_srt(int socket, const std::string& stream_id) {
     if (!can_accept()) return srt_server_->close_socket(socket);
-    srt_connections_.try_emplace(socket, loop_, *srt_server_, socket, options_.ingest_address)
+    srt_connections_.try_emplace(socket, context_, *srt_server_, socket)
         .first->second.handle_connect(stream_id);
   }
 
@@ -118,6 +135,7 @@ class MediaGateway::Impl {
   }
 
   void handle_tick() {
+    context_.problems.remove_expired_problems(loop_.now());
     visit_connections([](EncoderConnection& connection) { connection.handle_tick(); });
     std::erase_if(rtmp_connections_, [](const auto& connection) { return connection.is_finished(); });
     std::erase_if(srt_connections_, [](const auto& item) { return item.second.is_finished(); });
@@ -125,9 +143,12 @@ class MediaGateway::Impl {
 
   MediaGatewayOptions options_;
   EventLoop loop_;
+  ProgramLauncher launcher_;
+  GatewayContext context_;
   bool is_draining_ = false;
   std::atomic<size_t> posted_size_ = 0;
   std::optional<TcpListener> rtmp_listener_;
+  std::optional<TcpListener> rtmps_listener_;
   std::unique_ptr<SrtServer> srt_server_;
   std::list<RtmpConnection> rtmp_connections_;
   std::map<int, SrtConnection> srt_connections_;
@@ -139,7 +160,11 @@ MediaGateway::MediaGateway(MediaGatewayOptions options) : impl_(std::make_unique
 MediaGateway::~MediaGateway() = default;
 
 void MediaGateway::drain() { impl_->drain(); }
+std::string MediaGateway::find_encoder_problem(const std::string& channel) const {
+  return impl_->get_problems().find_problem(channel);
+}
 std::string MediaGateway::get_rtmp_address() const { return impl_->get_rtmp_address(); }
+std::string MediaGateway::get_rtmps_address() const { return impl_->get_rtmps_address(); }
 std::string MediaGateway::get_srt_address() const { return impl_->get_srt_address(); }
 
 }  // namespace tracksplit

@@ -1,5 +1,9 @@
 #include "media_ingest/rtmp_connection.h"
 
+#include <openssl/ssl.h>
+
+#include "media_ingest/stream_name.h"
+
 namespace tracksplit {
 namespace {
 
@@ -11,14 +15,22 @@ constexpr Duration linger_timeout = 2s;
 
 }  // namespace
 
-RtmpConnection::RtmpConnection(Runtime& runtime, Poller& poller, UniqueDescriptor socket,
-                               std::string ingest_address)
-    : EncoderConnection(runtime, std::move(ingest_address)),
-      poller_(poller),
+std::shared_ptr<const TlsContext> make_rtmps_context(const TlsFiles& files) {
+  auto context = std::make_shared<TlsContext>(TlsUsage::server, files);
+  SSL_CTX_set_min_proto_version(context->get_handle(), TLS1_2_VERSION);
+  SSL_CTX_set_cipher_list(context->get_handle(), "ECDHE+AESGCM:ECDHE+CHACHA20");
+  return context;
+}
+
+RtmpConnection::RtmpConnection(GatewayContext& context, UniqueDescriptor socket, const TlsContext* tls)
+    : EncoderConnection(context),
+      poller_(context.loop.get_poller()),
       socket_(std::move(socket)),
-      session_({.on_publish = [this](std::string_view stream_name) { start_stream(stream_name); },
+      session_({.on_publish =
+                    [this](std::string_view stream_name) { start_stream(parse_stream_name(stream_name)); },
                 .on_frame = [this](MediaFrame frame) { add_frame(std::move(frame)); },
                 .on_end = [this] { end_stream(); }}) {
+  if (tls != nullptr) tls_.emplace(*tls, "");
   poller_.add(socket_.get(), EPOLLIN, [this](uint32_t) { read_input(); });
 }
 
@@ -30,12 +42,17 @@ void RtmpConnection::handle_tick() {
   EncoderConnection::handle_tick();
   flush_output();
   if (!is_stream_closed()) return;
-  if (!linger_deadline_) linger_deadline_ = runtime_.now() + linger_timeout;
-  if (runtime_.now() >= *linger_deadline_) close_socket();
+  if (!linger_deadline_) linger_deadline_ = context_.loop.now() + linger_timeout;
+  if (context_.loop.now() >= *linger_deadline_) close_socket();
 }
 
 void RtmpConnection::disconnect(const std::string& reason) {
   session_.refuse(reason);
+  flush_output();
+}
+
+void RtmpConnection::announce_start() {
+  session_.announce_start();
   flush_output();
 }
 
@@ -45,9 +62,15 @@ void RtmpConnection::read_input() {
   if (size < 0 && (errno == EAGAIN || errno == EINTR)) return;
   if (size <= 0) return close_socket();
   try {
-    session_.feed(ByteSpan(buffer).first(size));
+    const ByteSpan input = ByteSpan(buffer).first(size);
+    std::array<uint8_t, read_size + TlsSession::max_record_size> plaintext;
+    session_.feed(tls_ ? ByteSpan(plaintext.data(), tls_->decrypt(input, plaintext)) : input);
   } catch (const MediaError& error) {
     refuse(error.what());
+  } catch (const TlsError& error) {
+    refuse(error.what());
+    flush_output();
+    close_socket();
   }
   flush_output();
 }
@@ -56,8 +79,10 @@ void RtmpConnection::read_input() {
 void RtmpConnection::flush_output() {
   const std::string replies = session_.take_output();
   output_.append(replies.data(), replies.size());
-  if (!socket_.is_open() || output_.empty()) return;
-  if (send_queue(socket_.get(), output_) != 0 || output_.size() > max_output_size) close_socket();
+  if (!socket_.is_open()) return;
+  if (tls_) tls_->encrypt(output_, max_output_size);
+  ByteQueue& queue = tls_ ? tls_->get_output() : output_;
+  if (send_queue(socket_.get(), queue) != 0 || output_.size() > max_output_size) close_socket();
 }
 
 void RtmpConnection::close_socket() {

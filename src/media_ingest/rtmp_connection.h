@@ -3,13 +3,18 @@
 #include "media_ingest/encoder_connection.h"
 #include "media_ingest/rtmp_session.h"
 #include "net/poller.h"
+#include "net/tls.h"
 
 namespace tracksplit {
+
+/// Also accepts TLS 1.2, the newest version that OBS and many hardware encoders have.
+std::shared_ptr<const TlsContext> make_rtmps_context(const TlsFiles& files);
 
 /// Runs an RtmpSession on a TCP socket.
 class RtmpConnection final : public EncoderConnection {
  public:
-  RtmpConnection(Runtime& runtime, Poller& poller, UniqueDescriptor socket, std::string ingest_address);
+  /// A null `tls` is plaintext.
+  RtmpConnection(GatewayContext& context, UniqueDescriptor socket, const TlsContext* tls);
   ~RtmpConnection() override;
 
   void handle_tick() override;
@@ -17,12 +22,15 @@ class RtmpConnection final : public EncoderConnection {
 
  private:
   void disconnect(const std::string& reason) override;
+  void announce_start() override;
+  void send_warning(const std::string& text) override { session_.send_warning(text); }
   void read_input();
   void flush_output();
   void close_socket();
 
   Poller& poller_;
   UniqueDescriptor socket_;
+  std::optional<TlsSession> tls_;
   RtmpSession session_;
   ByteQueue output_;
   std::optional<Instant> linger_deadline_;

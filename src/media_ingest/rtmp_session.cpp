@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "media_ingest/amf.h"
+#include "media_ingest/stream_name.h"
 
 namespace tracksplit {
 namespace {
@@ -46,6 +47,12 @@ void RtmpSession::feed(ByteSpan input) {
   }
 }
 
+void RtmpSession::announce_start() {
+  if (state_ != State::publishing) return;
+  send_user_control(stream_begin_event, media_stream_id);
+  send_status("status", "NetStream.Publish.Start", "Publishing.");
+}
+
 void RtmpSession::refuse(std::string_view reason) {
   if (std::exchange(state_, State::ended) >= State::connected) {
     send_status("error", "NetStream.Publish.Rejected", reason);
@@ -77,13 +84,7 @@ void RtmpSession::handle_message(const RtmpMessage& message) {
   switch (message.type) {
     case RtmpMessageType::audio:
     case RtmpMessageType::video:
-      if (state_ != State::publishing) throw MediaError("received media before the publish command");
-      if (auto frame = message.type == RtmpMessageType::video ? flv_.parse_video_tag(reader.get_rest())
-                                                              : flv_.parse_audio_tag(reader.get_rest())) {
-        frame->decode_time = std::chrono::milliseconds(timestamps_.unwrap(message.timestamp_ms));
-        handlers_.on_frame(std::move(*frame));
-      }
-      return;
+      return handle_media(message.type, message.timestamp_ms, reader.get_rest());
     case RtmpMessageType::amf3_command:
       reader.read_bytes(1);  // A format selector; AMF0 values follow.
       [[fallthrough]];
@@ -100,9 +101,33 @@ void RtmpSession::handle_message(const RtmpMessage& message) {
           std::clamp<uint64_t>(reader.read_integer(4), 1, max_acknowledgement_interval);
       return;
     case RtmpMessageType::aggregate:
-      throw MediaError("RTMP aggregate messages are not supported");
+      return handle_aggregate(message);
     default:
       return;
+  }
+}
+
+void RtmpSession::handle_media(RtmpMessageType type, uint32_t timestamp_ms, ByteSpan body) {
+  if (state_ != State::publishing) throw MediaError("received media before the publish command");
+  if (auto frame = type == RtmpMessageType::video ? flv_.parse_video_tag(body) : flv_.parse_audio_tag(body)) {
+    frame->decode_time = std::chrono::milliseconds(timestamps_.unwrap(timestamp_ms));
+    handlers_.on_frame(std::move(*frame));
+  }
+}
+
+// The body is a sequence of FLV tags, the first of which has the time of the message.
+void RtmpSession::handle_aggregate(const RtmpMessage& message) {
+  std::optional<uint32_t> offset_ms;
+  for (BigEndianReader reader(as_bytes(message.body), "RTMP aggregate message"); !reader.empty();) {
+    const auto type = static_cast<RtmpMessageType>(reader.read_integer(1));
+    const size_t size = reader.read_integer(3);
+    const uint32_t timestamp_ms = std::rotr(static_cast<uint32_t>(reader.read_integer(4)), 8);
+    if (!offset_ms) offset_ms = message.timestamp_ms - timestamp_ms;
+    reader.read_bytes(3);  // The stream id.
+    const ByteSpan body = reader.read_bytes(size);
+    reader.read_bytes(4);  // The size again.
+    if (type == RtmpMessageType::video || type == RtmpMessageType::audio)
+      handle_media(type, timestamp_ms + *offset_ms, body);
   }
 }
 
@@ -111,6 +136,7 @@ void RtmpSession::handle_command(ByteSpan body) {
   const std::string_view name = amf::read_string(reader);
   if (name == "connect") {
     send_connect_result(amf::read_number(reader));
+    application_ = amf::read_property(reader, "app");
   } else if (name == "createStream") {
     send_message(RtmpMessageType::amf0_command, encode_result(amf::read_number(reader)) + amf::encode_null() +
                                                     amf::encode_number(media_stream_id));
@@ -118,11 +144,9 @@ void RtmpSession::handle_command(ByteSpan body) {
     if (state_ == State::publishing) throw MediaError("a connection can publish only one stream");
     amf::read_number(reader);
     reader.read_bytes(1);  // The command object: null or undefined.
-    handlers_.on_publish(amf::read_string(reader));
+    handlers_.on_publish(join_rtmp_name(application_, amf::read_string(reader)));
     state_ = State::publishing;
     chunks_.set_max_buffered_size(max_buffered_size);
-    send_user_control(stream_begin_event, media_stream_id);
-    send_status("status", "NetStream.Publish.Start", "Publishing.");
   } else if (name == "play") {
     throw MediaError("this port accepts only publishers; viewers use HLS on an edge");
   } else if (state_ == State::publishing &&

@@ -11,7 +11,7 @@ class RtmpSession {
   /// A handler refuses the stream by throwing MediaError.
   struct Handlers {
     std::function<void(std::string_view stream_name)> on_publish;
-    FrameHandler on_frame;
+    MediaFrameHandler on_frame;
     /// The encoder has ended its stream on purpose.
     std::function<void()> on_end;
   };
@@ -20,8 +20,11 @@ class RtmpSession {
 
   /// Throws MediaError; the caller then calls refuse.
   void feed(ByteSpan input);
+  /// Answers the publish command, once the stream is known to be authorized.
+  void announce_start();
   /// Tells the encoder why its stream is refused, and ignores all further input.
   void refuse(std::string_view reason);
+  void send_warning(std::string_view text) { send_status("warning", "NetStream.Publish.Warning", text); }
   /// Returns and clears the bytes to send.
   std::string take_output() { return std::exchange(output_, {}); }
 
@@ -33,6 +36,8 @@ class RtmpSession {
 
   bool read_handshake(ByteSpan& input);
   void handle_message(const RtmpMessage& message);
+  void handle_media(RtmpMessageType type, uint32_t timestamp_ms, ByteSpan body);
+  void handle_aggregate(const RtmpMessage& message);
   void handle_command(ByteSpan body);
   void send_connect_result(double transaction_id);
   void send_status(std::string_view level, std::string_view code, std::string_view description);
@@ -45,6 +50,7 @@ class RtmpSession {
   /// An incomplete handshake packet or chunk header.
   std::string pending_input_;
   std::string output_;
+  std::string application_;
   RtmpChunkReader chunks_;
   FlvParser flv_;
   TimestampUnwrapper timestamps_{32};

@@ -2,6 +2,7 @@
 
 #include "media_ingest/big_endian.h"
 #include "media_ingest/encoder_connection.h"
+#include "media_ingest/srt_access.h"
 #include "media_ingest/srt_server.h"
 #include "media_ingest/transport_stream_parser.h"
 
@@ -11,14 +12,14 @@ namespace tracksplit {
 /// deliberate end from a lost connection.
 class SrtConnection final : public EncoderConnection {
  public:
-  SrtConnection(Runtime& runtime, SrtServer& server, int socket, std::string ingest_address)
-      : EncoderConnection(runtime, std::move(ingest_address)),
+  SrtConnection(GatewayContext& context, SrtServer& server, int socket)
+      : EncoderConnection(context),
         server_(server),
         socket_(socket),
         parser_([this](MediaFrame frame) { add_frame(std::move(frame)); }) {}
 
   void handle_connect(const std::string& stream_id) {
-    run_or_refuse([&] { start_stream(stream_id); });
+    run_or_refuse([&] { start_stream(resolve_srt_access(context_.options, stream_id).options); });
   }
   void handle_data(const std::string& data) {
     run_or_refuse([&] { parser_.feed(as_bytes(data)); });

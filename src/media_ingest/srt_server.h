@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 namespace tracksplit {
@@ -15,8 +16,8 @@ class SrtServer {
  public:
   /// They run on threads of the module; all but the first on the same one.
   struct Handlers {
-    /// Returns false to reject the caller in its handshake.
-    std::function<bool(const std::string& stream_id)> is_acceptable;
+    /// Returns the passphrase that the caller must use, which may be empty, or nothing to reject it.
+    std::function<std::optional<std::string>(const std::string& stream_id)> find_passphrase;
     std::function<void(int socket, std::string stream_id)> on_connect;
     /// Returns false to close the socket.
     std::function<bool(int socket, std::string data)> on_data;

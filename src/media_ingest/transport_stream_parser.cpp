@@ -6,7 +6,8 @@
 
 #include <map>
 
-#include "media_ingest/aac_checks.h"
+#include "aac/adts.h"
+#include "h264/nal_units.h"
 #include "media_ingest/big_endian.h"
 
 namespace tracksplit {
@@ -17,28 +18,48 @@ using Ticks = std::chrono::duration<int64_t, std::ratio<1, 90'000>>;
 /// biTStream's validators may read a length field's worth beyond a damaged section.
 constexpr size_t section_buffer_size = 2 * (PSI_PRIVATE_MAX_SIZE + PSI_HEADER_SIZE) + 64;
 
-struct Codec {
+/// A video PES packet of unspecified length is complete once this much audio has followed its stuffing,
+/// or three times as much if it has none.
+constexpr Duration video_packet_timeout = 100ms;
+
+struct StreamKind {
   Source source;
-  const char* name;
+  /// Empty if it is unsupported.
+  std::optional<Codec> codec;
 };
 
-std::optional<Codec> identify_codec(uint8_t stream_type, std::string_view descriptors) {
-  static const std::map<uint8_t, Codec> codecs{
-      {0x01, {Source::video, "MPEG-1 video"}},  {0x02, {Source::video, "MPEG-2 video"}},
-      {0x10, {Source::video, "MPEG-4 Part 2"}}, {0x1b, {Source::video, "H.264"}},
-      {0x24, {Source::video, "HEVC"}},          {0x33, {Source::video, "VVC"}},
-      {0x03, {Source::audio, "MP2 or MP3"}},    {0x04, {Source::audio, "MP2 or MP3"}},
-      {0x0f, {Source::audio, "AAC"}},           {0x11, {Source::audio, "AAC in LATM"}},
-      {0x81, {Source::audio, "AC-3"}},          {0x87, {Source::audio, "E-AC-3"}}};
-  // Private streams name their codec in a registration descriptor.
-  static const std::map<std::string_view, Codec> registered_codecs{{"AV01", {Source::video, "AV1"}},
-                                                                   {"Opus", {Source::audio, "Opus"}},
-                                                                   {"AC-3", {Source::audio, "AC-3"}},
-                                                                   {"EAC3", {Source::audio, "E-AC-3"}},
-                                                                   {"BSSD", {Source::audio, "SMPTE 302M"}}};
-  if (const auto found = codecs.find(stream_type); found != codecs.end()) return found->second;
-  for (const auto& [identifier, codec] : registered_codecs) {
-    if (descriptors.find(identifier) != std::string_view::npos) return codec;
+std::optional<StreamKind> identify_stream(uint8_t stream_type, ByteSpan descriptors) {
+  constexpr uint8_t registration_tag = 5;
+  constexpr StreamKind ac3{Source::audio, Codec::ac3};
+  constexpr StreamKind dts{Source::audio, Codec::dts};
+  static const std::map<uint8_t, StreamKind> by_type{{0x01, {Source::video, Codec::mpeg2_video}},
+                                                     {0x02, {Source::video, Codec::mpeg2_video}},
+                                                     {0x10, {Source::video, Codec::mpeg4_video}},
+                                                     {0x1b, {Source::video, Codec::h264}},
+                                                     {0x24, {Source::video, Codec::hevc}},
+                                                     {0x33, {Source::video, std::nullopt}},
+                                                     {0x03, {Source::audio, Codec::mpeg_audio}},
+                                                     {0x04, {Source::audio, Codec::mpeg_audio}},
+                                                     {0x0f, {Source::audio, Codec::aac}},
+                                                     {0x11, {Source::audio, Codec::aac_latm}},
+                                                     {0x81, ac3},
+                                                     {0x82, dts},
+                                                     {0x87, ac3}};
+  // Private streams name their codec in a registration descriptor, or have one of DVB's descriptors.
+  static const std::map<std::string_view, StreamKind> by_registration{
+      {"AV01", {Source::video, std::nullopt}},
+      {"Opus", {Source::audio, Codec::opus}},
+      {"AC-3", ac3},
+      {"EAC3", ac3},
+      {"BSSD", {Source::audio, Codec::smpte_302m}}};
+  static const std::map<uint8_t, StreamKind> by_tag{{0x6a, ac3}, {0x7a, ac3}, {0x7b, dts}};
+  if (by_type.contains(stream_type)) return by_type.at(stream_type);
+  for (BigEndianReader reader(descriptors, "descriptor"); !reader.empty();) {
+    const uint8_t tag = reader.read_integer(1);
+    const std::string_view identifier = as_text(reader.read_bytes(reader.read_integer(1))).substr(0, 4);
+    if (by_tag.contains(tag)) return by_tag.at(tag);
+    if (tag == registration_tag && by_registration.contains(identifier))
+      return by_registration.at(identifier);
   }
   return std::nullopt;
 }
@@ -113,35 +134,36 @@ void TransportStreamParser::parse_program_association(uint8_t* section) {
 
 void TransportStreamParser::parse_program_map(uint8_t* section) {
   if (!pmt_validate(section)) return;
-  PerSource<std::optional<uint16_t>> pids;
-  PerSource<std::string> unsupported_codecs;
+  PerSource<ElementaryStream> selected;
+  std::optional<uint8_t> unsupported_video_type;
   for (int index = 0; index <= UINT8_MAX; ++index) {
     const uint8_t* stream = pmt_get_es(section, index);
     if (stream == nullptr) break;
     const uint8_t type = pmtn_get_streamtype(stream);
-    const auto codec = identify_codec(type, as_text({stream + PMT_ES_SIZE, pmtn_get_desclength(stream)}));
-    if (!codec || pids[codec->source]) continue;
-    if (type == PMT_STREAMTYPE_VIDEO_AVC || type == PMT_STREAMTYPE_AUDIO_ADTS) {
-      pids[codec->source] = pmtn_get_pid(stream);
+    const auto kind = identify_stream(type, {stream + PMT_ES_SIZE, pmtn_get_desclength(stream)});
+    if (!kind || selected[kind->source].pid) continue;
+    if (kind->codec) {
+      selected[kind->source] = {.pid = pmtn_get_pid(stream), .codec = *kind->codec};
     } else {
-      unsupported_codecs[codec->source] = fmt::format("{} (stream type {:#04x})", codec->name, type);
+      unsupported_video_type = type;
     }
   }
+  if (!selected.video.pid && unsupported_video_type) {
+    throw MediaError(fmt::format("unsupported video codec with stream type {:#04x}: expected H.264 or HEVC",
+                                 *unsupported_video_type));
+  }
   for (const Source source : all_sources) {
-    if (!pids[source] && !unsupported_codecs[source].empty()) {
-      const bool is_video = source == Source::video;
-      throw MediaError(fmt::format("unsupported {} codec {}: expected {}", is_video ? "video" : "audio",
-                                   unsupported_codecs[source], is_video ? "H.264" : "AAC-LC in ADTS"));
-    }
-    if (streams_[source].pid == pids[source]) continue;
+    if (streams_[source].pid == selected[source].pid && streams_[source].codec == selected[source].codec)
+      continue;
     discard_damaged_data(source);
-    streams_[source] = {.pid = pids[source]};
+    streams_[source] = selected[source];
   }
 }
 
 void TransportStreamParser::assemble_pes_packet(Source source, ByteSpan packet, ByteSpan payload) {
   ElementaryStream& stream = streams_[source];
   const uint8_t* header = packet.data();
+  if (source == Source::video) video_silence_.reset();
   const uint8_t counter = ts_get_cc(header);
   const auto last_counter = std::exchange(stream.continuity_counter, counter);
   const bool is_counter_reset =
@@ -172,7 +194,7 @@ void TransportStreamParser::assemble_pes_packet(Source source, ByteSpan packet, 
 void TransportStreamParser::discard_damaged_data(Source source) {
   streams_[source].pes_packet.clear();
   if (source == Source::video) {
-    is_awaiting_keyframe_ = true;
+    has_lost_video_ = true;
   } else {
     partial_audio_frame_.clear();
     is_audio_aligned_ = false;
@@ -198,11 +220,25 @@ void TransportStreamParser::parse_pes_packet(Source source) {
   const uint64_t dts = has_dts ? pes_get_dts(header) : pts;
   const Ticks decode_ticks(timestamps_.unwrap(dts));
   const auto decode_time = floor<Duration>(decode_ticks);
-  if (source == Source::audio) return emit_audio_frames(payload, decode_time);
+  if (source == Source::audio) {
+    // The last frame before a pause must not wait for the next one.
+    const Duration step = decode_time - std::exchange(last_audio_time_, decode_time);
+    // The first step began before the last byte of video, and a jump of the clock proves nothing.
+    video_silence_ =
+        video_silence_ ? *video_silence_ + std::clamp(step, Duration{}, video_packet_timeout) : 0us;
+    if (video_silence_ >= video_packet_timeout * (streams_.video.is_last_packet_padded ? 1 : 3))
+      parse_pes_packet(Source::video);
+    return emit_audio_frames(payload, decode_time);
+  }
 
-  std::optional<MediaFrame> frame = access_units_.build_frame(split_annex_b(payload));
-  if (!frame || (is_awaiting_keyframe_ && !frame->is_keyframe)) return;
-  is_awaiting_keyframe_ = false;
+  const Codec codec = streams_.video.codec;
+  // The decoders of the older codecs find their own starting point.
+  std::optional<MediaFrame> frame =
+      codec == Codec::h264 || codec == Codec::hevc
+          ? access_units_.build_frame(codec, h264::split_annex_b(payload))
+          : MediaFrame{.codec = codec, .is_recovery_point = true, .payload = Bytes::copy_from(payload)};
+  if (!frame) return;
+  frame->follows_loss = std::exchange(has_lost_video_, false);
   frame->decode_time = decode_time;
   const Ticks offset(TimestampUnwrapper::extend_sign(pts - dts, timestamp_bit_count));
   frame->composition_offset = floor<Duration>(decode_ticks + offset) - decode_time;
@@ -211,6 +247,14 @@ void TransportStreamParser::parse_pes_packet(Source source) {
 
 // `time` belongs to the first frame that starts in `payload`.
 void TransportStreamParser::emit_audio_frames(ByteSpan payload, std::optional<Duration> time) {
+  if (streams_.audio.codec != Codec::aac) {
+    // The converter finds the frames of other codecs.
+    next_audio_time_ = time.value_or(next_audio_time_);
+    return on_frame_({.source = Source::audio,
+                      .codec = streams_.audio.codec,
+                      .decode_time = next_audio_time_,
+                      .payload = Bytes::copy_from(payload)});
+  }
   if (!is_audio_aligned_ && (!time || !starts_with_adts_sync_word(payload))) return;
   is_audio_aligned_ = true;
   bool is_continued_frame = !partial_audio_frame_.empty();
@@ -218,11 +262,11 @@ void TransportStreamParser::emit_audio_frames(ByteSpan payload, std::optional<Du
   while (true) {
     if (time && !std::exchange(is_continued_frame, false))
       next_audio_time_ = *std::exchange(time, std::nullopt);
-    if (input.size() >= 2 && !starts_with_adts_sync_word(input)) return discard_damaged_data(Source::audio);
-    const std::optional<AdtsHeader> header = parse_supported_adts_header(input);
+    const std::optional<AdtsHeader> header = parse_adts_header(input);
+    if (!header && input.size() >= AdtsHeader::min_size) return discard_damaged_data(Source::audio);
     if (!header || header->frame_size > input.size()) break;
     on_frame_({.source = Source::audio,
-               .is_keyframe = true,
+               .codec = Codec::aac,
                .decode_time = next_audio_time_,
                .payload = Bytes::copy_from(input.first(header->frame_size))});
     next_audio_time_ += header->format.get_duration(1);

@@ -1,14 +1,14 @@
 #pragma once
 
-#include "media_ingest/h264.h"
+#include "media_ingest/access_unit_builder.h"
 
 namespace tracksplit {
 
-/// Extracts the first H.264 and the first AAC stream of the first program of an MPEG transport stream.
-/// After lost packets it drops the damaged frames, and video until the next keyframe.
+/// Extracts the first video and the first audio stream of the first program of an MPEG transport stream.
+/// After lost packets it drops the damaged frames.
 class TransportStreamParser {
  public:
-  explicit TransportStreamParser(FrameHandler on_frame) : on_frame_(std::move(on_frame)) {}
+  explicit TransportStreamParser(MediaFrameHandler on_frame) : on_frame_(std::move(on_frame)) {}
 
   /// Throws MediaError for an unsupported codec, or input that is no transport stream.
   void feed(ByteSpan input);
@@ -22,6 +22,7 @@ class TransportStreamParser {
   };
   struct ElementaryStream {
     std::optional<uint16_t> pid;
+    Codec codec = Codec::h264;
     std::optional<uint8_t> continuity_counter;
     /// Empty until the next packet with the unit start flag.
     std::vector<uint8_t> pes_packet;
@@ -38,14 +39,17 @@ class TransportStreamParser {
   void parse_pes_packet(Source source);
   void emit_audio_frames(ByteSpan payload, std::optional<Duration> time);
 
-  FrameHandler on_frame_;
+  MediaFrameHandler on_frame_;
   std::string partial_packet_;
   Table program_association_{.pid = 0};
   Table program_map_;
   PerSource<ElementaryStream> streams_;
   TimestampUnwrapper timestamps_{33};
   AccessUnitBuilder access_units_;
-  bool is_awaiting_keyframe_ = false;
+  bool has_lost_video_ = false;
+  /// The audio that has arrived since the last packet of video.
+  std::optional<Duration> video_silence_;
+  Duration last_audio_time_{};
   /// An ADTS frame that continues in the next PES packet.
   std::string partial_audio_frame_;
   bool is_audio_aligned_ = false;

@@ -1,47 +1,44 @@
 #pragma once
 
-#include <deque>
 #include <queue>
 
-#include "aac/adts.h"
-#include "media_ingest/timeline.h"
+#include "media_ingest/audio_clock.h"
+#include "media_ingest/media_frame.h"
 
 namespace tracksplit {
 
-/// Gives an encoder's frames the timestamps that Unit requires.
+/// Gives the frames of a StreamNormalizer the timestamps that Unit requires.
 class UnitBuilder {
  public:
   using UnitHandler = std::function<void(Unit)>;
 
-  UnitBuilder(Duration frame_interval, UnitHandler on_unit)
-      : frame_interval_(frame_interval), on_unit_(std::move(on_unit)) {}
+  explicit UnitBuilder(UnitHandler on_unit) : on_unit_(std::move(on_unit)) {}
 
-  /// Throws MediaError if the frame is too large, or if keyframes are too far apart.
+  /// The duration of later video units.
+  void set_frame_interval(Duration interval) { frame_interval_ = interval; }
   void add_frame(MediaFrame frame);
-  /// Emits the video frames that wait for later ones.
+  /// Emits the frames that wait for later ones.
   void flush();
 
  private:
   void add_video_frame(MediaFrame frame);
   void emit_video_frame();
-  void add_audio_frame(MediaFrame frame);
+  void emit_audio_frame(std::optional<Duration> time);
 
-  Duration frame_interval_;
   UnitHandler on_unit_;
-  Timeline timeline_;
-  PerSource<std::optional<Duration>> last_timestamps_;
+  Duration frame_interval_ = 40ms;
 
   /// In decode order.
   std::deque<MediaFrame> waiting_frames_;
   /// As many as `waiting_frames_`: the presentation times that no unit has carried yet.
   std::priority_queue<Duration, std::vector<Duration>, std::greater<>> presentation_times_;
+  std::optional<Duration> last_video_timestamp_;
   bool has_keyframe_ = false;
-  /// Of the last keyframe, or of the first frame before that.
-  std::optional<Duration> group_start_time_;
 
-  std::optional<AacFormat> audio_format_;
-  Duration audio_start_time_{};
-  int64_t audio_frame_count_ = 0;
+  std::deque<Bytes> waiting_packets_;
+  /// The time of the first video frame since the last audio packet.
+  std::optional<Duration> audio_pause_start_;
+  AudioClock audio_clock_{[this](std::optional<Duration> time) { emit_audio_frame(time); }};
 };
 
 }  // namespace tracksplit

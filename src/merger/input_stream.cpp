@@ -16,7 +16,7 @@ constexpr Duration idle_publisher_timeout = 5 * publisher_timeout;
 constexpr Duration silence_timeout = 1s;
 constexpr Duration start_timeout = 3s;
 /// A backup takes over from a session that has sent no unit for this long.
-constexpr Duration takeover_timeout = silence_timeout * 7 / 10;
+constexpr Duration takeover_timeout = silence_timeout * 6 / 10;
 /// A pause of both sources adds at most this much to the silence of one.
 constexpr Duration max_silence_step = 100ms;
 /// How far a gap stays behind the running source, so that the silent one can resume with a little lag.

@@ -1,79 +1,15 @@
-#include "media_ingest/media_gateway.h"
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 
-#include <gmock/gmock.h>
-
-#include <list>
-
-#include "media_ingest/clip/ffmpeg_process.h"
-#include "media_ingest/clip/flash_and_beep.h"
-#include "protocol/client_messages.h"
+#include "launcher/temporary_directory.h"
+#include "media_ingest/gateway_fixture.h"
+#include "media_ingest/rtmp_connection.h"
+#include "security/credentials.h"
 
 namespace tracksplit {
 namespace {
 
 using testing::HasSubstr;
-
-/// ffmpeg publishes through a real gateway to an ingest that records and acknowledges everything.
-class MediaGatewayTest : public testing::Test {
- protected:
-  void handle(Connection& connection, const PublishRequest& message) {
-    request = message;
-    refusal ? connection.send(*refusal) : connection.send(PublishAccepted{ChannelId{1}, progress});
-  }
-  void handle(Connection& connection, const PublishUnit& message) {
-    const Unit& unit = message.unit;
-    if (unit.sequence == progress.next_sequence[unit.source]) units[unit.source].push_back(unit);
-    progress.next_sequence[unit.source] = units[unit.source].size();
-    connection.send(PublishAck{progress});
-  }
-  void handle(Connection& connection, const PublishEnd&) {
-    progress.is_ended = true;
-    connection.send(PublishAck{progress});
-  }
-
-  void accept_connection(std::unique_ptr<Connection> accepted) {
-    Connection& connection = *connections.emplace_back(std::move(accepted));
-    connection.set_handlers({.on_frame = [this, &connection](const Frame& frame) {
-      dispatch_frame<PublishRequest, PublishUnit, PublishEnd>(
-          frame, [&](const auto& message) { handle(connection, message); });
-    }});
-  }
-
-  bool run_until(const std::function<bool()>& condition) {
-    const Instant deadline = loop.now() + 120s;
-    const PeriodicTimer timer(loop, 50ms, [&] {
-      for (const auto& connection : connections) connection->send(Heartbeat{});
-      if (condition() || loop.now() > deadline) loop.stop();
-    });
-    loop.run();
-    return condition();
-  }
-
-  /// Returns what ffmpeg printed.
-  std::string publish_clip(const ClipOptions& clip, const std::string& url) {
-    FfmpegProcess encoder(format_clip_arguments(clip, url));
-    return run_until([&] { return !encoder.is_running(); }) ? encoder.get_errors() : "timeout";
-  }
-
-  std::string get_rtmp_url(const std::string& name = "news") const {
-    return "rtmp://" + gateway.get_rtmp_address() + "/live/" + name;
-  }
-  std::string get_srt_url(const std::string& name = "news") const {
-    return "srt://" + gateway.get_srt_address() + "?linger=5&latency=1000000&streamid=" + name;
-  }
-
-  EventLoop loop;
-  std::list<std::unique_ptr<Connection>> connections;
-  std::unique_ptr<Listener> listener =
-      loop.listen("127.0.0.1:0", [this](auto accepted) { accept_connection(std::move(accepted)); });
-  MediaGateway gateway{{.rtmp_listen_address = "127.0.0.1:0",
-                        .srt_listen_address = "127.0.0.1:0",
-                        .ingest_address = listener->get_address()}};
-  std::optional<Error> refusal;
-  PublishRequest request;
-  PublishProgress progress;
-  PerSource<std::vector<Unit>> units;
-};
 
 struct EncoderCase {
   const char* name;
@@ -148,6 +84,7 @@ TEST_F(MediaGatewayTest, RequestDeclaresThePictureSize) {
       {"321x181", "-pix_fmt yuv444p -x264-params cqm=jvt"},
       {"720x484", "-flags +ildct -x264-params cqm4=6,12,19,26,12,19,26,31,19,26,31,35,26,31,35,39"}};
   for (const auto& [size, arguments] : cases) {
+    reservation.reset();
     const ClipOptions clip{.duration_s = 0.3,
                            .is_real_time = false,
                            .extra_arguments = fmt::format("-s {} {}", size, arguments)};
@@ -157,10 +94,102 @@ TEST_F(MediaGatewayTest, RequestDeclaresThePictureSize) {
   }
 }
 
-TEST_F(MediaGatewayTest, RtmpEncoderIsToldUnsupportedCodec) {
+TEST_F(MediaGatewayTest, CodecWithoutConversionCapacityIsRefused) {
+  options.conversion_cores = 0;
   EXPECT_THAT(publish_clip({.duration_s = 60, .extra_arguments = "-c:a libmp3lame"}, get_rtmp_url()),
-              HasSubstr("unsupported audio codec MP3"));
+              HasSubstr("no capacity to convert the audio"));
+  EXPECT_THAT(gateway->find_encoder_problem("news"), HasSubstr("was refused: this ingest has no capacity"));
   EXPECT_TRUE(connections.empty());
+}
+
+TEST_F(MediaGatewayTest, StreamWithoutPictureIsExplained) {
+  const FfmpegProcess encoder(
+      format_clip_arguments({.duration_s = 200, .extra_arguments = "-vn"}, get_rtmp_url()));
+  EXPECT_TRUE(run_until(
+      [&] { return gateway->find_encoder_problem("news") == "has no picture: the encoder sends no video"; }));
+}
+
+TEST_F(MediaGatewayTest, BackupStartsWithAKeyframeInTheMiddleOfItsGroup) {
+  is_occupied = true;
+  const FfmpegProcess encoder(format_clip_arguments(
+      {.duration_s = 200, .b_frame_count = 2, .extra_arguments = "-g 9000"}, get_rtmp_url()));
+  ASSERT_TRUE(run_until([&] { return reservation.has_value(); }));
+  const Instant takeover_time = loop.now() + 3s;
+  run_until([&] { return loop.now() >= takeover_time; });
+  is_occupied = false;
+  handle(*connections.back(), request);
+  ASSERT_TRUE(run_until([&] { return units.video.size() >= 70; }));
+  units.video.resize(60);
+  EXPECT_TRUE(units.video[0].has_flag(unit_flags::keyframe));
+  EXPECT_GT(units.video[0].timestamp, SourceTime(1s));
+  EXPECT_LT(abs(units.video[0].timestamp - units.audio[0].timestamp), 250ms);
+  const ClipAnalysis analysis = analyze_clip(units);
+  EXPECT_EQ(analysis.errors, "");
+  EXPECT_GE(analysis.flash_times.size(), 2);
+}
+
+TEST_F(MediaGatewayTest, RtmpsCarriesTheStream) {
+  const TemporaryDirectory directory;
+  create_credentials({directory.get_path() / "authority", directory.get_path() / "node"});
+  options.rtmps_listen_address = "127.0.0.1:0";
+  options.rtmps_tls = make_rtmps_context(Credentials(directory.get_path() / "node").get_tls_files());
+  const std::string path = get_gateway().get_rtmps_address() + "/news";
+  EXPECT_NE(publish_clip({}, "rtmp://" + path), "");
+  ASSERT_EQ(publish_clip({.is_real_time = false}, "rtmps://" + path), "");
+  ASSERT_TRUE(run_until([&] { return progress.is_ended; }));
+  EXPECT_EQ(request.channel.name, "news");
+  EXPECT_EQ(units.video.size(), 120);
+}
+
+/// The only valid token is "claims.secret-signature".
+class SecuredGatewayTest : public MediaGatewayTest {
+ protected:
+  void SetUp() override {
+    options.check_token = [](std::string_view, std::string_view token) {
+      return token == "claims.secret-signature" ? std::nullopt : std::optional<std::string>("invalid token");
+    };
+    options.compute_token_signature = [](std::string_view, std::string_view text) {
+      return text == "claims" ? std::optional<std::string>("secret-signature") : std::nullopt;
+    };
+    options.requires_srt_encryption = true;
+    spdlog::default_logger()->sinks().push_back(log);
+  }
+  void TearDown() override {
+    gateway.reset();
+    spdlog::default_logger()->sinks().pop_back();
+    EXPECT_THAT(log->last_formatted(), testing::Not(testing::IsEmpty()));
+    EXPECT_THAT(log->last_formatted(), testing::Each(testing::Not(HasSubstr("secret"))));
+  }
+
+  std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> log =
+      std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(100);
+};
+
+TEST_F(SecuredGatewayTest, RtmpIsRefusedBeforePublishStart) {
+  revocation = "the token is revoked";
+  for (const char* name : {"news", "claims.secret-signature", "news?token=secret", "news?secret",
+                           "news?token=claims.secret-signature", "news?video_kbps=secret"}) {
+    // ffmpeg prints the URL only if it cannot open its output, which waits for Publish.Start.
+    EXPECT_THAT(publish_clip({.duration_s = 60}, get_rtmp_url(name)),
+                HasSubstr("\n" + get_rtmp_url(name) + ": "));
+  }
+  EXPECT_TRUE(connections.empty());
+}
+
+TEST_F(SecuredGatewayTest, SrtNeedsTheSignatureAsItsPassphrase) {
+  const auto publish = [&](const std::string& arguments) {
+    const std::string url = "srt://" + get_gateway().get_srt_address() + "?linger=5&latency=1000000";
+    return publish_clip({.is_real_time = false, .extra_arguments = "-srt_streamid " + arguments}, url);
+  };
+  for (const char* arguments :
+       {"news?token=claims", "news?token=claims -passphrase wrong-signature",
+        "news%3Ftoken%3Dclaims.secret-signature", "news -passphrase secret-signature"}) {
+    EXPECT_THAT(publish(arguments), HasSubstr("failed")) << arguments;
+  }
+  EXPECT_TRUE(connections.empty());
+  EXPECT_EQ(publish("news?token=claims -passphrase secret-signature"), "");
+  EXPECT_TRUE(run_until([&] { return units.video.size() == 120; }));
+  EXPECT_EQ(request.token, "claims.secret-signature");
 }
 
 TEST_F(MediaGatewayTest, RtmpEncoderIsToldRefusalOfCluster) {
@@ -172,7 +201,7 @@ TEST_F(MediaGatewayTest, RtmpEncoderIsToldRefusalOfCluster) {
 TEST_F(MediaGatewayTest, RtmpConnectionWithoutHandshakeTimesOut) {
   const auto start_time = std::chrono::steady_clock::now();
   // It sends nothing, and reads until the connection closes.
-  FfmpegProcess client("-f u8 -i tcp://" + gateway.get_rtmp_address() + " -f null -");
+  FfmpegProcess client("-f u8 -i tcp://" + get_gateway().get_rtmp_address() + " -f null -");
   ASSERT_TRUE(run_until([&] { return !client.is_running(); }));
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, 9s) << client.get_errors();
 }

@@ -10,7 +10,10 @@ namespace tracksplit::rtmp_samples {
 using namespace std::string_literals;
 
 inline const std::string handshake = "\3" + std::string(2 * 1536, 'h');
-inline const std::string video_configuration = "\x17\0\0\0\0\1\x64\0\x1f\xff\xe1\0\2\x67S\1\0\2\x68P"s;
+/// Baseline profile, 16x16.
+inline const std::string sequence_parameter_set = "\x67\x42\xc0\x0a\xda\x79"s;
+inline const std::string video_configuration =
+    "\x17\0\0\0\0\1\x42\xc0\x0a\xff\xe1\0\6"s + sequence_parameter_set + "\1\0\2\x68P"s;
 /// AAC-LC, 44.1 kHz, stereo.
 inline const std::string audio_configuration = "\xaf\0\x12\x10"s;
 

@@ -14,7 +14,10 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 struct RecordingSession {
-  explicit RecordingSession(const std::string& input = handshake + encode_preamble()) { feed(input); }
+  explicit RecordingSession(const std::string& input = handshake + encode_preamble()) {
+    feed(input);
+    session.announce_start();
+  }
 
   /// One byte at a time, so that every field is split.
   void feed(const std::string& input) {
@@ -39,12 +42,13 @@ TEST(RtmpSessionTest, ConvertsTagsToAnnexBAndAdts) {
   RecordingSession recording;
   recording.feed(encode_message(RtmpMessageType::video, 40, encode_keyframe_tag(2, -33)) +
                  encode_message(RtmpMessageType::audio, 46, "\xaf\1xyz") + encode_command("deleteStream"));
-  EXPECT_EQ(recording.stream_name, "news");
+  EXPECT_EQ(parse_stream_name(recording.stream_name).channel.name, "news");
   EXPECT_THAT(recording.session.take_output(), HasSubstr("NetStream.Publish.Start"));
   ASSERT_THAT(recording.get_times_ms(), ElementsAre(40, 46));
   EXPECT_TRUE(recording.frames[0].is_keyframe);
   EXPECT_EQ(recording.frames[0].composition_offset, -33ms);
-  EXPECT_EQ(recording.frames[0].payload.as_text(), "\0\0\0\1\x67S\0\0\0\1\x68P\0\0\0\1\x65\x65"s);
+  EXPECT_EQ(recording.frames[0].payload.as_text(),
+            "\0\0\0\1"s + sequence_parameter_set + "\0\0\0\1\x68P\0\0\0\1\x65\x65"s);
   EXPECT_EQ(recording.frames[1].payload.as_text(), "\xff\xf1\x50\x80\x01\x5f\xfcxyz");
   EXPECT_TRUE(recording.is_ended);
 }
@@ -88,11 +92,9 @@ TEST(RtmpSessionTest, CompressedHeadersAddDeltas) {
 
 TEST(RtmpSessionTest, RefusalNamesItsCause) {
   const std::pair<std::string, std::string> cases[] = {
-      {encode_message(RtmpMessageType::video, 0, "\x90hvc1"), "HEVC"},
-      {encode_message(RtmpMessageType::video, 0, "\x14"), "VP6"},
-      {encode_message(RtmpMessageType::audio, 0, "\x2f"), "MP3"},
-      {encode_message(RtmpMessageType::audio, 0, "\xaf\0\x2b\x92"s), "HE-AAC"},
-      {encode_message(RtmpMessageType::audio, 0, "\xaf\0\x11\xb0"s), "channel configuration 6"},
+      {encode_message(RtmpMessageType::video, 0, "\x90vp09"), "vp09"},
+      {encode_message(RtmpMessageType::video, 0, "\x14"), "video codec id 4"},
+      {encode_message(RtmpMessageType::audio, 0, "\xffx"), "audio codec id 15"},
       {encode_message(RtmpMessageType::video, 0, encode_keyframe_tag(9).substr(0, 12)),
        "truncated FLV video"},
       {encode_message(RtmpMessageType::set_chunk_size, 0, "\0\0\0\0"s), "chunk size is 0"},
@@ -105,22 +107,20 @@ TEST(RtmpSessionTest, RefusalNamesItsCause) {
   EXPECT_THAT([] { RecordingSession("GET /"); }, ThrowsMessage<MediaError>(HasSubstr("RTMP version 71")));
 }
 
-TEST(StreamNameTest, AcceptsEachSyntax) {
-  for (const char* name : {"news", "live/news", "/live/news?", "#!::m=publish,r=live/news"}) {
-    EXPECT_EQ(parse_stream_name(name).channel.name, "news");
-  }
-  const PublisherOptions options = parse_stream_name("news?token=a=b&languages=es,ca&playout_delay_ms=900");
-  EXPECT_EQ(options.token, "a=b");
-  EXPECT_THAT(options.channel.languages, ElementsAre("es", "ca"));
-  EXPECT_EQ(options.channel.playout_delay, 900ms);
-  for (const char* name : {"", "#!::r=news,m=request", "#!::r=news?languages=es,fr",
-                           "#!::r=news?languages=es,fr&token=a", "news?video_kbps=-1", "news?color=red"}) {
-    EXPECT_THROW(parse_stream_name(name), MediaError) << name;
-  }
-  for (const char* name : {"news&token=secret", "news/token=secret"}) {
-    EXPECT_THAT([&] { parse_stream_name(name); },
-                ThrowsMessage<MediaError>(testing::Not(HasSubstr("secret"))));
-  }
+TEST(RtmpSessionTest, AudioBeforeItsHeaderIsDropped) {
+  RecordingSession recording(handshake + encode_command("publish", amf::encode_string("news")));
+  recording.feed(encode_message(RtmpMessageType::audio, 0, "\xaf\1xyz") +
+                 encode_message(RtmpMessageType::audio, 10, audio_configuration) +
+                 encode_message(RtmpMessageType::audio, 23, "\xaf\1xyz"));
+  EXPECT_THAT(recording.get_times_ms(), ElementsAre(23));
+}
+
+TEST(RtmpSessionTest, AggregateMessageYieldsItsTags) {
+  RecordingSession recording;
+  recording.feed(encode_message(RtmpMessageType::aggregate, 1000,
+                                "\x08\0\0\3\0\0\x10\0\0\0\0\xaf\1x\0\0\0\x0e"
+                                "\x08\0\0\3\0\0\x27\0\0\0\0\xaf\1y\0\0\0\x0e"s));
+  EXPECT_THAT(recording.get_times_ms(), ElementsAre(1000, 1023));
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ PerSource<std::vector<MediaFrame>> parse_stream(std::string_view stream) {
   return frames;
 }
 
-TEST(TransportStreamParserTest, LostPacketDropsVideoUntilNextKeyframe) {
+TEST(TransportStreamParserTest, LostPacketDropsItsFrameAndMarksTheNext) {
   std::string stream = encode_clip("-an");
   const std::vector<MediaFrame> complete = parse_stream(stream).video;
   ASSERT_EQ(complete.size(), 120);
@@ -43,21 +43,21 @@ TEST(TransportStreamParserTest, LostPacketDropsVideoUntilNextKeyframe) {
 
   const std::vector<MediaFrame> frames = parse_stream(stream).video;
   // Frame 39 is lost, and frame 38 cannot be known to be complete.
-  ASSERT_EQ(frames.size(), 38 + 60);
-  EXPECT_TRUE(frames[38].is_keyframe);
-  EXPECT_EQ(frames[38].payload, complete[60].payload);
+  ASSERT_EQ(frames.size(), 118);
+  EXPECT_EQ(std::ranges::count(frames, true, &MediaFrame::follows_loss), 2) << "the first frame counts too";
+  EXPECT_TRUE(frames[38].follows_loss);
+  EXPECT_EQ(frames[38].payload, complete[40].payload);
 }
 
-TEST(TransportStreamParserTest, UnsupportedCodecIsNamed) {
-  const std::pair<std::string, std::string> cases[] = {
-      {"-c:v mpeg2video -sc_threshold 1000000000", "MPEG-2 video"},
-      {"-c:a ac3", "AC-3"},
-      {"-c:a libopus", "Opus"},
-      {"-ac 6", "channel configuration 6"}};
-  for (const auto& item : cases) {
-    EXPECT_THAT([&] { parse_stream(encode_clip(item.first)); },
-                ThrowsMessage<MediaError>(HasSubstr(item.second)));
-  }
+TEST(TransportStreamParserTest, LastFrameBeforeAPauseDoesNotWaitForTheNext) {
+  size_t frame_count = 0;
+  TransportStreamParser parser(
+      [&](const MediaFrame& frame) { frame_count += frame.source == Source::video ? 1 : 0; });
+  parser.feed(as_bytes(encode_clip("-vf trim=end_frame=10")));
+  EXPECT_EQ(frame_count, 10);
+}
+
+TEST(TransportStreamParserTest, OtherFormatIsRefused) {
   EXPECT_THAT([] { parse_stream(std::string(200, 'F')); },
               ThrowsMessage<MediaError>(HasSubstr("sync byte 0x46")));
 }

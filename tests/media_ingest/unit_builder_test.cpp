@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "aac/adts.h"
+
 namespace tracksplit {
 namespace {
 
@@ -23,10 +25,10 @@ class UnitBuilderTest : public testing::Test {
   std::array<uint8_t, 4> raw{};
   PerSource<std::vector<int64_t>> times_us;
   std::vector<int32_t> offsets_ms;
-  UnitBuilder builder{40ms, [this](const Unit& unit) {
-                        times_us[unit.source].push_back(unit.timestamp.time_since_epoch().count());
-                        offsets_ms.push_back(unit.presentation_offset_us / 1000);
-                      }};
+  UnitBuilder builder{[this](const Unit& unit) {
+    times_us[unit.source].push_back(unit.timestamp.time_since_epoch().count());
+    offsets_ms.push_back(unit.presentation_offset_us / 1000);
+  }};
 };
 
 TEST_F(UnitBuilderTest, BFramesCarryRankedPresentationTimes) {
@@ -47,28 +49,17 @@ TEST_F(UnitBuilderTest, VideoStartsAtKeyframeAndNeverRepeatsTimestamp) {
   EXPECT_THAT(times_us.video, ElementsAre(40'000, 41'000, 80'000));
 }
 
-TEST_F(UnitBuilderTest, AudioFollowsSampleCountUntilPacketsAreLost) {
-  for (const int64_t time : {0, 23, 46, 70, 23, 200, 223}) add_audio(time);
-  EXPECT_THAT(times_us.audio, ElementsAre(0, 23'219, 46'439, 69'659, 200'000, 223'219));
+TEST_F(UnitBuilderTest, VideoThatGoesBackResumesAtAKeyframe) {
+  add_video(400, 400);
+  for (const int64_t time : {200, 440, 480}) add_video(time, time, false);
+  add_video(520, 520);
+  EXPECT_THAT(times_us.video, ElementsAre(400'000, 520'000));
 }
 
-TEST_F(UnitBuilderTest, RestartAtZeroKeepsSourcesInSync) {
-  add_video(16'777'200, 16'777'200);
-  add_audio(16'777'210);
-  add_video(24, 24);
-  add_audio(54);
-  EXPECT_THAT(times_us.video, ElementsAre(16'777'200'000, 16'777'250'000));
-  EXPECT_THAT(times_us.audio, ElementsAre(16'777'210'000, 16'777'280'000));
-}
-
-TEST_F(UnitBuilderTest, OutlierDoesNotShiftItsSource) {
-  for (const int64_t time : {0, 9'000'000, 80, 120}) add_video(time, time);
-  EXPECT_THAT(times_us.video, ElementsAre(0, 40'000, 80'000, 120'000));
-}
-
-TEST_F(UnitBuilderTest, StreamWithoutIdrFramesIsRefused) {
-  for (int64_t time = 0; time <= 20'000; time += 40) add_video(time, time, false);
-  EXPECT_THROW(add_video(20'040, 20'040, false), MediaError);
+TEST_F(UnitBuilderTest, AudioThatStopsIsEmittedWhileVideoGoesOn) {
+  add_audio(0);
+  for (int64_t time = 0; time < 500; time += 40) add_video(time, time);
+  EXPECT_THAT(times_us.audio, ElementsAre(0));
 }
 
 }  // namespace

@@ -85,8 +85,14 @@ class LibsrtServer final : public SrtServer {
 
  private:
   static int check_caller(void* server, SRTSOCKET socket, int, const sockaddr*, const char* stream_id) {
-    if (static_cast<LibsrtServer*>(server)->handlers_.is_acceptable(stream_id == nullptr ? "" : stream_id))
+    const std::optional<std::string> passphrase =
+        static_cast<LibsrtServer*>(server)->handlers_.find_passphrase(stream_id == nullptr ? "" : stream_id);
+    // libsrt then rejects a caller with another passphrase or none, as SRTO_ENFORCEDENCRYPTION is the
+    // default.
+    if (passphrase && (passphrase->empty() || srt_setsockflag(socket, SRTO_PASSPHRASE, passphrase->data(),
+                                                              static_cast<int>(passphrase->size())) == 0)) {
       return 0;
+    }
     srt_setrejectreason(socket, SRT_REJX_BAD_REQUEST);
     return -1;
   }

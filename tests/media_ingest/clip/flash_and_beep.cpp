@@ -66,8 +66,8 @@ ClipAnalysis analyze_clip(const PerSource<std::vector<Unit>>& units) {
   ClipAnalysis analysis;
   // One byte of brightness per picture, in presentation order, which is the order of the units' timestamps.
   const std::string pictures = decode_units(
-      units.video, "h264", "-fps_mode passthrough -vf scale=1:1:flags=area -pix_fmt gray -f rawvideo", 1,
-      analysis.errors);
+      units.video, "h264 -r 30", "-fps_mode passthrough -vf scale=1:1:flags=area -pix_fmt gray -f rawvideo",
+      1, analysis.errors);
   for (size_t index = 0; index < pictures.size(); ++index) {
     const Unit& unit = units.video[index];
     if (static_cast<uint8_t>(pictures[index]) < min_flash_brightness ||

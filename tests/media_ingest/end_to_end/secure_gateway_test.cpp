@@ -1,6 +1,7 @@
 #include "cluster/command.h"
 #include "media_ingest/clip/ffmpeg_process.h"
 #include "media_ingest/clip/flash_and_beep.h"
+#include "net/socket.h"
 
 namespace tracksplit {
 namespace {
@@ -41,10 +42,27 @@ TEST_P(SecureGatewayTest, EncoderNeedsThePublishToken) {
   EXPECT_THAT(refused_encoder.get_errors(), testing::HasSubstr("publish token is missing"));
 
   const std::string token = token_output.substr(0, token_output.find('\n'));
-  const FfmpegProcess encoder(format_clip_arguments({.duration_s = 120}, url + "?token=" + token));
+  const size_t dot_index = token.rfind('.');
+  const FfmpegProcess encoder(format_clip_arguments(
+      {.duration_s = 120,
+       .extra_arguments = fmt::format("-srt_streamid news?token={} -passphrase {}",
+                                      token.substr(0, dot_index), token.substr(dot_index + 1))},
+      GetParam() ? url + "?token=" + token
+                 : "srt://" + cluster.get_node("ingest-0").other_addresses.at("--srt-listen")));
   Command viewer({"watch", "news", "--wait", "--json", "--ca-file", client_credentials + "/ca.crt", "--edges",
                   cluster.get_node("edge-0").client_address});
   EXPECT_TRUE(viewer.wait_for_output("\"frame_count\""));
+}
+
+TEST(SecureIngestTest, PlainRtmpBeyondLoopbackIsRefused) {
+  const TemporaryDirectory directory;
+  const std::string credentials = directory.get_path() / "node";
+  expect_success({"credentials", "--authority", directory.get_path() / "authority", "--output", credentials});
+  const UniqueDescriptor coordinator = create_listening_socket("127.0.0.1:0");
+  expect_failure({"ingest", "--name", "ingest-0", "--coordinators", get_local_address(coordinator.get()),
+                  "--data-directory", directory.get_path() / "data", "--credentials", credentials, "--listen",
+                  "127.0.0.1:0", "--client-listen", "127.0.0.1:0", "--rtmp-listen", "0.0.0.0:0"},
+                 1, "use --rtmps-listen");
 }
 
 INSTANTIATE_TEST_SUITE_P(ClientCertificate, SecureGatewayTest, testing::Bool());
