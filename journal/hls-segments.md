@@ -59,7 +59,9 @@ A browser stalls the audio too unless video samples keep coming, and a delta fra
 | Decode and encode on the edge | A decoder in the process that holds the keys, and bytes that may differ between edges |
 | A non-reference P-frame that skips every macroblock | Chosen: about 20 bytes, and the decoder's state is unchanged |
 
-A new viewer needs a keyframe, so after 4 s each segment starts with the group of pictures again, in 12 µs a frame. H.264
+A new viewer needs a keyframe, so after 4 s each segment starts with the group of pictures again, in 12 µs a frame.
+Chromium drops frames that are under 1 ms apart, and at first showed the keyframe instead: 9 of 97 presented frames. With a
+skip frame 1.1 ms after the replay, it was none of 97. H.264
 forbids two non-reference frames in a row with `pic_order_cnt_type` 2. FFmpeg's decoder, which Chromium used here, accepts
 them; hardware decoders are untested.
 

@@ -35,6 +35,8 @@ constexpr Duration min_replayed_pause = 4s;
 constexpr int hidden_frame_speedup = 500;
 /// At least one tick of the 90 kHz timescale.
 constexpr Duration hidden_frame_duration = 12us;
+/// Chromium drops a frame that follows another within 1 ms, and keeps showing the first.
+constexpr Duration replay_margin = 1100us;
 
 std::string get_codec_name(const Bytes& header) {
   // The box type is followed by a version byte, the profile, its constraints and the level.
@@ -107,12 +109,13 @@ class VideoPackager final : public Packager {
 
   /// Continues the last picture to the end of the part.
   void hold_picture(const PartInput& input) {
-    const MediaSpan span{*sample_end_, input.span.end};
+    MediaSpan span{*sample_end_, input.span.end};
     const Duration pause = span.start - video_end_;
     // A lone keyframe is replayed at once, but not twice in a row, which would need another idr_pic_id.
     const bool is_replay_due = history_.get_frames().size() == 1 ? pause > 0us : pause >= min_replayed_pause;
     if (input.starts_segment && samples_.empty() && is_replay_due && history_.can_replay())
-      return replay_history(span);
+      span.start = replay_history(span.start);
+    span.end = std::max(span.end, span.start + hidden_frame_duration);
     const Bytes& frame = history_.get_repeat_frame();
     if (frame.empty()) {
       state_ = State::awaiting_keyframe;
@@ -121,20 +124,22 @@ class VideoPackager final : public Packager {
     add_sample(frame, span).is_keyframe = false;
   }
 
-  /// Lets a new viewer start at a still picture. All but the last frame last for a few microseconds.
-  void replay_history(MediaSpan span) {
+  /// Lets a new viewer start at a still picture. Returns the end of the frames, a few milliseconds after
+  /// `start`.
+  Duration replay_history(Duration start) {
     const std::deque<Unit>& frames = history_.get_frames();
-    Duration start = span.start;
+    Duration end = start;
     for (const Unit& frame : frames) {
-      const Duration end =
-          std::max(start + hidden_frame_duration, &frame == &frames.back() ? span.end : start);
-      MediaSample& sample = add_sample(frame.payload, {std::exchange(start, end), end});
+      const Duration duration = &frame == &frames.back() ? replay_margin : hidden_frame_duration;
+      MediaSample& sample = add_sample(frame.payload, {end, end + duration});
+      end += duration;
       sample.is_keyframe = &frame == &frames.front();
       sample.presentation_time =
-          span.start + hidden_frame_duration * std::ranges::count_if(frames, [&](const Unit& other) {
-                         return get_presentation_time(other) < get_presentation_time(frame);
-                       });
+          start + hidden_frame_duration * std::ranges::count_if(frames, [&](const Unit& other) {
+                    return get_presentation_time(other) < get_presentation_time(frame);
+                  });
     }
+    return end;
   }
 
   /// A frame after a short pause is decoded where the previous one ended. Otherwise a browser would find a

@@ -1,3 +1,5 @@
+#include <fstream>
+
 #include "cluster/command.h"
 #include "net/event_loop.h"
 #include "net/status_query.h"
@@ -102,6 +104,42 @@ TEST_F(SecureClusterTest, StopAndRevocationTakeAStreamOffAir) {
   EXPECT_TRUE(allowed_publisher.wait_for_output("revoked"));
   expect_failure(publish, 1, "revoked", first_environment);
   EXPECT_TRUE(Command(publish, second_environment).wait_for_output("incarnation"));
+}
+
+TEST(SecureStageTest, ProgramReadsNoKeyAndNoLog) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& root = directory.get_path();
+  expect_success({"credentials", "--authority", root / "authority", "--output", root / "credentials"});
+  std::ofstream(root / "tracksplit-stage-reader") << R"script(#!/bin/sh
+cd "$(dirname "$0")"
+echo "readable=[$(find authority/ca.crt credentials cluster/merger-0 -type f -exec grep -ls '' {} +)]" >&2
+cat >/dev/null
+)script";
+  std::filesystem::permissions(root / "tracksplit-stage-reader", std::filesystem::perms::owner_all);
+  Cluster cluster({.executable = get_built_program("tracksplit"),
+                   .directory = root / "cluster",
+                   .config_text = R"([[pipelines]]
+name = "reader"
+caption_output = ""
+stages = [{name = "video", source = "video", kind = "reader", cpu_us = 1, max_latency_ms = 100},
+          {name = "translate", kind = "synthetic"}])",
+                   .node_counts = {{Role::coordinator, 1},
+                                   {Role::merger, 3},
+                                   {Role::video_processor, 2},
+                                   {Role::audio_processor, 2}},
+                   .credentials_directory = root / "credentials",
+                   .extra_arguments = {{Role::video_processor, {"--stage-directory", root}}}});
+  ASSERT_TRUE(cluster.wait_until_ready());
+  std::string log;
+  ASSERT_TRUE(wait_until([&] {
+    Command({"channel", "create", "news", "--credentials", root / "credentials", "--coordinators",
+             cluster.get_node("coordinator-0").peer_address})
+        .wait_for_exit();
+    log = read_text_file(cluster.get_node("video-processor-0").log_path) +
+          read_text_file(cluster.get_node("video-processor-1").log_path);
+    return log.find("readable=") != std::string::npos;
+  }));
+  EXPECT_THAT(log, HasSubstr("readable=[authority/ca.crt]"));
 }
 
 TEST_F(SecureClusterTest, PeerPortsRefuseMissingAndForeignCredentials) {

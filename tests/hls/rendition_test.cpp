@@ -254,7 +254,10 @@ TEST_F(RenditionTest, ViewerCanStartAtAStillPicture) {
     const std::vector<DecodedFrame> frames = decode_file(join_parts(named.rendition, 1));
     ASSERT_GT(frames.back().time - frames.front().time, 5s);
     for (size_t index = 1; index < frames.size(); ++index) {
-      const bool is_hidden = frames[index].time - frames[index - 1].time < 50us;
+      const Duration duration = frames[index].time - frames[index - 1].time;
+      const bool is_hidden = duration < 50us;
+      const bool is_dropped_by_chromium = index >= 2 && frames[index - 1].time - frames[index - 2].time < 1ms;
+      EXPECT_FALSE(is_dropped_by_chromium && duration > 2ms) << index;
       EXPECT_TRUE(is_hidden || frames[index - 1].checksum == expected_checksum) << index;
     }
   }
