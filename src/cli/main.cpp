@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <iostream>
@@ -14,6 +16,12 @@ void raise_descriptor_limit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // Once there are threads, each doubling of the descriptor table blocks for an RCU grace period. That would
+  // stall an edge just as it takes over the viewers of another.
+  constexpr rlim_t table_size = 65536;
+  const int descriptor =
+      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(std::min(limit.rlim_cur, table_size) - 1));
+  if (descriptor >= 0) close(descriptor);
 }
 
 /// Adds the commands under the headings of the help text.

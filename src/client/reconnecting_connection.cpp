@@ -133,9 +133,11 @@ void ReconnectingConnection::start_hedge(const std::string& redirect) {
   };
   if (!redirect.empty() && is_untried(redirect) && !has_failed_recently(redirect))
     return open_hedge(redirect, hedged_addresses_.size() + 1);
+  // The clients of one server often share an address list, and would otherwise all load the next server.
+  const size_t first_index = runtime_.generate_random() % addresses_.size();
   for (const bool may_have_failed : {false, true}) {
-    for (size_t offset = 1; offset <= addresses_.size(); ++offset) {
-      const std::string& address = addresses_[(address_index_ + offset) % addresses_.size()];
+    for (size_t offset = 0; offset < addresses_.size(); ++offset) {
+      const std::string& address = addresses_[(first_index + offset) % addresses_.size()];
       if (is_untried(address) && (may_have_failed || !has_failed_recently(address)))
         return open_hedge(address, accept_time_ ? redirect_counts::after_failure : redirect_count_);
     }

@@ -71,7 +71,7 @@ ChannelOutage LeaderTracker::describe_outage(ChannelId id, Duration stall_time) 
     if (member.link != nullptr && member.link->is_up_both_ways()) {
       ++outage.reachable_count;
       if (!member.link->is_quiet()) ++outage.responsive_count;
-      if (member.close_time && now - *member.close_time < links_.get_timing().close_timeout)
+      if (member.reconnect_time && now - *member.reconnect_time < links_.get_timing().close_timeout)
         ++outage.restarted_count;
       continue;
     }
@@ -91,6 +91,8 @@ void LeaderTracker::handle_link_up(Link& link) {
   Member* member = find_member(link);
   if (member == nullptr) return;
   if (!std::exchange(member->is_watching, true)) {
+    if (std::exchange(member->has_been_connected, true))
+      member->reconnect_time = runtime_.get_observed_time();
     for (const ChannelId id : member->channels) link.send(WatchLeader{id});
   }
   // A copy, because handlers may untrack channels.
@@ -105,10 +107,7 @@ void LeaderTracker::handle_link_up(Link& link) {
 void LeaderTracker::handle_link_down(Link& link, LinkLoss loss) {
   Member* member = find_member(link);
   if (member == nullptr) return;
-  if (loss == LinkLoss::closed) {
-    member->is_watching = false;
-    member->close_time = runtime_.get_observed_time();
-  }
+  if (loss == LinkLoss::closed) member->is_watching = false;
   for (const ChannelId id : std::set(member->channels)) {
     Channel* channel = find_channel(id);
     if (channel == nullptr || channel->leader_link != &link) continue;

@@ -69,8 +69,9 @@ class LeaderTracker {
     bool is_watching = false;
     std::set<ChannelId> channels;
     Instant unused_since;
-    /// In observed time. The node may have restarted then.
-    std::optional<Instant> close_time;
+    bool has_been_connected = false;
+    /// In observed time. The node may have restarted just before.
+    std::optional<Instant> reconnect_time;
   };
 
   Channel* find_channel(ChannelId id);

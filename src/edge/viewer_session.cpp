@@ -13,8 +13,6 @@ constexpr Duration directory_timeout = 500ms;
 constexpr Duration channel_start_timeout = 5s;
 /// A viewer that joined near the oldest cached bundle is not blamed for its eviction.
 constexpr Duration catch_up_timeout = 1s;
-/// A live feed that is served from memory reaches a viewer's cursor sooner than this.
-constexpr Duration lookahead_delay = 80ms;
 /// In bundles ahead of the live feed. The maximum exceeds the longest group of pictures.
 constexpr BundleIndex min_lookahead_distance = 8;
 constexpr BundleIndex max_lookahead_distance = 2048;
@@ -289,8 +287,7 @@ bool ViewerSession::select_feed() {
 bool ViewerSession::select_lookahead_feed() {
   const BundleIndex live_end = feed_->get_cache()->get_video_end();
   if (*next_bundle_ < live_end + min_lookahead_distance ||
-      *next_bundle_ > live_end + max_lookahead_distance || !feed_->is_incomplete() ||
-      context_.runtime.get_observed_time() - transition_time_ < lookahead_delay)
+      *next_bundle_ > live_end + max_lookahead_distance || !feed_->is_incomplete())
     return false;
   const ChannelEntry* channel = context_.directory.find_channel(channel_);
   Feed* feed = channel != nullptr ? context_.feeds.get_lookahead_feed(*channel, *next_bundle_) : nullptr;
