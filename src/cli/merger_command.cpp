@@ -35,6 +35,7 @@ void run_merger(const MergerFlags& flags) {
 
   MergerOptions options = flags.merger;
   options.node = runner.get_node_options();
+  options.duplicates = runner.get_config().duplicates;
   options.links = runner.get_config().links;
   options.max_disk_bytes = flags.max_disk_mib << 20;
   options.get_store_metrics = [&log] { return get_store_metrics(log.get_statistics()); };

@@ -102,6 +102,12 @@ void read_processor(const ConfigTable& table, ThreadPoolOptions& options) {
   table.read("inline_budget_us", options.inline_budget, 0us, 5ms);
 }
 
+void read_duplicates(const ConfigTable& table, DuplicateOptions& options) {
+  table.read("max_count", options.max_count);
+  table.read("min_viewer_count", options.min_viewer_count, 1);
+  table.read("min_viewers_per_core", options.min_viewers_per_core);
+}
+
 void read_links(const ConfigTable& table, LinkOptions& options) {
   table.read("heartbeat_interval_ms", options.heartbeat_interval, 1ms, 10s);
   table.read("silence_timeout_ms", options.silence_timeout, 2ms, 60s);
@@ -127,6 +133,7 @@ Config read_config(const ConfigTable& root) {
   read_publish_policy(root.get_table("security"), config.policy.pipelines, config.ingest.publish_policy);
   read_ingest(root.get_table("ingest"), config.ingest);
   read_processor(root.get_table("processor"), config.processor);
+  read_duplicates(root.get_table("duplicates"), config.duplicates);
   read_links(root.get_table("links"), config.links);
   root.reject_unknown_keys();
   return config;

@@ -6,6 +6,7 @@
 #include "coordinator/cluster_policy.h"
 #include "edge/edge_options.h"
 #include "ingest/ingest.h"
+#include "lease/duplicate_selection.h"
 #include "net/event_loop.h"
 #include "net/link_pool.h"
 #include "processor/thread_pool_options.h"
@@ -30,6 +31,7 @@ struct Config {
   SecurityConfig security;
   IngestOptions ingest;
   ThreadPoolOptions processor;
+  DuplicateOptions duplicates;
   LinkOptions links;
   std::map<Role, EventLoopOptions> event_loops;
   WriteAheadLogOptions storage;

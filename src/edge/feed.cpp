@@ -99,6 +99,16 @@ bool Feed::has_readers() const {
   return !part_readers_.empty() || !std::ranges::all_of(output_readers_, &ReaderList::empty);
 }
 
+uint32_t Feed::count_viewers() const {
+  uint32_t viewer_count = 0;
+  const auto add_readers = [&](const ReaderList& readers) {
+    for (const FeedReader& reader : readers) viewer_count += reader.get_viewer_count();
+  };
+  add_readers(part_readers_);
+  std::ranges::for_each(output_readers_, add_readers);
+  return viewer_count;
+}
+
 bool Feed::is_incomplete() const {
   return !is_ended_ && !error_ && !(range_ && cache_ && cache_->get_complete_end() >= range_->end);
 }

@@ -14,6 +14,7 @@ class FeedReader
   virtual ~FeedReader() = default;
   /// The feed has new bundles or a new state. The reader may detach or move itself, but no other reader.
   virtual void handle_feed_change() = 0;
+  virtual uint32_t get_viewer_count() const { return 1; }
 };
 
 /// What the directory and the links say about a feed's channel.
@@ -56,6 +57,7 @@ class Feed {
   /// Notifies `reader` of every part that arrives and of state changes.
   void attach(FeedReader& reader);
   bool has_readers() const;
+  uint32_t count_viewers() const;
 
   ChannelId get_channel() const { return channel_; }
   const std::optional<BundleRange>& get_range() const { return range_; }

@@ -206,6 +206,7 @@ void FeedPool::open_subscription(Route& route, Link& link) {
   if (route.link != LinkId::none || !route.feed->is_incomplete()) return;
   route.link = link.get_id();
   route.serial = ++last_serial_;
+  route.reported_viewer_count = 0;
   ++counters_.subscription_count;
   link.send(route.feed->make_subscription(route.serial));
 }
@@ -252,6 +253,7 @@ void FeedPool::maintain_feeds() {
                  .message = fmt::format("incarnation={} has expired", to_integer(feed.get_channel()))});
     }
     feed.is_incomplete() ? maintain_relay(route) : stop_following(route);
+    report_audience(route);
     feed.evict_bundles(options_.cache_duration);
     feed.set_status(compute_status(route));
     if (was_paused || feed.get_status().is_cut_off) {
@@ -284,6 +286,17 @@ void FeedPool::discard_feed_if_stale(Route& route) {
       feed.get_cache() == nullptr || feed.has_readers() || runtime_.now() < route.cursor_demand_end_time)
     return;
   feed.fail({.code = ErrorCode::unavailable, .message = "the feed is behind after an outage of this edge"});
+}
+
+void FeedPool::report_audience(Route& route) {
+  const Instant now = runtime_.get_observed_time();
+  if (route.feed->get_range() || now < route.next_audience_report_time) return;
+  route.next_audience_report_time = now + audience_report_interval;
+  const uint32_t viewer_count = route.feed->count_viewers();
+  Link* link = links_.find(route.link);
+  if (link != nullptr && std::exchange(route.reported_viewer_count, viewer_count) != viewer_count) {
+    link->send(ReportAudience{{route.feed->get_channel(), route.serial}, viewer_count});
+  }
 }
 
 void FeedPool::maintain_relay(Route& route) {

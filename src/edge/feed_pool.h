@@ -60,7 +60,9 @@ class FeedPool {
     /// The open subscription, if `link` is set.
     LinkId link = LinkId::none;
     uint64_t serial = 0;
+    uint32_t reported_viewer_count = 0;
     // Observed times.
+    Instant next_audience_report_time;
     std::optional<Instant> relay_accept_deadline;
     Instant next_relay_check_time;
     Instant last_use_time;
@@ -96,6 +98,7 @@ class FeedPool {
 
   void maintain_feeds();
   void discard_feed_if_stale(Route& route);
+  void report_audience(Route& route);
   void maintain_relay(Route& route);
   FeedStatus compute_status(Route& route);
   void judge_outage(const Feed& feed, FeedStatus& status) const;

@@ -57,6 +57,9 @@ class RelayServer::Subscriber final : public FeedReader {
     }
   }
 
+  uint32_t get_viewer_count() const override { return viewer_count_; }
+  void set_viewer_count(uint32_t viewer_count) { viewer_count_ = viewer_count; }
+
   /// Destroys this object.
   void close(const char* reason) {
     refuse_stream(link_, subscription_.stream, reason);
@@ -100,6 +103,7 @@ class RelayServer::Subscriber final : public FeedReader {
   Subscribe subscription_;
   Feed& feed_;
   std::unique_ptr<Timer> retry_timer_;
+  uint32_t viewer_count_ = 0;
   BundleIndex next_video_ = 0;
   /// By output; empty until the subscription is accepted.
   std::vector<BundleIndex> next_audio_;
@@ -111,8 +115,8 @@ RelayServer::RelayServer(Runtime& runtime, const Directory& directory, FeedPool&
 RelayServer::~RelayServer() = default;
 
 bool RelayServer::handle_frame(Link& link, const Frame& frame) {
-  return dispatch_frame<Subscribe, CloseStream>(frame,
-                                                [&](const auto& message) { handle_message(link, message); });
+  return dispatch_frame<Subscribe, ReportAudience, CloseStream>(
+      frame, [&](const auto& message) { handle_message(link, message); });
 }
 
 void RelayServer::handle_link_close(const Link& link) {
@@ -134,6 +138,11 @@ void RelayServer::handle_message(Link& link, const Subscribe& subscription) {
   subscriber = std::make_unique<Subscriber>(
       *this, link, subscription, feeds_.get_live_feed(*channel, subscription.first_bundle.has_value()));
   subscriber->handle_feed_change();
+}
+
+void RelayServer::handle_message(Link& link, const ReportAudience& report) {
+  const auto found = subscribers_.find({link.get_id(), report.stream.serial});
+  if (found != subscribers_.end()) found->second->set_viewer_count(report.viewer_count);
 }
 
 void RelayServer::handle_message(Link& link, const CloseStream& close) {

@@ -23,6 +23,7 @@ class RelayServer {
   class Subscriber;
 
   void handle_message(Link& link, const Subscribe& subscription);
+  void handle_message(Link& link, const ReportAudience& report);
   void handle_message(Link& link, const CloseStream& close);
 
   Runtime& runtime_;

@@ -25,6 +25,7 @@ class WriteGroup final : public FeedReader {
   WriteGroup(WriteGroupPool& pool, Feed& feed, size_t output_index, uint64_t phase);
 
   void handle_feed_change() override;
+  uint32_t get_viewer_count() const override { return entries_.size(); }
   /// Destroys the group if `member` is its last.
   void remove_member(const Member& member);
 

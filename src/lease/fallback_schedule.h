@@ -16,7 +16,16 @@ class FallbackSchedule {
   Duration get_declared_delay() const { return declared_delay_; }
   /// From admission to decision, for the latest processed unit.
   Duration get_current_delay() const { return current_delay_; }
-  void set_current_delay(Duration delay) { current_delay_ = delay; }
+  void set_current_delay(Duration delay) {
+    current_delay_ = delay;
+    max_stall_ = LeaseTiming::max_stall;
+  }
+  /// For an output that another leader has served until it failed, which has used up part of the longest
+  /// stall.
+  void set_inherited_delay(Duration delay, Duration max_stall) {
+    current_delay_ = std::min(delay, declared_delay_);
+    max_stall_ = max_stall;
+  }
   /// Slows the fallback down, so that a stage that has become slower than its predecessor can catch up.
   void extend_passthrough_delay(Duration step) {
     current_delay_ = std::min(current_delay_ + step, get_max_passthrough_delay());
@@ -40,6 +49,7 @@ class FallbackSchedule {
   const LeaseTiming& timing_;
   Duration declared_delay_{};
   Duration current_delay_{};
+  Duration max_stall_ = LeaseTiming::max_stall;
   Duration upstream_margin_{};
   Duration playout_delay_{};
   /// False for a track that only captions depend on.

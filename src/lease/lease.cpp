@@ -29,12 +29,12 @@ Lease::Lease(ProcessorHandle processor, const ResumeLease& request, LeaseEffects
       processor_(std::move(processor)),
       node_(processor_->entry.id),
       key_(request.lease),
-      has_input_(true),
-      next_position_(request.watermark),
+      has_input_(request.watermark),
+      next_position_(request.watermark.value_or(0)),
       unsent_resume_(std::make_unique<ResumeLease>(request)),
       start_time_(now),
-      reservation_{key_, Reservation::failover} {
-  start_processing(request.watermark);
+      reservation_{key_, request.watermark ? Reservation::failover : Reservation::standby} {
+  if (request.watermark) start_processing(*request.watermark);
 }
 
 Lease::~Lease() { set_phase(Phase::idle); }
@@ -52,7 +52,7 @@ void Lease::mark_ready(Instant now) {
 
 void Lease::reserve_capacity(Reservation reservation, uint32_t viewer_count, uint64_t cost_microcores) {
   const ReserveLease request{key_, reservation, viewer_count, cost_microcores};
-  if (!unsent_resume_ && std::exchange(reservation_, request) != request) send(request);
+  if (std::exchange(reservation_, request) != request && !unsent_resume_) send(request);
 }
 
 bool Lease::finish_probe(Duration max_round_trip, Instant now) {
@@ -71,11 +71,12 @@ void Lease::start_processing(Position first_position) {
 }
 
 bool Lease::send_input(const Input& input, Instant now) {
-  if (phase_ == Phase::idle) return true;
   if (unsent_resume_) [[unlikely]] {
     if (!processor_->is_up()) return false;
     send(*std::exchange(unsent_resume_, nullptr));
+    send(reservation_);
   }
+  if (phase_ == Phase::idle) return true;
   const bool is_processing = phase_ == Phase::processing;
   // Units that were decided before their turn need only be decoded.
   if (is_processing && next_position_ <= first_position_ && first_position_ < input.watermark) {

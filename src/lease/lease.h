@@ -36,6 +36,7 @@ class Lease {
   Position get_first_position() const {
     return phase_ == Phase::processing ? first_position_ : next_position_;
   }
+  bool is_accepted() const { return is_accepted_; }
   /// The stage has finished its start-up.
   bool is_ready() const { return is_ready_; }
   bool has_delivered() const { return result_end_ > first_position_; }
@@ -44,6 +45,7 @@ class Lease {
     slots_.prefetch_back();
   }
 
+  void mark_accepted() { is_accepted_ = true; }
   void mark_ready(Instant now);
   /// Tells the processor, if anything differs from the current reservation.
   void reserve_capacity(Reservation reservation, uint32_t viewer_count, uint64_t cost_microcores);
@@ -111,6 +113,7 @@ class Lease {
   NodeId node_;
   LeaseKey key_;
   Phase phase_ = Phase::idle;
+  bool is_accepted_ = false;
   bool is_ready_ = false;
   bool has_input_ = false;
   bool is_flushed_ = false;

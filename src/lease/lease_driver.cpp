@@ -8,7 +8,9 @@ LeaseEnvironment prepare_environment(LeaseContext& context, const MergeState& st
   const std::vector<TrackConfig>& tracks = state.get_config().tracks;
   for (size_t index = 0; index < tracks.size(); ++index) {
     const TrackLease& lease = state.get_lease(index);
-    if (lease.epoch != Epoch{}) context.pools[tracks[index].source]->add_inherited_processor(lease.processor);
+    ProcessorPool& pool = *context.pools[tracks[index].source];
+    if (lease.epoch != Epoch{}) pool.add_inherited_processor(lease.processor);
+    pool.add_inherited_processor(lease.inherited_candidate.processor);
   }
   return {.placements = {&context.pools.video->get_placement(), &context.pools.audio->get_placement()},
           .timing = context.timing,

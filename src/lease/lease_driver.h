@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lease/duplicate_selection.h"
 #include "lease/lease_table.h"
 #include "lease/processor_pool.h"
 
@@ -10,6 +11,7 @@ struct LeaseContext {
   Runtime& runtime;
   PerSource<ProcessorPool*> pools;
   LeaseTiming timing;
+  DuplicateOptions duplicates;
   LeaseTotals counters;
   /// Empty between calls.
   LeaseEffects effects;
@@ -31,6 +33,8 @@ class LeaseDriver {
   }
   void handle_disconnect(NodeId processor);
   bool scatter();
+  void mark_continuation() { table_.mark_continuation(); }
+  void set_viewer_count(uint32_t viewer_count) { table_.set_viewer_count(viewer_count); }
   void tick(LogIndex commit_index);
 
   const LeaseTable& get_table() const { return table_; }

@@ -57,6 +57,10 @@ bool is_usable(const ProcessorView& processor) {
   return processor.is_up() && processor.load && !processor.is_draining();
 }
 
+bool is_last_resort(const ProcessorView& processor, Instant now) {
+  return now < processor.penalty_end || (processor.load && processor.load->is_loading);
+}
+
 bool must_vacate(const ProcessorView& processor, Instant now) {
   return processor.is_inherited && now - processor.dial_time > inherited_lease_move_delay;
 }
@@ -91,7 +95,7 @@ void ProcessorPlacement::update_move_budget(double sharing_merger_count, double 
   double highest = 0;
   size_t count = 0;
   for (const auto& [id, processor] : processors_) {
-    if (!is_usable(*processor) || now < processor->penalty_end ||
+    if (!is_usable(*processor) || is_last_resort(*processor, now) ||
         now - processor->up_time < min_uptime_for_moves) {
       continue;
     }
@@ -126,7 +130,7 @@ ProcessorHandle ProcessorPlacement::find_best(const PlacementRequest& request, I
   const ProcessorHandle* best = nullptr;
   std::tuple<bool, bool, bool, double> best_rank;
   for (const auto& [id, processor] : processors_) {
-    const bool is_penalized = now < processor->penalty_end;
+    const bool is_penalized = is_last_resort(*processor, now);
     if (!is_usable(*processor) ||
         ((is_penalized || !processor->is_responsive()) && !request.allows_suspect) ||
         contains(request.excluded, id) || !processor->is_in_window || !has_room(*processor, request)) {

@@ -32,6 +32,7 @@ struct ProcessorView {
   bool is_inherited = false;
   Instant dial_time;
   Instant up_time;
+  Instant down_time;
   /// A processor that was slow is the last resort until then.
   Instant penalty_end;
   NodeEntry entry;

@@ -40,6 +40,7 @@ void ProcessorPool::handle_link_up(NodeId node) {
 void ProcessorPool::handle_link_down(NodeId node, LinkLoss loss) {
   const ProcessorHandle processor = placement_.find_processor(node);
   if (processor == nullptr) return;
+  processor->down_time = runtime_.get_observed_time();
   processor->health = loss == LinkLoss::closed ? ProcessorHealth::disconnected : ProcessorHealth::silent;
   if (loss == LinkLoss::closed) processor->load.reset();
 }

@@ -15,16 +15,38 @@ Track::Track(TrackContext& context, TrackIndex index, Duration pending_span, Ins
       latency_(config_.stage.max_latency),
       schedule_(context.state.get_config(), index, context.timing),
       next_standby_time_(now + LeaseTiming::speculation_interval) {
-  if (get_watermark() > 0 && pending_span > 0us) {
-    schedule_.set_current_delay(std::min(pending_span, schedule_.get_declared_delay()));
+  const Position watermark = get_watermark();
+  if (watermark > buffers_.get_units()[source_].get_first()) {
+    const Duration past_stall = std::max(pending_span - get_declared_delay(), 0us);
+    const Duration max_stall =
+        std::max(LeaseTiming::max_stall / 2 - past_stall, LeaseTiming::max_replay_time);
+    if (pending_span > 0us) schedule_.set_inherited_delay(pending_span, max_stall);
+    is_last_decision_fallback_ =
+        buffers_.get_decision(index, watermark - 1).fallback_reason != FallbackReason::none;
   }
   const TrackLease& grant = context.state.get_lease(index);
   last_node_ = grant.processor;
-  ProcessorHandle processor = get_placement().find_processor(grant.processor);
-  if (grant.epoch == Epoch{} || processor == nullptr) return;
-  const ResumeLease request{{context.channel, index, grant.epoch}, context.last_epoch.term, get_watermark()};
-  holder_ = std::make_unique<Lease>(std::move(processor), request, context.effects, now);
-  state_ = TrackState::serving;
+  holder_ = resume_lease(grant.epoch, grant.processor, watermark, now);
+  if (holder_) state_ = TrackState::serving;
+
+  const CandidateRecord& inherited = grant.inherited_candidate;
+  std::optional<Position> first_position = inherited.first_position;
+  if (first_position) first_position = std::max(*first_position, watermark);
+  candidate_ = resume_lease(inherited.epoch, inherited.processor, first_position, now);
+  if (!candidate_) return;
+  is_slow_to_start_ = true;
+  // The first tick puts a standby to work, or cancels the hedge.
+  if (first_position) state_ = holder_ ? TrackState::hedging : TrackState::starting;
+}
+
+std::unique_ptr<Lease> Track::resume_lease(Epoch epoch, NodeId node, std::optional<Position> watermark,
+                                           Instant now) {
+  ProcessorHandle processor = get_placement().find_processor(node);
+  if (epoch == Epoch{} || processor == nullptr) return nullptr;
+  const ResumeLease request{{context_.channel, index_, epoch}, context_.last_epoch.term, watermark};
+  auto lease = std::make_unique<Lease>(std::move(processor), request, context_.effects, now);
+  lease->reserve_capacity(lease->get_reservation(), 0, config_.cost_microcores);
+  return lease;
 }
 
 bool Track::is_new() const {
@@ -37,11 +59,13 @@ void Track::handle(NodeId processor, const LeaseAccepted& message, Instant now) 
   if (lease == nullptr) return;
   if (!is_last_decision_fallback_) fallback_reason_ = FallbackReason::none;
   has_accepted_lease_ = true;
+  lease->mark_accepted();
   if (last_node_ == NodeId::none) last_node_ = processor;
   excluded_.clear();
-  if (!message.startup_time) return;
+  if (!message.is_ready) return;
   lease->mark_ready(now);
-  is_slow_to_start_ = *message.startup_time > LeaseTiming::max_replay_time;
+  if (message.startup_time) startup_time_ = message.startup_time;
+  is_slow_to_start_ = !startup_time_ || *startup_time_ > LeaseTiming::max_replay_time;
 }
 
 void Track::handle(NodeId processor, const LeaseRefused& message, Instant now) {
@@ -85,7 +109,7 @@ void Track::handle_disconnect(NodeId processor, Instant now) {
 }
 
 void Track::detach() {
-  end_candidate();
+  if (candidate_) std::exchange(candidate_, nullptr)->send_end<DetachLease>();
   if (holder_) std::exchange(holder_, nullptr)->send_end<DetachLease>();
   state_ = TrackState::finished;
 }
@@ -110,17 +134,27 @@ void Track::tick(Instant now) {
   if (!state.get_config().request.rates[source_].is_present() ||
       (state.get_input().is_ended && get_watermark() == buffers_.get_units()[source_].get_end())) {
     if (holder_) std::exchange(holder_, nullptr)->send_end<ReleaseLease>();
-    return detach();
+    end_candidate();
+    state_ = TrackState::finished;
+    return;
   }
   if (candidate_) supervise_candidate(now);
   if (holder_) supervise_holder(now);
   if (state_ == TrackState::unassigned) find_processor(now);
   if (state_ != TrackState::serving || holder_->find_result(get_watermark()) != nullptr) decide_results(now);
   decide_fallbacks(now);
+  log_candidate();
 }
 
 void Track::supervise_candidate(Instant now) {
   ProcessorView& processor = candidate_->get_processor();
+  // A lease that takes seconds to replace is worth the wait for a short silence to end.
+  const bool is_costly = is_slow_to_start_ || (candidate_->is_accepted() && !candidate_->is_ready()) ||
+                         std::min(latency_.get_stage_latency(), schedule_.get_current_delay()) >
+                             context_.timing.get_failover_budget();
+  const bool may_recover = is_costly && processor.health == ProcessorHealth::silent &&
+                           now - processor.down_time < context_.timing.get_lag_timeout();
+  if (may_recover || is_connecting(processor, now)) return;
   if (processor.is_up() && is_lagging(*candidate_, now)) {
     ProcessorPlacement::penalize_processor(processor, now);
     delay_next_offer(now);
@@ -142,7 +176,7 @@ void Track::supervise_holder(Instant now) {
   holder_->reserve_capacity(holder_->get_reservation(), 0, config_.cost_microcores);
   const Symptom symptom = diagnose_holder(now);
   if (state_ == TrackState::hedging) {
-    if (is_holder_on_time(now)) cancel_hedge();
+    if (is_holder_on_time(now) || is_candidate_passed()) cancel_hedge();
   } else if (symptom != Symptom::none) {
     start_hedge(symptom, now);
   } else if (state_ == TrackState::moving) {
@@ -173,8 +207,9 @@ void Track::start_hedge(Symptom symptom, Instant now) {
 void Track::cancel_hedge() {
   ++context_.counters.cancelled_hedge_count;
   state_ = TrackState::serving;
-  // A stage that has consumed input cannot be idle again.
-  if (viewer_count_ == 0 && !is_slow_to_start_) return end_candidate();
+  // A stage that has consumed input cannot be idle again. If a failure during the start of a new standby
+  // would cause a fallback, this one keeps running.
+  if (viewer_count_ == 0 && startup_time_ <= context_.timing.get_failover_budget()) return end_candidate();
   candidate_->reserve_capacity(Reservation::duplicate, std::bit_floor(viewer_count_),
                                config_.cost_microcores);
 }
@@ -196,7 +231,7 @@ void Track::start_move(Instant now) {
 }
 
 void Track::maintain_standby(Instant now) {
-  if (candidate_ && viewer_count_ == 0 && !is_slow_to_start_) return end_candidate();
+  if (viewer_count_ == 0 && !is_slow_to_start_) return end_candidate();
   if (has_duplicate()) {
     // Rounded, so that only a large change of the audience sends a message.
     return candidate_->reserve_capacity(Reservation::duplicate, std::bit_floor(viewer_count_),
@@ -214,7 +249,7 @@ void Track::maintain_standby(Instant now) {
 bool Track::start_successor(Instant now) {
   const Position first_position = choose_first_position(now);
   if (candidate_ && !is_slow_to_start_) {
-    const bool is_unusable = candidate_->get_first_position() > first_position ||
+    const bool is_unusable = candidate_->get_first_position() > first_position || is_candidate_passed() ||
                              (candidate_->find_result(get_watermark()) != nullptr && !find_candidate_start());
     if (is_unusable || !candidate_->get_processor().is_up()) end_candidate();
   }
@@ -258,6 +293,10 @@ bool Track::offer_candidate(Reservation reservation, bool is_move, Instant now) 
   if (processor == nullptr) {
     excluded_.clear();
     return false;
+  }
+  if (is_slow_to_start_ && candidate_ && candidate_->get_node() == processor->entry.id) {
+    candidate_->reserve_capacity(reservation, request.viewer_count, config_.cost_microcores);
+    return true;
   }
   if (candidate_) candidate_->send_end<ReleaseLease>();
   ++context_.last_epoch.counter;

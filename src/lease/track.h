@@ -67,7 +67,7 @@ inline const char* get_state_name(TrackState state) {
 /// back, which does not disturb the candidate.
 class Track {
  public:
-  /// Resumes the lease of the log's latest grant. `pending_span` is the source time of the undecided units.
+  /// Resumes the leases that the log names. `pending_span` is the source time of the undecided units.
   Track(TrackContext& context, TrackIndex index, Duration pending_span, Instant now);
 
   void handle(NodeId processor, WorkResult message, Instant now);
@@ -81,6 +81,11 @@ class Track {
   /// Leaves the holder to the next leader. No call may follow.
   void detach();
 
+  /// Viewers of an earlier incarnation are waiting, so the first units cannot take a slow stage's whole
+  /// latency.
+  void mark_continuation() {
+    if (get_watermark() == 0) schedule_.set_inherited_delay(0us, LeaseTiming::max_stall / 3);
+  }
   /// The decisions before the previous call are committed.
   void advance_committed_end() { committed_end_ = std::exchange(next_committed_end_, get_watermark()); }
   /// A track with viewers runs a duplicate where capacity is idle.
@@ -92,6 +97,7 @@ class Track {
   const Lease* get_candidate() const { return candidate_.get(); }
   /// The lease that is expected to hold the track next, or null.
   const Lease* get_successor() const { return state_ == TrackState::serving ? nullptr : candidate_.get(); }
+  bool has_duplicate() const { return candidate_ && candidate_->get_reservation() == Reservation::duplicate; }
   /// When a tick would start a hedge, unless a result arrives first.
   Instant get_hedge_time() const;
   /// No processor has accepted it, and no unit has arrived.
@@ -115,11 +121,11 @@ class Track {
   // Judging leases: track_health.cpp
   Duration get_hedge_margin() const;
   Instant get_late_time(const Lease& lease, Instant now) const;
+  bool is_connecting(const ProcessorView& processor, Instant now) const;
   Symptom diagnose_holder(Instant now) const;
   /// It has no symptom, and no backlog either.
   bool is_holder_on_time(Instant now) const;
   bool is_lagging(const Lease& lease, Instant now) const;
-  bool has_duplicate() const { return candidate_ && candidate_->get_reservation() == Reservation::duplicate; }
   /// When the unit at the watermark falls back.
   Instant get_fallback_time(Instant now) const;
   /// Returns the first undecided unit that a lease that starts now can process before it falls back.
@@ -131,12 +137,17 @@ class Track {
   /// True if the candidate's result at the watermark is preferred to the holder's: the holder is leaving or
   /// behind, and a change here needs no reference frames.
   bool is_at_cutover(Instant now) const;
+  /// True for video whose first result was not used, so that it can take over only at its next keyframe.
+  bool is_candidate_passed() const;
   bool is_candidate_awaited(Instant now) const;
   /// Returns where the candidate's results must start for it to take over at the watermark, if it can.
   std::optional<Position> find_candidate_start();
   void grant_candidate(Position start, Instant now);
+  void log_candidate();
 
   // Changing state: track.cpp
+  std::unique_ptr<Lease> resume_lease(Epoch epoch, NodeId node, std::optional<Position> watermark,
+                                      Instant now);
   void supervise_holder(Instant now);
   void supervise_candidate(Instant now);
   void start_hedge(Symptom symptom, Instant now);
@@ -172,6 +183,7 @@ class Track {
   Position next_committed_end_ = 0;
   /// Grows with each failed lease, and shrinks with each result.
   Duration retry_delay_{};
+  std::optional<Duration> startup_time_;
   LatencyEstimator latency_;
   FallbackSchedule schedule_;
   Instant next_hedge_time_;

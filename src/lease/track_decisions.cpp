@@ -25,9 +25,9 @@ void Track::handle(NodeId processor, WorkResult message, Instant now) {
     ++context_.counters.fenced_result_count;
     return;
   }
-  const bool lacks_keyframe = source_ == Source::video && lease == candidate_.get() &&
-                              message.position == lease->get_first_position() &&
-                              (message.flags & unit_flags::keyframe) == 0;
+  const bool lacks_keyframe =
+      source_ == Source::video && lease->get_epoch().term == context_.last_epoch.term &&
+      message.position == lease->get_first_position() && (message.flags & unit_flags::keyframe) == 0;
   if (lacks_keyframe || message.payload.size() > max_payload_size ||
       compute_checksum(message.payload) != message.checksum) {
     return handle(processor, LeaseRefused{message.lease, true, "the stage returned an invalid result"}, now);
@@ -111,6 +111,12 @@ bool Track::is_at_cutover(Instant now) const {
          buffers_.get_units().video[watermark].unit.has_flag(unit_flags::keyframe);
 }
 
+bool Track::is_candidate_passed() const {
+  return source_ == Source::video && !has_duplicate() &&
+         candidate_->get_phase() == Lease::Phase::processing &&
+         candidate_->get_first_position() < get_watermark();
+}
+
 bool Track::is_candidate_awaited(Instant now) const {
   const Duration replay_time = state_ == TrackState::hedging ? LeaseTiming::max_replay_time : 0us;
   return candidate_->find_result(get_watermark()) == nullptr &&
@@ -125,7 +131,23 @@ std::optional<Position> Track::find_candidate_start() {
   }
   // A reference frame takes its timestamp from its source unit, which is buffered from this keyframe on.
   candidate_->drop_results_before(buffers_.find_decode_start(source_, watermark));
-  return candidate_->find_keyframe(watermark);
+  const std::optional<Position> keyframe = candidate_->find_keyframe(watermark);
+  // Every viewer receives the reference frames at once, which is worthwhile only to use a duplicate.
+  return keyframe == watermark || has_duplicate() ? keyframe : std::nullopt;
+}
+
+void Track::log_candidate() {
+  CandidateRecord record{.track = index_};
+  if (candidate_ && candidate_->is_accepted() && (is_slow_to_start_ || !candidate_->is_ready()) &&
+      candidate_->get_phase() != Lease::Phase::warming) {
+    record = {index_, candidate_->get_epoch(), candidate_->get_node()};
+    if (candidate_->get_phase() == Lease::Phase::processing)
+      record.first_position = candidate_->get_first_position();
+  }
+  const CandidateRecord& logged = context_.state.get_lease(index_).candidate;
+  if (record.epoch != logged.epoch || record.first_position != logged.first_position) {
+    context_.effects.records.emplace_back(record);
+  }
 }
 
 void Track::grant_candidate(Position start, Instant now) {

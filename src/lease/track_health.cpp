@@ -40,12 +40,14 @@ bool Track::is_lagging(const Lease& lease, Instant now) const {
       config_.stage.max_latency + timeout + (&lease == holder_.get() ? 0us : retry_delay_), now);
 }
 
+bool Track::is_connecting(const ProcessorView& processor, Instant now) const {
+  return processor.health == ProcessorHealth::disconnected &&
+         now - processor.dial_time < context_.timing.links.silence_timeout;
+}
+
 Track::Symptom Track::diagnose_holder(Instant now) const {
   const ProcessorView& processor = holder_->get_processor();
-  if (!processor.is_up()) {
-    const bool is_connecting = now - processor.dial_time < context_.timing.links.get_suspicion_timeout();
-    return is_connecting ? Symptom::none : Symptom::silent;
-  }
+  if (!processor.is_up()) return is_connecting(processor, now) ? Symptom::none : Symptom::silent;
   if (is_lagging(*holder_, now)) return Symptom::lagging;
   const bool is_late = now >= get_late_time(*holder_, now);
   if (processor.is_responsive()) return is_late ? Symptom::late : Symptom::none;

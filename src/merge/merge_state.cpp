@@ -57,6 +57,10 @@ void MergeState::apply(const Record& record, std::vector<Release>& releases) {
             input_.apply(value);
           } else if constexpr (std::is_same_v<Type, GrantRecord>) {
             leases_[value.track] = {value.epoch, value.processor};
+          } else if constexpr (std::is_same_v<Type, CandidateRecord>) {
+            leases_[value.track].candidate = value;
+          } else if constexpr (std::is_same_v<Type, TermStartRecord>) {
+            for (TrackLease& lease : leases_) lease.inherited_candidate = std::exchange(lease.candidate, {});
           } else if constexpr (std::is_same_v<Type, CheckpointRecord>) {
             checkpoint_index_ = index;
             checkpoint_bundle_ = outputs_.get_slowest_bundle();

@@ -10,6 +10,9 @@ struct TrackLease {
   /// Zero once a fallback has ended the lease.
   Epoch epoch;
   NodeId processor = NodeId::none;
+  /// The latest one of the current term, and of the term before it.
+  CandidateRecord candidate;
+  CandidateRecord inherited_candidate;
 };
 
 /// The state in a CheckpointRecord. Units and decisions are not part of it: a replay reloads them from the

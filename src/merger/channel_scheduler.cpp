@@ -128,6 +128,29 @@ void ChannelScheduler::tick_channels(bool ticks_all_leaders) {
   tick_overdue_channels();
 }
 
+void ChannelScheduler::update_duplicates() {
+  std::vector<ChannelLeader*> leaders;
+  std::vector<ChannelAudience> audiences;
+  for (auto& [id, slot] : slots_) {
+    ChannelLeader* leader = slot.channel.get_leader();
+    if (leader == nullptr) continue;
+    const ChannelConfig& config = leader->get_state().get_config();
+    // A playout delay that covers a failover hides it for free.
+    const bool is_failover_hidden =
+        config.request.playout_delay >=
+        2 * config.tracks[video_track].stage.max_latency + LeaseTiming::max_replay_time;
+    leaders.push_back(leader);
+    audiences.push_back({is_failover_hidden ? 0 : leader->get_outputs().count_viewers(),
+                         config.tracks[video_track].cost_microcores,
+                         leader->get_lease_table().get_tracks()[video_track].has_duplicate()});
+  }
+  const std::vector<bool> selection =
+      select_duplicates(audiences, lease_context_.duplicates, runtime_.get_utilization());
+  for (size_t index = 0; index < leaders.size(); ++index) {
+    leaders[index]->get_leases().set_viewer_count(selection[index] ? audiences[index].viewer_count : 0);
+  }
+}
+
 void ChannelScheduler::tick_channel(Slot& slot) {
   slot.last_tick_time = runtime_.now();
   slot.channel.tick();

@@ -62,6 +62,8 @@ class ChannelScheduler {
   void flush_channels();
   void flush_channel(Slot& slot);
   void handle_sync();
+  /// Tells the led channels which of them run a duplicate of their video.
+  void update_duplicates();
   void tick_channel(Slot& slot);
   /// Ticks those of overdue_channels_ whose hedge time has come, and waits for the next one.
   void tick_overdue_channels();
@@ -82,6 +84,7 @@ class ChannelScheduler {
   std::unique_ptr<Timer> hedge_timer_;
   std::unique_ptr<Timer> flush_timer_;
   std::unique_ptr<Timer> throttle_timer_;
+  PeriodicTimer duplicate_timer_{runtime_, audience_report_interval, [this] { update_duplicates(); }};
 };
 
 }  // namespace tracksplit

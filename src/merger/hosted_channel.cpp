@@ -40,7 +40,7 @@ void HostedChannel::update_entry(const ChannelEntry& entry) {
   replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring});
   if (entry.config) driver_.raise_reservation(*entry.config);
   is_stopping_ = entry.state == ChannelState::stopping;
-  if (leader_ != nullptr) leader_->get_input().follow_entry(entry);
+  if (leader_ != nullptr) leader_->follow_entry(entry);
 }
 
 void HostedChannel::observe_arrivals(const Append& message) {
@@ -96,8 +96,7 @@ void HostedChannel::continue_rebuild() {
     leader_ = std::make_unique<ChannelLeader>(lease_context_, driver_, clock_,
                                               std::move(rebuild_->get_state()), handlers_.request_flush);
     rebuild_ = nullptr;
-    if (const ChannelEntry* entry = directory_.find_channel(get_id()))
-      leader_->get_input().follow_entry(*entry);
+    if (const ChannelEntry* entry = directory_.find_channel(get_id())) leader_->follow_entry(*entry);
     handlers_.on_leadership();
   }
 }

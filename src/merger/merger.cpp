@@ -44,7 +44,7 @@ class Merger::Impl {
                           .timing = {options.links},
                           .get_peer_state = [this](NodeId node) { return peers_.get_state(node); },
                           .generate_random = std::mt19937_64(runtime.generate_random())}},
-        lease_context_{runtime, {&video_pool_, &audio_pool_}, {options.links}},
+        lease_context_{runtime, {&video_pool_, &audio_pool_}, {options.links}, options.duplicates},
         channels_(replica_context_, lease_context_, directory,
                   {.before_flush = [this] { batch_.handle_messages(); },
                    .on_leadership = [this](ChannelId id) { announce_leadership(id); }}),
@@ -180,8 +180,8 @@ class Merger::Impl {
               frame, [&](auto message) { handle_lease(link.get_peer(), std::move(message)); }) ||
           dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
     } else {
-      is_known = dispatch_frame<OpenInput, ReferenceFrame, EndInput, Subscribe, CloseStream, WatchLeader,
-                                UnwatchLeader>(
+      is_known = dispatch_frame<OpenInput, ReferenceFrame, EndInput, Subscribe, ReportAudience, CloseStream,
+                                WatchLeader, UnwatchLeader>(
           frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
     if (!is_known && !directory_.serve_cached_view(link, frame)) link.handle_unknown_frame(frame);
@@ -214,6 +214,8 @@ class Merger::Impl {
     }
     if constexpr (std::is_same_v<Message, Subscribe>) {
       leader->get_outputs().open(link, message);
+    } else if constexpr (std::is_same_v<Message, ReportAudience>) {
+      leader->get_outputs().handle_audience(link, message);
     } else if constexpr (std::is_same_v<Message, CloseStream>) {
       leader->get_input().close(link, message.stream);
       leader->get_outputs().close(link, message.stream);

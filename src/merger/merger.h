@@ -2,6 +2,7 @@
 
 #include "directory/directory.h"
 #include "directory/service.h"
+#include "lease/duplicate_selection.h"
 #include "net/link_pool.h"
 #include "storage/log_store.h"
 
@@ -19,6 +20,7 @@ struct MergerOptions {
   uint64_t max_kbps = 0;
   uint64_t max_disk_bytes = 0;
   LinkOptions links;
+  DuplicateOptions duplicates;
   /// Optional; its figures are added to the status.
   std::function<StoreMetrics()> get_store_metrics;
 };

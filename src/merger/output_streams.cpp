@@ -47,6 +47,18 @@ void OutputStreams::close_all(const Link& link) {
   std::erase_if(subscriptions_, [&](const Subscription& item) { return item.link == &link; });
 }
 
+void OutputStreams::handle_audience(const Link& link, const ReportAudience& report) {
+  for (Subscription& item : subscriptions_) {
+    if (item.link == &link && item.stream == report.stream) item.viewer_count = report.viewer_count;
+  }
+}
+
+uint32_t OutputStreams::count_viewers() const {
+  uint32_t viewer_count = 0;
+  for (const Subscription& item : subscriptions_) viewer_count += item.viewer_count;
+  return viewer_count;
+}
+
 void OutputStreams::publish(LogIndex commit_index) {
   for (Subscription& subscription : subscriptions_) {
     if (subscription.link->get_queued_size() > max_queued_size) subscription.is_live = false;

@@ -26,6 +26,8 @@ class OutputStreams {
   void open(Link& link, const Subscribe& request);
   void close(const Link& link, const StreamKey& stream);
   void close_all(const Link& link);
+  void handle_audience(const Link& link, const ReportAudience& report);
+  uint32_t count_viewers() const;
   size_t size() const { return subscriptions_.size(); }
   void prefetch_members() const { prefetch_elements(subscriptions_); }
 
@@ -39,6 +41,7 @@ class OutputStreams {
     std::vector<BundleIndex> next_audio;
     /// The subscriber asked for the latest join point, so it can do without it.
     bool is_start_optional = false;
+    uint32_t viewer_count = 0;
     bool is_accepted = false;
     bool is_live = false;
     bool is_closed = false;

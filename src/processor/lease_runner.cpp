@@ -3,6 +3,11 @@
 #include <fmt/format.h>
 
 namespace tracksplit {
+namespace {
+
+constexpr Duration prompt_input_delay = 100ms;
+
+}  // namespace
 
 LeaseRunner::LeaseRunner(const StageEnvironment& environment, const OfferLease& offer, Link& link,
                          LeaseStatistics& statistics, AbandonHandler on_abandon)
@@ -16,8 +21,9 @@ LeaseRunner::LeaseRunner(const StageEnvironment& environment, const OfferLease& 
       channel_name_(offer.channel_name),
       track_name_(offer.track.name),
       on_abandon_(std::move(on_abandon)) {
-  if (stage_->is_ready()) startup_time_ = 0us;
-  link.send(LeaseAccepted{key_, startup_time_});
+  is_ready_ = stage_->is_ready();
+  if (is_ready_) statistics_.startup_times[stage_key_] = 0us;
+  send_acceptance();
 }
 
 void LeaseRunner::submit_work(Work work) {
@@ -36,10 +42,10 @@ void LeaseRunner::submit_work(Work work) {
   for (const StageResult& result : history_.list_results()) send_result(result);
 }
 
-bool LeaseRunner::resume(Link& link, Position watermark) {
+bool LeaseRunner::resume(Link& link, std::optional<Position> watermark) {
   if (!history_.rewind(watermark)) return false;
   link_ = &link;
-  link.send(LeaseAccepted{key_, startup_time_});
+  send_acceptance();
   return true;
 }
 
@@ -53,11 +59,24 @@ void LeaseRunner::flush() {
 }
 
 void LeaseRunner::check_readiness() {
-  if (startup_time_ || !stage_->is_ready()) return;
-  const Duration elapsed = runtime_.get_observed_time() - start_time_;
-  Duration& lowest = statistics_.startup_times.try_emplace(stage_key_, elapsed).first->second;
-  startup_time_ = lowest = std::min(lowest, elapsed);
-  if (link_ != nullptr) link_->send(LeaseAccepted{key_, startup_time_});
+  if (is_ready_) return;
+  const Instant now = runtime_.get_observed_time();
+  first_input_time_ = first_input_time_.value_or(now);
+  is_ready_ = stage_->is_ready();
+  if (!is_ready_) return;
+  // A program shows that it is ready only by answering, so input that came late hides its start-up time.
+  if (*first_input_time_ - start_time_ <= std::max(now - *first_input_time_, prompt_input_delay)) {
+    Duration& lowest = statistics_.startup_times.try_emplace(stage_key_, Duration::max()).first->second;
+    lowest = std::min(lowest, now - start_time_);
+  }
+  if (link_ != nullptr) send_acceptance();
+}
+
+void LeaseRunner::send_acceptance() {
+  const auto found = statistics_.startup_times.find(stage_key_);
+  link_->send(
+      LeaseAccepted{key_, is_ready_,
+                    found == statistics_.startup_times.end() ? std::nullopt : std::optional(found->second)});
 }
 
 void LeaseRunner::handle_result(StageResult result) {

@@ -14,8 +14,7 @@ inline constexpr size_t max_unsent_byte_count = 256 * 1024 * 1024;
 struct LeaseStatistics {
   uint64_t result_count = 0;
   uint64_t decoded_unit_count = 0;
-  /// By kind and parameters. A program shows that it is ready only by answering, so each lease measures an
-  /// upper bound, and this is the lowest one.
+  /// The lowest measured one, by kind and parameters.
   std::map<std::string, Duration> startup_times;
 };
 
@@ -38,7 +37,7 @@ class LeaseRunner final : private Stage::Listener {
   /// Results are kept until resume().
   void detach() { link_ = nullptr; }
   /// See ResumeLease. Returns false if the lease cannot continue from `watermark`.
-  bool resume(Link& link, Position watermark);
+  bool resume(Link& link, std::optional<Position> watermark);
 
   /// Null while detached.
   Link* get_link() const { return link_; }
@@ -53,6 +52,7 @@ class LeaseRunner final : private Stage::Listener {
 
   /// Reports the end of the stage's start-up.
   void check_readiness();
+  void send_acceptance();
   void send_result(const StageResult& result);
   void abandon(const LeaseRefused& refusal);
 
@@ -62,12 +62,12 @@ class LeaseRunner final : private Stage::Listener {
   LeaseStatistics& statistics_;
   std::unique_ptr<Stage> stage_;
   WorkHistory history_;
-  /// Empty while the stage is starting.
-  std::optional<Duration> startup_time_;
+  bool is_ready_ = false;
   bool is_flushed_ = false;
   /// The decode-only units that must still be consumed before LeaseWarm is sent.
   size_t probed_unit_count_ = 0;
   const Instant start_time_;
+  std::optional<Instant> first_input_time_;
   const std::string stage_key_;
   const std::string channel_name_;
   const std::string track_name_;

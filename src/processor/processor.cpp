@@ -8,7 +8,7 @@
 #include "processor/lease_runner.h"
 #include "processor/reservation_table.h"
 #include "processor/utilization_meter.h"
-#include "stage/program_launcher.h"
+#include "stage/stage_server.h"
 
 namespace tracksplit {
 namespace {
@@ -46,7 +46,10 @@ class Processor::Impl {
         directory_(directory),
         options_(std::move(options)),
         capacity_microcores_(executor.get_core_count() * microcores_per_core),
-        environment_{.runtime = runtime, .executor = executor, .launcher = options_.launcher},
+        environment_{.runtime = runtime,
+                     .executor = executor,
+                     .launcher = options_.launcher,
+                     .servers = start_servers()},
         program_meter_(runtime.now(), executor.get_core_count()),
         links_(runtime, {.node = directory.get_self_id(), .role = get_role(options_.pool)},
                {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
@@ -91,6 +94,22 @@ class Processor::Impl {
     Term term = 0;
     Instant last_use_time;
   };
+
+  std::map<std::string, std::shared_ptr<StageServer>> start_servers() {
+    std::map<std::string, std::shared_ptr<StageServer>> servers;
+    if (options_.launcher == nullptr) return servers;
+    for (const auto& [kind, path] : options_.launcher->list_servers()) {
+      servers[kind] = std::make_shared<StageServer>(runtime_, *options_.launcher, path, options_.pool,
+                                                    [this] { schedule_load_report(); });
+    }
+    return servers;
+  }
+
+  bool is_loading() const {
+    return std::ranges::any_of(environment_.servers, [](const auto& item) {
+      return item.second->get_state() == StageServer::State::loading;
+    });
+  }
 
   void handle_frame(Link& link, const Frame& frame) {
     const bool is_known = dispatch_frame<Work, OfferLease, ReleaseLease, ProbeLease, FlushLease, ResumeLease,
@@ -153,8 +172,9 @@ class Processor::Impl {
       return schedule_load_report();
     }
     remove_lease(key);
-    link.send(LeaseRefused{.lease = key,
-                           .reason = fmt::format("no lease can resume at watermark={}", request.watermark)});
+    link.send(LeaseRefused{
+        .lease = key,
+        .reason = fmt::format("no lease can resume at watermark={}", request.watermark.value_or(0))});
   }
 
   /// Fences the leaders of the channel's lower terms. Returns the refusal if `term` is itself fenced.
@@ -233,7 +253,6 @@ class Processor::Impl {
   }
 
   void detach_lease(const LeaseKey& key) {
-    if (is_preemptible(reservations_.get_reservation(key))) return remove_lease(key);
     leases_.at(key)->detach();
     resume_deadlines_[key] = runtime_.now() + lease_resume_timeout;
     if (!resume_timer_->is_running()) resume_timer_->start_at(resume_deadlines_[key]);
@@ -291,6 +310,7 @@ class Processor::Impl {
   ProcessorLoad get_load_message() const {
     ProcessorLoad load = reservations_.compute_load();
     load.is_draining = is_draining_;
+    load.is_loading = is_loading();
     return load;
   }
 
@@ -336,32 +356,32 @@ class Processor::Impl {
                         {"pending_count", lease->get_pending_count()}});
     }
     const ProcessorLoad load = reservations_.compute_load();
-    nlohmann::json status{
-        {"name", options_.node.name},
-        {"role", get_role_name(options_.pool)},
-        {"node_id", to_integer(directory_.get_self_id())},
-        {"is_ready", !is_draining_ && directory_.find_node(directory_.get_self_id()) != nullptr},
-        {"is_draining", is_draining_},
-        {"item_count", load.reserved.track_count},
-        {"counters",
-         {{"stage_cpu_us", to_microseconds(environment_.counters->cpu_time)},
-          {"decode_cpu_us", to_microseconds(environment_.counters->decode_cpu_time)},
-          {"result_count", lease_statistics_.result_count},
-          {"decoded_unit_count", lease_statistics_.decoded_unit_count},
-          {"accepted_offer_count", accepted_offer_count_},
-          {"refused_offer_count", refused_offer_count_},
-          {"resumed_lease_count", resumed_lease_count_},
-          {"abandoned_lease_count", abandoned_lease_count_},
-          {"stage_error_count", stage_error_count_}}},
-        {"gauges",
-         {{"capacity_microcores", capacity_microcores_},
-          {"reserved_microcores", load.reserved.microcores},
-          {"duplicate_count", load.duplicates.track_count},
-          {"standby_count", leases_.size() - (load.reserved + load.duplicates).track_count},
-          {"pending_unit_count", pending_unit_count},
-          {"merger_link_count", merger_links_.size()},
-          {"loop_utilization", runtime_.get_utilization()},
-          {"work_utilization", measure_work_utilization()}}}};
+    nlohmann::json status{{"name", options_.node.name},
+                          {"role", get_role_name(options_.pool)},
+                          {"node_id", to_integer(directory_.get_self_id())},
+                          {"is_ready", !is_draining_ && !is_loading() &&
+                                           directory_.find_node(directory_.get_self_id()) != nullptr},
+                          {"is_draining", is_draining_},
+                          {"item_count", load.reserved.track_count},
+                          {"counters",
+                           {{"stage_cpu_us", to_microseconds(environment_.counters->cpu_time)},
+                            {"decode_cpu_us", to_microseconds(environment_.counters->decode_cpu_time)},
+                            {"result_count", lease_statistics_.result_count},
+                            {"decoded_unit_count", lease_statistics_.decoded_unit_count},
+                            {"accepted_offer_count", accepted_offer_count_},
+                            {"refused_offer_count", refused_offer_count_},
+                            {"resumed_lease_count", resumed_lease_count_},
+                            {"abandoned_lease_count", abandoned_lease_count_},
+                            {"stage_error_count", stage_error_count_}}},
+                          {"gauges",
+                           {{"capacity_microcores", capacity_microcores_},
+                            {"reserved_microcores", load.reserved.microcores},
+                            {"duplicate_count", load.duplicates.track_count},
+                            {"standby_count", leases_.size() - (load.reserved + load.duplicates).track_count},
+                            {"pending_unit_count", pending_unit_count},
+                            {"merger_link_count", merger_links_.size()},
+                            {"loop_utilization", runtime_.get_utilization()},
+                            {"work_utilization", measure_work_utilization()}}}};
     if (!request.channel.empty()) status["leases"] = std::move(leases);
     return status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   }

@@ -82,9 +82,10 @@ void WorkHistory::drop_committed(Position position) {
   }
 }
 
-bool WorkHistory::rewind(Position watermark) {
-  if (watermark < entries_.get_first() + undecoded_count_ || watermark > entries_.get_end()) return false;
-  next_position_ = watermark;
+bool WorkHistory::rewind(std::optional<Position> watermark) {
+  if (!watermark) return !has_input_;
+  if (*watermark < entries_.get_first() + undecoded_count_ || *watermark > next_position_) return false;
+  next_position_ = *watermark;
   return true;
 }
 

@@ -31,7 +31,8 @@ class WorkHistory {
   void drop_committed(Position position);
 
   /// Expects the input again from `watermark`. Returns false if the history does not reach that position.
-  bool rewind(Position watermark);
+  /// Without a watermark, it returns whether the history is empty.
+  bool rewind(std::optional<Position> watermark);
   /// The current leader has sent everything that the stage has consumed.
   bool is_input_confirmed() const { return next_position_ == entries_.get_end(); }
   /// The results that are not committed, in order.

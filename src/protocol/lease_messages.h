@@ -52,7 +52,8 @@ struct OfferLease {
 struct LeaseAccepted {
   static constexpr MessageType type = 401;
   LeaseKey lease;
-  /// How long such a stage takes to start on this processor; empty while this one is starting.
+  bool is_ready = false;
+  /// How long such a stage takes to start. Unknown if each one on this processor was ready before its input.
   std::optional<Duration> startup_time;
 };
 
@@ -133,6 +134,8 @@ struct ProcessorLoad {
   uint32_t min_duplicate_viewer_count = 0;
   /// The processor accepts no lease and exits once it has none.
   bool is_draining = false;
+  /// A stage server is not ready yet, so the processor is the last resort.
+  bool is_loading = false;
 };
 
 /// Takes over the lease of an earlier leader, whose decisions reach `watermark` in the new leader's log. Work
@@ -142,7 +145,8 @@ struct ResumeLease {
   static constexpr MessageType type = 410;
   LeaseKey lease;
   Term term = 0;
-  Position watermark = 0;
+  /// Empty for a standby, which must have received no input.
+  std::optional<Position> watermark;
 };
 
 /// The sender no longer leads the channel.

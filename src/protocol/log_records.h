@@ -106,11 +106,22 @@ struct EndRecord {
 /// Has no effect. Its commit proves that its leader was still the leader when it appended it.
 struct BarrierRecord {};
 
+/// Tells the next leader about a track's lease that is not granted yet, and whose stage is slow to start. It
+/// holds until the track's next grant or CandidateRecord, and the zero epoch means that there is none.
+struct CandidateRecord {
+  static constexpr size_t base_field_count = 4;
+  TrackIndex track = 0;
+  Epoch epoch;
+  NodeId processor = NodeId::none;
+  /// Empty if the lease has received no input.
+  std::optional<Position> first_position;
+};
+
 /// The order of alternatives is part of the stored format: add new ones at the end. A record of a later
 /// release is stored and replicated, and has no effect.
 using Record = std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord,
                             TimestampOffsetRecord, UnitRecord, RejectionRecord, GapRecord, GrantRecord,
-                            DecisionRecord, EndRecord, BarrierRecord, UnknownAlternative>;
+                            DecisionRecord, EndRecord, BarrierRecord, UnknownAlternative, CandidateRecord>;
 
 struct LogEntry {
   Term term = 0;

@@ -103,6 +103,15 @@ struct Subscribe {
   std::optional<BundleIndex> end_bundle;
 };
 
+/// The viewers that a live subscription serves, also through relays. Sent when that number has changed, at
+/// most once per audience_report_interval.
+struct ReportAudience {
+  static constexpr MessageType type = 329;
+  StreamKey stream;
+  uint32_t viewer_count = 0;
+};
+inline constexpr Duration audience_report_interval = 1s;
+
 struct SubscribeAccepted {
   static constexpr MessageType type = 321;
   StreamKey stream;

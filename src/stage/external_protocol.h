@@ -4,6 +4,7 @@
 // line of JSON and then units from its standard input, and answers each unit in order on its standard output.
 
 #include <cstdint>
+#include <string_view>
 
 namespace tracksplit {
 
@@ -11,6 +12,10 @@ inline constexpr int external_protocol_version = 1;
 
 /// A stage of kind K runs the program of this name followed by K.
 inline constexpr const char* stage_program_prefix = "tracksplit-stage-";
+
+/// A program of this name followed by K serves all leases of kind K instead; see StageServer.
+inline constexpr std::string_view stage_server_prefix = "tracksplit-server-";
+inline constexpr int stage_server_protocol_version = 1;
 
 /// Precedes each input payload. All fields are little-endian.
 struct ExternalInputHeader {

@@ -8,7 +8,7 @@
 #include "core/checksum.h"
 #include "net/poller.h"
 #include "stage/external_protocol.h"
-#include "stage/program_launcher.h"
+#include "stage/stage_server.h"
 
 namespace tracksplit {
 namespace {
@@ -46,12 +46,17 @@ class ExternalStage final : public Stage {
         is_keyframe_required_(offer.track.source == Source::video),
         write_timer_(runtime_.create_timer([this] { write_input(); })),
         progress_timer_(runtime_.create_timer([this] { check_progress(); })),
-        exit_timer_(runtime_.create_timer([this] { fail_stage(program_->describe_exit()); })) {
+        exit_timer_(runtime_.create_timer(
+            [this] { fail_stage(program_ ? program_->describe_exit() : "closed the session"); })) {
     const std::string start_line = format_start_line(offer);
     input_.append(start_line.data(), start_line.size());
-    program_ = environment.launcher->start_program(kind_);
-    poller_.add(program_->get_socket(), EPOLLIN | EPOLLOUT,
-                [this](uint32_t events) { handle_events(events); });
+    if (const auto found = environment.servers.find(kind_); found != environment.servers.end()) {
+      server_ = found->second.get();
+      session_ = server_->open_session();
+    } else {
+      program_ = environment.launcher->start_program(kind_);
+    }
+    poller_.add(get_socket(), EPOLLIN | EPOLLOUT, [this](uint32_t events) { handle_events(events); });
   }
   ~ExternalStage() override { stop_polling(); }
 
@@ -75,14 +80,18 @@ class ExternalStage final : public Stage {
     write_timer_->start_at(runtime_.now());
   }
 
-  /// A program may load its model as late as for its first live unit.
-  bool is_ready() const override { return has_result_; }
+  /// Only a server declares it. Any other program may load its model as late as for its first live unit.
+  bool is_ready() const override {
+    return has_result_ || (server_ != nullptr && server_->get_state() == StageServer::State::ready);
+  }
 
  private:
   struct PendingUnit {
     Position position = 0;
     bool is_decode_only = false;
   };
+
+  int get_socket() const { return program_ ? program_->get_socket() : session_.get(); }
 
   void handle_events(uint32_t events) {
     if ((events & EPOLLOUT) != 0) write_input();
@@ -92,9 +101,9 @@ class ExternalStage final : public Stage {
   void write_input() {
     if (!is_polling_) return;
     // A program that has exited is reported by the read side, after its last answers and its error message.
-    if (send_queue(program_->get_socket(), input_) != 0) input_.consume(input_.size());
-    if (is_flushed_ && input_.empty()) shutdown(program_->get_socket(), SHUT_WR);
-    poller_.set_events(program_->get_socket(), input_.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
+    if (send_queue(get_socket(), input_) != 0) input_.consume(input_.size());
+    if (is_flushed_ && input_.empty()) shutdown(get_socket(), SHUT_WR);
+    poller_.set_events(get_socket(), input_.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
   }
 
   /// Reads at most one answer, because the listener may destroy this stage.
@@ -116,7 +125,7 @@ class ExternalStage final : public Stage {
   /// Continues the previous call if that returned false.
   bool read_fully(std::span<uint8_t> target) {
     if (target.empty()) return true;
-    const ssize_t size = recv(program_->get_socket(), &target[read_size_], target.size() - read_size_, 0);
+    const ssize_t size = recv(get_socket(), &target[read_size_], target.size() - read_size_, 0);
     if (size > 0) {
       read_size_ += size;
     } else if (size == 0 || (errno != EAGAIN && errno != EINTR)) {
@@ -138,6 +147,7 @@ class ExternalStage final : public Stage {
     const PendingUnit unit = pending_units_.front();
     pending_units_.pop_front();
     last_progress_time_ = runtime_.get_observed_time();
+    if (server_ != nullptr) server_->handle_answer();
     if (unit.is_decode_only) return listener_.handle_decoded(1);
     if (std::exchange(is_keyframe_required_, false) && (flags & unit_flags::keyframe) == 0) {
       return fail_stage("did not start its video with a keyframe");
@@ -152,22 +162,24 @@ class ExternalStage final : public Stage {
 
   void check_progress() {
     if (pending_units_.empty()) return;
-    const Duration timeout = progress_timeout_ + (is_ready() ? 0us : external_stage_startup_timeout);
+    const Duration timeout = progress_timeout_ + (has_result_ ? 0us : external_stage_startup_timeout);
     const Duration remaining_time = last_progress_time_ + timeout - runtime_.get_observed_time();
     if (remaining_time > 0us) return progress_timer_->start_at(runtime_.now() + remaining_time);
+    if (server_ != nullptr) server_->handle_session_timeout(last_progress_time_);
     fail_stage(fmt::format("did not answer position={} within timeout_ms={}", pending_units_.front().position,
                            timeout / 1ms));
   }
 
   void stop_polling() {
-    if (std::exchange(is_polling_, false)) poller_.remove(program_->get_socket());
+    if (std::exchange(is_polling_, false)) poller_.remove(get_socket());
   }
 
   void fail_stage(const std::string& cause) {
     stop_polling();
     progress_timer_->cancel();
     exit_timer_->cancel();
-    listener_.handle_failure(fmt::format("{}{} {}", stage_program_prefix, kind_, cause));
+    listener_.handle_failure(
+        fmt::format("{}{} {}", program_ ? stage_program_prefix : stage_server_prefix, kind_, cause));
   }
 
   Runtime& runtime_;
@@ -175,7 +187,10 @@ class ExternalStage final : public Stage {
   Listener& listener_;
   const std::string kind_;
   const Duration progress_timeout_;
+  /// Either a process of its own, or a session with a server.
   std::unique_ptr<StageProgram> program_;
+  StageServer* server_ = nullptr;
+  UniqueDescriptor session_;
   ByteQueue input_;
   std::deque<PendingUnit> pending_units_;
   Instant last_progress_time_;

@@ -10,8 +10,8 @@ inline constexpr Duration external_stage_grace = 2s;
 /// The additional time until its first result.
 inline constexpr Duration external_stage_startup_timeout = 60s;
 
-/// Returns a stage that runs in a process of its own, which lasts as long as the lease. A crash, a timeout or
-/// a malformed answer of that process fails this lease and no other.
+/// Returns a stage that runs in its kind's StageServer, or else in a process of its own, which lasts as long
+/// as the lease. A timeout, a malformed answer or a crash of that process fails this lease and no other.
 std::unique_ptr<Stage> create_external_stage(const StageEnvironment& environment, const OfferLease& offer,
                                              Stage::Listener& listener);
 

@@ -24,6 +24,15 @@ bool is_valid_kind(const std::string& kind) {
 
 }  // namespace
 
+std::pair<UniqueDescriptor, UniqueDescriptor> create_program_sockets() {
+  std::array<int, 2> ends{};
+  check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  UniqueDescriptor own_end(ends[0]);
+  UniqueDescriptor program_end(ends[1]);
+  check_system_call(fcntl(own_end.get(), F_SETFL, O_NONBLOCK), "fcntl");
+  return {std::move(own_end), std::move(program_end)};
+}
+
 StageProgram::~StageProgram() { launcher_.kill_process(process_id_); }
 
 std::string StageProgram::describe_exit() const {
@@ -52,14 +61,23 @@ std::unique_ptr<StageProgram> ProgramLauncher::start_program(const std::string& 
 }
 
 std::unique_ptr<StageProgram> ProgramLauncher::start_executable(const std::filesystem::path& program) {
-  std::array<int, 2> ends{};
-  check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
-  UniqueDescriptor own_end(ends[0]);
-  const UniqueDescriptor program_end(ends[1]);
-  check_system_call(fcntl(own_end.get(), F_SETFL, O_NONBLOCK), "fcntl");
+  auto [own_end, program_end] = create_program_sockets();
   const pid_t process_id = spawn_sandboxed(program, {}, program_end.get());
   cpu_times_.emplace(process_id, 0);
   return std::make_unique<StageProgram>(*this, process_id, std::move(own_end));
+}
+
+std::map<std::string, std::filesystem::path> ProgramLauncher::list_servers() const {
+  std::map<std::string, std::filesystem::path> servers;
+  for (const auto& directory : directories_) {
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+      const std::string name = entry.path().filename();
+      if (!name.starts_with(stage_server_prefix) || !entry.is_regular_file()) continue;
+      const std::string kind = name.substr(stage_server_prefix.size());
+      if (is_valid_kind(kind)) servers.try_emplace(kind, entry.path());
+    }
+  }
+  return servers;
 }
 
 std::chrono::nanoseconds ProgramLauncher::take_cpu_time() {

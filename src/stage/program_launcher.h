@@ -14,6 +14,9 @@ namespace tracksplit {
 class Poller;
 class ProgramLauncher;
 
+/// Returns a connected pair: a non-blocking socket for this process, and a blocking one for a program.
+std::pair<UniqueDescriptor, UniqueDescriptor> create_program_sockets();
+
 /// A running stage program. Destroying it kills the program without waiting for it.
 class StageProgram {
  public:
@@ -46,6 +49,8 @@ class ProgramLauncher {
   /// Throws std::invalid_argument if `kind` has no program, and std::system_error if that cannot start.
   std::unique_ptr<StageProgram> start_program(const std::string& kind);
   std::unique_ptr<StageProgram> start_executable(const std::filesystem::path& program);
+  /// The stage servers in the directories, by kind.
+  std::map<std::string, std::filesystem::path> list_servers() const;
   /// Returns the CPU time of the running programs since the previous call, without their child processes.
   std::chrono::nanoseconds take_cpu_time();
   Poller& get_poller() { return poller_; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "net/runtime.h"
@@ -9,6 +10,7 @@
 namespace tracksplit {
 
 class ProgramLauncher;
+class StageServer;
 
 struct StageResult {
   Position position = 0;
@@ -57,6 +59,8 @@ struct StageEnvironment {
   WorkExecutor& executor;
   /// Null allows only the built-in stages.
   ProgramLauncher* launcher = nullptr;
+  /// By stage kind.
+  std::map<std::string, std::shared_ptr<StageServer>> servers;
   /// Shared with tasks, which can outlive the processor.
   std::shared_ptr<StageCounters> counters = std::make_shared<StageCounters>();
 };

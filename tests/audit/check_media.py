@@ -136,5 +136,5 @@ def check_media_output(language: str, bundles: list[Bundle], content: Content, s
     if is_last_incarnation and (not frames or frames[-1].sequence + 1 != sessions[-1].frame_count):
         yield Violation("missing_unit", f"the output ends with {[unit[:4] for unit in frames[-1:]]} "
                                         f"frame_count={sessions[-1].frame_count}")
-    yield from check_keyframes([frame for bundle in bundles for frame in bundle.video_frames[-1:]])
+    yield from check_keyframes([frame for bundle in bundles for frame in bundle.video_frames])
     yield from check_content(frames, content, any(each.has_b_frames for each in sessions), has_lost_quorum)

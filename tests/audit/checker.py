@@ -134,7 +134,8 @@ class Checker:
         output = self.outputs.get((channel, incarnation, language), {})
         bundles = [output[index] for index in sorted(output)]
         frames, packets = list_units(bundles, VIDEO), list_units(bundles, AUDIO)
-        content = media_decoder.decode_units([frame for frame in frames if frame.payload], packets)
+        content = media_decoder.decode_units(
+            [unit for bundle in bundles for unit, _, _ in bundle.video_frames if unit.payload], packets)
         incarnations = [key[1] for key in self.outputs if key[0] == channel]
         sessions = [session for session in self.record.encoder_sessions if session.channel == channel]
         lost = find_lost_incarnation(self.record, channel, incarnation)
@@ -146,7 +147,9 @@ class Checker:
         if language == LANGUAGES[0]:
             yield from self.hls.check_video(f"{root}video/", frames, content, lost)
         self.counts.update(real_units=len(frames) + len(packets), beeps=len(content.beep_times),
-                           withheld_frames=len(frames) - len(content.pictures))
+                           withheld_frames=len(frames) - len(content.pictures),
+                           real_reference_frames=sum(bool(unit.payload) for bundle in bundles
+                                                     for unit, _, _ in bundle.video_frames[:-1]))
 
     def check_output(self, channel: str, incarnation: int, language: str) -> Iterator[Violation]:
         bundles = self.outputs.get((channel, incarnation, language), {})

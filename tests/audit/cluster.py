@@ -19,6 +19,8 @@ CHANNEL_CAPACITY = (VIDEO_PROCESSOR_COUNT - 1) * MAX_VIDEO_TRACKS
 
 # The retention outlasts the run, so that every incarnation can be read in full after the last fault.
 CONFIG = """
+[duplicates]
+min_viewers_per_core = 0
 [cluster]
 retention_s = 1200
 [storage]

@@ -57,8 +57,8 @@ constexpr auto all_message_checks = message_checks<
     WorkResult, ProbeLease, LeaseWarm, FlushLease, ProcessorLoad, Hello, StatusRequest, StatusReply,
     SilenceReport, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
     RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, WatchLeader, UnwatchLeader, LeaderNotice,
-    CloseStream, OpenInput, InputUnit, EndInput, InputProgress, Subscribe, SubscribeAccepted, VideoPart,
-    AudioPart, OutputEnded, SwitchServer, ReferenceFrame, LogEntry>;
+    CloseStream, OpenInput, InputUnit, EndInput, InputProgress, Subscribe, ReportAudience, SubscribeAccepted,
+    VideoPart, AudioPart, OutputEnded, SwitchServer, ReferenceFrame, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

@@ -120,6 +120,8 @@ void ScriptedChannel::perform_effects() {
       add_line(fmt::format("grant {} to node {} with {} reference frames at", format_epoch(grant->epoch),
                            to_integer(grant->processor), grant->reference_frames.size()),
                grant->first_position);
+    } else if (const auto* candidate = std::get_if<CandidateRecord>(&record)) {
+      add_line("log candidate " + format_epoch(candidate->epoch));
     } else if (const auto& decision = std::get<DecisionRecord>(record); decision.epoch != Epoch{}) {
       add_line(fmt::format("decide {}", format_epoch(decision.epoch)), decision.position);
     } else {
@@ -158,10 +160,10 @@ void ScriptedChannel::handle_message(Processor& processor, const Message& messag
     processor.last_lease = lease;
     stages_[lease.epoch].ready_time = now_ + startup_time_;
     processor.answers.emplace(now_, LeaseAccepted{lease});
-    processor.answers.emplace(now_ + startup_time_, LeaseAccepted{lease, startup_time_});
+    processor.answers.emplace(now_ + startup_time_, LeaseAccepted{lease, true, startup_time_});
   } else if constexpr (std::is_same_v<Message, ResumeLease>) {
     add_line(fmt::format("resume {} in term {} at", subject, message.term), message.watermark);
-    processor.answers.emplace(now_, LeaseAccepted{lease, startup_time_});
+    processor.answers.emplace(now_, LeaseAccepted{lease, true, startup_time_});
   } else if constexpr (std::is_same_v<Message, ReserveLease>) {
     add_line(fmt::format("reserve {} as {}", subject, get_reservation_name(message.reservation)));
   } else if constexpr (std::is_same_v<Message, ProbeLease>) {

@@ -5,8 +5,8 @@
 
 #include "core/check.h"
 #include "net/event_loop.h"
-#include "stage/program_launcher.h"
 #include "stage/stage.h"
+#include "stage/stage_server.h"
 
 namespace tracksplit {
 
@@ -26,8 +26,17 @@ class StageHarness final : private Stage::Listener, private WorkExecutor {
   StageHarness(const std::filesystem::path& program_directory, const OfferLease& offer)
       : launcher_(loop_, loop_.get_poller(), {program_directory}),
         environment_{.runtime = loop_, .executor = *this, .launcher = &launcher_} {
-    stage = create_stage(environment_, offer, *this);
+    for (const auto& [kind, path] : launcher_.list_servers()) {
+      if (kind != offer.track.stage.kind) continue;
+      environment_.servers[kind] =
+          std::make_shared<StageServer>(loop_, launcher_, path, offer.track.source, [] {});
+    }
+    start_stage(offer);
   }
+
+  StageServer::State get_server_state() const { return environment_.servers.begin()->second->get_state(); }
+
+  void start_stage(const OfferLease& offer) { stage = create_stage(environment_, offer, *this); }
 
   /// Returns false if `condition` does not hold within the timeout.
   [[nodiscard]] bool run_until(const std::function<bool()>& condition) {

@@ -14,6 +14,9 @@ std::optional<std::string> GrantHistory::add_entry(LogIndex index, const LogEntr
   }
   term.end_index = index + 1;
 
+  if (const auto* candidate = std::get_if<CandidateRecord>(&entry.record)) {
+    candidates_.emplace(candidate->track, candidate->epoch);
+  }
   const auto* grant = std::get_if<GrantRecord>(&entry.record);
   const auto* decision = std::get_if<DecisionRecord>(&entry.record);
   if (grant == nullptr && decision == nullptr) return std::nullopt;
@@ -24,7 +27,7 @@ std::optional<std::string> GrantHistory::add_entry(LogIndex index, const LogEntr
   auto& changes = term.changes[track];
   bool is_correct = false;
   if (grant != nullptr) {
-    is_correct = epoch.term == entry.term && epoch > oldest.epoch;
+    is_correct = (epoch.term == entry.term || candidates_.contains({track, epoch})) && epoch > oldest.epoch;
     changes[index] = {epoch, true};
   } else if (decision->fallback_reason != FallbackReason::none) {
     is_correct = epoch == Epoch{};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/log_records.h"
 
@@ -34,6 +35,8 @@ class GrantHistory {
   std::vector<Grant> list_grants(EntryId entry, TrackIndex track) const;
 
   std::map<Term, TermHistory> terms_;
+  /// Only these may be granted in a later term than their own.
+  std::set<std::pair<TrackIndex, Epoch>> candidates_;
   uint64_t checked_decision_count_ = 0;
 };
 

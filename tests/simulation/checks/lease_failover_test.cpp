@@ -24,6 +24,7 @@ class LeaseFailoverTest : public testing::Test {
       const auto* decision = std::get_if<DecisionRecord>(&entry.record);
       has_fallback |= decision != nullptr && decision->fallback_reason != FallbackReason::none;
     });
+    for (SimulatedNode& node : run->get_cluster().get_nodes()) node.host.set_utilization(0);
     run->start_channels();
     // At 4 s, the oldest undecided frame is more than 50 frames after its keyframe.
     run->get_simulation().run_for(4s + 2 * std::max(video_work.startup, translate_work.startup));
@@ -89,6 +90,27 @@ TEST_F(LeaseFailoverTest, HolderThatRecoversAsTheHedgeDeliversCausesOneGap) {
   EXPECT_FALSE(has_fallback);
 }
 
+TEST_F(LeaseFailoverTest, ColdReplayRepeatsTheDecodingAndTheWork) {
+  plan.cluster.duplicates.max_count = 0;
+  start_channel({.delay = 150ms, .decode_cpu = 1ms});
+  pause_node(get_holder(), 2s);
+  EXPECT_LT(finish_channel(), 300ms);
+  EXPECT_TRUE(grants.at(video_track).reference_frames.empty());
+  EXPECT_FALSE(has_fallback);
+}
+
+TEST_F(LeaseFailoverTest, DuplicateTakesOverWithItsReferenceFrames) {
+  // Only the sum of the audiences along the relay tree reaches the minimum.
+  plan.cluster.duplicates.min_viewer_count = 4;
+  plan.cluster.edge.max_direct_edge_count = 1;
+  plan.cluster.edge.spread_viewer_count = 1;
+  start_channel({.delay = 150ms, .decode_cpu = 1ms});
+  pause_node(get_holder(), 2s);
+  EXPECT_LT(finish_channel(), 150ms);
+  EXPECT_FALSE(grants.at(video_track).reference_frames.empty());
+  EXPECT_FALSE(has_fallback);
+}
+
 TEST_F(LeaseFailoverTest, NewLeaderKeepsEveryLeaseAndItsWorkInFlight) {
   start_channel({.delay = 1s}, {.delay = 1s});
   SimulatedCluster::kill_node(*run->get_cluster().find_node(leader));
@@ -124,6 +146,30 @@ TEST_F(LeaseFailoverTest, StagesThatLoadForSecondsFailOverWithoutFallback) {
   EXPECT_LT(finish_channel(), 300ms);
   EXPECT_TRUE(has_moved() && has_moved(translate_track));
   EXPECT_FALSE(has_fallback);
+}
+
+TEST_F(LeaseFailoverTest, NewLeaderKeepsTheStandbys) {
+  start_channel({.delay = 150ms, .startup = 8s});
+  SimulatedCluster::kill_node(*run->get_cluster().find_node(leader));
+  run->get_simulation().run_for(500ms);
+  SimulatedCluster::kill_node(get_holder());
+  EXPECT_LT(finish_channel(), 300ms);
+  EXPECT_TRUE(has_moved());
+  EXPECT_FALSE(has_fallback);
+}
+
+TEST_F(LeaseFailoverTest, NewLeaderKeepsASuccessorThatIsStillLoading) {
+  plan.cluster.node_counts[Role::video_processor] = 3;
+  start_channel({.delay = 150ms, .startup = 8s});
+  SimulatedCluster::kill_node(get_holder());
+  run->get_simulation().run_for(500ms);
+  SimulatedCluster::kill_node(get_holder());
+  first_grants = grants;
+  run->get_simulation().run_for(5s);
+  SimulatedCluster::kill_node(*run->get_cluster().find_node(leader));
+  run->get_simulation().run_for(6s);
+  EXPECT_TRUE(has_moved());
+  EXPECT_LT(finish_channel(), 1s);
 }
 
 }  // namespace

@@ -40,7 +40,8 @@ void LogChecker::record_synced_entry(NodeId node, ChannelId channel, LogIndex in
     } else if (const auto* decision = std::get_if<DecisionRecord>(&entry.record)) {
       record.decisions[{decision->track, decision->position, decision->epoch}].push_back(id);
     }
-    if (!term.is_led_twice) check_epochs(channel, index, entry);
+    if (!term.is_led_twice || std::holds_alternative<CandidateRecord>(entry.record))
+      check_epochs(channel, index, entry);
     return;
   }
 

@@ -29,6 +29,20 @@ PipelineConfig draw_slow_pipeline(Random& random) {
                                   draw_stage(draw_one_of(random, {20ms, 2500ms}))});
 }
 
+/// Any stage may be slow, also in a chain, or declare much more latency than it needs.
+PipelineConfig draw_extreme_pipeline(Random random) {
+  const auto draw_stage = [&] {
+    StageConfig stage =
+        make_synthetic_stage_config({.seed = random.generate() >> 32,
+                                     .delay = draw_one_of(random, {20ms, 20ms, 150ms, 2500ms}),
+                                     .jitter = draw_one_of(random, {0ms, 30ms}),
+                                     .startup = draw_one_of(random, {0ms, 0ms, 900ms, 3000ms})});
+    stage.max_latency += draw_one_of(random, {0s, 0s, 3s});
+    return stage;
+  };
+  return make_synthetic_pipeline({draw_stage(), draw_stage(), draw_stage(), draw_stage()});
+}
+
 WorkloadOptions draw_workload(Random& random, size_t index, bool is_calm) {
   WorkloadOptions workload;
   workload.request.name = fmt::format("channel{}", index);
@@ -207,6 +221,8 @@ RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
       {Role::edge, plan.profile == mixed ? random.draw_integer<size_t>(2, 5) : 1}};
   plan.cluster.host.max_wake_delay = draw_one_of(random, {0us, 500us, 2000us});
   plan.cluster.policy.pipelines = {draw_pipeline(random, random.draw_boolean(0.5))};
+  if (seed > 1000 && seed % 3 == 0) plan.cluster.duplicates.min_viewer_count = 1;
+  if (seed > 1000 && seed % 5 == 0) plan.cluster.policy.pipelines = {draw_extreme_pipeline(Random(seed))};
   if (!is_calm) draw_environment(random, plan);
   const size_t channel_count = draw_one_of(random, {1, 1, 2, 3});
   for (size_t index = 0; index < channel_count; ++index)

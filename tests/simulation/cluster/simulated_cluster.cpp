@@ -133,7 +133,7 @@ std::unique_ptr<Service> SimulatedCluster::create_service(SimulatedNode& node, S
             for (const EntryObserver& observer : entry_observers_) observer(id, channel, index, entry);
           });
       return std::make_unique<Merger>(host, *process.directory, *process.log_store,
-                                      MergerOptions{.node = options});
+                                      MergerOptions{.node = options, .duplicates = options_.duplicates});
     case Role::video_processor:
     case Role::audio_processor: {
       const Source pool = node.role == Role::video_processor ? Source::video : Source::audio;

@@ -5,6 +5,7 @@
 #include "directory/directory_client.h"
 #include "directory/service.h"
 #include "edge/edge_options.h"
+#include "lease/duplicate_selection.h"
 #include "processor/simulated_executor.h"
 #include "simulation/simulated_log_store.h"
 #include "simulation/simulation.h"
@@ -20,6 +21,7 @@ struct SimulatedClusterOptions {
   /// Per processor of each pool; zero is unlimited.
   PerSource<uint32_t> max_track_counts;
   ClusterPolicy policy;
+  DuplicateOptions duplicates;
   /// The node and its addresses are filled in.
   EdgeOptions edge;
   DiskOptions disk;
