@@ -94,7 +94,7 @@ class Decoder {
     if (tag < codec_detail::sized_tag_bit) codec_detail::throw_malformed("tag", tag, base_count - 1);
     tag -= codec_detail::sized_tag_bit;
     const Bytes body = read_bytes(read_count());
-    if (tag < count && tag != base_count) {
+    if (const bool is_reserved = tag == base_count; tag < count && !is_reserved) {
       boost::mp11::mp_with_index<count>(
           tag, [&](auto index) { Decoder(body).read_to_end(value.template emplace<index>()); });
     } else if constexpr (base_count < count) {

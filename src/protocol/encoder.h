@@ -125,6 +125,8 @@ void encode_extension(Sink& sink, const Value& value) {
       add_item(index, [&](auto& output) { encode_extension(output, value[index]); });
   } else {
     boost::pfr::for_each_field(value, [&](const auto& field, auto index) {
+      static_assert(!std::is_same_v<decltype(field), const EncodedTail&>,
+                    "a reader would take the extension for a part of the tail");
       if constexpr (index < get_base_field_count<Value>()) {
         add_item(index, [&](auto& output) { encode_extension(output, field); });
       } else if (static const Value defaults{}; !has_same_encoding(field, boost::pfr::get<index>(defaults))) {
