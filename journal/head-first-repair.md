@@ -31,6 +31,12 @@ fleets with slow disks and failures 3 s apart still stalled. These changes were 
 A simulator test found that a cursor failed on history that was not synced yet. Writing the model showed that one round of
 "I lack it" proves nothing, because an entry can move between two answers.
 
+## Result
+
+In `merger_churn` at machine load 35, with default settings, the longest gap was 175 ms. For the 8 of 11 failures after which two
+voters held every history, the silent merger had left all placements within 1.7 to 2.0 s. In the other three, a second copy of the
+history took up to 15 s, on one shared disk. Such history now goes first, and rebalancing waits for it.
+
 ## Completed searches
 
 | Model | Bounds | States | Time, on a busy machine |
@@ -39,3 +45,4 @@ A simulator test found that a cursor failed on history that was not synced yet. 
 | `history` | 5 nodes, 3 entries, 1 loss | 112 million | 17 min |
 | `restart_rule` | Last copy after 2 losses (the test suite) | 1.1 million | 3 s |
 | `restart_rule` | The same, and a restart at any time | 30 million | 92 s |
+| `restart_rule` | 1 loss and 1 rollback | 70 million | 4 min |

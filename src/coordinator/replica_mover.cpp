@@ -24,6 +24,8 @@ constexpr Duration rebalance_interval = 500ms;
 constexpr int64_t leader_imbalance_percent = 20;
 /// A replica moves to a merger that is lighter by this share.
 constexpr int64_t replica_imbalance_percent = 25;
+/// A merger that still fetches this many histories is not balanced, so that repairs keep the disks.
+constexpr int64_t max_incomplete_count = 4;
 
 bool is_movable(const ChannelEntry& channel) {
   return channel.state != ChannelState::starting && channel.config &&
@@ -188,12 +190,18 @@ void ReplicaMover::rebalance_leaders(const std::vector<NodeId>& mergers) {
 }
 
 void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
+  IncomingCounts incomplete_counts;
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    if (channel.state == ChannelState::live &&
+        state_.get_status(id).complete_voter_count < replication_factor)
+      ++incomplete_counts[channel.replicas.back()];
+  }
   // The lightest merger of each zone receives at most one replica per pass.
   std::map<std::string, const NodeEntry*> targets;
   for (const NodeId merger : mergers) {
     const NodeEntry* node = state_.get_view().find_node(merger);
     const MergerUsage& usage = state_.get_status(merger).usage;
-    if (incoming_counts_.contains(merger)) continue;
+    if (incoming_counts_.contains(merger) || incomplete_counts[merger] >= max_incomplete_count) continue;
     const NodeEntry*& lightest = targets.try_emplace(node->zone, node).first->second;
     if (usage.demand.weight < state_.get_status(lightest->id).usage.demand.weight) lightest = node;
   }

@@ -44,9 +44,12 @@ void Backfill::request_next_chunk(bool is_urgent) {
 
   if (const auto last = std::ranges::find(holders, holder_); last != holders.end())
     std::ranges::rotate(holders, last + 1);
+  // The coordinator lists former members until two voters hold the history.
+  const Transfer transfer =
+      placement_.retiring.empty() && !is_urgent ? Transfer::history : Transfer::needed_history;
   for (const NodeId node : holders) {
     if (!environment_.is_up(node) || (is_absent(node) && now < next_absent_request_time_)) continue;
-    slot_ = environment_.transfer_slots.acquire_slot(node, Transfer::history);
+    slot_ = environment_.transfer_slots.acquire_slot(node, transfer);
     if (slot_ == nullptr) continue;
     holder_ = node;
     next_request_time_ = now + 2 * environment_.timing.get_stall_timeout();

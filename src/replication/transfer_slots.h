@@ -11,6 +11,8 @@ enum class Transfer : uint8_t {
   /// The head of a log, for a replica without which its channel cannot commit.
   needed_head,
   head,
+  /// History that fewer than two voters hold.
+  needed_history,
   history,
 };
 
@@ -21,8 +23,8 @@ class TransferSlots {
   /// Returns null if none is free. The slot is free again when the pointer is destroyed.
   std::shared_ptr<void> acquire_slot(NodeId peer, Transfer transfer) {
     std::weak_ptr<void>& entry = slots_[{peer, transfer}];
-    if (entry.use_count() >= (transfer == Transfer::needed_head ? needed_slot_count : slot_count))
-      return nullptr;
+    const bool is_needed = transfer == Transfer::needed_head || transfer == Transfer::needed_history;
+    if (entry.use_count() >= (is_needed ? needed_slot_count : slot_count)) return nullptr;
     if (!entry.expired()) return entry.lock();
     std::shared_ptr<void> slot = std::make_shared<char>();
     entry = slot;
