@@ -111,11 +111,14 @@ NodeId Leadership::choose_successor() const {
   const Membership& membership = log_.get_membership();
   const bool is_placement_current =
       placement_.version >= membership.placement_version && !placement_.replicas.empty();
-  // A leader whose store stays congested admits nothing. As a follower it would store nothing, so a handover
-  // helps only if the others form a quorum.
+  // Otherwise the successor would wait for this disk or a lagging one, first for a vote and then to commit.
+  const auto has_quorum_without_self = [&] {
+    return is_quorum(membership, [&](NodeId node) { return replicator_.is_caught_up(node); });
+  };
+  // A leader whose store stays congested admits nothing.
   const bool is_obstructing =
       environment_.now - last_uncongested_time_ > environment_.timing.get_slow_retry_delay() &&
-      is_quorum(membership, [&](NodeId node) { return replicator_.is_caught_up(node); });
+      has_quorum_without_self();
   const bool must_leave =
       environment_.is_draining || is_obstructing || !contains_node(membership.voters, environment_.self);
   if (must_leave || (is_placement_current && !contains_node(placement_.replicas, environment_.self))) {
@@ -124,7 +127,7 @@ NodeId Leadership::choose_successor() const {
       if (replicator_.can_take_leadership(node)) return node;
     }
   } else if (is_placement_current && environment_.now - start_time_ >= min_tenure &&
-             replicator_.can_take_leadership(placement_.replicas.front())) {
+             replicator_.can_take_leadership(placement_.replicas.front()) && has_quorum_without_self()) {
     return placement_.replicas.front();
   }
   return NodeId::none;

@@ -149,6 +149,9 @@ bool ReplicaLog::merge_suffix(LogSuffix suffix) {
 void ReplicaLog::truncate_from(LogIndex index) {
   outline_.truncate_from(index);
   cache_.truncate(index);
+  // A last copy may overwrite committed entries.
+  commit_index_ = std::min(commit_index_, index - 1);
+  if (trimmed_checkpoint_index_ >= index) trimmed_checkpoint_index_ = 0;
   written_index_ = std::min(written_index_, index - 1);
   synced_index_ = std::min(synced_index_, index - 1);
   for (uint64_t ordinal = pending_writes_.get_first(); ordinal < pending_writes_.get_end(); ++ordinal) {

@@ -56,6 +56,13 @@ TEST_F(ReplicaLogTest, ConflictingSuffixReplacesEntriesAndIsNotSyncedUntilWritte
   EXPECT_EQ(log.get_synced_index(), 4);
 }
 
+TEST_F(ReplicaLogTest, CommitIndexStaysWithinALogThatALastCopyHasShortened) {
+  append_term(1, 9);
+  log.advance_commit_index(10);
+  ASSERT_TRUE(log.merge_suffix({.previous = {1, 2}, .entries = encode_list({{2, TermStartRecord{}}})}));
+  EXPECT_EQ(log.get_commit_index(), 2);
+}
+
 TEST_F(ReplicaLogTest, RepeatedPrefixKeepsLaterEntries) {
   append_term(1, 4);
   ASSERT_TRUE(log.merge_suffix({.previous = {1, 1}, .entries = encode_list({{1, EndRecord{}}})}));

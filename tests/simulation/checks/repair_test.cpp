@@ -71,7 +71,7 @@ TEST_F(RepairTest, SurvivesASilentMergerEveryThreeSecondsAndACursorWaitsForTheHi
   const auto& first_viewer = get_workload().get_viewers().front();
   ASSERT_TRUE(first_viewer.is_pinned);
   EXPECT_TRUE(
-      run->get_simulation().run_until([&] { return bundle_count == first_viewer.bundle_count; }, 2min));
+      run->get_simulation().run_until([&] { return bundle_count == first_viewer.bundle_count; }, 80s));
   EXPECT_EQ(count_copies_of_first_entry(), 3);
   finish_run();
 }
