@@ -16,22 +16,23 @@ constexpr double abrupt_margin = 12;
 
 }  // namespace
 
-bool ChangeDetector::detect_abrupt_change(const cv::Mat& luma) {
+std::vector<cv::Point> ChangeDetector::find_abrupt_changes(const cv::Mat& luma) {
   const cv::Mat cells =
       reduce_plane(luma, {std::max(luma.cols / cell_size, 1), std::max(luma.rows / cell_size, 1)});
   const cv::Mat previous_cells = std::exchange(previous_cells_, cells);
   if (cells.size() != previous_cells.size()) {
     recent_difference_ = cv::Mat::zeros(cells.size(), cells.type());
-    return true;
+    return {};
   }
   cv::Mat difference;
   cv::absdiff(cells, previous_cells, difference);
-  const bool is_abrupt =
-      cv::countNonZero(difference > recent_difference_ * abrupt_ratio + abrupt_margin) != 0;
+  std::vector<cv::Point> changes;
+  cv::findNonZero(difference > recent_difference_ * abrupt_ratio + abrupt_margin, changes);
+  for (cv::Point& change : changes) change = change * cell_size + cv::Point(cell_size, cell_size) / 2;
   // Motion spreads to the neighboring cells. The decay lets it continue after one repeated picture.
   cv::dilate(difference, difference, cv::Mat(), {-1, -1}, 2);
   recent_difference_ = cv::max(difference, recent_difference_ / abrupt_ratio);
-  return is_abrupt;
+  return changes;
 }
 
 }  // namespace tracksplit

@@ -7,9 +7,9 @@ namespace tracksplit {
 /// Tells a cut, or an object that appears, from motion that continues.
 class ChangeDetector {
  public:
-  /// Returns true for the first picture of a size, and if a region differs from the previous picture far more
-  /// than its surroundings have lately.
-  bool detect_abrupt_change(const cv::Mat& luma);
+  /// Returns the centers of the cells that differ from the previous picture far more than their surroundings
+  /// have lately. The first picture of a size has none.
+  std::vector<cv::Point> find_abrupt_changes(const cv::Mat& luma);
 
  private:
   cv::Mat previous_cells_;

@@ -22,12 +22,25 @@ constexpr double default_scan_scale = 4.0 / 15;
 constexpr int max_input_face_size = 100;
 constexpr int level_size_ratio = 4;
 constexpr double min_default_scan_size = 320;
-constexpr float min_score = 0.15F;
+constexpr float min_score = 0.03F;
+/// The whole model rejects a small face that has no body under it, such as an inset or a photograph. So the
+/// first level runs without the coarsest features, and proposes more than it should. Large faces are left to
+/// the further levels, where a needless blur would cover much of the picture.
+constexpr int max_small_face_size = 72;
+constexpr float min_large_face_score = 0.2F;
+constexpr size_t max_proposal_count = 100;
+constexpr int window_size = 96;
 constexpr int crop_size = 64;
 constexpr int crop_face_size = 32;
-/// A dark image is amplified towards this mean brightness.
+/// A hand or a paw can score like a face by its outline, but not in a closer view too.
+constexpr float close_view_share = 0.75F;
+constexpr float min_confirmable_score = 0.45F;
+constexpr float confirmation_score = 0.6F;
+/// Dark regions are amplified towards this mean brightness, which a scan takes over squares of
+/// `metering_size`.
 constexpr double target_brightness = 0.43;
 constexpr double max_gain = 6;
+constexpr int metering_size = 27;
 
 /// One cell of the model's first output. Points are in input pixels from the cell's center.
 struct Prediction {
@@ -37,22 +50,31 @@ struct Prediction {
   cv::Point2f right_eye;
 };
 
+cv::Size scale_size(cv::Size size, double scale) {
+  return {std::max(cvRound(size.width * scale), 1), std::max(cvRound(size.height * scale), 1)};
+}
+
 /// Runs `network` on planes of equal size, and returns the face of each cell with at least `min_score`.
-/// `metered_luma` sets the gain.
+/// `mean_luma` sets each pixel's gain.
 std::vector<Face> predict_faces(NeuralNetwork& network, const Planes& planes, AVColorRange range,
-                                const cv::Mat& metered_luma) {
+                                const cv::Mat& mean_luma) {
   const float black_level = range == AVCOL_RANGE_JPEG ? 0 : 16;
   const double level_count = range == AVCOL_RANGE_JPEG ? 255 : 219;
-  const double brightness = std::max(cv::mean(metered_luma)[0] - black_level, 1.0) / level_count;
-  const double gain = std::clamp(target_brightness / brightness, 1.0, max_gain) * 255 / level_count;
+  cv::Mat gain;
+  mean_luma.convertTo(gain, CV_32F, 1 / target_brightness, -black_level / target_brightness);
+  gain = 1 / cv::Mat(cv::min(cv::max(gain, level_count / max_gain), level_count));
+  cv::cvtColor(gain, gain, cv::COLOR_GRAY2RGB);
   // BT.601, which is close enough to the other matrices for the model.
   const cv::Matx34f yuv_to_rgb(1, 0, 1.402F, -179.5F - black_level,        //
                                1, -0.344F, -0.714F, 135.4F - black_level,  //
                                1, 1.772F, 0, -226.8F - black_level);
   cv::Mat image;
   cv::merge(planes.data(), planes.size(), image);
-  cv::transform(image, image, yuv_to_rgb * gain);
-  image.convertTo(network.get_input()(cv::Rect({}, image.size())), CV_32F, 2.0 / 255, -1);
+  cv::transform(image, image, yuv_to_rgb);
+  image.convertTo(image, CV_32F);
+  cv::multiply(image, gain, image);
+  cv::threshold(image, image, 1, 1, cv::THRESH_TRUNC);
+  image.convertTo(network.get_input()(cv::Rect({}, image.size())), CV_32F, 2, -1);
 
   const std::vector<cv::Mat>& outputs = network.run_inference();
   const cv::Mat_<float> logits = outputs.at(1);
@@ -72,6 +94,34 @@ std::vector<Face> predict_faces(NeuralNetwork& network, const Planes& planes, AV
   return faces;
 }
 
+/// Reduces `planes`, which show `region` of a picture, to `size`, and adds what `network` finds in them to
+/// `faces`.
+void add_proposals(NeuralNetwork& network, Planes& planes, AVColorRange range, const cv::Rect& region,
+                   cv::Size size, bool is_first_level, std::vector<Face>& faces) {
+  for (cv::Mat& plane : planes) plane = reduce_plane(plane, size);
+  cv::Mat mean_luma;
+  cv::blur(planes[0], mean_luma, {metering_size, metering_size});
+  const float scale = std::sqrt(static_cast<float>(region.area()) / size.area());
+  for (Face& face : predict_faces(network, planes, range, mean_luma)) {
+    if (is_first_level ? face.size > max_small_face_size : face.score < min_large_face_score) continue;
+    face.center = cv::Point2f(region.tl()) + face.center * scale;
+    face.size *= scale;
+    faces.push_back(face);
+  }
+}
+
+/// Returns the best of each group of overlapping faces, by descending score.
+std::vector<Face> select_distinct_faces(std::vector<Face> candidates) {
+  std::ranges::sort(candidates, std::greater(), &Face::score);
+  std::vector<Face> faces;
+  for (const Face& candidate : candidates) {
+    if (faces.size() == max_proposal_count) break;
+    if (std::ranges::none_of(faces, [&](const Face& face) { return face.overlaps(candidate); }))
+      faces.push_back(candidate);
+  }
+  return faces;
+}
+
 }  // namespace
 
 bool Face::overlaps(const Face& other) const {
@@ -80,7 +130,9 @@ bool Face::overlaps(const Face& other) const {
 }
 
 FaceDetector::FaceDetector(int scan_size)
-    : scan_size_(scan_size), crop_network_(face_model_file, {crop_size, crop_size}) {
+    : scan_size_(scan_size),
+      crop_network_(face_model_file, {crop_size, crop_size}, PyramidLevels::all),
+      window_network_(face_model_file, {window_size, window_size}, PyramidLevels::without_coarsest) {
   // The node's cores are shared out by reservation, so OpenCV must not start a thread for each.
   cv::setNumThreads(0);
 }
@@ -91,23 +143,31 @@ std::vector<Face> FaceDetector::scan_picture(const AVFrame& picture) {
     picture_size_ = planes[0].size();
     create_scan_levels();
   }
-  std::vector<Face> candidates;
-  for (ScanLevel& level : scan_levels_) {
-    for (cv::Mat& plane : planes) plane = reduce_plane(plane, level.size);
-    const float scale = std::sqrt(static_cast<float>(picture_size_.area()) / level.size.area());
-    for (Face& face : predict_faces(level.network, planes, picture.color_range, planes[0])) {
-      face.center *= scale;
-      face.size *= scale;
-      candidates.push_back(face);
-    }
-  }
-  std::ranges::sort(candidates, std::greater(), &Face::score);
   std::vector<Face> faces;
-  for (const Face& candidate : candidates) {
-    if (std::ranges::none_of(faces, [&](const Face& face) { return face.overlaps(candidate); }))
-      faces.push_back(candidate);
+  for (ScanLevel& level : scan_levels_) {
+    add_proposals(level.network, planes, picture.color_range, {{}, picture_size_}, level.size,
+                  &level == &scan_levels_.front(), faces);
   }
-  return faces;
+  return select_distinct_faces(std::move(faces));
+}
+
+cv::Rect FaceDetector::get_window(cv::Point center) const {
+  const int side = window_size * picture_size_.width / scan_levels_.at(0).size.width;
+  const cv::Size size(std::min(side, picture_size_.width), std::min(side, picture_size_.height));
+  return {{std::clamp(center.x - side / 2, 0, picture_size_.width - size.width),
+           std::clamp(center.y - side / 2, 0, picture_size_.height - size.height)},
+          size};
+}
+
+std::vector<Face> FaceDetector::scan_window(const AVFrame& picture, const cv::Rect& window) {
+  const cv::Rect chroma_window(window.x / 2, window.y / 2, window.width / 2, window.height / 2);
+  Planes planes{get_plane(picture, 0)(window), get_plane(picture, 1)(chroma_window),
+                get_plane(picture, 2)(chroma_window)};
+  const double scale = 1.0 * window_size / std::max({window.width, window.height, window_size});
+  std::vector<Face> faces;
+  add_proposals(window_network_, planes, picture.color_range, window, scale_size(window.size(), scale), true,
+                faces);
+  return select_distinct_faces(std::move(faces));
 }
 
 Face FaceDetector::examine_face(const AVFrame& picture, const Face& expected) {
@@ -127,10 +187,10 @@ Face FaceDetector::examine_face(const AVFrame& picture, const Face& expected) {
     planes[index] = reduce_plane(planes[index], {crop_size, crop_size});
   }
   const cv::Range middle(crop_size / 3, 2 * crop_size / 3);
+  const cv::Mat mean_luma(planes[0].size(), CV_8UC1, cv::mean(planes[0](middle, middle)));
   Face best = expected;
   best.score = 0;
-  for (const Face& face :
-       predict_faces(crop_network_, planes, picture.color_range, planes[0](middle, middle))) {
+  for (const Face& face : predict_faces(crop_network_, planes, picture.color_range, mean_luma)) {
     const cv::Point2f center = origin + right * face.center.x + down * face.center.y;
     // A face further away is a neighbor.
     if (face.score <= best.score || cv::norm(center - expected.center) > expected.size * 0.6) continue;
@@ -142,18 +202,25 @@ Face FaceDetector::examine_face(const AVFrame& picture, const Face& expected) {
   return best;
 }
 
+bool FaceDetector::confirm_face(const AVFrame& picture, Face face) {
+  if (face.score < min_confirmable_score) return false;
+  face.size *= close_view_share;
+  return (face.score + examine_face(picture, face).score) / 2 >= confirmation_score;
+}
+
 void FaceDetector::create_scan_levels() {
   const double longer_side = std::max(picture_size_.width, picture_size_.height);
   const double scan_size =
       scan_size_ != 0 ? scan_size_ : std::max(longer_side * default_scan_scale, min_default_scan_size);
   scan_levels_.clear();
   for (double scale = std::min(scan_size / longer_side, 1.0);; scale /= level_size_ratio) {
-    const cv::Size size(std::max(cvRound(picture_size_.width * scale), 1),
-                        std::max(cvRound(picture_size_.height * scale), 1));
+    const cv::Size size = scale_size(picture_size_, scale);
     const cv::Size input_size(cv::alignSize(size.width, input_alignment),
                               cv::alignSize(size.height, input_alignment));
-    scan_levels_.push_back({.size = size, .network = NeuralNetwork(face_model_file, input_size)});
-    if (std::min(size.width, size.height) <= max_input_face_size) return;
+    const bool is_first_level = scan_levels_.empty();
+    const PyramidLevels levels = is_first_level ? PyramidLevels::without_coarsest : PyramidLevels::all;
+    scan_levels_.push_back({.size = size, .network = NeuralNetwork(face_model_file, input_size, levels)});
+    if (!is_first_level && std::min(size.width, size.height) <= max_input_face_size) return;
   }
 }
 

@@ -26,9 +26,15 @@ class FaceDetector {
 
   /// Returns what may be faces in the whole picture, by descending score.
   std::vector<Face> scan_picture(const AVFrame& picture);
+  /// Returns the region of the last scanned picture, around `center`, that scan_window takes.
+  cv::Rect get_window(cv::Point center) const;
+  /// The same as scan_picture, for the small faces in a result of get_window.
+  std::vector<Face> scan_window(const AVFrame& picture, const cv::Rect& window);
   /// Returns the best face near `expected`. That region is enlarged, turned upright and brightened, so the
   /// score is more reliable than a scan's, at a small fraction of its cost.
   Face examine_face(const AVFrame& picture, const Face& expected);
+  /// Returns whether a result of examine_face also scores as a face in a closer view.
+  bool confirm_face(const AVFrame& picture, Face face);
 
  private:
   struct ScanLevel {
@@ -40,6 +46,7 @@ class FaceDetector {
 
   const int scan_size_;
   NeuralNetwork crop_network_;
+  NeuralNetwork window_network_;
   cv::Size picture_size_;
   /// For pictures of `picture_size_`, by descending size.
   std::vector<ScanLevel> scan_levels_;

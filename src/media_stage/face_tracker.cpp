@@ -8,9 +8,20 @@ namespace tracksplit {
 namespace {
 
 // journal/face-detector.md has the measurements behind these values.
-constexpr float confirmation_score = 0.5F;
+constexpr float clear_sighting_score = 0.6F;
 constexpr float min_sighting_score = 0.3F;
-/// Per picture, and again per scan. It bounds the cost of a crowd, whose other faces follow the scans.
+constexpr float min_refinable_score = 0.08F;
+constexpr float min_refinement_gain = 0.05F;
+/// A scan ends when this many of its proposals have turned out not to be faces.
+constexpr int periodic_rejection_count = 5;
+constexpr int early_rejection_count = 16;
+constexpr int window_rejection_count = 2;
+/// A larger change, such as a cut, gets an early scan of the whole picture.
+constexpr size_t max_window_count = 4;
+/// So that flashing lights cannot make every picture cost a full scan.
+constexpr Duration mean_early_scan_interval = 300ms;
+constexpr int early_scan_burst_size = 3;
+/// Of known faces, per picture. It bounds the cost of a crowd, whose other faces follow the scans.
 constexpr size_t max_examination_count = 12;
 /// The ellipse from the hairline to below the chin, in face sizes.
 constexpr float region_width = 1.3F;
@@ -25,26 +36,17 @@ constexpr float max_step = 2;
 
 }  // namespace
 
-void FaceTracker::Track::record_sighting(const Face& sighting, SourceTime timestamp) {
-  step = sighting.center - face.center;
-  face = sighting;
-  sighting_time = timestamp;
-  is_confirmed |= sighting.score >= confirmation_score;
-}
-
 FaceTracker::FaceTracker(StageParameters& parameters)
     : detector_(parameters.take_integer("detection_size", 0, 0, 1920)),
-      scan_interval_(parameters.take_integer("detection_interval_ms", 90, 0, 500) * 1ms) {}
+      scan_interval_(parameters.take_integer("detection_interval_ms", 130, 0, 500) * 1ms) {}
 
 std::vector<cv::RotatedRect> FaceTracker::locate_faces(const AVFrame& picture, SourceTime timestamp) {
   previous_timestamp_ = std::exchange(timestamp_, timestamp);
-  rescale_tracks({picture.width, picture.height});
+  const cv::Size size(picture.width, picture.height);
+  const bool has_new_size = size != picture_size_;
+  if (has_new_size) rescale_tracks(size);
   follow_tracks(picture);
-  if (change_detector_.detect_abrupt_change(get_plane(picture, 0)) ||
-      timestamp - scan_time_ >= scan_interval_ ||
-      std::ranges::any_of(tracks_, [this](const Track& track) { return is_newly_lost(track); })) {
-    scan_for_faces(picture);
-  }
+  scan_for_faces(picture, has_new_size);
   erase_ended_tracks();
 
   std::vector<cv::RotatedRect> regions;
@@ -77,42 +79,96 @@ void FaceTracker::follow_tracks(const AVFrame& picture) {
   for (Track& track : std::span(tracks_).first(std::min(tracks_.size(), max_examination_count))) {
     Face expected = track.face;
     if (track.sighting_time == previous_timestamp_) expected.center += track.step;
-    const Face face = detector_.examine_face(picture, expected);
+    Face face = detector_.examine_face(picture, expected);
+    // A face that has left the middle of the crop gets a low score and an inexact position.
+    if (cv::norm(face.center - expected.center) > expected.size / 4) face = refine_face(picture, face);
     track.examination_time = timestamp_;
-    if (face.score >= min_sighting_score) track.record_sighting(face, timestamp_);
+    if (face.score >= min_sighting_score) record_sighting(picture, face, track);
   }
 }
 
-void FaceTracker::scan_for_faces(const AVFrame& picture) {
-  scan_time_ = timestamp_;
-  size_t examination_count = 0;
-  for (Face& face : detector_.scan_picture(picture)) {
-    const auto is_better_sighting = [&](const Track& track) {
-      return track.sighting_time == timestamp_ && track.face.overlaps(face) &&
-             track.face.score >= std::min(face.score, confirmation_score);
+void FaceTracker::scan_for_faces(const AVFrame& picture, bool has_new_size) {
+  std::vector<cv::Rect> windows = select_windows(change_detector_.find_abrupt_changes(get_plane(picture, 0)));
+  const bool is_early = has_new_size || (windows.size() > max_window_count &&
+                                         early_scan_refill_time_ < timestamp_ + (early_scan_burst_size - 1) *
+                                                                                    mean_early_scan_interval);
+  if (is_early) {
+    early_scan_refill_time_ = std::max(early_scan_refill_time_, timestamp_) + mean_early_scan_interval;
+    windows.clear();
+  }
+  if (is_early || timestamp_ - scan_time_ >= scan_interval_) {
+    scan_time_ = timestamp_;
+    examine_proposals(picture, detector_.scan_picture(picture),
+                      is_early ? early_rejection_count : periodic_rejection_count);
+  }
+  for (const cv::Rect& window : std::span(windows).first(std::min(windows.size(), max_window_count)))
+    examine_proposals(picture, detector_.scan_window(picture, window), window_rejection_count);
+}
+
+std::vector<cv::Rect> FaceTracker::select_windows(std::vector<cv::Point> changes) const {
+  for (const Track& track : tracks_) {
+    if (is_newly_lost(track)) changes.insert(changes.begin(), track.face.center + track.step);
+  }
+  std::vector<cv::Rect> windows;
+  while (!changes.empty()) {
+    const cv::Point first = changes.front();
+    const int reach = detector_.get_window(first).width * 2 / 5;
+    std::vector<cv::Point> group;
+    std::erase_if(changes, [&](cv::Point change) {
+      const bool is_near = std::max(std::abs(change.x - first.x), std::abs(change.y - first.y)) <= reach;
+      if (is_near) group.push_back(change);
+      return is_near;
+    });
+    const cv::Scalar center = cv::mean(group);
+    windows.push_back(detector_.get_window(cv::Point2d(center[0], center[1])));
+  }
+  return windows;
+}
+
+void FaceTracker::examine_proposals(const AVFrame& picture, const std::vector<Face>& proposals,
+                                    int max_rejection_count) {
+  int rejection_count = 0;
+  for (const Face& proposal : proposals) {
+    const auto contains_proposal = [&](const Track& track) {
+      if (track.sighting_time != timestamp_) return false;
+      return track.face.overlaps(proposal) ||
+             (track.is_confirmed && proposal.size < track.face.size &&
+              cv::norm(track.face.center - proposal.center) < track.face.size / 3);
     };
-    if (std::ranges::any_of(tracks_, is_better_sighting)) continue;
-    // The first examination corrects the position and the angle for the second.
-    Face examined = face;
-    for (int pass = 0; pass < 2 && examined.score > 0 && examination_count < max_examination_count; ++pass) {
-      examined = detector_.examine_face(picture, examined);
-      ++examination_count;
-      if (examined.score > face.score) face = examined;
-    }
-    if (face.score >= min_sighting_score) add_sighting(face);
+    if (std::ranges::any_of(tracks_, contains_proposal)) continue;
+    const Face face = refine_face(picture, detector_.examine_face(picture, proposal));
+    const bool is_confirmed =
+        face.score >= min_sighting_score && record_sighting(picture, face, select_track(face));
+    if (!is_confirmed && ++rejection_count == max_rejection_count) return;
   }
 }
 
-void FaceTracker::add_sighting(const Face& face) {
+Face FaceTracker::refine_face(const AVFrame& picture, Face face) {
+  while (face.score >= min_refinable_score) {
+    const Face next = detector_.examine_face(picture, face);
+    if (next.score < face.score + min_refinement_gain) break;
+    face = next;
+  }
+  return face;
+}
+
+FaceTracker::Track& FaceTracker::select_track(const Face& face) {
   auto match = std::ranges::find_if(tracks_, [&](const Track& track) { return track.face.overlaps(face); });
-  if (match == tracks_.end() && face.score >= confirmation_score) {
+  if (match == tracks_.end() && face.score >= clear_sighting_score) {
     match = std::ranges::find_if(tracks_, [&](const Track& track) {
       return is_newly_lost(track) &&
              cv::norm(track.face.center - face.center) < max_step * std::min(track.face.size, face.size);
     });
   }
-  (match != tracks_.end() ? *match : tracks_.emplace_back(Track{.face = face}))
-      .record_sighting(face, timestamp_);
+  return match != tracks_.end() ? *match : tracks_.emplace_back(Track{.face = face});
+}
+
+bool FaceTracker::record_sighting(const AVFrame& picture, const Face& face, Track& track) {
+  track.step = face.center - track.face.center;
+  track.face = face;
+  track.sighting_time = timestamp_;
+  track.is_confirmed = track.is_confirmed || detector_.confirm_face(picture, face);
+  return track.is_confirmed;
 }
 
 bool FaceTracker::is_newly_lost(const Track& track) const {

@@ -4,7 +4,10 @@
 #include <tflite_model_generated.h>
 
 #include <array>
+#include <deque>
 #include <map>
+#include <optional>
+#include <set>
 
 namespace tracksplit {
 namespace {
@@ -28,7 +31,7 @@ class SubgraphBuilder {
     uint32_t id = XNN_INVALID_VALUE_ID;
   };
 
-  SubgraphBuilder(const tflite::Model& model, cv::Size input_size)
+  SubgraphBuilder(const tflite::Model& model, cv::Size input_size, PyramidLevels levels)
       : model_(model), graph_(*model.graphs()->Get(0)) {
     check_xnnpack_call(xnn_initialize(nullptr), "initialize XNNPACK");
     xnn_subgraph_t subgraph = nullptr;
@@ -36,10 +39,13 @@ class SubgraphBuilder {
     subgraph_.reset(subgraph);
     for (const tflite::Operator* node : *graph_.operators()) {
       for (const int tensor : *node->inputs()) consumers_[tensor].push_back(get_kind(*node));
+      if (levels == PyramidLevels::without_coarsest && !omitted_tensor_ &&
+          get_kind(*node) == OperatorKind::resize_bilinear)
+        omitted_tensor_ = node->outputs()->Get(0);
     }
     const int input = graph_.inputs()->Get(0);
     define_feature_map(input, input_size, XNN_VALUE_FLAG_EXTERNAL_INPUT);
-    for (const tflite::Operator* node : *graph_.operators()) add_operator(*node);
+    for (const tflite::Operator* node : list_needed_operators()) add_operator(*node);
   }
 
   xnn_subgraph_t get_subgraph() const { return subgraph_.get(); }
@@ -60,6 +66,20 @@ class SubgraphBuilder {
   }
   bool is_consumed_only_by(int tensor, OperatorKind kind) const {
     return consumers_.at(tensor) == std::vector{kind};
+  }
+
+  /// Returns the operators that the outputs depend on, other than through `omitted_tensor_`.
+  std::deque<const tflite::Operator*> list_needed_operators() const {
+    std::set<int> needed_tensors(graph_.outputs()->begin(), graph_.outputs()->end());
+    std::deque<const tflite::Operator*> nodes;
+    for (size_t index = graph_.operators()->size(); index-- > 0;) {
+      const tflite::Operator* node = graph_.operators()->Get(index);
+      const int output = node->outputs()->Get(0);
+      if (!needed_tensors.contains(output) || output == omitted_tensor_) continue;
+      needed_tensors.insert(node->inputs()->begin(), node->inputs()->end());
+      nodes.push_front(node);
+    }
+    return nodes;
   }
 
   /// Returns an aligned copy of a constant tensor, as one row of elements of `type`.
@@ -108,10 +128,7 @@ class SubgraphBuilder {
       case OperatorKind::depthwise_convolution:
         return add_convolution(node);
       case OperatorKind::add:
-        return check_xnnpack_call(
-            xnn_define_add2(get_subgraph(), get_output_minimum(node), infinity, maps_.at(input).id,
-                            maps_.at(node.inputs()->Get(1)).id, define_output(node, maps_.at(input).size), 0),
-            "define an addition");
+        return add_sum(node);
       case OperatorKind::max_pooling:
         return add_max_pooling(node);
       case OperatorKind::pad:
@@ -168,6 +185,18 @@ class SubgraphBuilder {
     }
   }
 
+  void add_sum(const tflite::Operator& node) {
+    const int left = node.inputs()->Get(0);
+    const int right = node.inputs()->Get(1);
+    if (left == omitted_tensor_ || right == omitted_tensor_) {
+      maps_[node.outputs()->Get(0)] = maps_.at(left == omitted_tensor_ ? right : left);
+      return;
+    }
+    check_xnnpack_call(xnn_define_add2(get_subgraph(), get_output_minimum(node), infinity, maps_.at(left).id,
+                                       maps_.at(right).id, define_output(node, maps_.at(left).size), 0),
+                       "define a sum");
+  }
+
   void add_max_pooling(const tflite::Operator& node) {
     const tflite::PoolingOptions& options = *node.options_as_pooling();
     const FeatureMap input = maps_.at(node.inputs()->Get(0));
@@ -207,6 +236,8 @@ class SubgraphBuilder {
   const tflite::Graph& graph_;
   std::unique_ptr<xnn_subgraph, decltype(&xnn_delete_subgraph)> subgraph_{nullptr, xnn_delete_subgraph};
   uint32_t external_count_ = 0;
+  /// The enlarged coarsest level, if it counts as zero.
+  std::optional<int> omitted_tensor_;
   /// These three are by the model's tensor index.
   std::map<int, std::vector<OperatorKind>> consumers_;
   std::map<int, FeatureMap> maps_;
@@ -217,8 +248,8 @@ class SubgraphBuilder {
 
 }  // namespace
 
-NeuralNetwork::NeuralNetwork(const uint8_t* model_file, cv::Size input_size) {
-  const SubgraphBuilder builder(*tflite::GetModel(model_file), input_size);
+NeuralNetwork::NeuralNetwork(const uint8_t* model_file, cv::Size input_size, PyramidLevels levels) {
+  const SubgraphBuilder builder(*tflite::GetModel(model_file), input_size, levels);
   xnn_runtime_t runtime = nullptr;
   check_xnnpack_call(xnn_create_runtime(builder.get_subgraph(), &runtime), "create a runtime");
   runtime_.reset(runtime);

@@ -42,7 +42,7 @@ def make_clip(clip_directory: Path, picture_size: str, face_size: int, lighting:
                     f"[0]scale={picture_size},setsar=1[background];[1]{HEAD_CROP},scale={2 * face_size}:-1,"
                     f"{LIGHTINGS[lighting]},rotate={MOTIONS[motion][2]}[head];"
                     f"[background][head]overlay='{x}-w/2':'{y}-h/2',noise=alls=4:allf=t,format=yuv420p",
-                    "-frames:v", FRAME_COUNT, "-preset", "superfast", "-b:v", "4500k", clip)
+                    "-frames:v", FRAME_COUNT, "-preset", "superfast", "-crf", 24, clip)
     return clip
 
 
