@@ -16,6 +16,8 @@ ready. Recognition in line would have put the model's load and each utterance's 
 
 ## Face detection
 
+[face-detector.md](face-detector.md) replaced the cascade of this section.
+
 The first version used the Haar cascade at 480 pixels on every third frame, in one thread with the codecs. It needed
 35 ms per 720p frame, more than the frame time; 14 ms of that remained with the detector reduced to 64 pixels.
 
@@ -45,6 +47,35 @@ equal to a packet. Every delay is thus a whole number of packets, and the stage 
 timestamps. The tests splice results with raw packets and with another lease's, and find a lag of 0 samples.
 
 Look-ahead would strand the last packets whenever a publisher stalls, so after 400 ms without input an audio stage pads
-with silence and later discards the padding's packets. Video does not: the picture for a pending timestamp may not have
-arrived yet, and a marked fallback is more honest than another picture. A 2 s stall of a source with B-frames cost two
-fallback frames.
+with silence and later discards the padding's packets.
+
+## Reordered pictures
+
+FFmpeg's H.264 decoder holds the last pictures of a stream with B-frames, so a pause made them fall back to black. A flush
+returns them but drops the reference frames. A packet with only an end-of-sequence unit returns one and keeps them. The
+stage sends one after every frame, and orders the pictures itself by their known presentation times.
+
+The same decoder keeps the previous range and colours when a new parameter set omits them, so it is opened again for each
+new one. The deinterlacer needs the next picture, which may be seconds away; it gets the current one twice.
+
+## Recognition before noise removal
+
+Word errors in 71 words of read speech, for three delays of the same recording. Noise is by its amplitude.
+
+| Noise | Before `denoise` | After |
+| --- | --- | --- |
+| None | 25, 26, 25 | 27, 33, 31 |
+| Brown 0.03 | 26, 26, 27 | 31, 26, 35 |
+| Pink 0.01 | 25, 30, 26 | 26, 25, 31 |
+| Pink 0.03 | 28, 34, 29 | 28, 25, 35 |
+| White 0.01 | 31, 29, 36 | 28, 23, 40 |
+| White 0.03 | 47, 60, 47 | 37, 35, 45 |
+
+The totals are nearly equal, 577 and 561. A studio or a phone rarely delivers loud hiss, so the default recognizes the
+source. That also shortens the translated chain by one stage and one AAC generation; `translate` removes the noise itself.
+
+## Starved speech models
+
+Both models ran at a lower priority and blocked the audio when they fell 5 or 8 s behind. The lease then moved, and the
+next program loaded its model under the same starvation. Their CPU time is reserved, so they now have the normal priority,
+and the audio goes on without them.

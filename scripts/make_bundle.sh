@@ -3,7 +3,7 @@
 # Makes a relocatable directory (default: dist/bundle) with the release build, etcd and their shared libraries,
 # for Debian 12 machines without the packages. Run OUTPUT_DIRECTORY/bin/tracksplit.
 # --synthetic leaves out real media (stages, SRT and HLS), which is most of the size; nodes and the benchmark
-# then run, but `tracksplit local` does not. The models of the stages are never included.
+# then run, but `tracksplit local` does not. Speech models and fonts are never included.
 set -euo pipefail
 repository=$(realpath "$(dirname "$0")/..")
 build=$repository/build/release
@@ -12,11 +12,12 @@ programs=("$build/tracksplit" "$build/libtracksplit_fault_shim.so" "$(command -v
 if [[ ${1:-} == --synthetic ]]; then
   shift
 else
-  programs=("$build"/tracksplit "$build"/tracksplit-stage-* "$build"/libtracksplit_*.so "$(command -v etcd)")
+  programs=("$build"/tracksplit{,-converter,-stage-*} "$build"/libtracksplit_*.so "$(command -v etcd)")
 fi
 output=${1:-$repository/dist/bundle}
 mkdir -p "$output"/{bin,libexec,lib}
 cp --remove-destination "${programs[@]}" "$output/libexec"
+cp "$repository"/{LICENSE,src/media_stage/LICENSE.blazeface} "$output"
 
 # The C library stays the machine's own, because it must match the machine's dynamic loader.
 ldd "${programs[@]}" 2>/dev/null | awk '$2 == "=>" { print $3 }' | sort --unique |

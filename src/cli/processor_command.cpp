@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <sched.h>
 
 #include <thread>
@@ -7,7 +8,9 @@
 #include "net/event_loop.h"
 #include "processor/processor.h"
 #include "processor/thread_pool.h"
+#include "stage/media_stage_configs.h"
 #include "stage/program_launcher.h"
+#include "stage/stage_check.h"
 
 namespace tracksplit {
 namespace {
@@ -28,6 +31,27 @@ struct ProcessorFlags {
   std::vector<std::string> stage_directories;
 };
 
+/// Refuses parameters that would fail every lease, before a channel depends on them.
+void check_stage_parameters(ProgramLauncher& launcher, const PipelineConfig& pipeline, Source pool) {
+  for (const PipelineStage& stage : pipeline.stages) {
+    if (stage.source != pool || !is_bundled_program(stage.config)) continue;
+    // A cluster without real media need not have the default pipeline's models.
+    if (stage.config.parameters.empty() || stage.config == get_translate_config()) continue;
+    const auto& languages =
+        stage.supported_languages.empty() ? pipeline.languages : stage.supported_languages;
+    for (const std::string& language :
+         std::span(languages).first(stage.is_per_language ? languages.size() : 1)) {
+      const std::string track_name = stage.is_per_language ? stage.name + "." + language : stage.name;
+      try {
+        check_stage_program(launcher, {.format = pipeline.format,
+                                       .track = {.name = track_name, .source = pool, .stage = stage.config}});
+      } catch (const std::invalid_argument& error) {
+        throw std::invalid_argument(fmt::format("pipeline {:?}: {}", pipeline.name, error.what()));
+      }
+    }
+  }
+}
+
 void run_processor(const ProcessorFlags& flags) {
   const Source pool = flags.pool == "video" ? Source::video : Source::audio;
   NodeRunner runner(flags.node, pool == Source::video ? Role::video_processor : Role::audio_processor);
@@ -36,6 +60,8 @@ void run_processor(const ProcessorFlags& flags) {
                                                        flags.stage_directories.end());
   stage_directories.push_back(std::filesystem::read_symlink("/proc/self/exe").parent_path());
   ProgramLauncher launcher(loop, loop.get_poller(), std::move(stage_directories));
+  for (const PipelineConfig& pipeline : runner.get_config().policy.pipelines)
+    check_stage_parameters(launcher, pipeline, pool);
   ThreadPoolOptions pool_options = runner.get_config().processor;
   pool_options.thread_count = flags.core_count;
   ThreadPool thread_pool(loop, pool_options);

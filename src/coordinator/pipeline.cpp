@@ -83,7 +83,11 @@ bool reads_transcribe_stage(const PipelineConfig& pipeline, const PipelineStage&
 
 /// Untranslated audio needs no transcript, so a failure of that stage must not delay it.
 const std::string& get_untranslated_input(const PipelineConfig& pipeline, const PipelineStage& stage) {
-  return reads_transcribe_stage(pipeline, stage) ? find_stage(pipeline, stage.input)->input : stage.input;
+  if (!reads_transcribe_stage(pipeline, stage)) return stage.input;
+  const std::string& input = find_stage(pipeline, stage.input)->input;
+  // In place of the raw source it takes the original output, if that is an earlier stage.
+  const PipelineStage* original = find_stage(pipeline, pipeline.original_output);
+  return input.empty() && original != nullptr && original < &stage ? original->name : input;
 }
 
 size_t count_tracks(const PipelineConfig& pipeline, size_t language_count) {
@@ -203,14 +207,15 @@ PipelineConfig make_media_pipeline() {
                   .cpu_per_megapixel = face_blur_cpu_per_megapixel,
                   .max_megapixels_per_second = face_blur_max_megapixels_per_second},
                  {.name = "denoise", .config = get_denoise_config()},
-                 {.name = "transcribe", .input = "denoise", .config = get_transcribe_config()},
+                 {.name = "transcribe", .config = get_transcribe_config()},
                  {.name = "captions", .input = "transcribe", .config = get_captions_config()},
                  {.name = "translate",
                   .input = "transcribe",
                   .is_per_language = true,
                   .config = get_translate_config(),
                   .supported_languages = {"es"}}}};
-  add_default_original_output(pipeline);
+  pipeline.original_output = "denoise";
+  pipeline.source_language = "en";
   return pipeline;
 }
 

@@ -11,9 +11,10 @@ find_path(SPHINXBASE_INCLUDE_DIRECTORY sphinx_config.h PATH_SUFFIXES sphinxbase 
 find_program(FLATC_PROGRAM flatc REQUIRED)
 
 add_library(tracksplit_media_stage STATIC
-  aac_codec.cpp audio_block.cpp audio_filter_stage.cpp ffmpeg.cpp stage_main.cpp stage_parameters.cpp transcript.cpp)
+  aac_codec.cpp audio_block.cpp audio_filter_stage.cpp ffmpeg.cpp noise_suppressor.cpp stage_main.cpp
+  stage_parameters.cpp transcript.cpp)
 target_link_libraries(tracksplit_media_stage PUBLIC
-  tracksplit_aac tracksplit_net nlohmann_json::nlohmann_json PkgConfig::stage_ffmpeg)
+  tracksplit_aac tracksplit_net nlohmann_json::nlohmann_json PkgConfig::speexdsp PkgConfig::stage_ffmpeg)
 
 add_library(tracksplit_video_coding STATIC
   h264_decoder.cpp h264_encoder.cpp picture.cpp picture_converter.cpp presentation_queue.cpp video_filter_stage.cpp)
@@ -50,7 +51,6 @@ endfunction()
 add_stage_program(captions)
 
 add_stage_program(denoise)
-target_link_libraries(tracksplit-stage-denoise PRIVATE PkgConfig::speexdsp)
 
 add_stage_program(face_blur face_blur.cpp overlay.cpp text_image.cpp)
 target_link_libraries(tracksplit-stage-face_blur PRIVATE tracksplit_face_tracker PkgConfig::pangocairo)

@@ -28,19 +28,25 @@ constexpr float min_score = 0.03F;
 /// the further levels, where a needless blur would cover much of the picture.
 constexpr int max_small_face_size = 72;
 constexpr float min_large_face_score = 0.2F;
-constexpr size_t max_proposal_count = 100;
+constexpr size_t max_proposal_count = 200;
 constexpr int window_size = 96;
 constexpr int crop_size = 64;
 constexpr int crop_face_size = 32;
-/// A hand or a paw can score like a face by its outline, but not in a closer view too.
-constexpr float close_view_share = 0.75F;
 constexpr float min_confirmable_score = 0.45F;
-constexpr float confirmation_score = 0.6F;
 /// Dark regions are amplified towards this mean brightness, which a scan takes over squares of
 /// `metering_size`.
 constexpr double target_brightness = 0.43;
-constexpr double max_gain = 6;
+constexpr double max_gain = 8;
 constexpr int metering_size = 27;
+
+struct ConfirmationView {
+  float size_ratio = 1;
+  /// Of this view and the first one.
+  float min_mean_score = 0;
+};
+/// A hand or a paw can score like a face by its outline, but not in a closer view too. A partly covered face
+/// fails that view, and passes one that includes its shoulders.
+constexpr std::array confirmation_views{ConfirmationView{0.75F, 0.6F}, ConfirmationView{2, 0.65F}};
 
 /// One cell of the model's first output. Points are in input pixels from the cell's center.
 struct Prediction {
@@ -50,6 +56,8 @@ struct Prediction {
   cv::Point2f right_eye;
 };
 
+float get_black_level(AVColorRange range) { return range == AVCOL_RANGE_JPEG ? 0 : 16; }
+
 cv::Size scale_size(cv::Size size, double scale) {
   return {std::max(cvRound(size.width * scale), 1), std::max(cvRound(size.height * scale), 1)};
 }
@@ -58,7 +66,7 @@ cv::Size scale_size(cv::Size size, double scale) {
 /// `mean_luma` sets each pixel's gain.
 std::vector<Face> predict_faces(NeuralNetwork& network, const Planes& planes, AVColorRange range,
                                 const cv::Mat& mean_luma) {
-  const float black_level = range == AVCOL_RANGE_JPEG ? 0 : 16;
+  const float black_level = get_black_level(range);
   const double level_count = range == AVCOL_RANGE_JPEG ? 255 : 219;
   cv::Mat gain;
   mean_luma.convertTo(gain, CV_32F, 1 / target_brightness, -black_level / target_brightness);
@@ -186,6 +194,10 @@ Face FaceDetector::examine_face(const AVFrame& picture, const Face& expected) {
                    cv::BORDER_REPLICATE);
     planes[index] = reduce_plane(planes[index], {crop_size, crop_size});
   }
+  // Backlight veils a face with flare, which the gain would otherwise amplify.
+  double darkest_luma = 0;
+  cv::minMaxLoc(planes[0], &darkest_luma);
+  planes[0] -= std::max(darkest_luma - get_black_level(picture.color_range), 0.0);
   const cv::Range middle(crop_size / 3, 2 * crop_size / 3);
   const cv::Mat mean_luma(planes[0].size(), CV_8UC1, cv::mean(planes[0](middle, middle)));
   Face best = expected;
@@ -202,10 +214,13 @@ Face FaceDetector::examine_face(const AVFrame& picture, const Face& expected) {
   return best;
 }
 
-bool FaceDetector::confirm_face(const AVFrame& picture, Face face) {
-  if (face.score < min_confirmable_score) return false;
-  face.size *= close_view_share;
-  return (face.score + examine_face(picture, face).score) / 2 >= confirmation_score;
+bool FaceDetector::confirm_face(const AVFrame& picture, const Face& face) {
+  const auto is_confirmed_by = [&](const ConfirmationView& view) {
+    Face expected = face;
+    expected.size *= view.size_ratio;
+    return (face.score + examine_face(picture, expected).score) / 2 >= view.min_mean_score;
+  };
+  return face.score >= min_confirmable_score && std::ranges::any_of(confirmation_views, is_confirmed_by);
 }
 
 void FaceDetector::create_scan_levels() {

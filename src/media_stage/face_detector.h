@@ -33,8 +33,8 @@ class FaceDetector {
   /// Returns the best face near `expected`. That region is enlarged, turned upright and brightened, so the
   /// score is more reliable than a scan's, at a small fraction of its cost.
   Face examine_face(const AVFrame& picture, const Face& expected);
-  /// Returns whether a result of examine_face also scores as a face in a closer view.
-  bool confirm_face(const AVFrame& picture, Face face);
+  /// Returns whether a result of examine_face also scores as a face in a closer or a wider view.
+  bool confirm_face(const AVFrame& picture, const Face& face);
 
  private:
   struct ScanLevel {

@@ -12,7 +12,7 @@ constexpr float clear_sighting_score = 0.6F;
 constexpr float min_sighting_score = 0.3F;
 constexpr float min_refinable_score = 0.08F;
 constexpr float min_refinement_gain = 0.05F;
-/// A scan ends when this many of its proposals have turned out not to be faces.
+/// A scan ends when it has rejected this many more proposals than it has confirmed.
 constexpr int periodic_rejection_count = 5;
 constexpr int early_rejection_count = 16;
 constexpr int window_rejection_count = 2;
@@ -139,7 +139,8 @@ void FaceTracker::examine_proposals(const AVFrame& picture, const std::vector<Fa
     const Face face = refine_face(picture, detector_.examine_face(picture, proposal));
     const bool is_confirmed =
         face.score >= min_sighting_score && record_sighting(picture, face, select_track(face));
-    if (!is_confirmed && ++rejection_count == max_rejection_count) return;
+    rejection_count += is_confirmed ? -1 : 1;
+    if (rejection_count == max_rejection_count) return;
   }
 }
 

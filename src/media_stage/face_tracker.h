@@ -24,7 +24,7 @@ class FaceTracker {
     /// As last seen, at `sighting_time`.
     Face face;
     SourceTime sighting_time;
-    SourceTime examination_time;
+    SourceTime examination_time = SourceTime::min();
     /// The movement between the last two sightings.
     cv::Point2f step;
     /// An unconfirmed track is a candidate, which is followed but not reported.
@@ -52,7 +52,7 @@ class FaceTracker {
   const Duration scan_interval_;
   ChangeDetector change_detector_;
   cv::Size picture_size_;
-  SourceTime timestamp_;
+  SourceTime timestamp_ = SourceTime::min();
   SourceTime previous_timestamp_;
   SourceTime scan_time_;
   /// Full scans ahead of the interval are limited by a token bucket, which is full again at this time.

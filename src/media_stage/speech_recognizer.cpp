@@ -2,19 +2,21 @@
 
 #include <pocketsphinx.h>
 #include <sphinxbase/err.h>
-#include <unistd.h>
+
+#include <utility>
 
 namespace tracksplit {
 namespace {
 
 constexpr int model_sample_rate = 16000;
 constexpr size_t chunk_sample_count = model_sample_rate / 10;
-constexpr size_t max_queued_sample_count = 5 * model_sample_rate;
+/// Twice the default `max_lag_ms`, so that audio in real time never fills the queue.
+constexpr size_t max_queued_chunk_count = 100;
+/// A recognizer that skips ahead continues this far behind.
+constexpr size_t resumption_chunk_count = 10;
 constexpr int chunks_per_partial_text = 10;
 /// Speech without a pause is cut here, which bounds the lag of a translation and the size of the search.
 constexpr int max_chunks_per_utterance = 80;
-/// Recognition has seconds of slack, so it yields to the coding of audio and video, which has none.
-constexpr int recognizer_nice_increment = 5;
 
 using Decoder = std::unique_ptr<ps_decoder_t, decltype(&ps_free)>;
 
@@ -39,6 +41,7 @@ Decoder load_decoder(const std::string& model_directory) {
 
 SpeechRecognizer::SpeechRecognizer(StageParameters& parameters)
     : model_directory_(parameters.take_text("model_directory", "/usr/share/pocketsphinx/model/en-us")),
+      max_lag_(take_max_lag(parameters)),
       thread_([this](const std::stop_token& stop) {
         try {
           recognize_until_stopped(stop);
@@ -61,11 +64,34 @@ void SpeechRecognizer::add_audio(const AudioBlock& block) {
       {AV_SAMPLE_FMT_FLTP, block.sample_rate, static_cast<int>(planes.size())}, planes.data(),
       samples_per_packet, {AV_SAMPLE_FMT_S16, model_sample_rate, 1}, &output, samples.size());
 
+  for (const int16_t sample : std::span(samples).first(sample_count)) {
+    partial_chunk_.push_back(sample);
+    if (partial_chunk_.size() == chunk_sample_count) queue_chunk(std::exchange(partial_chunk_, {}));
+  }
+}
+
+void SpeechRecognizer::queue_chunk(std::vector<int16_t> samples) {
   std::unique_lock lock(mutex_);
-  change_signal_.wait(lock, [this] { return error_ || queued_samples_.size() < max_queued_sample_count; });
+  if (chunks_.size() >= max_queued_chunk_count) {
+    const auto deadline = chunks_.front().deadline;
+    change_signal_.wait_until(lock, deadline,
+                              [this] { return error_ || chunks_.size() < max_queued_chunk_count; });
+  }
   if (error_) std::rethrow_exception(error_);
-  queued_samples_.insert(queued_samples_.end(), samples.begin(), samples.begin() + sample_count);
-  if (queued_samples_.size() >= chunk_sample_count) change_signal_.notify_all();
+  const auto now = std::chrono::steady_clock::now();
+  chunks_.push_back({.samples = std::move(samples), .deadline = now + max_lag_});
+  if (chunks_.front().deadline <= now) {
+    // One long gap leaves whole sentences after it; discarding only the late chunks would cut every word.
+    chunks_.erase(chunks_.begin(), chunks_.end() - std::min(chunks_.size() - 1, resumption_chunk_count));
+    chunks_.front().follows_gap = true;
+  }
+  change_signal_.notify_all();
+}
+
+void SpeechRecognizer::stop_recognition() {
+  thread_.request_stop();
+  thread_.join();
+  if (error_) std::rethrow_exception(error_);
 }
 
 std::optional<Transcript> SpeechRecognizer::take_transcript() {
@@ -76,19 +102,17 @@ std::optional<Transcript> SpeechRecognizer::take_transcript() {
   return transcript;
 }
 
-bool SpeechRecognizer::take_samples(const std::stop_token& stop, std::span<int16_t> samples) {
+std::optional<SpeechRecognizer::Chunk> SpeechRecognizer::take_chunk(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  change_signal_.wait(lock, stop, [&] { return queued_samples_.size() >= samples.size(); });
-  if (stop.stop_requested()) return false;
-  std::copy_n(queued_samples_.begin(), samples.size(), samples.begin());
-  queued_samples_.erase(queued_samples_.begin(), queued_samples_.begin() + std::ssize(samples));
+  change_signal_.wait(lock, stop, [this] { return !chunks_.empty(); });
+  if (stop.stop_requested()) return std::nullopt;
+  Chunk chunk = std::move(chunks_.front());
+  chunks_.pop_front();
   change_signal_.notify_all();
-  return true;
+  return chunk;
 }
 
 void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
-  // On Linux this applies to the calling thread and to the processes that it starts.
-  [[maybe_unused]] const int nice_value = nice(recognizer_nice_increment);
   const Decoder decoder = load_decoder(model_directory_);
   const auto report_text = [&](bool is_final) {
     const char* const text = ps_get_hyp(decoder.get(), nullptr);
@@ -97,15 +121,19 @@ void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
   };
   ps_start_utt(decoder.get());
   int utterance_chunk_count = 0;
-  for (std::array<int16_t, chunk_sample_count> chunk; take_samples(stop, chunk);) {
-    ps_process_raw(decoder.get(), chunk.data(), chunk.size(), FALSE, FALSE);
+  const auto end_utterance = [&] {
+    ps_end_utt(decoder.get());
+    report_text(true);
+    ps_start_utt(decoder.get());
+    utterance_chunk_count = 0;
+  };
+  while (const std::optional<Chunk> chunk = take_chunk(stop)) {
+    if (chunk->follows_gap && utterance_chunk_count != 0) end_utterance();
+    ps_process_raw(decoder.get(), chunk->samples.data(), chunk->samples.size(), FALSE, FALSE);
     const bool is_speech = ps_get_in_speech(decoder.get()) != 0;
     if (!is_speech && utterance_chunk_count == 0) continue;
     if (!is_speech || ++utterance_chunk_count == max_chunks_per_utterance) {
-      ps_end_utt(decoder.get());
-      report_text(true);
-      ps_start_utt(decoder.get());
-      utterance_chunk_count = 0;
+      end_utterance();
     } else if (utterance_chunk_count % chunks_per_partial_text == 0) {
       report_text(false);
     }

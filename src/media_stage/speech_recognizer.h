@@ -17,23 +17,36 @@ class SpeechRecognizer {
  public:
   explicit SpeechRecognizer(StageParameters& parameters);
 
-  /// Blocks while the recognizer is several seconds behind. Throws if the recognizer has failed.
+  /// Discards the audio that has waited for the recognizer longer than `max_lag_ms`. Only audio that is far
+  /// ahead of real time blocks, and no longer than that. Throws if the recognizer has failed.
   void add_audio(const AudioBlock& block);
   /// Returns the oldest new transcript. An utterance has about one per second while it grows, and a final
   /// one.
   std::optional<Transcript> take_transcript();
+  /// Waits for the model to load, and throws if the recognizer has failed.
+  void stop_recognition();
 
  private:
+  struct Chunk {
+    std::vector<int16_t> samples;
+    std::chrono::steady_clock::time_point deadline;
+    /// The audio before it has been discarded.
+    bool follows_gap = false;
+  };
+
+  void queue_chunk(std::vector<int16_t> samples);
   void recognize_until_stopped(const std::stop_token& stop);
-  /// Returns false when `stop` is requested.
-  bool take_samples(const std::stop_token& stop, std::span<int16_t> samples);
+  /// Returns nothing when `stop` is requested.
+  std::optional<Chunk> take_chunk(const std::stop_token& stop);
 
   const std::string model_directory_;
+  const std::chrono::milliseconds max_lag_;
   Resampler resampler_;
+  std::vector<int16_t> partial_chunk_;
   std::mutex mutex_;
   std::condition_variable_any change_signal_;
-  std::vector<int16_t> queued_samples_;
-  /// Bounded by `queued_samples_`, if one is taken for each block.
+  std::deque<Chunk> chunks_;
+  /// Bounded by `chunks_`, if one is taken for each block.
   std::deque<Transcript> transcripts_;
   std::exception_ptr error_;
   std::jthread thread_;

@@ -49,4 +49,8 @@ nlohmann::json StageParameters::take_value(const std::string& key, const nlohman
   return value;
 }
 
+std::chrono::milliseconds take_max_lag(StageParameters& parameters) {
+  return std::chrono::milliseconds(parameters.take_integer("max_lag_ms", 5000, 1000, 600'000));
+}
+
 }  // namespace tracksplit

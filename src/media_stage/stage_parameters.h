@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -24,5 +25,8 @@ class StageParameters {
 
   nlohmann::json unused_;
 };
+
+/// Returns how long a speech model may fall behind before its stage stops waiting for it.
+std::chrono::milliseconds take_max_lag(StageParameters& parameters);
 
 }  // namespace tracksplit

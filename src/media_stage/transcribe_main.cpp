@@ -21,6 +21,8 @@ class TranscribeStage final : public MediaStage {
         transcript ? embed_transcript(unit.payload, *transcript).value_or(unit.payload) : unit.payload, 0);
   }
 
+  void finish() override { recognizer_.stop_recognition(); }
+
  private:
   const ResultWriter write_result_;
   AacDecoder decoder_;

@@ -1,6 +1,7 @@
 // tracksplit-stage-translate: a voice-over translation of the utterances in the transcribe stage's results.
 
 #include "media_stage/audio_filter_stage.h"
+#include "media_stage/noise_suppressor.h"
 #include "media_stage/transcript.h"
 #include "media_stage/voice_over.h"
 
@@ -9,8 +10,12 @@ namespace {
 
 class TranslateStage final : public AudioFilterStage {
  public:
-  TranslateStage(StageStart& start, ResultWriter write_result, TranslatorConfig config)
-      : AudioFilterStage(start, std::move(write_result), 0), voice_over_(std::move(config)) {}
+  TranslateStage(StageStart& start, ResultWriter write_result, TranslatorConfig config, int suppression_db)
+      : AudioFilterStage(start, std::move(write_result),
+                         suppression_db == 0 ? 0 : NoiseSuppressor::delay_block_count),
+        voice_over_(std::move(config), take_max_lag(start.parameters)) {
+    if (suppression_db != 0) suppressor_.emplace(suppression_db);
+  }
 
   void process(const Unit& unit) override {
     std::optional<Transcript> transcript = extract_transcript(unit.payload);
@@ -18,9 +23,18 @@ class TranslateStage final : public AudioFilterStage {
     AudioFilterStage::process(unit);
   }
 
- private:
-  void filter_block(AudioBlock& block) override { voice_over_.mix_speech(block); }
+  void finish() override {
+    AudioFilterStage::finish();
+    voice_over_.finish_translation();
+  }
 
+ private:
+  void filter_block(AudioBlock& block) override {
+    if (suppressor_) suppressor_->suppress_noise(block);
+    voice_over_.mix_speech(block);
+  }
+
+  std::optional<NoiseSuppressor> suppressor_;
   VoiceOver voice_over_;
 };
 
@@ -34,7 +48,9 @@ std::unique_ptr<MediaStage> create_translate_stage(StageStart& start, ResultWrit
   TranslatorConfig config{.mode = entry.take_text("mode", ""),
                           .voice = entry.take_text("voice", start.language)};
   entry.reject_unused_keys();
-  return std::make_unique<TranslateStage>(start, std::move(write_result), std::move(config));
+  return std::make_unique<TranslateStage>(
+      start, std::move(write_result), std::move(config),
+      start.parameters.take_integer("suppression_db", 0, 0, NoiseSuppressor::max_suppression_db));
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "media_stage/voice_over.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "core/time.h"
@@ -14,16 +12,17 @@ constexpr float gain_ramp_seconds = 0.05F;
 /// An utterance is skipped while this much speech still waits, which bounds the lag of the translation.
 constexpr size_t max_queued_speech_seconds = 10;
 constexpr size_t max_queued_utterance_count = 8;
-/// The audio then waits, so that the stage's deadline also catches a translator that hangs.
+/// Of audio. Above the default `max_lag`, so that audio in real time does not wait.
 constexpr int max_translation_seconds = 8;
-/// Translation has seconds of slack, so it yields to the coding of audio and video, which has none.
-constexpr int translator_nice_increment = 5;
+/// The audio then waits without a limit, so that the lease moves away from a translator that hangs.
+constexpr Duration translator_timeout = 60s;
 /// No AAC stream has this rate, so the speech of the first translation is discarded.
 constexpr int self_test_sample_rate = 4000;
 
 }  // namespace
 
-VoiceOver::VoiceOver(TranslatorConfig config) : translator_(std::move(config)) {
+VoiceOver::VoiceOver(TranslatorConfig config, std::chrono::milliseconds max_lag)
+    : max_lag_(max_lag), translator_(std::move(config)) {
   // Fails the lease at once if the mode or the voice is not installed, instead of at the first utterance.
   start_translation("hello", self_test_sample_rate);
 }
@@ -44,12 +43,15 @@ void VoiceOver::mix_speech(AudioBlock& block) {
   }
 }
 
+void VoiceOver::finish_translation() {
+  if (translation_.valid()) translation_.get();
+}
+
 void VoiceOver::start_translation(std::string text, int sample_rate) {
   translation_sample_rate_ = sample_rate;
+  translation_start_time_ = std::chrono::steady_clock::now();
   translation_delay_sample_count_ = 0;
   translation_ = std::async(std::launch::async, [this, text = std::move(text), sample_rate] {
-    // On Linux this applies to the calling thread and to the processes that it starts.
-    [[maybe_unused]] const int nice_value = nice(translator_nice_increment);
     return translator_.speak_translation(text, sample_rate);
   });
 }
@@ -58,7 +60,11 @@ void VoiceOver::advance_translations(int sample_rate) {
   if (translation_.valid()) {
     translation_delay_sample_count_ += samples_per_packet;
     const bool is_overdue = translation_delay_sample_count_ > max_translation_seconds * sample_rate;
-    if (!is_overdue && translation_.wait_for(0s) != std::future_status::ready) return;
+    if (translation_.wait_until(translation_start_time_ + (is_overdue ? max_lag_ : 0ms)) !=
+            std::future_status::ready &&
+        std::chrono::steady_clock::now() - translation_start_time_ < translator_timeout) {
+      return;
+    }
     const std::vector<float> samples = translation_.get();
     if (speech_.size() < max_queued_speech_seconds * sample_rate) {
       speech_.insert(speech_.end(), samples.begin(), samples.end());

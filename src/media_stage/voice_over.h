@@ -12,22 +12,27 @@ namespace tracksplit {
 /// another thread, so it does not delay the audio.
 class VoiceOver {
  public:
-  explicit VoiceOver(TranslatorConfig config);
+  VoiceOver(TranslatorConfig config, std::chrono::milliseconds max_lag);
 
   /// Skips `text` if too many utterances are waiting.
   void add_utterance(std::string text);
-  /// Blocks if a translation has taken several seconds of audio, and throws if one has failed.
+  /// Audio that is far ahead of real time waits for a translation until that is `max_lag` old; other audio
+  /// never waits. Throws if a translation has failed.
   void mix_speech(AudioBlock& block);
+  /// Waits for the translation in progress, and throws if it fails.
+  void finish_translation();
 
  private:
   void start_translation(std::string text, int sample_rate);
   void advance_translations(int sample_rate);
 
+  const std::chrono::milliseconds max_lag_;
   SpeechTranslator translator_;
   std::deque<std::string> utterances_;
   std::future<std::vector<float>> translation_;
   /// Of `translation_`; speech for another rate than the audio's is discarded.
   int translation_sample_rate_ = 0;
+  std::chrono::steady_clock::time_point translation_start_time_;
   /// The samples that have been mixed since `translation_` started.
   int translation_delay_sample_count_ = 0;
   std::deque<float> speech_;

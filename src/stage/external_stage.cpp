@@ -15,24 +15,7 @@ namespace {
 
 /// A process closes its descriptors shortly before its exit status becomes readable.
 constexpr Duration exit_status_delay = 10ms;
-constexpr size_t max_error_message_size = 500;
 constexpr uint32_t allowed_result_flags = unit_flags::stage_result;
-
-std::string format_start_line(const OfferLease& offer) {
-  const std::string& text = offer.track.stage.parameters;
-  const auto parameters = nlohmann::json::parse(text.empty() ? "{}" : text, nullptr, false);
-  if (!parameters.is_object()) throw std::invalid_argument("stage parameters are not a JSON object");
-  const size_t dot_index = offer.track.name.find('.');
-  const nlohmann::json start{
-      {"version", external_protocol_version},
-      {"channel", offer.channel_name},
-      {"track", offer.track.name},
-      {"language", dot_index == std::string::npos ? "" : offer.track.name.substr(dot_index + 1)},
-      {"source", offer.track.source == Source::video ? "video" : "audio"},
-      {"format", offer.format == MediaFormat::h264_aac ? "h264_aac" : "synthetic"},
-      {"parameters", parameters}};
-  return start.dump() + '\n';
-}
 
 class ExternalStage final : public Stage {
  public:
@@ -139,7 +122,7 @@ class ExternalStage final : public Stage {
 
   void handle_answer(uint32_t flags, Bytes payload) {
     if (flags == external_error_flag) {
-      return fail_stage(fmt::format("failed: {:?}", payload.as_text().substr(0, max_error_message_size)));
+      return fail_stage(fmt::format("failed: {:?}", payload.as_text().substr(0, max_stage_error_size)));
     }
     if ((flags & ~allowed_result_flags) != 0)
       return fail_stage(fmt::format("sent invalid flags={:#x}", flags));
@@ -208,6 +191,22 @@ class ExternalStage final : public Stage {
 };
 
 }  // namespace
+
+std::string format_start_line(const OfferLease& offer) {
+  const std::string& text = offer.track.stage.parameters;
+  const auto parameters = nlohmann::json::parse(text.empty() ? "{}" : text, nullptr, false);
+  if (!parameters.is_object()) throw std::invalid_argument("stage parameters are not a JSON object");
+  const size_t dot_index = offer.track.name.find('.');
+  const nlohmann::json start{
+      {"version", external_protocol_version},
+      {"channel", offer.channel_name},
+      {"track", offer.track.name},
+      {"language", dot_index == std::string::npos ? "" : offer.track.name.substr(dot_index + 1)},
+      {"source", offer.track.source == Source::video ? "video" : "audio"},
+      {"format", offer.format == MediaFormat::h264_aac ? "h264_aac" : "synthetic"},
+      {"parameters", parameters}};
+  return start.dump() + '\n';
+}
 
 std::unique_ptr<Stage> create_external_stage(const StageEnvironment& environment, const OfferLease& offer,
                                              Stage::Listener& listener) {

@@ -14,13 +14,13 @@ inline constexpr std::string_view transcribe_stage_kind = "transcribe";
 inline constexpr Duration media_stage_idle_timeout = 400ms;
 inline constexpr Duration media_stage_max_latency = media_stage_idle_timeout + 100ms;
 
-/// Decoding and encoding; detection takes the same time at every picture size.
-inline constexpr Duration face_blur_cpu_per_megapixel = 11ms;
+inline constexpr Duration face_blur_cpu_per_megapixel = 13ms;
 /// 1080p at 60 frames/s. Decoding and detection share one thread, which sets the limit.
 inline constexpr uint32_t face_blur_max_megapixels_per_second = 126;
 
 inline StageConfig get_face_blur_config() {
-  return {.kind = "face_blur", .cpu_per_unit = 5ms, .max_latency = media_stage_max_latency, .privacy = true};
+  return {
+      .kind = "face_blur", .cpu_per_unit = 6500us, .max_latency = media_stage_max_latency, .privacy = true};
 }
 
 inline StageConfig get_denoise_config() {
@@ -37,13 +37,21 @@ inline StageConfig get_captions_config() {
   return {.kind = "captions", .cpu_per_unit = 50us, .max_latency = media_stage_max_latency};
 }
 
-/// Translates English into Spanish.
+/// Translates English into Spanish. Its input has not passed `denoise`, which would add recognition errors.
 inline StageConfig get_translate_config() {
-  return {.kind = "translate", .cpu_per_unit = 700us, .max_latency = media_stage_max_latency};
+  return {.kind = "translate",
+          .parameters = R"({"suppression_db":15})",
+          .cpu_per_unit = 700us,
+          .max_latency = media_stage_max_latency};
 }
 
 inline bool reads_transcripts(const StageConfig& stage) {
   return stage.kind == get_captions_config().kind || stage.kind == get_translate_config().kind;
+}
+
+inline bool is_bundled_program(const StageConfig& stage) {
+  return reads_transcripts(stage) || stage.kind == transcribe_stage_kind ||
+         stage.kind == get_denoise_config().kind || stage.kind == get_face_blur_config().kind;
 }
 
 /// For a language that has no translator.

@@ -115,10 +115,6 @@ class Checker:
             yield Violation("incomplete_output", f"{len(bundles)=} end_index={self.end_indexes.get(key)}")
         reference_bundles = self.outputs.get((channel, incarnation, LANGUAGES[0]), {})
         last_epochs: dict[tuple[str, int], Epoch] = {}
-        # The media pipeline has a transcribe stage before the captions and the translation.
-        stage_counts = {"video": 1}
-        if channel in self.record.real_channels:
-            stage_counts |= {"captions": 3, TRANSLATED_LANGUAGE: 3}
         for index, bundle in sorted(bundles.items()):
             found: list[Violation] = []
             if reference_bundles.get(index, bundle).video_frames != bundle.video_frames:
@@ -127,7 +123,7 @@ class Checker:
                 if abs(skew_us := packet.unit.timestamp_us - frame.unit.timestamp_us) > MAX_SKEW_US:
                     found.append(Violation("skew", f"{skew_us=}"))
             for track, output in list_track_units(bundle, language):
-                found += check_epochs(track, output, stage_counts.get(track, 2), last_epochs)
+                found += check_epochs(track, output, 1 if track == "video" else 2, last_epochs)
             yield from (Violation(kind, f"bundle {index}: {evidence}") for kind, evidence in found)
 
     def check_real_output(self, channel: str, incarnation: int, language: str) -> Iterator[Violation]:

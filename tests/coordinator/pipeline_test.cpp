@@ -72,6 +72,7 @@ TEST(PipelineTest, OnlyCaptionsAndTranslatedLanguagesDependOnTheTranscript) {
   const auto get_input_name = [&](TrackIndex track) {
     return config.tracks.at(config.tracks.at(track).input.value()).name;
   };
+  EXPECT_EQ(std::ranges::find(config.tracks, "transcribe", &TrackConfig::name)->input, std::nullopt);
   EXPECT_EQ(get_input_name(config.outputs.at(1).audio_track), "transcribe");
   EXPECT_EQ(get_input_name(config.outputs.at(2).caption_track.value()), "transcribe");
   EXPECT_EQ(get_input_name(config.outputs.at(2).audio_track), "denoise");

@@ -1,11 +1,16 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
 
 #include <cmath>
+#include <fstream>
 #include <numeric>
 
 #include "media_stage/clip.h"
 #include "media_stage/transcript.h"
+#include "stage/stage_check.h"
 
 namespace tracksplit {
 namespace {
@@ -13,6 +18,11 @@ namespace {
 using testing::HasSubstr;
 
 constexpr size_t packet_sample_count = 1024;
+
+/// The stage waits for its model however busy the machine is.
+OfferLease make_waiting_offer(const std::string& kind) {
+  return make_stage_offer(kind, Source::audio, {{"max_lag_ms", 120'000}});
+}
 
 /// A rising tone in bursts: it has one best alignment with a copy of itself.
 std::vector<Unit> generate_chirps(const ClipDirectory& clips, int sample_rate, int channel_count) {
@@ -43,13 +53,13 @@ int measure_lag(const std::vector<float>& expected, const std::vector<float>& ac
   return best.second;
 }
 
-class AudioAlignment : public testing::TestWithParam<std::tuple<std::string, int, int>> {};
+class AudioAlignment : public testing::TestWithParam<std::tuple<std::string, int, int, int>> {};
 
 TEST_P(AudioAlignment, ResultsSpliceWithRawPacketsAndOtherLeasesWithoutAShift) {
-  const auto [kind, sample_rate, channel_count] = GetParam();
+  const auto [kind, sample_rate, channel_count, suppression_db] = GetParam();
   const ClipDirectory clips;
   const std::vector<Unit> input = generate_chirps(clips, sample_rate, channel_count);
-  const OfferLease offer = make_stage_offer(kind, Source::audio);
+  const OfferLease offer = make_stage_offer(kind, Source::audio, {{"suppression_db", suppression_db}});
   std::vector<Unit> output = input;
   process_units(offer, input, {0, 0, 40}, output);
   process_units(offer, input, {36, 40, 70}, output);
@@ -65,8 +75,11 @@ TEST_P(AudioAlignment, ResultsSpliceWithRawPacketsAndOtherLeasesWithoutAShift) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, AudioAlignment,
-                         testing::Values(std::tuple{"denoise", 48000, 2}, std::tuple{"denoise", 44100, 1},
-                                         std::tuple{"denoise", 48000, 6}, std::tuple{"translate", 44100, 2}));
+                         testing::Values(std::tuple{"denoise", 48000, 2, 15},
+                                         std::tuple{"denoise", 44100, 1, 15},
+                                         std::tuple{"denoise", 48000, 6, 15},
+                                         std::tuple{"translate", 44100, 2, 0},
+                                         std::tuple{"translate", 48000, 2, 15}));
 
 TEST(Denoise, SuppressesStationaryNoiseAndKeepsABeep) {
   const ClipDirectory clips;
@@ -121,7 +134,7 @@ std::vector<Unit> add_transcript(std::vector<Unit> input, size_t index, const Tr
 TEST(Transcribe, GivesCaptionsForSpeechAndLeavesTheAudioUnchanged) {
   const ClipDirectory clips;
   const std::vector<Unit> input = generate_speech(clips);
-  const std::vector<Unit> transcribed = process_units(make_stage_offer("transcribe", Source::audio), input);
+  const std::vector<Unit> transcribed = process_units(make_waiting_offer("transcribe"), input);
   EXPECT_TRUE(clips.decode_audio(transcribed) == clips.decode_audio(input));
   std::vector<std::string> lines;
   for (const Unit& unit : process_units(make_stage_offer("captions", Source::audio), transcribed)) {
@@ -129,6 +142,66 @@ TEST(Transcribe, GivesCaptionsForSpeechAndLeavesTheAudioUnchanged) {
   }
   ASSERT_THAT(lines, testing::SizeIs(testing::AllOf(testing::Ge(1), testing::Le(4))));
   EXPECT_THAT(lines.back(), HasSubstr("welcome"));
+}
+
+TEST(Transcribe, KeepsAnsweringWhileTheRecognizerIsStalledAndThenSkipsAhead) {
+  const ClipDirectory clips;
+  // The recognizer stalls while it reads one file of its model, which is a pipe.
+  const std::filesystem::path model_directory = "/usr/share/pocketsphinx/model/en-us";
+  std::filesystem::create_directories(clips.get_path("model/en-us"));
+  const std::filesystem::path pipe_path = clips.get_path("model/en-us/feat.params");
+  ASSERT_EQ(mkfifo(pipe_path.c_str(), S_IRWXU), 0);
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(model_directory)) {
+    const auto link_path = clips.get_path("model") / entry.path().lexically_relative(model_directory);
+    if (!std::filesystem::exists(link_path)) std::filesystem::create_symlink(entry, link_path);
+  }
+  std::optional<UniqueDescriptor> pipe(std::in_place, open(pipe_path.c_str(), O_RDWR | O_CLOEXEC));
+
+  StageHarness harness(
+      STAGE_PROGRAM_DIRECTORY,
+      make_stage_offer("transcribe", Source::audio, {{"model_directory", clips.get_path("model")}}));
+  size_t position = 0;
+  const auto submit_units = [&](const std::vector<Unit>& units) {
+    for (const Unit& unit : units) harness.stage->submit(position++, unit);
+    return harness.wait_for_results(position);
+  };
+  const auto has_recognized = [&](const std::string& word) {
+    return std::ranges::any_of(harness.results, [&](const StageResult& result) {
+      return extract_transcript(result.payload).value_or(Transcript{}).text.find(word) != std::string::npos;
+    });
+  };
+  ASSERT_TRUE(submit_units(generate_speech(clips)));
+
+  std::ofstream(pipe_path) << std::ifstream(model_directory / "en-us/feat.params").rdbuf();
+  ASSERT_TRUE(harness.run_until([&] {
+    int unread_size = 0;
+    return ioctl(pipe->get(), FIONREAD, &unread_size) == 0 && unread_size == 0;
+  }));
+  pipe.reset();
+  const std::vector<Unit> later_speech = clips.generate_units(
+      "-f lavfi -i \"flite=text='thank you very much':voice=slt\" -af apad=whole_dur=3 -ar 48000 -c:a aac");
+  for (int count = 0; count < 30 && !has_recognized("much"); ++count) ASSERT_TRUE(submit_units(later_speech));
+  EXPECT_TRUE(has_recognized("much"));
+  EXPECT_FALSE(has_recognized("welcome"));
+}
+
+TEST(StageCheck, NamesWhatWouldFailEveryLease) {
+  EventLoop loop;
+  ProgramLauncher launcher(loop, loop.get_poller(), {STAGE_PROGRAM_DIRECTORY});
+  EXPECT_NO_THROW(check_stage_program(launcher, make_stage_offer("absent", Source::audio)));
+  EXPECT_NO_THROW(check_stage_program(
+      launcher, make_stage_offer("face_blur", Source::video, {{"overlay_text", "39,99 €"}})));
+  const std::pair<OfferLease, std::string> cases[] = {
+      {make_stage_offer("face_blur", Source::video, {{"overlay_image", "/absent"}}), "overlay_image=/absent"},
+      {make_stage_offer("denoise", Source::audio, {{"strength", 1}}), "unknown parameter strength"},
+      {make_stage_offer("transcribe", Source::audio, {{"model_directory", "/absent"}}),
+       "model_directory=/absent"},
+      {make_stage_offer("translate", Source::audio, R"({"translators": {"es": {"mode": "absent"}}})"_json),
+       "mode=absent"}};
+  for (const auto& test_case : cases) {
+    EXPECT_THAT([&] { check_stage_program(launcher, test_case.first); },
+                testing::ThrowsMessage<std::invalid_argument>(HasSubstr(test_case.second)));
+  }
 }
 
 TEST(Transcript, KeepsItsLastWordsAndOnlyPrintableText) {
@@ -152,7 +225,7 @@ TEST(Translate, SpeaksEachFinalTranscriptAndNoPartialOne) {
   input = add_transcript(input, 2 * window_packet_count, {"good [morning ^$ \\", true});
   input = add_transcript(input, 3 * window_packet_count, {"thank you", true});
   const std::vector<float> samples =
-      clips.decode_audio(process_units(make_stage_offer("translate", Source::audio), input));
+      clips.decode_audio(process_units(make_waiting_offer("translate"), input));
   for (size_t index = 0; index < 4; ++index) {
     constexpr size_t window_size = window_packet_count * packet_sample_count;
     EXPECT_EQ(get_rms(std::span(samples).subspan(index * window_size, window_size)) > 0.002, index >= 2)

@@ -86,6 +86,28 @@ INSTANTIATE_TEST_SUITE_P(Sizes, BacklitFace,
                          testing::Values(std::tuple{1920, 1080, 48}, std::tuple{1080, 1920, 48},
                                          std::tuple{1280, 720, 160}, std::tuple{720, 1280, 600}));
 
+TEST_F(FaceBlur, BlursEveryFaceOfACrowdFromTimestampZero) {
+  const cv::Size size(480, 320);
+  constexpr int face_size = 48;
+  constexpr int spacing = 80;
+  std::vector<Unit> input = clips.generate_units(
+      fmt::format("-i {} -an -vf {},scale={}:-1,crop={}:ow,loop=-1:1,tile=6x4,setpts=N/30/TB -r "
+                  "30 -frames:v 4 -c:v libx264 -crf 18",
+                  webcam_clip, head_crop, 2 * face_size, spacing));
+  const Duration start_time = input.at(0).timestamp.time_since_epoch();
+  for (Unit& unit : input) unit.timestamp -= start_time;
+  const auto sources = decode_images(clips, input, size);
+  const auto results =
+      decode_images(clips, process_units(make_stage_offer("face_blur", Source::video), input), size);
+  for (size_t index = 0; index < 4; ++index) {
+    for (int y = spacing / 2; y < size.height; y += spacing) {
+      for (int x = spacing / 2; x < size.width; x += spacing)
+        EXPECT_LT(measure_retained_detail(sources.at(index), results.at(index), {x, y}, face_size), 0.25)
+            << index;
+    }
+  }
+}
+
 TEST_F(FaceBlur, KeepsALostFaceBlurredAcrossAFailover) {
   const cv::Size size(320, 180);
   constexpr size_t failover_position = 12;

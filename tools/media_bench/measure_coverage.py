@@ -48,11 +48,12 @@ def make_clip(clip_directory: Path, picture_size: str, face_size: int, lighting:
 
 def extract_details(clip: Path, crop: str, samples_path: Path) -> list[list[int]]:
     """Returns the Laplacian of the face in each frame."""
-    run_program("ffmpeg", "-y", "-r", 30, "-i", clip, "-vf", f"settb=1/30,setpts=N,{crop}", "-pix_fmt", "gray",
-                "-s", f"{SAMPLE_SIZE}x{SAMPLE_SIZE}", "-f", "rawvideo", samples_path)
+    run_program("ffmpeg", "-y", "-r", 30, "-i", clip, "-vf", f"settb=1/30,setpts=N,{crop}",
+                "-pix_fmt", "gray", "-s", f"{SAMPLE_SIZE}x{SAMPLE_SIZE}", "-f", "rawvideo", samples_path)
     luma = samples_path.read_bytes()
     offsets = [y * SAMPLE_SIZE + x for y, x in itertools.product(range(1, SAMPLE_SIZE - 1), repeat=2)]
-    return [[sum(luma[start + offset + step] - luma[start + offset] for step in (-SAMPLE_SIZE, -1, 1, SAMPLE_SIZE))
+    steps = (-SAMPLE_SIZE, -1, 1, SAMPLE_SIZE)
+    return [[sum(luma[start + offset + step] - luma[start + offset] for step in steps)
              for offset in offsets] for start in range(0, FRAME_COUNT * SAMPLE_SIZE**2, SAMPLE_SIZE**2)]
 
 
