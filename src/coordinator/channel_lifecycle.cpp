@@ -87,7 +87,8 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
     if (!channel.is_interrupted) cancel_successor(channel);
     return;
   }
-  if (report.is_started) {
+  // A predecessor may hold the processors until it is interrupted.
+  if (report.is_started || (report.exhausted_pool && channel.follows_interruption)) {
     state_.set_channel_state(report.channel, report.is_ended ? ChannelState::ended : ChannelState::live);
     ++counters_.admitted_channel_count;
     interrupt_predecessors(channel);

@@ -20,6 +20,10 @@ void LastCopySelector::handle_report(NodeId merger, const ChannelReport& report)
   const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
   auto orphans = find_orphans(channel, state_.get_view().get_nodes());
   if (channel.state == ChannelState::starting || !orphans || orphans->empty()) return;
+  // A last copy that has stayed connected may be leading, although its earlier report has not expired.
+  if (channel.replicas.size() == 1 && state_.get_status(channel.replicas.front()).disconnect_time <
+                                          state_.get_status(channel.id).placement_time)
+    return;
   copies_[{channel.id, merger}] = {*report.orphan, state_.now()};
   // A merger that has restarted since its report may have been rolled back.
   const auto has_reported = [&](NodeId node) {

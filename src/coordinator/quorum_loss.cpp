@@ -15,14 +15,17 @@ std::optional<Error> check_quorum_loss(const ClusterState& state, const LostInca
   if (std::ranges::any_of(lost.unreachable_mergers, may_be_running))
     return make_unavailable_error("a merger that the ingest cannot reach may be running");
 
-  const auto may_commit = [&](NodeId merger) {
-    return may_be_running(merger) && state.get_status(merger).unfit_reason == nullptr;
+  if (!lost.is_only_stalled) return std::nullopt;
+  const auto is_failing = [&](NodeId merger) {
+    return !may_be_running(merger) || state.get_status(merger).unfit_reason != nullptr;
   };
+  // A retiring merger votes until the log commits its replacement.
   const ChannelEntry* channel = state.get_view().find_channel(lost.id);
-  if (lost.has_leader &&
-      (channel == nullptr ||
-       std::cmp_greater(std::ranges::count_if(channel->replicas, may_commit), replication_factor / 2)))
-    return make_unavailable_error("a majority of the channel's mergers is fit");
+  const size_t failing_count = channel == nullptr ? 0
+                                                  : std::ranges::count_if(channel->replicas, is_failing) +
+                                                        std::ranges::count_if(channel->retiring, is_failing);
+  if (failing_count <= replication_factor / 2 || channel->state != ChannelState::live)
+    return make_unavailable_error("the channel is not live, or a majority of its mergers is fit");
   return std::nullopt;
 }
 

@@ -45,8 +45,8 @@ struct ChannelOutage {
     if (is_partitioned()) return stall_time >= 2 * timing.silence_timeout;
     // Otherwise the mergers are more likely at fault, and a new leader or a new incarnation is about to
     // appear.
-    return !unreachable_mergers.empty() &&
-           leaderless_time >= (has_failed_majority() ? 5 : 2) * timing.silence_timeout;
+    if (has_failed_majority()) return stall_time >= 5 * timing.silence_timeout;
+    return !unreachable_mergers.empty() && leaderless_time >= 2 * timing.silence_timeout;
   }
 };
 

@@ -327,10 +327,8 @@ FeedStatus FeedPool::compute_status(Route& route) {
   }
   if (channel != nullptr && channel->state == ChannelState::ended && feed.is_incomplete())
     status.is_lost = find_orphans(*channel, directory_.get_nodes()) == std::vector<NodeId>{};
-  // Without a coordinator the view may lack an edge that has started since, and that the viewers know.
   if (!status.is_lost && route.is_tracking_leader && channel != nullptr &&
-      feed.get_idle_time() >= links_.get_timing().heartbeat_interval &&
-      (topology_.choose_other_edge() != nullptr || !directory_.is_coordinator_reachable()))
+      feed.get_idle_time() >= links_.get_timing().heartbeat_interval)
     judge_outage(feed, status);
   return status;
 }
@@ -346,7 +344,9 @@ void FeedPool::judge_outage(const Feed& feed, FeedStatus& status) const {
     outage.leaderless_time = outage.stall_time;
     resolution_time /= 2;
   }
-  status.is_cut_off = outage.is_cut_off(timing, resolution_time);
+  // Without a coordinator the view may lack an edge that has started since, and that the viewers know.
+  status.is_cut_off = outage.is_cut_off(timing, resolution_time) &&
+                      (topology_.choose_other_edge() != nullptr || !directory_.is_coordinator_reachable());
   // The links of a new feed may still be connecting.
   status.may_be_cut_off = feed.get_cache() != nullptr && outage.may_be_cut_off(timing);
 }

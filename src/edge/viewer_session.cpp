@@ -74,6 +74,15 @@ bool ViewerSession::advise_switch() {
   return true;
 }
 
+// The other edges may recover before this one. The backoff bounds the hedges during a long outage of all.
+void ViewerSession::repeat_advice() {
+  const Instant now = context_.runtime.now();
+  if (!advice_backoff_) advice_backoff_ = {now, context_.options.links.silence_timeout};
+  if (now < advice_backoff_->next_time) return;
+  advice_backoff_ = {now + 2 * advice_backoff_->delay, 2 * advice_backoff_->delay};
+  advise_switch();
+}
+
 void ViewerSession::handle_frame(const Frame& frame) {
   can_switch_ |= frame.type == Heartbeat::type && state_ == State::awaiting_request;
   if (frame.type == Heartbeat::type || state_ == State::closing) return;
@@ -214,7 +223,7 @@ bool ViewerSession::read_feed() {
     return false;
   }
   const bool may_be_cut_off = status.may_be_cut_off && can_switch_ && !has_successor;
-  if (!std::exchange(is_switch_advised_, may_be_cut_off) && may_be_cut_off) advise_switch();
+  may_be_cut_off ? repeat_advice() : advice_backoff_.reset();
   // An acceptance would make a viewer that hedges leave an edge that is no worse.
   if (may_be_cut_off && !is_accepted_) return false;
   if (const BundleCache* cache = feed_->get_cache()) {

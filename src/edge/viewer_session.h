@@ -49,6 +49,12 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
  private:
   enum class State : uint8_t { awaiting_request, awaiting_channel, watching, closing };
 
+  struct Backoff {
+    Instant next_time;
+    Duration delay;
+  };
+
+  void repeat_advice();
   void handle_frame(const Frame& frame);
   void handle_timer();
   void schedule_timer();
@@ -93,7 +99,6 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   bool is_blocked_ = false;
   const bool is_internal_;
   bool can_switch_ = false;
-  bool is_switch_advised_ = false;
   bool is_admitted_ = false;
   bool has_changed_incarnation_ = false;
 
@@ -101,6 +106,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   ChannelId channel_ = ChannelId::none;
   /// When the state or the feed last changed, in observed time.
   Instant transition_time_;
+  std::optional<Backoff> advice_backoff_;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -339,11 +339,16 @@ void PublisherConnection::check_leader() {
     case OutageAction::redirect_publisher:
       return redirect("this ingest cannot reach the channel's leader");
     case OutageAction::request_successor:
+      // The last acknowledgement of an ended stream waits for the quorum.
+      if (entry != nullptr && entry->state == ChannelState::ended)
+        return outage_policy_.handle_answer(true, now);
       // An operator's stop is final, even if no leader is left to end the stream.
-      if (entry != nullptr && entry->state > ChannelState::live && outage.leaderless_time > 0us)
+      if (entry != nullptr && entry->state == ChannelState::stopping)
         return handle_channel_end({.code = ErrorCode::channel_ended, .message = "the stream has ended"});
-      return request_successor({channel, outage.unreachable_mergers,
-                                outage.leaderless_time == 0us && !outage.has_failed_majority()});
+      return request_successor({channel, outage.unreachable_mergers});
+    case OutageAction::report_stall:
+      return request_successor(
+          {.id = channel, .unreachable_mergers = outage.unreachable_mergers, .is_only_stalled = true});
   }
 }
 

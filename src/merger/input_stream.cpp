@@ -68,9 +68,8 @@ void InputStream::handle(Link& link, const OpenInput& message) {
   };
   const bool is_later_attempt = session.id == input_.session_id && session.attempt > highest_attempt_;
   const bool is_same_attempt = session.id == input_.session_id && session.attempt == highest_attempt_;
-  if (timeline_.is_interrupted || input_.is_interrupted)
+  if (timeline_.is_interrupted || input_.is_interrupted || is_last_copy_)
     return refuse(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
-  if (is_last_copy_) return refuse(ErrorCode::channel_ended, "the stream has ended");
   if (input_.is_ended && !has_unit() && session.resumed_incarnation == channel_)
     return refuse(ErrorCode::incarnation_lost, "the incarnation ended before its first unit");
   if (session.id == input_.session_id) {
@@ -298,7 +297,7 @@ void InputStream::tick() {
   if (publisher_) last_publisher_time_ = now;
   const Duration timeout =
       has_unit() || timeline_.follows_interruption ? publisher_timeout : first_publisher_timeout;
-  if (now - last_publisher_time_ > timeout) end_stream();
+  if (is_last_copy_ || now - last_publisher_time_ > timeout) end_stream();
   if (!input_.is_ended && runtime_.now() - last_unit_time_ > idle_publisher_timeout) {
     end_cause_ = {
         .code = ErrorCode::channel_ended,
@@ -335,8 +334,8 @@ void InputStream::follow_entry(const ChannelEntry& entry) {
     end_cause_ = {.code = ErrorCode::capacity_exhausted, .message = entry.shed_reason};
   for (const Source source : all_sources) activity_[source].pacer.set_rate(state_.get_config(), source);
   is_last_copy_ = entry.replicas.size() == 1;
-  if (entry.is_interrupted) disconnect(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
-  if (is_last_copy_) disconnect(ErrorCode::channel_ended, "the stream has ended");
+  if (entry.is_interrupted || is_last_copy_)
+    disconnect(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
 }
 
 void InputStream::describe_timeline(ChannelReport& report) const {

@@ -105,8 +105,9 @@ struct LostIncarnation {
   ChannelId id = ChannelId::none;
   /// The mergers that the ingest cannot reach. The coordinator refuses if it hears from one of them.
   std::vector<NodeId> unreachable_mergers;
-  /// The log has a leader that commits nothing. The coordinator refuses unless most of its mergers are unfit.
-  bool has_leader = false;
+  /// The ingest knows only that the log commits nothing, so the coordinator refuses unless most of its
+  /// mergers are unfit.
+  bool is_only_stalled = false;
 };
 
 /// The state of a replica that has no leader, while a majority of the channel's mergers is lost.

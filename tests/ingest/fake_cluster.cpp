@@ -18,8 +18,8 @@ void FakeDirectory::open_channel(const ChannelRequest& request, const LostIncarn
     if (!state_.is_coordinator_reachable) return on_open(Error{.code = ErrorCode::unavailable});
     if (state_.admission_refusal) return on_open(*state_.admission_refusal);
     const auto is_up = [this](NodeId node) { return state_.nodes[node].state == NodeState::up; };
-    if (std::ranges::any_of(lost_incarnation.unreachable_mergers, is_up) || lost_incarnation.has_leader ||
-        !state_.can_place_channel)
+    if (std::ranges::any_of(lost_incarnation.unreachable_mergers, is_up) ||
+        lost_incarnation.is_only_stalled || !state_.can_place_channel)
       return on_open(Error{.code = ErrorCode::unavailable});
     if (const ChannelEntry* latest = find_channel_by_name(request.name);
         latest != nullptr && latest->id == lost_incarnation.id)
