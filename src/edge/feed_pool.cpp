@@ -348,7 +348,9 @@ void FeedPool::judge_outage(const Feed& feed, FeedStatus& status) const {
   status.is_cut_off = outage.is_cut_off(timing, resolution_time) &&
                       (topology_.choose_other_edge() != nullptr || !directory_.is_coordinator_reachable());
   // The links of a new feed may still be connecting.
-  status.may_be_cut_off = feed.get_cache() != nullptr && outage.may_be_cut_off(timing);
+  status.may_be_cut_off =
+      (feed.get_cache() != nullptr || outage.stall_time >= timing.get_handshake_timeout()) &&
+      outage.may_be_cut_off(timing);
 }
 
 }  // namespace tracksplit
