@@ -19,32 +19,30 @@ void run_edge(const EdgeFlags& flags) {
   options.node = runner.get_node_options();
   options.links = runner.get_config().links;
   options.client_listen_address = flags.client_listen_address;
-  Directory& directory = runner.get_directory();
-  Edge edge(runner.get_loop(), directory, options);
-  std::optional<HlsServer> hls;
+  EventLoop& loop = runner.get_loop();
+  std::optional<Edge> edge;
+  std::optional<HlsServer> http;
   if (!flags.http_listen_address.empty()) {
-    const auto check_token = [&](std::string_view channel, std::string_view token) {
-      TokenVerdict verdict = options.node.check_token(channel, token);
-      verdict.refusal = directory.find_token_refusal(verdict);
-      return verdict;
-    };
-    hls.emplace(runner.get_loop(),
-                BundleSource{.connect = std::bind_front(&Edge::connect_internally, &edge),
-                             .get_languages = std::bind_front(&Edge::get_languages, &edge),
-                             .get_released_end = std::bind_front(&Edge::get_released_end, &edge),
-                             .find_channel = std::bind_front(&Directory::find_channel, &directory),
-                             .is_channel_stopped =
-                                 std::bind_front(&Directory::is_blocked, &directory, BlockKind::channel),
-                             .get_cluster_id = std::bind_front(&Directory::get_cluster_id, &directory)},
-                HlsOptions{.listen_address = flags.http_listen_address,
-                           .check_token = options.node.check_token ? TokenCheck(check_token) : nullptr,
-                           .max_stream_count = options.max_hls_stream_count,
-                           .http = {.max_connection_count = options.max_http_connection_count,
-                                    .max_body_size = 0,
-                                    .tls = runner.get_loop().get_options().client_port_tls,
-                                    .transport = options.transport}});
+    http.emplace(
+        loop,
+        ViewerHandlers{.on_internal_viewer =
+                           [&](auto connection) { edge->accept_internal_viewer(std::move(connection)); },
+                       .on_browser =
+                           [&](auto connection, WatchRequest request) {
+                             edge->accept_browser(std::move(connection), std::move(request));
+                           }},
+        HlsOptions{.listen_address = flags.http_listen_address,
+                   .check_token = options.node.check_token,
+                   .max_stream_count = options.max_hls_stream_count,
+                   .thread_count = loop.get_options().handshake_thread_count,
+                   .http = {.max_connection_count = options.max_http_connection_count,
+                            .max_body_size = 0,
+                            .tls = loop.get_options().client_port_tls,
+                            .transport = options.transport}});
+    options.http_address = http->get_address();
+    options.on_access_change = std::bind_front(&HlsServer::set_access_rules, &*http);
   }
-  runner.run(edge);
+  runner.run(edge.emplace(loop, runner.get_directory(), options));
 }
 
 }  // namespace

@@ -43,9 +43,13 @@ void read_event_loops(const ConfigTable& root, std::map<Role, EventLoopOptions>&
     if (role != Role::coordinator && role != Role::edge) loops[role].batch_interval = 500us;
     root.get_table(name).read("batch_interval_ms", loops[role].batch_interval, 0us, 20ms);
   }
-  size_t& write_thread_count = loops[Role::edge].write_thread_count;
-  write_thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
-  root.get_table("edge").read("write_thread_count", write_thread_count, 1, 64);
+  EventLoopOptions& edge = loops[Role::edge];
+  // An edge reaches its default limits on viewers and connections with fewer cores than this.
+  constexpr unsigned max_default_thread_count = 16;
+  edge.write_thread_count = edge.handshake_thread_count =
+      std::clamp(std::thread::hardware_concurrency(), 1U, max_default_thread_count);
+  root.get_table("edge").read("write_thread_count", edge.write_thread_count, 1, 64);
+  root.get_table("edge").read("request_thread_count", edge.handshake_thread_count, 1, 64);
 }
 
 void read_edge(const ConfigTable& table, EdgeOptions& options) {

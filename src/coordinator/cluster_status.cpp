@@ -35,6 +35,7 @@ json describe_node(const ClusterState& state, const NodeEntry& node) {
                    {"zone", node.zone},
                    {"peer_address", node.peer_address},
                    {"client_address", node.client_address},
+                   {"http_address", node.http_address},
                    {"item_count", status.load.item_count},
                    {"pressure", status.load.pressure}};
   if (node.role == Role::merger) {

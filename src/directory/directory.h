@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "core/token_verdict.h"
 #include "protocol/client_messages.h"
@@ -10,6 +11,15 @@
 namespace tracksplit {
 
 class Link;
+
+/// Returns the refusal of `verdict`, or one for a token that `blocks` revoke.
+inline std::optional<std::string> find_token_refusal(const TokenVerdict& verdict,
+                                                     const std::set<AccessBlock>& blocks) {
+  if (!blocks.empty() && (blocks.contains({BlockKind::credential, verdict.token_id}) ||
+                          blocks.contains({BlockKind::credential, verdict.key_id})))
+    return "the token has been revoked";
+  return verdict.refusal;
+}
 
 /// A node's view of the cluster and its line to the coordinator. The view never goes back in time while the
 /// process runs, and stays usable while no coordinator is reachable.
@@ -25,6 +35,8 @@ class Directory {
     std::function<NodeLoad()> get_load;
     /// Ingests: the publisher of the channel must continue at this address.
     std::function<void(ChannelId, const std::string&)> on_publisher_move;
+    /// The blocks may have changed.
+    std::function<void()> on_block_change;
   };
   /// Receives the live incarnation, whose entry is in the view by then, or the refusal.
   using OpenHandler = std::function<void(std::variant<ChannelId, Error>)>;
@@ -41,7 +53,10 @@ class Directory {
   virtual const ChannelEntry* find_channel_by_name(const std::string& name) const = 0;
   /// True only if the view proves that `channel` existed and that the coordinator has removed it.
   virtual bool is_channel_removed(ChannelId channel) const = 0;
-  virtual bool is_blocked(BlockKind, const std::string&) const { return false; }
+  virtual const std::set<AccessBlock>& get_blocks() const {
+    static const std::set<AccessBlock> no_blocks;
+    return no_blocks;
+  }
   /// Zero until the view is known.
   virtual uint64_t get_cluster_id() const { return 0; }
 
@@ -69,12 +84,11 @@ class Directory {
   /// is reachable. Returns false if the frame is not a directory request.
   virtual bool serve_cached_view(Link& link, const Frame& frame) = 0;
 
-  /// Returns the refusal of `verdict`, or one for a revoked token.
+  bool is_blocked(BlockKind kind, const std::string& name) const {
+    return get_blocks().contains({kind, name});
+  }
   std::optional<std::string> find_token_refusal(const TokenVerdict& verdict) const {
-    if (is_blocked(BlockKind::credential, verdict.token_id) ||
-        is_blocked(BlockKind::credential, verdict.key_id))
-      return "the token has been revoked";
-    return verdict.refusal;
+    return tracksplit::find_token_refusal(verdict, get_blocks());
   }
   const NodeEntry* find_node(NodeId id) const {
     const auto found = get_nodes().find(id);

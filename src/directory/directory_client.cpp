@@ -246,9 +246,12 @@ class DirectoryClient::Impl {
   }
 
   void apply_update(DirectoryUpdate update) {
+    const bool has_block_change =
+        update.is_snapshot || !update.blocks.empty() || !update.removed_blocks.empty();
     const ViewChanges changes = view_.apply_update(std::move(update));
     // The cluster id is durable before any handler stores data of that cluster.
     if (!changes.nodes.empty() || cache_.version.cluster_id == 0) update_cache();
+    if (has_block_change && handlers_.on_block_change) handlers_.on_block_change();
     for (const NodeId node : changes.nodes) {
       if (handlers_.on_node_change) handlers_.on_node_change(node);
     }
@@ -345,10 +348,7 @@ bool DirectoryClient::is_channel_removed(ChannelId channel) const {
   return impl_->is_channel_removed(channel);
 }
 
-bool DirectoryClient::is_blocked(BlockKind kind, const std::string& name) const {
-  const std::set<AccessBlock>& blocks = impl_->get_view().get_blocks();
-  return !blocks.empty() && blocks.contains({kind, name});
-}
+const std::set<AccessBlock>& DirectoryClient::get_blocks() const { return impl_->get_view().get_blocks(); }
 
 uint64_t DirectoryClient::get_cluster_id() const { return impl_->get_view().get_version().cluster_id; }
 

@@ -41,7 +41,7 @@ class DirectoryClient final : public Directory {
   const std::map<ChannelId, ChannelEntry>& get_channels() const override;
   const ChannelEntry* find_channel_by_name(const std::string& name) const override;
   bool is_channel_removed(ChannelId channel) const override;
-  bool is_blocked(BlockKind kind, const std::string& name) const override;
+  const std::set<AccessBlock>& get_blocks() const override;
   uint64_t get_cluster_id() const override;
   bool is_coordinator_reachable() const override;
   bool is_coordinator_responsive() const override;

@@ -126,6 +126,14 @@ SharedFramesPointer BundleCache::collect_frames(size_t output_index, BundleRange
   return frames;
 }
 
+bool BundleCache::is_untranslated(size_t output_index) const {
+  for (BundleIndex end = get_received_end(output_index); end > first_index_; --end) {
+    const auto audio = decode<BundleAudio>(get_entry(end - 1).get_audio(output_index));
+    if (!audio.packets.empty()) return audio.packets.back().unit.has_flag(unit_flags::untranslated);
+  }
+  return false;
+}
+
 BundleIndex BundleCache::get_complete_end() const {
   return std::ranges::min(outputs_, {}, &Output::received_end).received_end;
 }

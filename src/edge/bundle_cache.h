@@ -54,6 +54,8 @@ class BundleCache {
   BundleIndex get_complete_end() const;
   /// Where a new viewer of the output starts; empty if the cache has no join point.
   std::optional<BundleIndex> find_join_point(size_t output_index) const;
+  /// Judges by the last cached audio packet of the output.
+  bool is_untranslated(size_t output_index) const;
   const Entry& get_entry(BundleIndex index) const { return entries_[index - first_index_]; }
   /// Returns the output's Bundle frames in the cached `range`, in two slices each.
   SharedFramesPointer collect_frames(size_t output_index, BundleRange range) const;

@@ -4,7 +4,6 @@
 
 #include "edge/relay_server.h"
 #include "edge/viewer_session.h"
-#include "net/memory_connection.h"
 
 namespace tracksplit {
 namespace {
@@ -32,15 +31,11 @@ class Edge::Impl {
         relay_(runtime, directory, feeds_),
         admission_(runtime, feeds_, topology_, options_),
         write_groups_(runtime, options_),
-        context_{runtime,
-                 directory,
-                 options_,
-                 feeds_,
-                 admission_,
-                 write_groups_,
-                 [this](uint64_t id) { sessions_.erase(id); }},
+        context_{runtime,   directory,  options_,      feeds_,
+                 topology_, admission_, write_groups_, [this](uint64_t id) { sessions_.erase(id); }},
         listener_(runtime.listen_for_clients(options_.client_listen_address, [this](auto connection) {
-          accept_viewer(std::move(connection));
+          if (admit_connection(*connection, ViewerProtocol::native))
+            add_session(std::move(connection), ViewerOrigin::network);
         })) {
     listener_->set_transport_options(options_.transport);
     const NodeOptions& node = options_.node;
@@ -50,14 +45,17 @@ class Edge::Impl {
                      .zone = node.zone,
                      .peer_address = node.get_advertised_address(links_.listen(node.listen_address)),
                      .client_address = node.get_advertised_address(get_client_address()),
-                     .max_item_count = options_.max_viewer_count},
+                     .max_item_count = options_.max_viewer_count,
+                     .http_address = get_http_address()},
                     {.on_node_change =
                          [this](NodeId id) {
                            topology_.handle_node_change();
                            feeds_.handle_node_change(id);
                          },
                      .on_channel_change = [this](ChannelId id) { handle_channel_change(id); },
-                     .get_load = [this] { return get_load(); }});
+                     .get_load = [this] { return get_load(); },
+                     .on_block_change = [this] { publish_access_rules(); }});
+    publish_access_rules();
   }
 
   void drain(std::function<void()> on_drained) {
@@ -72,20 +70,18 @@ class Edge::Impl {
     drain_timer_.emplace(runtime_, drain_step_interval, [this] { run_drain_step(); });
   }
 
-  std::unique_ptr<Connection> connect_internally() {
-    auto [client, server] = create_connection_pair(runtime_);
-    add_session(std::move(server), ViewerOrigin::internal);
-    return std::move(client);
+  ViewerSession& add_session(std::unique_ptr<Connection> connection, ViewerOrigin origin) {
+    const uint64_t id = next_session_id_++;
+    return *(sessions_[id] = std::make_unique<ViewerSession>(context_, id, std::move(connection), origin));
   }
 
-  std::vector<std::string> get_languages(ChannelId channel) const {
-    const Feed* feed = feeds_.find_live_feed(channel);
-    return feed != nullptr ? feed->get_languages() : std::vector<std::string>();
-  }
-
-  BundleIndex get_released_end(ChannelId channel) const {
-    const Feed* feed = feeds_.find_live_feed(channel);
-    return feed != nullptr && feed->get_cache() != nullptr ? feed->get_cache()->get_released_end(0) : 0;
+  /// Sends the refusal if it returns false.
+  bool admit_connection(Connection& connection, ViewerProtocol protocol) {
+    if (sessions_.size() < options_.max_viewer_count + max_extra_connection_count) return true;
+    ++context_.counters.refused_viewer_count;
+    send_to_viewer(connection, protocol,
+                   admission_.make_redirect(protocol, "this edge has too many connections"));
+    return false;
   }
 
   std::string get_client_address() const { return listener_->get_address(); }
@@ -101,6 +97,7 @@ class Edge::Impl {
         {"is_ready", is_registered && !admission_.is_draining()},
         {"item_count", admission_.get_viewer_count()},
         {"client_address", options_.node.get_advertised_address(get_client_address())},
+        {"http_address", get_http_address()},
         {"counters",
          {{"admitted_viewer_count", viewers.admitted_viewer_count},
           {"refused_viewer_count", viewers.refused_viewer_count},
@@ -151,22 +148,23 @@ class Edge::Impl {
   void handle_channel_change(ChannelId id) {
     if (const ChannelEntry* channel = directory_.find_channel(id);
         channel != nullptr && channel->is_stopped) {
+      publish_access_rules();
       for (const auto& [session_id, session] : sessions_) session->handle_channel_stop(id);
     }
     feeds_.handle_channel_change(id);
   }
 
-  void accept_viewer(std::unique_ptr<Connection> connection) {
-    if (sessions_.size() >= options_.max_viewer_count + max_extra_connection_count) {
-      ++context_.counters.refused_viewer_count;
-      return connection->send(admission_.make_redirect("this edge has too many connections"));
+  void publish_access_rules() const {
+    if (!options_.on_access_change) return;
+    AccessRules rules{.blocks = directory_.get_blocks()};
+    for (const auto& [id, channel] : directory_.get_channels()) {
+      if (channel.is_stopped) rules.stopped_incarnations.insert(id);
     }
-    add_session(std::move(connection), ViewerOrigin::network);
+    options_.on_access_change(std::move(rules));
   }
 
-  void add_session(std::unique_ptr<Connection> connection, ViewerOrigin origin) {
-    const uint64_t id = next_session_id_++;
-    sessions_[id] = std::make_unique<ViewerSession>(context_, id, std::move(connection), origin);
+  std::string get_http_address() const {
+    return options_.http_address.empty() ? "" : options_.node.get_advertised_address(options_.http_address);
   }
 
   NodeLoad get_load() const {
@@ -178,14 +176,12 @@ class Edge::Impl {
   void run_drain_step() {
     auto session = sessions_.lower_bound(drain_next_id_);
     for (size_t count = 0; count < drain_step_size_ && session != sessions_.end(); ++count, ++session) {
-      if (!session->second->advise_switch())
-        session->second->close(admission_.make_redirect("this edge is draining"));
+      if (!session->second->advise_switch()) session->second->redirect_viewer("this edge is draining");
       drain_next_id_ = session->first + 1;
     }
     // These viewers have found no other edge in time.
     if (runtime_.now() >= drain_deadline_ - drain_flush_timeout / 2) {
-      for (const auto& [id, remaining] : sessions_)
-        remaining->close(admission_.make_redirect("this edge is draining"));
+      for (const auto& [id, remaining] : sessions_) remaining->redirect_viewer("this edge is draining");
     }
     // Later connections are refused, and do not hold the drain up.
     const bool is_empty = sessions_.empty() || sessions_.begin()->first >= drain_end_id_;
@@ -222,13 +218,14 @@ Edge::~Edge() = default;
 
 void Edge::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
 
-std::unique_ptr<Connection> Edge::connect_internally() { return impl_->connect_internally(); }
-
-std::vector<std::string> Edge::get_languages(ChannelId channel) const {
-  return impl_->get_languages(channel);
+void Edge::accept_internal_viewer(std::unique_ptr<Connection> connection) {
+  impl_->add_session(std::move(connection), ViewerOrigin::internal);
 }
 
-BundleIndex Edge::get_released_end(ChannelId channel) const { return impl_->get_released_end(channel); }
+void Edge::accept_browser(std::unique_ptr<Connection> connection, WatchRequest request) {
+  if (impl_->admit_connection(*connection, ViewerProtocol::browser))
+    impl_->add_session(std::move(connection), ViewerOrigin::browser).handle_request(std::move(request));
+}
 
 std::string Edge::get_client_address() const { return impl_->get_client_address(); }
 

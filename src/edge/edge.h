@@ -14,12 +14,10 @@ class Edge final : public Service {
 
   /// Redirects the viewers to other edges, spread over drain_duration.
   void drain(std::function<void()> on_drained) override;
-  /// Opens a viewer connection for this process. It needs no token, and is never redirected or coalesced.
-  std::unique_ptr<Connection> connect_internally();
-  /// Empty unless this edge is serving the incarnation.
-  std::vector<std::string> get_languages(ChannelId channel) const;
-  /// The first bundle of the incarnation's first output that this edge has not released; zero if unknown.
-  BundleIndex get_released_end(ChannelId channel) const;
+  /// Serves a viewer in this process. It needs no token, and is never redirected or coalesced.
+  void accept_internal_viewer(std::unique_ptr<Connection> connection);
+  /// `connection` is an open WebSocket.
+  void accept_browser(std::unique_ptr<Connection> connection, WatchRequest request);
   /// The bound address for viewers.
   std::string get_client_address() const;
   std::string get_status() const;

@@ -3,6 +3,7 @@
 #include "directory/service.h"
 #include "net/link_pool.h"
 #include "protocol/client_messages.h"
+#include "protocol/packager_messages.h"
 
 namespace tracksplit {
 
@@ -21,6 +22,10 @@ struct EdgeOptions {
   NodeOptions node;
   /// "host:port" for viewers; port 0 picks a free one.
   std::string client_listen_address = "127.0.0.1:0";
+  /// The bound "host:port" at which browsers reach this edge, or empty.
+  std::string http_address;
+  /// Optional. Receives the rules at the start and after each change.
+  std::function<void(AccessRules)> on_access_change;
   LinkOptions links;
   uint32_t max_viewer_count = 18'000;
   /// If nonzero, each viewer gets one write per interval instead of one per bundle. That multiplies the

@@ -47,6 +47,20 @@ const NodeEntry* EdgeTopology::choose_other_edge() {
   return directory_.find_node(chosen < self ? *chosen : *(chosen + 1));
 }
 
+std::vector<std::string> EdgeTopology::choose_http_addresses(size_t max_count) {
+  if (!http_addresses_) {
+    http_addresses_.emplace();
+    for (const NodeId id : get_edges()) {
+      const std::string& address = directory_.find_node(id)->http_address;
+      if (id != directory_.get_self_id() && !address.empty()) http_addresses_->push_back(address);
+    }
+  }
+  std::vector<std::string> addresses(std::min(max_count, http_addresses_->size()));
+  uint64_t index = runtime_.generate_random() / 2;
+  for (std::string& address : addresses) address = (*http_addresses_)[index++ % http_addresses_->size()];
+  return addresses;
+}
+
 const std::vector<NodeId>& EdgeTopology::get_edges() {
   if (!edges_) {
     edges_.emplace();

@@ -14,7 +14,10 @@ class EdgeTopology {
   EdgeTopology(Runtime& runtime, const Directory& directory, const EdgeOptions& options)
       : runtime_(runtime), directory_(directory), options_(options) {}
 
-  void handle_node_change() { edges_.reset(); }
+  void handle_node_change() {
+    edges_.reset();
+    http_addresses_.reset();
+  }
 
   /// False while there are so few edges that each subscribes to the mergers itself.
   bool has_trees() { return get_edges().size() > options_.max_direct_edge_count; }
@@ -25,6 +28,8 @@ class EdgeTopology {
   /// These choose at random, and return null if there is none.
   const NodeEntry* choose_child(const std::string& channel_name);
   const NodeEntry* choose_other_edge();
+  /// Returns those of up to `max_count` other edges, from a random one on.
+  std::vector<std::string> choose_http_addresses(size_t max_count);
 
  private:
   struct Ranking {
@@ -41,6 +46,8 @@ class EdgeTopology {
   const Directory& directory_;
   const EdgeOptions& options_;
   std::optional<std::vector<NodeId>> edges_;
+  /// Of the other edges that are up and serve browsers.
+  std::optional<std::vector<std::string>> http_addresses_;
 };
 
 }  // namespace tracksplit

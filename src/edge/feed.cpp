@@ -83,6 +83,14 @@ void Feed::set_status(const FeedStatus& status) {
 
 void Feed::evict_bundles(Duration cache_duration) {
   if (cache_ && !range_) cache_->evict_bundles(runtime_.now(), cache_duration);
+  if (fragments_ != nullptr) fragments_->evict_bundles();
+}
+
+SharedFramesPointer Feed::collect_frames(ViewerProtocol protocol, size_t output_index, BundleRange range,
+                                         AnnouncedFormat& announced_format) {
+  if (protocol == ViewerProtocol::native) return cache_->collect_frames(output_index, range);
+  if (fragments_ == nullptr) fragments_ = std::make_unique<FragmentCache>(*cache_, format_);
+  return fragments_->collect_frames(output_index, range, announced_format);
 }
 
 void Feed::attach_to_output(FeedReader& reader, size_t output_index) {

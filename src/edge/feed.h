@@ -2,8 +2,8 @@
 
 #include <boost/intrusive/list.hpp>
 
-#include "edge/bundle_cache.h"
-#include "net/runtime.h"
+#include "edge/fragment_cache.h"
+#include "edge/viewer_protocol.h"
 
 namespace tracksplit {
 
@@ -59,6 +59,10 @@ class Feed {
   bool has_readers() const;
   uint32_t count_viewers() const;
 
+  /// Returns the output's messages for the released `range`. Only browsers use `announced_format`.
+  SharedFramesPointer collect_frames(ViewerProtocol protocol, size_t output_index, BundleRange range,
+                                     AnnouncedFormat& announced_format);
+
   ChannelId get_channel() const { return channel_; }
   const std::optional<BundleRange>& get_range() const { return range_; }
   /// Null until a subscription has been accepted.
@@ -90,6 +94,8 @@ class Feed {
   ChannelId channel_;
   std::optional<BundleRange> range_;
   std::optional<BundleCache> cache_;
+  /// Null until a browser reads this feed.
+  std::unique_ptr<FragmentCache> fragments_;
   MediaFormat format_ = MediaFormat::synthetic;
   std::vector<std::string> languages_;
   Duration frame_interval_ = max_unit_duration;

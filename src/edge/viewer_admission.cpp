@@ -28,19 +28,24 @@ ViewerAdmission::ViewerAdmission(Runtime& runtime, const FeedPool& feeds, EdgeTo
       last_measurement_time_(runtime.now()),
       measurement_timer_(runtime, lag_measurement_interval, [this] { measure_loop_lag(); }) {}
 
-std::optional<Error> ViewerAdmission::admit_viewer(const WatchRequest& request, ChannelId channel) {
-  if (is_draining_) return make_redirect("this edge is draining");
+std::optional<Error> ViewerAdmission::admit_viewer(const WatchRequest& request, ChannelId channel,
+                                                   ViewerProtocol protocol) {
+  if (is_draining_) return make_redirect(protocol, "this edge is draining");
   if (const NodeEntry* edge = find_better_edge(request, channel)) {
-    return Error{.code = ErrorCode::unavailable,
-                 .message = "another edge serves this channel",
-                 .redirect = edge->client_address};
+    const std::string& address =
+        protocol == ViewerProtocol::native ? edge->client_address : edge->http_address;
+    if (!address.empty())
+      return Error{
+          .code = ErrorCode::unavailable, .message = "another edge serves this channel", .redirect = address};
   }
   if (viewer_count_ >= options_.max_viewer_count) {
-    return refuse_for_capacity(request, fmt::format("max_viewer_count={}", options_.max_viewer_count));
+    return refuse_for_capacity(request, protocol,
+                               fmt::format("max_viewer_count={}", options_.max_viewer_count));
   }
   // Viewers that resume were admitted before, so they may use the headroom.
   if (!request.cursor && loop_lag_ > max_loop_lag) {
-    return refuse_for_capacity(request, fmt::format("processor time: loop_lag_ms={}", loop_lag_ / 1ms));
+    return refuse_for_capacity(request, protocol,
+                               fmt::format("processor time: loop_lag_ms={}", loop_lag_ / 1ms));
   }
   ++viewer_count_;
   ++viewer_counts_by_channel_[request.channel];
@@ -52,11 +57,14 @@ void ViewerAdmission::release_viewer(const std::string& channel_name) {
   if (--viewer_counts_by_channel_.at(channel_name) == 0) viewer_counts_by_channel_.erase(channel_name);
 }
 
-Error ViewerAdmission::make_redirect(std::string reason) {
-  const NodeEntry* edge = topology_.choose_other_edge();
-  return {.code = ErrorCode::unavailable,
-          .message = std::move(reason),
-          .redirect = edge != nullptr ? edge->client_address : ""};
+Error ViewerAdmission::make_redirect(ViewerProtocol protocol, std::string reason) {
+  Error error{.code = ErrorCode::unavailable, .message = std::move(reason)};
+  if (protocol == ViewerProtocol::browser) {
+    for (std::string& address : topology_.choose_http_addresses(1)) error.redirect = std::move(address);
+  } else if (const NodeEntry* edge = topology_.choose_other_edge()) {
+    error.redirect = edge->client_address;
+  }
+  return error;
 }
 
 const NodeEntry* ViewerAdmission::find_better_edge(const WatchRequest& request, ChannelId channel) {
@@ -77,8 +85,9 @@ const NodeEntry* ViewerAdmission::find_better_edge(const WatchRequest& request, 
   return is_hot || is_busy ? topology_.choose_child(request.channel) : nullptr;
 }
 
-Error ViewerAdmission::refuse_for_capacity(const WatchRequest& request, std::string reason) {
-  Error error = make_redirect("this edge has reached its limit of " + std::move(reason));
+Error ViewerAdmission::refuse_for_capacity(const WatchRequest& request, ViewerProtocol protocol,
+                                           std::string reason) {
+  Error error = make_redirect(protocol, "this edge has reached its limit of " + std::move(reason));
   error.code = ErrorCode::capacity_exhausted;
   // One more edge is worth a try. If that is full too, further redirects would only add load to all of them.
   if (error.redirect.empty() || !is_first_request(request)) {

@@ -11,10 +11,10 @@ class ViewerAdmission {
                   const EdgeOptions& options);
 
   /// Returns the refusal, or counts the viewer until release_viewer.
-  std::optional<Error> admit_viewer(const WatchRequest& request, ChannelId channel);
+  std::optional<Error> admit_viewer(const WatchRequest& request, ChannelId channel, ViewerProtocol protocol);
   void release_viewer(const std::string& channel_name);
   /// Returns an `unavailable` error that names another edge, if there is one.
-  Error make_redirect(std::string reason);
+  Error make_redirect(ViewerProtocol protocol, std::string reason);
   void start_draining() { is_draining_ = true; }
 
   bool is_draining() const { return is_draining_; }
@@ -22,7 +22,7 @@ class ViewerAdmission {
 
  private:
   const NodeEntry* find_better_edge(const WatchRequest& request, ChannelId channel);
-  Error refuse_for_capacity(const WatchRequest& request, std::string reason);
+  Error refuse_for_capacity(const WatchRequest& request, ViewerProtocol protocol, std::string reason);
   void measure_loop_lag();
 
   Runtime& runtime_;

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "protocol/browser_messages.h"
+#include "protocol/packager_messages.h"
+
 namespace tracksplit {
 namespace {
 
@@ -18,6 +21,7 @@ constexpr BundleIndex min_lookahead_distance = 8;
 constexpr BundleIndex max_lookahead_distance = 2048;
 constexpr Duration stall_timeout = 10s;
 constexpr Duration closing_timeout = 10s;
+constexpr size_t max_listed_edge_count = 8;
 
 }  // namespace
 
@@ -28,9 +32,12 @@ ViewerSession::ViewerSession(ViewerContext& context, uint64_t id, std::unique_pt
       last_send_time_(context.runtime.now()),
       id_(id),
       is_internal_(origin == ViewerOrigin::internal),
+      protocol_(origin == ViewerOrigin::browser ? ViewerProtocol::browser : ViewerProtocol::native),
+      can_switch_(origin == ViewerOrigin::browser),
       transition_time_(context.runtime.get_observed_time()),
       timer_(context.runtime.create_timer([this] { handle_timer(); })) {
   connection_->set_max_body_size(max_request_size);
+  if (protocol_ == ViewerProtocol::browser) connection_->disable_input_framing();
   connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
                              .on_close = [this](const std::string&) { context_.on_finished(id_); }});
   schedule_timer();
@@ -59,8 +66,12 @@ void ViewerSession::handle_group_exit(BundleIndex next_bundle, Instant last_send
 void ViewerSession::close(const Error& error) {
   if (state_ == State::closing) return;
   if (!is_admitted_) ++context_.counters.refused_viewer_count;
-  connection_->send(error);
+  send_message(error);
   start_closing();
+}
+
+void ViewerSession::redirect_viewer(std::string reason) {
+  close(context_.admission.make_redirect(protocol_, std::move(reason)));
 }
 
 void ViewerSession::handle_channel_stop(ChannelId channel) {
@@ -69,7 +80,7 @@ void ViewerSession::handle_channel_stop(ChannelId channel) {
 
 bool ViewerSession::advise_switch() {
   if (!can_switch_ || state_ != State::watching) return false;
-  connection_->send(SwitchServer{context_.admission.make_redirect({}).redirect});
+  send_message(SwitchServer{context_.admission.make_redirect(protocol_, {}).redirect});
   ++context_.counters.switch_advice_count;
   return true;
 }
@@ -84,6 +95,7 @@ void ViewerSession::repeat_advice() {
 }
 
 void ViewerSession::handle_frame(const Frame& frame) {
+  if (protocol_ == ViewerProtocol::browser) return handle_browser_input(frame.body);
   can_switch_ |= frame.type == Heartbeat::type && state_ == State::awaiting_request;
   if (frame.type == Heartbeat::type || state_ == State::closing) return;
   if (frame.type != WatchRequest::type || state_ != State::awaiting_request) {
@@ -91,7 +103,18 @@ void ViewerSession::handle_frame(const Frame& frame) {
         {.code = ErrorCode::malformed_message,
          .message = fmt::format("unexpected message type={}: an edge accepts one WatchRequest", frame.type)});
   }
-  request_ = decode<WatchRequest>(frame.body);
+  handle_request(decode<WatchRequest>(frame.body));
+}
+
+void ViewerSession::handle_browser_input(const Bytes& input) {
+  if (state_ == State::closing) return;
+  const auto [pong_frame, is_closed] = control_reader_.read_input(input.as_text());
+  if (is_closed) return start_closing();
+  if (connection_->get_queued_size() < max_viewer_queue_size) connection_->send_encoded(pong_frame);
+}
+
+void ViewerSession::handle_request(WatchRequest request) {
+  request_ = std::move(request);
   if (is_internal_) {
     request_.redirect_count = UINT8_MAX;
   } else if (const auto verdict = context_.options.node.judge_token(request_.channel, request_.token)) {
@@ -128,7 +151,7 @@ void ViewerSession::handle_timer() {
   const bool is_waiting = state_ == State::awaiting_channel ||
                           (state_ == State::watching && !is_blocked_ && write_group_ == nullptr);
   if (is_waiting && now - last_send_time_ >= viewer_heartbeat_interval) {
-    if (connection_->get_queued_size() == 0) connection_->send(Heartbeat{});
+    if (connection_->get_queued_size() == 0) send_message(Heartbeat{});
     last_send_time_ = now;
   }
   schedule_timer();
@@ -182,7 +205,7 @@ void ViewerSession::resolve_channel() {
     if (wait_time < (is_starting ? channel_start_timeout : directory_timeout)) return;
     // A cursor proves that the channel existed, and an empty view proves nothing.
     if (requested != ChannelId::none || directory.get_nodes().empty()) {
-      return close(context_.admission.make_redirect("this edge's directory view is out of date"));
+      return redirect_viewer("this edge's directory view is out of date");
     }
     return close({.code = ErrorCode::unknown_channel, .message = "no channel has the requested name"});
   }
@@ -191,7 +214,8 @@ void ViewerSession::resolve_channel() {
         {.code = ErrorCode::invalid_request,
          .message = fmt::format("incarnation={} belongs to another channel", to_integer(requested))});
   }
-  if (const auto refusal = context_.admission.admit_viewer(request_, channel->id)) return close(*refusal);
+  if (const auto refusal = context_.admission.admit_viewer(request_, channel->id, protocol_))
+    return close(*refusal);
   is_admitted_ = true;
   ++context_.counters.admitted_viewer_count;
   state_ = State::watching;
@@ -219,7 +243,7 @@ bool ViewerSession::read_feed() {
   // No edge reaches the mergers of a lost incarnation, so its viewers wait here for the successor.
   if (status.is_cut_off && !has_successor) {
     ++context_.counters.cut_off_viewer_count;
-    close(context_.admission.make_redirect("this edge cannot reach the channel's mergers"));
+    redirect_viewer("this edge cannot reach the channel's mergers");
     return false;
   }
   const bool may_be_cut_off = status.may_be_cut_off && can_switch_ && !has_successor;
@@ -242,7 +266,7 @@ bool ViewerSession::read_feed() {
     if (feed_->is_ended()) {
       if (find_successor() != nullptr) return move_to_successor();
       if (feed_->is_interrupted() && may_continue()) return false;
-      connection_->send(WatchEnded{});
+      send_message(WatchEnded{});
       start_closing();
       return false;
     }
@@ -270,7 +294,7 @@ bool ViewerSession::select_feed() {
   const bool is_in_range = !is_live && feed_->get_range()->contains(*next_bundle_);
   const ChannelEntry* channel = context_.directory.find_channel(channel_);
   if (channel == nullptr) {
-    if (!is_in_range) close(context_.admission.make_redirect("the incarnation has left the directory"));
+    if (!is_in_range) redirect_viewer("the incarnation has left the directory");
     return false;
   }
   Feed* feed = &context_.feeds.get_live_feed(*channel, true);
@@ -314,7 +338,7 @@ bool ViewerSession::handle_feed_error() {
   if (find_successor() != nullptr) return move_to_successor();
   // A live feed's position is not this viewer's cursor, which may still be valid on another connection.
   close(feed_->get_range() ? *feed_->get_error()
-                           : context_.admission.make_redirect(feed_->get_error()->message));
+                           : context_.admission.make_redirect(protocol_, feed_->get_error()->message));
   return false;
 }
 
@@ -351,20 +375,46 @@ bool ViewerSession::accept_request() {
   if (!next_bundle_) return false;
   is_accepted_ = true;
   attach_to(*feed_);
-  connection_->send(WatchAccepted{.cursor = {channel_, *next_bundle_},
-                                  .format = feed_->get_format(),
-                                  .write_interval = context_.options.write_interval});
+  send_message(WatchAccepted{.cursor = {channel_, *next_bundle_},
+                             .format = feed_->get_format(),
+                             .write_interval = context_.options.write_interval});
+  if (protocol_ == ViewerProtocol::browser) send_channel_description();
+  is_feed_described_ = false;
   return true;
 }
 
+void ViewerSession::send_channel_description() {
+  ChannelDescription description{.language = request_.language,
+                                 .edges = context_.topology.choose_http_addresses(max_listed_edge_count)};
+  if (const ChannelEntry* channel = context_.directory.find_channel(channel_))
+    description.source_language = channel->source_language;
+  for (const std::string& language : feed_->get_languages())
+    description.outputs.push_back(
+        {language, feed_->get_cache()->is_untranslated(description.outputs.size())});
+  send_message(description);
+  if (feed_->get_format() == MediaFormat::h264_aac)
+    connection_->send_encoded(FragmentCache::get_default_audio_header());
+  announced_format_.reset();
+}
+
+void ViewerSession::send_feed_description() {
+  const ChannelEntry* channel = context_.directory.find_channel(channel_);
+  if (channel == nullptr || std::exchange(is_feed_described_, true)) return;
+  send_message(FeedDescription{.cluster_id = context_.directory.get_cluster_id(),
+                               .languages = feed_->get_languages(),
+                               .source_language = channel->source_language,
+                               .has_per_language_captions = channel->has_per_language_captions,
+                               .released_end = feed_->get_cache()->get_released_end(output_index_)});
+}
+
 bool ViewerSession::send_bundles(BundleIndex end) {
-  const BundleCache& cache = *feed_->get_cache();
   BundleIndex& index = *next_bundle_;
   const BundleIndex first_index = index;
+  if (is_internal_ && index < end) send_feed_description();
   for (; index < end && connection_->get_queued_size() < max_viewer_queue_size; ++index) {
-    const BundleCache::Entry& entry = cache.get_entry(index);
-    connection_->send_encoded(entry.frame_prefixes[output_index_]);
-    connection_->send_encoded(entry.video);
+    const SharedFramesPointer frames =
+        feed_->collect_frames(protocol_, output_index_, {index, index + 1}, announced_format_);
+    for (const Bytes& slice : frames->slices) connection_->send_encoded(slice);
   }
   if (index != first_index) last_send_time_ = context_.runtime.now();
   context_.counters.sent_bundle_count += index - first_index;
@@ -373,8 +423,9 @@ bool ViewerSession::send_bundles(BundleIndex end) {
 }
 
 void ViewerSession::join_write_group() {
-  write_group_ = context_.write_groups.add_member(*this, *connection_, *feed_, output_index_);
+  write_group_ = context_.write_groups.add_member(*this, *connection_, *feed_, output_index_, protocol_);
   if (write_group_ == nullptr) return;
+  announced_format_.reset();
   unlink();
   timer_->cancel();
 }
@@ -391,6 +442,7 @@ void ViewerSession::attach_to(Feed& feed) {
 }
 
 void ViewerSession::start_closing() {
+  if (protocol_ == ViewerProtocol::browser) connection_->send_encoded(web_socket::encode_close_frame());
   leave_write_group();
   unlink();
   feed_ = nullptr;

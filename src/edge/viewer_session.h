@@ -14,7 +14,7 @@ struct ViewerCounters {
   uint64_t sent_bundle_count = 0;
 };
 
-enum class ViewerOrigin : uint8_t { network, internal };
+enum class ViewerOrigin : uint8_t { network, browser, internal };
 
 /// What all sessions of an edge share.
 struct ViewerContext {
@@ -22,6 +22,7 @@ struct ViewerContext {
   const Directory& directory;
   const EdgeOptions& options;
   FeedPool& feeds;
+  EdgeTopology& topology;
   ViewerAdmission& admission;
   WriteGroupPool& write_groups;
   /// Must destroy the session with this id.
@@ -37,10 +38,14 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
                 ViewerOrigin origin);
   ~ViewerSession() override;
 
+  /// For a browser, whose request is in its URL.
+  void handle_request(WatchRequest request);
   void handle_feed_change() override;
   void handle_group_exit(BundleIndex next_bundle, Instant last_send_time) override;
   /// Sends `error` after the queued output and finishes later. Does nothing if the session is closing.
   void close(const Error& error);
+  /// Closes the session with the address of another edge.
+  void redirect_viewer(std::string reason);
   /// Closes the session if it reads `channel`.
   void handle_channel_stop(ChannelId channel);
   /// Sends SwitchServer, or returns false if the viewer would not understand it.
@@ -55,7 +60,12 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   };
 
   void repeat_advice();
+  template <class Message>
+  void send_message(const Message& message) {
+    send_to_viewer(*connection_, protocol_, message);
+  }
   void handle_frame(const Frame& frame);
+  void handle_browser_input(const Bytes& input);
   void handle_timer();
   void schedule_timer();
   void resolve_channel();
@@ -74,6 +84,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   /// interrupted.
   bool may_continue() const;
   bool accept_request();
+  void send_channel_description();
+  void send_feed_description();
   /// Returns whether it sent any.
   bool send_bundles(BundleIndex end);
   void join_write_group();
@@ -98,10 +110,15 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   /// Released bundles are waiting for room in the connection's queue.
   bool is_blocked_ = false;
   const bool is_internal_;
-  bool can_switch_ = false;
+  const ViewerProtocol protocol_;
+  bool can_switch_;
+  bool is_feed_described_ = false;
+  AnnouncedFormat announced_format_;
+  bool is_switch_advised_ = false;
   bool is_admitted_ = false;
   bool has_changed_incarnation_ = false;
 
+  web_socket::ControlReader control_reader_;
   WatchRequest request_;
   ChannelId channel_ = ChannelId::none;
   /// When the state or the feed last changed, in observed time.

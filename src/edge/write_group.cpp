@@ -23,10 +23,12 @@ bool has_backlog(const Connection& connection) {
 
 }  // namespace
 
-WriteGroup::WriteGroup(WriteGroupPool& pool, Feed& feed, size_t output_index, uint64_t phase)
+WriteGroup::WriteGroup(WriteGroupPool& pool, Feed& feed, size_t output_index, ViewerProtocol protocol,
+                       uint64_t phase)
     : pool_(pool),
       feed_(feed),
       output_index_(output_index),
+      protocol_(protocol),
       phase_(phase),
       next_bundle_(feed.get_cache()->get_released_end(output_index)),
       last_send_time_(pool.runtime_.now()),
@@ -63,11 +65,12 @@ bool WriteGroup::hold_bundles(BundleIndex end) {
 }
 
 void WriteGroup::send_bundles(BundleIndex end) {
-  const BundleCache& cache = *feed_.get_cache();
   if (2 * (end - next_bundle_) > SharedFrames::max_slice_count)
     return release_members(std::exchange(entries_, {}));
-  const SharedFramesPointer frames = cache.collect_frames(output_index_, {next_bundle_, end});
-  if (frames->size > max_write_size) return release_members(std::exchange(entries_, {}));
+  const SharedFramesPointer frames =
+      feed_.collect_frames(protocol_, output_index_, {next_bundle_, end}, announced_format_);
+  if (frames->size > max_write_size || frames->slices.size() > SharedFrames::max_slice_count)
+    return release_members(std::exchange(entries_, {}));
 
   std::vector<Entry> slow_entries;
   size_t kept_count = 0;
@@ -82,7 +85,9 @@ void WriteGroup::send_bundles(BundleIndex end) {
     if (entry.next_bundle == next_bundle_) {
       entry.connection->send_shared(frames);
     } else if (entry.next_bundle < end) {
-      entry.connection->send_shared(cache.collect_frames(output_index_, {entry.next_bundle, end}));
+      AnnouncedFormat unknown_format;
+      entry.connection->send_shared(
+          feed_.collect_frames(protocol_, output_index_, {entry.next_bundle, end}, unknown_format));
     }
     pool_.sent_bundle_count_ += end - std::exchange(entry.next_bundle, end);
     entries_[kept_count++] = entry;
@@ -100,7 +105,7 @@ void WriteGroup::send_heartbeats() {
   const Instant now = pool_.runtime_.now();
   if (now - last_send_time_ < viewer_heartbeat_interval) return;
   for (const Entry& entry : entries_) {
-    if (entry.connection->get_queued_size() == 0) entry.connection->send(Heartbeat{});
+    if (entry.connection->get_queued_size() == 0) send_to_viewer(*entry.connection, protocol_, Heartbeat{});
   }
   last_send_time_ = now;
   timer_->start_at(now + viewer_heartbeat_interval);
@@ -114,13 +119,17 @@ void WriteGroup::release_members(const std::vector<Entry>& entries) {
 }
 
 WriteGroup* WriteGroupPool::add_member(WriteGroup::Member& member, Connection& connection, Feed& feed,
-                                       size_t output_index) {
+                                       size_t output_index, ViewerProtocol protocol) {
   if (!is_healthy(feed) || has_backlog(connection)) return nullptr;
   std::list<WriteGroup>& groups = groups_[&feed];
   auto group = std::ranges::find_if(groups, [&](const WriteGroup& candidate) {
-    return candidate.output_index_ == output_index && candidate.entries_.size() < max_member_count;
+    return candidate.output_index_ == output_index && candidate.protocol_ == protocol &&
+           candidate.entries_.size() < max_member_count;
   });
-  if (group == groups.end()) group = groups.emplace(groups.end(), *this, feed, output_index, groups.size());
+  if (group == groups.end())
+    group = groups.emplace(groups.end(), *this, feed, output_index, protocol, groups.size());
+  // The new member may not have had the audio header yet.
+  group->announced_format_.reset();
   group->entries_.push_back({&connection, &member, feed.get_cache()->get_released_end(output_index)});
   return &*group;
 }

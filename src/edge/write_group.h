@@ -10,8 +10,8 @@ namespace tracksplit {
 
 class WriteGroupPool;
 
-/// Viewers of one output that are at the live end of a healthy feed. They share one cursor, one timer and the
-/// frames of each write. A viewer in any other situation is handed back to its session.
+/// Viewers of one output and protocol that are at the live end of a healthy feed. They share one cursor, one
+/// timer and the frames of each write. A viewer in any other situation is handed back to its session.
 class WriteGroup final : public FeedReader {
  public:
   class Member {
@@ -22,7 +22,7 @@ class WriteGroup final : public FeedReader {
   };
 
   /// `phase` shifts the bundles with which writes leave, so that the groups of a feed take turns.
-  WriteGroup(WriteGroupPool& pool, Feed& feed, size_t output_index, uint64_t phase);
+  WriteGroup(WriteGroupPool& pool, Feed& feed, size_t output_index, ViewerProtocol protocol, uint64_t phase);
 
   void handle_feed_change() override;
   uint32_t get_viewer_count() const override { return entries_.size(); }
@@ -48,6 +48,8 @@ class WriteGroup final : public FeedReader {
   WriteGroupPool& pool_;
   Feed& feed_;
   const size_t output_index_;
+  const ViewerProtocol protocol_;
+  AnnouncedFormat announced_format_;
   const uint64_t phase_;
   std::vector<Entry> entries_;
   BundleIndex next_bundle_;
@@ -64,7 +66,8 @@ class WriteGroupPool {
 
   /// `connection` must have been sent all released bundles of the output. Returns null, and adds nothing, if
   /// the state of the feed or the connection needs the member's own attention.
-  WriteGroup* add_member(WriteGroup::Member& member, Connection& connection, Feed& feed, size_t output_index);
+  WriteGroup* add_member(WriteGroup::Member& member, Connection& connection, Feed& feed, size_t output_index,
+                         ViewerProtocol protocol);
 
   Duration get_write_interval() const { return controller_.get_interval(); }
   uint64_t get_sent_bundle_count() const { return sent_bundle_count_; }

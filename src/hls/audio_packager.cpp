@@ -1,16 +1,11 @@
-#include <fmt/format.h>
-
 #include <algorithm>
 
-#include "aac/adts.h"
+#include "cmaf/samples.h"
 #include "hls/packager.h"
 
 namespace tracksplit {
 namespace {
 
-/// AAC-LC frames without spectral data, valid at any sample rate.
-constexpr uint8_t mono_silence[] = {0x00, 0xc8, 0x00, 0x80, 0x23, 0x80};
-constexpr uint8_t stereo_silence[] = {0x21, 0x00, 0x49, 0x90, 0x02, 0x19, 0x00, 0x23, 0x80};
 /// A packet moves by at most 3/4 of a grid step, so this keeps it well within max_skew.
 constexpr Duration max_grid_step = 47ms;
 static_assert(max_grid_step * 3 / 4 < max_skew);
@@ -70,13 +65,11 @@ class AudioPackager final : public Packager {
       part.has_audio_shift |= abs(sample.decode_time - expected_time) > 1ms;
     }
 
-    const std::array configuration{
-        static_cast<uint8_t>(format_.object_type << 3 | format_.sample_rate_index >> 1),
-        static_cast<uint8_t>(format_.sample_rate_index << 7 | format_.channel_configuration << 3)};
+    const std::array configuration = encode_audio_configuration(format_);
     const TrackFormat format{configuration, format_.get_sample_rate(), format_.get_channel_count()};
     if (input.starts_segment) {
       part.header = Bytes::copy_from(muxer_.write_header(format));
-      part.codec = fmt::format("mp4a.40.{}", format_.object_type);
+      part.codec = get_audio_codec_name(format_);
       part.channel_count = format.channel_count;
     }
     if (!samples_.empty()) {
@@ -141,9 +134,8 @@ class AudioPackager final : public Packager {
   }
 
   void add_silence(int64_t end_slot) {
-    if (format_.channel_configuration != 1 && format_.channel_configuration != 2) return;
-    const auto data =
-        format_.channel_configuration == 1 ? std::span<const uint8_t>(mono_silence) : stereo_silence;
+    const std::span<const uint8_t> data = get_silent_frame(format_);
+    if (data.empty()) return;
     while (next_slot_ < end_slot) add_sample(data);
   }
 

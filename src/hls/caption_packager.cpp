@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "aac/adts.h"
+#include "cmaf/samples.h"
 #include "hls/packager.h"
 
 namespace tracksplit {
@@ -53,10 +53,7 @@ class CaptionPackager final : public Packager {
     for (const Bundle& bundle : input.bundles) {
       for (const OutputUnit& caption : bundle.audio.captions) {
         flags |= caption.unit.flags & unit_flags::untranslated;
-        // The track of an unsupported language passes its input on, which is audio.
-        if (caption.unit.payload.empty() || (caption.unit.has_flag(unit_flags::untranslated) &&
-                                             starts_with_adts_sync_word(caption.unit.payload)))
-          continue;
+        if (!has_caption_text(caption.unit)) continue;
         // A late caption starts with the part that carries it.
         write_cue_until(std::min(std::max(to_media_time(caption.unit.timestamp), time), input.span.end));
         text_ = escape_cue_text(caption.unit.payload.as_text());

@@ -1,7 +1,6 @@
 #include "hls/hls_resource.h"
 
 #include <algorithm>
-#include <charconv>
 
 namespace tracksplit {
 namespace {
@@ -15,12 +14,6 @@ constexpr std::chrono::seconds media_max_age = 60s;
 /// RFC 8216bis, section 6.2.5.2.
 constexpr uint64_t max_segment_advance = 2;
 constexpr uint64_t max_part_advance = 3s / Rendition::part_target_duration;
-
-std::optional<uint64_t> parse_number(std::string_view text) {
-  uint64_t value = 0;
-  const auto result = std::from_chars(text.begin(), text.end(), value);
-  return result.ec == std::errc() && result.ptr == text.end() ? std::optional(value) : std::nullopt;
-}
 
 HttpResponse make_response(const char* content_type, std::string cache_control, std::vector<Bytes> body) {
   return {.content_type = content_type,
@@ -45,8 +38,6 @@ HttpResponse make_cacheable_response(const HlsResource& resource, const char* co
 }
 
 HttpResponse make_playlist_response(Bytes playlist, const HlsResource& resource) {
-  if (!resource.token_parameter.empty())
-    playlist = Bytes::copy_from(add_parameter_to_uris(playlist.as_text(), resource.token_parameter));
   // A blocking request names its position, so its answer stays valid.
   return make_cacheable_response(resource, playlist_type, resource.number ? 10s : 1s, {std::move(playlist)});
 }
@@ -134,6 +125,28 @@ std::optional<HttpResponse> get_media_file(const NamedRendition& named, const Hl
   return make_text_response(404, "no such file");
 }
 
+std::optional<HttpResponse> read_resource(const HlsStream& stream, const HlsResource& resource) {
+  const auto lock = stream.lock_for_reading();
+  // A stop ends the playlists at once. They stay for one more reload, because players retry after an error.
+  if (const std::optional<Duration> time = stream.get_time_since_stop();
+      time && (resource.type == Type::multivariant_playlist || *time >= Rendition::target_duration))
+    return make_text_response(410, stopped_channel_message);
+  if (stream.get_error()) return convert_error(*stream.get_error());
+  if (stream.get_incarnation() == ChannelId::none) return std::nullopt;
+  if (resource.type == Type::multivariant_playlist) return get_multivariant_playlist(stream, resource);
+
+  if (resource.incarnation != stream.get_incarnation() ||
+      (!resource.cluster_tag.empty() && resource.cluster_tag != stream.get_cluster_tag()))
+    return make_text_response(404, "not the current incarnation");
+  const auto named =
+      std::ranges::find(stream.get_renditions(), resource.rendition_name, &NamedRendition::name);
+  if (named == stream.get_renditions().end()) return make_text_response(404, "no such rendition");
+  if (!stream.is_ready(*named)) return std::nullopt;
+  if (named->rendition.get_segments().empty()) return make_text_response(404, "the stream has ended");
+  return resource.type == Type::media_playlist ? get_media_playlist(stream, *named, resource)
+                                               : get_media_file(*named, resource);
+}
+
 }  // namespace
 
 std::optional<HlsResource> HlsResource::parse_request(const HttpRequest& request) {
@@ -175,24 +188,12 @@ HttpResponse make_text_response(unsigned status, const std::string& message) {
 }
 
 std::optional<HttpResponse> get_hls_response(const HlsStream& stream, const HlsResource& resource) {
-  // A stop ends the playlists at once. They stay for one more reload, because players retry after an error.
-  if (const std::optional<Duration> time = stream.get_time_since_stop();
-      time && (resource.type == Type::multivariant_playlist || *time >= Rendition::target_duration))
-    return make_text_response(410, stopped_channel_message);
-  if (stream.get_error()) return convert_error(*stream.get_error());
-  if (stream.get_incarnation() == ChannelId::none) return std::nullopt;
-  if (resource.type == Type::multivariant_playlist) return get_multivariant_playlist(stream, resource);
-
-  if (resource.incarnation != stream.get_incarnation() ||
-      (!resource.cluster_tag.empty() && resource.cluster_tag != stream.get_cluster_tag()))
-    return make_text_response(404, "not the current incarnation");
-  const auto named =
-      std::ranges::find(stream.get_renditions(), resource.rendition_name, &NamedRendition::name);
-  if (named == stream.get_renditions().end()) return make_text_response(404, "no such rendition");
-  if (!stream.is_ready(*named)) return std::nullopt;
-  if (named->rendition.get_segments().empty()) return make_text_response(404, "the stream has ended");
-  return resource.type == Type::media_playlist ? get_media_playlist(stream, *named, resource)
-                                               : get_media_file(*named, resource);
+  std::optional<HttpResponse> response = read_resource(stream, resource);
+  if (response && !resource.token_parameter.empty() && response->content_type == playlist_type) {
+    Bytes& playlist = response->body.front();
+    playlist = Bytes::copy_from(add_parameter_to_uris(playlist.as_text(), resource.token_parameter));
+  }
+  return response;
 }
 
 }  // namespace tracksplit

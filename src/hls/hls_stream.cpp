@@ -16,30 +16,27 @@ constexpr Duration max_bundle_interval = 33ms;
 
 }  // namespace
 
-HlsStream::HlsStream(const BundleSource& source, const CmafMuxer& muxer, std::string channel_name,
-                     ChangeHandler on_change)
-    : source_(source),
-      muxer_(muxer),
+HlsStream::HlsStream(Connector connect, std::string channel_name, ChangeHandler on_change)
+    : connect_(std::move(connect)),
       channel_name_(std::move(channel_name)),
-      on_change_(std::move(on_change)) {
-  connections_.push_back(open_connection({.channel = channel_name_}, [this](const Frame& frame) {
-    dispatch_frame<WatchAccepted, Bundle, WatchEnded>(
-        frame, [this](const auto& message) { handle_probe_message(message); });
-  }));
+      on_change_(std::move(on_change)) {}
+
+void HlsStream::start_packaging() {
+  apply_change([this] {
+    connections_.push_back(open_connection({.channel = channel_name_}, [this](const Frame& frame) {
+      dispatch_frame<WatchAccepted, FeedDescription, Bundle, WatchEnded>(
+          frame, [this](const auto& message) { handle_probe_message(message); });
+    }));
+  });
 }
 
-std::string HlsStream::get_cluster_tag() const {
-  return std::to_string(static_cast<uint32_t>(source_.get_cluster_id()));
-}
-
-std::optional<Duration> HlsStream::get_time_since_stop() const {
-  if (time_since_stop_) return time_since_stop_;
-  const ChannelEntry* channel = source_.find_channel(incarnation_);
-  return channel != nullptr && channel->is_stopped ? std::optional(0us) : std::nullopt;
-}
-
-void HlsStream::advance_time(Duration elapsed_time) {
-  if (const auto time = get_time_since_stop()) time_since_stop_ = *time + elapsed_time;
+void HlsStream::advance_time(Duration elapsed_time, const AccessRules& rules) {
+  const std::lock_guard lock(mutex_);
+  if (time_since_stop_) {
+    *time_since_stop_ += elapsed_time;
+  } else if (rules.stopped_incarnations.contains(incarnation_)) {
+    time_since_stop_ = 0us;
+  }
   for (NamedRendition& named : renditions_) named.rendition.extend_gap_budget(elapsed_time);
 }
 
@@ -50,29 +47,39 @@ bool HlsStream::is_ready(const NamedRendition& named) const {
          rendition.get_segments().front().is_complete;
 }
 
-const Bytes& HlsStream::get_media_playlist(const NamedRendition& named) const {
+Bytes HlsStream::get_media_playlist(const NamedRendition& named) const {
+  const std::lock_guard lock(playlist_mutex_);
   if (named.cached_playlist.empty())
     named.cached_playlist =
         Bytes::copy_from(write_media_playlist(named, renditions_, "?cluster=" + get_cluster_tag()));
   return named.cached_playlist;
 }
 
+void HlsStream::apply_change(const std::function<void()>& change) {
+  const std::lock_guard lock(mutex_);
+  try {
+    change();
+  } catch (const std::system_error& error) {
+    handle_error({.code = ErrorCode::unavailable, .message = error.what()});
+  } catch (const std::runtime_error& error) {
+    handle_error({.code = ErrorCode::malformed_message, .message = error.what()});
+  }
+}
+
 std::unique_ptr<Connection> HlsStream::open_connection(const WatchRequest& request,
                                                        std::function<void(const Frame&)> on_frame) {
-  std::unique_ptr<Connection> connection = source_.connect();
-  connection->set_handlers(
-      {.on_frame =
-           [this, on_frame = std::move(on_frame)](const Frame& frame) {
-             try {
-               frame.type == Error::type ? handle_error(decode<Error>(frame.body)) : on_frame(frame);
-             } catch (const std::runtime_error& error) {
-               handle_error({.code = ErrorCode::malformed_message, .message = error.what()});
-             }
-           },
-       .on_close =
-           [this](const std::string& reason) {
-             handle_error({ErrorCode::unavailable, reason});
-           }});
+  std::unique_ptr<Connection> connection = connect_();
+  connection->set_handlers({.on_frame =
+                                [this, on_frame = std::move(on_frame)](const Frame& frame) {
+                                  apply_change([&] {
+                                    frame.type == Error::type ? handle_error(decode<Error>(frame.body))
+                                                              : on_frame(frame);
+                                  });
+                                },
+                            .on_close =
+                                [this](const std::string& reason) {
+                                  apply_change([&] { handle_error({ErrorCode::unavailable, reason}); });
+                                }});
   connection->send(request);
   return connection;
 }
@@ -84,15 +91,16 @@ void HlsStream::handle_probe_message(const WatchAccepted& accepted) {
   probed_incarnation_ = accepted.cursor.incarnation;
 }
 
+void HlsStream::handle_probe_message(const FeedDescription& description) {
+  description_ = description;
+  cluster_tag_ = std::to_string(static_cast<uint32_t>(description.cluster_id));
+}
+
 void HlsStream::handle_probe_message(const Bundle& bundle) {
   incarnation_ = probed_incarnation_;
-  languages_ = source_.get_languages(incarnation_);
-  const ChannelEntry* channel = source_.find_channel(incarnation_);
-  if (languages_.empty() || channel == nullptr)
+  if (description_.languages.empty())
     return handle_error({ErrorCode::unavailable, "the channel's feed has closed"});
-  source_language_ = channel->source_language;
-  has_per_language_captions_ = channel->has_per_language_captions;
-  live_index_ = std::max(source_.get_released_end(incarnation_), bundle.index + 1) - 1;
+  live_index_ = description_.released_end - 1;
   const MediaSpan span = get_media_span(bundle).value_or(MediaSpan{});
   const BundleIndex backfill_count =
       backfill_duration / std::clamp(span.end - span.start, min_bundle_interval, max_bundle_interval);
@@ -112,21 +120,22 @@ void HlsStream::start_outputs() {
   connections_.clear();
   renditions_.clear();
   renditions_.push_back(
-      {Kind::video, "video", "", {make_video_packager(muxer_, earlier_video_), first_index_}});
-  output_renditions_.assign(languages_.size(), {});
-  for (size_t index = 0; index < languages_.size(); ++index) {
+      {Kind::video, "video", "", {make_video_packager(load_cmaf_muxer(), earlier_video_), first_index_}});
+  output_renditions_.assign(description_.languages.size(), {});
+  for (size_t index = 0; index < description_.languages.size(); ++index) {
     const auto add_rendition = [&](Kind kind, std::string name, std::string language) {
       output_renditions_[index].push_back(renditions_.size());
       renditions_.push_back(
           {kind,
            std::move(name),
            std::move(language),
-           {kind == Kind::audio ? make_audio_packager(muxer_) : make_caption_packager(), first_index_}});
+           {kind == Kind::audio ? make_audio_packager(load_cmaf_muxer()) : make_caption_packager(),
+            first_index_}});
     };
-    const std::string& language = languages_[index];
+    const std::string& language = description_.languages[index];
     // Outputs may carry a late caption in different bundles, so shared captions always come from the first.
-    if (!has_per_language_captions_ && index == 0) add_rendition(Kind::captions, "captions", "");
-    if (has_per_language_captions_ && language != original_language)
+    if (!description_.has_per_language_captions && index == 0) add_rendition(Kind::captions, "captions", "");
+    if (description_.has_per_language_captions && language != original_language)
       add_rendition(Kind::captions, "captions-" + language, language);
     add_rendition(Kind::audio, "audio-" + language, language);
     connections_.push_back(open_connection(
@@ -172,6 +181,7 @@ void HlsStream::handle_error(const Error& error) {
     return start_outputs();
   }
   if (error.code == ErrorCode::channel_ended && !renditions_.empty()) {
+    time_since_stop_ = time_since_stop_.value_or(0us);
     for (size_t index = 0; index < connections_.size(); ++index) finish_output(index);
     return;
   }

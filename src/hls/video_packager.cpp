@@ -1,52 +1,19 @@
-#include <fmt/format.h>
-
 #include <algorithm>
 
+#include "cmaf/picture_history.h"
+#include "cmaf/samples.h"
 #include "hls/packager.h"
-#include "hls/picture_history.h"
 
 namespace tracksplit {
 namespace {
 
-/// Two black IDR frames of 320x180, which alternate because consecutive ones must differ in idr_pic_id:
-/// ffmpeg -f lavfi -i color=black:s=320x180:r=30 -frames 2 -g 1 -qp 40 -bsf filter_units=remove_types=6
-/// x.h264
-constexpr uint8_t even_black_frame[] = {
-    0x00, 0x00, 0x00, 0x01, 0x67, 0x64, 0x10, 0x0d, 0xac, 0xb8, 0x28, 0x33, 0xf3, 0xe0, 0x22,
-    0x00, 0x00, 0x03, 0x00, 0x02, 0x00, 0x00, 0x03, 0x00, 0x78, 0x08, 0x00, 0x00, 0x00, 0x01,
-    0x68, 0xee, 0x03, 0x92, 0xc8, 0xb0, 0x00, 0x00, 0x01, 0x65, 0x88, 0x84, 0x3f, 0xf0, 0xf9,
-    0xf8, 0x14, 0x0a, 0x48, 0xc0, 0x06, 0x00, 0x00, 0x03, 0x00, 0x00, 0x03, 0x00, 0xcd, 0x80,
-    0x3f, 0x45, 0x2b, 0x5d, 0xfb, 0x00, 0x00, 0x03, 0x00, 0x00, 0x03, 0x00, 0x00, 0x08, 0xd9};
-constexpr uint8_t odd_black_frame[] = {
-    0x00, 0x00, 0x00, 0x01, 0x67, 0x64, 0x10, 0x0d, 0xac, 0xb8, 0x28, 0x33, 0xf3, 0xe0, 0x22, 0x00,
-    0x00, 0x03, 0x00, 0x02, 0x00, 0x00, 0x03, 0x00, 0x78, 0x08, 0x00, 0x00, 0x00, 0x01, 0x68, 0xee,
-    0x03, 0x92, 0xc8, 0xb0, 0x00, 0x00, 0x01, 0x65, 0x88, 0x82, 0x0f, 0xff, 0xf0, 0xf9, 0xf8, 0x14,
-    0x0a, 0x48, 0xc0, 0x06, 0x00, 0x00, 0x03, 0x00, 0x00, 0x03, 0x00, 0xcd, 0x80, 0x3f, 0x45, 0x2b,
-    0x5d, 0xfb, 0x00, 0x00, 0x03, 0x00, 0x00, 0x03, 0x00, 0x00, 0x08, 0xd8};
-
-/// Decode times precede timestamps by this much, because a raw B-frame is presented before its timestamp.
-constexpr Duration reorder_delay = 150ms;
 /// A player's buffer covers a shorter pause between frames. In a longer one it needs samples to go on.
 constexpr Duration min_filled_pause = 500ms;
 constexpr Duration max_bridged_pause = 2 * min_filled_pause;
 /// Until then, a new viewer can wait for the next keyframe.
 constexpr Duration min_replayed_pause = 4s;
-/// MP4 fragments cannot hide frames, so decode-only ones are played this much faster than real time.
-constexpr int hidden_frame_speedup = 500;
-/// At least one tick of the 90 kHz timescale.
-constexpr Duration hidden_frame_duration = 12us;
 /// Chromium drops a frame that follows another within 1 ms, and keeps showing the first.
 constexpr Duration replay_margin = 1100us;
-
-std::string get_codec_name(const Bytes& header) {
-  // The box type is followed by a version byte, the profile, its constraints and the level.
-  const size_t offset = header.as_text().find("avcC");
-  if (offset == std::string_view::npos || offset + 8 > header.size()) {
-    throw std::runtime_error("the keyframe has no sequence parameter set");
-  }
-  const uint8_t* box = header.data() + offset;
-  return fmt::format("avc3.{:02x}{:02x}{:02x}", box[5], box[6], box[7]);
-}
 
 class VideoPackager final : public Packager {
  public:
@@ -72,7 +39,7 @@ class VideoPackager final : public Packager {
     part.is_independent = !samples_.empty() && samples_.front().is_keyframe;
     if (samples_.empty()) return part;
     part.data = Bytes::copy_from(
-        muxer_.write_fragment({.configuration = even_black_frame}, samples_, input.get_sequence_number()));
+        muxer_.write_fragment({.configuration = get_black_frame(0)}, samples_, input.get_sequence_number()));
     return part;
   }
 
@@ -83,9 +50,9 @@ class VideoPackager final : public Packager {
     part.is_reproducible = state_ != State::unknown;
     if (!input.starts_segment) return;
     const std::span<const uint8_t> keyframe =
-        state_ == State::decodable ? std::span<const uint8_t>(keyframe_.payload) : even_black_frame;
+        state_ == State::decodable ? std::span<const uint8_t>(keyframe_.payload) : get_black_frame(0);
     part.header = Bytes::copy_from(muxer_.write_header({.configuration = keyframe}));
-    part.codec = get_codec_name(part.header);
+    part.codec = get_video_codec_name(part.header);
     if (const auto parameters = h264::parse_sequence_parameters(keyframe))
       part.picture_size = parameters->picture_size;
     part.frame_duration = keyframe_.get_duration();
@@ -159,9 +126,7 @@ class VideoPackager final : public Packager {
                                              .duration = decode_span.end - decode_span.start});
   }
 
-  void add_black_frame(uint64_t index, MediaSpan span) {
-    add_sample(index % 2 == 0 ? std::span<const uint8_t>(even_black_frame) : odd_black_frame, span);
-  }
+  void add_black_frame(uint64_t index, MediaSpan span) { add_sample(get_black_frame(index), span); }
 
   void add_frames(const std::vector<OutputUnit>& frames, MediaSpan span) {
     if (frames.empty()) return;
@@ -172,17 +137,7 @@ class VideoPackager final : public Packager {
       const Unit& unit = frame.unit;
       if (unit.payload.empty()) continue;
       history_.add_frame(unit);
-      Duration presentation_time = to_media_time(get_presentation_time(unit));
-      if (presentation_time < first_shown_time_) {
-        presentation_time =
-            first_shown_time_ - (first_shown_time_ - presentation_time) / hidden_frame_speedup;
-      }
-      samples_.push_back(
-          {.data = unit.payload,
-           .decode_time = decode_span.start - later_frame_count * hidden_frame_duration,
-           .presentation_time = presentation_time,
-           .duration = later_frame_count == 0 ? decode_span.end - decode_span.start : hidden_frame_duration,
-           .is_keyframe = unit.has_flag(unit_flags::keyframe)});
+      samples_.push_back(make_video_sample(unit, later_frame_count, decode_span, first_shown_time_));
     }
   }
 

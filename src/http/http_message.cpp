@@ -66,6 +66,12 @@ void HttpRequest::set_target(std::string_view target) {
   }
 }
 
+std::optional<uint64_t> parse_number(std::string_view text) {
+  uint64_t value = 0;
+  const auto result = std::from_chars(text.begin(), text.end(), value);
+  return result.ec == std::errc() && result.ptr == text.end() ? std::optional(value) : std::nullopt;
+}
+
 std::string encode_url_component(std::string_view text) {
   std::string result;
   for (const unsigned char character : text) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,8 @@ struct HttpResponse {
   }
 };
 
+/// Returns nothing unless `text` is a decimal number.
+std::optional<uint64_t> parse_number(std::string_view text);
 /// Escapes all but the unreserved characters of RFC 3986.
 std::string encode_url_component(std::string_view text);
 

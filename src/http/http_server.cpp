@@ -13,7 +13,6 @@ namespace {
 
 namespace http = boost::beast::http;
 
-constexpr size_t read_size = 16 * 1024;
 constexpr size_t max_header_size = 8 * 1024;
 constexpr size_t max_ciphertext_size = 128 * 1024;
 /// One event may answer thousands of requests. The loop's other work, such as heartbeats, runs between
@@ -38,14 +37,23 @@ class HttpServer::Session {
         id_(id),
         socket_(std::move(socket)),
         timeout_timer_(server.loop_.create_timer([this] { check_timeout(); })) {
-    if (server.options_.tls != nullptr) tls_.emplace(*server.options_.tls, "");
+    if (server.options_.tls != nullptr) tls_ = std::make_unique<TlsSession>(*server.options_.tls, "");
+    ++*server.options_.connection_count;
     server.loop_.get_poller().add(socket_.get(), EPOLLIN, [this](uint32_t events) {
       (events & ~EPOLLOUT) == 0 || read_input() ? advance() : destroy();
     });
     restart_timeout();
     timeout_timer_->start_at(deadline_);
   }
-  ~Session() { server_.loop_.get_poller().remove(socket_.get()); }
+  ~Session() {
+    if (socket_.is_open()) server_.loop_.get_poller().remove(socket_.get());
+    --*server_.options_.connection_count;
+  }
+
+  AcceptedSocket release_socket() {
+    server_.loop_.get_poller().remove(socket_.get());
+    return {std::move(socket_), std::move(tls_), Bytes::copy_from(input_)};
+  }
 
   void send_response(const HttpResponse& response) {
     if (!std::exchange(is_awaiting_response_, false)) return;
@@ -84,25 +92,13 @@ class HttpServer::Session {
 
   /// Returns false if the connection has ended.
   bool read_input() {
-    std::array<uint8_t, read_size> received;
-    const ssize_t size = recv(socket_.get(), received.data(), received.size(), 0);
-    if (size <= 0) return size < 0 && (errno == EAGAIN || errno == EINTR);
+    if (!receive_plaintext(socket_.get(), is_last_request_ ? nullptr : tls_.get(), input_)) return false;
     // Input after the last request is discarded until the client closes, because closing first would send a
     // reset that can destroy the response.
-    if (is_last_request_) return true;
-    if (!tls_) {
-      input_.append(reinterpret_cast<const char*>(received.data()), size);
-    } else {
-      try {
-        std::array<uint8_t, read_size + TlsSession::max_record_size> plaintext;
-        input_.append(reinterpret_cast<const char*>(plaintext.data()),
-                      tls_->decrypt(std::span(received).first(size), plaintext));
-      } catch (const TlsError&) {
-        return false;
-      }
-    }
+    if (is_last_request_) input_.clear();
     // Bounds the requests that a client may pipeline.
-    return input_.size() <= max_header_size + server_.options_.max_body_size + 2 * read_size;
+    return input_.size() <=
+           max_header_size + server_.options_.max_body_size + 2 * TlsSession::max_record_size;
   }
 
   /// May destroy this object.
@@ -143,7 +139,7 @@ class HttpServer::Session {
   HttpServer& server_;
   RequestId id_;
   UniqueDescriptor socket_;
-  std::optional<TlsSession> tls_;
+  std::unique_ptr<TlsSession> tls_;
   std::unique_ptr<Timer> timeout_timer_;
   /// The timer catches up with it only on expiry, which keeps requests away from the timer heap.
   Instant deadline_;
@@ -158,20 +154,29 @@ class HttpServer::Session {
 
 HttpServer::HttpServer(EventLoop& loop, const std::string& address, Handler handler,
                        HttpServerOptions options)
-    : loop_(loop),
-      handler_(std::move(handler)),
-      options_(std::move(options)),
-      write_timer_(loop.create_timer([this] { write_responses(); })),
-      listener_(
-          std::make_unique<TcpListener>(loop, loop.get_poller(), address, [this](UniqueDescriptor socket) {
-            if (sessions_.size() >= options_.max_connection_count) return;
-            const RequestId id{++last_id_};
-            sessions_[id] = std::make_unique<Session>(*this, id, std::move(socket));
-          })) {
+    : HttpServer(loop, std::move(handler), std::move(options)) {
+  listener_ = std::make_unique<TcpListener>(loop, loop.get_poller(), address,
+                                            std::bind_front(&HttpServer::add_connection, this));
   listener_->set_transport_options(options_.transport);
 }
 
+HttpServer::HttpServer(EventLoop& loop, Handler handler, HttpServerOptions options)
+    : loop_(loop),
+      handler_(std::move(handler)),
+      options_(std::move(options)),
+      write_timer_(loop.create_timer([this] { write_responses(); })) {}
+
 HttpServer::~HttpServer() = default;
+
+void HttpServer::add_connection(UniqueDescriptor socket) {
+  if (*options_.connection_count >= options_.max_connection_count) return;
+  const RequestId id{++last_id_};
+  sessions_[id] = std::make_unique<Session>(*this, id, std::move(socket));
+}
+
+AcceptedSocket HttpServer::release_connection(RequestId id) {
+  return sessions_.extract(id).mapped()->release_socket();
+}
 
 void HttpServer::write_responses() {
   for (size_t count = 0; count < max_write_batch_size && !answered_ids_.empty(); ++count) {

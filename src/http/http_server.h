@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "http/http_message.h"
+#include "net/accepted_socket.h"
 #include "net/event_loop.h"
 #include "net/transport_options.h"
 
@@ -17,6 +18,8 @@ struct HttpServerOptions {
   /// Null is plaintext.
   std::shared_ptr<const TlsContext> tls;
   TransportOptions transport;
+  /// The servers that are given copies of one set of options share max_connection_count.
+  std::shared_ptr<std::atomic<size_t>> connection_count = std::make_shared<std::atomic<size_t>>();
 };
 
 /// An HTTP/1.1 server with keep-alive and deferred responses.
@@ -29,8 +32,14 @@ class HttpServer {
 
   /// Throws std::system_error if `address` cannot be bound.
   HttpServer(EventLoop& loop, const std::string& address, Handler handler, HttpServerOptions options = {});
+  /// Serves only what add_connection gives it.
+  HttpServer(EventLoop& loop, Handler handler, HttpServerOptions options);
   ~HttpServer();
 
+  /// Closes `socket` at max_connection_count.
+  void add_connection(UniqueDescriptor socket);
+  /// Hands over the connection of the request that the handler is handling, for another protocol.
+  AcceptedSocket release_connection(RequestId id);
   /// Does nothing if the connection has closed. It never runs the handler.
   void send_response(RequestId id, const HttpResponse& response);
   std::string get_address() const { return listener_->get_address(); }

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "core/process_usage.h"
+#include "net/handshake_pool.h"
 #include "net/signal_router.h"
 #include "net/tcp_connection.h"
 #include "net/tcp_listener.h"
@@ -16,8 +17,6 @@
 namespace tracksplit {
 namespace {
 
-/// A pause inside a wait looks like idle time until the wait is overdue, so waits are kept short.
-constexpr Duration max_wait_time = 25ms;
 /// The time beyond its wait that an iteration may take before the excess counts as a stall.
 constexpr Duration stall_threshold = 20ms;
 constexpr Duration utilization_window = 100ms;
@@ -45,7 +44,7 @@ struct EventLoop::Impl {
   void run_iteration() {
     Instant idle_start = read_clock();
     record_busy_time(idle_start);
-    Instant wake_time = idle_start + max_wait_time;
+    Instant wake_time = idle_start + options.max_wait_time;
     if (const auto deadline = timers.get_next_deadline()) wake_time = std::min(wake_time, *deadline);
 
     Duration planned_wait{};
@@ -68,11 +67,26 @@ struct EventLoop::Impl {
   std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept,
                                    const TlsContext* tls) {
     const auto budget = std::make_shared<AssemblyBudget>(options.max_incomplete_size);
-    return std::make_unique<TcpListener>(
-        tcp.runtime, poller, address,
-        [this, tls, on_accept = std::move(on_accept), budget](UniqueDescriptor socket) {
-          on_accept(std::make_unique<TcpConnection>(tcp, std::move(socket), tls, budget));
+    const auto adopt = std::make_shared<HandshakePool::Handler>(
+        [this, on_accept = std::move(on_accept), budget](AcceptedSocket accepted) {
+          on_accept(std::make_unique<TcpConnection>(tcp, std::move(accepted), budget));
         });
+    return std::make_unique<TcpListener>(
+        tcp.runtime, poller, address, [this, tls, adopt](UniqueDescriptor socket) {
+          if (tls == nullptr) return (*adopt)({std::move(socket)});
+          if (tls == options.client_port_tls.get() && options.handshake_thread_count != 0)
+            return handshakes.start_handshake(std::move(socket), *tls, bind_to_loop(adopt));
+          (*adopt)({std::move(socket), std::make_unique<TlsSession>(*tls, "")});
+        });
+  }
+
+  /// Returns a handler for any thread, which runs `handler` on this loop if it still exists.
+  HandshakePool::Handler bind_to_loop(const std::weak_ptr<HandshakePool::Handler>& handler) const {
+    return [queue = tasks, handler](AcceptedSocket accepted) {
+      queue->post([handler, shared = std::make_shared<AcceptedSocket>(std::move(accepted))] {
+        if (const auto locked = handler.lock()) (*locked)(std::move(*shared));
+      });
+    };
   }
 
   void advance_clocks(Duration planned_wait) {
@@ -100,6 +114,7 @@ struct EventLoop::Impl {
   TimerQueue timers;
   std::shared_ptr<TaskQueue> tasks = std::make_shared<TaskQueue>();
   TcpContext tcp;
+  HandshakePool handshakes{options.client_port_tls != nullptr ? options.handshake_thread_count : 0};
   std::optional<SignalRouter> signals;
   std::mt19937_64 random_generator = create_random_generator();
 
@@ -140,6 +155,10 @@ void EventLoop::on_signal(int signal_number, std::function<void()> callback) {
 Poller& EventLoop::get_poller() { return impl_->poller; }
 
 const EventLoopOptions& EventLoop::get_options() const { return impl_->options; }
+
+std::unique_ptr<Connection> EventLoop::adopt_socket(AcceptedSocket accepted) {
+  return std::make_unique<TcpConnection>(impl_->tcp, std::move(accepted), nullptr);
+}
 
 Instant EventLoop::now() const {
   if (!impl_->is_running) impl_->advance_clocks({});

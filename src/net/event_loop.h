@@ -6,6 +6,7 @@ namespace tracksplit {
 
 class Poller;
 class TlsContext;
+struct AcceptedSocket;
 
 struct EventLoopOptions {
   /// While utilization is at least `min_batch_utilization`, iterations start at most this often, so that
@@ -18,6 +19,10 @@ struct EventLoopOptions {
   bool is_polling = false;
   /// The threads, this loop's included, that share an iteration's writes when there are hundreds of them.
   size_t write_thread_count = 1;
+  /// The threads that perform the TLS handshakes of listen_for_clients. With zero, this loop does.
+  size_t handshake_thread_count = 0;
+  /// A pause inside a wait looks like idle time until the wait is overdue, so waits are kept short.
+  Duration max_wait_time = 25ms;
   /// How long a closed connection may take to deliver its remaining output.
   Duration linger_timeout = 5s;
   /// For the incomplete messages of all connections of one listener.
@@ -45,6 +50,7 @@ class EventLoop final : public Runtime {
   /// For descriptors that do not carry frames (net/poller.h).
   Poller& get_poller();
   const EventLoopOptions& get_options() const;
+  std::unique_ptr<Connection> adopt_socket(AcceptedSocket accepted);
 
   /// Outside run(), both clocks are read at the time of the call.
   Instant now() const override;

@@ -26,6 +26,10 @@ class FrameSplitter {
   void feed(Bytes input);
   /// Throws CodedProtocolError for an unknown version or a body above `max_body_size`.
   std::optional<Frame> take_frame(size_t max_body_size);
+  /// Returns all input as one frame of type zero.
+  std::optional<Frame> take_input() {
+    return input_.empty() ? std::nullopt : std::optional(Frame{.body = std::exchange(input_, {})});
+  }
 
   /// The missing part of an incomplete body, into which the caller may read directly. It then calls
   /// commit_body_bytes, and feeds whatever followed.

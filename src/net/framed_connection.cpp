@@ -28,7 +28,8 @@ bool FramedConnection::deliver_frames() {
     Dispatch dispatch(*this);
     try {
       do {
-        const std::optional<Frame> frame = splitter_.take_frame(max_body_size_);
+        const std::optional<Frame> frame =
+            is_input_framed_ ? splitter_.take_frame(max_body_size_) : splitter_.take_input();
         if (!frame) return true;
         if (dispatch.on_frame) dispatch.on_frame(*frame);
       } while (!dispatch.is_destroyed && !is_paused_ && !dispatch.is_replaced());

@@ -34,6 +34,9 @@ class Connection {
   /// A larger incoming frame is refused from its header alone.
   void set_max_body_size(size_t size) { max_body_size_ = size; }
 
+  /// From now on, on_frame receives the input as it arrives, in frames of type zero.
+  void disable_input_framing() { is_input_framed_ = false; }
+
   /// Queues `message`; all output of one loop iteration leaves in one write. The caller bounds the queue.
   template <class Message>
   void send(const Message& message) {
@@ -65,6 +68,7 @@ class Connection {
 
   Handlers handlers_;
   uint32_t handlers_version_ = 0;
+  bool is_input_framed_ = true;
   ByteQueue output_;
   size_t max_body_size_ = max_frame_body_size;
 };

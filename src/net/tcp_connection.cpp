@@ -38,12 +38,18 @@ void TcpContext::flush_connections() {
   dirty_connections.clear();
 }
 
-TcpConnection::TcpConnection(TcpContext& context, UniqueDescriptor accepted_socket, const TlsContext* tls,
+TcpConnection::TcpConnection(TcpContext& context, AcceptedSocket accepted,
                              std::shared_ptr<AssemblyBudget> budget)
-    : context_(context), state_(State::open), last_receive_time_(context.runtime.now()) {
-  if (tls != nullptr) tls_ = std::make_unique<TlsSession>(*tls, "");
-  incomplete_message_.emplace(std::move(budget), [this] { drop_incomplete_message(); });
-  attach_socket(std::move(accepted_socket));
+    : context_(context),
+      tls_(std::move(accepted.tls)),
+      state_(State::open),
+      last_receive_time_(context.runtime.now()) {
+  if (budget != nullptr)
+    incomplete_message_.emplace(std::move(budget), [this] { drop_incomplete_message(); });
+  attach_socket(std::move(accepted.socket));
+  if (accepted.input.empty()) return;
+  splitter_.feed(std::move(accepted.input));
+  defer([this] { deliver_frames(); });
 }
 
 TcpConnection::TcpConnection(TcpContext& context, const std::string& address, const TlsContext* tls)

@@ -1,12 +1,12 @@
 #pragma once
 
+#include "net/accepted_socket.h"
 #include "net/assembly_budget.h"
 #include "net/fork_join_pool.h"
 #include "net/framed_connection.h"
 #include "net/lingering_sockets.h"
 #include "net/resolver.h"
 #include "net/shared_write_batch.h"
-#include "net/tls.h"
 
 namespace tracksplit {
 
@@ -34,9 +34,9 @@ struct TcpContext {
 
 class TcpConnection final : public FramedConnection {
  public:
+  /// A null `budget` is unlimited.
+  TcpConnection(TcpContext& context, AcceptedSocket accepted, std::shared_ptr<AssemblyBudget> budget);
   /// A null `tls` is plaintext.
-  TcpConnection(TcpContext& context, UniqueDescriptor accepted_socket, const TlsContext* tls,
-                std::shared_ptr<AssemblyBudget> budget);
   TcpConnection(TcpContext& context, const std::string& address, const TlsContext* tls);
   ~TcpConnection() override;
 

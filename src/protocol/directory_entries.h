@@ -43,6 +43,8 @@ struct NodeEntry {
   uint64_t max_kbps = 0;
   /// Mergers: disk space for the log. Zero is unlimited.
   uint64_t max_disk_bytes = 0;
+  /// Edges: "host:port" for browsers, or empty.
+  std::string http_address;
 
   bool operator==(const NodeEntry&) const = default;
 };

@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "hls/test_bundles.h"
-#include "net/memory_connection.h"
 #include "net/socket.h"
 
 namespace tracksplit {
@@ -67,18 +68,18 @@ class HlsServerTest : public testing::Test {
     if (cursor.next_bundle < first_retained_index)
       return viewer.connection->send(Error{ErrorCode::cursor_expired});
     viewer.connection->send(WatchAccepted{cursor, format});
+    viewer.connection->send(
+        FeedDescription{42, {"original", "es", "fr"}, "en", has_per_language_captions, released_end});
     viewer.next_index = cursor.next_bundle;
     viewer.language = request.language;
     release_bundles(released_end);
   }
 
-  std::unique_ptr<Connection> connect_viewer() {
-    auto [client, edge] = create_connection_pair(loop);
-    Viewer& viewer = viewers.emplace_back(Viewer{std::move(edge)});
+  void accept_viewer(std::unique_ptr<Connection> connection) {
+    Viewer& viewer = viewers.emplace_back(Viewer{std::move(connection)});
     viewer.connection->set_handlers({.on_frame = [this, &viewer](const Frame& frame) {
       handle_request(viewer, decode<WatchRequest>(frame.body));
     }});
-    return std::move(client);
   }
 
   const std::vector<Bundle> bundles = generate_bundles(ClipDirectory(), 20, "-bf 0 -g 60");
@@ -86,25 +87,20 @@ class HlsServerTest : public testing::Test {
   BundleIndex first_retained_index = 0;
   ChannelId incarnation{7};
   MediaFormat format = MediaFormat::h264_aac;
-  ChannelEntry entry{.source_language = "en"};
+  bool has_per_language_captions = false;
+  std::optional<WatchRequest> browser_request;
   EventLoop loop;
   std::list<Viewer> viewers;
   HlsServer server{loop,
-                   {.connect = [this] { return connect_viewer(); },
-                    .get_languages =
-                        [](ChannelId) {
-                          return std::vector<std::string>{"original", "es", "fr"};
-                        },
-                    .get_released_end = [this](ChannelId) { return released_end; },
-                    .find_channel = [this](ChannelId id) { return id == ChannelId::none ? nullptr : &entry; },
-                    .is_channel_stopped = [this](const std::string&) { return entry.is_stopped; },
-                    .get_cluster_id = [] { return 42; }},
+                   {.on_internal_viewer = [this](auto connection) { accept_viewer(std::move(connection)); },
+                    .on_browser = [this](auto, const WatchRequest& request) { browser_request = request; }},
                    {.check_token =
                         [](std::string_view, std::string_view token) {
                           return token == "bad" ? TokenVerdict{"invalid token"}
                                                 : TokenVerdict{.is_for_all_channels = token == "cdn-token"};
                         },
-                    .max_stream_count = 3}};
+                    .max_stream_count = 3,
+                    .thread_count = 3}};
 };
 
 TEST_F(HlsServerTest, PlaylistsCarryTheTokenAsText) {
@@ -146,7 +142,7 @@ TEST_F(HlsServerTest, IndexDescribesTheStreamAndStartsInTheOriginalLanguage) {
 }
 
 TEST_F(HlsServerTest, EachLanguageHasItsOwnCaptions) {
-  entry.has_per_language_captions = true;
+  has_per_language_captions = true;
   for (const std::string language : {"es", "fr"}) {
     EXPECT_THAT(
         fetch_url("/live/news/index.m3u8"),
@@ -160,7 +156,7 @@ TEST_F(HlsServerTest, StopEndsThePlaylistsAndThenRemovesTheMedia) {
   ASSERT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 200 "));
   ASSERT_THAT(fetch_url("/live/news/access"), StartsWith("HTTP/1.1 200 "));
   const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=12");
-  entry.is_stopped = true;
+  server.set_access_rules({{{BlockKind::channel, "news"}}, {incarnation}});
   for (Viewer& viewer : viewers) viewer.connection->send(Error{ErrorCode::channel_ended});
   EXPECT_THAT(receive_response(playlist), testing::EndsWith("#EXT-X-ENDLIST\n"));
   EXPECT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 410 "));
@@ -199,6 +195,25 @@ TEST_F(HlsServerTest, BadRequestsAreRefusedAndNotCached) {
                 testing::AllOf(StartsWith(std::string("HTTP/1.1 ") + status), HasSubstr("no-store")))
         << target;
   }
+}
+
+TEST_F(HlsServerTest, WebSocketIsHandedToTheEdgeWithItsRequest) {
+  // The key and its answer are the example of RFC 6455.
+  const std::string upgrade =
+      "Upgrade: WebSocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n";
+  EXPECT_THAT(fetch_url("/live/news/stream"), StartsWith("HTTP/1.1 400 "));
+  for (const std::string query : {"incarnation=7", "incarnation=7&next_bundle=-1", "redirect_count=256"})
+    EXPECT_THAT(receive_response(send_request("/live/news/stream?" + query, upgrade)),
+                StartsWith("HTTP/1.1 400 "));
+  ASSERT_FALSE(browser_request);
+
+  EXPECT_THAT(
+      receive_response(send_request(
+          "/live/news/stream?language=fr&token=a%2Bb&incarnation=7&next_bundle=9&redirect_count=254",
+          upgrade)),
+      testing::AllOf(StartsWith("HTTP/1.1 101 "), HasSubstr("Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r")));
+  EXPECT_EQ(encode_to_bytes(browser_request.value()),
+            encode_to_bytes(WatchRequest{"news", "fr", "a+b", Cursor{ChannelId{7}, 9}, false, 254}));
 }
 
 TEST_F(HlsServerTest, UnknownChannelsDoNotUseUpTheStreamLimit) {

@@ -1,4 +1,4 @@
-#include "hls/packager.h"
+#include "cmaf/media_time.h"
 
 namespace tracksplit {
 

@@ -1,4 +1,4 @@
-#include "hls/picture_history.h"
+#include "cmaf/picture_history.h"
 
 #include <algorithm>
 #include <tuple>

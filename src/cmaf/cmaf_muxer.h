@@ -8,6 +8,9 @@
 
 namespace tracksplit {
 
+/// That of audio is its sample rate.
+inline constexpr int video_timescale = 90'000;
+
 struct TrackFormat {
   /// Video: an H.264 keyframe in Annex B with its parameter sets. Audio: an AAC AudioSpecificConfig.
   std::span<const uint8_t> configuration;

@@ -4,7 +4,7 @@
 #include <stdexcept>
 #include <vector>
 
-#include "hls/cmaf_muxer.h"
+#include "cmaf/cmaf_muxer.h"
 
 extern "C" {
 #include <libavcodec/avcodec.h>
@@ -14,7 +14,6 @@ extern "C" {
 namespace tracksplit {
 namespace {
 
-constexpr int video_timescale = 90'000;
 constexpr int aac_frame_size = 1024;
 
 void check_result(int result, const char* operation) {
