@@ -91,8 +91,8 @@ void AudienceViewer::start_session() {
   session_.emplace(context_.recorder, channel, language,
                    group.read_kbps ? ViewerKind::slow_reader : ViewerKind::audience, now);
   session_->viewer = std::make_unique<Viewer>(
-      context_.runtime,
-      ViewerOptions{.addresses = rotate_addresses(context_.endpoints.edges, viewer_index_),
+      group.is_browser ? browser_runtime_ : context_.runtime,
+      ViewerOptions{.addresses = get_edge_addresses(),
                     .channel = channel.get_name(),
                     .language = channel.get_group().languages[language],
                     .wait_for_channel = true},
@@ -117,6 +117,12 @@ void AudienceViewer::start_session() {
 void AudienceViewer::end_session() {
   if (session_) session_->meter.close(context_.clock.now());
   session_.reset();
+}
+
+std::vector<std::string> AudienceViewer::get_edge_addresses() const {
+  const Endpoints& endpoints = context_.endpoints;
+  return rotate_addresses(picker_.get_group().is_browser ? endpoints.http_edges : endpoints.edges,
+                          viewer_index_);
 }
 
 void AudienceViewer::handle_accepted(const WatchAccepted& accepted, const std::string& address) {
@@ -165,7 +171,7 @@ void AudienceViewer::handle_fault(const std::shared_ptr<const FaultNotice>& noti
 
 void AudienceViewer::update_addresses() {
   if (!session_ || session_->viewer == nullptr) return;
-  session_->viewer->set_addresses(rotate_addresses(context_.endpoints.edges, viewer_index_));
+  session_->viewer->set_addresses(get_edge_addresses());
 }
 
 bool AudienceViewer::is_drained() const {

@@ -3,6 +3,7 @@
 #include "bench/load_context.h"
 #include "bench/stream_checker.h"
 #include "bench/viewer_meter.h"
+#include "browser_client/browser_runtime.h"
 #include "client/viewer.h"
 
 namespace tracksplit::bench {
@@ -67,12 +68,14 @@ class AudienceViewer final : public LoadClient {
 
   void start_session();
   void end_session();
+  std::vector<std::string> get_edge_addresses() const;
   void handle_accepted(const WatchAccepted& accepted, const std::string& address);
   void handle_bundle(const Bundle& bundle);
   void handle_finished(const std::optional<Error>& error);
   void throttle_reading(const Bundle& bundle, Duration now);
 
   LoadContext& context_;
+  BrowserRuntime browser_runtime_{context_.runtime};
   const OutputPicker& picker_;
   const std::function<bool(uint32_t)>& is_live_;
   uint64_t viewer_index_;

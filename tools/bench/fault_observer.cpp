@@ -71,6 +71,8 @@ void FaultObserver::handle_before_event(const FaultEvent& event, const LeaseSnap
     names.insert(node.name);
     if (node.role == Role::ingest) ingest_addresses.insert(node.client_address);
     if (node.role == Role::edge) notice->edge_addresses.push_back(node.client_address);
+    if (const auto http = node.other_addresses.find("--http-listen"); http != node.other_addresses.end())
+      notice->edge_addresses.push_back(http->second);
     if (!notice->is_start) continue;
     const NodeEffect effect = get_node_effect(*plan_.faults[index].spec, node.role);
     cluster_.add_node_change(

@@ -21,6 +21,8 @@ struct ScenarioClock {
 struct Endpoints {
   std::vector<std::string> ingests;
   std::vector<std::string> edges;
+  /// The edges' HTTP ports.
+  std::vector<std::string> http_edges;
 
   bool operator==(const Endpoints&) const = default;
 };

@@ -15,8 +15,9 @@ namespace {
 constexpr Duration startup_timeout = 120s;
 constexpr Duration status_timeout = 500ms;
 
-ClusterOptions make_cluster_options(const ClusterSpec& spec, const LocalRunOptions& options,
+ClusterOptions make_cluster_options(const Scenario& scenario, const LocalRunOptions& options,
                                     FaultInjector& injector) {
+  const ClusterSpec& spec = scenario.cluster;
   ClusterOptions cluster{.directory = options.directory,
                          .config_text = options.node_config,
                          .zone_count = static_cast<int>(spec.zones),
@@ -25,6 +26,7 @@ ClusterOptions make_cluster_options(const ClusterSpec& spec, const LocalRunOptio
                          .audio_tracks_per_node = spec.tracks_per_node.audio};
   for (auto& [role, count] : cluster.node_counts) count = static_cast<int>(spec.get_node_count(role));
   if (options.run.credentials) cluster.credentials_directory = options.run.credentials->get_directory();
+  cluster.enable_gateways = scenario.has_browser_viewers();
   injector.configure(cluster);
   return cluster;
 }
@@ -36,7 +38,7 @@ class LocalRun {
         options_(options.run),
         node_faults_(get_node_faults(plan.scenario)),
         injector_(node_faults_, plan.scenario.seed, plan.scenario.cluster.merger_disk_size),
-        cluster_(make_cluster_options(plan.scenario.cluster, options, injector_)),
+        cluster_(make_cluster_options(plan.scenario, options, injector_)),
         audit_([this](const std::string& name) { return injector_.take_sync_records(name); }),
         state_(plan, true),
         observer_(plan, state_, [this](const auto& notice) { load_->notify_fault(notice); }) {}
@@ -165,7 +167,13 @@ class LocalRun {
       }
       return addresses.empty() ? cluster_.get_client_addresses(role) : addresses;
     };
-    return {get_addresses(Role::ingest), get_addresses(Role::edge)};
+    Endpoints endpoints{get_addresses(Role::ingest), get_addresses(Role::edge)};
+    for (const NodeInfo& edge : cluster_.get_nodes(Role::edge)) {
+      if (plan_.scenario.has_browser_viewers() &&
+          std::ranges::count(endpoints.edges, edge.client_address) != 0)
+        endpoints.http_edges.push_back(edge.other_addresses.at("--http-listen"));
+    }
+    return endpoints;
   }
 
   void add_mergers_to_audit() {

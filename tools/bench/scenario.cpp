@@ -136,6 +136,7 @@ ViewerGroup read_viewer_group(const ConfigTable& table, const Scenario& scenario
   }
   read_optional(table, "mean_session_s", group.mean_session, 1ms);
   read_optional(table, "read_kbps", group.read_kbps, 0.0, 1e9);
+  table.read("browser", group.is_browser);
   return group;
 }
 

@@ -85,6 +85,7 @@ struct ViewerGroup {
   std::optional<Duration> mean_session;
   std::optional<double> read_kbps;
   std::optional<Duration> stop;
+  bool is_browser = false;
 };
 
 /// Indexed by FaultAction.
@@ -123,6 +124,7 @@ struct Scenario {
   std::vector<Expectation> expectations;
 
   uint32_t get_channel_count() const;
+  bool has_browser_viewers() const { return std::ranges::any_of(viewers, &ViewerGroup::is_browser); }
   /// Sets the seed of the scenario and of its stages.
   void set_seed(uint64_t new_seed);
 };

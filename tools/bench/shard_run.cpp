@@ -104,6 +104,8 @@ class ShardRun {
       }
       std::this_thread::sleep_for(discovery_retry_interval);
     }
+    if (plan_.scenario.has_browser_viewers() && endpoints_.http_edges.empty())
+      throw std::runtime_error("browser viewers need --coordinators and an edge with --http-listen");
     if (endpoints_.ingests.empty() || endpoints_.edges.empty())
       throw std::runtime_error("the cluster has no ingest or no edge");
   }
@@ -148,9 +150,10 @@ class ShardRun {
       if (node.at("state") != "up") continue;
       if (role == "ingest") listed.ingests.push_back(node.at("client_address"));
       if (role == "edge") listed.edges.push_back(node.at("client_address"));
+      if (!node.value("http_address", "").empty()) listed.http_edges.push_back(node.at("http_address"));
     }
     update_shortage();
-    for (const auto list : {&Endpoints::ingests, &Endpoints::edges}) {
+    for (const auto list : {&Endpoints::ingests, &Endpoints::edges, &Endpoints::http_edges}) {
       const auto& addresses = (options_.endpoints.*list).empty() ? listed.*list : options_.endpoints.*list;
       if (!addresses.empty()) endpoints_.*list = addresses;
     }

@@ -1,0 +1,2 @@
+add_component(browser_client tracksplit_http)
+target_include_directories(tracksplit_browser_client PUBLIC ${PROJECT_SOURCE_DIR}/tools)
