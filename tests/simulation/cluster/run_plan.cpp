@@ -186,9 +186,6 @@ void draw_fleet_plan(Random& random, RunPlan& plan) {
   }
   // An eighth more than admission requires of a merger that holds all channels of the heaviest workload.
   plan.cluster.disk.capacity = (plan.cluster.policy.retention + 10s) / 1s * 800'000;
-  // Here one fault may supersede every channel, and the old incarnations keep their reservations for a
-  // retention.
-  if (plan.profile == FaultProfile::double_failures) plan.cluster.disk.capacity *= 3;
   plan.faults = draw_fleet_faults(random, plan.profile);
   plan.fault_start_time = plan.cluster.policy.retention;
   plan.fault_end_time = plan.fault_start_time + random.draw_duration(10s, 25s);
