@@ -1,6 +1,7 @@
 #include "coordinator/load_history.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 #include "directory/control_link.h"
@@ -19,14 +20,15 @@ constexpr int64_t max_samples_per_report = 3;
 
 }  // namespace
 
-void SustainedCondition::add_sample(bool is_met, Instant now) {
+void SustainedCondition::add_sample(bool is_met) {
   samples_ <<= 1;
   samples_[0] = is_met;
-  if (samples_.count() * 3 <= samples_.size()) {
-    start_time_.reset();
-  } else if (!start_time_ && samples_.count() * 6 >= samples_.size() * 5) {
-    start_time_ = now;
-  }
+  is_sustained_ =
+      is_sustained_ ? samples_.count() * 3 > samples_.size() : samples_.count() * 6 >= samples_.size() * 5;
+}
+
+bool SustainedCondition::has_lasted(Duration duration) const {
+  return std::countr_one(samples_.to_ulong()) * load_report_interval >= duration;
 }
 
 void LoadHistory::add_report(Role role, const NodeLoad& load, Instant now) {
@@ -34,10 +36,9 @@ void LoadHistory::add_report(Role role, const NodeLoad& load, Instant now) {
   for (auto count = std::clamp<int64_t>(interval / load_report_interval, 1, max_samples_per_report);
        count > 0; --count) {
     overload_.add_sample(load.queueing_delay >= max_queueing_delay ||
-                             (is_processor(role) && load.pressure >= max_processor_pressure),
-                         now);
-    slow_disk_.add_sample(load.disk.sync_delay >= max_sync_delay, now);
-    congestion_.add_sample(load.disk.is_congested, now);
+                         (is_processor(role) && load.pressure >= max_processor_pressure));
+    slow_disk_.add_sample(load.disk.sync_delay >= max_sync_delay);
+    congestion_.add_sample(load.disk.is_congested);
   }
   queueing_delay_ = std::clamp(load.queueing_delay, 0us, max_queueing_delay);
   std::shift_right(start_counts_.begin(), start_counts_.end(), 1);

@@ -10,18 +10,16 @@ namespace tracksplit {
 /// A condition that starts when most of the last 3 s of load reports show it, and ends when few do.
 class SustainedCondition {
  public:
-  void add_sample(bool is_met, Instant now);
+  void add_sample(bool is_met);
 
-  bool is_sustained() const { return start_time_.has_value(); }
-  /// It has been sustained for `duration`, and the latest report shows it.
-  bool has_lasted(Duration duration, Instant now) const {
-    return samples_[0] && start_time_ && now - *start_time_ >= duration;
-  }
+  bool is_sustained() const { return is_sustained_; }
+  /// Every report of the last `duration`, at most 3 s, shows it.
+  bool has_lasted(Duration duration) const;
 
  private:
   /// The latest first.
   std::bitset<3s / load_report_interval> samples_;
-  std::optional<Instant> start_time_;
+  bool is_sustained_ = false;
 };
 
 /// What a node's recent load reports say about its capacity.
@@ -35,8 +33,13 @@ class LoadHistory {
   /// `channel_count` while nothing waits, and take none at max_queueing_delay.
   int64_t count_allowed_starts(int64_t channel_count) const;
   const SustainedCondition& get_overload() const { return overload_; }
-  const SustainedCondition& get_slow_disk() const { return slow_disk_; }
   const SustainedCondition& get_congestion() const { return congestion_; }
+  /// The disk holds its channels back, so they should leave it now.
+  bool has_disk_delay() const {
+    return has_sustained_disk_delay() || congestion_.has_lasted(load_report_interval) ||
+           slow_disk_.has_lasted(2 * load_report_interval);
+  }
+  bool has_sustained_disk_delay() const { return slow_disk_.is_sustained() || congestion_.is_sustained(); }
 
  private:
   std::optional<Instant> last_report_time_;

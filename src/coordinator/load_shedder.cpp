@@ -45,29 +45,31 @@ LoadShedder::Actions LoadShedder::plan_actions() {
   std::erase_if(next_action_times_, [&](const auto& item) { return item.second <= now; });
   Actions actions;
   if (delayed_channels_.empty()) return actions;
+  // An overloaded leader takes a while to end a channel.
+  for (const auto& [id, channel] : delayed_channels_) {
+    const ChannelEntry* entry = state_.get_view().find_channel(id);
+    if (entry == nullptr || entry->shed_reason.empty()) continue;
+    Instant& time = next_action_times_[channel.ingest];
+    time = std::max(time, channel.samples.back().time + speed_window);
+    for (const NodeId merger : entry->replicas)
+      next_action_times_[merger] = std::max(next_action_times_[merger], time);
+  }
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
     const bool carries_channels = node.role == Role::merger || node.role == Role::ingest;
     if (carries_channels && is_saturated(id, speed_window) && !next_action_times_.contains(id))
       relieve_node(node, actions);
-  }
-  for (const auto& [id, reason] : actions.ended_channels) {
-    std::vector<NodeId> nodes = state_.get_view().find_channel(id)->replicas;
-    if (const auto channel = delayed_channels_.find(id); channel != delayed_channels_.end())
-      nodes.push_back(channel->second.ingest);
-    for (const NodeId node : nodes) next_action_times_[node] = now + 2 * speed_window;
   }
   return actions;
 }
 
 bool LoadShedder::is_saturated(NodeId node, Duration min_duration) const {
   const LoadHistory& history = state_.get_status(node).history;
-  return history.get_overload().has_lasted(min_duration, state_.now()) ||
-         history.get_congestion().has_lasted(min_duration, state_.now());
+  return history.get_overload().has_lasted(min_duration) || history.get_congestion().has_lasted(min_duration);
 }
 
 std::vector<const ChannelEntry*> LoadShedder::list_limited_channels(const NodeEntry& node) const {
   const auto is_fast = [this](NodeId merger) {
-    return state_.is_available(merger) && !is_saturated(merger, 0us);
+    return state_.is_available(merger) && !is_saturated(merger, load_report_interval);
   };
   const auto is_limited = [&](const ChannelEntry& channel) {
     if (node.role == Role::merger) {

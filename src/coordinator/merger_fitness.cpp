@@ -32,9 +32,8 @@ const char* MergerFitness::find_unfit_reason(NodeId merger) {
   const int64_t needed_size = status.usage.demand.disk_bytes - status.usage.demand.disk_bytes / 8;
   if (status.load.disk.capacity && std::cmp_greater(needed_size, *status.load.disk.capacity))
     return "merger disk";
-  // A congested log takes no entries, so one report is enough.
-  if (status.load.disk.is_congested || status.history.get_congestion().is_sustained()) return "merger disk";
-  if (status.history.get_slow_disk().is_sustained()) return "merger disk speed";
+  if (status.history.has_disk_delay())
+    return status.load.disk.is_congested ? "merger disk" : "merger disk speed";
   return exceeds_load_limit(merger) ? overloaded_merger_resource : nullptr;
 }
 
@@ -45,7 +44,8 @@ bool MergerFitness::exceeds_load_limit(NodeId merger) {
   // Leading a channel costs about three times as much as following it.
   const int64_t weight = status.usage.demand.weight + 2 * status.usage.leader_weight;
   LoadLimit& limit = load_limits_.try_emplace(merger, LoadLimit{weight, state_.now()}).first->second;
-  if (state_.now() >= limit.next_decrease_time && status.history.get_overload().has_lasted(0us, state_.now()))
+  if (state_.now() >= limit.next_decrease_time &&
+      status.history.get_overload().has_lasted(load_report_interval))
     limit = {weight / 4 * 3, state_.now() + decrease_interval};
   return weight > limit.weight;
 }

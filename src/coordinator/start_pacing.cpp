@@ -25,6 +25,15 @@ NodeId find_delayed_processor(const ClusterState& state, Role role) {
   return delayed.size() * 2 > node_count ? delayed.front() : NodeId::none;
 }
 
+/// Such a merger takes no replica, but it is too early to refuse a channel because of it.
+NodeId find_briefly_delayed_disk(const ClusterState& state) {
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    const LoadHistory& history = state.get_status(id).history;
+    if (history.has_disk_delay() && !history.has_sustained_disk_delay()) return id;
+  }
+  return NodeId::none;
+}
+
 }  // namespace
 
 NodeId find_unmeasured_node(const ClusterState& state, const ChannelConfig& config, NodeId ingest) {
@@ -36,7 +45,8 @@ NodeId find_unmeasured_node(const ClusterState& state, const ChannelConfig& conf
   if (must_wait(ingest)) return ingest;
   const auto placement = choose_replicas(state, compute_replica_demand(config));
   const auto* replicas = std::get_if<std::vector<NodeId>>(&placement);
-  if (replicas == nullptr || check_processor_capacity(state, config)) return NodeId::none;
+  if (check_processor_capacity(state, config)) return NodeId::none;
+  if (replicas == nullptr) return find_briefly_delayed_disk(state);
   if (const auto merger = std::ranges::find_if(*replicas, must_wait); merger != replicas->end())
     return *merger;
   const NodeId processor = find_delayed_processor(state, Role::video_processor);

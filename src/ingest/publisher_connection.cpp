@@ -188,13 +188,14 @@ void PublisherConnection::handle_message(const InputProgress& message) {
   stream_->apply_progress(progress);
   validator_.advance_to(progress.next_sequence);
 
-  if (message.end_cause && (state_ == State::accepted || is_resuming())) {
+  if (message.end_cause) end_cause_ = message.end_cause;
+  if (end_cause_ && progress.is_ended && (state_ == State::accepted || is_resuming())) {
     // A publisher takes is_ended as the last word, so the cause replaces it.
     PublishProgress last_progress = progress;
     last_progress.is_ended = false;
     state_ == State::accepted ? queue_ack(last_progress)
                               : send(PublishAccepted{message.stream.channel, last_progress});
-    return close_with_error(*message.end_cause);
+    return close_with_error(*end_cause_);
   }
   if (state_ == State::accepted) {
     queue_ack(progress);
@@ -233,7 +234,12 @@ void PublisherConnection::handle_message(const CloseStream& message) {
 }
 
 void PublisherConnection::handle_channel_end(const Error& error) {
-  if (state_ == State::accepted || is_resuming()) return close_with_error(error);
+  if (state_ == State::accepted || is_resuming()) {
+    const ChannelEntry* entry =
+        stream_ ? context_.directory.find_channel(stream_->get_key().channel) : nullptr;
+    if (entry == nullptr || entry->shed_reason.empty()) return close_with_error(error);
+    return close_with_error({.code = ErrorCode::capacity_exhausted, .message = entry->shed_reason});
+  }
   // The directory still lists the previous stream as live; a new publisher gets a new incarnation after it.
   close_with_error({.code = ErrorCode::unavailable,
                     .message = "the previous stream of this channel is still ending",
@@ -296,10 +302,12 @@ void PublisherConnection::check_state_timeout() {
 void PublisherConnection::check_rates() {
   const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel);
   if (entry != nullptr && entry->config) rates_.set_reserved_rates(entry->config->request.rates);
+  if (entry != nullptr && !entry->shed_reason.empty())
+    return end_stream({.code = ErrorCode::capacity_exhausted, .message = entry->shed_reason});
   update_reading();
   const auto needed = rates_.find_needed_rates(access_.get_max_kbps());
   if (!needed || context_.runtime.get_observed_time() < next_raise_time_) return;
-  if (auto error = access_.check_rates(*needed)) return reject_input(std::move(*error));
+  if (auto error = access_.check_rates(*needed)) return end_stream(std::move(*error));
   next_raise_time_ = Instant::max();
   ChannelRequest request = request_.channel;
   request.rates = *needed;
@@ -313,7 +321,14 @@ void PublisherConnection::check_rates() {
 void PublisherConnection::handle_raise_result(const PerSource<SourceRate>& rates, const Error* refusal) {
   next_raise_time_ = context_.runtime.get_observed_time() + (refusal == nullptr ? 0us : refusal->retry_after);
   if (refusal == nullptr || refusal->code == ErrorCode::unavailable || !stream_ || pending_error_) return;
-  reject_input(make_excess_rate_error(rates, refusal->message));
+  end_stream(make_excess_rate_error(rates, refusal->message));
+}
+
+void PublisherConnection::end_stream(Error cause) {
+  if (stream_->is_end_sent()) return;
+  end_cause_ = std::move(cause);
+  stream_->send_end();
+  update_reading();
 }
 
 void PublisherConnection::check_leader() {
@@ -416,8 +431,8 @@ void PublisherConnection::set_state(State state) {
 }
 
 void PublisherConnection::update_reading() {
-  const bool should_pause =
-      pending_error_ || stream_->is_window_full() || rates_.is_throttled(context_.runtime.now());
+  const bool should_pause = pending_error_ || end_cause_ || stream_->is_window_full() ||
+                            rates_.is_throttled(context_.runtime.now());
   if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
     connection_->set_reading_paused(should_pause);
   }

@@ -68,6 +68,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   /// Asks for a higher reservation if the publisher exceeds the current one.
   void check_rates();
   void handle_raise_result(const PerSource<SourceRate>& rates, const Error* refusal);
+  void end_stream(Error cause);
   void check_leader();
   /// Sends SwitchServer, or returns false if the publisher could not act on it.
   bool advise_switch();
@@ -106,6 +107,9 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   OutagePolicy outage_policy_;
   std::optional<PublishAck> pending_ack_;
   std::optional<Error> pending_error_;
+  /// Why the cluster ends the stream. No more input is read, and the publisher is told once the end is
+  /// durable.
+  std::optional<Error> end_cause_;
   bool is_reading_paused_ = false;
   bool can_switch_ = false;
   bool is_switch_advised_ = false;

@@ -22,6 +22,9 @@ constexpr Duration stall_threshold = 20ms;
 constexpr Duration utilization_window = 100ms;
 /// One long pause must not look like lasting overload.
 constexpr Duration max_lag_sample = 40ms;
+/// An overloaded loop reads less per iteration, so that it still sends heartbeats and load reports.
+constexpr Duration max_busy_time = 50ms;
+constexpr size_t min_read_limit = 8 * 1024;
 
 Instant read_clock() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
 
@@ -97,8 +100,13 @@ struct EventLoop::Impl {
   void record_busy_time(Instant idle_start) {
     const Duration busy_time = idle_start - now;
     window_busy_time += busy_time;
-    // The events that arrive during an iteration wait for half of it on average.
-    window_wait_sum += busy_time.count() * std::min(busy_time / 2, max_lag_sample);
+    // The events that arrive until the loop has read all input wait for half of that time on average.
+    backlog_time += busy_time;
+    window_wait_sum += busy_time.count() * std::min(backlog_time / 2, max_lag_sample);
+    if (!tcp.has_unread_input) backlog_time = {};
+    if (busy_time > max_busy_time) tcp.read_limit = std::max(tcp.read_limit / 4, min_read_limit);
+    if (busy_time < max_busy_time / 2)
+      tcp.read_limit = std::min(tcp.read_limit * 2, TcpContext::max_read_limit);
     const Duration window_length = idle_start - window_start;
     if (window_length < utilization_window) return;
     const float sample =
@@ -125,6 +133,7 @@ struct EventLoop::Impl {
   Instant window_start = now;
   Duration window_busy_time{};
   Duration window_wait_sum{};
+  Duration backlog_time{};
   Duration lag{};
   std::atomic<float> utilization = 0;
 };

@@ -11,8 +11,6 @@ namespace {
 constexpr size_t read_block_size = 256 * 1024;
 /// A block with less free space is abandoned, which bounds the waste at an eighth.
 constexpr size_t min_read_size = 32 * 1024;
-/// Keeps one busy connection from delaying the others.
-constexpr size_t max_read_size_per_iteration = 1024 * 1024;
 /// Bounds the ciphertext in flight, so that a backlog stays in output_, where get_queued_size counts it.
 constexpr size_t max_ciphertext_size = 128 * 1024;
 
@@ -199,7 +197,7 @@ void TcpConnection::read_input() {
   }
   size_t total_size = 0;
   for (bool is_full = true; is_full && !is_paused_ && state_ != State::closed;) {
-    if (total_size >= max_read_size_per_iteration) {
+    if (total_size >= context_.read_limit) {
       context_.has_unread_input = true;
       return;
     }
@@ -242,7 +240,8 @@ ssize_t TcpConnection::receive_into_splitter(bool& is_full) {
   }
   const std::span<uint8_t> body = splitter_.get_missing_body();
   std::array<iovec, 2> vectors{
-      {{body.data(), body.size()}, {block.get_writable_data() + used_size, block.size() - used_size}}};
+      {{body.data(), body.size()},
+       {block.get_writable_data() + used_size, std::min(block.size() - used_size, context_.read_limit)}}};
   msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
   const ssize_t result = body.empty() ? recv(socket_.get(), vectors[1].iov_base, vectors[1].iov_len, 0)
                                       : recvmsg(socket_.get(), &message, 0);
@@ -261,7 +260,8 @@ ssize_t TcpConnection::receive_encrypted(std::span<uint8_t> free_space, size_t& 
                                          bool& is_full) {
   // Everything that is read is decrypted at once, so no input hides from epoll inside the session.
   std::array<uint8_t, max_ciphertext_size> ciphertext;
-  const size_t max_size = std::min(ciphertext.size(), free_space.size() - TlsSession::max_record_size);
+  const size_t max_size =
+      std::min({ciphertext.size(), free_space.size() - TlsSession::max_record_size, context_.read_limit});
   const ssize_t result = recv(socket_.get(), ciphertext.data(), max_size, 0);
   if (result <= 0) return result;
   is_full = static_cast<size_t>(result) == max_size;

@@ -26,6 +26,9 @@ struct TcpContext {
   /// idle connection owns no buffer.
   Bytes read_block;
   size_t read_block_used_size = 0;
+  /// What one connection may read per iteration, so that it cannot starve the others and the timers.
+  static constexpr size_t max_read_limit = size_t{1} << 20;
+  size_t read_limit = max_read_limit;
   /// A connection has reached its read limit for this iteration.
   bool has_unread_input = false;
 
