@@ -227,7 +227,8 @@ std::optional<Error> ChannelLifecycle::admit(Start& start) {
   if (!has_reservation) {
     if (auto refusal = check_processor_capacity(state_, start.config)) return refusal;
   }
-  auto placement = choose_replicas(state_, compute_replica_demand(start.config));
+  auto placement =
+      choose_replicas(state_, compute_replica_demand(start.config), has_reservation ? predecessor : nullptr);
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
   const bool is_name_unused = state_.get_view().find_channel_by_name(start.config.request.name) == nullptr;
   const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));

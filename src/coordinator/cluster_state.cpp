@@ -183,6 +183,8 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
   const bool is_running = channel.state == ChannelState::starting || channel.state == ChannelState::live;
   ReplicaDemand demand = channel.config ? compute_replica_demand(*channel.config) : ReplicaDemand{};
   if (!is_running) demand.kbps = demand.weight = 0;
+  // Its successor takes the space over: on a full disk, old entries expire as fast as new ones arrive.
+  if (channel.is_interrupted) demand.disk_bytes = 0;
 
   const auto reserve_capacity = [&](NodeId merger) -> MergerUsage& {
     MergerUsage& usage = node_statuses_[merger].usage;

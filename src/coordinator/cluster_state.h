@@ -49,6 +49,8 @@ struct NodeStatus {
   Instant repair_time;
   /// Mergers: why leaderships and replicas must move elsewhere although it runs, or null.
   const char* unfit_reason = nullptr;
+  /// When it last registered after it had been down.
+  std::optional<Instant> return_time;
   NodeLoad load;
   LoadHistory history;
   MergerUsage usage;

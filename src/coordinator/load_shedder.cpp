@@ -18,9 +18,11 @@ constexpr double min_catch_up_speed = 1.05;
 /// The channels that stay need the rest of the capacity to catch up.
 constexpr double kept_capacity_share = 0.7;
 /// A node is less efficient the further it is behind, so one measurement does not end more than this.
-constexpr double max_shed_share = 0.6;
-/// Channels that stand still wait for a disk or a quorum. Ending some would not help the others.
+constexpr double max_shed_share = 0.8;
+/// Channels that stand still at a congested disk would not gain from the end of others.
 constexpr double min_speed = 0.02;
+/// A merger that has just returned is busy with its recovery, as are its peers.
+constexpr Duration recovery_time = 15s;
 
 }  // namespace
 
@@ -29,7 +31,10 @@ void LoadShedder::add_progress(NodeId ingest, const std::vector<ChannelProgress>
   for (const auto& [id, acknowledged_time] : channels) {
     DelayedChannel& channel = delayed_channels_[id];
     channel.ingest = ingest;
-    const Duration step = acknowledged_time - std::exchange(channel.acknowledged_time, acknowledged_time);
+    Duration step{};
+    if (acknowledged_time)
+      step = *acknowledged_time -
+             std::exchange(channel.acknowledged_time, acknowledged_time).value_or(*acknowledged_time);
     auto& samples = channel.samples;
     const Duration lag =
         samples.empty() ? 0us : samples.back().lag + (now - samples.back().time) - std::max(step, 0us);
@@ -68,12 +73,23 @@ bool LoadShedder::is_saturated(NodeId node, Duration min_duration) const {
 }
 
 std::vector<const ChannelEntry*> LoadShedder::list_limited_channels(const NodeEntry& node) const {
-  const auto is_fast = [this](NodeId merger) {
-    return state_.is_available(merger) && !is_saturated(merger, load_report_interval);
+  const auto is_slow = [this](NodeId merger) {
+    return state_.is_available(merger) && is_saturated(merger, load_report_interval);
   };
+  const auto is_absent = [this](NodeId merger) { return state_.get_node_state(merger) >= NodeState::down; };
+  const auto is_recovering = [this](NodeId merger) {
+    if (!state_.is_available(merger)) return false;
+    const std::optional<Instant>& time = state_.get_status(merger).return_time;
+    return time && state_.now() - *time < recovery_time;
+  };
+  const bool lacks_cpu = state_.get_status(node.id).history.get_overload().has_lasted(speed_window);
   const auto is_limited = [&](const ChannelEntry& channel) {
     if (node.role == Role::merger) {
-      return contains_node(channel.replicas, node.id) && std::ranges::count_if(channel.replicas, is_fast) < 2;
+      // Beside an absent merger, one full disk is an outage and not a lack of capacity.
+      const auto& replicas = channel.replicas;
+      return contains_node(replicas, node.id) && std::ranges::none_of(replicas, is_recovering) &&
+             (std::ranges::count_if(replicas, is_slow) > 1 ||
+              (lacks_cpu && std::ranges::any_of(replicas, is_absent)));
     }
     const auto delayed = delayed_channels_.find(channel.id);
     return delayed != delayed_channels_.end() && delayed->second.ingest == node.id;
@@ -111,6 +127,7 @@ bool LoadShedder::can_move_replica(const ChannelEntry& channel) const {
   return std::ranges::any_of(state_.get_view().get_nodes(), [&](const auto& item) {
     const auto& [id, node] = item;
     return node.role == Role::merger && state_.is_available(id) && !contains_node(channel.replicas, id) &&
+           !is_saturated(id, load_report_interval) &&
            find_exhausted_resource(state_, node, demand) == nullptr;
   });
 }
@@ -139,16 +156,18 @@ void LoadShedder::relieve_node(const NodeEntry& node, Actions& actions) {
     return;
   }
   const auto can_move = [this](const ChannelEntry* channel) { return can_move_replica(*channel); };
-  if (std::ranges::min(progress.half_speeds) < min_speed ||
-      (node.role == Role::merger && std::ranges::any_of(channels, can_move)))
-    return;
+  if (node.role == Role::merger && std::ranges::any_of(channels, can_move)) return;
+  // Mergers that lack CPU time can be too slow for any commit. An ingest cannot.
+  const bool may_stand_still =
+      node.role == Role::merger && state_.get_status(node.id).history.get_overload().has_lasted(speed_window);
+  if (std::ranges::min(progress.half_speeds) < min_speed && !may_stand_still) return;
   channels.resize(std::min(static_cast<size_t>(std::ceil(channel_count * std::min(share, max_shed_share))),
                            channels.size() - 1));
   for (const ChannelEntry* channel : channels) {
     actions.ended_channels.try_emplace(channel->id,
                                        fmt::format("the cluster has lost capacity and ends its newest "
                                                    "channels: node {:?} carries {:.0f}% of its load",
-                                                   node.name, std::min(progress.speed, 1.0) * 100));
+                                                   node.name, std::clamp(progress.speed, 0.0, 1.0) * 100));
   }
 }
 

@@ -32,7 +32,7 @@ class LoadShedder {
   };
   struct DelayedChannel {
     NodeId ingest = NodeId::none;
-    SourceTime acknowledged_time;
+    std::optional<SourceTime> acknowledged_time;
     std::deque<Sample> samples;
   };
   /// Means over channels.

@@ -39,7 +39,14 @@ const char* MergerFitness::find_unfit_reason(NodeId merger) {
 
 // If all work left, the merger would look idle and get it back.
 bool MergerFitness::exceeds_load_limit(NodeId merger) {
-  if (!state_.is_overloaded(merger)) return false;
+  const auto has_spare_time = [this](const auto& item) {
+    const auto& [id, node] = item;
+    return node.role == Role::merger && state_.is_available(id) && !state_.is_overloaded(id) &&
+           state_.get_status(id).load.queueing_delay < max_queueing_delay / 3;
+  };
+  // A move costs both mergers time, so none starts among busy ones.
+  if (!state_.is_overloaded(merger) || std::ranges::none_of(state_.get_view().get_nodes(), has_spare_time))
+    return false;
   const NodeStatus& status = state_.get_status(merger);
   // Leading a channel costs about three times as much as following it.
   const int64_t weight = status.usage.demand.weight + 2 * status.usage.leader_weight;

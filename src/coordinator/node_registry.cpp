@@ -70,6 +70,8 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node) {
                                                           : "joined";
     state_.record_event(fmt::format("node {:?} {}", node.name, event));
   }
+  if (previous != nullptr && previous->state == NodeState::down)
+    state_.get_status(node.id).return_time = state_.now();
   state_.put_node(node);
   state_.get_status(node.id).is_connected = true;
   return std::nullopt;

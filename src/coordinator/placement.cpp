@@ -80,14 +80,18 @@ size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId
 }
 
 std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
-                                                         const ReplicaDemand& demand) {
+                                                         const ReplicaDemand& demand,
+                                                         const ChannelEntry* superseded) {
   std::vector<Candidate> eligible;
   size_t available_count = 0;
   const char* exhausted_resource = nullptr;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
     if (node.role != Role::merger || !state.is_available(id) || state.get_status(id).is_suspected) continue;
     ++available_count;
-    if (const char* resource = find_exhausted_resource(state, node, demand)) {
+    std::optional<ReplicaDemand> released;
+    if (superseded != nullptr && superseded->config && contains_node(superseded->replicas, id))
+      released = compute_replica_demand(*superseded->config);
+    if (const char* resource = find_exhausted_resource(state, node, demand, released)) {
       exhausted_resource = resource;
     } else {
       eligible.push_back({&node, &state.get_status(id).usage});

@@ -4,9 +4,11 @@
 
 namespace tracksplit {
 
-/// Chooses the mergers of a new channel, the leader first, or returns the refusal.
+/// Chooses the mergers of a new channel, the leader first, or returns the refusal. It may use the reservation
+/// of the live incarnation `superseded`.
 std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
-                                                         const ReplicaDemand& demand);
+                                                         const ReplicaDemand& demand,
+                                                         const ChannelEntry* superseded = nullptr);
 
 /// For each merger, the replicas that it has been given and that do not vote yet.
 using IncomingCounts = std::map<NodeId, int64_t>;

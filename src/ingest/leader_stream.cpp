@@ -40,8 +40,10 @@ void LeaderStream::apply_progress(const PublishProgress& progress) {
 }
 
 std::optional<ChannelProgress> LeaderStream::find_delayed_progress(Duration min_backlog) const {
-  if (!acknowledged_time_ || std::max(sent_time_ - *acknowledged_time_, 0us) < min_backlog)
-    return std::nullopt;
+  const bool is_delayed = acknowledged_time_
+                              ? std::max(sent_time_ - *acknowledged_time_, 0us) >= min_backlog
+                              : !is_answered_ && session_.resumed_incarnation != ChannelId::none;
+  if (!is_delayed) return std::nullopt;
   return ChannelProgress{key_.channel, *acknowledged_time_};
 }
 

@@ -39,7 +39,7 @@ class LeaderStream {
   bool is_awaiting_progress() const {
     return link_ == nullptr || !is_answered_ || !window_.empty() || is_end_sent_;
   }
-  /// Returns nothing if the unacknowledged units span less than `min_backlog`.
+  /// Returns nothing unless the session waits to resume, or its unacknowledged units span `min_backlog`.
   std::optional<ChannelProgress> find_delayed_progress(Duration min_backlog) const;
 
  private:

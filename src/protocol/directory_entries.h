@@ -172,8 +172,8 @@ inline constexpr Duration max_queueing_delay = 15ms;
 
 struct ChannelProgress {
   ChannelId channel = ChannelId::none;
-  /// The publisher's timestamp of its latest acknowledged unit.
-  SourceTime acknowledged_time;
+  /// The publisher's timestamp of its latest acknowledged unit; empty before its connection has sent one.
+  std::optional<SourceTime> acknowledged_time;
 };
 
 /// Measured load, for admission and steering.

@@ -145,6 +145,17 @@ TEST_F(AdmissionTest, ContinuingChannelIsNeverRefusedForGood) {
   EXPECT_EQ(get_entry(old_id).state, ChannelState::live);
 }
 
+TEST_F(AdmissionTest, SuccessorsTakeOverTheDiskReservation) {
+  start_cluster(3);
+  for (TestNode* merger : mergers_) merger->load.disk.capacity = 70'000'000;
+  simulation_.run_for(1s);
+  ChannelId id = start_channel("news");
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_THAT(expect_error("other").message, HasSubstr("merger disk exhausted"));
+    id = std::get<ChannelId>(open_channel(make_request("news"), id));
+  }
+}
+
 TEST_F(AdmissionTest, LostIncarnationIsSupersededOnceEvenAtFullCapacity) {
   start_with_video_pool(2, 1, 50us, 1);
   const ChannelId old_id = start_channel("news");

@@ -93,15 +93,34 @@ TEST_F(OverloadTest, LostCapacityEndsTheNewestChannelsUntilTheRestCatchUp) {
   EXPECT_THAT(get_entry(ChannelId{100}).shed_reason, HasSubstr("lost capacity"));
 }
 
-TEST_F(OverloadTest, OutageAndItsBacklogEndNoChannel) {
+TEST_F(OverloadTest, ShortPauseAndItsBacklogEndNoChannel) {
   start_loaded_cluster(3, 100);
-  for (const Duration outage : {3s, 20s}) {
-    capacity = 0;
-    simulation_.run_for(outage);
-    capacity = 150;
-    simulation_.run_for(3 * outage + 3s);
-    EXPECT_EQ(list_live_channels().size(), 100);
-  }
+  capacity = 0;
+  simulation_.run_for(1s);
+  capacity = 110;
+  simulation_.run_for(15s);
+  EXPECT_EQ(list_live_channels().size(), 100);
+}
+
+TEST_F(OverloadTest, RecoveryOfAMergerEndsNoChannel) {
+  start_loaded_cluster(3, 100);
+  kill_node(*mergers_[0]);
+  simulation_.run_for(3s);
+  start_node(*mergers_[0]);
+  capacity = 0;
+  simulation_.run_for(10s);
+  capacity = 150;
+  simulation_.run_for(30s);
+  EXPECT_EQ(list_live_channels().size(), 100);
+}
+
+TEST_F(OverloadTest, StalledDisksEndNoChannel) {
+  start_loaded_cluster(3, 100);
+  limited.clear();
+  for (TestNode* merger : mergers_) merger->load.disk.is_congested = true;
+  capacity = 0;
+  simulation_.run_for(30s);
+  EXPECT_EQ(list_live_channels().size(), 100);
 }
 
 TEST_F(OverloadTest, ChannelsMoveInsteadOfEndingWhileOtherMergersHaveRoom) {
