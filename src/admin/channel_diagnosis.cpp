@@ -37,6 +37,12 @@ void add_replica_status(json& channel, const std::string& name, const json& merg
   json& member = channel["members"].emplace_back(
       json{{"name", name}, {"state", merger_status.is_object() ? "missing" : "unreachable"}});
   if (!merger_status.is_object()) return;
+  const json gauges = merger_status.value("gauges", json::object());
+  if (gauges.value("is_store_congested", 0) != 0) {
+    member["disk_problem"] = "is full or too slow, and takes no entries";
+  } else if (gauges.value("is_store_low_on_space", 0) != 0) {
+    member["disk_problem"] = "is nearly full, which shortens the retention";
+  }
   for (const json& replica : merger_status.value("channels", json::array())) {
     if (replica.value("incarnation", json()) != channel["incarnation"]) continue;
     for (const char* key : {"state", "term", "commit_index", "last_index"})
@@ -80,6 +86,8 @@ std::vector<std::string> diagnose_channel(const json& channel, const json& pools
     if (state != "leader" && state != "follower") {
       findings.push_back(fmt::format("the replica on {} is {}", get_text(member, "name"), state));
     }
+    if (const std::string problem = get_text(member, "disk_problem"); !problem.empty())
+      findings.push_back(fmt::format("the disk of {} {}", get_text(member, "name"), problem));
   }
   if (get_text(channel, "state") == "live" && channel.value("has_publisher", json()) == false) {
     findings.emplace_back("no publisher is connected");

@@ -91,6 +91,7 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
   if (report.is_started || (report.exhausted_pool && channel.follows_interruption)) {
     state_.set_channel_state(report.channel, report.is_ended ? ChannelState::ended : ChannelState::live);
     ++counters_.admitted_channel_count;
+    count_start(state_, channel.replicas);
     interrupt_predecessors(channel);
     if (channel.is_stopped) stop_channel(channel.id, stopped_channel_message);
     finish_start(name, report.channel);
@@ -233,7 +234,8 @@ std::optional<Error> ChannelLifecycle::admit(Start& start) {
   const bool is_name_unused = state_.get_view().find_channel_by_name(start.config.request.name) == nullptr;
   const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
   ChannelEntry channel = *state_.get_view().find_channel(id);
-  count_start(state_, channel.replicas, start.ingest);
+  count_start(state_, {start.ingest});
+  count_processor_start(state_);
   if (predecessor != nullptr) {
     channel.timeline_start = predecessor->timeline_start;
     channel.follows_interruption = predecessor->state == ChannelState::live || predecessor->is_interrupted;

@@ -57,6 +57,11 @@ bool ClusterState::is_available(NodeId node) const {
   return get_node_state(node) == NodeState::up && get_status(node).is_connected;
 }
 
+int64_t ClusterState::count_channels(const NodeEntry& node) const {
+  if (node.role == Role::merger) return get_status(node.id).usage.live_count;
+  return node.role == Role::ingest ? get_status(node.id).load.item_count : pools_.video.track_count;
+}
+
 NodeState ClusterState::get_node_state(NodeId node) const {
   const NodeEntry* entry = view_.find_node(node);
   return entry == nullptr ? NodeState::lost : entry->state;
@@ -197,7 +202,7 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
   for (const NodeId merger : channel.replicas) {
     MergerUsage& usage = reserve_capacity(merger);
     if (!is_running) continue;
-    usage.running_count += sign;
+    (channel.state == ChannelState::live ? usage.live_count : usage.starting_count) += sign;
     usage.demand.weight += sign * demand.weight;
     if (merger == channel.replicas.front()) {
       usage.leader_count += sign;

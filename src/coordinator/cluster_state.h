@@ -21,8 +21,8 @@ ReplicaDemand compute_replica_demand(const ChannelConfig& config);
 struct MergerUsage {
   /// Retiring replicas count for capacity, but not for `demand.weight`.
   int64_t replica_count = 0;
-  /// Of the replicas that take entries.
-  int64_t running_count = 0;
+  int64_t starting_count = 0;
+  int64_t live_count = 0;
   ReplicaDemand demand;
   int64_t leader_count = 0;
   int64_t leader_weight = 0;
@@ -102,6 +102,8 @@ class ClusterState {
   bool is_fit(NodeId merger) const {
     return is_available(merger) && get_status(merger).unfit_reason == nullptr;
   }
+  /// The channels that cause the load of `node`; for a processor, those of its whole pool.
+  int64_t count_channels(const NodeEntry& node) const;
   bool is_overloaded(NodeId node) const { return get_status(node).history.get_overload().is_sustained(); }
   /// Returns the state of `node`, which counts as lost if it has no entry.
   NodeState get_node_state(NodeId node) const;

@@ -25,28 +25,31 @@ class SustainedCondition {
 /// What a node's recent load reports say about its capacity.
 class LoadHistory {
  public:
-  void add_report(Role role, const NodeLoad& load, Instant now);
+  void add_report(Role role, const NodeLoad& load, int64_t channel_count, Instant now);
   /// The node gets one more channel, whose load the next reports do not show yet.
   void count_start() { ++start_counts_.front(); }
 
   /// Returns how many channels the node can get before it has measured those that it has. It may double its
-  /// `channel_count` while nothing waits, and take none at max_queueing_delay.
+  /// `channel_count` while nothing waits, and fewer the longer its events wait.
   int64_t count_allowed_starts(int64_t channel_count) const;
+  /// The node has no room for more channels.
   const SustainedCondition& get_overload() const { return overload_; }
+  /// It may not even carry those that it has.
+  const SustainedCondition& get_saturation() const { return saturation_; }
   const SustainedCondition& get_congestion() const { return congestion_; }
   /// The disk holds its channels back, so they should leave it now.
-  bool has_disk_delay() const {
-    return has_sustained_disk_delay() || congestion_.has_lasted(load_report_interval) ||
-           slow_disk_.has_lasted(2 * load_report_interval);
-  }
+  bool has_disk_delay() const { return is_disk_stalled_ || has_sustained_disk_delay(); }
   bool has_sustained_disk_delay() const { return slow_disk_.is_sustained() || congestion_.is_sustained(); }
 
  private:
   std::optional<Instant> last_report_time_;
-  Duration queueing_delay_{};
+  /// The unused share of the tolerated queueing delay.
+  double headroom_ = 1;
+  bool is_disk_stalled_ = false;
   /// Per report interval, the latest first. A channel's load shows in the third report after its admission.
   std::array<int64_t, 3> start_counts_{};
   SustainedCondition overload_;
+  SustainedCondition saturation_;
   SustainedCondition slow_disk_;
   SustainedCondition congestion_;
 };

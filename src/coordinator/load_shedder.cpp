@@ -50,14 +50,12 @@ LoadShedder::Actions LoadShedder::plan_actions() {
   std::erase_if(next_action_times_, [&](const auto& item) { return item.second <= now; });
   Actions actions;
   if (delayed_channels_.empty()) return actions;
-  // An overloaded leader takes a while to end a channel.
-  for (const auto& [id, channel] : delayed_channels_) {
-    const ChannelEntry* entry = state_.get_view().find_channel(id);
-    if (entry == nullptr || entry->shed_reason.empty()) continue;
-    Instant& time = next_action_times_[channel.ingest];
-    time = std::max(time, channel.samples.back().time + speed_window);
-    for (const NodeId merger : entry->replicas)
-      next_action_times_[merger] = std::max(next_action_times_[merger], time);
+  // An overloaded leader takes a while to output the last units of a channel.
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    if (channel.shed_reason.empty() || channel.state != ChannelState::stopping ||
+        now - state_.get_status(id).state_time > recovery_time)
+      continue;
+    for (const NodeId merger : channel.replicas) next_action_times_[merger] = now + 2 * speed_window;
   }
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
     const bool carries_channels = node.role == Role::merger || node.role == Role::ingest;
@@ -69,7 +67,8 @@ LoadShedder::Actions LoadShedder::plan_actions() {
 
 bool LoadShedder::is_saturated(NodeId node, Duration min_duration) const {
   const LoadHistory& history = state_.get_status(node).history;
-  return history.get_overload().has_lasted(min_duration) || history.get_congestion().has_lasted(min_duration);
+  return history.get_saturation().has_lasted(min_duration) ||
+         history.get_congestion().has_lasted(min_duration);
 }
 
 std::vector<const ChannelEntry*> LoadShedder::list_limited_channels(const NodeEntry& node) const {
@@ -82,7 +81,7 @@ std::vector<const ChannelEntry*> LoadShedder::list_limited_channels(const NodeEn
     const std::optional<Instant>& time = state_.get_status(merger).return_time;
     return time && state_.now() - *time < recovery_time;
   };
-  const bool lacks_cpu = state_.get_status(node.id).history.get_overload().has_lasted(speed_window);
+  const bool lacks_cpu = state_.get_status(node.id).history.get_saturation().has_lasted(speed_window);
   const auto is_limited = [&](const ChannelEntry& channel) {
     if (node.role == Role::merger) {
       // Beside an absent merger, one full disk is an outage and not a lack of capacity.
@@ -149,7 +148,7 @@ void LoadShedder::relieve_node(const NodeEntry& node, Actions& actions) {
     for (const ChannelEntry* channel : channels) {
       const NodeEntry* target = find_spare_ingest(state_);
       if (target == nullptr) break;
-      count_start(state_, {}, target->id);
+      count_start(state_, {target->id});
       actions.moves.push_back({node.id, {channel->id, target->client_address}});
     }
     next_action_times_[node.id] = state_.now() + speed_window;
@@ -158,9 +157,10 @@ void LoadShedder::relieve_node(const NodeEntry& node, Actions& actions) {
   const auto can_move = [this](const ChannelEntry* channel) { return can_move_replica(*channel); };
   if (node.role == Role::merger && std::ranges::any_of(channels, can_move)) return;
   // Mergers that lack CPU time can be too slow for any commit. An ingest cannot.
-  const bool may_stand_still =
-      node.role == Role::merger && state_.get_status(node.id).history.get_overload().has_lasted(speed_window);
+  const bool may_stand_still = node.role == Role::merger &&
+                               state_.get_status(node.id).history.get_saturation().has_lasted(speed_window);
   if (std::ranges::min(progress.half_speeds) < min_speed && !may_stand_still) return;
+  next_action_times_[node.id] = state_.now() + 2 * speed_window;
   channels.resize(std::min(static_cast<size_t>(std::ceil(channel_count * std::min(share, max_shed_share))),
                            channels.size() - 1));
   for (const ChannelEntry* channel : channels) {

@@ -94,7 +94,7 @@ void NodeRegistry::handle_load(NodeId id, const NodeLoad& load) {
   if (node == nullptr) return;
   NodeStatus& status = state_.get_status(id);
   status.load = load;
-  status.history.add_report(node->role, load, state_.now());
+  status.history.add_report(node->role, load, state_.count_channels(*node), state_.now());
 }
 
 const NodeEntry* NodeRegistry::find_node_by_name(const std::string& name) const {

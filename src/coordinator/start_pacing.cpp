@@ -9,8 +9,8 @@ namespace {
 
 int64_t count_allowed_starts(const ClusterState& state, const NodeEntry& node) {
   const NodeStatus& status = state.get_status(node.id);
-  return status.history.count_allowed_starts(node.role == Role::merger ? status.usage.running_count
-                                                                       : status.load.item_count);
+  return std::max<int64_t>(
+      status.history.count_allowed_starts(state.count_channels(node)) - status.usage.starting_count, 0);
 }
 
 /// Leaders choose the processors, so a pool waits only if most of its nodes do.
@@ -53,9 +53,16 @@ NodeId find_unmeasured_node(const ClusterState& state, const ChannelConfig& conf
   return processor != NodeId::none ? processor : find_delayed_processor(state, Role::audio_processor);
 }
 
-void count_start(ClusterState& state, const std::vector<NodeId>& replicas, NodeId ingest) {
-  for (const NodeId merger : replicas) state.get_status(merger).history.count_start();
-  if (state.get_view().find_node(ingest) != nullptr) state.get_status(ingest).history.count_start();
+void count_start(ClusterState& state, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    if (state.get_view().find_node(node) != nullptr) state.get_status(node).history.count_start();
+  }
+}
+
+void count_processor_start(ClusterState& state) {
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (is_processor(node.role)) state.get_status(id).history.count_start();
+  }
 }
 
 const NodeEntry* find_spare_ingest(const ClusterState& state) {

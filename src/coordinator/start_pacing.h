@@ -10,7 +10,9 @@ namespace tracksplit {
 /// decide now. `ingest` is none for a channel without a publisher.
 NodeId find_unmeasured_node(const ClusterState& state, const ChannelConfig& config, NodeId ingest);
 
-void count_start(ClusterState& state, const std::vector<NodeId>& replicas, NodeId ingest);
+/// Each of `nodes` is about to receive the units of one more channel.
+void count_start(ClusterState& state, const std::vector<NodeId>& nodes);
+void count_processor_start(ClusterState& state);
 
 /// Returns the ingest that can take the most further publishers, or null if none can take one.
 const NodeEntry* find_spare_ingest(const ClusterState& state);

@@ -44,7 +44,7 @@ std::optional<ChannelProgress> LeaderStream::find_delayed_progress(Duration min_
                               ? std::max(sent_time_ - *acknowledged_time_, 0us) >= min_backlog
                               : !is_answered_ && session_.resumed_incarnation != ChannelId::none;
   if (!is_delayed) return std::nullopt;
-  return ChannelProgress{key_.channel, *acknowledged_time_};
+  return ChannelProgress{key_.channel, acknowledged_time_};
 }
 
 }  // namespace tracksplit

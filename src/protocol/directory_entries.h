@@ -168,7 +168,7 @@ struct ChannelReport {
 
 inline constexpr Duration load_report_interval = 250ms;
 /// A node whose events wait this long has nearly used up what batching can gain.
-inline constexpr Duration max_queueing_delay = 15ms;
+inline constexpr Duration max_queueing_delay = 20ms;
 
 struct ChannelProgress {
   ChannelId channel = ChannelId::none;

@@ -103,7 +103,7 @@ void BatchWriter::run_commits() {
     for (auto first = batches.begin(); first != batches.end();) {
       const auto end = std::find_if(first + 1, batches.end(),
                                     [](const Batch& batch) { return get_offset(batch.address) == 0; });
-      if (!commit_batches({first, end})) return;
+      if (!commit_batches({first, end}, end == batches.end())) return;
       first = end;
     }
     {
@@ -119,7 +119,14 @@ void BatchWriter::run_commits() {
   }
 }
 
-bool BatchWriter::commit_batches(std::span<Batch> batches) {
+void BatchWriter::report_sync(LogAddress end_address, size_t record_size_sum) {
+  ++sync_count_;
+  synced_size_ += record_size_sum;
+  synced_address_ = end_address;
+  on_synced_();
+}
+
+bool BatchWriter::commit_batches(std::span<Batch> batches, bool is_last_of_round) {
   const Instant start_time = read_clock();
   commit_start_time_ = start_time;
   const bool starts_segment = get_offset(batches.front().address) == 0;
@@ -142,12 +149,21 @@ bool BatchWriter::commit_batches(std::span<Batch> batches) {
     record_size_sum += batch.size - sizeof(BatchHeader);
   }
   const Instant sync_start_time = read_clock();
+  const LogAddress end_address = batches.back().address + batches.back().size;
+  // On a slow disk, a round that reaches into the next segment must not take two syncs in a row.
+  if (!is_last_of_round && !overlapping_sync_.joinable() &&
+      last_commit_time_.load() > slow_commit_threshold) {
+    overlapping_sync_ =
+        start_disk_thread("wal-sync", [=, this, file = std::make_shared<File>(std::move(file_))] {
+          file->sync_data();
+          report_sync(end_address, record_size_sum);
+        });
+    return true;
+  }
   file_.sync_data();
+  if (overlapping_sync_.joinable()) overlapping_sync_.join();
   const Instant end_time = read_clock();
-  ++sync_count_;
-  synced_size_ += record_size_sum;
-  synced_address_ = batches.back().address + batches.back().size;
-  on_synced_();
+  report_sync(end_address, record_size_sum);
 
   const Duration commit_time = end_time - start_time;
   last_commit_time_ = commit_time;

@@ -8,7 +8,7 @@ namespace tracksplit::storage {
 /// thread takes everything that has accumulated, checksums it, writes it and syncs it.
 class BatchWriter {
  public:
-  /// Writes from the start of `first_segment`. `on_synced` runs on the commit thread after each sync.
+  /// Writes from the start of `first_segment`. `on_synced` runs on a disk thread after each sync.
   BatchWriter(const WriteAheadLogOptions& options, SegmentPool& pool, SegmentId first_segment,
               std::function<void()> on_synced);
   /// Commits the remaining records, unless the disk is full.
@@ -50,7 +50,8 @@ class BatchWriter {
   void open_batch(size_t record_size);
   void run_commits();
   /// Writes and syncs batches of one segment. Returns false if the log closes before a segment is available.
-  bool commit_batches(std::span<Batch> batches);
+  bool commit_batches(std::span<Batch> batches, bool is_last_of_round);
+  void report_sync(LogAddress end_address, size_t record_size_sum);
 
   const size_t segment_size_;
   const Duration min_commit_interval_;
@@ -84,6 +85,8 @@ class BatchWriter {
   std::atomic<Duration> min_commit_time_{Duration::max()};
   /// The maximum while no commit is in progress.
   std::atomic<Instant> commit_start_time_{Instant::max()};
+  /// The sync of the previous segment, while it runs beside that of the current one.
+  std::jthread overlapping_sync_;
   std::jthread thread_;
 };
 

@@ -178,7 +178,9 @@ RecoveredLog recover_log(const std::filesystem::path& directory, SegmentTable& s
   }
   replayer.finish(log);
 
-  // The writer syncs a segment before it starts the next, so only the last one can have unsynced records.
+  // The writer has at most two unsynced segments.
+  if (const auto& used = segments.get_segments(); used.size() > 1)
+    File(directory / format_segment_name(used[used.size() - 2].id), O_WRONLY).sync_data();
   if (!segments.get_segments().empty()) {
     const File file(directory / format_segment_name(segments.get_segments().back().id), O_WRONLY);
     // Each start opens a new segment, so restarts on a full disk would otherwise use up the prepared ones.

@@ -26,8 +26,8 @@ class OverloadTest : public ControlPlaneTest {
     for (const ChannelId channel : channels) {
       if (lag > 0us) ingest_->load.delayed_channels.push_back({channel, source_time - lag});
     }
-    // The delay reaches its limit at 70% of the capacity.
-    const Duration delay = lag > 0us ? 40ms : max_queueing_delay * std::ssize(channels) * 10 / (7 * capacity);
+    // The delay reaches the limit of admission at 70% of the capacity.
+    const Duration delay = lag > 0us ? 40ms : 8000us * std::ssize(channels) * 10 / (7 * capacity);
     for (TestNode* node : limited) node->load.queueing_delay = delay;
   }
 
@@ -143,9 +143,10 @@ TEST_F(OverloadTest, PublishersMoveToAnIngestWithRoom) {
   EXPECT_EQ(list_live_channels().size(), 20);
 }
 
-TEST_F(OverloadTest, ReplicasLeaveSlowAndFullDisksButNotAfterOneSlowSync) {
+TEST_F(OverloadTest, ReplicasLeaveSlowAndFullDisksButNotAfterABurstOfWrites) {
   start_loaded_cluster(6, 30);
-  mergers_[0]->load.disk.sync_delay = mergers_[1]->load.disk.sync_delay = 800ms;
+  mergers_[0]->load.disk.sync_delay = 800ms;
+  mergers_[1]->load.disk.sync_delay = 300ms;
   mergers_[2]->load.disk.capacity = 0;
   const size_t replica_count = count_replicas(*mergers_[1]);
   simulation_.run_for(1500ms);
