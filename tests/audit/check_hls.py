@@ -9,10 +9,10 @@ from itertools import groupby
 from typing import NamedTuple
 
 import media_decoder
-from check_media import check_beeps
+from check_media import check_beeps, list_units
 from check_publishers import Violation
 from media_decoder import BLACK_INDEX, Content
-from protocol import MAX_SKEW_US, WITHHELD, Unit
+from protocol import MAX_SKEW_US, VIDEO, WITHHELD, Bundle, Unit
 from quorum_loss import LostIncarnation
 from record import HttpResponse
 
@@ -22,6 +22,15 @@ MAX_PART_DURATION_S = 0.27
 # Dates and their durations are rounded to milliseconds.
 MAX_TIME_ERROR_US = 2_000
 MAX_ABSENT_DURATION_US = 1_000_000
+# MP4 cannot hide decode-only frames, so they are played within this time of the frame that needs them.
+MAX_REFERENCE_SPAN_US = 8_000
+
+
+def is_reference_picture(bundles: list[Bundle], time_us: int, picture_index: int) -> bool:
+    return any(reference.unit.sequence == picture_index
+               for bundle in bundles for reference in bundle.video_frames[:-1]
+               if reference.unit.payload
+               and abs(bundle.video_frames[-1].unit.timestamp_us - time_us) <= MAX_REFERENCE_SPAN_US)
 
 
 class Segment(NamedTuple):
@@ -116,8 +125,9 @@ class HlsHistory:
         return end_time_us >= max(lost.released_timestamp_us - open_part_duration_us,
                                   frames[-1].timestamp_us - MAX_ABSENT_DURATION_US)
 
-    def check_video(self, rendition: str, frames: list[Unit], native: Content,
+    def check_video(self, rendition: str, bundles: list[Bundle], native: Content,
                     lost: LostIncarnation | None) -> Iterator[Violation]:
+        frames = list_units(bundles, VIDEO)
         content = self.decode_rendition(rendition)
         yield from (Violation("decoder_error", f"{rendition} {error}") for error in content.errors)
         end_time_us = max(content.pictures, default=float("-inf")) + MAX_TIME_ERROR_US
@@ -130,7 +140,8 @@ class HlsHistory:
             for time, index in first.pictures.items():
                 nearby_times = times[bisect_left(times, time - MAX_TIME_ERROR_US):
                                      bisect_left(times, time + MAX_TIME_ERROR_US)]
-                if index != BLACK_INDEX and index not in map(second.pictures.get, nearby_times):
+                if index != BLACK_INDEX and index not in map(second.pictures.get, nearby_times) and not (
+                        first is content and is_reference_picture(bundles, time, index)):
                     yield Violation("hls_wrong_picture", f"{rendition} {time=} {index=} is {problem}")
         for frame in frames:
             time = frame.timestamp_us + MEDIA_TIME_MARGIN_US

@@ -7,8 +7,8 @@ from itertools import pairwise
 from check_publishers import Violation
 from media_clients import BEEP_FRAME_PHASE, FRAME_RATE
 from media_decoder import BLACK_INDEX, MIN_BEEP_DURATION_S, Content
-from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, KEYFRAME, MAX_SKEW_US, UNTRANSLATED,
-                      VIDEO, WITHHELD, Bundle, OutputUnit, Unit, compute_crc32c)
+from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, KEYFRAME, MAX_SKEW_US, REPEATED,
+                      UNTRANSLATED, VIDEO, WITHHELD, Bundle, OutputUnit, Unit, compute_crc32c)
 from record import EncoderSession
 
 TRANSLATED_LANGUAGE = "es"
@@ -113,7 +113,9 @@ def check_content(frames: list[Unit], content: Content, has_b_frames: bool,
         yield Violation("decoder_error", error)
     for index, frame in enumerate(frames):
         picture_index = content.pictures.get(frame.timestamp_us)
-        if frame.payload and picture_index != frame.sequence and not (
+        is_marked_repeat = (frame.flags & REPEATED and index > 0 and picture_index is not None
+                            and picture_index == content.pictures.get(frames[index - 1].timestamp_us))
+        if frame.payload and picture_index != frame.sequence and not is_marked_repeat and not (
                 has_b_frames and is_reordering_substitute(frames, index, content, has_lost_quorum)):
             yield Violation("wrong_picture", f"{frame[:4]} {picture_index=}")
     yield from check_beeps(frames, content)

@@ -6,7 +6,7 @@ from itertools import pairwise, product
 
 import media_decoder
 from check_hls import HlsHistory
-from check_media import TRANSLATED_LANGUAGE, check_media_output, list_units
+from check_media import check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
 from check_stalls import MAX_RESUME_S, check_stalls
@@ -141,7 +141,7 @@ class Checker:
         root = f"/live/{channel}/{incarnation}/"
         yield from self.hls.check_audio(f"{root}audio-{language}/", frames, lost)
         if language == LANGUAGES[0]:
-            yield from self.hls.check_video(f"{root}video/", frames, content, lost)
+            yield from self.hls.check_video(f"{root}video/", bundles, content, lost)
         self.counts.update(real_units=len(frames) + len(packets), beeps=len(content.beep_times),
                            withheld_frames=len(frames) - len(content.pictures),
                            real_reference_frames=sum(bool(unit.payload) for bundle in bundles

@@ -58,7 +58,7 @@ def make_bundles(language: str, audio_delay_ms: int = 0, video_arguments: str = 
               for index, payload in enumerate(payloads)]
     frames.append(make_output(VIDEO, FALLBACK | WITHHELD, WITHHELD_INDEX, b"", 1))
     packets: list[OutputUnit] = []
-    flags, stage_count = (0, 3) if language == "es" else (UNTRANSLATED, 2)
+    flags, stage_count = 0 if language == "es" else UNTRANSLATED, 2
     stream = encode_audio("-f adts", audio_delay_ms)
     while stream:
         size = int.from_bytes(stream[3:6]) >> 5 & 0x1FFF
@@ -136,8 +136,8 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("wrong_fallback_mark", lambda record: alter_frame(record, 5, payload=b"")),
     ("wrong_fallback_mark", lambda record: alter_frame(record, WITHHELD_INDEX, flags=WITHHELD)),
     ("wrong_checksum", lambda record: alter_frame(record, 5, checksum=0)),
-    ("wrong_track", lambda record: alter_bundle(record, 5, audio_packets=tuple(
-        packet._replace(epochs=(EPOCH,) * 3) for packet in make_bundles("fr")[5].audio_packets))),
+    ("wrong_track", lambda record: alter_bundle(
+        record, 5, audio_packets=make_bundles("fr")[5].audio_packets)),
     ("wrong_timestamp", lambda record: alter_frame(record, 5, timestamp_us=5 * 33_333 + 2_000)),
     ("wrong_caption", lambda record: alter_bundle(record, 5, captions=make_bundles("es")[9].audio_packets)),
     ("missing_unit", lambda record: alter_bundle(record, 5, audio_packets=())),

@@ -1,14 +1,15 @@
-"""Shows that each exemption for a lost quorum or a reconnect excuses only its documented case."""
+"""Shows that each exemption excuses only its documented case."""
 
 import unittest
 
+from check_hls import is_reference_picture
 from check_media import check_content
 from checker import Checker
 from media_checker_test import (CHANNEL, DATE_RANGE, FRAGMENT_FORMAT, FRAME_COUNT, PLAYLIST, START,
                                 WITHHELD_INDEX, encode_audio, encode_video, make_bundles, make_output,
                                 make_record, make_viewer, replace_file)
 from media_decoder import BLACK_INDEX, Content
-from protocol import LANGUAGES, VIDEO, Bundle, Cursor, WatchAccepted, WatchRequest
+from protocol import LANGUAGES, REPEATED, VIDEO, Bundle, Cursor, WatchAccepted, WatchRequest
 from record import Client, EncoderSession, Event, Interval, QuorumLoss, Record
 
 OUTAGE = Interval(10, 20)
@@ -148,6 +149,20 @@ class SubstitutePictureTest(unittest.TestCase):
         self.assertFalse(is_accepted([0, 1], [0, None]))
         self.assertFalse(is_accepted([0, 1, 0, 1], [0, None, 0, 1]))
         self.assertFalse(is_accepted([0, 1], [0, BLACK_INDEX]))
+
+    def test_accepts_only_previous_picture_under_repeated_mark(self) -> None:
+        frames = [make_output(VIDEO, flags, sequence, b"payload", 1).unit._replace(timestamp_us=sequence)
+                  for sequence, flags in ((5, 0), (6, REPEATED))]
+        for picture_index, violation_count in ((5, 0), (4, 1), (BLACK_INDEX, 1)):
+            content = Content({5: 5, 6: picture_index})
+            self.assertEqual(len(list(check_content(frames, content, False, False))), violation_count)
+
+    def test_accepts_in_hls_only_references_beside_their_frame(self) -> None:
+        frames = tuple(make_output(VIDEO, 0, sequence, b"payload", 1) for sequence in (4, 5, 6))
+        bundles, time_us = [Bundle(0, (), (), frames)], frames[-1].unit.timestamp_us
+        self.assertTrue(is_reference_picture(bundles, time_us - 8_000, 4))
+        self.assertFalse(is_reference_picture(bundles, time_us - 8_001, 4))
+        self.assertFalse(is_reference_picture(bundles, time_us, 3))
 
     def test_takes_b_frames_and_quorum_loss_from_record(self) -> None:
         for has_b_frames, has_lost_quorum in ((True, True), (True, False), (False, True)):
