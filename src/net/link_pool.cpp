@@ -385,7 +385,9 @@ class LinkPool::Impl {
     }
     const Duration silence = observed_time - link.silence_start;
     if (silence < timing_.get_suspicion_timeout()) return timing_.get_suspicion_timeout() - silence;
-    const Duration jitter = link.jitter_.get_jitter(observed_time);
+    // A false alarm is cheap only for a node with spare time. On a busy one it causes the next alarm.
+    const Duration jitter = std::max(link.jitter_.get_jitter(observed_time),
+                                     16 * runtime_.get_lag() - timing_.heartbeat_interval);
     const Duration suspicion_timeout = timing_.get_suspicion_timeout(jitter);
     if (silence < suspicion_timeout) return suspicion_timeout - silence;
     if (link.is_up_ && !link.is_quiet_) set_quiet(link, true);
