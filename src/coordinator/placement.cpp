@@ -69,6 +69,13 @@ const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>
   return candidates.front();
 }
 
+/// A broadcast under way matters more than retention, so it may use a disk that is only fully reserved.
+bool can_shorten_retention(const ClusterState& state, const NodeEntry& merger,
+                           std::string_view exhausted_resource) {
+  return exhausted_resource == "merger disk" && merger.max_disk_bytes == 0 &&
+         !state.is_overloaded(merger.id) && !state.get_status(merger.id).history.has_disk_delay();
+}
+
 }  // namespace
 
 size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
@@ -83,6 +90,7 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
                                                          const ReplicaDemand& demand,
                                                          const ChannelEntry* superseded) {
   std::vector<Candidate> eligible;
+  std::vector<Candidate> fully_reserved;
   size_t available_count = 0;
   const char* exhausted_resource = nullptr;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
@@ -93,10 +101,13 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
       released = compute_replica_demand(*superseded->config);
     if (const char* resource = find_exhausted_resource(state, node, demand, released)) {
       exhausted_resource = resource;
+      if (superseded != nullptr && can_shorten_retention(state, node, resource))
+        fully_reserved.push_back({&node, &state.get_status(id).usage});
     } else {
       eligible.push_back({&node, &state.get_status(id).usage});
     }
   }
+  if (eligible.size() < replication_factor) std::ranges::copy(fully_reserved, std::back_inserter(eligible));
   if (available_count < replication_factor) {
     return make_unavailable_error(fmt::format("a new channel needs {} mergers, and available_merger_count={}",
                                               replication_factor, available_count));
@@ -129,19 +140,22 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
   }
   const ReplicaDemand demand = compute_replica_demand(*channel.config);
   std::vector<Candidate> candidates;
+  std::vector<Candidate> fully_reserved;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
-    if (node.role == Role::merger && state.is_available(id) && !contains_node(channel.replicas, id) &&
-        find_exhausted_resource(state, node, demand) == nullptr) {
-      const auto incoming = incoming_counts.find(id);
-      candidates.push_back(
-          {&node, &state.get_status(id).usage, incoming == incoming_counts.end() ? 0 : incoming->second});
-    }
+    if (node.role != Role::merger || !state.is_available(id) || contains_node(channel.replicas, id)) continue;
+    const char* resource = find_exhausted_resource(state, node, demand);
+    if (resource != nullptr && !can_shorten_retention(state, node, resource)) continue;
+    const auto incoming = incoming_counts.find(id);
+    (resource == nullptr ? candidates : fully_reserved)
+        .push_back(
+            {&node, &state.get_status(id).usage, incoming == incoming_counts.end() ? 0 : incoming->second});
   }
+  const bool can_wait = state.get_status(leaving).is_connected;
+  if (candidates.empty() && !can_wait) candidates = std::move(fully_reserved);
   if (candidates.empty()) return NodeId::none;
   std::vector<NodeId> members = channel.replicas;
   std::erase(members, leaving);
   const Candidate& chosen = choose_member(state, candidates, members, demand.weight);
-  const bool can_wait = state.get_status(leaving).is_connected;
   return can_wait && chosen.incoming_count >= max_planned_incoming_count ? NodeId::none : chosen.node->id;
 }
 

@@ -156,6 +156,22 @@ TEST_F(AdmissionTest, SuccessorsTakeOverTheDiskReservation) {
   }
 }
 
+TEST_F(AdmissionTest, RepairsAndSuccessorsUseFullyReservedDisks) {
+  start_cluster(6);
+  for (TestNode* merger : mergers_) merger->load.disk.capacity = 70'000'000;
+  simulation_.run_for(1s);
+  const ChannelId id = start_channel("first");
+  start_channel("second");
+  const std::vector<NodeId> replicas = get_entry(id).replicas;
+  kill_node(get_node(replicas[1]));
+  simulation_.run_for(5s);
+  EXPECT_THAT(get_entry(id).replicas, testing::Not(testing::Contains(replicas[1])));
+  kill_node(get_node(replicas[0]));
+  kill_node(get_node(replicas[2]));
+  simulation_.run_for(1s);
+  EXPECT_GT(std::get<ChannelId>(open_channel(make_request("first"), id)), id);
+}
+
 TEST_F(AdmissionTest, LostIncarnationIsSupersededOnceEvenAtFullCapacity) {
   start_with_video_pool(2, 1, 50us, 1);
   const ChannelId old_id = start_channel("news");
