@@ -1,5 +1,7 @@
 #include "net/shared_write_batch.h"
 
+#include "net/tls.h"
+
 namespace tracksplit {
 namespace {
 
@@ -9,13 +11,14 @@ constexpr size_t min_splice_write_count = 6;
 
 }  // namespace
 
-size_t SharedWriteBatch::add_write(TcpConnection& connection, int socket, const SharedFramesPointer& frames) {
+size_t SharedWriteBatch::add_write(TcpConnection& connection, int socket, TlsSession* tls,
+                                   const SharedFramesPointer& frames) {
   if (runs_.empty() || runs_.back().frames != frames) {
     Run& run = runs_.emplace_back(Run{.frames = frames});
     for (const Bytes& slice : frames->slices) run.vectors.push_back(to_iovec(slice));
   }
   ++runs_.back().write_count;
-  writes_.push_back({&connection, socket, static_cast<uint32_t>(runs_.size() - 1)});
+  writes_.push_back({&connection, tls, socket, static_cast<uint32_t>(runs_.size() - 1)});
   return writes_.size() - 1;
 }
 
@@ -23,7 +26,10 @@ void SharedWriteBatch::perform_writes(ForkJoinPool& threads) {
   threads.run_tasks(writes_.size(), [this](size_t index, size_t thread_index) {
     Write& write = writes_[index];
     if (write.connection == nullptr) return;
-    write.sent_size = send_run(senders_[thread_index], runs_[write.run_index], write.socket);
+    Run& run = runs_[write.run_index];
+    if (write.tls != nullptr) return send_encrypted_run(senders_[thread_index], run, write);
+    write.sent_size = send_run(senders_[thread_index], run, write.socket);
+    write.is_complete = write.sent_size == run.frames->size;
   });
 }
 
@@ -31,7 +37,7 @@ void SharedWriteBatch::clear() {
   if (runs_.empty()) return;
   runs_.clear();
   writes_.clear();
-  for (Sender& sender : senders_) sender.run = nullptr;
+  for (Sender& sender : senders_) sender.run = sender.joined_run = nullptr;
 }
 
 size_t SharedWriteBatch::send_run(Sender& sender, Run& run, int socket) {
@@ -41,6 +47,21 @@ size_t SharedWriteBatch::send_run(Sender& sender, Run& run, int socket) {
   }
   const msghdr message{.msg_iov = run.vectors.data(), .msg_iovlen = run.vectors.size()};
   return std::max<ssize_t>(sendmsg(socket, &message, MSG_NOSIGNAL), 0);
+}
+
+void SharedWriteBatch::send_encrypted_run(Sender& sender, const Run& run, Write& write) {
+  if (std::exchange(sender.joined_run, &run) != &run) {
+    sender.joined_frames.clear();
+    for (const Bytes& slice : run.frames->slices)
+      sender.joined_frames.insert(sender.joined_frames.end(), slice.begin(), slice.end());
+  }
+  std::string& ciphertext = sender.ciphertext;
+  if (!write.tls->encrypt_directly(sender.joined_frames, ciphertext)) return;
+  write.sent_size = run.frames->size;
+  const size_t size =
+      std::max<ssize_t>(send(write.socket, ciphertext.data(), ciphertext.size(), MSG_NOSIGNAL), 0);
+  write.is_complete = size == ciphertext.size();
+  if (!write.is_complete) write.tls->get_output().append(&ciphertext[size], ciphertext.size() - size);
 }
 
 }  // namespace tracksplit

@@ -19,7 +19,7 @@ constexpr size_t max_ciphertext_size = 128 * 1024;
 void TcpContext::flush_connections() {
   shared_writes.perform_writes(write_threads);
   for (SharedWriteBatch::Write& write : shared_writes.get_writes()) {
-    if (write.connection == nullptr || write.sent_size == shared_writes.get_frames(write).size) continue;
+    if (write.connection == nullptr || write.is_complete) continue;
     // The flush below finds out whether the socket is full or has failed.
     write.connection->schedule_flush();
     write.connection->requeue_shared_write(write);
@@ -72,9 +72,9 @@ TcpConnection::TcpConnection(TcpContext& context, const std::string& address, co
 TcpConnection::~TcpConnection() { close_transport(); }
 
 void TcpConnection::send_shared(const SharedFramesPointer& frames) {
-  if (state_ != State::open || tls_ != nullptr || !output_.empty() || find_shared_write() != nullptr)
+  if (state_ != State::open || is_write_blocked_ || !output_.empty() || find_shared_write() != nullptr)
     return Connection::send_shared(frames);
-  shared_write_index_ = context_.shared_writes.add_write(*this, socket_.get(), frames);
+  shared_write_index_ = context_.shared_writes.add_write(*this, socket_.get(), tls_.get(), frames);
 }
 
 void TcpConnection::set_reading_paused(bool is_paused) {

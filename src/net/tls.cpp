@@ -50,7 +50,12 @@ struct TlsTransport {
   }
 
   static int write(BIO* bio, const char* buffer, size_t size, size_t* written_size) {
-    get_session(bio).output_.append(buffer, size);
+    TlsSession& session = get_session(bio);
+    if (session.direct_output_ != nullptr) {
+      session.direct_output_->append(buffer, size);
+    } else {
+      session.output_.append(buffer, size);
+    }
     *written_size = size;
     return 1;
   }
@@ -169,6 +174,15 @@ void TlsSession::encrypt(ByteQueue& plaintext, size_t max_size) {
     SSL_write(handle_, record, static_cast<int>(size));
     plaintext.consume(size);
   }
+}
+
+bool TlsSession::encrypt_directly(std::span<const uint8_t> plaintext, std::string& ciphertext) {
+  if (!output_.empty() || !is_established()) return false;
+  ciphertext.clear();
+  direct_output_ = &ciphertext;
+  SSL_write(handle_, plaintext.data(), static_cast<int>(plaintext.size()));
+  direct_output_ = nullptr;
+  return true;
 }
 
 }  // namespace tracksplit

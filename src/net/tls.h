@@ -70,6 +70,9 @@ class TlsSession {
   size_t decrypt(std::span<const uint8_t> ciphertext, std::span<uint8_t> plaintext);
   /// Moves about `max_size` bytes at most from `plaintext` to get_output(); none before the handshake ends.
   void encrypt(ByteQueue& plaintext, size_t max_size);
+  /// Replaces the content of `ciphertext`, which bypasses get_output(). Returns false, and encrypts nothing,
+  /// before the handshake ends or while get_output() is not empty.
+  bool encrypt_directly(std::span<const uint8_t> plaintext, std::string& ciphertext);
   ByteQueue& get_output() { return output_; }
 
  private:
@@ -78,6 +81,8 @@ class TlsSession {
   ssl_st* handle_;
   std::span<const uint8_t> input_;
   ByteQueue output_;
+  /// Set during encrypt_directly.
+  std::string* direct_output_ = nullptr;
 };
 
 }  // namespace tracksplit

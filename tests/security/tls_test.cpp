@@ -95,6 +95,46 @@ TEST_F(TlsTest, NodesOfOneAuthorityExchangeMessagesOfAnySize) {
   EXPECT_TRUE(result.received_by_client == messages);
 }
 
+TEST_F(TlsTest, HandshakeThreadsPassOnTheInputThatFollowsTheHandshake) {
+  const std::vector<std::string> messages{"first", std::string(70'000, 'x'), "last"};
+  const ExchangeResult result =
+      exchange({.handshake_thread_count = 2, .client_port_tls = make_context(TlsUsage::server, files_)},
+               {.tls = make_context(TlsUsage::pinned_client, files_)}, messages);
+  EXPECT_TRUE(result.received_by_client == messages);
+}
+
+TEST_F(TlsTest, SharedFramesStayInOrderWhenTheSocketFillsUp) {
+  EventLoop loop(node_);
+  std::unique_ptr<Connection> sender;
+  const auto listener = loop.listen("127.0.0.1:0", [&](auto connection) { sender = std::move(connection); });
+  const auto receiver = loop.connect(listener->get_address());
+  const auto make_text = [](size_t index) { return std::to_string(index) + std::string(40'000, 'x'); };
+  size_t sent_count = 0;
+  size_t received_count = 0;
+  bool is_full = false;
+  receiver->set_handlers({.on_frame =
+                              [&](const Frame& frame) {
+                                EXPECT_TRUE(decode<Text>(frame.body).content.as_text() ==
+                                            make_text(received_count++));
+                                receiver->set_reading_paused(!is_full);
+                                if (is_full && received_count == sent_count) loop.stop();
+                              },
+                          .on_close = [&](const std::string&) { loop.stop(); }});
+  const PeriodicTimer timer(loop, 1ms, [&] {
+    if (sender == nullptr || is_full || (sent_count > 0 && received_count == 0)) return;
+    is_full = sender->get_queued_size() > 200'000;
+    if (is_full) receiver->set_reading_paused(false);
+    ByteQueue output;
+    write_frame(output, Text{Bytes::copy_from(make_text(sent_count++))});
+    const auto frames = std::make_shared<SharedFrames>();
+    for (const Bytes& slice : output.get_slices()) frames->append(slice);
+    sender->send_shared(frames);
+  });
+  loop.run();
+  EXPECT_TRUE(is_full);
+  EXPECT_EQ(received_count, sent_count);
+}
+
 TEST_F(TlsTest, APeerPortRefusesEveryoneWithoutACertificateOfItsAuthority) {
   TlsFiles foreign_files = create_files("other-authority", "foreign");
   foreign_files.authority = files_.authority;
