@@ -13,7 +13,9 @@ PauseFiller::Filler PauseFiller::add_bundle(const Bundle& bundle, bool is_join_p
   if (!sample_end_) sample_end_ = span->start;
 
   Filler filler;
-  if (picture_ != Picture::unknown && span->start - *sample_end_ > tolerance_) {
+  const Duration tolerance = is_filling_ && !frames.empty() ? min_filler_duration : tolerance_;
+  if (picture_ != Picture::unknown && span->start - *sample_end_ > tolerance) {
+    is_filling_ = true;
     const Duration start = *std::exchange(sample_end_, span->start);
     filler.is_black = picture_ == Picture::black;
     filler.fragment = write_video_fragment(
@@ -25,6 +27,7 @@ PauseFiller::Filler PauseFiller::add_bundle(const Bundle& bundle, bool is_join_p
   }
   if (frames.empty()) return filler;
 
+  is_filling_ = false;
   sample_end_ = span->end;
   tolerance_ = std::min((span->end - span->start) / 2, max_tolerance);
   if (frames.back().unit.has_flag(unit_flags::withheld)) {

@@ -22,9 +22,12 @@ class PauseFiller {
   enum class Picture : uint8_t { unknown, decodable, black };
   /// Bounds the delay that a pause adds, and the rate of fillers.
   static constexpr Duration max_tolerance = 30ms;
+  /// Chromium drops a frame that follows another within 1 ms.
+  static constexpr Duration min_filler_duration = 2ms;
 
   Picture picture_ = Picture::unknown;
   PictureHistory history_;
+  bool is_filling_ = false;
   /// Of the last frame or filler.
   std::optional<Duration> sample_end_;
   /// A shorter pause needs no filler. Browsers tolerate one as long as the previous sample.

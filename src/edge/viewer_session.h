@@ -114,7 +114,6 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   bool can_switch_;
   bool is_feed_described_ = false;
   AnnouncedFormat announced_format_;
-  bool is_switch_advised_ = false;
   bool is_admitted_ = false;
   bool has_changed_incarnation_ = false;
 

@@ -1,1 +1,1 @@
-add_component_test(edge tracksplit_edge tracksplit_client tracksplit_simulation)
+add_component_test(edge tracksplit_edge tracksplit_browser_client tracksplit_client tracksplit_hls tracksplit_simulation)

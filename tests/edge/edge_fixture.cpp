@@ -1,6 +1,25 @@
 #include "edge/edge_fixture.h"
 
+#include "hls/stream_request.h"
+#include "http/request_parser.h"
+
 namespace tracksplit {
+
+BrowserPort::BrowserPort(Runtime& host, const std::unique_ptr<Edge>& edge)
+    : listener_(host.listen("127.0.0.1:0", [this, &edge](std::unique_ptr<Connection> accepted) {
+        std::unique_ptr<Connection>& connection = connections_.emplace_back(std::move(accepted));
+        connection->disable_input_framing();
+        connection->set_handlers(
+            {.on_frame = [&connection, &edge, text = std::string()](const Frame& input) mutable {
+              if (!text.append(input.body.as_text()).ends_with("\r\n\r\n")) return;
+              RequestParser parser(text.size(), 0);
+              boost::beast::error_code error;
+              parser.put(boost::asio::buffer(text), error);
+              const HttpRequest request = parser.take_request();
+              connection->send_encoded(Bytes::copy_from(web_socket::answer_handshake(request).value()));
+              edge->accept_browser(std::move(connection), parse_stream_request(request).value());
+            }});
+      })) {}
 
 Duration EdgeFixture::Recording::get_longest_gap() const {
   Duration result{};
@@ -10,8 +29,8 @@ Duration EdgeFixture::Recording::get_longest_gap() const {
   return result;
 }
 
-EdgeFixture::EdgeFixture()
-    : release_timer(simulation.add_host("clock"), bundle_interval, [this] {
+EdgeFixture::EdgeFixture(ViewerProtocol viewer_protocol)
+    : protocol(viewer_protocol), release_timer(simulation.add_host("clock"), bundle_interval, [this] {
         for (auto& [id, channel] : channels) {
           if (channel.is_ended) continue;
           const BundleIndex end = std::ranges::max(channel.released_ends) + 1;
@@ -41,8 +60,12 @@ EdgeFixture::EdgeNode& EdgeFixture::add_edge(EdgeOptions options) {
   options.node.name = "edge" + std::to_string(edges.size());
   node.host = &simulation.add_host(options.node.name);
   node.directory = std::make_unique<SharedDirectory>(view, NodeId{100 + edges.size()});
+  if (protocol == ViewerProtocol::browser) {
+    node.browser_port = std::make_unique<BrowserPort>(*node.host, node.edge);
+    options.http_address = node.browser_port->get_address();
+  }
   node.edge = std::make_unique<Edge>(*node.host, *node.directory, std::move(options));
-  node.address = node.edge->get_client_address();
+  node.address = node.browser_port ? node.browser_port->get_address() : node.edge->get_client_address();
   return node;
 }
 
@@ -55,7 +78,8 @@ EdgeFixture::Recording& EdgeFixture::add_viewer(ViewerOptions options) {
   const size_t output_index = options.language == "es" ? 0 : 1;
   Recording& recording = recordings.emplace_back();
   recording.viewer = std::make_unique<Viewer>(
-      viewer_host, std::move(options),
+      protocol == ViewerProtocol::browser ? browser_runtime : static_cast<Runtime&>(viewer_host),
+      std::move(options),
       Viewer::Handlers{.on_accepted =
                            [&recording](const WatchAccepted& accepted, const std::string& address) {
                              recording.accepted_cursors.push_back(accepted.cursor);

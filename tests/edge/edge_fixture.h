@@ -5,9 +5,11 @@
 #include <deque>
 #include <nlohmann/json.hpp>
 
+#include "browser_client/browser_runtime.h"
 #include "client/viewer.h"
 #include "edge/edge.h"
 #include "edge/scripted_merger.h"
+#include "edge/viewer_protocol.h"
 #include "simulation/simulation.h"
 
 namespace tracksplit {
@@ -66,6 +68,17 @@ class SharedDirectory final : public Directory {
   Handlers handlers_;
 };
 
+/// Takes the place of an edge's HTTP threads, which cannot run in a simulation.
+class BrowserPort {
+ public:
+  BrowserPort(Runtime& host, const std::unique_ptr<Edge>& edge);
+  std::string get_address() const { return listener_->get_address(); }
+
+ private:
+  std::deque<std::unique_ptr<Connection>> connections_;
+  std::unique_ptr<Listener> listener_;
+};
+
 /// Edges, three scripted mergers and real viewers on a simulated network. Channels release 25 bundles a
 /// second.
 class EdgeFixture : public testing::Test {
@@ -77,6 +90,8 @@ class EdgeFixture : public testing::Test {
     SimulatedRuntime* host = nullptr;
     std::unique_ptr<SharedDirectory> directory;
     std::unique_ptr<Edge> edge;
+    std::unique_ptr<BrowserPort> browser_port;
+    /// For the fixture's protocol.
     std::string address;
 
     uint64_t get_metric(const std::string& path) const {
@@ -84,6 +99,7 @@ class EdgeFixture : public testing::Test {
     }
     void crash() {
       host->crash();
+      browser_port.reset();
       edge.reset();
       directory.reset();
     }
@@ -103,7 +119,7 @@ class EdgeFixture : public testing::Test {
     Duration get_longest_gap() const;
   };
 
-  EdgeFixture();
+  explicit EdgeFixture(ViewerProtocol viewer_protocol = ViewerProtocol::native);
 
   ScriptedChannel& add_channel(ChannelId id, const std::string& name = "news");
   EdgeNode& add_edge(EdgeOptions options = {});
@@ -114,6 +130,7 @@ class EdgeFixture : public testing::Test {
   /// The viewer has all but the bundles in flight.
   void expect_live(const Recording& recording, size_t output_index = 0);
 
+  const ViewerProtocol protocol;
   Simulation simulation{7};
   SharedDirectory::View view;
   std::map<ChannelId, ScriptedChannel> channels;
@@ -121,8 +138,21 @@ class EdgeFixture : public testing::Test {
   std::vector<std::unique_ptr<ScriptedMerger>> mergers;
   std::deque<EdgeNode> edges;
   SimulatedRuntime& viewer_host = simulation.add_host("viewers");
+  BrowserRuntime browser_runtime{viewer_host};
   std::deque<Recording> recordings;
   PeriodicTimer release_timer;
+};
+
+/// For tests that run once for each protocol.
+class ProtocolFixture : public testing::WithParamInterface<ViewerProtocol>, public EdgeFixture {
+ public:
+  static auto list_protocols() { return testing::Values(ViewerProtocol::native, ViewerProtocol::browser); }
+  static std::string get_name(const testing::TestParamInfo<ViewerProtocol>& info) {
+    return info.param == ViewerProtocol::native ? "native" : "browser";
+  }
+
+ protected:
+  ProtocolFixture() : EdgeFixture(GetParam()) {}
 };
 
 }  // namespace tracksplit

@@ -3,7 +3,7 @@
 namespace tracksplit {
 namespace {
 
-class RelayTreeTest : public EdgeFixture {
+class RelayTreeTest : public ProtocolFixture {
  protected:
   static constexpr size_t edge_count = 13;
 
@@ -43,13 +43,13 @@ class RelayTreeTest : public EdgeFixture {
   ScriptedChannel& channel = add_channel(first_channel);
 };
 
-TEST_F(RelayTreeTest, SmallAudienceGathersOnOneEdge) {
+TEST_P(RelayTreeTest, SmallAudienceGathersOnOneEdge) {
   add_viewers(4);
   EXPECT_EQ(count_edges_with("/gauges/live_feed_count"), 1);
   expect_all_live(50ms);
 }
 
-TEST_F(RelayTreeTest, LargeAudienceSpreadsWhileTheMergerKeepsOneSubscriber) {
+TEST_P(RelayTreeTest, LargeAudienceSpreadsWhileTheMergerKeepsOneSubscriber) {
   add_viewers(100);
   EXPECT_EQ(count_edges_with("/item_count"), edge_count);
   EXPECT_EQ(count_merger_subscriptions(), 1);
@@ -57,7 +57,7 @@ TEST_F(RelayTreeTest, LargeAudienceSpreadsWhileTheMergerKeepsOneSubscriber) {
   expect_all_live(50ms);
 }
 
-TEST_F(RelayTreeTest, ViewersOfASilentRootGatherOnOneEdgeAfterOneTimeout) {
+TEST_P(RelayTreeTest, ViewersOfASilentRootGatherOnOneEdgeAfterOneTimeout) {
   add_viewers(4);
   EdgeNode& root = find_root();
   root.host->pause();
@@ -67,7 +67,7 @@ TEST_F(RelayTreeTest, ViewersOfASilentRootGatherOnOneEdgeAfterOneTimeout) {
   expect_all_live(200ms);
 }
 
-TEST_F(RelayTreeTest, ViewersResumeAlthoughTheirNextEdgesAreSilentToo) {
+TEST_P(RelayTreeTest, ViewersResumeAlthoughTheirNextEdgesAreSilentToo) {
   add_viewers(4);
   for (size_t index = 0; index < 4; ++index) edges[index].host->pause();
   find_root().host->pause();
@@ -75,7 +75,7 @@ TEST_F(RelayTreeTest, ViewersResumeAlthoughTheirNextEdgesAreSilentToo) {
   expect_all_live(1800ms);
 }
 
-TEST_F(RelayTreeTest, ChildrenBypassAPausedRootAndReturnToIt) {
+TEST_P(RelayTreeTest, ChildrenBypassAPausedRootAndReturnToIt) {
   add_viewers(100);
   EdgeNode& root = find_root();
   root.host->pause();
@@ -87,7 +87,7 @@ TEST_F(RelayTreeTest, ChildrenBypassAPausedRootAndReturnToIt) {
   expect_all_live(200ms);
 }
 
-TEST_F(RelayTreeTest, TreeIsRebuiltWithoutADeadRoot) {
+TEST_P(RelayTreeTest, TreeIsRebuiltWithoutADeadRoot) {
   add_viewers(100);
   EdgeNode& root = find_root();
   const NodeId root_id = root.directory->get_self_id();
@@ -101,7 +101,7 @@ TEST_F(RelayTreeTest, TreeIsRebuiltWithoutADeadRoot) {
   expect_all_live(200ms);
 }
 
-TEST_F(RelayTreeTest, ChildrenBypassARootThatIsCutOffFromTheMergers) {
+TEST_P(RelayTreeTest, ChildrenBypassARootThatIsCutOffFromTheMergers) {
   add_viewers(100);
   const EdgeNode& root = find_root();
   for (SimulatedRuntime* host : merger_hosts) simulation.get_network().partition(*root.host, *host);
@@ -109,7 +109,7 @@ TEST_F(RelayTreeTest, ChildrenBypassARootThatIsCutOffFromTheMergers) {
   expect_all_live(1s);
 }
 
-TEST_F(RelayTreeTest, RelaysKeepHoldTimePrivacyAndTheEnd) {
+TEST_P(RelayTreeTest, RelaysKeepHoldTimePrivacyAndTheEnd) {
   channel.hold_time = 200ms;
   channel.is_private = true;
   add_viewers(100);
@@ -122,6 +122,8 @@ TEST_F(RelayTreeTest, RelaysKeepHoldTimePrivacyAndTheEnd) {
     EXPECT_NEAR((recording.arrival_times.back() - channel.released_ends[0] * bundle_interval) / 1ms, 200, 5);
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(, RelayTreeTest, ProtocolFixture::list_protocols(), ProtocolFixture::get_name);
 
 }  // namespace
 }  // namespace tracksplit

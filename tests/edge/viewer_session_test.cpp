@@ -8,7 +8,13 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-class ViewerSessionTest : public EdgeFixture {
+class ViewerSessionTest : public ProtocolFixture {
+ protected:
+  ScriptedChannel& channel = add_channel(first_channel);
+  EdgeNode& edge = add_edge();
+};
+
+class NativeSessionTest : public EdgeFixture {
  protected:
   /// Sends `messages` without the client library and returns the edge's first Error.
   template <class... Messages>
@@ -27,7 +33,7 @@ class ViewerSessionTest : public EdgeFixture {
   EdgeNode& edge = add_edge();
 };
 
-TEST_F(ViewerSessionTest, AllViewersAndLanguagesShareOneSubscription) {
+TEST_P(ViewerSessionTest, AllViewersAndLanguagesShareOneSubscription) {
   const Recording& spanish = add_viewer();
   const Recording& french = add_viewer({.language = "fr"});
   simulation.run_for(2s);
@@ -37,7 +43,7 @@ TEST_F(ViewerSessionTest, AllViewersAndLanguagesShareOneSubscription) {
   EXPECT_EQ(edge.get_metric("/counters/subscription_count"), 1);
 }
 
-TEST_F(ViewerSessionTest, NewViewerStartsAtTheLastJoinPointWithColdAndWarmCache) {
+TEST_P(ViewerSessionTest, NewViewerStartsAtTheLastJoinPointWithColdAndWarmCache) {
   simulation.run_for(70 * bundle_interval);
   const Recording& first = add_viewer();
   simulation.run_for(240 * bundle_interval);
@@ -49,7 +55,7 @@ TEST_F(ViewerSessionTest, NewViewerStartsAtTheLastJoinPointWithColdAndWarmCache)
   EXPECT_LT(edge.get_metric("/gauges/cached_bytes"), 1'200'000);
 }
 
-TEST_F(ViewerSessionTest, NewViewerNeverStartsAtADeltaFrame) {
+TEST_P(ViewerSessionTest, NewViewerNeverStartsAtADeltaFrame) {
   channel.join_offset = 5;
   simulation.run_for(70 * bundle_interval);
   const Recording& recording = add_viewer();
@@ -57,7 +63,7 @@ TEST_F(ViewerSessionTest, NewViewerNeverStartsAtADeltaFrame) {
   EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 90}));
 }
 
-TEST_F(ViewerSessionTest, ViewersNeverMoveToAnIncarnationThatIsWithdrawnWhileStarting) {
+TEST_P(ViewerSessionTest, ViewersNeverMoveToAnIncarnationThatIsWithdrawnWhileStarting) {
   const Recording& earlier = add_viewer();
   simulation.run_for(1s);
   add_channel(ChannelId{20});
@@ -72,7 +78,7 @@ TEST_F(ViewerSessionTest, ViewersNeverMoveToAnIncarnationThatIsWithdrawnWhileSta
   EXPECT_THAT(later.accepted_cursors, ElementsAre(Cursor{ChannelId{30}, 0}));
 }
 
-TEST_F(ViewerSessionTest, OldCursorIsReplayedAndThenJoinsTheLiveFeed) {
+TEST_P(ViewerSessionTest, OldCursorIsReplayedAndThenJoinsTheLiveFeed) {
   simulation.run_for(20s);
   const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 7}});
   simulation.run_for(2s);
@@ -82,7 +88,7 @@ TEST_F(ViewerSessionTest, OldCursorIsReplayedAndThenJoinsTheLiveFeed) {
   EXPECT_EQ(edge.get_metric("/gauges/replay_feed_count"), 0);
 }
 
-TEST_F(ViewerSessionTest, ReplayIsPacedByTheViewer) {
+TEST_P(ViewerSessionTest, ReplayIsPacedByTheViewer) {
   simulation.run_for(60s);
   Recording& recording = add_viewer({.cursor = Cursor{first_channel, 0}});
   ASSERT_TRUE(simulation.run_until([&] { return !recording.arrival_times.empty(); }, 1s));
@@ -96,14 +102,14 @@ TEST_F(ViewerSessionTest, ReplayIsPacedByTheViewer) {
   EXPECT_THAT(recording.interruptions, IsEmpty());
 }
 
-TEST_F(ViewerSessionTest, CursorAheadOfTheEdgeWaitsWithHeartbeats) {
+TEST_P(ViewerSessionTest, CursorAheadOfTheEdgeWaitsWithHeartbeats) {
   const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 100}});
   simulation.run_for(5s);
   EXPECT_THAT(recording.accepted_cursors, ElementsAre(Cursor{first_channel, 100}));
   expect_live(recording);
 }
 
-TEST_F(ViewerSessionTest, RefusalsNameTheirCause) {
+TEST_F(NativeSessionTest, RefusalsNameTheirCause) {
   add_channel(ChannelId{11}, "sport");
   view.removed_channels.insert(ChannelId{3});
   simulation.run_for(5s);
@@ -123,7 +129,7 @@ TEST_F(ViewerSessionTest, RefusalsNameTheirCause) {
   EXPECT_EQ(edge.get_metric("/item_count"), 0);
 }
 
-TEST_F(ViewerSessionTest, BadConnectionsGetAnErrorAndAffectNoViewer) {
+TEST_F(NativeSessionTest, BadConnectionsGetAnErrorAndAffectNoViewer) {
   const Recording& recording = add_viewer();
   const WatchRequest request{.channel = "news", .language = "es"};
   const Error timeout_error = receive_error().value();
@@ -137,7 +143,7 @@ TEST_F(ViewerSessionTest, BadConnectionsGetAnErrorAndAffectNoViewer) {
   EXPECT_THAT(recording.interruptions, IsEmpty());
 }
 
-TEST_F(ViewerSessionTest, StalledOutputDoesNotDelayAnother) {
+TEST_P(ViewerSessionTest, StalledOutputDoesNotDelayAnother) {
   const Recording& spanish = add_viewer();
   const Recording& french = add_viewer({.language = "fr"});
   simulation.run_for(1s);
@@ -150,7 +156,7 @@ TEST_F(ViewerSessionTest, StalledOutputDoesNotDelayAnother) {
   EXPECT_THAT(spanish.interruptions, IsEmpty());
 }
 
-TEST_F(ViewerSessionTest, LeaderChangeWithUnevenOutputsDeliversEachBundleOnce) {
+TEST_P(ViewerSessionTest, LeaderChangeWithUnevenOutputsDeliversEachBundleOnce) {
   const Recording& spanish = add_viewer();
   const Recording& french = add_viewer({.language = "fr"});
   simulation.run_for(1s);
@@ -170,7 +176,7 @@ TEST_F(ViewerSessionTest, LeaderChangeWithUnevenOutputsDeliversEachBundleOnce) {
   EXPECT_LT(french.get_longest_gap(), 460ms);
 }
 
-TEST_F(ViewerSessionTest, HoldTimeDelaysBundlesInOrder) {
+TEST_P(ViewerSessionTest, HoldTimeDelaysBundlesInOrder) {
   channel.hold_time = 300ms;
   const Recording& recording = add_viewer();
   simulation.run_for(1010ms);
@@ -182,7 +188,7 @@ TEST_F(ViewerSessionTest, HoldTimeDelaysBundlesInOrder) {
   expect_live(recording);
 }
 
-TEST_F(ViewerSessionTest, PrivatePicturesAreWithheld) {
+TEST_P(ViewerSessionTest, PrivatePicturesAreWithheld) {
   channel.is_private = true;
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
@@ -197,7 +203,7 @@ TEST_F(ViewerSessionTest, PrivatePicturesAreWithheld) {
   }
 }
 
-TEST_F(ViewerSessionTest, EndFollowsTheLastHeldBundle) {
+TEST_P(ViewerSessionTest, EndFollowsTheLastHeldBundle) {
   channel.hold_time = 500ms;
   const Recording& recording = add_viewer();
   simulation.run_for(2s);
@@ -208,7 +214,7 @@ TEST_F(ViewerSessionTest, EndFollowsTheLastHeldBundle) {
   EXPECT_EQ(recording.arrival_times.size(), channel.released_ends[0]);
 }
 
-TEST_F(ViewerSessionTest, ReplacedIncarnationIsReadToItsEndBeforeTheSuccessor) {
+TEST_P(ViewerSessionTest, ReplacedIncarnationIsReadToItsEndBeforeTheSuccessor) {
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
   const ScriptedChannel& successor = add_channel(ChannelId{20});
@@ -220,7 +226,7 @@ TEST_F(ViewerSessionTest, ReplacedIncarnationIsReadToItsEndBeforeTheSuccessor) {
   EXPECT_THAT(recording.interruptions, IsEmpty());
 }
 
-TEST_F(ViewerSessionTest, ViewerIsNotMovedToAnotherTimeline) {
+TEST_P(ViewerSessionTest, ViewerIsNotMovedToAnotherTimeline) {
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
   add_channel(ChannelId{20});
@@ -231,7 +237,7 @@ TEST_F(ViewerSessionTest, ViewerIsNotMovedToAnotherTimeline) {
   EXPECT_TRUE(recording.is_finished);
 }
 
-TEST_F(ViewerSessionTest, LostIncarnationIsLeftForGoodExceptByPinnedViewers) {
+TEST_F(NativeSessionTest, LostIncarnationIsLeftForGoodExceptByPinnedViewers) {
   const Recording& live = add_viewer();
   const Recording& pinned = add_viewer({.cursor = Cursor{first_channel, 0}, .pin_incarnation = true});
   simulation.run_for(1s);
@@ -250,7 +256,7 @@ TEST_F(ViewerSessionTest, LostIncarnationIsLeftForGoodExceptByPinnedViewers) {
   EXPECT_EQ(pinned.arrival_times.size(), channel.released_ends[0]);
 }
 
-TEST_F(ViewerSessionTest, CursorOfALostIncarnationContinuesOnTheSuccessor) {
+TEST_P(ViewerSessionTest, CursorOfALostIncarnationContinuesOnTheSuccessor) {
   channel.leader = NodeId::none;
   add_channel(ChannelId{20});
   const Recording& recording = add_viewer({.cursor = Cursor{first_channel, 5}});
@@ -259,7 +265,7 @@ TEST_F(ViewerSessionTest, CursorOfALostIncarnationContinuesOnTheSuccessor) {
   expect_live(recording);
 }
 
-TEST_F(ViewerSessionTest, SlowViewerIsToldSoAndDelaysNoOther) {
+TEST_P(ViewerSessionTest, SlowViewerIsToldSoAndDelaysNoOther) {
   Recording& slow = add_viewer();
   const Recording& fast = add_viewer();
   simulation.run_for(1s);
@@ -272,7 +278,7 @@ TEST_F(ViewerSessionTest, SlowViewerIsToldSoAndDelaysNoOther) {
   EXPECT_LT(fast.get_longest_gap(), 50ms);
 }
 
-TEST_F(ViewerSessionTest, CutOffEdgeSendsItsViewersElsewhere) {
+TEST_P(ViewerSessionTest, CutOffEdgeSendsItsViewersElsewhere) {
   const EdgeNode& other_edge = add_edge();
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
@@ -283,7 +289,7 @@ TEST_F(ViewerSessionTest, CutOffEdgeSendsItsViewersElsewhere) {
   expect_live(recording);
 }
 
-TEST_F(ViewerSessionTest, CutOffEdgeWithAStaleViewReleasesItsViewers) {
+TEST_P(ViewerSessionTest, CutOffEdgeWithAStaleViewReleasesItsViewers) {
   const EdgeNode& other_edge = add_edge();
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
@@ -297,7 +303,7 @@ TEST_F(ViewerSessionTest, CutOffEdgeWithAStaleViewReleasesItsViewers) {
   EXPECT_LT(recording.get_longest_gap(), 600ms);
 }
 
-TEST_F(ViewerSessionTest, ResumingViewersDoNotWaitForTheJoinPointOfANewFeed) {
+TEST_P(ViewerSessionTest, ResumingViewersDoNotWaitForTheJoinPointOfANewFeed) {
   const EdgeNode& other_edge = add_edge();
   const Recording& spanish = add_viewer();
   const Recording& french = add_viewer({.language = "fr"});
@@ -336,7 +342,7 @@ class StaleFeedTest : public ViewerSessionTest {
   }
 };
 
-TEST_F(StaleFeedTest, NewViewerJoinsLiveAfterAPause) {
+TEST_P(StaleFeedTest, NewViewerJoinsLiveAfterAPause) {
   edge.host->pause();
   simulation.run_for(9s);
   simulation.get_network().reset_connections(*edge.host);
@@ -344,7 +350,7 @@ TEST_F(StaleFeedTest, NewViewerJoinsLiveAfterAPause) {
   expect_live_join();
 }
 
-TEST_F(StaleFeedTest, NewViewerJoinsLiveAfterAPartition) {
+TEST_P(StaleFeedTest, NewViewerJoinsLiveAfterAPartition) {
   for (SimulatedRuntime* host : merger_hosts) simulation.get_network().partition(*edge.host, *host);
   simulation.run_for(4s);
   simulation.get_network().heal();
@@ -353,7 +359,7 @@ TEST_F(StaleFeedTest, NewViewerJoinsLiveAfterAPartition) {
   expect_live_join();
 }
 
-TEST_F(ViewerSessionTest, FeedSurvivesAnOutageOfAllEdges) {
+TEST_P(ViewerSessionTest, FeedSurvivesAnOutageOfAllEdges) {
   add_edge();
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
@@ -367,7 +373,7 @@ TEST_F(ViewerSessionTest, FeedSurvivesAnOutageOfAllEdges) {
   EXPECT_EQ(edge.get_metric("/counters/subscription_count"), 1);
 }
 
-TEST_F(ViewerSessionTest, EdgeThatCannotReachOnlyTheLeaderSendsItsViewersElsewhere) {
+TEST_P(ViewerSessionTest, EdgeThatCannotReachOnlyTheLeaderSendsItsViewersElsewhere) {
   const EdgeNode& other_edge = add_edge();
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
@@ -377,7 +383,7 @@ TEST_F(ViewerSessionTest, EdgeThatCannotReachOnlyTheLeaderSendsItsViewersElsewhe
   expect_live(recording);
 }
 
-TEST_F(ViewerSessionTest, EdgeThatHasNeverHeardTheLeaderSendsItsViewersElsewhere) {
+TEST_P(ViewerSessionTest, EdgeThatHasNeverHeardTheLeaderSendsItsViewersElsewhere) {
   const EdgeNode& other_edge = add_edge();
   simulation.get_network().partition(*edge.host, *merger_hosts[0]);
   const Recording& recording = add_viewer();
@@ -386,7 +392,7 @@ TEST_F(ViewerSessionTest, EdgeThatHasNeverHeardTheLeaderSendsItsViewersElsewhere
   expect_live(recording);
 }
 
-TEST_F(ViewerSessionTest, EdgeThatCannotHearANewLeaderSendsItsViewersElsewhere) {
+TEST_P(ViewerSessionTest, EdgeThatCannotHearANewLeaderSendsItsViewersElsewhere) {
   const EdgeNode& other_edge = add_edge();
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
@@ -398,7 +404,7 @@ TEST_F(ViewerSessionTest, EdgeThatCannotHearANewLeaderSendsItsViewersElsewhere) 
   expect_live(recording);
 }
 
-TEST_F(ViewerSessionTest, EdgeThatReachesOnlyOneFollowerSendsItsViewersElsewhere) {
+TEST_P(ViewerSessionTest, EdgeThatReachesOnlyOneFollowerSendsItsViewersElsewhere) {
   const EdgeNode& other_edge = add_edge();
   for (const size_t index : {0, 1}) simulation.get_network().partition(*edge.host, *merger_hosts[index]);
   const Recording& recording = add_viewer();
@@ -407,7 +413,7 @@ TEST_F(ViewerSessionTest, EdgeThatReachesOnlyOneFollowerSendsItsViewersElsewhere
   expect_live(recording);
 }
 
-TEST_F(ViewerSessionTest, ViewersWaitWhileTheChannelHasNoLeader) {
+TEST_P(ViewerSessionTest, ViewersWaitWhileTheChannelHasNoLeader) {
   add_edge();
   const Recording& recording = add_viewer();
   simulation.run_for(1s);
@@ -421,7 +427,7 @@ TEST_F(ViewerSessionTest, ViewersWaitWhileTheChannelHasNoLeader) {
   expect_live(recording);
 }
 
-TEST_F(ViewerSessionTest, FullEdgeRedirectsAndAFullClusterRefuses) {
+TEST_P(ViewerSessionTest, FullEdgeRedirectsAndAFullClusterRefuses) {
   edge.crash();
   view.nodes.erase(NodeId{101});
   const std::string first_address = add_edge({.max_viewer_count = 1}).address;
@@ -439,7 +445,7 @@ TEST_F(ViewerSessionTest, FullEdgeRedirectsAndAFullClusterRefuses) {
   expect_live(recordings[2]);
 }
 
-TEST_F(ViewerSessionTest, DrainMovesViewersGraduallyWithoutAGap) {
+TEST_P(ViewerSessionTest, DrainMovesViewersGraduallyWithoutAGap) {
   const EdgeNode& other_edge = add_edge();
   for (int count = 0; count < 100; ++count) add_viewer();
   simulation.run_for(1s);
@@ -457,7 +463,7 @@ TEST_F(ViewerSessionTest, DrainMovesViewersGraduallyWithoutAGap) {
   }
 }
 
-TEST_F(ViewerSessionTest, UnusedFeedIsUnsubscribed) {
+TEST_P(ViewerSessionTest, UnusedFeedIsUnsubscribed) {
   Recording& recording = add_viewer();
   simulation.run_for(1s);
   recording.viewer.reset();
@@ -465,6 +471,9 @@ TEST_F(ViewerSessionTest, UnusedFeedIsUnsubscribed) {
   EXPECT_EQ(count_merger_subscriptions(), 0);
   EXPECT_EQ(edge.get_metric("/gauges/live_feed_count"), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(, StaleFeedTest, ProtocolFixture::list_protocols(), ProtocolFixture::get_name);
+INSTANTIATE_TEST_SUITE_P(, ViewerSessionTest, ProtocolFixture::list_protocols(), ProtocolFixture::get_name);
 
 }  // namespace
 }  // namespace tracksplit

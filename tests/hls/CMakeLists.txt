@@ -1,5 +1,5 @@
 pkg_check_modules(clip_ffmpeg REQUIRED IMPORTED_TARGET libavformat libavcodec libavutil)
-add_component_test(hls tracksplit_hls tracksplit_stage PkgConfig::clip_ffmpeg)
+add_component_test(hls tracksplit_edge tracksplit_hls tracksplit_stage PkgConfig::clip_ffmpeg)
 target_sources(hls_test PRIVATE ../media_stage/clip.cpp)
 target_compile_definitions(hls_test PRIVATE STAGE_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
 
