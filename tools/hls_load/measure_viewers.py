@@ -122,18 +122,34 @@ def start_process(stack: ExitStack, arguments: list[str]) -> "subprocess.Popen[s
     return process
 
 
-def start_channels(stack: ExitStack, rtmp_address: str, http_address: str, channel_count: int) -> list[str]:
-    """Returns the path of each channel's incarnation."""
+def start_cluster(stack: ExitStack, program: str, arguments: list[str]) -> tuple[int, str, str]:
+    """Returns the edge's process id, and the RTMP and HTTP addresses."""
+    cluster = start_process(stack, [program, "local", "--free-ports", "--processor-cores=8", *arguments])
+    text = ""
+    while cluster.stdout and "is ready" not in (line := cluster.stdout.readline()):
+        text += line
+        if not line:
+            raise SystemExit("the cluster exited")
+    rtmp_address, http_address = (re.findall(rf"{name}=(\S+)", text)[0] for name in ("rtmp", "http"))
+    return int(re.findall(r"^edge-0 +(\d+)", text, re.MULTILINE)[0]), rtmp_address, http_address
+
+
+def publish_clip(stack: ExitStack, urls: list[str]) -> None:
     clip_path = stack.enter_context(tempfile.TemporaryDirectory()) + "/clip.flv"
     subprocess.run(
         ["ffmpeg", "-nostdin", "-v", "error", "-f", "lavfi", "-i", "testsrc2=s=1280x720:r=30", "-f", "lavfi",
          "-i", "sine=r=48000", "-t", "8", "-c:v", "libx264", "-preset", "veryfast", "-tune", "zerolatency",
          "-g", "60", "-b:v", "2500k", "-c:a", "aac", "-ac", "2", clip_path], check=True)
-    for index in range(channel_count):
+    for url in urls:
         start_process(stack, ["ffmpeg", "-v", "fatal", "-re", "-stream_loop", "-1", "-i", clip_path,
-                              "-c", "copy", "-f", "flv", f"rtmp://{rtmp_address}/live/channel-{index}"])
+                              "-c", "copy", "-f", "flv", url])
         # Channels do not complete their parts at the same instant.
-        time.sleep(0.27 / channel_count)
+        time.sleep(0.27 / len(urls))
+
+
+def start_channels(stack: ExitStack, rtmp_address: str, http_address: str, channel_count: int) -> list[str]:
+    """Returns the path of each channel's incarnation."""
+    publish_clip(stack, [f"rtmp://{rtmp_address}/live/channel-{index}" for index in range(channel_count)])
     time.sleep(WARMUP_S)
     paths = []
     for index in range(channel_count):
@@ -152,14 +168,7 @@ def main() -> None:
     options = parser.parse_args()
 
     with ExitStack() as stack:
-        cluster = start_process(stack, [options.program, "local", "--free-ports", "--processor-cores=8"])
-        text = ""
-        while cluster.stdout and "is ready" not in (line := cluster.stdout.readline()):
-            text += line
-            if not line:
-                parser.exit(1, "the cluster exited\n")
-        edge_id = int(re.findall(r"^edge-0 +(\d+)", text, re.MULTILINE)[0])
-        rtmp_address, http_address = (re.findall(rf"{name}=(\S+)", text)[0] for name in ("rtmp", "http"))
+        edge_id, rtmp_address, http_address = start_cluster(stack, options.program, [])
         channel_paths = start_channels(stack, rtmp_address, http_address, options.channel_count)
         idle_cores = measure_used_cores(edge_id, 2)
 
