@@ -60,7 +60,8 @@ EventLoopOptions make_loop_options(const NodeFlags& flags, const Config& config,
           ? node_files
           : TlsFiles{.certificate = security.client_certificate, .key = security.client_key};
   if (security.is_client_tls_enabled && !server_files.certificate.empty()) {
-    options.client_port_tls = std::make_shared<TlsContext>(TlsUsage::server, server_files);
+    options.client_port_tls =
+        std::make_shared<TlsContext>(TlsUsage::server, server_files, options.handshake_thread_count);
   }
   return options;
 }

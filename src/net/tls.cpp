@@ -5,6 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include <array>
+#include <mutex>
 #include <system_error>
 
 #include "core/check.h"
@@ -18,6 +19,21 @@ std::string take_error_reason() {
   if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
   const char* reason = ERR_reason_error_string(code);
   return reason != nullptr ? reason : "closed by the peer";
+}
+
+/// A handshake takes its library context's locks hundreds of times (journal/edge-threads.md). Index 0 is the
+/// default context. None is ever freed, because a session may outlive its TlsContext.
+OSSL_LIB_CTX* get_library_context(size_t index) {
+  static std::mutex mutex;
+  static std::array<OSSL_LIB_CTX*, 64> contexts{};
+  const std::lock_guard lock(mutex);
+  OSSL_LIB_CTX*& context = contexts.at(index);
+  if (index == 0 || context != nullptr) return context;
+  context = OSSL_LIB_CTX_new();
+  // The system's choice of providers applies here too. Its file is optional.
+  OSSL_LIB_CTX_load_config(context, nullptr);
+  ERR_clear_error();
+  return context;
 }
 
 void require_host(SSL* handle, const std::string& address) {
@@ -80,19 +96,31 @@ struct TlsTransport {
 TlsError::TlsError(const std::string& operation)
     : std::runtime_error(operation + ": " + take_error_reason()) {}
 
-TlsContext::TlsContext(TlsUsage usage, const TlsFiles& files)
-    : usage_(usage), handle_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
-  SSL_CTX* handle = handle_.get();
+TlsContext::TlsContext(TlsUsage usage, const TlsFiles& files, size_t thread_count) : usage_(usage) {
+  do {
+    handles_.emplace_back(SSL_CTX_new_ex(get_library_context(handles_.size()), nullptr, TLS_method()),
+                          SSL_CTX_free);
+    configure_handle(handles_.back().get(), files);
+  } while (handles_.size() < thread_count);
+}
+
+SSL_CTX* TlsContext::get_handle() const {
+  static std::atomic<size_t> thread_count = 0;
+  thread_local const size_t thread_index = thread_count++;
+  return handles_[thread_index % handles_.size()].get();
+}
+
+void TlsContext::configure_handle(SSL_CTX* handle, const TlsFiles& files) const {
   if (handle == nullptr) throw TlsError("cannot initialize TLS");
   SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(handle,
                            "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  // Handshakes run on the event loop, and P-384 makes them ten times as long (journal/transport-security.md).
+  // P-384 makes a handshake ten times as long (journal/transport-security.md).
   SSL_CTX_set1_groups_list(handle, "X25519:P-256:P-384");
   SSL_CTX_set_num_tickets(handle, 0);
   // An idle viewer then holds no record buffers.
-  if (usage != TlsUsage::peer) SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS);
-  if (usage != TlsUsage::client) {
+  if (usage_ != TlsUsage::peer) SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS);
+  if (usage_ != TlsUsage::client) {
     if (SSL_CTX_use_certificate_chain_file(handle, files.certificate.c_str()) != 1) {
       throw TlsError("cannot load the certificate " + files.certificate.string());
     }
@@ -104,16 +132,16 @@ TlsContext::TlsContext(TlsUsage usage, const TlsFiles& files)
       throw std::runtime_error("the certificate " + files.certificate.string() + " has expired");
     }
   }
-  if (usage == TlsUsage::server) return;
+  if (usage_ == TlsUsage::server) return;
   SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  if (usage == TlsUsage::pinned_client) {
+  if (usage_ == TlsUsage::pinned_client) {
     const auto is_pinned = [](X509_STORE_CTX* store, void* pinned) -> int {
       return X509_cmp(X509_STORE_CTX_get0_cert(store), static_cast<X509*>(pinned)) == 0 ? 1 : 0;
     };
     SSL_CTX_set_cert_verify_callback(handle, is_pinned, SSL_CTX_get0_certificate(handle));
     return;
   }
-  const bool uses_system_authorities = usage == TlsUsage::client && files.authority.empty();
+  const bool uses_system_authorities = usage_ == TlsUsage::client && files.authority.empty();
   if ((uses_system_authorities ? SSL_CTX_set_default_verify_paths(handle)
                                : SSL_CTX_load_verify_file(handle, files.authority.c_str())) != 1) {
     throw TlsError("cannot load the certificate authority " + files.authority.string());

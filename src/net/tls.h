@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 #include <stdexcept>
+#include <vector>
 
 #include "core/byte_queue.h"
 
@@ -40,15 +41,19 @@ enum class TlsUsage : uint8_t {
 /// TLS 1.3 settings, shared by any number of sessions and threads.
 class TlsContext {
  public:
-  /// Throws TlsError that names the unusable file.
-  TlsContext(TlsUsage usage, const TlsFiles& files);
+  /// `thread_count` threads can perform handshakes without contending for OpenSSL's locks. Throws TlsError
+  /// that names the unusable file.
+  TlsContext(TlsUsage usage, const TlsFiles& files, size_t thread_count = 1);
 
-  ssl_ctx_st* get_handle() const { return handle_.get(); }
+  /// That of the calling thread.
+  ssl_ctx_st* get_handle() const;
   TlsUsage get_usage() const { return usage_; }
 
  private:
+  void configure_handle(ssl_ctx_st* handle, const TlsFiles& files) const;
+
   TlsUsage usage_;
-  std::shared_ptr<ssl_ctx_st> handle_;
+  std::vector<std::shared_ptr<ssl_ctx_st>> handles_;
 };
 
 /// One side of a TLS connection. It performs no I/O: the caller sends get_output() and passes in what

@@ -84,7 +84,8 @@ def list_request_paths(origin: str, query: str, context: ssl.SSLContext) -> list
     for rendition in ("video", "audio", "captions"):
         directory = "/live/news/" + re.findall(rf"\d+/{rendition}[^/]*/", index)[0]
         paths.append(directory + "playlist.m3u8" + query)
-        paths.append(directory + re.findall(r'EXT-X-PART:DURATION=0.2.*URI="([^"]+)', fetch_text(paths[-1]))[-1])
+        part_names = re.findall(r'EXT-X-PART:DURATION=0.2.*URI="([^"]+)', fetch_text(paths[-1]))
+        paths.append(directory + part_names[-1])
     return paths
 
 
@@ -103,7 +104,8 @@ def measure_http(stack: ExitStack, program: str, directory: Path, cores: list[in
     paths = list_request_paths(origin, f"?token={playback_token}" if uses_tokens else "",
                                ssl.create_default_context(cafile=directory / "credentials/ca.crt"))
     (directory / "requests.lua").write_text(REQUEST_SCRIPT)
-    requests = measure_request_rate(edge_id, directory, ["-s", f"{directory}/requests.lua", origin, "--", *paths])
+    requests = measure_request_rate(
+        edge_id, directory, ["-s", f"{directory}/requests.lua", origin, "--", *paths])
     return {"handshakes": handshakes, "hls_requests": requests}
 
 
@@ -137,7 +139,8 @@ def main() -> None:
         read_output(options.program, "credentials", f"--authority={directory}/authority",
                     f"--output={directory}/credentials", "--hosts=127.0.0.1")
         (directory / "config.toml").write_text(
-            f"[edge]\nwrite_thread_count = {options.core_count}\nrequest_thread_count = {options.core_count}\n"
+            f"[edge]\nwrite_thread_count = {options.core_count}\n"
+            f"request_thread_count = {options.core_count}\n"
             f"[security]\nrequire_playback_tokens = {json.dumps(options.tokens)}\n")
         arguments = (stack, options.program, directory, edge_cores)
         result = (measure_browser_viewers(*arguments, options.browser_viewer_count)
