@@ -18,7 +18,11 @@ void read_mebibytes(const ConfigTable& table, std::string_view key, uint64_t& si
 
 void read_policy(const ConfigTable& table, ClusterPolicy& policy) {
   table.read("retention_s", policy.retention, 1ms);
-  table.read("headroom_fraction", policy.headroom_fraction, 0, 0.9);
+  table.read("headroom_fraction", policy.headroom.fraction, 0, 0.9);
+  table.read("spare_nodes", policy.headroom.spare_node_count, 1, 1000);
+  table.read("spare_zones", policy.headroom.spare_zone_count, 0, 1000);
+  table.read("max_node_utilization", policy.headroom.max_node_utilization, 0.1,
+             HeadroomPolicy().max_node_utilization);
   table.read("repair_delay_s", policy.repair_delay, 100ms);
   table.read("lost_timeout_s", policy.lost_timeout, 1s);
   if (policy.lost_timeout < policy.repair_delay)

@@ -24,6 +24,16 @@ StageConfig read_synthetic_stage(const ConfigTable& table, Source source) {
   return make_synthetic_stage_config(work);
 }
 
+/// Decoding is declared apart from the stage's own work, because every lane decodes every frame.
+void read_analyser_costs(const ConfigTable& table, PipelineStage& stage) {
+  table.read("decode_cpu_us", stage.config.decode_cpu_per_unit, 0us, max_stage_time);
+  table.read("decode_cpu_per_megapixel_us", stage.decode_cpu_per_megapixel, 0us, max_stage_time);
+  stage.config.cpu_per_unit += stage.config.decode_cpu_per_unit;
+  stage.cpu_per_megapixel += stage.decode_cpu_per_megapixel;
+  stage.thread_count = 1;
+  table.read("thread_count", stage.thread_count, 1, 1024);
+}
+
 PipelineStage read_stage(const ConfigTable& table) {
   PipelineStage stage;
   if (!table.read("name", stage.name)) table.reject("name", "is required");
@@ -41,10 +51,12 @@ PipelineStage read_stage(const ConfigTable& table) {
       table.reject("max_latency_ms", "is required");
     table.read("cpu_per_megapixel_us", stage.cpu_per_megapixel, 0us, max_stage_time);
     table.read("max_megapixels_per_second", stage.max_megapixels_per_second);
+    if (stage.source == Source::video) read_analyser_costs(table, stage);
     table.read_json("parameters", stage.config.parameters);
     // Raw video is withheld unless the configuration says that it may be shown.
     stage.config.privacy = stage.source == Source::video;
   }
+  table.read("min_lanes", stage.config.min_lane_count, 1, max_lane_count);
   table.read("privacy", stage.config.privacy);
   return stage;
 }

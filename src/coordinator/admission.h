@@ -4,15 +4,7 @@
 
 namespace tracksplit {
 
-/// What admission may reserve in a processor pool, after the failover headroom.
-struct PoolCapacity {
-  size_t node_count = 0;
-  int64_t microcores = 0;
-  /// Empty if some node has no track limit.
-  std::optional<int64_t> track_count;
-};
-
-PoolCapacity compute_pool_capacity(const ClusterState& state, Source pool);
+ProcessorCapacity compute_pool_capacity(const ClusterState& state, Source pool);
 
 /// Returns the refusal, unless both processor pools can take all tracks of `config` instead of `released`.
 std::optional<Error> check_processor_capacity(const ClusterState& state, const ChannelConfig& config,

@@ -4,6 +4,7 @@
 
 #include "coordinator/access_control.h"
 #include "coordinator/admission.h"
+#include "coordinator/lanes.h"
 #include "coordinator/placement.h"
 #include "coordinator/reservation_change.h"
 #include "coordinator/start_pacing.h"
@@ -63,6 +64,9 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
     start.config =
         expand_request(keeps_reservation ? combine_reservations(request, latest->config->request) : request,
                        state_.get_policy().pipelines, state_.get_policy().retention);
+    start.config = keeps_reservation
+                       ? split_into_lanes(start.config, get_lane_counts(*latest->config))
+                       : choose_lanes(start.config, compute_pool_capacity(state_, Source::video));
     if (start.is_continuation && latest != nullptr) inherit_operator_settings(start.config, *latest);
   } catch (const std::invalid_argument& error) {
     return on_open(Error{.code = ErrorCode::invalid_request, .message = error.what()});

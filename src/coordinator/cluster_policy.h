@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/pipeline.h"
+#include "coordinator/processor_capacity.h"
 
 namespace tracksplit {
 
@@ -8,9 +9,7 @@ namespace tracksplit {
 struct ClusterPolicy {
   std::vector<PipelineConfig> pipelines{make_synthetic_pipeline()};
   Duration retention = 60s;
-  /// The share of each processor pool that admission keeps free, from 0 to below 1. The pool's largest node
-  /// is kept free if that is more.
-  double headroom_fraction = 0;
+  HeadroomPolicy headroom;
   /// The replicas of a merger that has been silent for this long move to other mergers.
   Duration repair_delay = 1500ms;
   /// A merger that has been silent for this long is declared lost; any other node is removed.

@@ -25,21 +25,26 @@ ReplicaDemand compute_replica_demand(const ChannelConfig& config) {
   for (const Source source : all_sources) {
     const SourceRate& rate = config.request.rates[source];
     if (!rate.is_present()) continue;
-    // The log holds each source unit, and one result of about its size per track.
-    const int64_t copy_count = 1 + std::ranges::count(config.tracks, source, &TrackConfig::source);
-    const int64_t record_rate = copy_count * 1s / rate.unit_interval;
+    // The log holds each source unit, and one result of about its size per track. An analyser adds a small
+    // result per frame, and each of its lanes a copy that the leader sends.
+    int64_t copy_count = 1;
+    int64_t analyser_count = 0;
+    for (const TrackConfig& track : config.tracks) {
+      if (track.source != source) continue;
+      if (track.lane) {
+        analyser_count += track.lane->index == 0 ? 1 : 0;
+        demand.weight += rate.kbps / int64_t{replication_factor};
+      } else {
+        ++copy_count;
+      }
+    }
+    const int64_t record_rate = (copy_count + analyser_count) * 1s / rate.unit_interval;
     demand.kbps += copy_count * rate.kbps + record_rate * record_overhead_bytes * 8 / 1000;
     demand.weight += record_rate * weight_per_record;
   }
   demand.weight += demand.kbps;
   demand.disk_bytes = demand.kbps * ((config.retention + truncation_lag) / 1ms) / 8;
   return demand;
-}
-
-void PoolUsage::count_track(const TrackConfig& track, int sign) {
-  microcores += sign * static_cast<int64_t>(track.cost_microcores);
-  track_count += sign;
-  add_count(track_counts_by_cost, track.cost_microcores, sign);
 }
 
 ClusterState::ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snapshot)

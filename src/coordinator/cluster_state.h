@@ -30,15 +30,6 @@ struct MergerUsage {
   std::map<NodeId, int64_t> partners;
 };
 
-struct PoolUsage {
-  /// Adds (`sign` 1) or releases (`sign` -1) a track.
-  void count_track(const TrackConfig& track, int sign);
-
-  int64_t microcores = 0;
-  int64_t track_count = 0;
-  std::map<uint64_t, int64_t> track_counts_by_cost;
-};
-
 /// What the active coordinator knows of a node beyond its entry. It is not stored.
 struct NodeStatus {
   bool is_connected = false;

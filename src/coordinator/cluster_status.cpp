@@ -63,12 +63,13 @@ json describe_channel(const ClusterState& state, const ChannelEntry& channel) {
 }
 
 void add_pool_status(json& status, const ClusterState& state, Source pool) {
-  const PoolCapacity capacity = compute_pool_capacity(state, pool);
+  const ProcessorCapacity capacity = compute_pool_capacity(state, pool);
+  const std::optional<int64_t> track_count = capacity.get_usable_track_count();
   const PoolUsage& usage = state.get_pool_usage(pool);
-  const json description{{"node_count", capacity.node_count},
-                         {"usable_cores", static_cast<double>(capacity.microcores) / 1e6},
+  const json description{{"node_count", capacity.get_node_count()},
+                         {"usable_cores", static_cast<double>(capacity.get_usable_microcores()) / 1e6},
                          {"reserved_cores", static_cast<double>(usage.microcores) / 1e6},
-                         {"usable_track_count", capacity.track_count ? json(*capacity.track_count) : json()},
+                         {"usable_track_count", track_count ? json(*track_count) : json()},
                          {"reserved_track_count", usage.track_count}};
   status["pools"][get_pool_name(pool)] = description;
   for (const auto& [key, value] : description.items()) {

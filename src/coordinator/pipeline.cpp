@@ -3,19 +3,19 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 #include <stdexcept>
 
+#include "coordinator/lanes.h"
 #include "core/pipeline_selector.h"
+#include "protocol/lease_messages.h"
 #include "stage/media_stage_configs.h"
 #include "stage/synthetic_work.h"
 
 namespace tracksplit {
 namespace {
-
-/// What a processor spends on receiving, scheduling and answering one unit, apart from the stage itself.
-constexpr Duration processor_overhead_per_unit = 4us;
 
 constexpr size_t max_channel_name_size = 128;
 constexpr Duration min_unit_interval = 2ms;
@@ -76,6 +76,11 @@ const PipelineStage* find_stage(const PipelineConfig& pipeline, const std::strin
   return found == pipeline.stages.end() ? nullptr : &*found;
 }
 
+bool is_analyser(const PipelineConfig& pipeline, const PipelineStage& stage) {
+  return stage.source == Source::video &&
+         std::ranges::count(pipeline.stages, stage.name, &PipelineStage::input) != 0;
+}
+
 bool reads_transcribe_stage(const PipelineConfig& pipeline, const PipelineStage& stage) {
   const PipelineStage* input = find_stage(pipeline, stage.input);
   return input != nullptr && input->config.kind == transcribe_stage_kind;
@@ -112,8 +117,8 @@ void validate_stages(const PipelineConfig& pipeline) {
                 stage.config.max_latency >= 0us && stage.config.max_latency <= max_stage_latency,
             "stage \"{}\": cpu_us={} and max_latency_us={} must be within 0 to {}", stage.name,
             stage.config.cpu_per_unit.count(), stage.config.max_latency.count(), max_stage_latency.count());
-    require(stage.source == Source::audio || (stage.input.empty() && !stage.is_per_language),
-            "video stage \"{}\" can neither have an input nor run per language", stage.name);
+    require(stage.source == Source::audio || !stage.is_per_language,
+            "video stage \"{}\" cannot run per language", stage.name);
     require(stage.is_per_language || stage.supported_languages.empty(),
             "stage \"{}\" has supported_languages but does not run per language", stage.name);
     require(stage.source == Source::video ||
@@ -123,11 +128,17 @@ void validate_stages(const PipelineConfig& pipeline) {
     require(!reads_transcripts(stage.config) || reads_transcribe_stage(pipeline, stage),
             "stage \"{}\" of kind \"{}\" needs an input of kind \"{}\"", stage.name, stage.config.kind,
             transcribe_stage_kind);
+    require(stage.config.min_lane_count == 1 || is_analyser(pipeline, stage) ||
+                (stage.source == Source::video && stage.input.empty() &&
+                 stage.config.kind == synthetic_stage_kind),
+            "stage \"{}\" has min_lanes={}, but no video stage has it as its input", stage.name,
+            stage.config.min_lane_count);
     size_t depth = 1;
     if (!stage.input.empty()) {
       const PipelineStage* input = find_stage(pipeline, stage.input);
-      require(depths.contains(stage.input) && input->source == Source::audio,
-              "stage \"{}\": input \"{}\" is not an earlier audio stage", stage.name, stage.input);
+      require(depths.contains(stage.input) && input->source == stage.source,
+              "stage \"{}\": input \"{}\" is not an earlier {} stage", stage.name, stage.input,
+              stage.source == Source::video ? "video" : "audio");
       require(stage.is_per_language || !input->is_per_language,
               "stage \"{}\" must run per language, because its input \"{}\" does", stage.name, stage.input);
       require(stage.input != pipeline.caption_output,
@@ -139,7 +150,11 @@ void validate_stages(const PipelineConfig& pipeline) {
     require(depths.emplace(stage.name, depth).second, "stage \"{}\" is defined twice", stage.name);
   }
   const auto video_stage_count = std::ranges::count(pipeline.stages, Source::video, &PipelineStage::source);
-  require(video_stage_count == 1, "video_stage_count={}; expected 1", video_stage_count);
+  const auto analyser_count = std::ranges::count_if(
+      pipeline.stages, [&](const PipelineStage& stage) { return is_analyser(pipeline, stage); });
+  require(video_stage_count == analyser_count + 1,
+          "video_stage_count={}; expected 1, or a chain in which each is the input of the next",
+          video_stage_count);
 }
 
 void validate_output(const PipelineConfig& pipeline, std::string_view field, const std::string& stage_name) {
@@ -163,20 +178,51 @@ const PipelineConfig& select_pipeline(const std::string& name, MediaFormat forma
   return *found;
 }
 
-/// Returns the stage's CPU time for one picture, and refuses video that it cannot process in real time.
-Duration compute_picture_cost(const PipelineStage& stage, PictureSize size, const SourceRate& rate) {
+/// Returns the stage with its costs for pictures of `size`. Refuses video that it cannot process in real
+/// time.
+StageConfig scale_to_picture(const PipelineStage& stage, PictureSize size, const SourceRate& rate) {
   const double megapixels = static_cast<double>(size.get_pixel_count()) / 1e6;
   const double frame_rate = rate.is_present() ? 1.0s / rate.unit_interval : 0;
   require(stage.max_megapixels_per_second == 0 || megapixels * frame_rate <= stage.max_megapixels_per_second,
           "picture_size={} at frame_rate={:.0f} is {:.0f} megapixels per second, above "
           "max_megapixels_per_second={} of stage \"{}\": lower the resolution or the frame rate",
           size.format(), frame_rate, megapixels * frame_rate, stage.max_megapixels_per_second, stage.name);
-  return stage.config.cpu_per_unit + duration_cast<Duration>(stage.cpu_per_megapixel * megapixels);
+  StageConfig config = stage.config;
+  config.cpu_per_unit += duration_cast<Duration>(stage.cpu_per_megapixel * megapixels);
+  config.decode_cpu_per_unit += duration_cast<Duration>(stage.decode_cpu_per_megapixel * megapixels);
+  return config;
 }
 
-uint64_t compute_cost_microcores(const StageConfig& stage, const SourceRate& rate) {
-  if (!rate.is_present()) return 0;
-  return (stage.cpu_per_unit + processor_overhead_per_unit) * 1'000'000 / rate.unit_interval;
+/// Sets the track at video_track, and appends one lane for each analyser.
+void add_video_tracks(ChannelConfig& config, const PipelineConfig& pipeline, PictureSize size) {
+  const SourceRate& rate = config.request.rates.video;
+  std::optional<TrackIndex> analyser;
+  size_t lane_count = 0;
+  for (const PipelineStage& stage : pipeline.stages) {
+    if (stage.source != Source::video) continue;
+    TrackConfig track{.name = stage.name, .stage = scale_to_picture(stage, size, rate), .analyser = analyser};
+    track.cost_microcores = compute_cost_microcores(track.stage, rate);
+    if (analyser) track.stage.privacy |= config.tracks[*analyser].stage.privacy;
+    if (!is_analyser(pipeline, stage)) {
+      config.tracks[video_track] = std::move(track);
+      continue;
+    }
+    const uint64_t max_cost =
+        get_limit_microcores(Reservation::planned, stage.thread_count * uint64_t{1'000'000});
+    uint8_t& min_count = track.stage.min_lane_count;
+    while (max_cost != 0 && min_count <= max_lane_count &&
+           compute_cost_microcores(track.stage, rate, min_count) > max_cost)
+      ++min_count;
+    lane_count += min_count;
+    require(lane_count <= max_lane_count,
+            "stage \"{}\" with cpu_us={} thread_count={} at frame_interval_us={} exceeds the channel's "
+            "max_lane_count={}: lower the resolution or the frame rate",
+            stage.name, track.stage.cpu_per_unit.count(), stage.thread_count, rate.unit_interval.count(),
+            max_lane_count);
+    track.lane = Lane{};
+    analyser = config.tracks.size();
+    config.tracks.push_back(std::move(track));
+  }
 }
 
 }  // namespace
@@ -282,28 +328,23 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
     const size_t offset = find_stage(pipeline, stage_name)->is_per_language ? language_index : 0;
     return static_cast<TrackIndex>(first_tracks.at(stage_name) + offset);
   };
-  // The video stage comes first, at index video_track.
-  for (const Source source : all_sources) {
-    for (const PipelineStage& stage : pipeline.stages) {
-      if (stage.source != source) continue;
-      first_tracks[stage.name] = static_cast<TrackIndex>(config.tracks.size());
-      for (size_t index = 0; index < (stage.is_per_language ? languages.size() : 1); ++index) {
-        TrackConfig& track = config.tracks.emplace_back();
-        track.name = stage.is_per_language ? stage.name + "." + languages[index] : stage.name;
-        track.source = source;
-        const bool is_supported = stage.supported_languages.empty() ||
-                                  std::ranges::count(stage.supported_languages, languages[index]) != 0;
-        track.stage = is_supported ? stage.config : get_untranslated_config();
-        const std::string& input = is_supported ? stage.input : get_untranslated_input(pipeline, stage);
-        if (!input.empty()) track.input = get_track(input, index);
-        if (source == Source::video) {
-          track.stage.cpu_per_unit = compute_picture_cost(
-              stage, selector.picture_size.value_or(default_picture_size), request.rates.video);
-        }
-        track.cost_microcores = compute_cost_microcores(track.stage, request.rates[source]);
-      }
+  config.tracks.resize(video_track + 1);
+  for (const PipelineStage& stage : pipeline.stages) {
+    if (stage.source != Source::audio) continue;
+    first_tracks[stage.name] = static_cast<TrackIndex>(config.tracks.size());
+    for (size_t index = 0; index < (stage.is_per_language ? languages.size() : 1); ++index) {
+      TrackConfig& track = config.tracks.emplace_back();
+      track.name = stage.is_per_language ? stage.name + "." + languages[index] : stage.name;
+      track.source = Source::audio;
+      const bool is_supported = stage.supported_languages.empty() ||
+                                std::ranges::count(stage.supported_languages, languages[index]) != 0;
+      track.stage = is_supported ? stage.config : get_untranslated_config();
+      const std::string& input = is_supported ? stage.input : get_untranslated_input(pipeline, stage);
+      if (!input.empty()) track.input = get_track(input, index);
+      track.cost_microcores = compute_cost_microcores(track.stage, request.rates.audio);
     }
   }
+  add_video_tracks(config, pipeline, selector.picture_size.value_or(default_picture_size));
   if (!pipeline.original_output.empty()) {
     OutputConfig& output = config.outputs.emplace_back();
     output.language = original_language;

@@ -9,7 +9,9 @@ struct PipelineStage {
   /// The track name; "<name>.<language>" for a stage that runs per language.
   std::string name;
   Source source = Source::audio;
-  /// The name of an earlier audio stage, or empty to read the source.
+  /// The name of an earlier stage of the same source, or empty. An audio stage reads its results instead of
+  /// the source. A video stage reads them as annotations of the source frames, which makes that stage an
+  /// analyser.
   std::string input;
   /// One track per language of the channel. Required if `input` runs per language.
   bool is_per_language = false;
@@ -20,6 +22,10 @@ struct PipelineStage {
   Duration cpu_per_megapixel{};
   /// Video only: the most that one track processes in real time, or zero for no limit.
   uint32_t max_megapixels_per_second = 0;
+  /// Analysers only: the part of `cpu_per_megapixel` that is added to `config.decode_cpu_per_unit`.
+  Duration decode_cpu_per_megapixel{};
+  /// Analysers only: the cores that one lane can use, or zero for no limit.
+  uint32_t thread_count = 0;
 };
 
 struct PipelineConfig {
@@ -28,7 +34,7 @@ struct PipelineConfig {
   MediaFormat format = MediaFormat::synthetic;
   /// The languages of a request that lists none.
   std::vector<std::string> languages{"es", "fr", "de", "ja"};
-  /// Exactly one video stage, and at least one audio stage.
+  /// One chain of video stages, and at least one audio stage.
   std::vector<PipelineStage> stages;
   /// The stage whose result is the audio of each output.
   std::string audio_output = "translate";
@@ -66,8 +72,8 @@ bool blurs_faces(const PipelineConfig& pipeline);
 /// Throws std::invalid_argument that names the defective stage or field.
 void validate_pipeline(const PipelineConfig& pipeline);
 
-/// Builds the tracks and outputs of a channel from valid `pipelines`. Throws std::invalid_argument that names
-/// the field of `request` that is invalid or exceeds its limit.
+/// Builds the tracks and outputs of a channel from valid `pipelines`, with one lane for each analyser. Throws
+/// std::invalid_argument that names the field of `request` that is invalid or exceeds its limit.
 ChannelConfig expand_request(const ChannelRequest& request, const std::vector<PipelineConfig>& pipelines,
                              Duration retention);
 

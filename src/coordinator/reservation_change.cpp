@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "coordinator/admission.h"
+#include "coordinator/lanes.h"
 #include "core/reservation.h"
 
 namespace tracksplit {
@@ -17,7 +18,12 @@ std::optional<Error> raise_reservation(ClusterState& state, ChannelId id, const 
 
   ChannelConfig raised = reserved;
   try {
-    adopt_reservation(raised, expand_request(combined, state.get_policy().pipelines, reserved.retention));
+    const LaneCounts lane_counts = get_lane_counts(reserved);
+    const ChannelConfig needed = split_into_lanes(
+        expand_request(combined, state.get_policy().pipelines, reserved.retention), lane_counts);
+    if (get_lane_counts(needed) != lane_counts)
+      return make_capacity_refusal("video lanes", "a live channel cannot get more lanes; restart it");
+    adopt_reservation(raised, needed);
   } catch (const std::invalid_argument& error) {
     return Error{.code = ErrorCode::invalid_request, .message = error.what()};
   }

@@ -67,17 +67,39 @@ struct StageConfig {
   Duration max_latency{};
   /// Public viewers never receive this stage's unprocessed input.
   bool privacy = false;
+  /// Video: the part of `cpu_per_unit` that a lane spends on the frames of the other lanes too.
+  Duration decode_cpu_per_unit{};
+  /// Video: fewer lanes cannot keep up, however large their processors are.
+  uint8_t min_lane_count = 1;
 
   bool operator==(const StageConfig&) const = default;
 };
 
+/// Of one channel. Lanes do not count as tracks here.
 inline constexpr size_t max_track_count = 32;
+inline constexpr size_t max_lane_count = 32;
 inline constexpr size_t max_language_count = 16;
 /// The name of the output with the source's own language. If a channel has it, it is the first.
 inline constexpr std::string_view original_language = "original";
 inline constexpr size_t max_output_count = max_language_count + 1;
 /// The longest chain of stages from a source to an output.
 inline constexpr size_t max_stage_depth = 4;
+
+/// The positions that a track decides: every `count`-th one.
+struct Lane {
+  uint8_t index = 0;
+  uint8_t count = 1;
+
+  bool contains(Position position) const { return find_next(position) == position; }
+  /// Returns its first position at or after `position`.
+  Position find_next(Position position) const {
+    return count == 1 ? position : position + (index + count - position % count) % count;
+  }
+  bool operator==(const Lane&) const = default;
+};
+
+/// A lane's name is that of its stage, this character and its index.
+inline constexpr char lane_separator = '#';
 
 struct TrackConfig {
   static constexpr size_t base_field_count = 5;
@@ -89,7 +111,13 @@ struct TrackConfig {
   StageConfig stage;
   /// Reserved processor time, in millionths of a core.
   uint64_t cost_microcores = 0;
+  /// Set for a lane of an analyser, which decodes every frame and returns annotations for its own frames.
+  std::optional<Lane> lane;
+  /// Video: the first of the consecutive lanes whose annotations accompany this track's source frames.
+  std::optional<TrackIndex> analyser;
 
+  Lane get_lane() const { return lane.value_or(Lane{}); }
+  std::string get_name_without_lane() const { return name.substr(0, name.find(lane_separator)); }
   bool operator==(const TrackConfig&) const = default;
 };
 
@@ -103,7 +131,7 @@ struct OutputConfig {
   bool operator==(const OutputConfig&) const = default;
 };
 
-/// Every channel has exactly one video track, shared by all outputs.
+/// The track that renders the video of all outputs. Lanes follow the audio tracks.
 inline constexpr TrackIndex video_track = 0;
 
 /// Immutable for the life of an incarnation.

@@ -38,6 +38,8 @@ inline constexpr uint8_t stage_result = keyframe | untranslated | repeated;
 }  // namespace unit_flags
 
 inline constexpr size_t max_payload_size = 4 * 1024 * 1024;
+/// Of an analyser's result for one frame.
+inline constexpr size_t max_annotation_size = 64 * 1024;
 inline constexpr Duration max_unit_duration = 10s;
 /// Bounds timestamps so that sums of a few of them cannot overflow.
 inline constexpr Duration max_timestamp_magnitude{int64_t{1} << 60};

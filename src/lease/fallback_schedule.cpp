@@ -3,8 +3,11 @@
 namespace tracksplit {
 
 FallbackSchedule::FallbackSchedule(const ChannelConfig& config, TrackIndex index, const LeaseTiming& timing)
-    : timing_(timing), playout_delay_(config.request.playout_delay), can_stall_output_(index == video_track) {
-  for (std::optional track = index; track; track = config.tracks[*track].input) {
+    : timing_(timing),
+      playout_delay_(config.request.playout_delay),
+      can_stall_output_(config.tracks[index].source == Source::video) {
+  const auto upstream = can_stall_output_ ? &TrackConfig::analyser : &TrackConfig::input;
+  for (std::optional track = index; track; track = config.tracks[*track].*upstream) {
     declared_delay_ += config.tracks[*track].stage.max_latency;
     if (track != index) upstream_margin_ += LeaseTiming::downstream_margin;
   }

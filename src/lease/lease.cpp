@@ -19,22 +19,28 @@ Lease::Lease(ProcessorHandle processor, const OfferLease& offer, LeaseEffects& e
       processor_(std::move(processor)),
       node_(processor_->entry.id),
       key_(offer.lease),
+      lane_(offer.track.get_lane()),
       start_time_(now),
       reservation_{key_, offer.reservation, offer.viewer_count, offer.track.cost_microcores} {
   send(offer);
 }
 
-Lease::Lease(ProcessorHandle processor, const ResumeLease& request, LeaseEffects& effects, Instant now)
+Lease::Lease(ProcessorHandle processor, const ResumeLease& request, Lane lane, LeaseEffects& effects,
+             Instant now)
     : effects_(effects),
       processor_(std::move(processor)),
       node_(processor_->entry.id),
       key_(request.lease),
+      lane_(lane),
       has_input_(request.watermark),
       next_position_(request.watermark.value_or(0)),
       unsent_resume_(std::make_unique<ResumeLease>(request)),
       start_time_(now),
       reservation_{key_, request.watermark ? Reservation::failover : Reservation::standby} {
-  if (request.watermark) start_processing(*request.watermark);
+  if (!request.watermark) return;
+  start_processing(*request.watermark);
+  // The stage is past its decode-only units, so the frames of other lanes are repeated as live ones.
+  slots_ = SlidingWindow<Slot>(*request.watermark);
 }
 
 Lease::~Lease() { set_phase(Phase::idle); }
@@ -66,8 +72,16 @@ void Lease::start_processing(Position first_position) {
   TRACKSPLIT_CHECK(first_position >= next_position_);
   set_phase(Phase::processing);
   probe_time_.reset();
-  first_position_ = result_end_ = first_position;
-  slots_ = SlidingWindow<Slot>(first_position);
+  first_position_ = result_end_ = lane_.find_next(first_position);
+  slots_ = SlidingWindow<Slot>(first_position_);
+}
+
+void Lease::attach_analysis(const Input& input, Work& work) const {
+  Analysis analysis = input.buffers.get_analysis(key_.track, work.position);
+  work.annotation = std::move(analysis.annotation);
+  if (analysis.fallback_reason == FallbackReason::none) return;
+  work.unit.flags |= unit_flags::fallback;
+  if (input.track.stage.privacy && !input.track.lane) work.unit.flags |= unit_flags::withheld;
 }
 
 bool Lease::send_input(const Input& input, Instant now) {
@@ -83,15 +97,16 @@ bool Lease::send_input(const Input& input, Instant now) {
     start_processing(input.watermark);
   }
   if (!has_input_) [[unlikely]] {
-    next_position_ =
-        input.buffers.find_decode_start(input.source, is_processing ? first_position_ : input.watermark);
+    next_position_ = input.buffers.find_decode_start(input.track.source,
+                                                     is_processing ? first_position_ : input.watermark);
   }
   for (; next_position_ < input.end; ++next_position_) {
     const bool is_replay = input.end - next_position_ > max_live_backlog;
     if (processor_->queued_size > (is_replay ? max_queued_size_for_replay : max_queued_size)) return false;
     Work work{key_, next_position_, input.committed_end, input.buffers.get_input(key_.track, next_position_)};
-    if (is_processing && next_position_ >= first_position_) {
-      slots_.push_back({.send_time = now});
+    if (is_processing && next_position_ == slots_.get_end()) {
+      if (input.track.analyser && lane_.contains(next_position_)) attach_analysis(input, work);
+      slots_.push_back({.send_time = now, .is_withheld = work.unit.has_flag(unit_flags::withheld)});
       last_send_time_ = now;
     } else {
       work.unit.flags |= unit_flags::decode_only;
@@ -110,7 +125,7 @@ bool Lease::send_input(const Input& input, Instant now) {
 
 std::optional<Duration> Lease::store_result(WorkResult result, Instant now) {
   const Position position = result.position;
-  if (position < result_end_ || !slots_.contains(position)) return std::nullopt;
+  if (position < result_end_ || !slots_.contains(position) || !lane_.contains(position)) return std::nullopt;
   Slot& slot = slots_[position];
   slot.result = {.track = key_.track,
                  .flags = static_cast<uint8_t>(result.flags & unit_flags::stage_result),
@@ -120,7 +135,8 @@ std::optional<Duration> Lease::store_result(WorkResult result, Instant now) {
                  .payload = std::move(result.payload)};
   if (position == result_end_) {
     first_sampled_position_ = std::min(first_sampled_position_, slots_.get_end());
-    while (slots_.contains(result_end_) && slots_[result_end_].result.epoch != Epoch{}) ++result_end_;
+    while (slots_.contains(result_end_) && slots_[result_end_].result.epoch != Epoch{})
+      result_end_ += lane_.count;
     const Duration elapsed = now - std::exchange(last_progress_time_, now);
     const Duration backlog = now - find_oldest_send_time().value_or(now);
     backlog_allowance_ = std::clamp(backlog_allowance_ - elapsed / max_catch_up_ratio, 0us, backlog);

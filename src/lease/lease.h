@@ -21,7 +21,7 @@ class Lease {
   /// Sends the offer. `effects` must outlive the lease.
   Lease(ProcessorHandle processor, const OfferLease& offer, LeaseEffects& effects, Instant now);
   /// Continues an earlier leader's lease. `request` is sent with the first input, once the processor is up.
-  Lease(ProcessorHandle processor, const ResumeLease& request, LeaseEffects& effects, Instant now);
+  Lease(ProcessorHandle processor, const ResumeLease& request, Lane lane, LeaseEffects& effects, Instant now);
   ~Lease();
   Lease(const Lease&) = delete;
   Lease& operator=(const Lease&) = delete;
@@ -52,7 +52,7 @@ class Lease {
   void start_warming() { set_phase(Phase::warming); }
   /// Takes a LeaseWarm. Returns false, and probes again, while the stage is still reducing a backlog.
   bool finish_probe(Duration max_round_trip, Instant now);
-  /// `first_position` must not have been sent yet.
+  /// `first_position` must not have been sent yet. A lane starts at its next own position.
   void start_processing(Position first_position);
   /// Sends ReleaseLease or DetachLease.
   template <class Message>
@@ -62,7 +62,7 @@ class Lease {
 
   struct Input {
     const TrackBuffers& buffers;
-    Source source = Source::video;
+    const TrackConfig& track;
     Position committed_end = 0;
     Position watermark = 0;
     Position end = 0;
@@ -84,7 +84,13 @@ class Lease {
   }
   /// Returns the latest keyframe up to `position`, if the results from there to it fit into one record.
   std::optional<Position> find_keyframe(Position position);
-  void drop_results_before(Position position) { slots_.drop_before(std::min(position, result_end_)); }
+  void drop_results_before(Position position) {
+    slots_.drop_before(std::min({position, result_end_, slots_.get_end()}));
+  }
+  /// True if the unit at `position` was sent with a picture that its result must not show.
+  bool is_withheld(Position position) const {
+    return slots_.contains(position) && slots_[position].is_withheld;
+  }
 
   /// When the oldest unit without a result, or the probe, was sent.
   std::optional<Instant> find_oldest_send_time() const {
@@ -98,6 +104,7 @@ class Lease {
  private:
   struct Slot {
     Instant send_time;
+    bool is_withheld = false;
     /// Has the zero epoch until it arrives.
     DecisionRecord result;
   };
@@ -107,11 +114,13 @@ class Lease {
     effects_.messages.push_back({processor_.get(), std::move(message)});
   }
   void set_phase(Phase phase);
+  void attach_analysis(const Input& input, Work& work) const;
 
   LeaseEffects& effects_;
   ProcessorHandle processor_;
   NodeId node_;
   LeaseKey key_;
+  Lane lane_;
   Phase phase_ = Phase::idle;
   bool is_accepted_ = false;
   bool is_ready_ = false;
@@ -119,7 +128,7 @@ class Lease {
   bool is_flushed_ = false;
   Position next_position_ = 0;
   Position first_position_ = 0;
-  /// The first position without a result.
+  /// The first position of `lane_` without a result.
   Position result_end_ = 0;
   /// The first position that was sent after the first result.
   Position first_sampled_position_ = std::numeric_limits<Position>::max();

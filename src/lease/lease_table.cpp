@@ -24,7 +24,13 @@ LeaseTable::LeaseTable(const LeaseEnvironment& environment, ChannelId channel, T
     tracks_.emplace_back(context_, index,
                          get_pending_span(buffers.get_units()[track.source], buffers.get_watermark(index)),
                          now);
-    (track.input ? downstream_tracks_[*track.input] : source_readers_[track.source]) |= 1U << index;
+    const TrackSet reader = TrackSet{1} << index;
+    if (track.analyser) {
+      for (size_t lane = 0; lane < config.tracks[*track.analyser].get_lane().count; ++lane)
+        downstream_tracks_[*track.analyser + lane] |= reader;
+    } else {
+      (track.input ? downstream_tracks_[*track.input] : source_readers_[track.source]) |= reader;
+    }
   }
   pending_tracks_ = get_all_tracks();
 
@@ -85,7 +91,7 @@ bool LeaseTable::scatter(Instant now) {
   }
   for (TrackSet tracks = pending_tracks_; tracks != 0; tracks &= tracks - 1) {
     const int index = std::countr_zero(tracks);
-    if (tracks_[index].send_input(now)) pending_tracks_ &= ~(1U << index);
+    if (tracks_[index].send_input(now)) pending_tracks_ &= ~(TrackSet{1} << index);
     if (index == video_track) hedge_time_ = tracks_[index].get_hedge_time();
   }
   return pending_tracks_ == 0;

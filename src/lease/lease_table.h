@@ -8,8 +8,8 @@ namespace tracksplit {
 /// to the tracks that read it. It performs no I/O: each call adds to the environment's LeaseEffects.
 class LeaseTable {
  public:
-  using TrackSet = uint32_t;
-  static_assert(max_track_count <= std::numeric_limits<TrackSet>::digits);
+  using TrackSet = uint64_t;
+  static_assert(max_track_count + max_lane_count <= std::numeric_limits<TrackSet>::digits);
 
   /// `state` has applied the whole log.
   LeaseTable(const LeaseEnvironment& environment, ChannelId channel, Term term, const MergeState& state,
@@ -26,7 +26,7 @@ class LeaseTable {
     const bool was_serving = track.get_state() == TrackState::serving;
     track.handle(processor, std::move(message), now);
     pending_tracks_ |= downstream_tracks_[index];
-    if (!was_serving || track.get_state() != TrackState::serving) pending_tracks_ |= 1U << index;
+    if (!was_serving || track.get_state() != TrackState::serving) pending_tracks_ |= TrackSet{1} << index;
     if (index == video_track) hedge_time_ = track.get_hedge_time();
   }
   void handle_disconnect(NodeId processor, Instant now);
@@ -54,10 +54,12 @@ class LeaseTable {
   void prefetch_tracks(TrackSet tracks, size_t depth) const;
   /// The tracks whose state a result of track `index` may change.
   TrackSet get_dependent_tracks(TrackIndex index) const {
-    return index < tracks_.size() ? 1U << index | downstream_tracks_[index] : 0;
+    return index < tracks_.size() ? TrackSet{1} << index | downstream_tracks_[index] : 0;
   }
   TrackSet get_source_readers(Source source) const { return source_readers_[source]; }
-  TrackSet get_all_tracks() const { return ~TrackSet{0} >> (max_track_count - tracks_.size()); }
+  TrackSet get_all_tracks() const {
+    return ~TrackSet{0} >> (std::numeric_limits<TrackSet>::digits - tracks_.size());
+  }
 
  private:
   std::vector<Track> tracks_;

@@ -21,12 +21,13 @@ double compute_utilization(const ProcessorView& processor, LeaseUsage added = {}
   const LeaseUsage usage = processor.load->reserved + processor.offered + added;
   const NodeEntry& entry = processor.entry;
   return std::max(
-      static_cast<double>(usage.microcores) /
+      static_cast<double>(usage.microcores + processor.load->unreserved_microcores) /
           static_cast<double>(std::max<uint64_t>(entry.capacity_microcores, 1)),
       entry.max_item_count == 0 ? 0.0 : static_cast<double>(usage.track_count) / entry.max_item_count);
 }
 
-/// Judges by the reported load alone; the processor itself has the last word.
+/// Judges by the reported load alone; the processor itself has the last word. Only a duplicate yields to the
+/// measured load: any other track is better off on a busy processor than on none.
 bool has_room(const ProcessorView& processor, const PlacementRequest& request) {
   const ProcessorLoad& load = *processor.load;
   // A standby is of use only where its failover would fit.
@@ -38,9 +39,17 @@ bool has_room(const ProcessorView& processor, const PlacementRequest& request) {
   if (reservation == Reservation::duplicate && request.viewer_count / 2 < load.min_duplicate_viewer_count) {
     usage = usage + load.duplicates;
   }
+  if (reservation == Reservation::duplicate) usage.microcores += load.unreserved_microcores;
   const NodeEntry& entry = processor.entry;
   return usage.microcores <= get_limit_microcores(reservation, entry.capacity_microcores) &&
          (entry.max_item_count == 0 || usage.track_count <= entry.max_item_count);
+}
+
+bool displaces_lane(const ProcessorView& processor, const PlacementRequest& request) {
+  if (request.lane_microcores <= request.cost_microcores) return false;
+  const uint64_t limit = get_limit_microcores(Reservation::planned, processor.entry.capacity_microcores);
+  const uint64_t room = limit - std::min(limit, (processor.load->reserved + processor.offered).microcores);
+  return room % request.lane_microcores < request.cost_microcores;
 }
 
 /// The processor with the lowest score is preferred.
@@ -128,7 +137,7 @@ void ProcessorPlacement::update_move_budget(double sharing_merger_count, double 
 
 ProcessorHandle ProcessorPlacement::find_best(const PlacementRequest& request, Instant now) const {
   const ProcessorHandle* best = nullptr;
-  std::tuple<bool, bool, bool, double> best_rank;
+  std::tuple<bool, bool, bool, bool, double> best_rank;
   for (const auto& [id, processor] : processors_) {
     const bool is_penalized = is_last_resort(*processor, now);
     if (!is_usable(*processor) ||
@@ -137,7 +146,7 @@ ProcessorHandle ProcessorPlacement::find_best(const PlacementRequest& request, I
       continue;
     }
     const std::tuple rank(!processor->is_responsive(), is_penalized, contains(request.avoided, id),
-                          compute_score(*processor, request));
+                          displaces_lane(*processor, request), compute_score(*processor, request));
     if (best == nullptr || rank < best_rank) {
       best = &processor;
       best_rank = rank;
@@ -165,8 +174,8 @@ ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& hold
     const bool improves_balance =
         holder.load &&
         compute_utilization(*target, {2 * request.cost_microcores, 2}) <= compute_utilization(holder);
-    if (contains(request.avoided, target->entry.id) || now - target->up_time < min_uptime_for_moves ||
-        !(improves_balance || must_vacate(holder, now))) {
+    if (contains(request.avoided, target->entry.id) || displaces_lane(*target, request) ||
+        now - target->up_time < min_uptime_for_moves || !(improves_balance || must_vacate(holder, now))) {
       return nullptr;
     }
     --move_budget_;

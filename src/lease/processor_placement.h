@@ -55,6 +55,8 @@ struct PlacementRequest {
   std::span<const NodeId> excluded;
   /// Taken only if no other processor has room.
   std::span<const NodeId> avoided;
+  /// A renderer prefers the room that is too small for one of its lanes, which cost this much.
+  uint64_t lane_microcores = 0;
 };
 
 /// Chooses among the video or audio processors that one merger works with. It performs no I/O.

@@ -12,26 +12,27 @@ Track::Track(TrackContext& context, TrackIndex index, Duration pending_span, Ins
       config_(context.state.get_config().tracks[index]),
       index_(index),
       source_(config_.source),
+      lane_(config_.get_lane()),
       latency_(config_.stage.max_latency),
       schedule_(context.state.get_config(), index, context.timing),
       next_standby_time_(now + LeaseTiming::speculation_interval) {
   const Position watermark = get_watermark();
-  if (watermark > buffers_.get_units()[source_].get_first()) {
+  if (watermark >= buffers_.get_units()[source_].get_first() + lane_.count) {
     const Duration past_stall = std::max(pending_span - get_declared_delay(), 0us);
     const Duration max_stall =
         std::max(LeaseTiming::max_stall / 2 - past_stall, LeaseTiming::max_replay_time);
     if (pending_span > 0us) schedule_.set_inherited_delay(pending_span, max_stall);
     is_last_decision_fallback_ =
-        buffers_.get_decision(index, watermark - 1).fallback_reason != FallbackReason::none;
+        buffers_.get_decision(index, watermark - lane_.count).fallback_reason != FallbackReason::none;
   }
   const TrackLease& grant = context.state.get_lease(index);
   last_node_ = grant.processor;
-  holder_ = resume_lease(grant.epoch, grant.processor, watermark, now);
+  holder_ = resume_lease(grant.epoch, grant.processor, get_resume_position(), now);
   if (holder_) state_ = TrackState::serving;
 
   const CandidateRecord& inherited = grant.inherited_candidate;
   std::optional<Position> first_position = inherited.first_position;
-  if (first_position) first_position = std::max(*first_position, watermark);
+  if (first_position) first_position = std::max(*first_position, get_resume_position());
   candidate_ = resume_lease(inherited.epoch, inherited.processor, first_position, now);
   if (!candidate_) return;
   is_slow_to_start_ = true;
@@ -44,9 +45,15 @@ std::unique_ptr<Lease> Track::resume_lease(Epoch epoch, NodeId node, std::option
   ProcessorHandle processor = get_placement().find_processor(node);
   if (epoch == Epoch{} || processor == nullptr) return nullptr;
   const ResumeLease request{{context_.channel, index_, epoch}, context_.last_epoch.term, watermark};
-  auto lease = std::make_unique<Lease>(std::move(processor), request, context_.effects, now);
+  auto lease = std::make_unique<Lease>(std::move(processor), request, lane_, context_.effects, now);
   lease->reserve_capacity(lease->get_reservation(), 0, config_.cost_microcores);
   return lease;
+}
+
+Position Track::get_resume_position() const {
+  const Position watermark = get_watermark();
+  return watermark -
+         std::min<Position>(lane_.count - 1, watermark - buffers_.get_units()[source_].get_first());
 }
 
 bool Track::is_new() const {
@@ -118,9 +125,12 @@ bool Track::send_input(Instant now) {
   const auto& units = buffers_.get_units()[source_];
   // A candidate does not hold the buffers back.
   if (candidate_ && candidate_->has_lost_input(units.get_first())) end_candidate();
+  // Nor does a lane with the frames of other lanes, which a congested link may not have taken yet.
+  if (holder_ && holder_->has_lost_input(units.get_first()))
+    end_holder("its input is no longer buffered", now);
   const Position end = buffers_.get_input_end(index_);
   const Lease::Input input{.buffers = buffers_,
-                           .source = source_,
+                           .track = config_,
                            .committed_end = committed_end_,
                            .watermark = get_watermark(),
                            .end = end,
@@ -132,7 +142,7 @@ bool Track::send_input(Instant now) {
 void Track::tick(Instant now) {
   const MergeState& state = context_.state;
   if (!state.get_config().request.rates[source_].is_present() ||
-      (state.get_input().is_ended && get_watermark() == buffers_.get_units()[source_].get_end())) {
+      (state.get_input().is_ended && get_watermark() >= buffers_.get_units()[source_].get_end())) {
     if (holder_) std::exchange(holder_, nullptr)->send_end<ReleaseLease>();
     end_candidate();
     state_ = TrackState::finished;
@@ -183,7 +193,7 @@ void Track::supervise_holder(Instant now) {
     // Without input, no result will ever show that the candidate has caught up.
     const Position watermark = get_watermark();
     if (candidate_->get_phase() == Lease::Phase::processing &&
-        candidate_->get_first_position() == watermark && watermark == buffers_.get_input_end(index_) &&
+        candidate_->get_first_position() == watermark && watermark >= buffers_.get_input_end(index_) &&
         now - holder_->get_last_send_time() > context_.timing.get_failover_budget()) {
       grant_candidate(watermark, now);
     }
@@ -286,7 +296,8 @@ bool Track::offer_candidate(Reservation reservation, bool is_move, Instant now) 
       .standby_key = combine_keys(to_integer(context_.channel), index_),
       .allows_suspect = !is_preemptible(reservation),
       .excluded = excluded,
-      .avoided = siblings};
+      .avoided = siblings,
+      .lane_microcores = config_.analyser ? channel.tracks[*config_.analyser].cost_microcores : 0};
   ProcessorHandle processor = is_move
                                   ? get_placement().choose_move_target(holder_->get_processor(), request, now)
                                   : get_placement().choose_processor(request, now);

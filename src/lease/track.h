@@ -87,7 +87,7 @@ class Track {
     if (get_watermark() == 0) schedule_.set_inherited_delay(0us, LeaseTiming::max_stall / 3);
   }
   /// The decisions before the previous call are committed.
-  void advance_committed_end() { committed_end_ = std::exchange(next_committed_end_, get_watermark()); }
+  void advance_committed_end() { committed_end_ = std::exchange(next_committed_end_, get_resume_position()); }
   /// A track with viewers runs a duplicate where capacity is idle.
   void set_viewer_count(uint32_t viewer_count) { viewer_count_ = viewer_count; }
 
@@ -115,6 +115,10 @@ class Track {
   ProcessorPlacement& get_placement() const { return *context_.placements[config_.source]; }
   /// Includes the decisions that the caller has yet to apply.
   Position get_watermark() const { return std::max(buffers_.get_watermark(index_), decided_end_); }
+  /// The first unit after the last decision. For a lane, the frames up to the watermark are not its own.
+  Position get_resume_position() const;
+  /// Its results are one bitstream, which another lease can continue only from a keyframe.
+  bool is_renderer() const { return index_ == video_track; }
   Instant get_admission_time(Position position) const { return context_.admission_times[source_][position]; }
   Lease* find_lease(NodeId processor, const LeaseKey& key) const;
 
@@ -169,6 +173,7 @@ class Track {
   const TrackConfig& config_;
   TrackIndex index_;
   Source source_;
+  Lane lane_;
   TrackState state_ = TrackState::unassigned;
   FallbackReason fallback_reason_ = FallbackReason::none;
   FallbackReason last_fallback_reason_ = FallbackReason::none;

@@ -25,10 +25,13 @@ void Track::handle(NodeId processor, WorkResult message, Instant now) {
     ++context_.counters.fenced_result_count;
     return;
   }
-  const bool lacks_keyframe =
-      source_ == Source::video && lease->get_epoch().term == context_.last_epoch.term &&
-      message.position == lease->get_first_position() && (message.flags & unit_flags::keyframe) == 0;
-  if (lacks_keyframe || message.payload.size() > max_payload_size ||
+  const bool lacks_keyframe = is_renderer() && lease->get_epoch().term == context_.last_epoch.term &&
+                              message.position == lease->get_first_position() &&
+                              (message.flags & unit_flags::keyframe) == 0;
+  const bool shows_withheld_picture =
+      lease->is_withheld(message.position) && (message.flags & unit_flags::repeated) == 0;
+  if (lacks_keyframe || shows_withheld_picture ||
+      message.payload.size() > (config_.lane ? max_annotation_size : max_payload_size) ||
       compute_checksum(message.payload) != message.checksum) {
     return handle(processor, LeaseRefused{message.lease, true, "the stage returned an invalid result"}, now);
   }
@@ -59,7 +62,7 @@ void Track::decide_results(Instant now) {
       continue;
     }
     context_.effects.records.emplace_back(std::move(*result));
-    decided_end_ = watermark + 1;
+    decided_end_ = watermark + lane_.count;
     holder_->drop_results_before(decided_end_);
     schedule_.set_current_delay(now - get_admission_time(watermark));
     fallback_reason_ = FallbackReason::none;
@@ -83,14 +86,14 @@ void Track::decide_fallbacks(Instant now) {
     const Position watermark = get_watermark();
     context_.effects.records.emplace_back(
         DecisionRecord{.track = index_, .fallback_reason = fallback_reason_, .position = watermark});
-    decided_end_ = watermark + 1;
+    decided_end_ = watermark + lane_.count;
     is_last_decision_fallback_ = true;
     last_fallback_reason_ = fallback_reason_;
     ++fallback_count_;
     ++context_.counters.fallback_count;
     if (candidate_ && candidate_->has_delivered() && watermark >= candidate_->get_first_position()) {
-      schedule_.extend_passthrough_delay(context_.state.get_config().request.rates[source_].unit_interval /
-                                         2);
+      schedule_.extend_passthrough_delay(context_.state.get_config().request.rates[source_].unit_interval *
+                                         lane_.count / 2);
     }
     decide_results(now);
   }
@@ -100,20 +103,18 @@ bool Track::is_at_cutover(Instant now) const {
   if (state_ != TrackState::moving && state_ != TrackState::hedging) return false;
   const Position watermark = get_watermark();
   if (candidate_->get_phase() != Lease::Phase::processing || watermark < candidate_->get_first_position() ||
-      watermark == buffers_.get_input_end(index_)) {
+      watermark >= buffers_.get_input_end(index_)) {
     return false;
   }
   if (state_ == TrackState::hedging) {
-    return source_ == Source::video && watermark == candidate_->get_first_position() &&
-           !is_holder_on_time(now);
+    return is_renderer() && watermark == candidate_->get_first_position() && !is_holder_on_time(now);
   }
-  return source_ == Source::audio || watermark == candidate_->get_first_position() ||
+  return !is_renderer() || watermark == candidate_->get_first_position() ||
          buffers_.get_units().video[watermark].unit.has_flag(unit_flags::keyframe);
 }
 
 bool Track::is_candidate_passed() const {
-  return source_ == Source::video && !has_duplicate() &&
-         candidate_->get_phase() == Lease::Phase::processing &&
+  return is_renderer() && !has_duplicate() && candidate_->get_phase() == Lease::Phase::processing &&
          candidate_->get_first_position() < get_watermark();
 }
 
@@ -125,7 +126,7 @@ bool Track::is_candidate_awaited(Instant now) const {
 
 std::optional<Position> Track::find_candidate_start() {
   const Position watermark = get_watermark();
-  if (source_ == Source::audio) {
+  if (!is_renderer()) {
     candidate_->drop_results_before(watermark);
     return candidate_->find_result(watermark) != nullptr ? std::optional(watermark) : std::nullopt;
   }

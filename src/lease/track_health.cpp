@@ -5,10 +5,11 @@
 namespace tracksplit {
 
 Duration Track::get_hedge_margin() const {
-  // Audio is usually ahead of the video, and a duplicate has its results ready, so both can wait longer.
+  // The others can wait longer: audio is usually ahead of the video, a duplicate has its results ready, and a
+  // lane's false alarm takes much of a core.
   const Duration jitter = holder_->get_processor().jitter;
-  return source_ == Source::video && !has_duplicate() ? context_.timing.get_hedge_margin(jitter)
-                                                      : context_.timing.links.get_suspicion_timeout(jitter);
+  return is_renderer() && !has_duplicate() ? context_.timing.get_hedge_margin(jitter)
+                                           : context_.timing.links.get_suspicion_timeout(jitter);
 }
 
 Instant Track::get_late_time(const Lease& lease, Instant now) const {
@@ -91,13 +92,13 @@ Position Track::choose_first_position(Instant now) const {
   const Duration latency = std::min(latency_.get_stage_latency(), schedule_.get_current_delay());
   const Instant min_admission_time = now + latency - schedule_.get_stall_deadline();
   Position position = get_watermark();
-  if (position == end ||
+  if (position >= end ||
       (!is_last_decision_fallback_ && get_admission_time(position) >= min_admission_time)) {
     return position;
   }
   // Some units fall back anyway, so the lease gets a safe lead.
   const Duration lead = context_.timing.get_failover_budget() / 2;
-  while (position < end && get_admission_time(position) < min_admission_time + lead) ++position;
+  while (position < end && get_admission_time(position) < min_admission_time + lead) position += lane_.count;
   return position;
 }
 

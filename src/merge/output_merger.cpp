@@ -137,7 +137,8 @@ VideoRelease OutputMerger::build_video(const TrackBuffers& buffers, BundleIndex 
   }
 
   OutputUnit frame = buffers.get_output(video_track, position);
-  release.is_private = frame.unit.has_flag(unit_flags::fallback) && config_.tracks[video_track].stage.privacy;
+  // A frame that lacks only its analysis is not raw: the renderer has concealed it.
+  release.is_private = frame.epochs.back() == Epoch{} && config_.tracks[video_track].stage.privacy;
   release.video.frames = buffers.list_reference_frames(position);
   release.video.frames.push_back(std::move(frame));
   release.is_join_point = release.video.frames.front().unit.has_flag(unit_flags::keyframe);

@@ -14,7 +14,15 @@ TrackBuffers::TrackBuffers(const ChannelConfig& config, PerSource<Position> firs
     : config_(config),
       units_{SlidingWindow<LoggedUnit>(first_positions.video),
              SlidingWindow<LoggedUnit>(first_positions.audio)} {
-  for (const TrackConfig& track : config.tracks) decisions_.emplace_back(first_positions[track.source]);
+  for (const TrackConfig& track : config.tracks) {
+    decisions_.emplace_back(first_positions[track.source]);
+    skip_foreign_positions(decisions_.size() - 1);
+  }
+}
+
+void TrackBuffers::skip_foreign_positions(TrackIndex track) {
+  const Lane lane = config_.tracks[track].get_lane();
+  while (!lane.contains(decisions_[track].get_end())) decisions_[track].push_back({});
 }
 
 void TrackBuffers::add_unit(LogIndex index, const UnitRecord& record) {
@@ -22,8 +30,12 @@ void TrackBuffers::add_unit(LogIndex index, const UnitRecord& record) {
   if (record.position < units.get_first()) return;
   TRACKSPLIT_CHECK(record.position == units.get_end());
   units.push_back({record.unit, index});
-  if (record.unit.has_flag(unit_flags::decode_only))
-    add_decision({.track = video_track, .position = record.position});
+  if (!record.unit.has_flag(unit_flags::decode_only)) return;
+  for (size_t track = 0; track < decisions_.size(); ++track) {
+    if (config_.tracks[track].source != Source::video || get_watermark(track) != record.position) continue;
+    decisions_[track].push_back({});
+    skip_foreign_positions(track);
+  }
 }
 
 void TrackBuffers::add_decision(const DecisionRecord& record) {
@@ -31,6 +43,7 @@ void TrackBuffers::add_decision(const DecisionRecord& record) {
   if (record.position < decisions.get_first()) return;
   TRACKSPLIT_CHECK(record.position == decisions.get_end() && record.position < get_input_end(record.track));
   decisions.push_back(record);
+  skip_foreign_positions(record.track);
 }
 
 void TrackBuffers::add_grant(const GrantRecord& record) {
@@ -64,7 +77,12 @@ Position TrackBuffers::get_min_watermark(Source source) const {
 
 Position TrackBuffers::get_input_end(TrackIndex track) const {
   const TrackConfig& config = config_.tracks[track];
-  return config.input ? get_watermark(*config.input) : units_[config.source].get_end();
+  if (config.input) return get_watermark(*config.input);
+  Position end = units_[config.source].get_end();
+  if (!config.analyser) return end;
+  for (size_t index = 0; index < config_.tracks[*config.analyser].get_lane().count; ++index)
+    end = std::min(end, get_watermark(*config.analyser + index));
+  return end;
 }
 
 Position TrackBuffers::find_decode_start(Source source, Position position) const {
@@ -80,6 +98,24 @@ Position TrackBuffers::find_decode_start(Source source, Position position) const
 Unit TrackBuffers::get_input(TrackIndex track, Position position) const {
   const TrackConfig& config = config_.tracks[track];
   return config.input ? get_output(*config.input, position).unit : units_[config.source][position].unit;
+}
+
+Analysis TrackBuffers::get_analysis(TrackIndex track, Position position) const {
+  const std::optional<TrackIndex> analyser = config_.tracks[track].analyser;
+  if (!analyser) return {};
+  const TrackIndex lane = *analyser + position % config_.tracks[*analyser].get_lane().count;
+  const DecisionRecord& decision = decisions_[lane][position];
+  FallbackReason reason = get_analysis(lane, position).fallback_reason;
+  if (reason == FallbackReason::none) reason = decision.fallback_reason;
+  // The analyser could not decode the picture.
+  if (reason == FallbackReason::none && (decision.flags & unit_flags::repeated) != 0)
+    reason = FallbackReason::stage_error;
+  return {reason, reason == FallbackReason::none ? decision.payload : Bytes()};
+}
+
+void TrackBuffers::mark_missing_analysis(OutputUnit& output, TrackIndex track, Position position) const {
+  output.fallback_reason = get_analysis(track, position).fallback_reason;
+  if (output.fallback_reason != FallbackReason::none) output.unit.flags |= unit_flags::fallback;
 }
 
 std::vector<OutputUnit> TrackBuffers::list_reference_frames(Position position) const {
@@ -99,11 +135,12 @@ std::vector<OutputUnit> TrackBuffers::list_reference_frames(Position position) c
   } else if (const auto found = reference_frames_.find(position); found != reference_frames_.end()) {
     for (Position earlier = position - found->second.size();
          const ReferenceResult& reference : found->second) {
-      Unit& unit = add_frame(earlier++);
+      Unit& unit = add_frame(earlier);
       unit.flags = reference.flags | unit_flags::decode_only;
       unit.presentation_offset_us = 0;
       unit.checksum = reference.checksum;
       unit.payload = reference.payload;
+      mark_missing_analysis(frames.back(), video_track, earlier++);
     }
   }
   return frames;
@@ -113,6 +150,7 @@ OutputUnit TrackBuffers::get_output(TrackIndex track, Position position) const {
   const TrackConfig& config = config_.tracks[track];
   OutputUnit output = config.input ? get_output(*config.input, position)
                                    : OutputUnit{.unit = units_[config.source][position].unit};
+  if (config.analyser) mark_missing_analysis(output, track, position);
   const DecisionRecord& decision = decisions_[track][position];
   output.epochs.push_back(decision.epoch);
   if (decision.fallback_reason != FallbackReason::none) {

@@ -8,10 +8,18 @@
 
 namespace tracksplit {
 
+/// What a chain of analysers has decided for one frame.
+struct Analysis {
+  /// Of the first analyser that gave no result.
+  FallbackReason fallback_reason = FallbackReason::none;
+  Bytes annotation;
+};
+
 /// The recent source units of a channel and each track's decisions on them.
 ///
 /// Decisions are logged in order, so a track's watermark is the position of its first undecided unit. Source
-/// timestamps increase with position, which makes that equivalent to a watermark in source time.
+/// timestamps increase with position, which makes that equivalent to a watermark in source time. A lane's
+/// watermark is its next own position, which may be beyond the last unit.
 class TrackBuffers {
  public:
   TrackBuffers(const ChannelConfig& config, PerSource<Position> first_positions);
@@ -44,6 +52,8 @@ class TrackBuffers {
   Position find_decode_start(Source source, Position position) const;
 
   Unit get_input(TrackIndex track, Position position) const;
+  /// `position` must be below get_input_end(track). Empty for a track that reads no analyser.
+  Analysis get_analysis(TrackIndex track, Position position) const;
   OutputUnit get_output(TrackIndex track, Position position) const;
   /// The decode-only frames that a viewer needs before the video output at `position`, where that continues
   /// another bitstream than the frame before it.
@@ -53,6 +63,10 @@ class TrackBuffers {
   }
 
  private:
+  /// Moves the watermark of a lane over the positions of the other lanes.
+  void skip_foreign_positions(TrackIndex track);
+  void mark_missing_analysis(OutputUnit& output, TrackIndex track, Position position) const;
+
   const ChannelConfig& config_;
   UnitWindows units_;
   std::vector<SlidingWindow<DecisionRecord>> decisions_;

@@ -15,10 +15,14 @@ class BacklogPacer {
 
   void set_rate(const ChannelConfig& config, Source source) {
     double cores = 0.001;
+    double min_surplus = 0.25;
     for (const TrackConfig& track : config.tracks) {
-      if (track.source == source) cores = std::max(cores, static_cast<double>(track.cost_microcores) / 1e6);
+      if (track.source != source) continue;
+      cores = std::max(cores, static_cast<double>(track.cost_microcores * track.get_lane().count) / 1e6);
+      // Lanes are sized to fill their cores.
+      if (track.lane) min_surplus = 0.05;
     }
-    const double speedup = 1 + std::clamp(0.5 / cores, 0.25, 7.0);
+    const double speedup = 1 + std::clamp(0.5 / cores, min_surplus, 7.0);
     unit_interval_ =
         std::chrono::duration_cast<Duration>(config.request.rates[source].unit_interval / speedup);
     const std::chrono::duration<double> burst(std::clamp(0.25 / cores, 0.4, 2.0));

@@ -44,6 +44,7 @@ json describe_track(const ChannelLeader& leader, TrackIndex index) {
   const Lease* lease = track.get_holder() != nullptr ? track.get_holder() : track.get_candidate();
   const Epoch epoch = lease == nullptr ? Epoch{} : lease->get_epoch();
   const auto [watermark, end] = get_track_times(state, index);
+  const Position source_end = state.get_buffers().get_units()[config.source].get_end();
   return {{"name", config.name},
           {"state", get_state_name(track.get_state())},
           {"processor", get_processor_name(lease)},
@@ -52,8 +53,7 @@ json describe_track(const ChannelLeader& leader, TrackIndex index) {
           {"epoch", {epoch.term, epoch.counter}},
           {"watermark_us", watermark.time_since_epoch().count()},
           {"lag_us", (end - watermark).count()},
-          {"pending_count", state.get_buffers().get_units()[config.source].get_end() -
-                                state.get_buffers().get_watermark(index)},
+          {"pending_count", source_end - std::min(source_end, state.get_buffers().get_watermark(index))},
           {"is_in_fallback", track.get_fallback_reason() != FallbackReason::none},
           {"fallback_count", track.get_fallback_count()},
           {"last_fallback_reason", get_reason_name(track.get_last_fallback_reason())},

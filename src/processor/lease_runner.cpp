@@ -12,6 +12,7 @@ constexpr Duration prompt_input_delay = 100ms;
 LeaseRunner::LeaseRunner(const StageEnvironment& environment, const OfferLease& offer, Link& link,
                          LeaseStatistics& statistics, AbandonHandler on_abandon)
     : key_(offer.lease),
+      lane_(offer.track.get_lane()),
       runtime_(environment.runtime),
       link_(&link),
       statistics_(statistics),
@@ -28,7 +29,7 @@ LeaseRunner::LeaseRunner(const StageEnvironment& environment, const OfferLease& 
 
 void LeaseRunner::submit_work(Work work) {
   history_.drop_committed(work.committed_end);
-  std::optional<std::string> error = history_.find_input_error(work.position, work.unit);
+  std::optional<std::string> error = history_.find_input_error(work);
   if (is_flushed_ && history_.is_input_confirmed()) [[unlikely]] {
     error = fmt::format("unit at position={} follows FlushLease", work.position);
   }
@@ -36,8 +37,11 @@ void LeaseRunner::submit_work(Work work) {
     return abandon({.lease = key_, .reason = std::move(*error)});
   }
   check_readiness();
-  if (history_.add_input(work.position, work.unit))
-    return stage_->submit(work.position, std::move(work.unit));
+  if (history_.add_input(work)) {
+    if (!lane_.contains(work.position) && !work.unit.has_flag(unit_flags::decode_only))
+      history_.add_result({.position = work.position});
+    return stage_->submit_annotated(work.position, std::move(work.unit), work.annotation);
+  }
   if (!history_.is_input_confirmed()) return;
   for (const StageResult& result : history_.list_results()) send_result(result);
 }
@@ -92,6 +96,7 @@ void LeaseRunner::handle_result(StageResult result) {
 }
 
 void LeaseRunner::send_result(const StageResult& result) {
+  if (!lane_.contains(result.position)) return;
   link_->send(WorkResult{.lease = key_,
                          .position = result.position,
                          .flags = result.flags,

@@ -57,6 +57,7 @@ class LeaseRunner final : private Stage::Listener {
   void abandon(const LeaseRefused& refusal);
 
   const LeaseKey key_;
+  const Lane lane_;
   Runtime& runtime_;
   Link* link_;
   LeaseStatistics& statistics_;

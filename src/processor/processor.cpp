@@ -7,6 +7,7 @@
 
 #include "processor/lease_runner.h"
 #include "processor/reservation_table.h"
+#include "processor/unreserved_load.h"
 #include "processor/utilization_meter.h"
 #include "stage/stage_server.h"
 
@@ -311,6 +312,7 @@ class Processor::Impl {
     ProcessorLoad load = reservations_.compute_load();
     load.is_draining = is_draining_;
     load.is_loading = is_loading();
+    load.unreserved_microcores = unreserved_load_.get_microcores();
     return load;
   }
 
@@ -332,9 +334,15 @@ class Processor::Impl {
   }
 
   NodeLoad measure_load() {
-    return {.item_count = reservations_.compute_load().reserved.track_count,
-            .pressure = std::max(runtime_.get_utilization(), measure_work_utilization()),
-            .queueing_delay = runtime_.get_lag()};
+    const ProcessorLoad load = get_load_message();
+    const float work_utilization = measure_work_utilization();
+    unreserved_load_.add_sample(work_utilization * static_cast<double>(capacity_microcores_),
+                                (load.reserved + load.duplicates).microcores);
+    if (unreserved_load_.get_microcores() != load.unreserved_microcores) schedule_load_report();
+    return {.item_count = load.reserved.track_count,
+            .pressure = std::max(runtime_.get_utilization(), work_utilization),
+            .queueing_delay = runtime_.get_lag(),
+            .unreserved_microcores = unreserved_load_.get_microcores()};
   }
 
   void finish_drain() {
@@ -392,6 +400,7 @@ class Processor::Impl {
   const uint64_t capacity_microcores_;
   const StageEnvironment environment_;
   UtilizationMeter program_meter_;
+  UnreservedLoad unreserved_load_;
   LinkPool links_;
   std::map<LinkId, Link*> merger_links_;
   std::map<ChannelId, ChannelTerm> terms_;

@@ -26,6 +26,7 @@ void SimulatedExecutor::run_due_tasks() {
     while (free_time <= now && !run_queue_.empty()) {
       std::unique_ptr<Task> task = run_queue_.pop();
       task->run();
+      while (!task->is_finished()) task->run();
       meter_.add_busy_time(task->cost);
       free_time = now + task->cost;
       const Instant due_time = free_time + task->delay;

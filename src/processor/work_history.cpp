@@ -2,13 +2,16 @@
 
 #include <fmt/format.h>
 
+#include "core/checksum.h"
 #include "core/hash.h"
 
 namespace tracksplit {
 namespace {
 
-uint64_t compute_fingerprint(const Unit& unit) {
+uint64_t compute_fingerprint(const Work& work) {
+  const Unit& unit = work.unit;
   uint64_t fingerprint = combine_keys(unit.sequence, unit.timestamp.time_since_epoch().count());
+  if (!work.annotation.empty()) fingerprint = combine_keys(fingerprint, compute_checksum(work.annotation));
   fingerprint =
       combine_keys(fingerprint, uint64_t{unit.checksum} << 32 | unit.payload.size() << 8 | unit.flags);
   return combine_keys(fingerprint,
@@ -17,12 +20,14 @@ uint64_t compute_fingerprint(const Unit& unit) {
 
 }  // namespace
 
-std::optional<std::string> WorkHistory::find_input_error(Position position, const Unit& unit) const {
+std::optional<std::string> WorkHistory::find_input_error(const Work& work) const {
+  const Position position = work.position;
+  const Unit& unit = work.unit;
   if (has_input_ && position != next_position_) {
     return fmt::format("position={} differs from expected_position={}", position, next_position_);
   }
   if (!is_input_confirmed()) {
-    if (entries_[position].input_fingerprint == compute_fingerprint(unit)) return std::nullopt;
+    if (entries_[position].input_fingerprint == compute_fingerprint(work)) return std::nullopt;
     return fmt::format("the stage has consumed another unit at position={}", position);
   }
   if (has_live_input_ && unit.has_flag(unit_flags::decode_only)) {
@@ -39,7 +44,9 @@ std::optional<std::string> WorkHistory::find_input_error(Position position, cons
   return std::nullopt;
 }
 
-bool WorkHistory::add_input(Position position, const Unit& unit) {
+bool WorkHistory::add_input(const Work& work) {
+  const Position position = work.position;
+  const Unit& unit = work.unit;
   if (!std::exchange(has_input_, true)) entries_ = SlidingWindow<Entry>(position);
   next_position_ = position + 1;
   if (entries_.contains(position)) return false;
@@ -48,7 +55,7 @@ bool WorkHistory::add_input(Position position, const Unit& unit) {
   } else {
     has_live_input_ = true;
   }
-  entries_.push_back({compute_fingerprint(unit), static_cast<uint32_t>(unit.payload.size())});
+  entries_.push_back({compute_fingerprint(work), static_cast<uint32_t>(unit.payload.size())});
   ++pending_count_;
   pending_byte_count_ += unit.payload.size();
   return true;

@@ -22,9 +22,9 @@ inline constexpr size_t max_pending_byte_count = 128 * 1024 * 1024;
 class WorkHistory {
  public:
   /// Returns why the unit violates the lease protocol or a limit, or differs from the one that it repeats.
-  std::optional<std::string> find_input_error(Position position, const Unit& unit) const;
+  std::optional<std::string> find_input_error(const Work& work) const;
   /// Takes a unit without an input error. Returns false if the stage has already consumed it.
-  bool add_input(Position position, const Unit& unit);
+  bool add_input(const Work& work);
   void add_result(StageResult result);
   void finish_decode_only_units(size_t unit_count);
   /// Forgets the finished units below `position`, and the oldest ones beyond the limits.

@@ -188,6 +188,8 @@ struct NodeLoad {
   DiskLoad disk;
   /// Ingests only: the channels whose units queue, in the ingest or after it.
   std::vector<ChannelProgress> delayed_channels;
+  /// Processors only: what their stages have lately used beyond their reservations.
+  uint64_t unreserved_microcores = 0;
 };
 
 }  // namespace tracksplit

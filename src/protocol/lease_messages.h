@@ -17,10 +17,12 @@ struct LeaseKey {
   auto operator<=>(const LeaseKey&) const = default;
 };
 
-/// Share of a processor's cores that admission and planned moves may reserve.
-inline constexpr double planned_utilization_limit = 0.75;
+/// Share of a processor's cores up to which it runs duplicates, which then hardly delay other tracks.
+inline constexpr double duplicate_utilization_limit = 0.75;
+/// Share that new channels and planned moves may reserve.
+inline constexpr double planned_utilization_limit = 0.95;
 /// Share that a failover may reserve.
-inline constexpr double failover_utilization_limit = 0.95;
+inline constexpr double failover_utilization_limit = 0.99;
 
 inline constexpr Duration lease_resume_timeout = 2s;
 
@@ -71,14 +73,17 @@ struct ReleaseLease {
 };
 
 /// Positions are consecutive within a lease. Decode-only units come first (for video, from a keyframe) and
-/// have no result. The first video result of a lease must be a keyframe.
+/// have no result. Nor have the units outside a lane. A renderer's first result must be a keyframe.
 struct Work {
   static constexpr MessageType type = 404;
   LeaseKey lease;
   Position position = 0;
   /// The decisions below this position are committed, so no later leader needs their results.
   Position committed_end = 0;
+  /// With TrackConfig::analyser, the flag `fallback` means that the analysis is missing, and `withheld` that
+  /// the result must therefore be a `repeated` picture.
   Unit unit;
+  Bytes annotation;
 };
 
 /// Results of a lease may arrive in any order.
@@ -136,6 +141,8 @@ struct ProcessorLoad {
   bool is_draining = false;
   /// A stage server is not ready yet, so the processor is the last resort.
   bool is_loading = false;
+  /// NodeLoad::unreserved_microcores.
+  uint64_t unreserved_microcores = 0;
 };
 
 /// Takes over the lease of an earlier leader, whose decisions reach `watermark` in the new leader's log. Work
@@ -169,8 +176,8 @@ struct ReserveLease {
 inline bool is_preemptible(Reservation reservation) { return reservation >= Reservation::duplicate; }
 
 inline uint64_t get_limit_microcores(Reservation reservation, uint64_t capacity_microcores) {
-  const double share =
-      reservation == Reservation::failover ? failover_utilization_limit : planned_utilization_limit;
+  double share = is_preemptible(reservation) ? duplicate_utilization_limit : planned_utilization_limit;
+  if (reservation == Reservation::failover) share = failover_utilization_limit;
   return static_cast<uint64_t>(share * static_cast<double>(capacity_microcores));
 }
 

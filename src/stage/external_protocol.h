@@ -17,10 +17,11 @@ inline constexpr const char* stage_program_prefix = "tracksplit-stage-";
 inline constexpr std::string_view stage_server_prefix = "tracksplit-server-";
 inline constexpr int stage_server_protocol_version = 1;
 
-/// Precedes each input payload. All fields are little-endian.
+/// Precedes each input payload. All fields are little-endian. If the start line has "has_annotations", a
+/// uint32_t size and an annotation follow the payload.
 struct ExternalInputHeader {
   uint32_t payload_size = 0;
-  /// unit_flags::keyframe and unit_flags::decode_only.
+  /// unit_flags::keyframe and unit_flags::decode_only; with annotations also `fallback` and `withheld`.
   uint32_t flags = 0;
   int64_t timestamp_us = 0;
   int32_t presentation_offset_us = 0;

@@ -26,7 +26,10 @@ class ExternalStage final : public Stage {
         kind_(offer.track.stage.kind),
         progress_timeout_(std::clamp<Duration>(offer.track.stage.max_latency, 0us, 24h) +
                           external_stage_grace),
-        is_keyframe_required_(offer.track.source == Source::video),
+        lane_(offer.track.get_lane()),
+        has_annotations_(offer.track.analyser),
+        max_answer_size_(offer.track.lane ? max_annotation_size : max_payload_size),
+        is_keyframe_required_(offer.track.source == Source::video && !offer.track.lane),
         write_timer_(runtime_.create_timer([this] { write_input(); })),
         progress_timer_(runtime_.create_timer([this] { check_progress(); })),
         exit_timer_(runtime_.create_timer(
@@ -43,18 +46,24 @@ class ExternalStage final : public Stage {
   }
   ~ExternalStage() override { stop_polling(); }
 
-  void submit(Position position, Unit unit) override {
+  void submit_annotated(Position position, Unit unit, const Bytes& annotation) override {
     if (pending_units_.empty()) last_progress_time_ = runtime_.get_observed_time();
     if (!progress_timer_->is_running()) progress_timer_->start_at(runtime_.now() + progress_timeout_);
     pending_units_.push_back(
         {.position = position, .is_decode_only = unit.has_flag(unit_flags::decode_only)});
-    encode(input_,
-           ExternalInputHeader{.payload_size = static_cast<uint32_t>(unit.payload.size()),
-                               .flags = unit.flags & uint32_t{unit_flags::keyframe | unit_flags::decode_only},
-                               .timestamp_us = unit.timestamp.time_since_epoch().count(),
-                               .presentation_offset_us = unit.presentation_offset_us,
-                               .duration_us = unit.duration_us});
+    uint32_t flags = unit.flags & (unit_flags::keyframe | unit_flags::decode_only);
+    if (!lane_.contains(position)) flags |= unit_flags::decode_only;
+    if (has_annotations_) flags |= unit.flags & (unit_flags::fallback | unit_flags::withheld);
+    encode(input_, ExternalInputHeader{.payload_size = static_cast<uint32_t>(unit.payload.size()),
+                                       .flags = flags,
+                                       .timestamp_us = unit.timestamp.time_since_epoch().count(),
+                                       .presentation_offset_us = unit.presentation_offset_us,
+                                       .duration_us = unit.duration_us});
     input_.append(unit.payload);
+    if (has_annotations_) {
+      encode(input_, static_cast<uint32_t>(annotation.size()));
+      input_.append(annotation);
+    }
     write_timer_->start_at(runtime_.now());
   }
 
@@ -93,9 +102,9 @@ class ExternalStage final : public Stage {
   void read_answer() {
     if (!has_header_) {
       if (!read_fully({reinterpret_cast<uint8_t*>(&header_), sizeof header_})) return;
-      if (header_.payload_size > max_payload_size) {
+      if (header_.payload_size > max_answer_size_) {
         return fail_stage(fmt::format("sent payload_size={}, above max_payload_size={}", header_.payload_size,
-                                      max_payload_size));
+                                      max_answer_size_));
       }
       payload_ = Bytes::allocate(header_.payload_size);
       has_header_ = true;
@@ -132,6 +141,7 @@ class ExternalStage final : public Stage {
     last_progress_time_ = runtime_.get_observed_time();
     if (server_ != nullptr) server_->handle_answer();
     if (unit.is_decode_only) return listener_.handle_decoded(1);
+    if (!lane_.contains(unit.position)) return;
     if (std::exchange(is_keyframe_required_, false) && (flags & unit_flags::keyframe) == 0) {
       return fail_stage("did not start its video with a keyframe");
     }
@@ -170,6 +180,9 @@ class ExternalStage final : public Stage {
   Listener& listener_;
   const std::string kind_;
   const Duration progress_timeout_;
+  const Lane lane_;
+  const bool has_annotations_;
+  const size_t max_answer_size_;
   /// Either a process of its own, or a session with a server.
   std::unique_ptr<StageProgram> program_;
   StageServer* server_ = nullptr;
@@ -197,7 +210,7 @@ std::string format_start_line(const OfferLease& offer) {
   const auto parameters = nlohmann::json::parse(text.empty() ? "{}" : text, nullptr, false);
   if (!parameters.is_object()) throw std::invalid_argument("stage parameters are not a JSON object");
   const size_t dot_index = offer.track.name.find('.');
-  const nlohmann::json start{
+  nlohmann::json start{
       {"version", external_protocol_version},
       {"channel", offer.channel_name},
       {"track", offer.track.name},
@@ -205,6 +218,8 @@ std::string format_start_line(const OfferLease& offer) {
       {"source", offer.track.source == Source::video ? "video" : "audio"},
       {"format", offer.format == MediaFormat::h264_aac ? "h264_aac" : "synthetic"},
       {"parameters", parameters}};
+  if (const auto& lane = offer.track.lane) start["lane"] = {{"index", lane->index}, {"count", lane->count}};
+  if (offer.track.analyser) start["has_annotations"] = true;
   return start.dump() + '\n';
 }
 

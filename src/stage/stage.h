@@ -28,7 +28,7 @@ class Stage {
   class Listener {
    public:
     virtual ~Listener() = default;
-    /// Once for each unit that is not decode-only, in any order.
+    /// Once for each unit of the track's lane that is not decode-only, in any order.
     virtual void handle_result(StageResult result) = 0;
     /// The next `unit_count` decode-only units have been consumed.
     virtual void handle_decoded(size_t unit_count) = 0;
@@ -40,7 +40,9 @@ class Stage {
 
   /// Positions are consecutive, and decode-only units come first. A stage may hold a result back until it has
   /// seen later units, within StageConfig::max_latency.
-  virtual void submit(Position position, Unit unit) = 0;
+  /// `annotation` is that of Work.
+  virtual void submit_annotated(Position position, Unit unit, const Bytes& annotation) = 0;
+  void submit(Position position, Unit unit) { submit_annotated(position, std::move(unit), {}); }
   /// No unit follows, so the results that wait for later units must be produced without them.
   virtual void flush() = 0;
   /// False while the stage may still be loading. Units may be submitted meanwhile.

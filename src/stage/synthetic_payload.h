@@ -10,6 +10,9 @@
 //
 // The input of a downstream stage is the result of its upstream stage, or that stage's input if it fell back.
 // A video result has the keyframe flag if its source frame has it or if it is the first result of its lease.
+//
+// A lane's annotation is its input digest, as 8 bytes, and is the input digest of the stage that reads it. So
+// a split track has the results of a whole one exactly if every frame got the annotation of its own lane.
 
 #include <span>
 #include <string_view>
@@ -29,6 +32,9 @@ uint64_t derive_track_key(uint64_t seed, std::string_view channel_name, std::str
 constexpr uint64_t advance_decoder_state(uint64_t previous_state, bool is_keyframe, uint32_t frame_checksum) {
   return combine_keys(is_keyframe ? 0 : previous_state, frame_checksum);
 }
+
+/// The input digest of a frame whose analysis is missing.
+inline constexpr uint64_t missing_analysis_digest = 0;
 
 constexpr uint64_t derive_result_key(uint64_t track_key, Epoch epoch, uint64_t input_digest) {
   return combine_keys(combine_keys(track_key, uint64_t{epoch.term} << 32 | epoch.counter), input_digest);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "core/checksum.h"
 #include "stage/synthetic_cpu.h"
@@ -18,6 +19,10 @@ constexpr Duration replay_rank_offset = 5ms;
 constexpr Duration replay_task_cost = 1ms;
 /// A backlog competes with other tracks at this multiple of the track's reserved rate.
 constexpr int catch_up_rate = 2;
+/// The longest that a live unit holds its thread against a task of an earlier rank.
+constexpr Duration slice_cost = 2ms;
+/// A renderer's frames have already queued in their lanes, so they go before the work of any lane.
+constexpr Duration renderer_rank_lead = 10s;
 /// The cost of reading and writing a payload.
 constexpr size_t bytes_per_microsecond = 10'000;
 
@@ -34,11 +39,14 @@ struct StageHandle {
 /// Processes one live unit.
 struct UnitTask final : Task {
   void run() override;
+  bool is_finished() const override { return cpu == 0us; }
   void complete() override;
 
   std::shared_ptr<StageHandle> handle;
   Unit input;
-  uint64_t result_key = 0;
+  /// Empty if `result` already has its payload.
+  std::optional<uint64_t> result_key;
+  /// What remains to be spent.
   Duration cpu{};
   StageResult result;
   std::chrono::nanoseconds spent_cpu{};
@@ -73,9 +81,12 @@ class SyntheticStage final : public Stage {
       : environment_(environment),
         listener_(listener),
         work_(parse_synthetic_work(offer.track.stage.parameters)),
-        track_key_(derive_track_key(work_.seed, offer.channel_name, offer.track.name)),
+        track_key_(derive_track_key(work_.seed, offer.channel_name, offer.track.get_name_without_lane())),
         epoch_(offer.lease.epoch),
         is_video_(offer.track.source == Source::video),
+        is_analyser_(offer.track.lane),
+        has_annotations_(offer.track.analyser),
+        lane_(offer.track.get_lane()),
         rank_per_cost_(1e6 / catch_up_rate / std::max<double>(offer.track.cost_microcores, 1)) {
     // Reports an unusable slowdown file now, as a refusal of the offer.
     get_slowdown_factor();
@@ -95,17 +106,19 @@ class SyntheticStage final : public Stage {
     handle_->is_cancelled.store(true, std::memory_order_relaxed);
   }
 
-  void submit(Position position, Unit unit) override {
+  void submit_annotated(Position position, Unit unit, const Bytes& annotation) override {
     // The state uses declared checksums, so frames need not wait for each other; each task verifies its own.
     digest_ = is_video_ ? advance_decoder_state(digest_, unit.has_flag(unit_flags::keyframe), unit.checksum)
                         : unit.checksum;
     if (unit.has_flag(unit_flags::decode_only)) {
       replay_inputs_.push_back(std::move(unit));
       if (!is_blocked_) start_replay_task();
+    } else if (!lane_.contains(position)) {
+      deferred_decode_cpu_ += work_.decode_cpu;
     } else if (is_blocked_) {
-      blocked_tasks_.push_back(create_unit_task(position, std::move(unit)));
+      blocked_tasks_.push_back(create_unit_task(position, std::move(unit), annotation));
     } else {
-      start_unit_task(create_unit_task(position, std::move(unit)));
+      start_unit_task(create_unit_task(position, std::move(unit), annotation));
     }
   }
 
@@ -134,25 +147,32 @@ class SyntheticStage final : public Stage {
     }
   }
 
-  std::unique_ptr<UnitTask> create_unit_task(Position position, Unit unit) {
+  std::unique_ptr<UnitTask> create_unit_task(Position position, Unit unit, const Bytes& annotation) {
     const double slowdown = get_slowdown_factor();
     auto task = std::make_unique<UnitTask>();
     task->handle = handle_;
-    task->cpu = scale_duration(work_.cpu, slowdown);
+    task->cpu = scale_duration(work_.cpu + std::exchange(deferred_decode_cpu_, 0us), slowdown);
     task->cost = estimate_cost(task->cpu, unit);
     task->delay = scale_duration(compute_synthetic_delay(work_, track_key_, unit.timestamp), slowdown);
-    task->result_key = derive_result_key(track_key_, epoch_, digest_);
     task->result.position = position;
-    task->result.flags = unit.flags & unit_flags::keyframe;
+    task->input = std::move(unit);
+    uint64_t digest = has_annotations_ ? missing_analysis_digest : digest_;
+    if (annotation.size() == sizeof digest) std::memcpy(&digest, annotation.data(), sizeof digest);
+    if (is_analyser_) {
+      task->result.payload = encode_to_bytes(digest);
+      return task;
+    }
+    task->result_key = derive_result_key(track_key_, epoch_, digest);
+    task->result.flags = task->input.flags & unit_flags::keyframe;
+    if (task->input.has_flag(unit_flags::withheld)) task->result.flags |= unit_flags::repeated;
     if (is_video_ && !std::exchange(has_started_output_, true)) task->result.flags |= unit_flags::keyframe;
     // Allocated on the thread that frees it, which keeps the allocator's fast path.
-    task->result.payload = Bytes::allocate(unit.payload.size());
-    task->input = std::move(unit);
+    task->result.payload = Bytes::allocate(task->input.payload.size());
     return task;
   }
 
   void start_unit_task(std::unique_ptr<UnitTask> task) {
-    task->rank = advance_rank(task->cost, task->input.get_duration());
+    task->rank = advance_rank(task->cost, task->input.get_duration() * lane_.count);
     environment_.executor.submit(std::move(task));
   }
 
@@ -181,7 +201,7 @@ class SyntheticStage final : public Stage {
     const double step_us =
         std::min<double>(cost.count() * rank_per_cost_, (media_duration / catch_up_rate).count());
     next_rank_ = rank + Duration(static_cast<int64_t>(step_us));
-    return rank;
+    return has_annotations_ && !is_analyser_ ? rank - renderer_rank_lead : rank;
   }
 
   const StageEnvironment& environment_;
@@ -190,9 +210,14 @@ class SyntheticStage final : public Stage {
   const uint64_t track_key_;
   const Epoch epoch_;
   const bool is_video_;
+  const bool is_analyser_;
+  const bool has_annotations_;
+  const Lane lane_;
   const double rank_per_cost_;
   const std::shared_ptr<StageHandle> handle_ = std::make_shared<StageHandle>();
   uint64_t digest_ = 0;
+  /// The frames of other lanes are decoded in the task of the next own frame.
+  Duration deferred_decode_cpu_{};
   Instant next_rank_;
   bool has_started_output_ = false;
   bool is_ready_ = true;
@@ -204,15 +229,18 @@ class SyntheticStage final : public Stage {
 };
 
 void UnitTask::run() {
-  // The input shares a receive buffer, which must not stay allocated during the delay.
-  const Unit unit = std::move(input);
   if (handle->is_cancelled.load(std::memory_order_relaxed)) {
-    delay = 0us;
+    cpu = delay = 0us;
     return;
   }
+  const Duration slice = std::min(cpu, slice_cost);
+  spent_cpu += spend_cpu(slice, handle->is_cancelled);
+  cpu -= slice;
+  if (!is_finished()) return;
+  // The input shares a receive buffer, which must not stay allocated during the delay.
+  const Unit unit = std::move(input);
   is_input_valid = has_valid_checksum(unit);
-  spent_cpu = spend_cpu(cpu, handle->is_cancelled);
-  fill_keystream(result_key, {result.payload.get_writable_data(), result.payload.size()});
+  if (result_key) fill_keystream(*result_key, {result.payload.get_writable_data(), result.payload.size()});
   result.checksum = compute_checksum(result.payload);
 }
 

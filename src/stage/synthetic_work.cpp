@@ -65,7 +65,8 @@ StageConfig make_synthetic_stage_config(const SyntheticWork& work) {
   return {.kind = std::string(synthetic_stage_kind),
           .parameters = parameters.dump(),
           .cpu_per_unit = work.cpu,
-          .max_latency = work.cpu + work.delay + work.jitter + (work.has_bursts() ? work.burst_delay : 0us)};
+          .max_latency = work.cpu + work.delay + work.jitter + (work.has_bursts() ? work.burst_delay : 0us),
+          .decode_cpu_per_unit = work.decode_cpu};
 }
 
 SyntheticWork parse_synthetic_work(const std::string& parameters) {

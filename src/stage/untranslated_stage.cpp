@@ -10,7 +10,7 @@ class UntranslatedStage final : public Stage {
   UntranslatedStage(Runtime& runtime, Listener& listener)
       : runtime_(runtime), listener_(listener), timer_(runtime.create_timer([this] { answer_units(); })) {}
 
-  void submit(Position position, Unit unit) override {
+  void submit_annotated(Position position, Unit unit, const Bytes& /*annotation*/) override {
     units_.emplace_back(position, std::move(unit));
     timer_->start_at(runtime_.now());
   }

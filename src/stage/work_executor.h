@@ -11,9 +11,11 @@ class Task {
  public:
   virtual ~Task() = default;
 
-  /// Runs once, on any thread, concurrently with other tasks.
+  /// Runs on any thread, concurrently with other tasks, and is repeated until is_finished(). A long task
+  /// works in slices, between which a task of an earlier rank can take its thread.
   virtual void run() = 0;
-  /// Runs on the runtime's thread, `delay` after run() has returned.
+  virtual bool is_finished() const { return true; }
+  /// Runs on the runtime's thread, `delay` after the last run() has returned.
   virtual void complete() = 0;
 
   /// The expected duration of run().

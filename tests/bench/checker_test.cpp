@@ -216,6 +216,24 @@ TEST(Checker, ReportsUnmarkedFallback) {
   EXPECT_THAT(run.check(bundles), ElementsAre(Pair("unmarked_fallback", 2)));
 }
 
+TEST(Checker, RequiresTheMarkExactlyWhereAnalysisIsMissing) {
+  for (const bool is_missing : {false, true}) {
+    for (const bool is_marked : {false, true}) {
+      VerifiedRun run;
+      auto bundles = run.make_bundles();
+      OutputUnit& frame = bundles[5].video.frames[0];
+      const uint64_t key = derive_result_key(run.channel.get_track_key(Stage::video, 0), frame.epochs[0],
+                                             missing_analysis_digest);
+      if (is_missing) set_payload(frame.unit, generate_payload(key, frame.unit.payload.size()));
+      if (is_marked) {
+        frame.unit.flags |= unit_flags::fallback;
+        frame.fallback_reason = FallbackReason::deadline;
+      }
+      EXPECT_EQ(run.check(bundles).size(), is_missing == is_marked ? 0 : 1) << is_missing << is_marked;
+    }
+  }
+}
+
 TEST(Checker, ReportsTrackThatStaysRawOnlyIfCapacityExists) {
   for (const int processor_count : {1, 2}) {
     VerifiedRun run(fmt::format("[cluster]\nvideo_processors = {}", processor_count));

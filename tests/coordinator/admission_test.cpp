@@ -23,11 +23,11 @@ class AdmissionTest : public ControlPlaneTest {
 };
 
 TEST_F(AdmissionTest, BurstCannotOvercommitAndLeavesOneNodeFree) {
-  // Three of four nodes at 75% give 4.5 cores; a track needs 0.1501.
+  // One node, and a quarter of one for its backlog, leave 5.5 of 8 cores; a track needs 0.1501.
   start_with_video_pool(4, 2, 5ms);
   const std::vector<Error> errors = open_channels(160);
-  EXPECT_EQ(get_view().get_channels().size(), 29);
-  ASSERT_EQ(errors.size(), 131);
+  EXPECT_EQ(get_view().get_channels().size(), 36);
+  ASSERT_EQ(errors.size(), 124);
   EXPECT_EQ(errors.front().code, ErrorCode::capacity_exhausted);
   EXPECT_THAT(errors.front().message, HasSubstr("video processor CPU exhausted"));
   EXPECT_GT(errors.front().retry_after, 0s);
@@ -41,18 +41,19 @@ TEST_F(AdmissionTest, TrackLimitKeepsOneNodeFree) {
 }
 
 TEST_F(AdmissionTest, LargeTracksMustFitOnSingleNodesAfterAFailure) {
-  // Three remaining nodes have 18 usable cores, but each holds only one track of 4.5.
+  // Three remaining nodes have 22 usable cores, but each holds only one track of 4.5.
+  policy_.pipelines.front().stages.front().config.kind = "indivisible";
   start_with_video_pool(4, 8, 150ms);
   EXPECT_EQ(open_channels(4).size(), 1);
 }
 
 TEST_F(AdmissionTest, PoolOfOneNodeAdmits) {
   start_with_video_pool(1, 1, 5ms);
-  EXPECT_EQ(open_channels(5).size(), 1);
+  EXPECT_EQ(open_channels(6).size(), 1);
 }
 
 TEST_F(AdmissionTest, HeadroomFractionAppliesWhenLargerThanOneNode) {
-  policy_.headroom_fraction = 0.5;
+  policy_.headroom.fraction = 0.5;
   start_with_video_pool(4, 2, 5ms);
   EXPECT_EQ(open_channels(20).size(), 1);
 }

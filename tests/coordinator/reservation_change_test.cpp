@@ -9,9 +9,9 @@ using testing::HasSubstr;
 
 class ReservationChangeTest : public ControlPlaneTest {
  protected:
-  /// The video pool has 0.75 usable cores, and the channel needs 0.28 at 720p and 30 frames/s.
+  /// The video pool has 0.9 usable cores, and the channel needs 0.33 at 720p and 30 frames/s.
   void SetUp() override {
-    policy_.pipelines.front().stages.front().cpu_per_megapixel = 10ms;
+    policy_.pipelines.front().stages.front().cpu_per_megapixel = 12ms;
     start_cluster(3, false);
     add_processors(Role::video_processor, 1, 1);
     add_processors(Role::audio_processor, 1, 64);

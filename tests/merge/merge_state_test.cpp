@@ -98,6 +98,32 @@ TEST(MergeState, PrivacyStageFallbackIsNeverPublic) {
   EXPECT_TRUE(packet.payload.empty());
 }
 
+TEST(MergeState, RendererFollowsTheSlowestLaneAndMarksMissingAnalysis) {
+  constexpr TrackIndex even_lane = 5;
+  constexpr TrackIndex odd_lane = 6;
+  ChannelConfig config = Log::make_config();
+  config.tracks.push_back({.name = "even", .lane = Lane{0, 2}});
+  config.tracks.push_back({.name = "odd", .lane = Lane{1, 2}});
+  config.tracks[video_track].analyser = even_lane;
+  Log log(config);
+  add_media(log, 4);
+  const TrackBuffers& buffers = log.state.get_buffers();
+  log.process_all({even_lane});
+  EXPECT_EQ(buffers.get_input_end(video_track), 1);
+  log.fall_back(odd_lane);
+  EXPECT_EQ(buffers.get_input_end(video_track), 3);
+  EXPECT_EQ(buffers.get_analysis(video_track, 2).annotation.as_text(), "even2");
+
+  log.process_all();
+  const std::vector<Bundle> bundles = log.get_bundles(0);
+  ASSERT_EQ(bundles.size(), 3);
+  for (const Bundle& bundle : bundles) {
+    ASSERT_EQ(bundle.video.frames.size(), 1);
+    EXPECT_EQ(bundle.video.frames[0].unit.has_flag(unit_flags::fallback), bundle.index == 1);
+    EXPECT_EQ(bundle.video.frames[0].epochs, bundles[0].video.frames[0].epochs);
+  }
+}
+
 TEST(MergeState, LoggedGapReleasesAudioWithoutVideo) {
   Log log;
   log.add_unit(Source::audio, 0ms, 20ms);

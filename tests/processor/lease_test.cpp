@@ -16,17 +16,17 @@ OfferLease as_failover(OfferLease offer) {
 
 TEST(ProcessorLease, OnlyAFailoverUsesTheHeadroom) {
   ProcessorCluster cluster(2);
-  EXPECT_EQ(cluster.merger.offer_lease(make_offer(1, {}, 1'500'000)), "accepted");
-  EXPECT_THAT(cluster.merger.offer_lease(make_offer(2, {}, 1)), HasSubstr("limit_microcores=1500000"));
-  EXPECT_EQ(cluster.merger.offer_lease(as_failover(make_offer(3, {}, 400'000))), "accepted");
+  EXPECT_EQ(cluster.merger.offer_lease(make_offer(1, {}, 1'900'000)), "accepted");
+  EXPECT_THAT(cluster.merger.offer_lease(make_offer(2, {}, 1)), HasSubstr("limit_microcores=1900000"));
+  EXPECT_EQ(cluster.merger.offer_lease(as_failover(make_offer(3, {}, 80'000))), "accepted");
   EXPECT_THAT(cluster.merger.offer_lease(as_failover(make_offer(4, {}, 1))),
-              HasSubstr("limit_microcores=1900000"));
+              HasSubstr("limit_microcores=1980000"));
   EXPECT_THAT(cluster.merger.offer_lease(make_offer(5, {}, UINT64_MAX)), HasSubstr("exceeds"));
 
   cluster.merger.send(ReleaseLease{make_offer(1).lease});
   EXPECT_EQ(cluster.merger.offer_lease(make_offer(6, {}, 1'000'000)), "accepted");
   cluster.simulation.run_for(50ms);
-  EXPECT_EQ(cluster.merger.load->reserved.microcores, 1'400'000);
+  EXPECT_EQ(cluster.merger.load->reserved.microcores, 1'080'000);
   EXPECT_EQ(cluster.merger.load->reserved.track_count, 2);
   EXPECT_EQ(cluster.directory.get_load().item_count, 2);
 }

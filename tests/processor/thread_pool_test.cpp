@@ -12,8 +12,10 @@ namespace {
 
 struct CallbackTask final : Task {
   void run() override { on_run(); }
+  bool is_finished() const override { return !has_next_slice; }
   void complete() override { on_complete(); }
 
+  bool has_next_slice = false;
   std::function<void()> on_run = [] {};
   std::function<void()> on_complete = [] {};
 };
@@ -69,6 +71,25 @@ TEST_F(ThreadPoolTest, LongTaskDoesNotBlockALaterShortTask) {
   });
   loop.run();
   EXPECT_EQ(status, std::future_status::ready);
+}
+
+TEST_F(ThreadPoolTest, EarlierRankTakesTheThreadBetweenSlices) {
+  ThreadPool pool(loop, {.thread_count = 1, .inline_budget = 0us});
+  auto task = std::make_unique<CallbackTask>();
+  CallbackTask& sliced = *task;
+  sliced.cost = 150ms;
+  sliced.rank = Instant::max();
+  sliced.has_next_slice = true;
+  // Only the second task lets the first one finish.
+  sliced.on_run = [&, is_started = false]() mutable {
+    if (!std::exchange(is_started, true))
+      loop.post([&] { submit_task(pool, 1ms, 0us, [&] { sliced.has_next_slice = false; }); });
+  };
+  sliced.on_complete = [&] { loop.stop(); };
+  ++outstanding_count;
+  pool.submit(std::move(task));
+  loop.run();
+  EXPECT_EQ(outstanding_count, 1);
 }
 
 TEST_F(ThreadPoolTest, DelayHoldsNoThreadAndNeverEndsEarly) {

@@ -38,6 +38,21 @@ TEST(ExternalStage, AnswersLiveUnitsAfterDecodeOnlyUnits) {
   EXPECT_TRUE(harness.results[1].payload.empty());
 }
 
+TEST(ExternalStage, LaneDecodesForeignFramesAndReadsAnnotations) {
+  OfferLease offer = make_scripted_offer("annotate", Source::video);
+  offer.track.lane = Lane{.index = 1, .count = 2};
+  offer.track.analyser = 7;
+  StageHarness harness(TEST_PROGRAM_DIRECTORY, offer);
+  harness.stage->submit(0, make_unit("a", unit_flags::decode_only));
+  harness.stage->submit_annotated(1, make_unit("b"), make_unit("face").payload);
+  harness.stage->submit(2, make_unit("c"));
+  harness.stage->submit(3, make_unit("d", unit_flags::fallback));
+  ASSERT_TRUE(harness.wait_for_results(2));
+  EXPECT_EQ(harness.decoded_count, 1);
+  EXPECT_EQ(harness.results[1].position, 3);
+  EXPECT_EQ(harness.results[1].payload.as_text(), "2: 0:face 2: 4:");
+}
+
 TEST(ExternalStage, ReportsTheProgramsCpuTimeOnce) {
   StageHarness harness(TEST_PROGRAM_DIRECTORY, make_scripted_offer("compute"));
   harness.stage->submit(0, make_unit("abc"));

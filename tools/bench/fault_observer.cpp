@@ -84,7 +84,12 @@ void FaultObserver::handle_before_event(const FaultEvent& event, const LeaseSnap
     if (const auto entry = leases.find(channel.get_name()); entry != leases.end()) {
       if (names.contains(entry->second.leader)) impact.affects_all_outputs = true;
       for (const auto& [track_name, lease] : entry->second.tracks) {
-        if (names.contains(lease.processor)) impact.held_tracks[track_name] = lease.epoch;
+        if (!names.contains(lease.processor)) continue;
+        // Viewers see a lane only through the track that renders it.
+        const std::string visible_name = track_name.substr(0, track_name.find(lane_separator));
+        const auto visible = entry->second.tracks.find(visible_name);
+        impact.held_tracks[visible_name] =
+            (visible == entry->second.tracks.end() ? lease : visible->second).epoch;
       }
     } else if (cluster_.get_phase(channel.get_index()) == ChannelPhase::live) {
       // A live channel without a leader has none on another node either.

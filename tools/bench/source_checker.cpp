@@ -76,20 +76,29 @@ void SourceChecker::check_content(const OutputUnit& output, Stage stage) {
   if (epochs != recent[0]) recent = {epochs, recent[0]};
   if (stage == Stage::captions && epochs[1] == Epoch{} && unit.payload.empty()) return;
 
-  const auto matches = [&](const EpochChain& candidate) {
+  const auto matches_key = [&](uint64_t key) {
     return unit.payload.size() == channel_.get_payload_size(unit.source, unit.sequence) &&
-           matches_keystream(compute_payload_key(stage, unit.sequence, candidate), unit.payload);
+           matches_keystream(key, unit.payload);
+  };
+  const auto matches = [&](const EpochChain& candidate) {
+    return matches_key(compute_payload_key(stage, unit.sequence, candidate));
   };
   const auto report = [&](Violation kind, std::string_view problem) {
     violations_.add(kind, subject_, "track={} sequence={} epochs={}.{},{}.{} {}",
                     channel_.get_track_name(stage, language_index_), unit.sequence, epochs[0].term,
                     epochs[0].counter, epochs[1].term, epochs[1].counter, problem);
   };
+  const bool is_rendered = stage == Stage::video && epochs[0] != Epoch{};
   if (matches(epochs)) {
+    if (is_rendered && output.fallback_reason != FallbackReason::none)
+      report(Violation::unmarked_fallback, "has its analysis but is marked");
     const bool is_false_keyframe = stage == Stage::video && epochs[0] == Epoch{} &&
                                    unit.has_flag(unit_flags::keyframe) &&
                                    !channel_.is_keyframe(unit.sequence);
     if (is_false_keyframe) report(Violation::undecodable_frame, "is a raw delta frame marked as a keyframe");
+  } else if (is_rendered && matches_key(derive_result_key(channel_.get_track_key(stage, 0), epochs[0],
+                                                          missing_analysis_digest))) {
+    if (!unit.has_flag(unit_flags::fallback)) report(Violation::unmarked_fallback, "lacks its analysis");
   } else if (matches({}) || matches({epochs[0], {}}) || matches({Epoch{}, epochs[1]})) {
     report(Violation::unmarked_fallback, "skipped a stage that it lists as processed");
   } else if (matches(recent[1]) || matches({recent[1][0], epochs[1]})) {

@@ -70,7 +70,10 @@ void StreamChecker::check_unit(const OutputUnit& output, std::string_view kind, 
       last_epoch = epoch;
     }
   }
-  if (has_raw_stage != unit.has_flag(unit_flags::fallback)) {
+  // A rendered frame is marked if its analysis is missing, which SourceChecker tells from its content.
+  const bool is_rendered = unit.source == Source::video && !has_raw_stage;
+  if ((is_rendered ? output.fallback_reason != FallbackReason::none : has_raw_stage) !=
+      unit.has_flag(unit_flags::fallback)) {
     violations_.add(Violation::unmarked_fallback, subject_, "{} sequence={} has flags={:#x} but is {}", kind,
                     unit.sequence, unit.flags, has_raw_stage ? "raw" : "processed");
   }

@@ -1,10 +1,17 @@
 #include "simulation/cluster/channel_checker.h"
 
+#include "coordinator/lanes.h"
 #include "core/checksum.h"
 #include "stage/synthetic_payload.h"
 #include "stage/synthetic_work.h"
 
 namespace tracksplit {
+
+ChannelConfig predict_channel_config(const ChannelRequest& request,
+                                     const std::vector<PipelineConfig>& pipelines, Duration retention) {
+  const ChannelConfig config = expand_request(request, pipelines, retention);
+  return split_into_lanes(config, list_lane_counts(config).front());
+}
 
 std::vector<TrackIndex> list_output_tracks(const OutputConfig& output) {
   std::vector<TrackIndex> tracks{video_track, output.audio_track};
@@ -152,8 +159,8 @@ void ChannelChecker::check_timestamp(ViewerHistory& viewer, TrackIndex track, co
 
 void ChannelChecker::check_content(TrackIndex track, const OutputUnit& output, const SourceUnit& source) {
   Bytes expected_payload = source.unit.payload;
-  uint64_t digest = source.digest;
-  bool has_fallback = false;
+  bool has_fallback = config_.tracks[track].analyser && output.fallback_reason != FallbackReason::none;
+  uint64_t digest = has_fallback ? missing_analysis_digest : source.digest;
   for (size_t depth = 0; depth < output.epochs.size(); ++depth) {
     const Epoch epoch = output.epochs[depth];
     has_fallback |= epoch == Epoch{};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/publisher.h"
+#include "coordinator/pipeline.h"
 #include "simulation/cluster/log_checker.h"
 
 namespace tracksplit {
@@ -74,6 +75,9 @@ class ChannelChecker {
   std::set<std::tuple<size_t, TrackIndex, UnitKey>> deliveries_;
 };
 
+/// What the coordinator makes of a request whose stages are too cheap for more lanes than they require.
+ChannelConfig predict_channel_config(const ChannelRequest& request,
+                                     const std::vector<PipelineConfig>& pipelines, Duration retention);
 /// The tracks whose units an output carries.
 std::vector<TrackIndex> list_output_tracks(const OutputConfig& output);
 /// The tracks from the source to `track`, in that order.

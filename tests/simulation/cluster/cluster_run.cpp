@@ -1,6 +1,7 @@
 #include "simulation/cluster/cluster_run.h"
 
 #include "protocol/lease_messages.h"
+#include "stage/synthetic_work.h"
 
 namespace tracksplit {
 namespace {
@@ -147,9 +148,14 @@ void ClusterRun::check_stalls(const ChannelWorkload& workload) {
     Duration audio_latency{};
     for (const TrackIndex track : list_track_chain(config, config.outputs[output_index].audio_track))
       audio_latency += config.tracks[track].stage.max_latency;
+    Duration video_latency{};
+    for (std::optional track = video_track; track; track = config.tracks[*track].analyser) {
+      const SyntheticWork work = parse_synthetic_work(config.tracks[*track].stage.parameters);
+      video_latency += config.tracks[video_track].analyser ? make_synthetic_stage_config(work).max_latency
+                                                           : config.tracks[*track].stage.max_latency;
+    }
     const Duration added_delay =
-        viewer.longest_delay -
-        std::max({audio_latency, config.tracks[video_track].stage.max_latency, config.request.playout_delay});
+        viewer.longest_delay - std::max({audio_latency, video_latency, config.request.playout_delay});
     const Duration gap = std::max(
         viewer.longest_gap, simulation_.get_time() - viewer.last_bundle_time.value_or(viewer.start_time));
     if (viewer.is_finished) {
@@ -169,7 +175,9 @@ void ClusterRun::check_processor_isolation(const ChannelWorkload& workload) {
     const size_t output_index = viewer.history.output_index;
     // Captions are left out: their failure must not delay an output either.
     std::vector<TrackIndex> tracks = list_track_chain(config, config.outputs[output_index].audio_track);
-    tracks.push_back(video_track);
+    for (size_t track = 0; track < config.tracks.size(); ++track) {
+      if (config.tracks[track].source == Source::video) tracks.push_back(track);
+    }
     const bool is_affected = std::ranges::any_of(tracks, [&](TrackIndex track) {
       return std::ranges::any_of(processor_hosts_[{viewer.history.incarnation, track}],
                                  [this](const std::string& host) { return faults_.has_affected_host(host); });

@@ -43,6 +43,22 @@ PipelineConfig draw_extreme_pipeline(Random random) {
   return make_synthetic_pipeline({draw_stage(), draw_stage(), draw_stage(), draw_stage()});
 }
 
+/// Splits the video stage of a seventh of the runs into lanes, and puts a second analyser after half of
+/// those.
+void draw_lanes(RunPlan& plan) {
+  if (plan.seed <= 1000 || plan.seed % 7 != 0) return;
+  Random random(plan.seed);
+  std::vector<PipelineStage>& stages = plan.cluster.policy.pipelines.front().stages;
+  stages.front().config.min_lane_count = random.draw_integer(2, 7);
+  if (random.draw_boolean(0.5)) return;
+  stages.front().name = "detect";
+  StageConfig stage = make_synthetic_stage_config({.delay = 10ms});
+  stages.push_back({.name = "classify", .source = Source::video, .input = "detect", .config = stage});
+  stages.back().config.min_lane_count = random.draw_integer(1, 3);
+  stages.push_back(
+      {.name = "video", .source = Source::video, .input = "classify", .config = std::move(stage)});
+}
+
 WorkloadOptions draw_workload(Random& random, size_t index, bool is_calm) {
   WorkloadOptions workload;
   workload.request.name = fmt::format("channel{}", index);
@@ -126,7 +142,7 @@ void limit_processor_capacity(RunPlan& plan) {
   PerSource<uint32_t> track_counts;
   for (const WorkloadOptions& workload : plan.workloads) {
     for (const TrackConfig& track :
-         expand_request(workload.request, plan.cluster.policy.pipelines, {}).tracks)
+         predict_channel_config(workload.request, plan.cluster.policy.pipelines, {}).tracks)
       ++track_counts[track.source];
   }
   for (const Source source : all_sources) {
@@ -206,6 +222,7 @@ RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
   plan.profile = profile.value_or(plan.profile);
   if (plan.profile == churn || plan.profile == double_failures) {
     draw_fleet_plan(random, plan);
+    draw_lanes(plan);
     return plan;
   }
   const bool is_calm = plan.profile == processors;
@@ -220,6 +237,7 @@ RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
   plan.cluster.policy.pipelines = {draw_pipeline(random, random.draw_boolean(0.5))};
   if (seed > 1000 && seed % 3 == 0) plan.cluster.duplicates.min_viewer_count = 1;
   if (seed > 1000 && seed % 5 == 0) plan.cluster.policy.pipelines = {draw_extreme_pipeline(Random(seed))};
+  draw_lanes(plan);
   if (!is_calm) draw_environment(random, plan);
   const size_t channel_count = draw_one_of(random, {1, 1, 2, 3});
   for (size_t index = 0; index < channel_count; ++index)
