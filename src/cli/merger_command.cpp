@@ -1,3 +1,5 @@
+#include <fstream>
+
 #include "cli/commands.h"
 #include "cli/node_runner.h"
 #include "merger/merger.h"
@@ -27,6 +29,13 @@ StoreMetrics get_store_metrics(const WriteAheadLogStatistics& statistics) {
                      {"log_disk_bytes", statistics.disk_size}}};
 }
 
+/// Unlike the host name, it is the same in all containers of a machine.
+std::string read_boot_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
+}
+
 void run_merger(const MergerFlags& flags) {
   NodeRunner runner(flags.node, Role::merger);
   WriteAheadLogOptions log_options = runner.get_config().storage;
@@ -50,6 +59,9 @@ void add_merger_command(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("merger", "Run a merger node, which holds channel logs and merges outputs");
   add_node_flags(*command, flags->node);
+  flags->merger.machine = read_boot_id();
+  command->add_option("--machine", flags->merger.machine,
+                      "Equal for mergers that share hardware; by default the kernel's boot id");
   command
       ->add_option("--max-replicas", flags->merger.max_replica_count,
                    "Admission limit on channel replicas; 0 is unlimited")

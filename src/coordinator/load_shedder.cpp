@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "coordinator/admission.h"
+#include "coordinator/placement.h"
 #include "coordinator/start_pacing.h"
 
 namespace tracksplit {
@@ -120,13 +121,14 @@ LoadShedder::Progress LoadShedder::measure_progress(const std::vector<const Chan
   return mean;
 }
 
-bool LoadShedder::can_move_replica(const ChannelEntry& channel) const {
+bool LoadShedder::can_move_replica(const ChannelEntry& channel, NodeId source) const {
   if (!channel.config) return false;
   const ReplicaDemand demand = compute_replica_demand(*channel.config);
   return std::ranges::any_of(state_.get_view().get_nodes(), [&](const auto& item) {
     const auto& [id, node] = item;
     return node.role == Role::merger && state_.is_available(id) && !contains_node(channel.replicas, id) &&
            !is_saturated(id, load_report_interval) &&
+           !is_machine_taken(state_, channel.replicas, source, node) &&
            find_exhausted_resource(state_, node, demand) == nullptr;
   });
 }
@@ -154,7 +156,7 @@ void LoadShedder::relieve_node(const NodeEntry& node, Actions& actions) {
     next_action_times_[node.id] = state_.now() + speed_window;
     return;
   }
-  const auto can_move = [this](const ChannelEntry* channel) { return can_move_replica(*channel); };
+  const auto can_move = [&](const ChannelEntry* channel) { return can_move_replica(*channel, node.id); };
   if (node.role == Role::merger && std::ranges::any_of(channels, can_move)) return;
   // Mergers that lack CPU time can be too slow for any commit. An ingest cannot.
   const bool may_stand_still = node.role == Role::merger &&

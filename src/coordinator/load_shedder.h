@@ -48,7 +48,7 @@ class LoadShedder {
   /// Returns the live channels that can be no faster than `node`, the newest first.
   std::vector<const ChannelEntry*> list_limited_channels(const NodeEntry& node) const;
   Progress measure_progress(const std::vector<const ChannelEntry*>& channels) const;
-  bool can_move_replica(const ChannelEntry& channel) const;
+  bool can_move_replica(const ChannelEntry& channel, NodeId source) const;
   void relieve_node(const NodeEntry& node, Actions& actions);
 
   ClusterState& state_;

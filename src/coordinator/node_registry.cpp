@@ -28,8 +28,8 @@ std::optional<std::string> validate_entry(const NodeEntry& node) {
     return fmt::format("capacity_microcores={} exceeds {}", node.capacity_microcores,
                        max_capacity_microcores);
   }
-  for (const std::string* text :
-       {&node.name, &node.zone, &node.peer_address, &node.client_address, &node.http_address}) {
+  for (const std::string* text : {&node.name, &node.zone, &node.peer_address, &node.client_address,
+                                  &node.http_address, &node.machine}) {
     if (text->size() > max_text_size)
       return fmt::format("a name, zone or address exceeds {} bytes", max_text_size);
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "coordinator/admission.h"
 
 namespace tracksplit {
@@ -48,12 +50,13 @@ int compute_partnership_cost(const ClusterState& state, const Candidate& candida
   return cost;
 }
 
-/// Chooses the candidate that joins `members`: by zone, then pacing, then balance within a slack, then
-/// locality.
+/// Chooses the candidate that joins `members`: by machine and zone, then pacing, then balance within a slack,
+/// then locality.
 const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>& candidates,
                                const std::vector<NodeId>& members, int64_t weight) {
   keep_minimal(candidates, [&](const Candidate& candidate) {
-    return std::tuple(candidate.incoming_count / max_zone_incoming_count,
+    return std::tuple(shares_machine(state, members, NodeId::none, *candidate.node),
+                      candidate.incoming_count / max_zone_incoming_count,
                       count_members_in_zone(state, members, NodeId::none, candidate.node->zone),
                       candidate.incoming_count / incoming_batch_size);
   });
@@ -76,7 +79,30 @@ bool can_shorten_retention(const ClusterState& state, const NodeEntry& merger,
          !state.is_overloaded(merger.id) && !state.get_status(merger.id).history.has_disk_delay();
 }
 
+/// With fewer machines than replicas, as in a local cluster, sharing one cannot be avoided.
+bool has_enough_machines(const ClusterState& state) {
+  std::set<std::string_view> machines;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (!node.machine.empty() && node.state != NodeState::lost) machines.insert(node.machine);
+    if (machines.size() == replication_factor) return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+bool shares_machine(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                    const NodeEntry& merger) {
+  return !merger.machine.empty() && std::ranges::any_of(members, [&](NodeId member) {
+    const NodeEntry* node = state.get_view().find_node(member);
+    return member != excluded && node != nullptr && node->machine == merger.machine;
+  });
+}
+
+bool is_machine_taken(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                      const NodeEntry& merger) {
+  return shares_machine(state, members, excluded, merger) && has_enough_machines(state);
+}
 
 size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
                              const std::string& zone) {
@@ -124,8 +150,17 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
                                                   candidate.usage->demand.weight);
                                }).node->id};
   while (replicas.size() < replication_factor) {
-    std::erase_if(eligible,
-                  [&](const Candidate& candidate) { return candidate.node->id == replicas.back(); });
+    std::erase_if(eligible, [&](const Candidate& candidate) {
+      return candidate.node->id == replicas.back() ||
+             is_machine_taken(state, replicas, NodeId::none, *candidate.node);
+    });
+    if (eligible.empty()) {
+      const std::string detail =
+          fmt::format("the mergers that can take a replica are on {} machines, and {} are needed",
+                      replicas.size(), replication_factor);
+      return exhausted_resource == nullptr ? make_unavailable_error(detail)
+                                           : make_capacity_refusal(exhausted_resource, detail);
+    }
     std::vector<Candidate> candidates = eligible;
     replicas.push_back(choose_member(state, candidates, replicas, demand.weight).node->id);
   }
@@ -136,13 +171,17 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
                           const IncomingCounts& incoming_counts) {
   // A retiring merger still has the data, so restoring it copies nothing.
   for (const NodeId merger : channel.retiring) {
-    if (state.is_fit(merger)) return merger;
+    if (state.is_fit(merger) &&
+        !is_machine_taken(state, channel.replicas, leaving, *state.get_view().find_node(merger)))
+      return merger;
   }
   const ReplicaDemand demand = compute_replica_demand(*channel.config);
   std::vector<Candidate> candidates;
   std::vector<Candidate> fully_reserved;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
-    if (node.role != Role::merger || !state.is_available(id) || contains_node(channel.replicas, id)) continue;
+    if (node.role != Role::merger || !state.is_available(id) || contains_node(channel.replicas, id) ||
+        is_machine_taken(state, channel.replicas, leaving, node))
+      continue;
     const char* resource = find_exhausted_resource(state, node, demand);
     if (resource != nullptr && !can_shorten_retention(state, node, resource)) continue;
     const auto incoming = incoming_counts.find(id);

@@ -18,6 +18,14 @@ using IncomingCounts = std::map<NodeId, int64_t>;
 NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel, NodeId leaving,
                           const IncomingCounts& incoming_counts);
 
+/// Whether one of `members`, apart from `excluded`, is on the machine of `merger`.
+bool shares_machine(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                    const NodeEntry& merger);
+
+/// The same, unless the cluster has too few machines to avoid that.
+bool is_machine_taken(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                      const NodeEntry& merger);
+
 /// Returns how many of `members`, apart from `excluded`, are in `zone`.
 size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
                              const std::string& zone);

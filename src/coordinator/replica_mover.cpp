@@ -34,6 +34,14 @@ bool is_movable(const ChannelEntry& channel) {
 
 int64_t get_weight(const ChannelEntry& channel) { return compute_replica_demand(*channel.config).weight; }
 
+/// Weighs what `merger` has in common with the replicas of `channel` apart from `source`. A shared machine
+/// outweighs any zone.
+size_t count_conflicts(const ClusterState& state, const ChannelEntry& channel, NodeId source,
+                       const NodeEntry& merger) {
+  return (shares_machine(state, channel.replicas, source, merger) ? replication_factor : 0) +
+         count_members_in_zone(state, channel.replicas, source, merger.zone);
+}
+
 }  // namespace
 
 void ReplicaMover::handle_report(NodeId leader, const ChannelReport& report) {
@@ -206,7 +214,8 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
     if (usage.demand.weight < state_.get_status(lightest->id).usage.demand.weight) lightest = node;
   }
   for (const auto& [zone, target] : targets) {
-    // Of the possible moves, prefer one that separates zones, then locality, then the heaviest source.
+    // Of the possible moves, prefer one that separates machines or zones, then locality, then the heaviest
+    // source.
     const ChannelEntry* best_channel = nullptr;
     NodeId best_source = NodeId::none;
     std::tuple<size_t, int64_t, int64_t> best_rank;
@@ -217,8 +226,7 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
         const int64_t partner_count = std::ranges::count_if(channel.replicas, [&](NodeId member) {
           return member != source && target_usage.partners.contains(member);
         });
-        const std::string& source_zone = state_.get_view().find_node(source)->zone;
-        const std::tuple rank(count_members_in_zone(state_, channel.replicas, source, source_zone),
+        const std::tuple rank(count_conflicts(state_, channel, source, *state_.get_view().find_node(source)),
                               partner_count, state_.get_status(source).usage.demand.weight);
         if ((best_channel == nullptr || rank > best_rank) && is_worth_moving(channel, source, *target)) {
           std::tie(best_channel, best_source, best_rank) = std::tuple(&channel, source, rank);
@@ -231,9 +239,12 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
 
 bool ReplicaMover::is_worth_moving(const ChannelEntry& channel, NodeId source,
                                    const NodeEntry& target) const {
-  const std::string& source_zone = state_.get_view().find_node(source)->zone;
-  const size_t source_conflict_count = count_members_in_zone(state_, channel.replicas, source, source_zone);
-  const size_t target_conflict_count = count_members_in_zone(state_, channel.replicas, source, target.zone);
+  if (shares_machine(state_, channel.replicas, source, target) &&
+      target.machine != state_.get_view().find_node(source)->machine)
+    return false;
+  const size_t source_conflict_count =
+      count_conflicts(state_, channel, source, *state_.get_view().find_node(source));
+  const size_t target_conflict_count = count_conflicts(state_, channel, source, target);
   if (target_conflict_count > source_conflict_count) return false;
   const ReplicaDemand demand = compute_replica_demand(*channel.config);
   if (find_exhausted_resource(state_, target, demand) != nullptr) return false;

@@ -58,7 +58,8 @@ class Merger::Impl {
                      .peer_address = options.node.get_advertised_address(address),
                      .max_item_count = options.max_replica_count,
                      .max_kbps = options.max_kbps,
-                     .max_disk_bytes = options.max_disk_bytes},
+                     .max_disk_bytes = options.max_disk_bytes,
+                     .machine = options.machine},
                     {.on_node_change = [this](NodeId node) { handle_node_change(node); },
                      .on_channel_change = [this](ChannelId channel) { follow_directory(channel); },
                      .get_load = [this] { return measure_load(); }});

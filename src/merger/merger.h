@@ -19,6 +19,8 @@ struct MergerOptions {
   uint32_t max_replica_count = 0;
   uint64_t max_kbps = 0;
   uint64_t max_disk_bytes = 0;
+  /// NodeEntry::machine.
+  std::string machine;
   LinkOptions links;
   DuplicateOptions duplicates;
   /// Optional; its figures are added to the status.

@@ -45,6 +45,8 @@ struct NodeEntry {
   uint64_t max_disk_bytes = 0;
   /// Edges: "host:port" for browsers, or empty.
   std::string http_address;
+  /// Mergers: equal for those that share a machine; empty if unknown.
+  std::string machine;
 
   bool operator==(const NodeEntry&) const = default;
 };

@@ -20,6 +20,20 @@ class PlacementTest : public ControlPlaneTest {
     }
   }
 
+  void add_machine(const std::string& machine) {
+    for (int index = 0; index < 3; ++index)
+      mergers_.push_back(&add_node({.role = Role::merger, .machine = machine}));
+    wait_for_nodes();
+  }
+
+  void expect_three_machines() {
+    for (const auto& [id, channel] : get_view().get_channels()) {
+      std::set<std::string> machines;
+      for (const NodeId merger : channel.replicas) machines.insert(get_node(merger).entry.machine);
+      ASSERT_EQ(machines.size(), 3) << channel.name;
+    }
+  }
+
   void block_settling() {
     edit_report_ = [](ChannelReport& report) { report.settled_placement_version = 0; };
   }
@@ -41,6 +55,31 @@ TEST_F(PlacementTest, LargeClusterIsBalancedAndLocal) {
   }
   simulation_.run_for(30s);
   EXPECT_EQ(get_counter("replica_move_count") + get_counter("leader_move_count"), 0);
+}
+
+TEST_F(PlacementTest, ReplicasNeverShareAMachineOnceThereAreThree) {
+  start_cluster(0);
+  for (const char* machine : {"a", "b", "c"}) add_machine(machine);
+  ASSERT_TRUE(open_channels(30).empty());
+  expect_three_machines();
+  kill_node(*mergers_[0]);
+  simulation_.run_for(10s);
+  EXPECT_EQ(count_replicas(*mergers_[0]), 0);
+  kill_node(*mergers_[1]);
+  kill_node(*mergers_[2]);
+  simulation_.run_for(30s);
+  expect_three_machines();
+  EXPECT_EQ(std::get<Error>(open_channel(make_request("late"))).code, ErrorCode::unavailable);
+}
+
+TEST_F(PlacementTest, ClusterOfOneMachineSpreadsOverNewMachines) {
+  start_cluster(0);
+  add_machine("a");
+  ASSERT_TRUE(open_channels(9).empty());
+  add_machine("b");
+  add_machine("c");
+  simulation_.run_for(60s);
+  expect_three_machines();
 }
 
 TEST_F(PlacementTest, ShortOutageMovesNoReplicaAndAdoptsTheElectedLeader) {
