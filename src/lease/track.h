@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "lease/fallback_schedule.h"
+#include "lease/lane_deficit.h"
 #include "lease/latency_estimator.h"
 #include "lease/lease.h"
 #include "merge/merge_state.h"
@@ -124,6 +125,8 @@ class Track {
 
   // Judging leases: track_health.cpp
   Duration get_hedge_margin() const;
+  /// The nominal time between two results.
+  Duration get_result_interval() const;
   Instant get_late_time(const Lease& lease, Instant now) const;
   bool is_connecting(const ProcessorView& processor, Instant now) const;
   Symptom diagnose_holder(Instant now) const;
@@ -190,6 +193,7 @@ class Track {
   Duration retry_delay_{};
   std::optional<Duration> startup_time_;
   LatencyEstimator latency_;
+  LaneDeficit deficit_;
   FallbackSchedule schedule_;
   Instant next_hedge_time_;
   Instant next_offer_time_;

@@ -39,6 +39,8 @@ void Track::handle(NodeId processor, WorkResult message, Instant now) {
   // The outliers of a failing holder must not become its norm.
   const bool is_failing = state_ == TrackState::hedging && latency > config_.stage.max_latency;
   if (latency && lease == holder_.get() && !is_failing) latency_.add_sample(*latency, now);
+  if (config_.lane && latency && lease == holder_.get())
+    deficit_.add_result(*latency - config_.stage.max_latency, get_result_interval(), now);
   decide_results(now);
 }
 
@@ -92,8 +94,7 @@ void Track::decide_fallbacks(Instant now) {
     ++fallback_count_;
     ++context_.counters.fallback_count;
     if (candidate_ && candidate_->has_delivered() && watermark >= candidate_->get_first_position()) {
-      schedule_.extend_passthrough_delay(context_.state.get_config().request.rates[source_].unit_interval *
-                                         lane_.count / 2);
+      schedule_.extend_passthrough_delay(get_result_interval() / 2);
     }
     decide_results(now);
   }
@@ -185,6 +186,7 @@ void Track::grant_candidate(Position start, Instant now) {
   // The results that the old epoch still holds go with it.
   if (holder_) holder_->send_end<ReleaseLease>();
   holder_ = std::move(candidate_);
+  deficit_ = {};
   state_ = TrackState::serving;
   next_hedge_time_ = now;
   // The start of the next standby must not compete with the recovery.

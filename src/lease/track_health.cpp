@@ -12,6 +12,10 @@ Duration Track::get_hedge_margin() const {
                                            : context_.timing.links.get_suspicion_timeout(jitter);
 }
 
+Duration Track::get_result_interval() const {
+  return context_.state.get_config().request.rates[source_].unit_interval * lane_.count;
+}
+
 Instant Track::get_late_time(const Lease& lease, Instant now) const {
   const std::optional<Instant> send_time = lease.find_oldest_send_time();
   if (!send_time) return Instant::max();
@@ -22,8 +26,9 @@ Instant Track::get_late_time(const Lease& lease, Instant now) const {
     threshold = std::max(threshold, config_.stage.max_latency);
   }
   // A lease that works through a backlog is not late as long as it delivers.
-  return std::max(*send_time + threshold,
-                  lease.get_last_progress_time() + context_.timing.get_hedge_margin()) +
+  const Duration progress_interval =
+      config_.lane ? get_result_interval() : context_.timing.get_hedge_margin();
+  return std::max(*send_time + threshold, lease.get_last_progress_time() + progress_interval) +
          get_hedge_margin();
 }
 
@@ -50,7 +55,8 @@ Track::Symptom Track::diagnose_holder(Instant now) const {
   const ProcessorView& processor = holder_->get_processor();
   if (!processor.is_up()) return is_connecting(processor, now) ? Symptom::none : Symptom::silent;
   if (is_lagging(*holder_, now)) return Symptom::lagging;
-  const bool is_late = now >= get_late_time(*holder_, now);
+  const bool is_late =
+      now >= get_late_time(*holder_, now) || (config_.lane && deficit_.get_duration() > get_hedge_margin());
   if (processor.is_responsive()) return is_late ? Symptom::late : Symptom::none;
   return is_late || (holder_->find_oldest_send_time() && !has_duplicate()) ? Symptom::suspected
                                                                            : Symptom::none;

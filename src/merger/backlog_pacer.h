@@ -20,7 +20,7 @@ class BacklogPacer {
       if (track.source != source) continue;
       cores = std::max(cores, static_cast<double>(track.cost_microcores * track.get_lane().count) / 1e6);
       // Lanes are sized to fill their cores.
-      if (track.lane) min_surplus = 0.05;
+      if (track.lane) min_surplus = 0.1;
     }
     const double speedup = 1 + std::clamp(0.5 / cores, min_surplus, 7.0);
     unit_interval_ =
