@@ -28,7 +28,7 @@ void run_edge(const EdgeFlags& flags) {
         ViewerHandlers{.on_internal_viewer =
                            [&](auto connection) { edge->accept_internal_viewer(std::move(connection)); },
                        .on_browser =
-                           [&](auto connection, WatchRequest request) {
+                           [&](auto connection, auto request) {
                              edge->accept_browser(std::move(connection), std::move(request));
                            }},
         HlsOptions{.listen_address = flags.http_listen_address,
