@@ -31,7 +31,7 @@ inline constexpr uint8_t fallback = 4;
 inline constexpr uint8_t withheld = 8;
 /// The language has no translator, so the audio is in the source language.
 inline constexpr uint8_t untranslated = 16;
-/// The unit's own picture is missing, and it repeats one from more than max_skew away.
+/// The unit's own picture is missing, and it repeats an earlier one.
 inline constexpr uint8_t repeated = 32;
 /// The flags that a stage may set on its result.
 inline constexpr uint8_t stage_result = keyframe | untranslated | repeated;

@@ -79,10 +79,11 @@ std::vector<Face> predict_faces(NeuralNetwork& network, const Planes& planes, AV
   cv::Mat image;
   cv::merge(planes.data(), planes.size(), image);
   cv::transform(image, image, yuv_to_rgb);
-  image.convertTo(image, CV_32F);
-  cv::multiply(image, gain, image);
-  cv::threshold(image, image, 1, 1, cv::THRESH_TRUNC);
-  image.convertTo(network.get_input()(cv::Rect({}, image.size())), CV_32F, 2, -1);
+  const cv::Mat input = network.get_input()(cv::Rect({}, image.size()));
+  image.convertTo(input, CV_32F);
+  cv::multiply(input, gain, input);
+  cv::threshold(input, input, 1, 1, cv::THRESH_TRUNC);
+  input.convertTo(input, CV_32F, 2, -1);
 
   const std::vector<cv::Mat>& outputs = network.run_inference();
   const cv::Mat_<float> logits = outputs.at(1);

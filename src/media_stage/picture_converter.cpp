@@ -3,6 +3,7 @@
 extern "C" {
 #include <libavfilter/buffersink.h>
 #include <libavfilter/buffersrc.h>
+#include <libavutil/imgutils.h>
 }
 
 #include <fmt/format.h>
@@ -14,6 +15,8 @@ extern "C" {
 
 namespace tracksplit {
 namespace {
+
+constexpr int row_alignment = 64;
 
 /// Returns the filters, each followed by a comma, that apply the display matrix to the nearest right angle.
 std::string format_orientation_filters(const AVFrame& source) {
@@ -39,7 +42,7 @@ FfmpegPointer<AVFrame> PictureConverter::convert_picture(const AVFrame& source) 
   }
   const FfmpegPointer<AVFrame> converted = run_graph(source);
   // A copy, because the decoder may predict later pictures from the same samples.
-  auto picture = allocate_picture(AV_PIX_FMT_YUV420P, converted->width, converted->height);
+  auto picture = allocate_result();
   converted->format = AV_PIX_FMT_YUV420P;
   check_ffmpeg_call(av_frame_copy(picture.get(), converted.get()), "copy a picture");
   picture->sample_aspect_ratio = converted->sample_aspect_ratio;
@@ -83,6 +86,25 @@ void PictureConverter::create_graph() {
   check_ffmpeg_call(avfilter_graph_config(graph_.get(), nullptr), operation.c_str());
   input_ = avfilter_graph_get_filter(graph_.get(), "buffer@input");
   output_ = avfilter_graph_get_filter(graph_.get(), "buffersink@output");
+  const int result_size =
+      check_ffmpeg_call(av_image_get_buffer_size(AV_PIX_FMT_YUV420P, av_buffersink_get_w(output_),
+                                                 av_buffersink_get_h(output_), row_alignment),
+                        operation.c_str());
+  result_pool_.reset(av_buffer_pool_init(result_size + AV_INPUT_BUFFER_PADDING_SIZE, nullptr),
+                     [](AVBufferPool* pool) { av_buffer_pool_uninit(&pool); });
+  if (result_pool_ == nullptr) throw std::bad_alloc();
+}
+
+FfmpegPointer<AVFrame> PictureConverter::allocate_result() const {
+  auto picture = allocate_frame();
+  picture->format = AV_PIX_FMT_YUV420P;
+  picture->width = av_buffersink_get_w(output_);
+  picture->height = av_buffersink_get_h(output_);
+  picture->buf[0] = av_buffer_pool_get(result_pool_.get());
+  if (picture->buf[0] == nullptr) throw std::bad_alloc();
+  av_image_fill_arrays(picture->data, picture->linesize, picture->buf[0]->data, AV_PIX_FMT_YUV420P,
+                       picture->width, picture->height, row_alignment);
+  return picture;
 }
 
 FfmpegPointer<AVFrame> PictureConverter::run_graph(const AVFrame& source) {

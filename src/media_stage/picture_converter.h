@@ -22,6 +22,7 @@ class PictureConverter {
  private:
   std::string format_graph(const AVFrame& source) const;
   void create_graph();
+  FfmpegPointer<AVFrame> allocate_result() const;
   FfmpegPointer<AVFrame> run_graph(const AVFrame& source);
 
   const int64_t max_pixel_count_;
@@ -30,6 +31,8 @@ class PictureConverter {
   std::shared_ptr<AVFilterGraph> graph_;
   AVFilterContext* input_ = nullptr;
   AVFilterContext* output_ = nullptr;
+  /// Fresh memory would cost a page fault for every page of every picture.
+  std::shared_ptr<AVBufferPool> result_pool_;
 };
 
 }  // namespace tracksplit

@@ -35,6 +35,7 @@ std::optional<Presentation> PresentationQueue::take_presentation(size_t reorder_
       pending_units_.size() <= max_queue_size) {
     return std::nullopt;
   }
+  const bool is_repeated = !has_match || match->second == nullptr;
   while (future_pictures_.begin() != match) present_first_picture();
   if (has_match) present_first_picture();
 
@@ -42,6 +43,7 @@ std::optional<Presentation> PresentationQueue::take_presentation(size_t reorder_
       due_captions_.begin() + std::min(due_captions_.size(), max_caption_size_per_picture);
   Presentation presentation{.unit = std::move(pending_units_.front()),
                             .picture = current_picture_.get(),
+                            .is_repeated = is_repeated,
                             .captions = {due_captions_.begin(), captions_end}};
   due_captions_.erase(due_captions_.begin(), captions_end);
   pending_units_.pop_front();

@@ -16,6 +16,8 @@ struct Presentation {
   Unit unit;
   /// The latest picture so far, or null before the first one. Valid until the next call to the queue.
   const AVFrame* picture = nullptr;
+  /// The unit's own picture is missing.
+  bool is_repeated = false;
   /// The closed captions (ATSC A/53 `cc_data`) that are due. Each is returned once.
   std::vector<uint8_t> captions;
 };

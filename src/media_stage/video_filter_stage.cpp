@@ -80,9 +80,7 @@ void VideoFilterStage::write_picture(const Presentation& presentation) {
   picture->pts = unit.timestamp.time_since_epoch().count();
   picture->pict_type = is_keyframe ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
   const int frame_rate = get_nominal_frame_rate(decoder_, unit.get_duration());
-  const bool is_repeated =
-      presentation.picture == nullptr || abs(Duration(presentation.picture->pts - picture->pts)) > max_skew;
-  const uint8_t flags = is_repeated ? unit_flags::repeated : 0;
+  const uint8_t flags = presentation.is_repeated ? unit_flags::repeated : 0;
   encoding_ = std::async(std::launch::async, [this, picture = std::move(picture), frame_rate, flags] {
     encoder_.encode_picture(*picture, frame_rate, [&](const AVPacket& packet) {
       write_result_({packet.data, static_cast<size_t>(packet.size)},

@@ -108,9 +108,8 @@ TEST(VideoTranscode, RepeatsAPictureForADamagedFrame) {
   ASSERT_EQ(pictures.size(), input.size());
   EXPECT_EQ(get_picture_index(pictures[5]), 4);
   EXPECT_EQ(get_picture_index(pictures[6]), 4);
-  // Only the second repetition is further than max_skew from its picture.
   for (size_t index = 0; index < output.size(); ++index)
-    EXPECT_EQ(output[index].has_flag(unit_flags::repeated), index == 6) << index;
+    EXPECT_EQ(output[index].has_flag(unit_flags::repeated), index == 5 || index == 6) << index;
   EXPECT_EQ(get_picture_index(pictures[keyframe_interval + 5]), keyframe_interval + 5);
 }
 

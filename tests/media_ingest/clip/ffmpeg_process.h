@@ -42,13 +42,6 @@ class FfmpegProcess {
 
   bool is_running() { return child_.running(); }
   pid_t get_id() const { return child_.id(); }
-  /// The video frames encoded so far, as last reported. Requires the arguments `-progress -`.
-  size_t read_frame_count() const {
-    constexpr std::string_view key = "frame=";
-    const std::string progress = read_file(output_.path);
-    const size_t offset = progress.rfind(key);
-    return offset == std::string::npos ? 0 : std::stoull(progress.substr(offset + key.size()));
-  }
   /// These three block until the process has exited.
   int get_exit_status() {
     child_.wait();

@@ -1,7 +1,6 @@
 // ffmpeg publishes to a cluster of real processes with the real stages, and decodes what viewers receive.
 
 #include <gmock/gmock.h>
-#include <sys/wait.h>
 
 #include <csignal>
 #include <list>
@@ -129,24 +128,6 @@ class RealMediaTest : public testing::Test {
     return holder;
   }
 
-  /// Ends the stream cleanly, shortly after a beep, so that the end cannot separate one from its flash.
-  void stop_encoder_after_beep(FfmpegProcess& encoder) {
-    const auto is_after_beep = [&] { return encoder.read_frame_count() % frame_rate > 2 * frame_rate / 3; };
-    bool is_interrupted = false;
-    ASSERT_TRUE(run_until([&] {
-      if (is_interrupted || !encoder.is_running()) return true;
-      if (!is_after_beep()) return false;
-      // While the encoder is stopped, its position cannot change between the check and the signal.
-      siginfo_t state{};
-      EXPECT_EQ(kill(encoder.get_id(), SIGSTOP), 0);
-      EXPECT_EQ(waitid(P_PID, encoder.get_id(), &state, WSTOPPED | WEXITED | WNOWAIT), 0);
-      is_interrupted = is_after_beep() && kill(encoder.get_id(), SIGINT) == 0;
-      EXPECT_EQ(kill(encoder.get_id(), SIGCONT), 0);
-      return is_interrupted;
-    }));
-    ASSERT_TRUE(run_until([&] { return !encoder.is_running(); }));
-  }
-
   /// Every output has each frame once, decodes without error, and has its flashes on its beeps.
   void expect_synchronized_outputs(std::optional<size_t> frame_count) {
     wait_for_end();
@@ -254,36 +235,14 @@ bool has_voice_over(const ClipAnalysis& translated, const ClipAnalysis& untransl
 }
 
 TEST_F(RealMediaTest, VoiceOverDoesNotShiftTheOriginalAudio) {
-  constexpr int64_t max_duration_s = 120;
+  constexpr size_t duration_s = 14;
   // The recognizer cannot hear the beep, so only speech makes the Spanish output mix in a translation.
-  FfmpegProcess& encoder =
-      start_encoder("rtmp", {.duration_s = max_duration_s,
-                             .extra_arguments = "-progress - -stats_period 0.02 "
-                                                "-af flite=text=welcome-to-the-show:voice=slt,volume=0.3,"
-                                                "apad=pad_dur=1.5,aloop=-1:999999,aresample=48000[speech];"
-                                                "[in][speech]amix=normalize=0:duration=first"});
-  // Recognition and translation have a low priority, so on a busy machine the voice-over starts later.
-  int64_t duration_s = 14;
-  const auto analyze_start = [&](const Recording& recording) {
-    const SourceTime end{std::chrono::seconds(duration_s)};
-    EXPECT_TRUE(run_until([&] { return recording.last_timestamps.video > end; }));
-    PerSource<std::vector<Unit>> units = recording.playable_units;
-    for (const Source source : all_sources)
-      std::erase_if(units[source], [&](const Unit& unit) { return unit.timestamp >= end; });
-    return analyze_clip(units);
-  };
-  while (!has_voice_over(analyze_start(*std::next(recordings.begin())), analyze_start(recordings.front()))) {
-    duration_s += 7;
-    ASSERT_LT(duration_s, max_duration_s) << "no voice-over";
-  }
-  fmt::print("voice-over within duration_s={}\n", duration_s);
-  ASSERT_NO_FATAL_FAILURE(stop_encoder_after_beep(encoder));
-  const size_t frame_count = encoder.read_frame_count();
-  EXPECT_GE(frame_count, duration_s * frame_rate);
-  expect_synchronized_outputs(frame_count);
-  // The beeps are in the middle of each second.
-  for (const Recording& recording : recordings)
-    EXPECT_EQ(recording.analysis.beep_times.size(), (frame_count + frame_rate / 2) / frame_rate);
+  start_encoder("rtmp", {.duration_s = duration_s,
+                         .extra_arguments = "-af flite=text=welcome-to-the-show:voice=slt,volume=0.3,"
+                                            "apad=pad_dur=1.5,aloop=-1:999999,aresample=48000[speech];"
+                                            "[in][speech]amix=normalize=0:duration=first"});
+  expect_synchronized_outputs(duration_s * frame_rate);
+  for (const Recording& recording : recordings) EXPECT_EQ(recording.analysis.beep_times.size(), duration_s);
   EXPECT_TRUE(has_voice_over(std::next(recordings.begin())->analysis, recordings.front().analysis));
 }
 
