@@ -79,3 +79,11 @@ source. That also shortens the translated chain by one stage and one AAC generat
 Both models ran at a lower priority and blocked the audio when they fell 5 or 8 s behind. The lease then moved, and the
 next program loaded its model under the same starvation. Their CPU time is reserved, so they now have the normal priority,
 and the audio goes on without them.
+
+## Video after starvation
+
+Sixty busy loops shared four cores with a cluster for 12 s. The release build showed pictures again within the 2 s after.
+Under ThreadSanitizer the video stage costs 17 to 26 ms per 360p frame instead of 7, and it recovered as promptly in one run
+of seven. A new lease must make up its start and its replay before its results count, so a stage that barely reaches real
+time probably never does. A sixth of the profile was the copy into each freshly allocated picture; a buffer pool saved a
+fifth of the time. A persistent encoder thread, tried together with a hand-written input loop, saved nothing.
