@@ -18,3 +18,24 @@ inline constexpr std::string_view @name@ = R"embedded(@content@)embedded"sv;
   endforeach()
   target_include_directories(${target} SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 endfunction()
+
+# Embeds the further arguments, and lists them as pairs of file name and content in the array embedded::<table>, in
+# "embedded/<table>.h".
+function(embed_file_table target table)
+  embed_files(${target} ${ARGN})
+  foreach(path IN LISTS ARGN)
+    cmake_path(GET path FILENAME file_name)
+    string(MAKE_C_IDENTIFIER ${file_name} name)
+    string(APPEND includes "#include \"embedded/${name}.h\"\n")
+    string(APPEND rows "std::pair{\"${file_name}\"sv, ${name}},\n")
+  endforeach()
+  file(CONFIGURE OUTPUT embedded/${table}.h @ONLY CONTENT [[
+#pragma once
+#include <array>
+#include <utility>
+@includes@
+namespace tracksplit::embedded {
+inline constexpr std::array @table@{@rows@};
+}
+]])
+endfunction()

@@ -30,4 +30,9 @@ wait "$publisher_id" || status=$?
 announce "The publisher's account"
 cat "$work_directory/publish.out"
 announce "Done. '$program local' starts a cluster that keeps running."
+echo "scripts/demo_browser.sh [CLIP] plays a real clip in your browser, with face blur, captions and translation."
+if ((status == 0)) && [[ -t 0 && -t 1 ]] && read -r -t 20 -p "Run it now? [y/N] " answer && [[ $answer == [yY]* ]]; then
+  stop_jobs
+  exec scripts/demo_browser.sh
+fi
 exit "$status"

@@ -10,6 +10,7 @@ list_files '*.cpp' '*.h' | xargs -0 clang-format-16 --dry-run --Werror || status
 list_files '*.sh' .ci/run deploy/debian | xargs -0 shellcheck --external-sources || status=1
 list_files '*.py' | xargs -0 --no-run-if-empty flake8 || status=1
 list_files '*.py' | xargs -0 --no-run-if-empty mypy --strict --cache-dir build/mypy || status=1
+(cd web && npm ci --silent && npm run --silent lint) || status=1
 promtool check config --syntax-only deploy/monitoring/prometheus.yml || status=1
 promtool test rules tests/admin/alerts_test.yml || status=1
 

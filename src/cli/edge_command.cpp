@@ -38,7 +38,7 @@ void run_edge(const EdgeFlags& flags) {
                    .http = {.max_connection_count = options.max_http_connection_count,
                             .max_body_size = 0,
                             .tls = loop.get_options().client_port_tls,
-                            .transport = options.transport}});
+                            .transport = options.http_transport}});
     options.http_address = http->get_address();
     options.on_access_change = std::bind_front(&HlsServer::set_access_rules, &*http);
   }

@@ -36,6 +36,9 @@ struct EdgeOptions {
   Duration max_adaptive_write_interval = adaptive_write_interval_limit;
   /// For viewers' sockets. BBR costs a sixth more processor time per write than CUBIC.
   TransportOptions transport{.max_unsent_size = 128 * 1024, .congestion_control = "cubic"};
+  /// For the HTTP port. At 1% loss and a round trip of 160 ms, CUBIC carries about 1 Mbit/s
+  /// (journal/player.md).
+  TransportOptions http_transport{.max_unsent_size = transport.max_unsent_size, .congestion_control = "bbr"};
   /// How long bundles stay cached after their release, and so how far a viewer may fall behind.
   Duration cache_duration = 4s;
   /// The limit on concurrent subscriptions for cursors that are older than the cache.

@@ -2,5 +2,6 @@ add_component(hls tracksplit_cmaf tracksplit_http)
 
 set(player_directory ${PROJECT_SOURCE_DIR}/web/player)
 include(${player_directory}/fetch_hls_js.cmake)
-embed_files(tracksplit_hls ${player_directory}/index.html ${player_directory}/player.js
-            ${player_directory}/tracksplit_player.js ${hls_js_path})
+file(GLOB player_scripts CONFIGURE_DEPENDS ${player_directory}/*.js)
+embed_files(tracksplit_hls ${player_directory}/index.html)
+embed_file_table(tracksplit_hls player_scripts ${player_scripts} ${hls_js_path})

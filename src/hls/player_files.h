@@ -2,8 +2,6 @@
 
 #include <optional>
 
-#include <optional>
-
 #include "http/http_message.h"
 
 namespace tracksplit {

@@ -19,16 +19,17 @@ import time
 import unittest
 import urllib.error
 import urllib.request
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from email.message import Message
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 from urllib.parse import urljoin
 
-from chromium import Chromium
+import browsers
+from browsers import Chromium
+from local_cluster import LocalCluster, wait_until
 
-Result = TypeVar("Result")
 SPEECH = "welcome to the show. today we have three new products for you."
 SPEECH_SOURCE = f"flite=text='{SPEECH}':voice=slt,apad=pad_dur=1,aloop=-1:999999"
 LANGUAGES = ("original", "es", "fr", "de", "ja")
@@ -77,15 +78,6 @@ http {
 """
 
 
-def wait_until(condition: Callable[[], Result | None], description: str) -> Result:
-    deadline = time.monotonic() + 60
-    while not (result := condition()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"timeout while waiting for {description}")
-        time.sleep(0.1)
-    return result
-
-
 class Response(NamedTuple):
     status: int
     headers: Message
@@ -105,6 +97,20 @@ def fetch_response(url: str) -> Response:
 def fetch_url(url: str) -> bytes | None:
     response = fetch_response(url)
     return response.body if response.status == 200 else None
+
+
+def measure_caption_height(browser: Chromium) -> int | None:
+    """Returns the font size, in pixels, of the cue in the video element's shadow tree."""
+    nodes = [browser.call_method("DOM.getDocument", depth=-1, pierce=True)["root"]]
+    for node in nodes:
+        nodes += node.get("children", []) + node.get("shadowRoots", [])
+        if "cue" in node.get("attributes", []):
+            cue = browser.call_method("DOM.resolveNode", backendNodeId=node["backendNodeId"])["object"]
+            reply = browser.call_method(
+                "Runtime.callFunctionOn", objectId=cue["objectId"],
+                functionDeclaration="function () { return parseInt(getComputedStyle(this).fontSize) || 0; }")
+            return int(reply["result"]["value"])
+    return None
 
 
 class PlaybackTest(unittest.TestCase):
@@ -127,22 +133,14 @@ class PlaybackTest(unittest.TestCase):
         self.start_cluster(self.credentials_flag, f"--config={config_path}")
 
     def run_secured_command(self, *arguments: str) -> None:
-        self.run_program(*arguments, self.credentials_flag, f"--coordinators={self.coordinator_address}")
+        self.cluster.run_command(*arguments, self.credentials_flag)
 
     def start_cluster(self, *arguments: str) -> None:
-        cluster = self.start_process(
-            [self.program, "local", "--free-ports", "--edges=2", "--processor-cores=2", *arguments])
-        text = ""
-        assert cluster.stdout
-        while "is ready" not in (line := cluster.stdout.readline()):
-            self.assertTrue(line, "the cluster exited")
-            text += line
-        rows = re.findall(r"^(\S+-\d+) +(\d+)", text, re.MULTILINE)
-        self.process_ids: dict[str, int] = {name: int(pid) for name, pid in rows}
-        self.edge_addresses: list[str] = re.findall(r"http=(\S+)", text)
-        self.admin_address: str = re.findall(r"admin=(\S+)", text)[0]
-        self.coordinator_address: str = re.findall(r"coordinator-0 +\d+ +(\S+)", text)[0]
-        self.rtmp_address: str = re.findall(r"rtmp=(\S+)", text)[0]
+        self.cluster = LocalCluster(self.program, "--edges=2", *arguments)
+        self.addCleanup(self.cluster.close)
+        self.edge_addresses = list(self.cluster.get_addresses("http").values())
+        self.admin_address = self.cluster.get_addresses("admin")["coordinator-0"]
+        self.rtmp_address = self.cluster.get_addresses("rtmp")["ingest-0"]
 
     def start_process(self, arguments: list[str]) -> "subprocess.Popen[str]":
         process = subprocess.Popen(arguments, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True)
@@ -202,7 +200,7 @@ class PlaybackTest(unittest.TestCase):
         return browser
 
     def kill_node(self, name: str) -> None:
-        os.kill(self.process_ids[name], signal.SIGKILL)
+        self.cluster.signal_node(name, signal.SIGKILL)
 
     def find_channel_leader(self) -> str | None:
         channels = json.loads(fetch_url(f"http://{self.admin_address}/v1/channels") or "{}").get("channels")
@@ -210,7 +208,7 @@ class PlaybackTest(unittest.TestCase):
 
     def find_video_processor(self) -> str | None:
         """Returns the one that runs a stage program, and so holds the lease."""
-        for name, pid in self.process_ids.items():
+        for name, pid in self.cluster.process_ids.items():
             children = Path(f"/proc/{pid}/task/{pid}/children")
             if name.startswith("video-processor") and children.exists() and children.read_text():
                 return name
@@ -308,19 +306,23 @@ class PlaybackTest(unittest.TestCase):
         wait_until(lambda: fetch_response(urls[0]).status == 410, "the stop")
         self.assertEqual(fetch_response(cached_url).status, 410)
 
-    def test_page_follows_the_viewer_and_names_each_refusal(self) -> None:
+    def test_page_frames(self) -> None:
+        self.check_page_follows_the_viewer_and_names_each_refusal("frames")
+
+    def test_page_hls(self) -> None:
+        self.check_page_follows_the_viewer_and_names_each_refusal("hls")
+
+    def check_page_follows_the_viewer_and_names_each_refusal(self, transport: str) -> None:
         self.start_secured_cluster("client_tls = false")
         browser = self.start_browser("--autoplay-policy=document-user-activation-required")
         evaluate = browser.evaluate_expression
+        wait_for_page = partial(browsers.wait_for_page, browser)
         token = self.issue_token("playback", "news")
         expired_token = self.issue_token("playback", "news", "--expires-in-s=1")
 
         def open_page(page_token: str) -> None:
-            url = f"http://{self.edge_addresses[0]}/?channel=news&token={page_token}"
-            browser.call_method("Page.navigate", url=url)
-
-        def wait_for_page(expression: str) -> None:
-            wait_until(lambda: bool(evaluate(expression)), expression)
+            browser.open_page(
+                f"http://{self.edge_addresses[0]}/?channel=news&transport={transport}&token={page_token}")
 
         def wait_for_status(text: str) -> None:
             wait_for_page(f"{STATUS_TEXT}.includes('{text}')")
@@ -341,6 +343,7 @@ class PlaybackTest(unittest.TestCase):
             wait_for_page(f"document.documentElement.scrollHeight == {height} && "
                           f"document.documentElement.scrollWidth == {width} && "
                           f"video.clientHeight >= {min_picture_height}")
+            self.assertGreaterEqual(wait_until(partial(measure_caption_height, browser), "a caption"), 16)
 
         wait_for_page("[...video.textTracks].some((track) => track.mode == 'showing')")
         # This is what the video element's own menu does.
@@ -349,11 +352,13 @@ class PlaybackTest(unittest.TestCase):
         evaluate("language.value = 'es'; language.dispatchEvent(new Event('change'))")
         open_page(token)
         wait_for_status("Live")
-        self.assertEqual(evaluate("[player.language, captions.checked, player.hls.subtitleTrack]"),
-                         ["es", False, -1])
+        self.assertEqual(evaluate("[player.language, captions.checked, player.transport, 'Hls' in window]"),
+                         ["es", False, transport, transport == "hls"])
+        self.assertNotIn("showing", evaluate("[...video.textTracks].map((track) => track.mode)"))
 
-        evaluate(DELAY_ONE_PART_SCRIPT)
-        wait_for_page("isSegmentLoaded")
+        if transport == "hls":
+            evaluate(DELAY_ONE_PART_SCRIPT)
+            wait_for_page("isSegmentLoaded")
 
         evaluate("video.pause()")
         wait_for_page("!live.hidden")
@@ -367,6 +372,23 @@ class PlaybackTest(unittest.TestCase):
         wait_for_page("player.state == 'stopped' && video.readyState == 0")
         self.run_secured_command("token", "revoke", token)
         wait_for_status("revoked")
+
+    def test_fallback_without_web_sockets_or_mse(self) -> None:
+        self.start_cluster()
+        self.start_encoder()
+        # This cache does not forward WebSockets.
+        address = self.start_nginx("http")
+        self.wait_for_playlist(address, 3)
+        browser = self.start_browser("--autoplay-policy=no-user-gesture-required")
+        is_playing = "player.transport == 'hls' && video.getVideoPlaybackQuality().totalVideoFrames > 60"
+        for script, expected_expression in (
+                ("", f"{is_playing} && !!player.hls"),
+                ("delete window.MediaSource", f"{is_playing} && !window.Hls"),
+                ("HTMLMediaElement.prototype.canPlayType = () => ''", f"/cannot play/.test({STATUS_TEXT})")):
+            browser.call_method("Page.enable")
+            browser.call_method("Page.addScriptToEvaluateOnNewDocument", source=script)
+            browser.open_page(f"http://{address}/?channel=news")
+            browsers.wait_for_page(browser, expected_expression)
 
     def test_privacy_holds_and_audio_continues_without_video_processors(self) -> None:
         self.start_cluster()
@@ -418,9 +440,7 @@ class PlaybackTest(unittest.TestCase):
         first_encoder = self.start_encoder()
         browser = self.start_browser("--autoplay-policy=no-user-gesture-required")
         evaluate = browser.evaluate_expression
-
-        def wait_for_page(expression: str) -> None:
-            wait_until(lambda: bool(evaluate(expression)), expression)
+        wait_for_page = partial(browsers.wait_for_page, browser)
 
         def measure_delay_s() -> float:
             source_time_s: float = evaluate("player.hls.playingDate.getTime()") / 1000 - MEDIA_TIME_MARGIN_S
@@ -433,7 +453,7 @@ class PlaybackTest(unittest.TestCase):
             print(f"{step}: publisher_to_picture_s={measure_delay_s():.2f}")
 
         # Phone keyboards append a space.
-        browser.call_method("Page.navigate", url=f"http://{self.edge_addresses[0]}/?channel=news+")
+        browser.open_page(f"http://{self.edge_addresses[0]}/?transport=hls&channel=news+")
         wait_for_page("video.currentTime > 0")
         first_encoder.terminate()
         wait_for_page(f"{STATUS_TEXT} == 'The stream has ended.'")

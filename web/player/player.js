@@ -1,4 +1,11 @@
+// The page at an edge's root.
+
 import { TracksplitPlayer } from './tracksplit_player.js';
+
+/**
+ * @import { Language, Mark } from './source.js'
+ * @typedef {{language?: string, showsCaptions?: boolean, isMuted?: boolean, volume?: number}} Preferences
+ */
 
 const STATE_TEXTS = {
   connecting: 'Connecting…',
@@ -18,29 +25,42 @@ const STATE_TEXTS = {
 };
 const PREFERENCES_KEY = 'tracksplit-player';
 
-const [video, channelInput, tokenInput, languageSelect, captionsCheckbox, soundButton, liveButton, fallbackLabel,
-  statusLabel] = ['video', 'channel', 'token', 'language', 'captions', 'sound', 'live', 'fallback', 'status']
-  .map((id) => document.getElementById(id));
+const video = getElement('video', HTMLVideoElement);
+const languageSelect = getElement('language', HTMLSelectElement);
+const [channelInput, tokenInput, captionsCheckbox] = ['channel', 'token', 'captions'].map((id) => getElement(id, HTMLInputElement));
+const [soundButton, liveButton, fallbackLabel, statusLabel] = ['sound', 'live', 'fallback', 'status']
+  .map((id) => getElement(id, HTMLElement));
 const parameters = new URLSearchParams(location.search);
 const channel = parameters.get('channel')?.trim();
 const token = parameters.get('token');
 const preferences = loadPreferences();
 
-// Storage throws where the user or an embedding page has disabled it.
+/** @template {HTMLElement} T @param {string} id @param {new () => T} ElementClass */
+function getElement(id, ElementClass) {
+  const element = document.getElementById(id);
+  if (element instanceof ElementClass) return element;
+  throw new TypeError(`the page has no ${ElementClass.name} with id=${id}`);
+}
+
+/** Storage throws where the user or an embedding page has disabled it. @returns {Preferences} */
 function loadPreferences() {
   try {
-    return { ...JSON.parse(localStorage.getItem(PREFERENCES_KEY)) };
+    return { ...JSON.parse(localStorage.getItem(PREFERENCES_KEY) ?? '{}') };
   } catch {
     return {};
   }
 }
 
+/** @param {Preferences} changes */
 function savePreferences(changes) {
   try {
     localStorage.setItem(PREFERENCES_KEY, JSON.stringify(Object.assign(preferences, changes)));
-  } catch {}
+  } catch {
+    // The preferences then last until the page closes.
+  }
 }
 
+/** @param {string} code */
 function formatLanguageName(code) {
   try {
     return new Intl.DisplayNames('en', { type: 'language' }).of(code.replaceAll('_', '-'));
@@ -49,25 +69,36 @@ function formatLanguageName(code) {
   }
 }
 
+/** @param {Language} language */
 function formatLanguageOption({ name, spokenLanguage }) {
   if (name !== 'original') return formatLanguageName(name) + (spokenLanguage ? '' : ' (untranslated)');
-  return spokenLanguage === 'und' ? 'Original' : `${formatLanguageName(spokenLanguage)} (original)`;
+  return !spokenLanguage || spokenLanguage === 'und' ? 'Original' : `${formatLanguageName(spokenLanguage)} (original)`;
 }
 
+/** @param {Mark} mark */
 function formatMark({ track, content }) {
   return { withheld: `${track === 'video' ? 'Picture' : 'Sound'} withheld`, unprocessed: `Unprocessed ${track}` }[content];
 }
 
-// Screen readers announce every write to a status element.
+/** Screen readers announce every write to a status element. @param {HTMLElement} element @param {string} text */
 function setText(element, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
-function startPlayer() {
+/** @param {string} channel */
+function startPlayer(channel) {
   video.muted = preferences.isMuted ?? false;
   video.volume = preferences.volume ?? 1;
   const language = parameters.get('language') ?? preferences.language;
-  const player = new TracksplitPlayer(video, { channel, token, language, showsCaptions: preferences.showsCaptions });
+  const player = new TracksplitPlayer(video, {
+    channel,
+    token,
+    language,
+    showsCaptions: preferences.showsCaptions,
+    delay: parameters.get('delay') === 'lowest' ? 'lowest' : 'default',
+    transport: parameters.get('transport') === 'hls' ? 'hls' : 'frames',
+  });
+  /** @type {Language[] | null} */
   let listedLanguages = null;
 
   function renderPage() {
@@ -78,7 +109,7 @@ function startPlayer() {
       languageSelect.replaceChildren(...listedLanguages.map((item) => new Option(formatLanguageOption(item), item.name)));
       languageSelect.disabled = listedLanguages.length === 0;
     }
-    if (languageSelect.value !== player.language) languageSelect.value = player.language;
+    if (languageSelect.value !== player.language) languageSelect.value = player.language ?? '';
     captionsCheckbox.checked = player.showsCaptions;
     soundButton.hidden = !video.muted || !['live', 'buffering'].includes(player.state);
     liveButton.hidden = player.state !== 'paused';
@@ -110,5 +141,5 @@ if (token) Object.assign(tokenInput, { value: token, disabled: false });
 if (channel) {
   channelInput.value = channel;
   document.title = `${channel} – Tracksplit`;
-  window.player = startPlayer();
+  Object.assign(window, { player: startPlayer(channel) });
 }

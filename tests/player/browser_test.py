@@ -1,0 +1,96 @@
+"""Watches a cluster of processes frame by frame in a browser. measure_player.py checks delay and freezes.
+
+Usage: PYTHONPATH=tools/player_bench browser_test.py TRACKSPLIT BROWSER [UNITTEST_ARGUMENT...]
+"""
+
+import signal
+import statistics
+import sys
+import unittest
+from contextlib import ExitStack
+from dataclasses import replace
+
+from browsers import wait_for_page
+from local_cluster import wait_until
+from recording import Recording, take_recording
+from timed_encoder import FRAME_RATE
+from viewing_session import CHANNEL, ROLES, ViewingSession
+
+MAX_SKEW_S = 0.04
+# A busy machine delays single callbacks of the probe, so sync is the median of this many beeps.
+BEEP_COUNT = 7
+
+
+class BrowserTest(unittest.TestCase):
+    program = ""
+    browser_name = ""
+
+    def setUp(self) -> None:
+        self.session = ViewingSession(self.enterContext(ExitStack()), self.program, self.browser_name)
+        self.browser = self.session.browser
+        self.encoder = self.session.start_encoder(height=180)
+        self.session.open_player()
+        wait_for_page(self.browser, "probe.recordBeeps()")
+        self.recording = Recording([], [], [], [])
+
+    def expect_sync(self, step: str) -> None:
+        self.recording.extend(take_recording(self.browser))
+        recording = Recording([], [], [], [])
+
+        def has_enough_beeps() -> bool:
+            recording.extend(take_recording(self.browser))
+            return len(recording.get_skews_s()) >= BEEP_COUNT
+
+        wait_until(has_enough_beeps, f"beeps with their pictures after step={step}")
+        print(f"{step}: skews_ms={[round(1000 * skew) for skew in recording.get_skews_s()]}")
+        self.assertLessEqual(abs(statistics.median(recording.get_skews_s())), MAX_SKEW_S, step)
+        self.recording.extend(recording)
+
+    def test_faults_of_each_role_lose_no_frame_and_keep_sync(self) -> None:
+        self.expect_sync("start")
+        self.browser.evaluate_expression("player.language = 'fr'")
+        self.expect_sync("language switch")
+        for fault in (signal.SIGSTOP, signal.SIGKILL):
+            for role in ROLES:
+                name = self.session.find_node(role)
+                self.session.cluster.signal_node(name, fault)
+                self.expect_sync(f"{fault.name} {name}")
+                if fault == signal.SIGSTOP:
+                    self.session.cluster.signal_node(name, signal.SIGCONT)
+
+        appends = self.recording.appends
+        self.assertGreater(len(appends), len(ROLES) * (BEEP_COUNT - 1) * FRAME_RATE)
+        self.assertEqual(self.recording.find_sequence_errors(), [])
+        for faulty_appends in (appends[:50] + appends[51:], appends[:51] + appends[50:]):
+            self.assertEqual(len(replace(self.recording, appends=faulty_appends).find_sequence_errors()), 1)
+        shown_indexes = [each.frame_index for each in self.recording.pictures if each.frame_index is not None]
+        self.assertEqual(shown_indexes, sorted(shown_indexes))
+        shifted = replace(self.recording, beep_times_s=[time + 0.1 for time in self.recording.beep_times_s])
+        self.assertGreater(statistics.median(shifted.get_skews_s()), MAX_SKEW_S)
+
+    def test_encoders_and_incarnations_change_under_one_page(self) -> None:
+        cluster = self.session.cluster
+        self.expect_sync("start")
+        cluster.signal_node("ingest-0", signal.SIGKILL)
+        self.session.start_encoder("ingest-1", height=144)
+        wait_for_page(self.browser, "video.videoHeight == 144")
+        self.expect_sync("new encoder")
+
+        def get_heading() -> str:
+            return cluster.run_command("channel", "inspect", CHANNEL).partition(")")[0]
+
+        first_heading = get_heading()
+        for name in self.session.find_replicas()[:2]:
+            cluster.signal_node(name, signal.SIGKILL)
+        wait_until(lambda: get_heading() != first_heading, "a new incarnation")
+        self.expect_sync("new incarnation")
+        for name in ("video-processor-0", "video-processor-1"):
+            cluster.signal_node(name, signal.SIGKILL)
+        wait_for_page(self.browser, "fallback.textContent.includes('Picture withheld') && "
+                                    "probe.records.pictures.at(-1)[3] === null")
+        self.assertEqual(self.browser.evaluate_expression("player.transport"), "frames")
+
+
+if __name__ == "__main__":
+    BrowserTest.program, BrowserTest.browser_name = sys.argv.pop(1), sys.argv.pop(1)
+    unittest.main()

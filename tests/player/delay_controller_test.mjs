@@ -1,0 +1,45 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+
+import { DelayController } from '../../web/player/delay_controller.js';
+
+const FRAME_DURATION_S = 1 / 30;
+
+// Returns the final buffer. Frames that are due within an outage, [start, duration], arrive at its end.
+function simulateStream({ delay = 'default', duration, outages = [], timestampStep = [0, 0] }) {
+  const controller = new DelayController(delay);
+  for (let time = 0; time < duration; time += FRAME_DURATION_S) {
+    const [start, length] = outages.find(([start, length]) => start <= time && time < start + length) ?? [time, 0];
+    controller.addArrival(start + length, time - (time < timestampStep[0] ? timestampStep[1] : 0));
+  }
+  return { buffer: duration - controller.getTargetPosition(duration), controller };
+}
+
+const steadyBuffer = simulateStream({ duration: 10 }).buffer;
+const repeatedOutages = [[3, 0.6], [8, 0.6]];
+
+for (const [name, stream] of Object.entries({
+  'the backlog at the start': { duration: 3, outages: [[0, 2]] },
+  'a single outage': { duration: 20, outages: [[10, 1.5]] },
+  'outages long ago': { duration: 200, outages: repeatedOutages },
+  'timestamps that step forward': { duration: 20, timestampStep: [10, 2] },
+  'timestamps that step back': { duration: 20, timestampStep: [10, -2] },
+})) {
+  test(`the buffer ignores ${name}`, () => assert.ok(Math.abs(simulateStream(stream).buffer - steadyBuffer) < 0.001));
+}
+
+test('the buffer covers repeated outages at either setting', () => {
+  assert.ok(simulateStream({ delay: 'lowest', duration: 10 }).buffer < steadyBuffer / 2);
+  for (const delay of ['default', 'lowest']) {
+    const { buffer } = simulateStream({ delay, duration: 20, outages: repeatedOutages });
+    assert.ok(buffer > 0.7 && buffer < 1.5, `buffer=${buffer}`);
+  }
+});
+
+test('the rate corrects an error in either direction, and a seek a large one', () => {
+  const { controller } = simulateStream({ duration: 10 });
+  const target = controller.getTargetPosition(10);
+  const directions = [0.01, 0.3, 0.01, -0.001, -0.3].map((error) => Math.sign(controller.planCorrection(10, target - error).rate - 1));
+  assert.deepEqual(directions, [0, 1, 1, 0, -1]);
+  assert.equal(controller.planCorrection(10, target - 5).seekPosition, target);
+});

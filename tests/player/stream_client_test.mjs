@@ -1,0 +1,151 @@
+import assert from 'node:assert/strict';
+import { afterEach, beforeEach, mock, test } from 'node:test';
+
+import { StreamClient } from '../../web/player/stream_client.js';
+
+const [UNAUTHORIZED, UNAVAILABLE, UNKNOWN_LANGUAGE, CURSOR_EXPIRED] = [8, 10, 12, 16];
+let sockets, events, client;
+
+const encodeInteger = (size, value) => Array.from({ length: size }, (_, index) => Number(BigInt(value) >> BigInt(8 * index) & 255n));
+const encodeList = (elements) => [...encodeInteger(4, elements.length), ...elements.flat()];
+const encodeString = (text) => encodeList([...Buffer.from(text)]);
+
+// The test plays the edge.
+globalThis.WebSocket = class {
+  isClosed = false;
+
+  constructor(url) {
+    this.request = { host: url.host, ...Object.fromEntries(url.searchParams) };
+    sockets.push(this);
+  }
+
+  close() { this.isClosed = true; }
+
+  sendMessage(type, ...fields) {
+    const body = fields.flat();
+    this.onmessage?.({ data: new Uint8Array([...encodeInteger(4, body.length), 1, 0, type, 0, ...body]).buffer });
+  }
+
+  acceptRequest(nextBundle, incarnation = 7) {
+    this.sendMessage(21, encodeInteger(8, incarnation), encodeInteger(8, nextBundle), 1, encodeInteger(8, 0));
+    const edges = ['a', 'b', 'c'].filter((host) => host !== this.request.host);
+    this.sendMessage(30, encodeString('original'), encodeString('en'), encodeList([]), encodeList(edges.map(encodeString)));
+    this.sendMessage(31, 1, ...['mp4a.40.2', '', ''].map(encodeString), encodeInteger(4, 48000));
+    return this;
+  }
+
+  sendBundles(...indexes) {
+    for (const index of indexes) this.sendMessage(22, encodeInteger(8, index), encodeInteger(12, 0));
+  }
+
+  sendError(code, redirect = '', text = '') {
+    this.sendMessage(1, encodeInteger(2, code), encodeString(text), encodeInteger(8, 0), encodeString(redirect));
+  }
+};
+
+function startClient(options = {}) {
+  sockets = [];
+  events = [];
+  client = new StreamClient(new URL('ws://a/live/news/stream'), options, {
+    onDiscontinuity: () => events.push('discontinuity'),
+    onDescription: () => {},
+    onBundle: ({ index }) => events.push(Number(index)),
+    onProblem: (problem) => events.push(problem),
+  });
+}
+
+function startWatching(options) {
+  startClient(options);
+  sockets[0].acceptRequest(0).sendBundles(0);
+  events = [];
+}
+
+const getOpenHosts = () => sockets.filter(({ isClosed }) => !isClosed).map(({ request }) => request.host);
+
+beforeEach(() => mock.timers.enable());
+afterEach(() => mock.timers.reset());
+
+test('resumes at its cursor on another edge', () => {
+  startWatching();
+  sockets[0].onclose();
+  assert.deepEqual(sockets[1].request, { host: 'b', incarnation: '7', next_bundle: '1', redirect_count: '254' });
+  sockets[1].acceptRequest(1).sendBundles(1, 2);
+  assert.deepEqual(events, [1, 2]);
+});
+
+test('hedges during a silence, until it ends or a hedge delivers', () => {
+  startWatching();
+  mock.timers.tick(100);
+  assert.deepEqual(getOpenHosts(), ['a', 'b']);
+  sockets[0].sendBundles(1);
+  assert.deepEqual(getOpenHosts(), ['a']);
+  mock.timers.tick(100);
+  mock.timers.tick(200);
+  assert.deepEqual(getOpenHosts(), ['a', 'b', 'c']);
+  sockets.at(-1).acceptRequest(2).sendBundles(2);
+  assert.deepEqual([getOpenHosts(), events], [['c'], [1, 2]]);
+});
+
+for (const [cause, startSwitch, host] of [
+  ['advice', () => sockets[0].sendMessage(3, encodeString('c')), 'c'],
+  ['a new language', () => client.selectLanguage('es'), 'a'],
+]) {
+  test(`switches for ${cause} once the new connection has caught up, and drops duplicates`, () => {
+    startWatching();
+    startSwitch();
+    sockets[0].sendBundles(1, 2);
+    sockets[1].acceptRequest(1).sendBundles(1);
+    sockets[0].sendBundles(3);
+    sockets[1].sendBundles(2, 3, 4);
+    assert.deepEqual([sockets[0].isClosed, getOpenHosts(), events], [true, [host], [1, 2, 3, 4]]);
+  });
+}
+
+test('leaves an edge that skips a bundle or truncates a message', () => {
+  startWatching();
+  sockets[0].sendBundles(2);
+  sockets[1].acceptRequest(2).sendBundles(2);
+  mock.timers.tick(40);
+  sockets[2].sendMessage(21, 0);
+  assert.deepEqual([getOpenHosts(), events.filter(Number.isInteger)], [[], []]);
+});
+
+test('follows a redirect, but declines one to an edge that has failed', () => {
+  startClient();
+  sockets[0].sendError(UNAVAILABLE, 'b');
+  sockets[1].onclose();
+  sockets[2].sendError(UNAVAILABLE, 'b');
+  assert.deepEqual(sockets.map(({ request }) => request.host + request.redirect_count), ['a0', 'b1', 'a0', 'a255']);
+});
+
+test('uses only the origin behind a proxy', () => {
+  startWatching({ isProxied: true });
+  sockets[0].sendError(UNAVAILABLE, 'b');
+  assert.deepEqual(sockets.map(({ request }) => request.host + request.redirect_count), ['a255', 'a255']);
+});
+
+test('reports a new incarnation, and ignores the connections of the old one', () => {
+  startWatching();
+  mock.timers.tick(100);
+  sockets[1].acceptRequest(1, 8).sendBundles(1);
+  sockets[0].sendBundles(1, 2);
+  assert.deepEqual(events, ['discontinuity', 1]);
+});
+
+test('drops a refused language or cursor', () => {
+  startClient({ language: 'xx' });
+  sockets[0].sendError(UNKNOWN_LANGUAGE);
+  sockets[1].acceptRequest(0).sendBundles(0);
+  sockets[1].sendError(CURSOR_EXPIRED);
+  assert.deepEqual(sockets[2].request, { host: 'b', redirect_count: '0' });
+});
+
+test('does not replay an ended stream, and reports a token that expires meanwhile', () => {
+  startWatching();
+  sockets[0].sendMessage(23);
+  mock.timers.tick(2000);
+  sockets.at(-1).acceptRequest(0).sendBundles(0);
+  mock.timers.tick(2000);
+  sockets.at(-1).sendError(UNAUTHORIZED, '', 'the token has expired');
+  assert.deepEqual([events, getOpenHosts()], [['ended', 'ended', 'token-expired'], []]);
+});

@@ -1,0 +1,146 @@
+"""Drives one page of a headless browser."""
+
+import json
+import os
+import socket
+import subprocess
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from local_cluster import wait_until
+
+FIREFOX_PREFERENCES = {
+    "marionette.port": 0, "media.autoplay.default": 0, "media.autoplay.block-webaudio": False,
+    # Firefox then contacts none of its vendor's services.
+    "network.dns.disabled": True,
+}
+
+
+class Chromium:
+    """Uses the DevTools protocol on a pipe."""
+
+    def __init__(self, profile_directory: Path, *extra_arguments: str) -> None:
+        arguments = [
+            "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
+            "--disable-background-networking", "--disable-component-update", "--disable-sync",
+            "--window-size=1000,800", "--remote-debugging-pipe",
+            f"--user-data-dir={profile_directory}", *extra_arguments,
+            *(["--no-sandbox"] if os.geteuid() == 0 else []),
+        ]
+        # Chromium reads commands from descriptor 3 and writes to 4, and exits when they close.
+        self._process = subprocess.Popen(
+            ["sh", "-c", 'exec chromium "$@" 3<&0 4>&1 </dev/null >/dev/null 2>&1', "sh", *arguments],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        self._input = b""
+        self._last_id = 0
+        self._session: dict[str, str] = {}
+        target = self.call_method("Target.createTarget", url="about:blank")
+        self._session = self.call_method("Target.attachToTarget", flatten=True, **target)
+
+    def call_method(self, method: str, **parameters: Any) -> Any:
+        assert self._process.stdin and self._process.stdout
+        self._last_id += 1
+        request = {"id": self._last_id, "method": method, "params": parameters, **self._session}
+        self._process.stdin.write(json.dumps(request).encode() + b"\0")
+        while True:
+            while b"\0" not in self._input:
+                chunk = self._process.stdout.read(1 << 20)
+                if not chunk:
+                    raise EOFError(f"Chromium exited during method={method}")
+                self._input += chunk
+            text, self._input = self._input.split(b"\0", 1)
+            message = json.loads(text)
+            if message.get("id") == self._last_id:
+                if "error" in message:
+                    raise RuntimeError(f"method={method} failed: {message['error']}")
+                return message["result"]
+
+    def open_page(self, url: str) -> None:
+        self.call_method("Page.navigate", url=url)
+
+    def evaluate_expression(self, expression: str, has_gesture: bool = False) -> Any:
+        """Returns None if the expression throws."""
+        reply = self.call_method("Runtime.evaluate", expression=expression, returnByValue=True,
+                                 awaitPromise=True, userGesture=has_gesture)
+        return reply["result"].get("value")
+
+    def close(self) -> None:
+        self._session = {}
+        self.call_method("Browser.close")
+        self._process.communicate()
+
+
+class Firefox:
+    """Uses the Marionette protocol."""
+
+    def __init__(self, profile_directory: Path) -> None:
+        profile_directory.mkdir()
+        (profile_directory / "user.js").write_text("".join(
+            f'user_pref("{name}", {json.dumps(value)});\n' for name, value in FIREFOX_PREFERENCES.items()))
+        # Firefox runs no AudioContext without a sound device.
+        socket_path = profile_directory / "sound"
+        environment = {"PATH": os.environ["PATH"], "HOME": str(profile_directory),
+                       "XDG_RUNTIME_DIR": str(profile_directory), "PULSE_SERVER": f"unix:{socket_path}"}
+        self._sound_server = subprocess.Popen(
+            ["pulseaudio", "-n", "--exit-idle-time=-1", "--load=module-null-sink norewinds=1",
+             f"--load=module-native-protocol-unix socket={socket_path}"],
+            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env=environment)
+        wait_until(socket_path.exists, "PulseAudio")
+        self._process = subprocess.Popen(
+            ["firefox-esr", "--headless", "--marionette", "--no-remote", "--profile", str(profile_directory)],
+            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env=environment)
+        port_path = profile_directory / "MarionetteActivePort"
+        port = wait_until(lambda: port_path.read_text() if port_path.exists() else None, "Firefox")
+        with socket.create_connection(("127.0.0.1", int(port))) as connection:
+            self._stream = connection.makefile("rwb")
+        self._read_message()
+        self.call_method("WebDriver:NewSession", pageLoadStrategy="none")
+
+    def _read_message(self) -> Any:
+        size_text = b""
+        while (character := self._stream.read(1)) != b":":
+            if not character:
+                raise EOFError("Firefox exited")
+            size_text += character
+        return json.loads(self._stream.read(int(size_text)))
+
+    def call_method(self, method: str, **parameters: Any) -> Any:
+        request = json.dumps([0, 1, method, parameters]).encode()
+        self._stream.write(b"%d:%b" % (len(request), request))
+        self._stream.flush()
+        _, _, error, result = self._read_message()
+        if error and error["error"] != "javascript error":
+            raise RuntimeError(f"method={method} failed: {error}")
+        return result
+
+    def open_page(self, url: str) -> None:
+        self.call_method("WebDriver:Navigate", url=url)
+
+    def evaluate_expression(self, expression: str) -> Any:
+        """Returns None if the expression throws."""
+        reply = self.call_method("WebDriver:ExecuteScript", script="return window.eval(arguments[0])",
+                                 args=[expression])
+        return reply and reply["value"]
+
+    def close(self) -> None:
+        self._stream.close()
+        for process in (self._process, self._sound_server):
+            process.terminate()
+            process.wait()
+
+
+Browser = Chromium | Firefox
+BROWSER_NAMES = ("chromium", "firefox")
+
+
+def start_browser(name: str, profile_directory: Path) -> Browser:
+    """Its pages may play sound without a gesture."""
+    if name == "firefox":
+        return Firefox(profile_directory)
+    return Chromium(profile_directory, "--autoplay-policy=no-user-gesture-required")
+
+
+def wait_for_page(browser: Browser, expression: str) -> Any:
+    result: object = wait_until(partial(browser.evaluate_expression, expression), expression)
+    return result

@@ -1,0 +1,58 @@
+"""Runs `tracksplit local`, and finds the nodes that serve a channel."""
+
+import os
+import re
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TypeVar
+
+Result = TypeVar("Result")
+
+
+def wait_until(condition: Callable[[], Result | None], description: str) -> Result:
+    deadline = time.monotonic() + 60
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timeout while waiting for {description}")
+        time.sleep(0.1)
+    return result
+
+
+class LocalCluster:
+    def __init__(self, program: str, *arguments: str) -> None:
+        self._program = program
+        self._process = subprocess.Popen(
+            [program, "local", "--free-ports", "--processor-cores=2", *arguments],
+            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True)
+        self._table = ""
+        assert self._process.stdout
+        while "is ready" not in (line := self._process.stdout.readline()):
+            if not line:
+                raise EOFError("the cluster exited")
+            self._table += line
+        rows = re.findall(r"^(\S+-\d+) +(\d+) +(\S+)", self._table, re.MULTILINE)
+        self.process_ids: dict[str, int] = {name: int(pid) for name, pid, _ in rows}
+        self._coordinators = ",".join(address for name, _, address in rows if name.startswith("coordinator"))
+
+    def get_addresses(self, service: str) -> dict[str, str]:
+        """Returns each node's address for `service`, such as http, admin or rtmp."""
+        return dict(re.findall(rf"^(\S+) .*\b{service}=(\S+)", self._table, re.MULTILINE))
+
+    def run_command(self, *arguments: str) -> str:
+        return subprocess.check_output([self._program, *arguments, f"--coordinators={self._coordinators}"],
+                                       text=True)
+
+    def signal_node(self, name: str, signal_number: int) -> None:
+        os.kill(self.process_ids[name], signal_number)
+        if signal_number == signal.SIGKILL:
+            del self.process_ids[name]
+
+    def close(self) -> None:
+        for name in self.process_ids:
+            with suppress(ProcessLookupError):
+                self.signal_node(name, signal.SIGCONT)
+        self._process.terminate()
+        self._process.communicate()

@@ -1,0 +1,59 @@
+"""Delays and drops the IP packets of chosen loopback ports, so that the kernel's TCP sees real loss.
+
+It needs no netem: policy routing sends the packets into a TUN device, and a thread writes them back later.
+"""
+
+import fcntl
+import os
+import random
+import select
+import socket
+import struct
+import subprocess
+import threading
+import time
+from collections import deque
+from collections.abc import Iterable
+from pathlib import Path
+
+TUNSETIFF = 0x400454CA
+IFF_TUN_WITHOUT_PACKET_INFO = 0x1001
+DEVICE = "lossy0"
+
+
+def run_ip_commands(*commands: str) -> None:
+    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+class LossyLink:
+    """Lasts as long as the process, which must have a network namespace of its own."""
+
+    def __init__(self, ports: Iterable[int]) -> None:
+        if socket.if_nameindex() != [(1, "lo")]:
+            raise RuntimeError(f"expected a new network namespace, found interfaces={socket.if_nameindex()}")
+        self.round_trip_s = 0.0
+        # In each direction.
+        self.loss_probability = 0.0
+        self._descriptor = os.open("/dev/net/tun", os.O_RDWR)
+        fcntl.ioctl(self._descriptor, TUNSETIFF,
+                    struct.pack("16sH", DEVICE.encode(), IFF_TUN_WITHOUT_PACKET_INFO))
+        for option in ("accept_local", "route_localnet"):
+            Path(f"/proc/sys/net/ipv4/conf/{DEVICE}/{option}").write_text("1")
+        run_ip_commands(
+            f"link set {DEVICE} up mtu 1500 txqueuelen 10000",
+            f"route add default dev {DEVICE} src 127.0.0.1 table 9",
+            "rule add pref 100 lookup local", "rule del pref 0",
+            *(f"rule add pref 10 iif lo ipproto {protocol} {side} {port} lookup 9"
+              for port in ports for protocol in ("tcp", "udp") for side in ("sport", "dport")))
+        threading.Thread(target=self._relay_packets, daemon=True).start()
+
+    def _relay_packets(self) -> None:
+        packets: deque[tuple[float, bytes]] = deque()
+        while True:
+            timeout_s = max(0, packets[0][0] - time.monotonic()) if packets else None
+            if select.select([self._descriptor], [], [], timeout_s)[0]:
+                packet = os.read(self._descriptor, 2048)
+                if random.random() >= self.loss_probability:
+                    packets.append((time.monotonic() + self.round_trip_s / 2, packet))
+            while packets and packets[0][0] <= time.monotonic():
+                os.write(self._descriptor, packets.popleft()[1])

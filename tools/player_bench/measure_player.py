@@ -1,0 +1,139 @@
+#!/usr/bin/env python3
+"""Measures the player in a real browser: delay from the encoder's input to the picture, and freezes.
+
+It exits with status 1 if a figure misses its target. `network` needs root, for a network namespace.
+"""
+
+import argparse
+import os
+import signal
+import statistics
+import sys
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
+
+from browsers import BROWSER_NAMES
+from lossy_link import LossyLink, run_ip_commands
+from recording import FREEZE_THRESHOLD_S, take_recording
+from timed_encoder import TimedEncoder
+from viewing_session import ROLES, ViewingSession
+
+DEFAULT_TARGETS = {"delay_ms": 500, "freeze_ms": 1000 * FREEZE_THRESHOLD_S}
+WARMUP_S = 6
+FAULT_DURATION_S = 3
+missed_steps: list[str] = []
+
+
+def report_figures(step: str, figures: dict[str, float], targets: dict[str, float]) -> None:
+    missed_names = [name for name, target in targets.items() if not figures[name] <= target]
+    print(f"{step}:", *(f"{name}={value:g}" for name, value in figures.items()),
+          "MISSED" if missed_names else "", flush=True)
+    if missed_names:
+        missed_steps.append(step)
+
+
+def compute_median_ms(durations_s: list[float]) -> float:
+    return round(1000 * statistics.median(durations_s)) if durations_s else float("nan")
+
+
+def measure_step(session: ViewingSession, encoder: TimedEncoder, step: str, duration_s: float,
+                 targets: dict[str, float], run_action: Callable[[], object] = lambda: None) -> None:
+    take_recording(session.browser)
+    start_s = time.time()
+    run_action()
+    time.sleep(duration_s)
+    end_s = time.time()
+    recording = take_recording(session.browser)
+    intervals_s = recording.get_intervals_s(start_s, end_s)
+    frozen_s = sum(interval for interval in intervals_s if interval > FREEZE_THRESHOLD_S)
+    figures = {"delay_ms": compute_median_ms(recording.get_delays_s(encoder.origin_s)),
+               "in_browser_ms": compute_median_ms(recording.get_buffer_times_s()),
+               "freeze_ms": round(1000 * max(intervals_s))}
+    if "frozen_percent" in targets:
+        figures["frozen_percent"] = round(100 * frozen_s / (end_s - start_s), 1)
+    report_figures(step, figures, targets)
+
+
+def measure_steady(session: ViewingSession, _: argparse.Namespace) -> None:
+    encoder = session.start_encoder()
+    evaluate = session.browser.evaluate_expression
+    time.sleep(WARMUP_S)
+    first_picture_times_ms = []
+    for index in range(7):
+        # The time since the last keyframe varies between the attempts.
+        time.sleep((encoder.origin_s + index * 2 / 7 - time.time()) % 2)
+        session.open_player(f"attempt={index}")
+        first_picture_times_ms.append(
+            round(evaluate("1000 * probe.records.pictures[0][0] - performance.timeOrigin")))
+    report_figures("first picture", {"median_ms": statistics.median(first_picture_times_ms),
+                                     "max_ms": max(first_picture_times_ms)}, {"max_ms": 500})
+    time.sleep(2)
+    measure_step(session, encoder, "default", 10, DEFAULT_TARGETS)
+    for language in ("es", "original"):
+        measure_step(session, encoder, f"to {language}", 3, {"freeze_ms": DEFAULT_TARGETS["freeze_ms"]},
+                     partial(evaluate, f"player.language = '{language}'"))
+    session.open_player("delay=lowest")
+    time.sleep(WARMUP_S)
+    measure_step(session, encoder, "lowest", 20, {**DEFAULT_TARGETS, "delay_ms": 300})
+
+
+def measure_faults(session: ViewingSession, _: argparse.Namespace) -> None:
+    encoder = session.start_encoder()
+    time.sleep(WARMUP_S)
+
+    def pause_node(name: str) -> None:
+        session.cluster.signal_node(name, signal.SIGSTOP)
+        time.sleep(FAULT_DURATION_S)
+        session.cluster.signal_node(name, signal.SIGCONT)
+
+    def kill_node(name: str) -> None:
+        session.cluster.signal_node(name, signal.SIGKILL)
+
+    for action, inject_fault in (("pause", pause_node), ("kill", kill_node)):
+        for role in ROLES:
+            # A page that has seen earlier faults would have a larger buffer.
+            session.open_player(f"attempt={action}-{role}")
+            time.sleep(3)
+            measure_step(session, encoder, f"{action} {role}", FAULT_DURATION_S, DEFAULT_TARGETS,
+                         partial(inject_fault, session.find_node(role)))
+
+
+def measure_network(session: ViewingSession, options: argparse.Namespace) -> None:
+    link = LossyLink(int(address.split(":")[1]) for address in session.cluster.get_addresses("http").values())
+    link.round_trip_s = options.round_trip_ms / 1000
+    link.loss_probability = options.loss_percent / 100
+    encoder = session.start_encoder()
+    time.sleep(2 * WARMUP_S)
+    session.open_player(f"transport={options.transport}")
+    time.sleep(WARMUP_S)
+    measure_step(session, encoder, f"{options.transport} at {options.round_trip_ms} ms", options.duration_s,
+                 {"frozen_percent": 1})
+
+
+def main() -> None:
+    measurements = {"steady": measure_steady, "faults": measure_faults, "network": measure_network}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("measurement", choices=measurements)
+    parser.add_argument("--program", default="build/release/tracksplit")
+    parser.add_argument("--browser", choices=BROWSER_NAMES, default="chromium")
+    network = parser.add_argument_group("network")
+    network.add_argument("--transport", choices=("frames", "hls"), default="frames")
+    network.add_argument("--round-trip-ms", type=int, default=160)
+    network.add_argument("--loss-percent", type=float, default=1, help="in each direction")
+    network.add_argument("--duration-s", type=float, default=60)
+    options = parser.parse_args()
+    if options.measurement == "network":
+        if os.environ.get("PLAYER_BENCH_NAMESPACE") != "own":
+            os.environ["PLAYER_BENCH_NAMESPACE"] = "own"
+            os.execvp("unshare", ["unshare", "--net", *sys.orig_argv])
+        run_ip_commands("link set lo up")
+    with ExitStack() as stack:
+        session = ViewingSession(stack, options.program, options.browser)
+        measurements[options.measurement](session, options)
+    sys.exit(1 if missed_steps else 0)
+
+
+if __name__ == "__main__":
+    main()

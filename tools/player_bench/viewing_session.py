@@ -1,0 +1,62 @@
+"""A cluster with the bundled stages, a timed encoder and a browser that watches it."""
+
+import re
+import tempfile
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from browsers import start_browser, wait_for_page
+from local_cluster import LocalCluster, wait_until
+from recording import install_probe
+from timed_encoder import TimedEncoder
+
+CHANNEL = "news"
+# How to find the node that has each role for the channel: a command, and a pattern for its output.
+ROLE_QUERIES = {
+    "merger": (("channel", "inspect", CHANNEL), r"^(merger-\d+) +leader"),
+    "video": (("channel", "inspect", CHANNEL), r"^video +(video-processor-\d+)"),
+    "audio": (("channel", "inspect", CHANNEL), r"^denoise +(audio-processor-\d+)"),
+    "coordinator": (("status",), r"^(coordinator-\d+) +active"),
+}
+ROLES = ("edge", *ROLE_QUERIES)
+
+
+class ViewingSession:
+    def __init__(self, stack: ExitStack, program: str, browser_name: str) -> None:
+        """`stack` ends its processes."""
+        self._stack = stack
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
+        self.cluster = stack.enter_context(
+            closing(LocalCluster(program, "--edges=2", "--ingests=2", "--mergers=5")))
+        self.browser = stack.enter_context(closing(start_browser(browser_name, directory / "profile")))
+
+    def start_encoder(self, ingest: str = "ingest-0", height: int = 720,
+                      protocol: str = "rtmp") -> TimedEncoder:
+        path = f"/live/{CHANNEL}" if protocol == "rtmp" else f"?streamid={CHANNEL}"
+        url = f"{protocol}://{self.cluster.get_addresses(protocol)[ingest]}{path}"
+        return self._stack.enter_context(closing(TimedEncoder(url, height * 16 // 9, height)))
+
+    def open_player(self, query: str = "") -> None:
+        """Returns once the page has shown a picture that is not withheld."""
+        edge = next(name for name in self.cluster.process_ids if name.startswith("edge"))
+        address = self.cluster.get_addresses("http")[edge]
+        self.browser.open_page(f"http://{address}/?channel={CHANNEL}&{query}")
+        install_probe(self.browser)
+        wait_for_page(self.browser, "probe.records.pictures.some((picture) => picture[3] !== null)")
+
+    def find_node(self, role: str) -> str:
+        """Returns the node on which the page depends for `role`."""
+        if role == "edge":
+            names = {address: name for name, address in self.cluster.get_addresses("http").items()}
+            return names[wait_for_page(self.browser, "player.edgeAddress")]
+        command, pattern = ROLE_QUERIES[role]
+
+        def find_running_node() -> str | None:
+            names = re.findall(pattern, self.cluster.run_command(*command), re.MULTILINE)
+            return next((name for name in names if name in self.cluster.process_ids), None)
+
+        return wait_until(find_running_node, f"a node with role={role}")
+
+    def find_replicas(self) -> list[str]:
+        text = self.cluster.run_command("channel", "inspect", CHANNEL)
+        return re.findall(r"^merger-\d+", text, re.MULTILINE)

@@ -1,0 +1,109 @@
+// One WebSocket to an edge. It tracks its cursor, attaches headers and fillers to their bundle, and detects silence.
+
+import { decodeMessage } from './messages.js';
+
+/**
+ * @import { Message, TrackHeader } from './messages.js'
+ * @typedef {{incarnation: bigint, nextBundle: bigint}} Cursor
+ * @typedef {Extract<Message, {type: 'header' | 'filler'}>[]} VideoPrefix
+ * @typedef {Extract<Message, {type: 'bundle'}> & {videoPrefix: VideoPrefix, audioHeader: TrackHeader}} Bundle
+ * @typedef {Exclude<Message, {type: 'header' | 'filler' | 'bundle'}> | Bundle | {type: 'silence'} | {type: 'failure'}} EdgeEvent
+ */
+
+// A healthy edge is silent for at most 80 ms.
+const MIN_SUSPICION_TIMEOUT_MS = 100;
+const HANDSHAKE_SUSPICION_TIMEOUT_MS = 200;
+const FAILURE_TIMEOUT_MS = 5000;
+
+export class EdgeConnection {
+  /** Of the next bundle on this connection; null until it is accepted. @type {Cursor | null} */
+  cursor = null;
+  /** Two or three round trips; 0 until the socket is open. */
+  handshakeMs = 0;
+
+  #socket;
+  #onEvent;
+  #allowanceMs;
+  #timer = 0;
+  /** @type {VideoPrefix} */
+  #videoPrefix = [];
+  /** @type {TrackHeader | null} */
+  #audioHeader = null;
+
+  /**
+   * @param {URL} url
+   * @param {number} expectedHandshakeMs A hedge cannot end a silence that is shorter than this.
+   * @param {(connection: EdgeConnection, event: EdgeEvent) => void} onEvent
+   */
+  constructor(url, expectedHandshakeMs, onEvent) {
+    this.address = url.host;
+    this.language = url.searchParams.get('language') ?? '';
+    this.#onEvent = onEvent;
+    this.#allowanceMs = expectedHandshakeMs;
+    this.#restartTimer();
+    const startTime = performance.now();
+    try {
+      this.#socket = new WebSocket(url);
+    } catch {
+      // Mixed content or a content security policy.
+      this.#scheduleFailure(0);
+      return;
+    }
+    this.#socket.binaryType = 'arraybuffer';
+    this.#socket.onopen = () => { this.handshakeMs = performance.now() - startTime; };
+    this.#socket.onclose = () => onEvent(this, { type: 'failure' });
+    this.#socket.onmessage = ({ data }) => {
+      const event = this.#readEvent(data);
+      this.#restartTimer();
+      if (event) onEvent(this, event);
+    };
+  }
+
+  close() {
+    clearTimeout(this.#timer);
+    if (!this.#socket) return;
+    this.#socket.onclose = this.#socket.onmessage = null;
+    this.#socket.close();
+  }
+
+  /** @param {ArrayBuffer} data @returns {EdgeEvent | null} */
+  #readEvent(data) {
+    let message;
+    try {
+      message = decodeMessage(data);
+    } catch {
+      return { type: 'failure' };
+    }
+    switch (message?.type) {
+      case 'accepted':
+        this.cursor = { incarnation: message.incarnation, nextBundle: message.nextBundle };
+        this.#allowanceMs = Math.max(this.handshakeMs - MIN_SUSPICION_TIMEOUT_MS / 2, 0) + message.writeIntervalMs;
+        return message;
+      case 'header':
+      case 'filler':
+        if (message.type === 'header' && !message.isVideo) this.#audioHeader = message;
+        else this.#videoPrefix.push(message);
+        return null;
+      case 'bundle':
+        if (!this.#audioHeader || message.index !== this.cursor?.nextBundle) return { type: 'failure' };
+        ++this.cursor.nextBundle;
+        return { ...message, videoPrefix: this.#videoPrefix.splice(0), audioHeader: this.#audioHeader };
+      default:
+        return message;
+    }
+  }
+
+  #restartTimer() {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => {
+      this.#scheduleFailure(FAILURE_TIMEOUT_MS);
+      this.#onEvent(this, { type: 'silence' });
+    }, (this.cursor ? MIN_SUSPICION_TIMEOUT_MS : HANDSHAKE_SUSPICION_TIMEOUT_MS) + this.#allowanceMs);
+  }
+
+  /** @param {number} delayMs */
+  #scheduleFailure(delayMs) {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.#onEvent(this, { type: 'failure' }), delayMs);
+  }
+}

@@ -1,0 +1,219 @@
+// Plays a channel frame by frame: connects the stream client to the element's media, captions and position.
+
+import { CaptionTrack } from './caption_track.js';
+import { DelayController } from './delay_controller.js';
+import { MediaWriter } from './media_writer.js';
+import { UnitFlag } from './messages.js';
+import { makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } from './source.js';
+import { StreamClient } from './stream_client.js';
+
+/**
+ * @import { Bundle } from './edge_connection.js'
+ * @import { ChannelDescription, Unit } from './messages.js'
+ * @import { Language, Mark, Problem, Settings, Source, SourceListener } from './source.js'
+ *
+ * @typedef {object} Timeline The state that belongs to one MediaSource.
+ * @property {MediaWriter} writer
+ * @property {DelayController} controller
+ * @property {'loading' | 'filling' | 'playing'} phase While `filling`, the first picture waits for the buffer.
+ * @property {{time: number, marks: Mark[]}[]} bundleMarks From the element's position on.
+ */
+
+// A longer gap starts a new timeline instead of being filled with silence.
+const MAX_GAP_S = 12;
+// Browsers stall up to this far before the end of a buffered range.
+const MAX_STALL_DISTANCE_S = 0.25;
+// A seek decodes from the last keyframe, while the live position moves on.
+const SEEK_DURATION_S = 0.15;
+const POSITION_ROUNDING_S = 0.001;
+
+/** @param {string} track @param {Unit | undefined} unit @returns {Mark[]} */
+function getUnitMarks(track, unit) {
+  const flags = unit?.flags ?? 0;
+  if (flags & UnitFlag.withheld) return [{ track, content: 'withheld' }];
+  if (flags & UnitFlag.fallback) return [{ track, content: 'unprocessed' }];
+  return flags & UnitFlag.repeated ? [{ track, content: 'repeated' }] : [];
+}
+
+/** @implements {Source} */
+export class FrameSource {
+  /** @type {Language[]} */
+  languages = [];
+
+  #video;
+  #settings;
+  #listener;
+  #client;
+  #captions;
+  #loading = new AbortController();
+  /** @type {Timeline | null} */
+  #timeline = null;
+  /** @type {string | undefined} */
+  #describedLanguage;
+  #hasProblem = false;
+  #isDiscontinuous = false;
+  #isHttpReachable = false;
+
+  /** @param {HTMLVideoElement} video @param {Settings} settings @param {SourceListener} listener */
+  constructor(video, settings, listener) {
+    this.#video = video;
+    this.#settings = settings;
+    this.#listener = listener;
+    const url = makeChannelUrl(settings, 'stream');
+    url.protocol = url.protocol.replace('http', 'ws');
+    this.#client = new StreamClient(url, settings, {
+      onDiscontinuity: () => { this.#isDiscontinuous = true; },
+      onDescription: (description) => this.#handleDescription(description),
+      onBundle: (bundle) => this.#handleBundle(bundle),
+      onProblem: (problem) => this.#handleProblem(problem),
+    });
+    this.#captions = new CaptionTrack(video);
+    this.#captions.isShown = settings.showsCaptions;
+    const { signal } = this.#loading;
+    video.addEventListener('error', () => this.#handleMediaError(video.error), { signal });
+    video.textTracks.addEventListener('change', this.#handleCaptionMenu);
+  }
+
+  get language() {
+    return this.languages.find(({ name }) => name === this.#settings.language)?.name ?? this.#describedLanguage;
+  }
+
+  get edgeAddress() {
+    return this.#client.address;
+  }
+
+  updateMarks() {
+    const bundleMarks = this.#timeline?.bundleMarks ?? [];
+    while (bundleMarks[1]?.time <= this.#video.currentTime) bundleMarks.shift();
+    return bundleMarks[0]?.marks ?? [];
+  }
+
+  applySettings() {
+    this.#captions.isShown = this.#settings.showsCaptions;
+    this.#client.selectLanguage(this.#settings.language ?? '');
+  }
+
+  stopLoading() {
+    this.#loading.abort();
+    this.#client.close();
+  }
+
+  destroy() {
+    this.stopLoading();
+    this.#video.textTracks.removeEventListener('change', this.#handleCaptionMenu);
+    this.#captions.destroy();
+    URL.revokeObjectURL(this.#video.src);
+  }
+
+  #handleCaptionMenu = () => {
+    this.#settings.showsCaptions = this.#captions.isShown;
+    this.#listener.onChange();
+  };
+
+  /** @param {ChannelDescription} description */
+  #handleDescription({ language, sourceLanguage, outputs }) {
+    this.#describedLanguage = language;
+    const languages = outputs.map(({ name, isUntranslated }) => {
+      if (name === 'original') return { name, spokenLanguage: sourceLanguage || 'und' };
+      return { name, spokenLanguage: isUntranslated ? undefined : name };
+    });
+    // A page that rebuilds its menu for each new list would otherwise close it at every hedge.
+    if (JSON.stringify(languages) !== JSON.stringify(this.languages)) this.languages = languages;
+    this.#listener.onChange();
+  }
+
+  /** @param {Bundle} bundle */
+  #handleBundle(bundle) {
+    if (this.#hasProblem) this.#listener.onProblem(null);
+    this.#hasProblem = false;
+    const frame = bundle.frames.at(-1);
+    const time = (frame ?? bundle.packets.at(0))?.time;
+    if (time !== undefined) {
+      const timeline = this.#selectTimeline(time);
+      const now = performance.now() / 1000;
+      const isBacklog = timeline.controller.addArrival(now, Math.min(timeline.writer.audioEnd || time, time));
+      timeline.controller.setHandshakeTime(this.#client.handshakeMs / 1000);
+      timeline.writer.writeBundle(bundle, time);
+      timeline.bundleMarks.push({ time, marks: [...getUnitMarks('video', frame), ...getUnitMarks('audio', bundle.packets[0])] });
+      if (!isBacklog) this.#steerPlayback(timeline, now);
+    }
+    for (const caption of bundle.captions) this.#captions.addCaption(caption);
+  }
+
+  /** A new incarnation keeps the picture if its timestamps continue. @param {number} time */
+  #selectTimeline(time) {
+    const gap = time - (this.#timeline?.bundleMarks.at(-1)?.time ?? NaN);
+    const canContinue = gap < MAX_GAP_S && (gap > 0 || !this.#isDiscontinuous);
+    this.#isDiscontinuous = false;
+    if (this.#timeline && canContinue) return this.#timeline;
+
+    const mediaSource = new /** @type {typeof MediaSource} */ (MediaSourceClass)();
+    // ManagedMediaSource opens only without AirPlay.
+    this.#video.disableRemotePlayback = true;
+    URL.revokeObjectURL(this.#video.src);
+    this.#video.src = URL.createObjectURL(mediaSource);
+    this.#captions.removeCues();
+    this.#timeline = {
+      writer: new MediaWriter(mediaSource, (error) => this.#handleMediaError(error)),
+      controller: new DelayController(this.#settings.delay ?? 'default'),
+      phase: 'loading',
+      bundleMarks: [],
+    };
+    this.#listener.onAttach();
+    return this.#timeline;
+  }
+
+  /** Runs on arrivals, because hidden pages get few timer events. @param {Timeline} timeline @param {number} now */
+  #steerPlayback(timeline, now) {
+    const video = this.#video;
+    const { buffered, currentTime } = video;
+    if (buffered.length === 0) return;
+    const targetPosition = timeline.controller.getTargetPosition(now);
+    const lastIndex = buffered.length - 1;
+    const lastStart = buffered.start(lastIndex);
+    const isAtHole = currentTime < lastStart && (lastIndex === 0 || video.readyState < video.HAVE_FUTURE_DATA ||
+      currentTime > buffered.end(lastIndex - 1) + MAX_STALL_DISTANCE_S);
+    if (timeline.phase === 'loading' || isAtHole) {
+      const position = Math.min(targetPosition + SEEK_DURATION_S, buffered.end(lastIndex) - POSITION_ROUNDING_S);
+      video.currentTime = Math.max(position, lastStart + POSITION_ROUNDING_S);
+      timeline.phase = 'filling';
+    }
+    if (timeline.phase === 'filling' && targetPosition < video.currentTime) {
+      video.playbackRate = 0;
+      return;
+    }
+    timeline.phase = 'playing';
+    const { rate, seekPosition } = timeline.controller.planCorrection(now, video.currentTime);
+    if (seekPosition !== undefined && !video.seeking) video.currentTime = seekPosition;
+    if (rate !== video.playbackRate) video.playbackRate = rate;
+  }
+
+  /** @param {Problem} problem */
+  #handleProblem(problem) {
+    if (problem === 'reconnecting' && this.#client.handshakeMs === 0) {
+      // WebSockets that fail both before and after an HTTP response are blocked on the path.
+      if (this.#isHttpReachable) return this.#fallBackToHls();
+      fetch(makeChannelUrl(this.#settings, 'access'), { signal: this.#loading.signal, cache: 'no-store' })
+        .then(({ status }) => { this.#isHttpReachable = status < 500; }, () => {});
+    }
+    if (problem === 'ended') this.#timeline?.writer.endStream();
+    if (problem !== 'reconnecting') this.#timeline = null;
+    this.#hasProblem = true;
+    this.#listener.onProblem(problem);
+  }
+
+  /** @param {unknown} error */
+  #handleMediaError(error) {
+    if (this.#loading.signal.aborted || !this.#timeline) return;
+    if (error instanceof DOMException && error.name === 'NotSupportedError') return this.#fallBackToHls();
+    this.#client.close();
+    this.#timeline = null;
+    this.#listener.onProblem('reconnecting');
+    setTimeout(() => this.#loading.signal.aborted || this.#listener.onRestart(), RETRY_DELAY_MS);
+  }
+
+  #fallBackToHls() {
+    this.#settings.transport = 'hls';
+    this.#listener.onRestart();
+  }
+}

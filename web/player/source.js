@@ -1,0 +1,50 @@
+// What the player and its two sources, FrameSource and HlsSource, have in common.
+
+/**
+ * @typedef {'reconnecting' | 'offline' | 'ended' | 'stopped' | 'unplayable' | 'unsupported' |
+ *   `token-${'missing' | 'expired' | 'revoked' | 'invalid'}`} Problem
+ * @typedef {{name: string, spokenLanguage?: string}} Language
+ * @typedef {{track: string, content: string}} Mark
+ *
+ * @typedef {object} Settings A source updates `showsCaptions` when the viewer uses the element's own menu.
+ * @property {string} channel
+ * @property {string | URL} origin
+ * @property {boolean} showsCaptions
+ * @property {string | null} [token]
+ * @property {string} [language]
+ * @property {'default' | 'lowest'} [delay]
+ * @property {'frames' | 'hls'} [transport]
+ * @property {boolean} [isProxied]
+ *
+ * @typedef {object} SourceListener
+ * @property {() => void} onAttach The element has new media, which needs `play()`.
+ * @property {(problem: Problem | null) => void} onProblem
+ * @property {() => void} onChange
+ * @property {() => void} onRestart Only a new source can continue.
+ *
+ * @typedef {object} Source
+ * @property {Language[]} languages
+ * @property {string | undefined} language
+ * @property {() => Mark[]} updateMarks Returns the marks at the element's position.
+ * @property {() => void} applySettings
+ * @property {() => void} stopLoading Keeps the picture.
+ * @property {() => void} destroy
+ */
+
+export const RETRY_DELAY_MS = 1000;
+
+/** iPhones have only the managed one. @type {typeof MediaSource | undefined} */
+export const MediaSourceClass = globalThis.MediaSource ?? Reflect.get(globalThis, 'ManagedMediaSource');
+
+/** @param {Settings} settings @param {string} resourceName */
+export function makeChannelUrl({ channel, origin, token }, resourceName) {
+  const url = new URL(`live/${encodeURIComponent(channel)}/${resourceName}`, origin);
+  if (token) url.searchParams.set('token', token);
+  return url;
+}
+
+/** @param {string} refusalText @returns {Problem} */
+export function getTokenProblem(refusalText) {
+  const causes = /** @type {const} */ (['missing', 'expired', 'revoked']);
+  return `token-${causes.find((cause) => refusalText.includes(cause)) ?? 'invalid'}`;
+}
