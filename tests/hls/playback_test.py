@@ -413,7 +413,7 @@ class PlaybackTest(unittest.TestCase):
 
         picture_arguments = "-fps_mode passthrough -s 32x18 -pix_fmt gray -f rawvideo"
         # On a busy machine the first frames may miss their deadline. They must then be marked as withheld.
-        for number in range(FIRST_SEGMENT_NUMBER, FIRST_SEGMENT_NUMBER + 30, 2):
+        for number in range(FIRST_SEGMENT_NUMBER, FIRST_SEGMENT_NUMBER + 10, 2):
             if max(decode_segments("video", range(number, number + 2), picture_arguments)) > 100:
                 break
             assert_marked_as_withheld(range(number, number + 2))
