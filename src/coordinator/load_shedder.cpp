@@ -14,7 +14,7 @@ namespace {
 /// The speed of a channel is measured over this time.
 constexpr Duration speed_window = 6 * load_report_interval;
 /// Channels are ended only once they have lost this much on average, and are not catching up.
-constexpr Duration max_mean_lag = 1s;
+constexpr Duration max_mean_lag = 1500ms;
 constexpr double min_catch_up_speed = 1.05;
 /// The channels that stay need the rest of the capacity to catch up.
 constexpr double kept_capacity_share = 0.7;
@@ -51,12 +51,12 @@ LoadShedder::Actions LoadShedder::plan_actions() {
   std::erase_if(next_action_times_, [&](const auto& item) { return item.second <= now; });
   Actions actions;
   if (delayed_channels_.empty()) return actions;
-  // An overloaded leader takes a while to output the last units of a channel.
+  // An overloaded leader takes a while to output the last units of a channel, and the others to recover.
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
     if (channel.shed_reason.empty() || channel.state != ChannelState::stopping ||
         now - state_.get_status(id).state_time > recovery_time)
       continue;
-    for (const NodeId merger : channel.replicas) next_action_times_[merger] = now + 2 * speed_window;
+    for (const NodeId merger : channel.replicas) next_action_times_[merger] = now + recovery_time / 2;
   }
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
     const bool carries_channels = node.role == Role::merger || node.role == Role::ingest;
@@ -139,7 +139,7 @@ void LoadShedder::relieve_node(const NodeEntry& node, Actions& actions) {
   const Progress progress = measure_progress(channels);
   // A move costs a publisher one reconnect, so it needs less evidence than an end.
   const bool can_move_publishers = node.role == Role::ingest && find_spare_ingest(state_) != nullptr;
-  if (progress.lag < (can_move_publishers ? max_mean_lag / 2 : max_mean_lag) ||
+  if (progress.lag < (can_move_publishers ? max_mean_lag / 3 : max_mean_lag) ||
       std::ranges::max(progress.half_speeds) >= min_catch_up_speed)
     return;
   const double share = 1 - progress.speed * kept_capacity_share;

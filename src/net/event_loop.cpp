@@ -23,8 +23,8 @@ constexpr Duration utilization_window = 100ms;
 /// One long pause must not look like lasting overload.
 constexpr Duration max_lag_sample = 40ms;
 /// An overloaded loop reads less per iteration, so that it still sends heartbeats and load reports.
-constexpr Duration max_busy_time = 50ms;
-constexpr size_t min_read_limit = 8 * 1024;
+constexpr Duration max_busy_time = 150ms;
+constexpr size_t min_read_limit = 128 * 1024;
 
 Instant read_clock() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
 
@@ -104,7 +104,7 @@ struct EventLoop::Impl {
     backlog_time += busy_time;
     window_wait_sum += busy_time.count() * std::min(backlog_time / 2, max_lag_sample);
     if (!tcp.has_unread_input) backlog_time = {};
-    if (busy_time > max_busy_time) tcp.read_limit = std::max(tcp.read_limit / 4, min_read_limit);
+    if (busy_time > max_busy_time) tcp.read_limit = std::max(tcp.read_limit / 2, min_read_limit);
     if (busy_time < max_busy_time / 2)
       tcp.read_limit = std::min(tcp.read_limit * 2, TcpContext::max_read_limit);
     const Duration window_length = idle_start - window_start;

@@ -1,0 +1,47 @@
+# Admission and shedding by measurement
+
+## Problem
+
+Admission trusted configured limits and a load report per second. A burst of 300 starts passed before the first report, and
+live channels on mergers with a tenth of a core fell 17 to 24 s behind. Ingests were not measured at all.
+
+## The measurement
+
+Utilization cannot decide: a loop fills its core with small batches long before it is overloaded. The time for which events
+wait can. It is 0.1 to 0.5 ms at 40% utilization, and reaches its cap of 40 ms within a second of starvation.
+
+`starved_mergers`, one run each on a contended machine unless noted:
+
+| Limit and growth | Admitted | Result |
+| --- | --- | --- |
+| 20 ms, linear in the headroom | 62 | Passed, added delay p99 1.45 s |
+| 15 ms, linear | 48 | Collapsed after 15 s; 31 ended |
+| 8 ms, quadratic | 27 | Collapsed; 17 ended |
+| The same, and a lagging loop suspects its peers later (kept; three runs, own machine) | 33, 37, 34 | p99 0.67 and 0.56 s; the run with 427 s of CPU steal ended 25 |
+
+The wrong guess was that a lower limit alone would do. A collapse begins with elections after false alarms, whose cost
+causes the next ones.
+
+## Ending channels
+
+A backlog on a node does not prove a lack of capacity: after any outage, nodes are saturated while channels catch up. So
+ingests report each delayed channel's acknowledged timestamp, and only channels that keep losing time count. The first rule
+also counted one full disk beside a failed merger, and ended channels in 2 of 10,000 simulator seeds.
+
+`capacity_loss` leaves three mergers a quarter of the CPU time that 120 channels use. It still fails its 2 s limit:
+
+| Variant | First end after | Longest gap |
+| --- | --- | --- |
+| 1 MiB read per link and iteration | 14 s: no load report for 10 s | 10 to 12 s |
+| The read limit shrinks to 8 KiB, and channels that stand still count | 3.5 s | 8 to 9 s; 110 to 116 ended |
+| It shrinks to 128 KiB (kept: 8 KiB per iteration can starve the input by itself) | 3.5 s | 13 s, one run |
+| Disk reads also wait 100 ms (dropped: it could slow a restart as much) | | 7 s, one run |
+
+Commits stop almost entirely instead of slowing to a half. Disk reads take up to a third of the process's CPU time, and
+replies queue behind entries. The next step is a limit on a leader's uncommitted bytes that serves the oldest channels first.
+
+## Slow disks
+
+Waiting 2.5 s for a slow disk gave `slow_disks` 2.4 s of added delay. Moving at the first 0.5 s sync, and syncing two
+segments at once, gave gaps of 1.0, 1.0 and 1.8 s. A report holds the shortest sync of its interval, so that copying history
+does not make the receiving disk look slow.
