@@ -67,9 +67,12 @@ LoadShedder::Actions LoadShedder::plan_actions() {
 }
 
 bool LoadShedder::is_saturated(NodeId node, Duration min_duration) const {
-  const LoadHistory& history = state_.get_status(node).history;
-  return history.get_saturation().has_lasted(min_duration) ||
-         history.get_congestion().has_lasted(min_duration);
+  const NodeStatus& status = state_.get_status(node);
+  const SustainedCondition& congestion = status.history.get_congestion();
+  // A congested log with fast syncs is full. Expiry frees its space, and the end of a channel does not.
+  const bool lacks_disk_bandwidth = congestion.is_sustained() && congestion.has_lasted(min_duration) &&
+                                    status.load.disk.sync_delay >= max_queueing_delay;
+  return lacks_disk_bandwidth || status.history.get_saturation().has_lasted(min_duration);
 }
 
 std::vector<const ChannelEntry*> LoadShedder::list_limited_channels(const NodeEntry& node) const {
@@ -85,7 +88,7 @@ std::vector<const ChannelEntry*> LoadShedder::list_limited_channels(const NodeEn
   const bool lacks_cpu = state_.get_status(node.id).history.get_saturation().has_lasted(speed_window);
   const auto is_limited = [&](const ChannelEntry& channel) {
     if (node.role == Role::merger) {
-      // Beside an absent merger, one full disk is an outage and not a lack of capacity.
+      // Beside an absent merger, one congested disk is an outage and not a lack of capacity.
       const auto& replicas = channel.replicas;
       return contains_node(replicas, node.id) && std::ranges::none_of(replicas, is_recovering) &&
              (std::ranges::count_if(replicas, is_slow) > 1 ||

@@ -114,13 +114,18 @@ TEST_F(OverloadTest, RecoveryOfAMergerEndsNoChannel) {
   EXPECT_EQ(list_live_channels().size(), 100);
 }
 
-TEST_F(OverloadTest, StalledDisksEndNoChannel) {
+TEST_F(OverloadTest, DisksEndChannelsOnlyForLackOfBandwidth) {
   start_loaded_cluster(3, 100);
   limited.clear();
-  for (TestNode* merger : mergers_) merger->load.disk.is_congested = true;
-  capacity = 0;
-  simulation_.run_for(30s);
-  EXPECT_EQ(list_live_channels().size(), 100);
+  const auto run_with_disks = [this](Duration sync_delay, int64_t channel_capacity) {
+    for (TestNode* merger : mergers_) merger->load.disk = {.sync_delay = sync_delay, .is_congested = true};
+    capacity = channel_capacity;
+    simulation_.run_for(30s);
+    return list_live_channels().size();
+  };
+  EXPECT_EQ(run_with_disks(10s, 0), 100) << "stalled disks";
+  EXPECT_EQ(run_with_disks(1ms, 50), 100) << "full disks";
+  EXPECT_LT(run_with_disks(150ms, 50), 50);
 }
 
 TEST_F(OverloadTest, ChannelsMoveInsteadOfEndingWhileOtherMergersHaveRoom) {
