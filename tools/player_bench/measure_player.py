@@ -100,12 +100,32 @@ def measure_faults(session: ViewingSession, _: argparse.Namespace) -> None:
                          partial(inject_fault, session.find_node(role)))
 
 
+def measure_reconnect(session: ViewingSession, options: argparse.Namespace) -> None:
+    """The encoder starts again at the next ingest as soon as it has noticed the loss."""
+    encoder = session.start_encoder(protocol=options.protocol)
+    time.sleep(WARMUP_S)
+    for index, fault in enumerate((signal.SIGTERM, signal.SIGKILL)):
+        session.open_player(f"attempt={index}")
+        time.sleep(WARMUP_S)
+        take_recording(session.browser)
+        start_s = time.time()
+        session.cluster.signal_node(f"ingest-{index}", fault)
+        encoder.wait_for_exit()
+        encoder = session.start_encoder(f"ingest-{index + 1}", protocol=options.protocol)
+        time.sleep(WARMUP_S)
+        freeze_s = max(take_recording(session.browser).get_intervals_s(start_s, time.time()))
+        report_figures(f"{options.protocol} {fault.name}",
+                       {"detection_ms": round(1000 * (encoder.origin_s - start_s)),
+                        "freeze_ms": round(1000 * freeze_s)}, {})
+
+
 def measure_network(session: ViewingSession, options: argparse.Namespace) -> None:
     link = LossyLink(int(address.split(":")[1]) for address in session.cluster.get_addresses("http").values())
     link.round_trip_s = options.round_trip_ms / 1000
     link.loss_probability = options.loss_percent / 100
     encoder = session.start_encoder()
-    time.sleep(2 * WARMUP_S)
+    # HLS starts up to 14 s behind the live edge.
+    time.sleep(3 * WARMUP_S)
     session.open_player(f"transport={options.transport}")
     time.sleep(WARMUP_S)
     measure_step(session, encoder, f"{options.transport} at {options.round_trip_ms} ms", options.duration_s,
@@ -113,11 +133,13 @@ def measure_network(session: ViewingSession, options: argparse.Namespace) -> Non
 
 
 def main() -> None:
-    measurements = {"steady": measure_steady, "faults": measure_faults, "network": measure_network}
+    measurements = {"steady": measure_steady, "faults": measure_faults, "network": measure_network,
+                    "reconnect": measure_reconnect}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurement", choices=measurements)
     parser.add_argument("--program", default="build/release/tracksplit")
     parser.add_argument("--browser", choices=BROWSER_NAMES, default="chromium")
+    parser.add_argument_group("reconnect").add_argument("--protocol", choices=("rtmp", "srt"), default="rtmp")
     network = parser.add_argument_group("network")
     network.add_argument("--transport", choices=("frames", "hls"), default="frames")
     network.add_argument("--round-trip-ms", type=int, default=160)

@@ -38,12 +38,7 @@
       const index = samples?.findIndex((sample) => Math.abs(sample) > 0.05) ?? -1;
       if (index >= 0 && currentTime - this.lastTime > 0.25) this.port.postMessage(currentTime + index / sampleRate);
       if (index >= 0) this.lastTime = currentTime;
-      // Both clocks advance in steps, so they are sampled independently of either.
-    setInterval(() => {
-      const index = video.readyState > video.HAVE_CURRENT_DATA ? readFrameIndex() : null;
-      if (index !== null) records.clockSamples.push([audioContext.currentTime, index]);
-    }, 11);
-    return true;
+      return true;
     }
   })`;
 

@@ -13,6 +13,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cache
 
 FRAME_RATE = 30
 SAMPLE_RATE = 48000
@@ -26,13 +27,18 @@ AUDIO_PERIOD = b"".join(
     for index in range(BEEP_SAMPLE_COUNT)).ljust(int(2 * SAMPLE_RATE * BEEP_INTERVAL_S), b"\0")
 
 
+@cache
+def render_pictures(width: int, height: int) -> bytes:
+    return subprocess.check_output(
+        f"ffmpeg -nostdin -v error -f lavfi -i testsrc2=s={width}x{height}:r={FRAME_RATE} -t 2 "
+        "-vf drawbox=h=ih/8:color=gray:t=fill -pix_fmt yuv420p -f rawvideo -".split())
+
+
 class TimedEncoder:
     def __init__(self, url: str, width: int = 1280, height: int = 720) -> None:
         self._width, self._height = width, height
         self._picture_size = width * height * 3 // 2
-        self._pictures = subprocess.check_output(
-            f"ffmpeg -nostdin -v error -f lavfi -i testsrc2=s={width}x{height}:r={FRAME_RATE} -t 2 "
-            "-vf drawbox=h=ih/8:color=gray:t=fill -pix_fmt yuv420p -f rawvideo -".split())
+        self._pictures = render_pictures(width, height)
         video_input, video_output = os.pipe()
         audio_input, audio_output = os.pipe()
         fcntl.fcntl(video_output, fcntl.F_SETPIPE_SZ, 1 << 20)
@@ -76,6 +82,9 @@ class TimedEncoder:
     def _make_chunk(index: int) -> bytes:
         start = 2 * index * SAMPLES_PER_CHUNK % len(AUDIO_PERIOD)
         return (2 * AUDIO_PERIOD)[start:start + 2 * SAMPLES_PER_CHUNK]
+
+    def wait_for_exit(self) -> None:
+        self._process.wait()
 
     def close(self) -> None:
         self._process.kill()

@@ -27,7 +27,7 @@ class ViewingSession:
         self._stack = stack
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
         self.cluster = stack.enter_context(
-            closing(LocalCluster(program, "--edges=2", "--ingests=2", "--mergers=5")))
+            closing(LocalCluster(program, "--edges=2", "--ingests=3", "--mergers=5")))
         self.browser = stack.enter_context(closing(start_browser(browser_name, directory / "profile")))
 
     def start_encoder(self, ingest: str = "ingest-0", height: int = 720,

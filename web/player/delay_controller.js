@@ -3,10 +3,12 @@
 // A bundle's lateness is its arrival time minus the media time at which playback would have stalled without it.
 // Playback never stalls if it stays further behind the clock than every lateness.
 
-// Browsers stall with less than this in their buffer.
-const DECODER_MARGIN_S = 0.11;
-// The default also covers the failover of any one node.
-const MIN_BUFFERS_S = { default: 0.32, lowest: DECODER_MARGIN_S };
+// Browsers stall with this much left in their buffer, or more with a slow audio device.
+const MIN_STALL_LEVEL_S = 0.11;
+const MAX_STALL_LEVEL_S = 0.4;
+const STALL_LEVEL_STEP_S = 0.03;
+// Above the stall level. The default covers the failover of any one node.
+const MIN_RESERVES_S = { default: 0.25, lowest: 0.055 };
 const MAX_BUFFER_S = 4;
 const INTERVAL_S = 1;
 const INTERVAL_COUNT = 30;
@@ -14,25 +16,32 @@ const BASELINE_INTERVAL_COUNT = 5;
 const JITTER_FACTOR = 1.25;
 // Less than a frame's duration, by which each bundle of a backlog undercuts the one before.
 const BACKLOG_STEP_S = 0.01;
-const MAX_ERROR_S = 0.025;
+const MAX_ERROR_S = 0.02;
 const SEEK_ERROR_S = 1.5;
 const RATE_STEP = 0.08;
 
 export class DelayController {
-  #minBuffer;
+  stallLevel = MIN_STALL_LEVEL_S;
+
+  #delay;
   #retransmissionTime = 0;
   /** The range of the lateness in each recent interval. @type {{start: number, min: number, max: number}[]} */
   #intervals = [];
   #direction = 0;
 
-  /** @param {keyof typeof MIN_BUFFERS_S} delay */
+  /** @param {keyof typeof MIN_RESERVES_S} delay */
   constructor(delay) {
-    this.#minBuffer = MIN_BUFFERS_S[delay];
+    this.#delay = delay;
   }
 
   /** Reserves the time to repair a loss before the first one has happened. @param {number} handshakeTime */
   setHandshakeTime(handshakeTime) {
-    this.#retransmissionTime = this.#minBuffer > DECODER_MARGIN_S ? 1.5 * handshakeTime : 0;
+    this.#retransmissionTime = this.#delay === 'default' ? 1.5 * handshakeTime : 0;
+  }
+
+  /** @param {number} level The buffer at a stall. It may include media that arrived just after it. */
+  addStall(level) {
+    if (level > this.stallLevel) this.stallLevel = Math.min(level, this.stallLevel + STALL_LEVEL_STEP_S, MAX_STALL_LEVEL_S);
   }
 
   /**
@@ -60,8 +69,8 @@ export class DelayController {
     const peaks = this.#intervals.map(({ max }) => max - baseline);
     const outageIndex = peaks.indexOf(Math.max(...peaks));
     const jitter = Math.max(0, ...peaks.filter((_, index) => Math.abs(index - outageIndex) > 1));
-    const buffer = DECODER_MARGIN_S + Math.max(JITTER_FACTOR * jitter, this.#retransmissionTime);
-    return now - baseline - Math.min(Math.max(buffer, this.#minBuffer), MAX_BUFFER_S);
+    const reserve = Math.max(JITTER_FACTOR * jitter, this.#retransmissionTime, MIN_RESERVES_S[this.#delay]);
+    return now - baseline - Math.min(this.stallLevel + reserve, MAX_BUFFER_S);
   }
 
   /** @param {number} now @param {number} position @returns {{rate: number, seekPosition?: number}} */

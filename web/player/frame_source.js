@@ -4,6 +4,7 @@ import { CaptionTrack } from './caption_track.js';
 import { DelayController } from './delay_controller.js';
 import { MediaWriter } from './media_writer.js';
 import { UnitFlag } from './messages.js';
+import { PlaybackSteering } from './playback_steering.js';
 import { makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } from './source.js';
 import { StreamClient } from './stream_client.js';
 
@@ -15,17 +16,12 @@ import { StreamClient } from './stream_client.js';
  * @typedef {object} Timeline The state that belongs to one MediaSource.
  * @property {MediaWriter} writer
  * @property {DelayController} controller
- * @property {'loading' | 'filling' | 'playing'} phase While `filling`, the first picture waits for the buffer.
+ * @property {PlaybackSteering} steering
  * @property {{time: number, marks: Mark[]}[]} bundleMarks From the element's position on.
  */
 
 // A longer gap starts a new timeline instead of being filled with silence.
 const MAX_GAP_S = 12;
-// Browsers stall up to this far before the end of a buffered range.
-const MAX_STALL_DISTANCE_S = 0.25;
-// A seek decodes from the last keyframe, while the live position moves on.
-const SEEK_DURATION_S = 0.15;
-const POSITION_ROUNDING_S = 0.001;
 
 /** @param {string} track @param {Unit | undefined} unit @returns {Mark[]} */
 function getUnitMarks(track, unit) {
@@ -95,6 +91,7 @@ export class FrameSource {
 
   stopLoading() {
     this.#loading.abort();
+    this.#timeline?.steering.destroy();
     this.#client.close();
   }
 
@@ -135,7 +132,7 @@ export class FrameSource {
       timeline.controller.setHandshakeTime(this.#client.handshakeMs / 1000);
       timeline.writer.writeBundle(bundle, time);
       timeline.bundleMarks.push({ time, marks: [...getUnitMarks('video', frame), ...getUnitMarks('audio', bundle.packets[0])] });
-      if (!isBacklog) this.#steerPlayback(timeline, now);
+      if (!isBacklog) timeline.steering.steerPlayback(now, timeline.writer.audioEnd);
     }
     for (const caption of bundle.captions) this.#captions.addCaption(caption);
   }
@@ -153,39 +150,21 @@ export class FrameSource {
     URL.revokeObjectURL(this.#video.src);
     this.#video.src = URL.createObjectURL(mediaSource);
     this.#captions.removeCues();
+    this.#timeline?.steering.destroy();
+    const controller = new DelayController(this.#settings.delay ?? 'default');
     this.#timeline = {
       writer: new MediaWriter(mediaSource, (error) => this.#handleMediaError(error)),
-      controller: new DelayController(this.#settings.delay ?? 'default'),
-      phase: 'loading',
+      controller,
+      steering: new PlaybackSteering(this.#video, controller),
       bundleMarks: [],
     };
     this.#listener.onAttach();
     return this.#timeline;
   }
 
-  /** Runs on arrivals, because hidden pages get few timer events. @param {Timeline} timeline @param {number} now */
-  #steerPlayback(timeline, now) {
-    const video = this.#video;
-    const { buffered, currentTime } = video;
-    if (buffered.length === 0) return;
-    const targetPosition = timeline.controller.getTargetPosition(now);
-    const lastIndex = buffered.length - 1;
-    const lastStart = buffered.start(lastIndex);
-    const isAtHole = currentTime < lastStart && (lastIndex === 0 || video.readyState < video.HAVE_FUTURE_DATA ||
-      currentTime > buffered.end(lastIndex - 1) + MAX_STALL_DISTANCE_S);
-    if (timeline.phase === 'loading' || isAtHole) {
-      const position = Math.min(targetPosition + SEEK_DURATION_S, buffered.end(lastIndex) - POSITION_ROUNDING_S);
-      video.currentTime = Math.max(position, lastStart + POSITION_ROUNDING_S);
-      timeline.phase = 'filling';
-    }
-    if (timeline.phase === 'filling' && targetPosition < video.currentTime) {
-      video.playbackRate = 0;
-      return;
-    }
-    timeline.phase = 'playing';
-    const { rate, seekPosition } = timeline.controller.planCorrection(now, video.currentTime);
-    if (seekPosition !== undefined && !video.seeking) video.currentTime = seekPosition;
-    if (rate !== video.playbackRate) video.playbackRate = rate;
+  #endTimeline() {
+    this.#timeline?.steering.destroy();
+    this.#timeline = null;
   }
 
   /** @param {Problem} problem */
@@ -197,7 +176,7 @@ export class FrameSource {
         .then(({ status }) => { this.#isHttpReachable = status < 500; }, () => {});
     }
     if (problem === 'ended') this.#timeline?.writer.endStream();
-    if (problem !== 'reconnecting') this.#timeline = null;
+    if (problem !== 'reconnecting') this.#endTimeline();
     this.#hasProblem = true;
     this.#listener.onProblem(problem);
   }
@@ -207,7 +186,7 @@ export class FrameSource {
     if (this.#loading.signal.aborted || !this.#timeline) return;
     if (error instanceof DOMException && error.name === 'NotSupportedError') return this.#fallBackToHls();
     this.#client.close();
-    this.#timeline = null;
+    this.#endTimeline();
     this.#listener.onProblem('reconnecting');
     setTimeout(() => this.#loading.signal.aborted || this.#listener.onRestart(), RETRY_DELAY_MS);
   }

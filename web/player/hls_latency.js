@@ -3,7 +3,7 @@
 /** @import { default as Hls } from 'hls.js' */
 
 const MIN_LATENCY_S = 1;
-const MAX_LATENCY_S = 10;
+const MAX_LATENCY_S = 14;
 const LATENCY_IN_ROUND_TRIPS = 40;
 const ROUND_TRIP_SAMPLE_COUNT = 9;
 const LATENCY_GROWTH_PER_STALL = 0.15;
@@ -11,14 +11,14 @@ const PREFETCH_SEGMENT_COUNT = 2;
 const STALL_EXPIRY_MS = 30_000;
 // hls.js requests one part at a time, which cannot keep up on a path that needs more latency than this.
 const MAX_PART_LATENCY_S = 3;
-// Whole segments are listed this much later than their first part.
-const SEGMENT_DURATION_S = 2;
+// A segment lasts up to 4 s, and so does the interval at which hls.js polls for it.
+const SEGMENT_DELAY_S = 8;
 
 /** @param {number} roundTrip In seconds. @param {number} stallCount */
 export function getLatencyOptions(roundTrip, stallCount) {
   const latency = Math.max(MIN_LATENCY_S, LATENCY_IN_ROUND_TRIPS * roundTrip) * (1 + LATENCY_GROWTH_PER_STALL * stallCount);
   const lowLatencyMode = latency <= MAX_PART_LATENCY_S;
-  const liveSyncDuration = lowLatencyMode ? latency : Math.min(latency + SEGMENT_DURATION_S, MAX_LATENCY_S);
+  const liveSyncDuration = lowLatencyMode ? latency : Math.min(latency + SEGMENT_DELAY_S, MAX_LATENCY_S);
   return { lowLatencyMode, liveSyncDuration, liveMaxLatencyDuration: 1 + 2 * liveSyncDuration };
 }
 
