@@ -13,8 +13,9 @@ namespace {
 
 /// The mean of a pool stays below planned_utilization_limit, so that hedges and moves find room.
 constexpr double max_pool_utilization = 0.9;
-/// A failed node's tracks bring about 500 ms of undone work to the others, which have 2 s to catch up.
-constexpr double catch_up_share = 0.25;
+/// A failed node's tracks bring up to a failover budget, 800 ms, of undone work to the others, which have 2 s
+/// to catch up.
+constexpr double catch_up_share = 0.4;
 /// Each lane is one more copy of the video for its merger to send, so more lanes must admit this much more.
 constexpr int64_t min_split_gain_percent = 3;
 

@@ -18,13 +18,19 @@ class FallbackSchedule {
   Duration get_current_delay() const { return current_delay_; }
   void set_current_delay(Duration delay) {
     current_delay_ = delay;
+    is_measured_ = true;
     max_stall_ = LeaseTiming::max_stall;
   }
   /// For an output that another leader has served until it failed, which has used up part of the longest
   /// stall.
   void set_inherited_delay(Duration delay, Duration max_stall) {
     current_delay_ = std::min(delay, declared_delay_);
+    is_measured_ = true;
     max_stall_ = max_stall;
+  }
+  /// A lane without a result yet must not hold the output back for longer than one that has had some.
+  void adopt_first_delay(const FallbackSchedule& sibling) {
+    if (!is_measured_ && sibling.is_measured_) set_current_delay(sibling.current_delay_);
   }
   /// Slows the fallback down, so that a stage that has become slower than its predecessor can catch up.
   void extend_passthrough_delay(Duration step) {
@@ -54,6 +60,7 @@ class FallbackSchedule {
   Duration playout_delay_{};
   /// False for a track that only captions depend on.
   bool can_stall_output_ = false;
+  bool is_measured_ = false;
 };
 
 }  // namespace tracksplit

@@ -97,8 +97,8 @@ bool Lease::send_input(const Input& input, Instant now) {
     start_processing(input.watermark);
   }
   if (!has_input_) [[unlikely]] {
-    next_position_ = input.buffers.find_decode_start(input.track.source,
-                                                     is_processing ? first_position_ : input.watermark);
+    next_position_ = input.buffers.find_decode_start(
+        input.track.source, std::min(is_processing ? first_position_ : input.watermark, input.end));
   }
   for (; next_position_ < input.end; ++next_position_) {
     const bool is_replay = input.end - next_position_ > max_live_backlog;

@@ -102,6 +102,9 @@ void LeaseTable::tick(LogIndex commit_index, Instant now) {
     for (Track& track : tracks_) track.advance_committed_end();
     awaited_commit_index_ = context_.state.get_next_index() - 1;
   }
+  const std::vector<TrackConfig>& configs = context_.state.get_config().tracks;
+  for (size_t index = configs.size() - 1; const std::optional<Lane> lane = configs[index].lane; --index)
+    tracks_[index].adopt_first_delay(tracks_[index - lane->index + (lane->index + 1) % lane->count]);
   for (Track& track : tracks_) track.tick(now);
   pending_tracks_ = get_all_tracks();
   for (const Source source : all_sources) {

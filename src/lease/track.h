@@ -87,6 +87,7 @@ class Track {
   void mark_continuation() {
     if (get_watermark() == 0) schedule_.set_inherited_delay(0us, LeaseTiming::max_stall / 3);
   }
+  void adopt_first_delay(const Track& sibling) { schedule_.adopt_first_delay(sibling.schedule_); }
   /// The decisions before the previous call are committed.
   void advance_committed_end() { committed_end_ = std::exchange(next_committed_end_, get_resume_position()); }
   /// A track with viewers runs a duplicate where capacity is idle.

@@ -6,7 +6,7 @@ namespace tracksplit {
 
 SimulatedExecutor::SimulatedExecutor(Runtime& runtime, uint32_t core_count)
     : runtime_(runtime),
-      core_free_times_(core_count, runtime.now()),
+      cores_(core_count),
       meter_(runtime.now(), core_count),
       timer_(runtime.create_timer([this] { run_due_tasks(); })) {
   TRACKSPLIT_CHECK(core_count > 0);
@@ -22,19 +22,26 @@ float SimulatedExecutor::measure_utilization() { return meter_.measure_utilizati
 void SimulatedExecutor::run_due_tasks() {
   const Instant now = runtime_.now();
   delay_queue_.complete_due_tasks(now);
-  for (Instant& free_time : core_free_times_) {
+  for (auto& [free_time, unfinished_task] : cores_) {
+    if (unfinished_task && free_time <= now) run_queue_.push_unfinished(std::move(unfinished_task));
     while (free_time <= now && !run_queue_.empty()) {
       std::unique_ptr<Task> task = run_queue_.pop();
       task->run();
-      while (!task->is_finished()) task->run();
-      meter_.add_busy_time(task->cost);
-      free_time = now + task->cost;
-      const Instant due_time = free_time + task->delay;
-      delay_queue_.push(due_time, std::move(task));
+      const Duration cost = task->is_finished() ? task->cost : Task::slice_cost;
+      task->cost -= cost;
+      meter_.add_busy_time(cost);
+      free_time = now + cost;
+      if (const Instant due_time = free_time + task->delay; task->is_finished()) {
+        delay_queue_.push(due_time, std::move(task));
+      } else {
+        unfinished_task = std::move(task);
+      }
     }
   }
   Instant next_time = delay_queue_.get_next_due_time();
-  if (!run_queue_.empty()) next_time = std::min(next_time, std::ranges::min(core_free_times_));
+  for (const Core& core : cores_) {
+    if (core.unfinished_task || !run_queue_.empty()) next_time = std::min(next_time, core.free_time);
+  }
   if (next_time != Instant::max()) timer_->start_at(next_time);
 }
 

@@ -13,14 +13,21 @@ class SimulatedExecutor final : public WorkExecutor {
   SimulatedExecutor(Runtime& runtime, uint32_t core_count);
 
   void submit(std::unique_ptr<Task> task) override;
-  uint32_t get_core_count() const override { return static_cast<uint32_t>(core_free_times_.size()); }
+  uint32_t get_core_count() const override { return static_cast<uint32_t>(cores_.size()); }
+  bool is_simulated() const override { return true; }
   float measure_utilization() override;
 
  private:
+  struct Core {
+    Instant free_time = Instant::min();
+    /// Returns to the queue at `free_time`.
+    std::unique_ptr<Task> unfinished_task;
+  };
+
   void run_due_tasks();
 
   Runtime& runtime_;
-  std::vector<Instant> core_free_times_;
+  std::vector<Core> cores_;
   RunQueue run_queue_;
   DelayQueue delay_queue_;
   UtilizationMeter meter_;

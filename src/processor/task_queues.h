@@ -11,6 +11,11 @@ namespace tracksplit {
 class RunQueue {
  public:
   void push(std::unique_ptr<Task> task);
+  /// The task stays ahead of those of equal rank: taking turns would delay them all.
+  void push_unfinished(std::unique_ptr<Task> task) {
+    task->rank -= 1us;
+    push(std::move(task));
+  }
   /// The queue must not be empty.
   std::unique_ptr<Task> pop();
   const Task& front() const { return *heap_.front().task; }

@@ -179,10 +179,8 @@ std::chrono::nanoseconds ThreadPool::run_batch(std::vector<ScheduledTask>& batch
 bool ThreadPool::publish_batch(std::vector<ScheduledTask>& batch) {
   for (ScheduledTask& finished : batch) {
     if (!finished.task->is_finished()) {
-      // Stays ahead of the tasks of equal rank: taking turns would delay them all.
-      finished.task->rank -= 1us;
       queued_cost_ += get_limited_cost(*finished.task);
-      run_queue_.push(std::move(finished.task));
+      run_queue_.push_unfinished(std::move(finished.task));
       continue;
     }
     earliest_finished_due_time_ = std::min(earliest_finished_due_time_, finished.due_time);

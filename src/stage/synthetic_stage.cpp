@@ -19,8 +19,6 @@ constexpr Duration replay_rank_offset = 5ms;
 constexpr Duration replay_task_cost = 1ms;
 /// A backlog competes with other tracks at this multiple of the track's reserved rate.
 constexpr int catch_up_rate = 2;
-/// The longest that a live unit holds its thread against a task of an earlier rank.
-constexpr Duration slice_cost = 2ms;
 /// A renderer's frames have already queued in their lanes, so they go before the work of any lane.
 constexpr Duration renderer_rank_lead = 10s;
 /// The cost of reading and writing a payload.
@@ -48,6 +46,7 @@ struct UnitTask final : Task {
   std::optional<uint64_t> result_key;
   /// What remains to be spent.
   Duration cpu{};
+  bool is_simulated = false;
   StageResult result;
   std::chrono::nanoseconds spent_cpu{};
   bool is_input_valid = false;
@@ -154,6 +153,7 @@ class SyntheticStage final : public Stage {
     task->cpu = scale_duration(work_.cpu + std::exchange(deferred_decode_cpu_, 0us), slowdown);
     task->cost = estimate_cost(task->cpu, unit);
     task->delay = scale_duration(compute_synthetic_delay(work_, track_key_, unit.timestamp), slowdown);
+    task->is_simulated = environment_.executor.is_simulated();
     task->result.position = position;
     task->input = std::move(unit);
     uint64_t digest = has_annotations_ ? missing_analysis_digest : digest_;
@@ -234,7 +234,7 @@ void UnitTask::run() {
     return;
   }
   const Duration slice = std::min(cpu, slice_cost);
-  spent_cpu += spend_cpu(slice, handle->is_cancelled);
+  spent_cpu += is_simulated ? slice : spend_cpu(slice, handle->is_cancelled);
   cpu -= slice;
   if (!is_finished()) return;
   // The input shares a receive buffer, which must not stay allocated during the delay.

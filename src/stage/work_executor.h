@@ -9,10 +9,12 @@ namespace tracksplit {
 /// CPU work for a WorkExecutor. It is created and destroyed on the runtime's thread.
 class Task {
  public:
+  static constexpr Duration slice_cost = 2ms;
+
   virtual ~Task() = default;
 
   /// Runs on any thread, concurrently with other tasks, and is repeated until is_finished(). A long task
-  /// works in slices, between which a task of an earlier rank can take its thread.
+  /// works for slice_cost at a time, after which a task of an earlier rank can take its thread.
   virtual void run() = 0;
   virtual bool is_finished() const { return true; }
   /// Runs on the runtime's thread, `delay` after the last run() has returned.
@@ -34,6 +36,8 @@ class WorkExecutor {
   /// Never completes `task` inside the call. The tasks of one loop iteration are handed over as one batch.
   virtual void submit(std::unique_ptr<Task> task) = 0;
   virtual uint32_t get_core_count() const = 0;
+  /// A task's cost passes in simulated time, so synthetic work need not compute.
+  virtual bool is_simulated() const { return false; }
   /// Recent share of time that the cores spent on tasks, from 0 to 1.
   virtual float measure_utilization() = 0;
 };

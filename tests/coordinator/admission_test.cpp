@@ -23,11 +23,11 @@ class AdmissionTest : public ControlPlaneTest {
 };
 
 TEST_F(AdmissionTest, BurstCannotOvercommitAndLeavesOneNodeFree) {
-  // One node, and a quarter of one for its backlog, leave 5.5 of 8 cores; a track needs 0.1501.
+  // One node, and 40% of one for its backlog, leave 5.2 of 8 cores; a track needs 0.1501.
   start_with_video_pool(4, 2, 5ms);
   const std::vector<Error> errors = open_channels(160);
-  EXPECT_EQ(get_view().get_channels().size(), 36);
-  ASSERT_EQ(errors.size(), 124);
+  EXPECT_EQ(get_view().get_channels().size(), 34);
+  ASSERT_EQ(errors.size(), 126);
   EXPECT_EQ(errors.front().code, ErrorCode::capacity_exhausted);
   EXPECT_THAT(errors.front().message, HasSubstr("video processor CPU exhausted"));
   EXPECT_GT(errors.front().retry_after, 0s);
@@ -41,7 +41,7 @@ TEST_F(AdmissionTest, TrackLimitKeepsOneNodeFree) {
 }
 
 TEST_F(AdmissionTest, LargeTracksMustFitOnSingleNodesAfterAFailure) {
-  // Three remaining nodes have 22 usable cores, but each holds only one track of 4.5.
+  // Three remaining nodes have 20 usable cores, but each holds only one track of 4.5.
   policy_.pipelines.front().stages.front().config.kind = "indivisible";
   start_with_video_pool(4, 8, 150ms);
   EXPECT_EQ(open_channels(4).size(), 1);
@@ -55,7 +55,7 @@ TEST_F(AdmissionTest, PoolOfOneNodeAdmits) {
 TEST_F(AdmissionTest, HeadroomFractionAppliesWhenLargerThanOneNode) {
   policy_.headroom.fraction = 0.5;
   start_with_video_pool(4, 2, 5ms);
-  EXPECT_EQ(open_channels(20).size(), 1);
+  EXPECT_EQ(open_channels(16).size(), 1);
 }
 
 TEST_F(AdmissionTest, EndReleasesCapacityAndRetentionRemovesTheEntry) {

@@ -54,7 +54,7 @@ TEST(ProcessorCapacity, SplitsOnlyWhereThatAdmitsMoreChannels) {
   } cases[] = {{12, 2, 150ms, 1ms, 5, 4},
                {12, 2, 40ms, 200us, 7, 17},
                {100, 5, 150ms, 1ms, 0, 99},
-               {4, 2, 5ms, 10us, 0, 36},
+               {4, 2, 5ms, 10us, 0, 34},
                {2, 2, 150ms, 1ms, 0, 0}};
   for (const auto& item : cases) {
     const ProcessorCapacity pool(make_nodes(item.node_count, item.core_count), {});
@@ -74,9 +74,9 @@ TEST(ProcessorCapacity, StageWorkTakes85PercentOfNodesOfAnySize) {
 
 TEST(ProcessorCapacity, KeepsTheLargestFailureAndItsBacklogFree) {
   const std::pair<HeadroomPolicy, double> cases[] = {{{}, 108},
-                                                     {{.spare_node_count = 4}, 100},
-                                                     {{.spare_zone_count = 1}, 70},
-                                                     {{.fraction = 0.2}, 90},
+                                                     {{.spare_node_count = 4}, 97.6},
+                                                     {{.spare_zone_count = 1}, 64},
+                                                     {{.fraction = 0.2}, 86.4},
                                                      {{.max_node_utilization = 0.5}, 58}};
   for (const auto& [policy, expected_cores] : cases)
     EXPECT_NEAR(ProcessorCapacity(make_nodes(30, 4), policy).get_usable_microcores(), expected_cores * 1e6,

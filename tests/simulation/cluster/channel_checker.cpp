@@ -159,7 +159,7 @@ void ChannelChecker::check_timestamp(ViewerHistory& viewer, TrackIndex track, co
 
 void ChannelChecker::check_content(TrackIndex track, const OutputUnit& output, const SourceUnit& source) {
   Bytes expected_payload = source.unit.payload;
-  bool has_fallback = config_.tracks[track].analyser && output.fallback_reason != FallbackReason::none;
+  bool has_fallback = track == video_track && output.fallback_reason != FallbackReason::none;
   uint64_t digest = has_fallback ? missing_analysis_digest : source.digest;
   for (size_t depth = 0; depth < output.epochs.size(); ++depth) {
     const Epoch epoch = output.epochs[depth];
