@@ -22,10 +22,11 @@ void ReferenceForwarder::tick() {
       item = sessions_.erase(item);
       continue;
     }
-    const ChannelEntry* latest = directory_.find_channel_by_name(session.channel_name);
+    const ChannelEntry* latest =
+        is_connected ? nullptr : directory_.find_channel_by_name(session.channel_name);
     if (latest != nullptr && latest->is_continuation_of(channel)) {
       set_successor(session, latest->id);
-      if (!is_connected) forward_frames(session);
+      forward_frames(session);
     }
     ++item;
   }

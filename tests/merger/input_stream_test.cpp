@@ -162,6 +162,13 @@ TEST_F(SuccessorTest, DeltaFrameIsRejectedIfAReferenceNeverArrives) {
             (std::vector<RejectedRange>{{Source::video, RejectReason::missing_keyframe, 90, 91}}));
 }
 
+TEST_F(SuccessorTest, ReferencesOfAnotherSessionAreNotUsed) {
+  input.handle(link, ReferenceFrame{.session_id = 1, .unit = make_frame(89, unit_flags::keyframe)});
+  input.follow_entry({.id = ChannelId{2}, .timeline_start = ChannelId{1}, .session_id = 7});
+  send_first_frame(7, 0);
+  EXPECT_FALSE(get_last_timestamp());
+}
+
 TEST_F(SuccessorTest, SessionThatWasTakenOverStartsAtTheFloor) {
   send_first_frame(7, unit_flags::keyframe);
   EXPECT_EQ(get_last_timestamp(), SourceTime(1h));
