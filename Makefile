@@ -11,7 +11,7 @@ run: build
 test: configure
 	scripts/install_packages.sh packages-test.txt
 	cmake --build --preset release --parallel $(JOBS)
-	ctest --preset release --parallel $(JOBS) --label-exclude 'fault_scenario|firefox'
+	ctest --preset release --parallel $(JOBS) --label-exclude fault_scenario
 
 lint:
 	scripts/install_packages.sh packages.txt packages-development.txt

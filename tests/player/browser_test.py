@@ -12,13 +12,16 @@ from dataclasses import replace
 
 from browsers import wait_for_page
 from local_cluster import wait_until
-from recording import Recording, take_recording
+from recording import Recording, record_beeps, take_recording
 from timed_encoder import FRAME_RATE
 from viewing_session import CHANNEL, ROLES, ViewingSession
 
 MAX_SKEW_S = 0.04
 # A busy machine delays single callbacks of the probe, so sync is the median of this many beeps.
 BEEP_COUNT = 7
+STATE_EXPRESSION = """[player.state, player.marks, video.readyState, video.playbackRate, video.currentTime,
+  Array.from(video.buffered, (_, index) => [video.buffered.start(index), video.buffered.end(index)]),
+  video.error?.message, probe.records.pictures.at(-1)]"""
 
 
 class BrowserTest(unittest.TestCase):
@@ -30,7 +33,8 @@ class BrowserTest(unittest.TestCase):
         self.browser = self.session.browser
         self.encoder = self.session.start_encoder(height=180)
         self.session.open_player()
-        wait_for_page(self.browser, "probe.recordBeeps()")
+        self.addCleanup(lambda: print("final state:", self.browser.evaluate_expression(STATE_EXPRESSION)))
+        record_beeps(self.browser)
         self.recording = Recording([], [], [], [])
 
     def expect_sync(self, step: str) -> None:
@@ -87,7 +91,7 @@ class BrowserTest(unittest.TestCase):
         for name in ("video-processor-0", "video-processor-1"):
             cluster.signal_node(name, signal.SIGKILL)
         wait_for_page(self.browser, "fallback.textContent.includes('Picture withheld') && "
-                                    "probe.records.pictures.at(-1)[3] === null")
+                                    "probe.records.pictures.at(-1)[2] === null")
         self.assertEqual(self.browser.evaluate_expression("player.transport"), "frames")
 
 

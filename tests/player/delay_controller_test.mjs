@@ -38,8 +38,16 @@ test('the buffer covers repeated outages at either setting', () => {
 
 test('the rate corrects an error in either direction, and a seek a large one', () => {
   const { controller } = simulateStream({ duration: 10 });
-  const target = controller.getTargetPosition(10);
-  const directions = [0.01, 0.3, 0.01, -0.001, -0.3].map((error) => Math.sign(controller.planCorrection(10, target - error).rate - 1));
+  const getDirection = (now, error) => Math.sign(controller.planCorrection(now, controller.getTargetPosition(now) - error).rate - 1);
+  const directions = [0.01, 0.3, 0.01, -0.001, -0.3].map((error, index) => getDirection(10 + index, error));
   assert.deepEqual(directions, [0, 1, 1, 0, -1]);
-  assert.equal(controller.planCorrection(10, target - 5).seekPosition, target);
+  assert.equal(controller.planCorrection(20, 5).seekPosition, controller.getTargetPosition(20));
+});
+
+test('a position that advances in steps does not change the rate', () => {
+  const { controller } = simulateStream({ duration: 10 });
+  for (let index = 0; index < 100; ++index) {
+    const now = 10 + index * FRAME_DURATION_S;
+    assert.equal(controller.planCorrection(now, controller.getTargetPosition(now) + [0, 0.03, -0.03][index % 3]).rate, 1);
+  }
 });

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from local_cluster import wait_until
+from sound_device import SoundDevice
 
 FIREFOX_PREFERENCES = {
     "marionette.port": 0, "media.autoplay.default": 0, "media.autoplay.block-webaudio": False,
@@ -78,18 +79,10 @@ class Firefox:
         profile_directory.mkdir()
         (profile_directory / "user.js").write_text("".join(
             f'user_pref("{name}", {json.dumps(value)});\n' for name, value in FIREFOX_PREFERENCES.items()))
-        # Firefox runs no AudioContext without a sound device.
-        socket_path = profile_directory / "sound"
-        environment = {"PATH": os.environ["PATH"], "HOME": str(profile_directory),
-                       "XDG_RUNTIME_DIR": str(profile_directory), "PULSE_SERVER": f"unix:{socket_path}"}
-        self._sound_server = subprocess.Popen(
-            ["pulseaudio", "-n", "--exit-idle-time=-1", "--load=module-null-sink norewinds=1",
-             f"--load=module-native-protocol-unix socket={socket_path}"],
-            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env=environment)
-        wait_until(socket_path.exists, "PulseAudio")
+        self.sound_device = SoundDevice(profile_directory)
         self._process = subprocess.Popen(
             ["firefox-esr", "--headless", "--marionette", "--no-remote", "--profile", str(profile_directory)],
-            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env=environment)
+            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env=self.sound_device.environment)
         port_path = profile_directory / "MarionetteActivePort"
         port = wait_until(lambda: port_path.read_text() if port_path.exists() else None, "Firefox")
         with socket.create_connection(("127.0.0.1", int(port))) as connection:
@@ -125,9 +118,9 @@ class Firefox:
 
     def close(self) -> None:
         self._stream.close()
-        for process in (self._process, self._sound_server):
-            process.terminate()
-            process.wait()
+        self._process.terminate()
+        self._process.wait()
+        self.sound_device.close()
 
 
 Browser = Chromium | Firefox

@@ -124,7 +124,7 @@ def measure_network(session: ViewingSession, options: argparse.Namespace) -> Non
     link.round_trip_s = options.round_trip_ms / 1000
     link.loss_probability = options.loss_percent / 100
     encoder = session.start_encoder()
-    # HLS starts up to 14 s behind the live edge.
+    # HLS starts up to 11 s behind the live edge.
     time.sleep(3 * WARMUP_S)
     session.open_player(f"transport={options.transport}")
     time.sleep(WARMUP_S)

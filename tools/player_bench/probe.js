@@ -42,6 +42,12 @@
     }
   })`;
 
+  // The picture and the sound's clock both advance in steps, so they are sampled independently of either.
+  const sampleClock = (getTime) => setInterval(() => {
+    const index = video.readyState > video.HAVE_CURRENT_DATA ? readFrameIndex() : null;
+    if (index !== null) records.clockSamples.push([getTime(), index]);
+  }, 11);
+
   // This reroutes the element's sound, so delay is measured without it.
   const recordBeeps = async () => {
     const audioContext = new AudioContext();
@@ -49,14 +55,9 @@
     const detector = new AudioWorkletNode(audioContext, 'detector');
     detector.port.onmessage = ({ data }) => records.beeps.push(data);
     audioContext.createMediaElementSource(video).connect(detector).connect(audioContext.destination);
-    // Both clocks advance in steps, so they are sampled independently of either.
-    setInterval(() => {
-      const index = video.readyState > video.HAVE_CURRENT_DATA ? readFrameIndex() : null;
-      if (index !== null) records.clockSamples.push([audioContext.currentTime, index]);
-    }, 11);
-    return true;
+    return sampleClock(() => audioContext.currentTime);
   };
 
-  window.probe = { records, recordBeeps, takeRecords: () => Object.values(records).map((list) => list.splice(0)) };
+  window.probe = { records, sampleClock, recordBeeps, takeRecords: () => Object.values(records).map((list) => list.splice(0)) };
   true;
 }

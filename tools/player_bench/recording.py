@@ -7,7 +7,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
-from browsers import Browser, wait_for_page
+from browsers import Browser, Firefox, wait_for_page
 from timed_encoder import BEEP_INTERVAL_S, FRAME_RATE
 
 FREEZE_THRESHOLD_S = 0.15
@@ -83,8 +83,17 @@ def install_probe(browser: Browser) -> None:
     wait_for_page(browser, PROBE_SCRIPT)
 
 
+def record_beeps(browser: Browser) -> None:
+    # Firefox changes the rate in other code for Web Audio than for a device, so its device is recorded.
+    has_device = isinstance(browser, Firefox)
+    wait_for_page(browser,
+                  "probe.sampleClock(() => Date.now() / 1000)" if has_device else "probe.recordBeeps()")
+
+
 def take_recording(browser: Browser) -> Recording:
     """Returns the records since the previous call."""
     pictures, clock_samples, beep_times_s, appends = browser.evaluate_expression("probe.takeRecords()")
+    if isinstance(browser, Firefox):
+        beep_times_s = browser.sound_device.take_beep_times_s()
     return Recording([Picture(*row) for row in pictures], clock_samples, beep_times_s,
                      [Append(*row) for row in appends])

@@ -42,7 +42,7 @@ class ViewingSession:
         address = self.cluster.get_addresses("http")[edge]
         self.browser.open_page(f"http://{address}/?channel={CHANNEL}&{query}")
         install_probe(self.browser)
-        wait_for_page(self.browser, "probe.records.pictures.some((picture) => picture[3] !== null)")
+        wait_for_page(self.browser, "probe.records.pictures.some((picture) => picture[2] !== null)")
 
     def find_node(self, role: str) -> str:
         """Returns the node on which the page depends for `role`."""

@@ -8,7 +8,7 @@ const MIN_STALL_LEVEL_S = 0.11;
 const MAX_STALL_LEVEL_S = 0.4;
 const STALL_LEVEL_STEP_S = 0.03;
 // Above the stall level. The default covers the failover of any one node.
-const MIN_RESERVES_S = { default: 0.25, lowest: 0.055 };
+const MIN_RESERVES_S = { default: 0.25, lowest: 0.05 };
 const MAX_BUFFER_S = 4;
 const INTERVAL_S = 1;
 const INTERVAL_COUNT = 30;
@@ -17,8 +17,10 @@ const JITTER_FACTOR = 1.25;
 // Less than a frame's duration, by which each bundle of a backlog undercuts the one before.
 const BACKLOG_STEP_S = 0.01;
 const MAX_ERROR_S = 0.02;
-const SEEK_ERROR_S = 1.5;
-const RATE_STEP = 0.08;
+const SEEK_ERROR_S = 0.8;
+// Half a semitone.
+const RATE_STEP = 0.03;
+const SMOOTHING_S = 0.4;
 
 export class DelayController {
   stallLevel = MIN_STALL_LEVEL_S;
@@ -28,6 +30,8 @@ export class DelayController {
   /** The range of the lateness in each recent interval. @type {{start: number, min: number, max: number}[]} */
   #intervals = [];
   #direction = 0;
+  #smoothedError = 0;
+  #correctionTime = -Infinity;
 
   /** @param {keyof typeof MIN_RESERVES_S} delay */
   constructor(delay) {
@@ -78,9 +82,14 @@ export class DelayController {
     const targetPosition = this.getTargetPosition(now);
     const error = targetPosition - position;
     if (error > SEEK_ERROR_S) return { rate: 1, seekPosition: targetPosition };
+    // Firefox reports its position in steps of 40 ms, so the measured error only nudges the predicted one.
+    const elapsed = Math.min(now - this.#correctionTime, SMOOTHING_S);
+    const predictedError = this.#smoothedError - this.#direction * RATE_STEP * elapsed;
+    this.#smoothedError = predictedError + (error - predictedError) * elapsed / SMOOTHING_S;
+    this.#correctionTime = now;
     // Each change of rate is audible, so a correction continues until the error is zero.
-    if (Math.abs(error) > MAX_ERROR_S) this.#direction = Math.sign(error);
-    else if (Math.sign(error) !== this.#direction) this.#direction = 0;
+    if (Math.abs(this.#smoothedError) > MAX_ERROR_S) this.#direction = Math.sign(this.#smoothedError);
+    else if (Math.sign(this.#smoothedError) !== this.#direction) this.#direction = 0;
     return { rate: 1 + RATE_STEP * this.#direction };
   }
 }

@@ -3,7 +3,8 @@
 /** @import { default as Hls } from 'hls.js' */
 
 const MIN_LATENCY_S = 1;
-const MAX_LATENCY_S = 14;
+// A playlist lists at least 16 s.
+const MAX_LATENCY_S = 11;
 const LATENCY_IN_ROUND_TRIPS = 40;
 const ROUND_TRIP_SAMPLE_COUNT = 9;
 const LATENCY_GROWTH_PER_STALL = 0.15;
@@ -11,8 +12,8 @@ const PREFETCH_SEGMENT_COUNT = 2;
 const STALL_EXPIRY_MS = 30_000;
 // hls.js requests one part at a time, which cannot keep up on a path that needs more latency than this.
 const MAX_PART_LATENCY_S = 3;
-// A segment lasts up to 4 s, and so does the interval at which hls.js polls for it.
-const SEGMENT_DELAY_S = 8;
+// A segment is listed up to 4 s after its start, and then has to be loaded.
+const SEGMENT_DELAY_S = 5;
 
 /** @param {number} roundTrip In seconds. @param {number} stallCount */
 export function getLatencyOptions(roundTrip, stallCount) {
@@ -69,4 +70,13 @@ export function prefetchSegments(hls, { Events }, signal) {
       fetch(url, { signal }).then((response) => response.arrayBuffer()).catch(() => {});
     }
   });
+}
+
+/**
+ * Without parts, hls.js 1.7.5 waits for the highest part index that it has seen, which an edge refuses as too far
+ * ahead. The request then waits for the whole segment instead.
+ * @param {XMLHttpRequest} request @param {string} url
+ */
+export function openSegmentRequest(request, url) {
+  request.open('GET', url.replace(/&_HLS_part=\d+/, ''));
 }

@@ -1,6 +1,6 @@
 // Plays a channel's HLS: with hls.js, or natively in a browser without MSE.
 
-import { adaptLatency, getLatencyOptions, measureRoundTrip, prefetchSegments } from './hls_latency.js';
+import { adaptLatency, getLatencyOptions, measureRoundTrip, openSegmentRequest, prefetchSegments } from './hls_latency.js';
 import { getTokenProblem, makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } from './source.js';
 
 /**
@@ -110,6 +110,7 @@ export class HlsSource {
     const { Events } = HlsClass;
     const hls = (this.hls = new HlsClass({
       backBufferLength: 30, liveSyncOnStallIncrease: 0, maxLiveSyncPlaybackRate: 1.1, ...getLatencyOptions(roundTrip, 0),
+      xhrSetup: (request, url) => { if (!this.hls?.lowLatencyMode) openSegmentRequest(request, url); },
     }));
     adaptLatency(hls, HlsClass);
     prefetchSegments(hls, HlsClass, this.#loading.signal);

@@ -7,8 +7,10 @@ const MAX_STALL_DISTANCE_S = 0.25;
 // A seek decodes from the last keyframe, while the live position moves on.
 const SEEK_DURATION_S = 0.15;
 const POSITION_ROUNDING_S = 0.001;
-// Another rate than 1 makes the browser read this much more audio ahead, to keep the pitch.
-const STRETCH_LOOKAHEAD_S = 0.05;
+// More than a frame, so that playback lasts until the next arrival.
+const MIN_RESUME_TIME_S = 0.05;
+// Firefox drops 20 ms of sound, and so loses sync, each time that its rate returns to exactly 1.
+const NORMAL_RATE = navigator.userAgent.includes('Gecko/') ? 1.0001 : 1;
 // After this the element may run out of media, so that it shows its spinner or ends.
 const MAX_HOLD_MS = 1500;
 
@@ -23,6 +25,8 @@ export class PlaybackSteering {
   constructor(video, controller) {
     this.#video = video;
     this.#controller = controller;
+    // Keeping the pitch at another rate moves sounds by up to 50 ms against the picture.
+    video.preservesPitch = false;
     video.addEventListener('waiting', this.#handleStall);
   }
 
@@ -49,19 +53,15 @@ export class PlaybackSteering {
     const { rate, seekPosition } = this.#controller.planCorrection(now, video.currentTime);
     if (seekPosition !== undefined && seekPosition < mediaEnd && !video.seeking) video.currentTime = seekPosition;
     const playableTime = mediaEnd - video.currentTime - this.#controller.stallLevel;
-    // An arrival adds about a frame, which is too little to resume or to start stretching.
-    if (playableTime <= (video.playbackRate === 0 ? STRETCH_LOOKAHEAD_S : 0)) return this.#holdPlayback();
-    const canStretch = playableTime > (video.playbackRate === rate ? 1.5 : 2) * STRETCH_LOOKAHEAD_S;
-    const nextRate = canStretch ? rate : 1;
-    if (nextRate !== video.playbackRate) video.playbackRate = nextRate;
-    const holdDelay = (playableTime - (nextRate === 1 ? 0 : STRETCH_LOOKAHEAD_S / 2)) / nextRate;
+    if (playableTime <= (video.playbackRate === 0 ? MIN_RESUME_TIME_S : 0)) return this.#holdPlayback();
+    if (video.playbackRate !== rate * NORMAL_RATE) video.playbackRate = rate * NORMAL_RATE;
     clearTimeout(this.#holdTimer);
-    this.#holdTimer = setTimeout(() => this.#holdPlayback(), 1000 * holdDelay);
+    this.#holdTimer = setTimeout(() => this.#holdPlayback(), 1000 * playableTime / rate);
   }
 
   destroy() {
     clearTimeout(this.#holdTimer);
-    this.#video.playbackRate = 1;
+    Object.assign(this.#video, { playbackRate: 1, preservesPitch: true });
     this.#video.removeEventListener('waiting', this.#handleStall);
   }
 
@@ -69,12 +69,12 @@ export class PlaybackSteering {
   #holdPlayback() {
     this.#video.playbackRate = 0;
     clearTimeout(this.#holdTimer);
-    this.#holdTimer = setTimeout(() => { this.#video.playbackRate = 1; }, MAX_HOLD_MS);
+    this.#holdTimer = setTimeout(() => { this.#video.playbackRate = NORMAL_RATE; }, MAX_HOLD_MS);
   }
 
   #handleStall = () => {
-    const { buffered, currentTime, seeking, playbackRate } = this.#video;
-    if (this.#phase !== 'playing' || seeking || playbackRate !== 1 || buffered.length !== 1) return;
+    const { buffered, currentTime, seeking } = this.#video;
+    if (this.#phase !== 'playing' || seeking || buffered.length !== 1) return;
     this.#controller.addStall(buffered.end(0) - currentTime);
   };
 }
