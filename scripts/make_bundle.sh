@@ -12,7 +12,7 @@ programs=("$build/tracksplit" "$build/libtracksplit_fault_shim.so" "$(command -v
 if [[ ${1:-} == --synthetic ]]; then
   shift
 else
-  programs=("$build"/tracksplit{,-converter,-stage-*} "$build"/libtracksplit_*.so "$(command -v etcd)")
+  programs=("$build"/tracksplit{,-analyser,-converter,-stage-*} "$build"/libtracksplit_*.so "$(command -v etcd)")
 fi
 output=${1:-$repository/dist/bundle}
 mkdir -p "$output"/{bin,libexec,lib}

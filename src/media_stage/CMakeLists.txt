@@ -17,7 +17,8 @@ target_link_libraries(tracksplit_media_stage PUBLIC
   tracksplit_aac tracksplit_net nlohmann_json::nlohmann_json PkgConfig::speexdsp PkgConfig::stage_ffmpeg)
 
 add_library(tracksplit_video_coding STATIC
-  h264_decoder.cpp h264_encoder.cpp picture.cpp picture_converter.cpp presentation_queue.cpp video_filter_stage.cpp)
+  analyser_stage.cpp annotation.cpp h264_decoder.cpp h264_encoder.cpp picture.cpp picture_converter.cpp
+  presentation_queue.cpp video_filter_stage.cpp)
 target_include_directories(tracksplit_video_coding SYSTEM PUBLIC ${OPENCV_INCLUDE_DIRECTORY})
 target_link_libraries(tracksplit_video_coding PUBLIC
   tracksplit_h264 tracksplit_media_stage PkgConfig::avfilter opencv_core opencv_imgproc)
@@ -39,21 +40,37 @@ add_library(tracksplit_face_tracker STATIC change_detector.cpp face_detector.cpp
 target_include_directories(tracksplit_face_tracker SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)
 target_link_libraries(tracksplit_face_tracker PUBLIC tracksplit_video_coding XNNPACK)
 
+add_library(tracksplit_video_effects STATIC blur.cpp overlay.cpp text_image.cpp)
+target_link_libraries(tracksplit_video_effects PUBLIC tracksplit_video_coding PRIVATE PkgConfig::pangocairo)
+
 add_custom_target(stage_programs)
-function(add_stage_program kind)
-  add_executable(tracksplit-stage-${kind} ${kind}_main.cpp ${ARGN})
-  target_link_libraries(tracksplit-stage-${kind} PRIVATE tracksplit_media_stage)
-  target_link_options(tracksplit-stage-${kind} PRIVATE LINKER:--as-needed)
-  add_dependencies(stage_programs tracksplit-stage-${kind})
-  install(TARGETS tracksplit-stage-${kind})
+function(add_media_program name)
+  add_executable(${name} ${ARGN})
+  target_link_libraries(${name} PRIVATE tracksplit_media_stage)
+  target_link_options(${name} PRIVATE LINKER:--as-needed)
+  add_dependencies(stage_programs ${name})
+  install(TARGETS ${name})
 endfunction()
+
+function(add_stage_program kind)
+  add_media_program(tracksplit-stage-${kind} ${kind}_main.cpp ${ARGN})
+endfunction()
+
+add_media_program(tracksplit-analyser analyser_main.cpp model_process.cpp)
+target_link_libraries(tracksplit-analyser PRIVATE tracksplit_video_coding)
 
 add_stage_program(captions)
 
 add_stage_program(denoise)
 
-add_stage_program(face_blur face_blur.cpp overlay.cpp text_image.cpp)
-target_link_libraries(tracksplit-stage-face_blur PRIVATE tracksplit_face_tracker PkgConfig::pangocairo)
+add_stage_program(detect_faces)
+target_link_libraries(tracksplit-stage-detect_faces PRIVATE tracksplit_face_tracker)
+
+add_stage_program(face_blur)
+target_link_libraries(tracksplit-stage-face_blur PRIVATE tracksplit_face_tracker tracksplit_video_effects)
+
+add_stage_program(render)
+target_link_libraries(tracksplit-stage-render PRIVATE tracksplit_video_effects)
 
 add_stage_program(transcribe speech_recognizer.cpp)
 target_include_directories(tracksplit-stage-transcribe SYSTEM PRIVATE

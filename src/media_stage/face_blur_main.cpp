@@ -1,6 +1,6 @@
 // tracksplit-stage-face_blur: blurs faces and draws an optional overlay.
 
-#include "media_stage/face_blur.h"
+#include "media_stage/blur.h"
 #include "media_stage/face_tracker.h"
 #include "media_stage/overlay.h"
 #include "media_stage/video_filter_stage.h"

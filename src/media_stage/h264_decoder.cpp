@@ -1,12 +1,9 @@
 #include "media_stage/h264_decoder.h"
 
-extern "C" {
-#include <libavutil/imgutils.h>
-}
-
 #include <algorithm>
 
 #include "h264/nal_units.h"
+#include "media_stage/picture.h"
 
 namespace tracksplit {
 namespace {
@@ -46,11 +43,7 @@ FfmpegPointer<AVFrame> H264Decoder::decode_picture(const Unit& unit) {
 FfmpegPointer<AVFrame> H264Decoder::make_black_picture() const {
   if (decoder_->width == 0) throw std::runtime_error("no picture was decoded: the video is not H.264");
   auto picture = allocate_picture(AV_PIX_FMT_YUV420P, decoder_->width, decoder_->height);
-  std::array<ptrdiff_t, 4> line_sizes{};
-  std::copy_n(picture->linesize, line_sizes.size(), line_sizes.begin());
-  check_ffmpeg_call(av_image_fill_black(picture->data, line_sizes.data(), AV_PIX_FMT_YUV420P,
-                                        AVCOL_RANGE_MPEG, picture->width, picture->height),
-                    "fill a picture");
+  fill_black(*picture);
   return picture;
 }
 

@@ -15,8 +15,6 @@ constexpr size_t max_image_file_size = 16 * 1024 * 1024;
 constexpr int lines_per_picture = 20;
 constexpr int min_font_size = 8;
 constexpr int alpha_plane_index = 3;
-/// Players assume BT.709 for an untagged picture of this height, and BT.601 for a smaller one.
-constexpr int high_definition_height = 720;
 
 FfmpegPointer<AVFrame> load_png(const std::string& path) {
   std::error_code error;
@@ -50,9 +48,7 @@ FfmpegPointer<AVFrame> convert_image(const AVFrame& source, const PictureDescrip
                      source.height, AV_PIX_FMT_YUVA420P, SWS_BILINEAR, nullptr, nullptr, nullptr));
   if (scaler == nullptr)
     throw std::runtime_error(fmt::format("cannot convert pixel_format={}", source.format));
-  const bool assumes_bt709 =
-      target.matrix == AVCOL_SPC_UNSPECIFIED && target.size.height >= high_definition_height;
-  const int* const matrix = sws_getCoefficients(assumes_bt709 ? AVCOL_SPC_BT709 : target.matrix);
+  const int* const matrix = target.get_matrix_coefficients();
   constexpr int unity_gain = 1 << 16;
   sws_setColorspaceDetails(scaler.get(), matrix, 1, matrix, target.range == AVCOL_RANGE_JPEG ? 1 : 0, 0,
                            unity_gain, unity_gain);

@@ -4,6 +4,12 @@
 
 namespace tracksplit {
 
+const int* PictureDescription::get_matrix_coefficients() const {
+  constexpr int high_definition_height = 720;
+  const bool assumes_bt709 = matrix == AVCOL_SPC_UNSPECIFIED && size.height >= high_definition_height;
+  return sws_getCoefficients(assumes_bt709 ? AVCOL_SPC_BT709 : matrix);
+}
+
 PictureDescription describe_picture(const AVFrame& picture) {
   return {.size = {picture.width, picture.height},
           .sample_shape = {picture.sample_aspect_ratio.num, picture.sample_aspect_ratio.den},
@@ -18,6 +24,11 @@ cv::Mat get_plane(const AVFrame& picture, int index) {
   const int shift = index == 1 || index == 2 ? 1 : 0;
   return {AV_CEIL_RSHIFT(picture.height, shift), AV_CEIL_RSHIFT(picture.width, shift), CV_8UC1,
           picture.data[index], static_cast<size_t>(picture.linesize[index])};
+}
+
+void fill_black(AVFrame& picture) {
+  get_plane(picture, 0).setTo(picture.color_range == AVCOL_RANGE_JPEG ? 0 : 16);
+  for (const int index : {1, 2}) get_plane(picture, index).setTo(128);
 }
 
 cv::Mat reduce_plane(cv::Mat plane, cv::Size size) {

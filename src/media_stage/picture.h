@@ -18,12 +18,16 @@ struct PictureDescription {
   AVChromaLocation chroma_location = AVCHROMA_LOC_UNSPECIFIED;
 
   bool operator==(const PictureDescription&) const = default;
+  /// Returns libswscale's coefficients of the matrix, or of the one that players assume if it is unspecified.
+  const int* get_matrix_coefficients() const;
 };
 
 PictureDescription describe_picture(const AVFrame& picture);
 
 /// Returns a view of plane `index` of a YUV420P or YUVA420P picture. Planes 1 and 2 have half the size.
 cv::Mat get_plane(const AVFrame& picture, int index);
+/// `picture` is YUV420P.
+void fill_black(AVFrame& picture);
 /// Returns a copy of `plane` at `size`.
 cv::Mat reduce_plane(cv::Mat plane, cv::Size size);
 

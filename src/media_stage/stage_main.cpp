@@ -6,6 +6,8 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <deque>
+#include <mutex>
 
 #include "media_stage/ffmpeg.h"
 #include "net/socket.h"
@@ -31,10 +33,10 @@ bool wait_for_input(Duration timeout) {
   return poll(&request, 1, static_cast<int>(timeout / 1ms)) != 0;
 }
 
-StageStart read_start(Source source) {
+nlohmann::json read_start_line(Source source) {
   std::string line;
   for (char character = 0; read_input(&character, 1) && character != '\n';) line += character;
-  const auto start = nlohmann::json::parse(line);
+  auto start = nlohmann::json::parse(line);
   if (start.at("version") != external_protocol_version) {
     throw std::runtime_error(fmt::format("protocol version={} differs from expected_version={}",
                                          start.at("version").dump(), external_protocol_version));
@@ -45,7 +47,7 @@ StageStart read_start(Source source) {
                                             expected_source, start.at("format").dump(),
                                             start.at("source").dump()));
   }
-  return {.language = start.at("language"), .parameters = StageParameters(start.at("parameters"))};
+  return start;
 }
 
 std::optional<Unit> read_unit(Source source) {
@@ -63,6 +65,15 @@ std::optional<Unit> read_unit(Source source) {
             .payload = Bytes::allocate(header.payload_size)};
   if (!read_input(unit.payload.get_writable_data(), unit.payload.size())) return std::nullopt;
   return unit;
+}
+
+std::string read_annotation() {
+  uint32_t size = 0;
+  if (read_input(&size, sizeof size) && size <= max_annotation_size) {
+    std::string text(size, '\0');
+    if (read_input(text.data(), size)) return text;
+  }
+  throw std::runtime_error(fmt::format("cannot read an annotation of annotation_size={}", size));
 }
 
 /// Takes standard output over, so that whatever a library prints goes to standard error.
@@ -83,16 +94,61 @@ class AnswerStream {
   FILE* file_;
 };
 
+/// Answers each decode-only unit as soon as all earlier units have their answers. Thread-safe.
+class AnswerSequencer {
+ public:
+  explicit AnswerSequencer(AnswerStream& answers) : answers_(answers) {}
+
+  void add_live_unit() {
+    const std::scoped_lock lock(mutex_);
+    decode_only_counts_.push_back(0);
+  }
+
+  void add_decode_only_unit() {
+    const std::scoped_lock lock(mutex_);
+    if (decode_only_counts_.empty()) return write_answer({}, 0);
+    ++decode_only_counts_.back();
+  }
+
+  void write_result(std::span<const uint8_t> payload, uint8_t flags) {
+    const std::scoped_lock lock(mutex_);
+    if (decode_only_counts_.empty()) throw std::logic_error("the stage has more results than live units");
+    write_answer(payload, flags);
+    for (size_t index = 0; index < decode_only_counts_.front(); ++index) write_answer({}, 0);
+    decode_only_counts_.pop_front();
+  }
+
+ private:
+  void write_answer(std::span<const uint8_t> payload, uint8_t flags) {
+    if (!answers_.write_answer(payload, flags)) throw std::runtime_error("cannot write to standard output");
+  }
+
+  AnswerStream& answers_;
+  std::mutex mutex_;
+  /// For each unanswered live unit, the number of decode-only units that directly follow it.
+  std::deque<size_t> decode_only_counts_;
+};
+
 void serve_lease(Source source, const MediaStageFactory& create_stage, AnswerStream& answers) {
-  const ResultWriter write_result = [&answers](std::span<const uint8_t> payload, uint8_t flags) {
-    if (!answers.write_answer(payload, flags)) throw std::runtime_error("cannot write to standard output");
-  };
-  StageStart start = read_start(source);
-  const std::unique_ptr<MediaStage> stage = create_stage(start, write_result);
+  AnswerSequencer sequencer(answers);
+  const nlohmann::json start_line = read_start_line(source);
+  const bool has_annotations = start_line.value("has_annotations", false);
+  StageStart start{.language = start_line.at("language"),
+                   .parameters = StageParameters(start_line.at("parameters")),
+                   .is_analyser = start_line.contains("lane")};
+  const std::unique_ptr<MediaStage> stage =
+      create_stage(start, std::bind_front(&AnswerSequencer::write_result, &sequencer));
   start.parameters.reject_unused_keys();
   while (const std::optional<Unit> unit = read_unit(source)) {
-    stage->process(*unit);
-    if (unit->has_flag(unit_flags::decode_only)) write_result({}, 0);
+    const std::string annotation = has_annotations ? read_annotation() : "";
+    if (unit->has_flag(unit_flags::decode_only)) {
+      stage->process(*unit);
+      sequencer.add_decode_only_unit();
+    } else {
+      sequencer.add_live_unit();
+      if (has_annotations) stage->add_annotation(annotation);
+      stage->process(*unit);
+    }
     if (!wait_for_input(media_stage_idle_timeout)) stage->handle_idle();
   }
   stage->finish();

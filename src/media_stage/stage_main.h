@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,8 @@ struct StageStart {
   /// Empty unless the stage runs per language.
   std::string language;
   StageParameters parameters;
+  /// The lease is a lane of a stage whose results another video stage reads as annotations.
+  bool is_analyser = false;
 };
 
 /// Sends the result of the oldest unanswered live unit.
@@ -29,6 +32,10 @@ class MediaStage {
 
   /// Writes the results that `unit` completes. A decode-only unit has none.
   virtual void process(const Unit& unit) = 0;
+  /// Precedes `process` for each live unit of a video stage that has an input stage.
+  virtual void add_annotation(std::string_view /*text*/) {
+    throw std::invalid_argument("this stage reads no annotations, so it cannot have an input");
+  }
   /// No unit has arrived for media_stage_idle_timeout; more may follow.
   virtual void handle_idle() {}
   /// No unit follows, so every outstanding result must be written.

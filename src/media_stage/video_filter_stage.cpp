@@ -25,7 +25,10 @@ int get_nominal_frame_rate(const H264Decoder& decoder, Duration frame_duration) 
 VideoFilterStage::VideoFilterStage(StageStart& start, ResultWriter write_result, Duration history_duration)
     : write_result_(std::move(write_result)),
       history_duration_(history_duration),
-      encoder_(start.parameters) {}
+      encoder_(start.parameters) {
+  if (start.is_analyser)
+    throw std::invalid_argument("this stage returns no annotations, so it cannot be the input of another");
+}
 
 void VideoFilterStage::process(const Unit& unit) {
   // No picture is reordered across a keyframe.
@@ -64,13 +67,24 @@ void VideoFilterStage::add_to_history(const Presentation& presentation) {
     history_.push_back({.timestamp = timestamp, .picture = share_frame(*presentation.picture)});
 }
 
+FfmpegPointer<AVFrame> VideoFilterStage::render_picture(const Presentation& presentation, bool is_accepted) {
+  if (!is_accepted && last_result_ != nullptr) return share_frame(*last_result_);
+  last_result_ = converter_.convert_picture(presentation.picture != nullptr ? *presentation.picture
+                                                                            : *decoder_.make_black_picture());
+  if (is_accepted) {
+    filter_picture(*last_result_, presentation.unit.timestamp);
+  } else {
+    fill_black(*last_result_);
+  }
+  return share_frame(*last_result_);
+}
+
 void VideoFilterStage::write_picture(const Presentation& presentation) {
   for (const PastPicture& past : std::exchange(history_, {}))
     filter_picture(*converter_.convert_picture(*past.picture), past.timestamp);
   const Unit& unit = presentation.unit;
-  auto picture = converter_.convert_picture(presentation.picture != nullptr ? *presentation.picture
-                                                                            : *decoder_.make_black_picture());
-  filter_picture(*picture, unit.timestamp);
+  const bool is_accepted = accept_picture(presentation);
+  auto picture = render_picture(presentation, is_accepted);
   set_side_data(*picture, AV_FRAME_DATA_A53_CC, presentation.captions);
 
   wait_for_encoder();
@@ -80,7 +94,7 @@ void VideoFilterStage::write_picture(const Presentation& presentation) {
   picture->pts = unit.timestamp.time_since_epoch().count();
   picture->pict_type = is_keyframe ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
   const int frame_rate = get_nominal_frame_rate(decoder_, unit.get_duration());
-  const uint8_t flags = presentation.is_repeated ? unit_flags::repeated : 0;
+  const uint8_t flags = presentation.is_repeated || !is_accepted ? unit_flags::repeated : 0;
   encoding_ = std::async(std::launch::async, [this, picture = std::move(picture), frame_rate, flags] {
     encoder_.encode_picture(*picture, frame_rate, [&](const AVPacket& packet) {
       write_result_({packet.data, static_cast<size_t>(packet.size)},

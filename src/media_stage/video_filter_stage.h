@@ -28,6 +28,9 @@ class VideoFilterStage : public MediaStage {
 
   /// Modifies a YUV420P picture in place. Timestamps increase.
   virtual void filter_picture(AVFrame& picture, SourceTime timestamp) = 0;
+  /// Called once for each live unit, before its picture is filtered. If it returns false, the unit shows the
+  /// previous result, or black, and is marked as repeated.
+  virtual bool accept_picture(const Presentation& /*presentation*/) { return true; }
 
  private:
   struct PastPicture {
@@ -38,6 +41,7 @@ class VideoFilterStage : public MediaStage {
   void answer_pending_units();
   void answer_ready_units();
   void add_to_history(const Presentation& presentation);
+  FfmpegPointer<AVFrame> render_picture(const Presentation& presentation, bool is_accepted);
   void write_picture(const Presentation& presentation);
   void wait_for_encoder();
 
@@ -48,6 +52,7 @@ class VideoFilterStage : public MediaStage {
   PictureConverter converter_;
   H264Encoder encoder_;
   std::deque<PastPicture> history_;
+  FfmpegPointer<AVFrame> last_result_;
   /// Empty until the first result.
   std::optional<SourceTime> last_keyframe_time_;
   /// One picture is encoded while the next is decoded and filtered.

@@ -51,7 +51,8 @@ inline bool reads_transcripts(const StageConfig& stage) {
 
 inline bool is_bundled_program(const StageConfig& stage) {
   return reads_transcripts(stage) || stage.kind == transcribe_stage_kind ||
-         stage.kind == get_denoise_config().kind || stage.kind == get_face_blur_config().kind;
+         stage.kind == get_denoise_config().kind || stage.kind == get_face_blur_config().kind ||
+         stage.kind == "detect_faces" || stage.kind == "render";
 }
 
 /// For a language that has no translator.

@@ -36,6 +36,15 @@ void assign_timestamps(std::vector<Unit>& units) {
   }
 }
 
+void collect_results(StageHarness& harness, size_t result_count, std::vector<Unit>& output) {
+  harness.stage->flush();
+  ASSERT_TRUE(harness.wait_for_results(result_count)) << harness.failure.value_or("timeout");
+  for (const StageResult& result : harness.results) {
+    output.at(result.position).flags = result.flags;
+    output.at(result.position).payload = result.payload;
+  }
+}
+
 }  // namespace
 
 ClipDirectory::ClipDirectory() {
@@ -113,13 +122,8 @@ void process_units(const OfferLease& offer, const std::vector<Unit>& input, Leas
     if (position < range.first_live) unit.flags |= unit_flags::decode_only;
     harness.stage->submit(position, std::move(unit));
   }
-  harness.stage->flush();
-  ASSERT_TRUE(harness.wait_for_results(range.end - range.first_live)) << harness.failure.value_or("timeout");
+  collect_results(harness, range.end - range.first_live, output);
   EXPECT_EQ(harness.decoded_count, range.first_live - range.first);
-  for (const StageResult& result : harness.results) {
-    output.at(result.position).flags = result.flags;
-    output.at(result.position).payload = result.payload;
-  }
 }
 
 std::vector<Unit> process_units(const OfferLease& offer, const std::vector<Unit>& input) {
@@ -128,8 +132,37 @@ std::vector<Unit> process_units(const OfferLease& offer, const std::vector<Unit>
   return output;
 }
 
-std::string get_failure_reason(const OfferLease& offer, const std::vector<Unit>& input) {
+std::vector<Unit> analyse_units(const std::filesystem::path& program_directory, OfferLease offer,
+                                uint8_t lane_count, const std::vector<Unit>& input) {
+  std::vector<Unit> annotations(input.size());
+  for (uint8_t index = 0; index < lane_count; ++index) {
+    offer.track.lane = Lane{index, lane_count};
+    StageHarness harness(program_directory, offer);
+    for (size_t position = 0; position < input.size(); ++position)
+      harness.stage->submit(position, input[position]);
+    collect_results(harness, (input.size() + lane_count - 1 - index) / lane_count, annotations);
+  }
+  return annotations;
+}
+
+std::vector<Unit> render_units(const std::vector<Unit>& input, const std::vector<Unit>& annotations) {
+  OfferLease offer = make_stage_offer("render", Source::video, {{"max_kbps", 5000}});
+  offer.track.analyser = 1;
   StageHarness harness(STAGE_PROGRAM_DIRECTORY, offer);
+  std::vector<Unit> units = input;
+  for (size_t position = 0; position < units.size(); ++position) {
+    const Unit& annotation = annotations.at(position);
+    if (annotation.has_flag(unit_flags::repeated))
+      units[position].flags |= unit_flags::fallback | unit_flags::withheld;
+    harness.stage->submit_annotated(position, units[position], annotation.payload);
+  }
+  collect_results(harness, units.size(), units);
+  return units;
+}
+
+std::string get_failure_reason(const OfferLease& offer, const std::vector<Unit>& input,
+                               const std::filesystem::path& program_directory) {
+  StageHarness harness(program_directory, offer);
   for (size_t position = 0; position < input.size(); ++position)
     harness.stage->submit(position, input[position]);
   return harness.wait_for_failure();

@@ -45,7 +45,13 @@ void process_units(const OfferLease& offer, const std::vector<Unit>& input, Leas
                    std::vector<Unit>& output);
 /// Returns the results of one lease over all of `input`.
 std::vector<Unit> process_units(const OfferLease& offer, const std::vector<Unit>& input);
+/// Returns the answers that `lane_count` lanes of an analyser give for `input`.
+std::vector<Unit> analyse_units(const std::filesystem::path& program_directory, OfferLease offer,
+                                uint8_t lane_count, const std::vector<Unit>& input);
+/// Returns the results of the bundled renderer in a private chain.
+std::vector<Unit> render_units(const std::vector<Unit>& input, const std::vector<Unit>& annotations);
 /// Returns the reason for which a lease over `input` fails.
-std::string get_failure_reason(const OfferLease& offer, const std::vector<Unit>& input);
+std::string get_failure_reason(const OfferLease& offer, const std::vector<Unit>& input,
+                               const std::filesystem::path& program_directory = STAGE_PROGRAM_DIRECTORY);
 
 }  // namespace tracksplit

@@ -127,6 +127,18 @@ TEST_F(FaceBlur, KeepsALostFaceBlurredAcrossAFailover) {
   EXPECT_GT(measure_retained_detail(sources.back(), results.back(), {48, 88}, 48), 0.75);
 }
 
+TEST_F(FaceBlur, RunsAsAnAnalyserInLanes) {
+  const cv::Size size(320, 180);
+  const std::vector<Unit> input = generate_scene(clips, size, 48, 6, "0:40");
+  const auto annotations =
+      analyse_units(STAGE_PROGRAM_DIRECTORY, make_stage_offer("detect_faces", Source::video), 2, input);
+  const auto sources = decode_images(clips, input, size);
+  const auto results = decode_images(clips, render_units(input, annotations), size);
+  for (size_t index = 0; index < input.size(); ++index)
+    EXPECT_LT(measure_retained_detail(sources.at(index), results.at(index), {48, 88}, 48), 0.25) << index;
+  EXPECT_GT(measure_retained_detail(sources.back(), results.back(), {200, 88}, 48), 0.5);
+}
+
 class Overlay : public FaceBlur {
  protected:
   static constexpr int background_luma = 90;
