@@ -22,6 +22,7 @@ void add_count(std::map<Key, int64_t>& counts, Key key, int64_t amount) {
 
 ReplicaDemand compute_replica_demand(const ChannelConfig& config) {
   ReplicaDemand demand;
+  int64_t lane_kbps = 0;
   for (const Source source : all_sources) {
     const SourceRate& rate = config.request.rates[source];
     if (!rate.is_present()) continue;
@@ -33,7 +34,8 @@ ReplicaDemand compute_replica_demand(const ChannelConfig& config) {
       if (track.source != source) continue;
       if (track.lane) {
         analyser_count += track.lane->index == 0 ? 1 : 0;
-        demand.weight += rate.kbps / int64_t{replication_factor};
+        // The leader sends each logged copy to two followers, but this one only once.
+        lane_kbps += rate.kbps / 2;
       } else {
         ++copy_count;
       }
@@ -44,6 +46,8 @@ ReplicaDemand compute_replica_demand(const ChannelConfig& config) {
   }
   demand.weight += demand.kbps;
   demand.disk_bytes = demand.kbps * ((config.retention + truncation_lag) / 1ms) / 8;
+  demand.kbps += lane_kbps;
+  demand.weight += lane_kbps;
   return demand;
 }
 

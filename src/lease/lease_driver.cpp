@@ -1,5 +1,7 @@
 #include "lease/lease_driver.h"
 
+#include "protocol/shared_payloads.h"
+
 namespace tracksplit {
 namespace {
 
@@ -18,12 +20,22 @@ LeaseEnvironment prepare_environment(LeaseContext& context, const MergeState& st
           .effects = context.effects};
 }
 
+void share_payloads(LeaseEffects& effects) {
+  std::map<const ProcessorView*, SharedPayloads> batches;
+  for (LeaseEffects::Message& message : effects.messages) {
+    Work* work = std::get_if<Work>(&message.body);
+    if (work != nullptr && work->unit.source == Source::video)
+      batches[message.processor].omit_repeated(*work);
+  }
+}
+
 }  // namespace
 
 LeaseDriver::LeaseDriver(LeaseContext& context, ChannelId channel, Term term, const MergeState& state,
                          std::function<void(Record)> append)
     : context_(context),
       append_(std::move(append)),
+      has_lanes_(state.get_config().tracks[video_track].analyser),
       table_(prepare_environment(context, state), channel, term, state, get_time()) {}
 
 LeaseDriver::~LeaseDriver() {
@@ -54,6 +66,7 @@ void LeaseDriver::perform_effects() {
   LeaseEffects& effects = context_.effects;
   for (Record& record : effects.records) append_(std::move(record));
   effects.records.clear();
+  if (has_lanes_) share_payloads(effects);
   for (const LeaseEffects::Message& message : effects.messages) {
     Link& link = *message.processor->link;
     std::visit([&](const auto& body) { link.send(body); }, message.body);

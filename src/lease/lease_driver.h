@@ -46,6 +46,7 @@ class LeaseDriver {
   LeaseContext& context_;
   std::function<void(Record)> append_;
   bool is_throttled_ = false;
+  bool has_lanes_;
   LeaseTable table_;
 };
 

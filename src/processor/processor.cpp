@@ -9,6 +9,7 @@
 #include "processor/reservation_table.h"
 #include "processor/unreserved_load.h"
 #include "processor/utilization_meter.h"
+#include "protocol/shared_payloads.h"
 #include "stage/stage_server.h"
 
 namespace tracksplit {
@@ -121,6 +122,7 @@ class Processor::Impl {
 
   // Messages for an unknown lease are normal: they were sent before the merger learned of its end.
   void handle_message(Link& link, Work&& work) {
+    if (work.sharing != PayloadSharing::none) shared_payloads_[link.get_id()].restore_repeated(work);
     if (auto* lease = find_lease(link, work.lease)) lease->submit_work(std::move(work));
   }
   void handle_message(Link& link, const ProbeLease& probe) {
@@ -294,6 +296,7 @@ class Processor::Impl {
     // A silent link loses no message, so keeping its leases makes a false suspicion free.
     if (loss == LinkLoss::silent) return;
     merger_links_.erase(link.get_id());
+    shared_payloads_.erase(link.get_id());
     for (const LeaseKey& key :
          list_leases([&](const LeaseRunner& lease) { return lease.get_link() == &link; })) {
       detach_lease(key);
@@ -403,6 +406,7 @@ class Processor::Impl {
   UnreservedLoad unreserved_load_;
   LinkPool links_;
   std::map<LinkId, Link*> merger_links_;
+  std::map<LinkId, SharedPayloads> shared_payloads_;
   std::map<ChannelId, ChannelTerm> terms_;
   LeaseStatistics lease_statistics_;
   /// Ordered for deterministic iteration; lease_index_ serves the lookup per unit.

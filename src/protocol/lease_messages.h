@@ -72,6 +72,16 @@ struct ReleaseLease {
   LeaseKey lease;
 };
 
+/// The lanes of a channel on one processor get the same frames, which a batch of messages carries only once.
+enum class PayloadSharing : uint8_t {
+  none,
+  /// The receiver forgets the payloads of the link's previous batch, and keeps this one.
+  first,
+  kept,
+  /// The payload is left out. It is the kept one of the same position.
+  repeated,
+};
+
 /// Positions are consecutive within a lease. Decode-only units come first (for video, from a keyframe) and
 /// have no result. Nor have the units outside a lane. A renderer's first result must be a keyframe.
 struct Work {
@@ -84,6 +94,7 @@ struct Work {
   /// the result must therefore be a `repeated` picture.
   Unit unit;
   Bytes annotation;
+  PayloadSharing sharing = PayloadSharing::none;
 };
 
 /// Results of a lease may arrive in any order.

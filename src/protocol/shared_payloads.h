@@ -1,0 +1,43 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "protocol/lease_messages.h"
+
+namespace tracksplit {
+
+/// The frames of one batch of Work on one link, at either end. See PayloadSharing.
+class SharedPayloads {
+ public:
+  void omit_repeated(Work& work) {
+    if (payloads_.contains(work.position)) {
+      work.sharing = PayloadSharing::repeated;
+      work.unit.payload = {};
+    } else if (payloads_.size() < max_frame_count) {
+      work.sharing = payloads_.empty() ? PayloadSharing::first : PayloadSharing::kept;
+      payloads_[work.position] = {};
+    }
+  }
+
+  /// Throws ProtocolError if the payload was not kept.
+  void restore_repeated(Work& work) {
+    if (work.sharing == PayloadSharing::first) payloads_.clear();
+    if (work.sharing != PayloadSharing::repeated) {
+      if (payloads_.size() < max_frame_count) payloads_[work.position] = work.unit.payload;
+      return;
+    }
+    const auto found = payloads_.find(work.position);
+    if (found == payloads_.end())
+      throw ProtocolError(fmt::format("no payload was kept for position={}", work.position));
+    work.unit.payload = found->second;
+  }
+
+ private:
+  static constexpr size_t max_frame_count = 256;
+
+  std::map<Position, Bytes> payloads_;
+};
+
+}  // namespace tracksplit
