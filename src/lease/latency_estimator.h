@@ -13,7 +13,9 @@ namespace tracksplit {
 /// from the machine or the network, and is soon forgotten.
 class LatencyEstimator {
  public:
-  explicit LatencyEstimator(Duration declared_latency) : declared_latency_(declared_latency) {}
+  /// One sample of a lane stands for `units_per_sample` units, so that it learns as soon as a whole track.
+  explicit LatencyEstimator(Duration declared_latency, uint8_t units_per_sample = 1)
+      : declared_latency_(declared_latency), units_per_sample_(units_per_sample) {}
 
   void add_sample(Duration latency, Instant now) {
     const Duration elapsed = std::min(now - std::exchange(last_sample_time_, now), noise_decay_time);
@@ -22,7 +24,7 @@ class LatencyEstimator {
     };
     update_peak(stage_peak_, std::min(latency, declared_latency_), stage_decay_time);
     update_peak(noise_peak_, latency, noise_decay_time);
-    ++sample_count_;
+    sample_count_ += units_per_sample_;
   }
 
   /// What the stage needs on a healthy processor.
@@ -42,6 +44,7 @@ class LatencyEstimator {
   static constexpr Duration declared_tolerance = 100ms;
 
   Duration declared_latency_;
+  uint8_t units_per_sample_;
   Duration stage_peak_{};
   Duration noise_peak_{};
   Instant last_sample_time_;

@@ -13,7 +13,7 @@ Track::Track(TrackContext& context, TrackIndex index, Duration pending_span, Ins
       index_(index),
       source_(config_.source),
       lane_(config_.get_lane()),
-      latency_(config_.stage.max_latency),
+      latency_(config_.stage.max_latency, lane_.count),
       schedule_(context.state.get_config(), index, context.timing),
       next_standby_time_(now + LeaseTiming::speculation_interval) {
   const Position watermark = get_watermark();

@@ -176,9 +176,13 @@ void InputStream::admit_units() {
   if (!publisher_ || input_.is_ended) return;
   const LogIndex next_index = state_.get_next_index();
   auto& units = publisher_->waiting_units;
-  for (; !units.empty() && log_references(units.front()) &&
-         activity_[units.front().source].pacer.try_admit(runtime_.now());
-       units.pop_front()) {
+  const auto is_due = [&](const Unit& unit) {
+    const TrackBuffers& buffers = state_.get_buffers();
+    return activity_[unit.source].pacer.try_admit(
+        runtime_.now(), unit.get_duration(),
+        buffers.get_units()[unit.source].get_end() - buffers.get_min_watermark(unit.source));
+  };
+  for (; !units.empty() && log_references(units.front()) && is_due(units.front()); units.pop_front()) {
     last_activity_time_ = runtime_.get_observed_time();
     if (!admit_unit(std::move(units.front()))) return;
   }

@@ -43,6 +43,18 @@ TEST(UnitRules, OffsetContinuesTheTimelineOnlyWhenTheEncoderRestarts) {
   EXPECT_EQ(choose_timestamp_offset(make_running_input(), make_frame(0s), 0s), 100'140ms);
 }
 
+TEST(BacklogPacer, AdmitsInRealTimeWhileCostlyStagesAreBehind) {
+  for (const auto& [undecided_count, expected_count] : {std::pair(2, 885), std::pair(20, 262)}) {
+    BacklogPacer pacer({.request = {.rates = {.video = {40ms}}}, .tracks = {{.cost_microcores = 200'000}}},
+                       Source::video);
+    int count = 0;
+    for (Instant now(10s); now < Instant(20s); now += 1ms) {
+      while (pacer.try_admit(now, 40ms, undecided_count)) ++count;
+    }
+    EXPECT_NEAR(count, expected_count, expected_count * 0.03);
+  }
+}
+
 TEST(BacklogPacer, AdmitsLessOfABacklogWhenStagesAreCostly) {
   const auto count_admitted_in_one_second = [](uint64_t cost_microcores) {
     BacklogPacer pacer(
