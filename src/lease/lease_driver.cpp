@@ -20,15 +20,6 @@ LeaseEnvironment prepare_environment(LeaseContext& context, const MergeState& st
           .effects = context.effects};
 }
 
-void share_payloads(LeaseEffects& effects) {
-  std::map<const ProcessorView*, SharedPayloads> batches;
-  for (LeaseEffects::Message& message : effects.messages) {
-    Work* work = std::get_if<Work>(&message.body);
-    if (work != nullptr && work->unit.source == Source::video)
-      batches[message.processor].omit_repeated(*work);
-  }
-}
-
 }  // namespace
 
 LeaseDriver::LeaseDriver(LeaseContext& context, ChannelId channel, Term term, const MergeState& state,
@@ -66,10 +57,15 @@ void LeaseDriver::perform_effects() {
   LeaseEffects& effects = context_.effects;
   for (Record& record : effects.records) append_(std::move(record));
   effects.records.clear();
-  if (has_lanes_) share_payloads(effects);
+  std::map<const Link*, SharedPayloads> batches;
   for (const LeaseEffects::Message& message : effects.messages) {
     Link& link = *message.processor->link;
-    std::visit([&](const auto& body) { link.send(body); }, message.body);
+    const Work* work = has_lanes_ ? std::get_if<Work>(&message.body) : nullptr;
+    if (work != nullptr && work->unit.source == Source::video) {
+      link.send(batches[&link].omit_repeated(*work));
+    } else {
+      std::visit([&](const auto& body) { link.send(body); }, message.body);
+    }
     message.processor->queued_size = link.get_queued_size();
   }
   effects.messages.clear();

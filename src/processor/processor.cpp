@@ -115,15 +115,18 @@ class Processor::Impl {
 
   void handle_frame(Link& link, const Frame& frame) {
     const bool is_known = dispatch_frame<Work, OfferLease, ReleaseLease, ProbeLease, FlushLease, ResumeLease,
-                                         DetachLease, ReserveLease>(
+                                         DetachLease, ReserveLease, SharedWork>(
         frame, [&](auto&& message) { handle_message(link, std::forward<decltype(message)>(message)); });
     if (!is_known) link.handle_unknown_frame(frame);
   }
 
   // Messages for an unknown lease are normal: they were sent before the merger learned of its end.
   void handle_message(Link& link, Work&& work) {
-    if (work.sharing != PayloadSharing::none) shared_payloads_[link.get_id()].restore_repeated(work);
     if (auto* lease = find_lease(link, work.lease)) lease->submit_work(std::move(work));
+  }
+  void handle_message(Link& link, SharedWork&& message) {
+    shared_payloads_[link.get_id()].restore_repeated(message);
+    handle_message(link, std::move(message.work));
   }
   void handle_message(Link& link, const ProbeLease& probe) {
     if (auto* lease = find_lease(link, probe.lease)) lease->probe_warmth();

@@ -94,7 +94,13 @@ struct Work {
   /// the result must therefore be a `repeated` picture.
   Unit unit;
   Bytes annotation;
+};
+
+/// Replaces Work for the video of a channel with lanes.
+struct SharedWork {
+  static constexpr MessageType type = 413;
   PayloadSharing sharing = PayloadSharing::none;
+  Work work;
 };
 
 /// Results of a lease may arrive in any order.

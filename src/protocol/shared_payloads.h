@@ -11,20 +11,23 @@ namespace tracksplit {
 /// The frames of one batch of Work on one link, at either end. See PayloadSharing.
 class SharedPayloads {
  public:
-  void omit_repeated(Work& work) {
+  SharedWork omit_repeated(Work work) {
+    PayloadSharing sharing = PayloadSharing::none;
     if (payloads_.contains(work.position)) {
-      work.sharing = PayloadSharing::repeated;
+      sharing = PayloadSharing::repeated;
       work.unit.payload = {};
     } else if (payloads_.size() < max_frame_count) {
-      work.sharing = payloads_.empty() ? PayloadSharing::first : PayloadSharing::kept;
+      sharing = payloads_.empty() ? PayloadSharing::first : PayloadSharing::kept;
       payloads_[work.position] = {};
     }
+    return {sharing, std::move(work)};
   }
 
   /// Throws ProtocolError if the payload was not kept.
-  void restore_repeated(Work& work) {
-    if (work.sharing == PayloadSharing::first) payloads_.clear();
-    if (work.sharing != PayloadSharing::repeated) {
+  void restore_repeated(SharedWork& message) {
+    Work& work = message.work;
+    if (message.sharing == PayloadSharing::first) payloads_.clear();
+    if (message.sharing != PayloadSharing::repeated) {
       if (payloads_.size() < max_frame_count) payloads_[work.position] = work.unit.payload;
       return;
     }
