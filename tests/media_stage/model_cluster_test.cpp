@@ -14,7 +14,8 @@ namespace {
 /// The example pipeline without computation and with long deadlines, so that any machine keeps up.
 std::string make_config_text() {
   return absl::StrReplaceAll(read_file(EXAMPLE_DIRECTORY "/find_red.toml"),
-                             {{"max_latency_ms = 700", "max_latency_ms = 5000\nparameters.model.cpu_ms = 0"},
+                             {{"min_lanes = 8", "min_lanes = 3"},
+                              {"max_latency_ms = 1500", "max_latency_ms = 5000\nparameters.model.cpu_ms = 0"},
                               {"max_latency_ms = 500", "max_latency_ms = 5000"}});
 }
 
@@ -98,7 +99,7 @@ TEST_F(ModelCluster, BlursEveryShownFrameWhileALaneLosesItsProcessor) {
 
   ASSERT_TRUE(wait_for_analysed_frames(10));
   std::vector<std::string> holders;
-  ASSERT_TRUE(run_until([&] { return (holders = list_lane_holders(cluster)).size() >= 2; }));
+  ASSERT_TRUE(run_until([&] { return (holders = list_lane_holders(cluster)).size() >= 3; }));
   const std::string killed_node = holders.front();
   const size_t lane_count = holders.size();
   cluster.kill_nodes({killed_node});
