@@ -12,27 +12,43 @@ struct PoolLoad {
 };
 
 /// Processors of two cores carry as many channels as admission allows.
-class FullPoolTest : public ScriptedRunTest, public testing::WithParamInterface<PoolLoad> {};
+class FullPoolTest : public ScriptedRunTest, public testing::WithParamInterface<PoolLoad> {
+ protected:
+  FullPoolTest() {
+    const PoolLoad& load = GetParam();
+    plan.cluster.policy.pipelines = {make_synthetic_pipeline()};
+    plan.cluster.policy.pipelines.front().stages.front().config = make_synthetic_stage_config(load.work);
+    plan.cluster.node_counts[Role::video_processor] = load.node_count;
+    plan.workloads.front().request.languages = {"es"};
+    plan.workloads.front().source.keyframe_interval = 2s;
+    plan.workloads.resize(load.channel_count, plan.workloads.front());
+    for (int index = 1; index < load.channel_count; ++index)
+      plan.workloads[index].request.name += std::to_string(index);
+    start_run();
+  }
+
+  void expect_no_fallback(Duration max_gap) {
+    finish_run();
+    for (const ChannelWorkload& workload : run->get_workloads()) {
+      ASSERT_FALSE(workload.get_viewers().empty());
+      EXPECT_EQ(workload.get_viewers().front().raw_bundle_count, 0);
+      EXPECT_LT(workload.get_viewers().front().longest_gap / 1ms, max_gap / 1ms);
+    }
+  }
+};
 
 TEST_P(FullPoolTest, SurvivesASilentProcessorWithoutFallback) {
-  const PoolLoad& load = GetParam();
-  plan.cluster.policy.pipelines = {make_synthetic_pipeline()};
-  plan.cluster.policy.pipelines.front().stages.front().config = make_synthetic_stage_config(load.work);
-  plan.cluster.node_counts[Role::video_processor] = load.node_count;
-  plan.workloads.front().request.languages = {"es"};
-  plan.workloads.front().source.keyframe_interval = 2s;
-  plan.workloads.resize(load.channel_count, plan.workloads.front());
-  for (int index = 1; index < load.channel_count; ++index)
-    plan.workloads[index].request.name += std::to_string(index);
-  start_run();
   get_cluster().list_nodes(Role::video_processor).front()->host.pause();
   run_for(5s);
-  finish_run();
-  for (const ChannelWorkload& workload : run->get_workloads()) {
-    ASSERT_FALSE(workload.get_viewers().empty());
-    EXPECT_EQ(workload.get_viewers().front().raw_bundle_count, 0);
-    EXPECT_LT(workload.get_viewers().front().longest_gap / 1ms, 500);
-  }
+  expect_no_fallback(500ms);
+}
+
+TEST_P(FullPoolTest, CatchesUpOnTheBacklogOfAllChannelsWithoutFallback) {
+  for (SimulatedNode* ingest : get_cluster().list_nodes(Role::ingest)) ingest->host.pause();
+  run_for(2500ms);
+  for (SimulatedNode* ingest : get_cluster().list_nodes(Role::ingest)) ingest->host.resume();
+  run_for(15s);
+  expect_no_fallback(3s);
 }
 
 INSTANTIATE_TEST_SUITE_P(
