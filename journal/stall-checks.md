@@ -50,3 +50,13 @@ With limited links alone, 9 of 60 `churn` seeds failed on the release's repair; 
 The first link model delivered each write whole. A megabyte of history then looked like a silent edge, its viewers reconnected, and
 their abandoned transfers kept their share of the link: a collapse that the model had made, not the product. Writes now arrive in
 parts of 32 KiB, and a closed connection frees its share.
+
+## What the audit found afterwards
+
+| Finding | Outcome |
+| --- | --- |
+| Two slow disks at once gave 2.3 s of added delay | Fixed; in the last two `--fleet` runs the longest gap was 1.3 s |
+| After 400 ms without input, a frame showed the previous picture with no mark | Fixed: every repeat is marked |
+| A duplicate's reference frames reach HLS as pictures of 67 µs each | Exempt within 8 ms of their frame, since MP4 cannot hide them |
+| With one replica restarted and one replaced, the acknowledged tail waits until the latter is declared lost | A documented limit; the audit runs `node remove` |
+| With four mergers and two of them down, no successor starts (`run_audit.py --seed 3`) | Not fixed at 67d83d4 |
