@@ -12,14 +12,15 @@ one surplus line would shift all regions by a frame. Regions are fractions: pixe
 and withhold the picture, whereas fractions taken for pixels would blur nothing. A repeated picture repeats the previous
 *output*, because the unit's regions belong to another picture.
 
-**Lanes for 150 ms per frame.** One run each of 24 s of 720p30 on six processors of two cores, one killed after 12 s. The
+**Lanes for 150 ms per frame.** Each row is one run of 24 s of 720p30 on six processors of two cores, one killed after 12 s. The
 machine was shared, and its load differed between the runs, so the comparison is weak.
 
 | Lanes | `max_latency_ms` | Load average on 32 cores | Withheld of 720 frames |
 | --- | --- | --- | --- |
-| 6, as admission chooses | 700 | 109 | 414 |
-| 6 | 700 | 91 | 57 |
-| 8 | 1,500 | 74 | 0 |
+| 6, as admission chooses | 700 | 109 | 408 |
+| 6 | 700 | 91, 1% idle CPU | 57 |
+| 8 | 1,500 | 73, no idle CPU | 34 |
+| 8 | 1,500 | 74, 26% idle CPU | 0 |
 
 Six lanes are 87% busy. A lane that falls behind is replaced, and its successor pays for Python's start and for decoding
 from the keyframe, and falls behind again. The example therefore asks for eight.
