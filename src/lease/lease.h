@@ -39,7 +39,6 @@ class Lease {
   bool is_accepted() const { return is_accepted_; }
   /// The stage has finished its start-up.
   bool is_ready() const { return is_ready_; }
-  bool has_delivered() const { return result_end_ > first_position_; }
   void prefetch_members() const {
     slots_.prefetch_front();
     slots_.prefetch_back();
