@@ -44,7 +44,8 @@ Not tried: rotating lanes through the two free slots, and placing lanes by their
 
 - **A copy of the video for each lane.** Over 7,000 simulated runs with lanes, a dozen stalled because the leader's link was
   saturated and hedges kept it so. Allowing one hedge per channel cured 2 of 12; sending a frame once per processor cured 11.
-  Of 3,000 later runs with lanes, two fleet runs still stalled for about 2.5 s (seeds 13783 and 21203).
+  Each hedge still sent its own group of pictures, which made the next lane late, so a processor now keeps the current group
+  for all lanes of the channel. Of 2,014 runs after that, one stalled, for 2.3 s (seed 21203).
 - **Catching up at a fixed rate.** At 90% there is no room for every channel to catch up at once. `overload` had 148 fallbacks
   in its burst of starts, and a simulated ingest outage of 2.5 s had over 2,000 raw bundles. A backlog is now admitted quickly
   only while the stages keep up. The simulated outage now has no fallback; `overload` was not repeated on an idle machine.

@@ -1,7 +1,5 @@
 #include "lease/lease_driver.h"
 
-#include "protocol/shared_payloads.h"
-
 namespace tracksplit {
 namespace {
 
@@ -26,6 +24,7 @@ LeaseDriver::LeaseDriver(LeaseContext& context, ChannelId channel, Term term, co
                          std::function<void(Record)> append)
     : context_(context),
       append_(std::move(append)),
+      frames_(state.get_buffers().get_units().video),
       has_lanes_(state.get_config().tracks[video_track].analyser),
       table_(prepare_environment(context, state), channel, term, state, get_time()) {}
 
@@ -53,16 +52,26 @@ void LeaseDriver::tick(LogIndex commit_index) {
   perform_effects();
 }
 
+void LeaseDriver::send_shared_work(const ProcessorView& processor, const Work& work) {
+  SentFrames& sent = sent_frames_[processor.entry.id];
+  // The link may have a new connection.
+  if (std::exchange(sent.last_send_time, get_time()) <= processor.up_time) sent.payloads = {};
+  processor.link->send(sent.payloads.omit_repeated(work, frames_.get_first()));
+}
+
 void LeaseDriver::perform_effects() {
   LeaseEffects& effects = context_.effects;
   for (Record& record : effects.records) append_(std::move(record));
   effects.records.clear();
-  std::map<const Link*, SharedPayloads> batches;
+  // A processor forgets the frames of a channel long after its last lease.
+  std::erase_if(sent_frames_, [this](const auto& item) {
+    return get_time() - item.second.last_send_time > lease_resume_timeout;
+  });
   for (const LeaseEffects::Message& message : effects.messages) {
     Link& link = *message.processor->link;
     const Work* work = has_lanes_ ? std::get_if<Work>(&message.body) : nullptr;
-    if (work != nullptr && work->unit.source == Source::video) {
-      link.send(batches[&link].omit_repeated(*work));
+    if (work != nullptr && work->unit.source == Source::video && message.processor->is_up()) {
+      send_shared_work(*message.processor, *work);
     } else {
       std::visit([&](const auto& body) { link.send(body); }, message.body);
     }

@@ -3,6 +3,7 @@
 #include "lease/duplicate_selection.h"
 #include "lease/lease_table.h"
 #include "lease/processor_pool.h"
+#include "protocol/shared_payloads.h"
 
 namespace tracksplit {
 
@@ -40,13 +41,21 @@ class LeaseDriver {
   const LeaseTable& get_table() const { return table_; }
 
  private:
+  struct SentFrames {
+    Instant last_send_time;
+    SharedPayloads payloads;
+  };
+
+  void send_shared_work(const ProcessorView& processor, const Work& work);
   Instant get_time() const { return context_.runtime.get_observed_time(); }
   void perform_effects();
 
   LeaseContext& context_;
   std::function<void(Record)> append_;
   bool is_throttled_ = false;
+  const SlidingWindow<LoggedUnit>& frames_;
   bool has_lanes_;
+  std::map<NodeId, SentFrames> sent_frames_;
   LeaseTable table_;
 };
 

@@ -95,6 +95,7 @@ class Processor::Impl {
   struct ChannelTerm {
     Term term = 0;
     Instant last_use_time;
+    std::map<LinkId, SharedPayloads> shared_payloads;
   };
 
   std::map<std::string, std::shared_ptr<StageServer>> start_servers() {
@@ -125,8 +126,15 @@ class Processor::Impl {
     if (auto* lease = find_lease(link, work.lease)) lease->submit_work(std::move(work));
   }
   void handle_message(Link& link, SharedWork&& message) {
-    shared_payloads_[link.get_id()].restore_repeated(message);
-    handle_message(link, std::move(message.work));
+    const LeaseKey key = message.work.lease;
+    ChannelTerm& channel = terms_[key.channel];
+    channel.last_use_time = runtime_.now();
+    if (channel.shared_payloads[link.get_id()].restore_repeated(message)) {
+      handle_message(link, std::move(message.work));
+    } else if (find_lease(link, key) != nullptr) {
+      abandon_lease({.lease = key,
+                     .reason = fmt::format("no payload was kept for position={}", message.work.position)});
+    }
   }
   void handle_message(Link& link, const ProbeLease& probe) {
     if (auto* lease = find_lease(link, probe.lease)) lease->probe_warmth();
@@ -299,7 +307,7 @@ class Processor::Impl {
     // A silent link loses no message, so keeping its leases makes a false suspicion free.
     if (loss == LinkLoss::silent) return;
     merger_links_.erase(link.get_id());
-    shared_payloads_.erase(link.get_id());
+    for (auto& [id, channel] : terms_) channel.shared_payloads.erase(link.get_id());
     for (const LeaseKey& key :
          list_leases([&](const LeaseRunner& lease) { return lease.get_link() == &link; })) {
       detach_lease(key);
@@ -409,7 +417,6 @@ class Processor::Impl {
   UnreservedLoad unreserved_load_;
   LinkPool links_;
   std::map<LinkId, Link*> merger_links_;
-  std::map<LinkId, SharedPayloads> shared_payloads_;
   std::map<ChannelId, ChannelTerm> terms_;
   LeaseStatistics lease_statistics_;
   /// Ordered for deterministic iteration; lease_index_ serves the lookup per unit.

@@ -72,10 +72,11 @@ struct ReleaseLease {
   LeaseKey lease;
 };
 
-/// The lanes of a channel on one processor get the same frames, which a batch of messages carries only once.
+/// The lanes of a channel on one processor get the same frames, and so do their replays. The link carries
+/// each frame once.
 enum class PayloadSharing : uint8_t {
   none,
-  /// The receiver forgets the payloads of the link's previous batch, and keeps this one.
+  /// The receiver forgets the channel's earlier payloads, and keeps this one.
   first,
   kept,
   /// The payload is left out. It is the kept one of the same position.
@@ -100,6 +101,8 @@ struct Work {
 struct SharedWork {
   static constexpr MessageType type = 413;
   PayloadSharing sharing = PayloadSharing::none;
+  /// The receiver forgets the payloads below it.
+  Position first_needed_position = 0;
   Work work;
 };
 
