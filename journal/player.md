@@ -1,0 +1,55 @@
+# The player's buffer, rate and transport
+
+**Problem.** With hls.js the picture was 1.4 s behind, and a page depended on one edge. The targets were 500 ms, no freeze
+above 150 ms through a failure, and under 1% frozen at 1% loss. docs/player.md has the current figures. The others here are
+single runs on a busy machine, unless they say otherwise.
+
+## Where the time goes
+
+| Part | ms |
+| --- | --- |
+| Capture to the browser's append | 130 to 165, of which 64 are the look-ahead of `denoise` |
+| The buffer at which Chromium already stalls | About 110 |
+| The reserve for a failover; at the lowest setting | 250; 50 |
+
+The stages and the gateway were not changed. The look-ahead is the largest known part that is ours. The browser's 110 ms
+would need WebCodecs, which iPhones have for audio only from iOS 26.
+
+## What failed
+
+| Attempt | Result | Now |
+| --- | --- | --- |
+| 110 ms of buffer at the lowest setting | Chromium stalled with 104 to 120 ms left | 160 ms, and the level rises if a device stalls earlier |
+| Letting the element stall | Chromium resumed with 393, then 859, then 1,605 ms buffered | A rate of 0 just before the stall |
+| Catching up at 8% with the pitch kept | In Chromium, beeps moved between -29 and +29 ms even at 4% | 3% by resampling: within about 10 ms. A 300 ms excess now takes 10 s to remove |
+| Correcting on the raw position | Firefox's coarse position changed the rate ten times a second | A smoothed error |
+| Returning to a rate of 1 | Firefox's sound moved about 20 ms earlier each time: -19, -38, -62 ms | A rate of 1.0001: a steady -20 ms through ten faults |
+| Measuring Firefox's sync with Web Audio | +30 ms at any rate but 1, and it hid the drift above | The test records a PulseAudio device |
+| An HLS delay that only grew with stalls | It stayed at 2.2 s on loopback | Stalls expire after 30 s |
+| Whole HLS segments, one request at a time | 22% frozen at 300 ms | See below |
+
+The first guess for HLS was throughput, but two prefetched segments (24%) and 4 s more buffer (36%) did not help. Without
+parts, hls.js still asks for the highest part index that it has seen; after one long segment the edge answers 400, and
+playback restarted. Without `_HLS_part`, 1.3% was frozen. The prefetch stayed; its gain alone is unmeasured.
+
+## Congestion control
+
+At 1% loss and 160 ms, the Mathis formula gives a loss-based sender 0.9 Mbit/s, a third of the stream. The one run with
+CUBIC was void, because the machine's load withheld the picture. The HTTP port therefore uses BBR on the formula's evidence, at
+a sixth more processor time per write. With it, 2.5 Mbit/s played at 300 ms.
+
+## Against WebRTC
+
+WHEP from MediaMTX (conda-forge), with its own page, had the same encoder, link and probe, at the same time as the player.
+It carried video only and had no stages, which favours its delay by about 100 ms. Three runs of 50 s at 1% loss each way, at
+load averages of 29 to 113. A freeze is over 150 ms without a new picture.
+
+| Round trip | WHEP delay, ms | WHEP frozen, % | Frames delay, ms | Frames frozen, % |
+| --- | --- | --- | --- | --- |
+| 80 ms | 147, 164, 171 | 1.8, 1.8, 4.3 | 740, 698, 751 | 1.1, 0, 0 |
+| 300 ms | 337, 265, 271 | 54, 56, 51 | 2,748, 2,559, 1,805 | 49, 0, 0 |
+
+TCP loses on delay: four to ten times WHEP's, and above 500 ms on both paths, because a lost segment holds back
+everything behind it. It also has the worse tail: its longest freeze was 10.7 s, at the highest load and with the cause not
+traced, against 0.63 s. WHEP freezes more often because its buffer stays below a retransmission's time. A larger
+`jitterBufferTarget` was not tried, and would probably give it few freezes at less delay than ours.
