@@ -9,6 +9,8 @@
 namespace tracksplit {
 namespace {
 
+constexpr size_t min_replica_count = replication_factor - 1;
+
 /// A merger shares its channels with about this many others: enough to spread its leaderships when it fails,
 /// and few enough for replication messages to batch.
 constexpr size_t preferred_partner_count = 6;
@@ -133,23 +135,26 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
       eligible.push_back({&node, &state.get_status(id).usage});
     }
   }
-  if (eligible.size() < replication_factor) std::ranges::copy(fully_reserved, std::back_inserter(eligible));
-  if (available_count < replication_factor) {
+  // Two disks keep the promise, so a broadcast that is under way does not wait for a third merger.
+  const size_t replica_count =
+      superseded != nullptr && available_count == min_replica_count ? min_replica_count : replication_factor;
+  if (eligible.size() < replica_count) std::ranges::copy(fully_reserved, std::back_inserter(eligible));
+  if (available_count < replica_count) {
     return make_unavailable_error(fmt::format("a new channel needs {} mergers, and available_merger_count={}",
-                                              replication_factor, available_count));
+                                              replica_count, available_count));
   }
-  if (eligible.size() < replication_factor) {
+  if (eligible.size() < replica_count) {
     return make_capacity_refusal(
         exhausted_resource,
         fmt::format("{} of {} mergers can take a replica of kbps={} disk_bytes={}, and {} are needed",
-                    eligible.size(), available_count, demand.kbps, demand.disk_bytes, replication_factor));
+                    eligible.size(), available_count, demand.kbps, demand.disk_bytes, replica_count));
   }
 
   std::vector<NodeId> replicas{std::ranges::min(eligible, {}, [](const Candidate& candidate) {
                                  return std::pair(candidate.usage->leader_weight,
                                                   candidate.usage->demand.weight);
                                }).node->id};
-  while (replicas.size() < replication_factor) {
+  while (replicas.size() < replica_count) {
     std::erase_if(eligible, [&](const Candidate& candidate) {
       return candidate.node->id == replicas.back() ||
              is_machine_taken(state, replicas, NodeId::none, *candidate.node);
@@ -157,7 +162,7 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
     if (eligible.empty()) {
       const std::string detail =
           fmt::format("the mergers that can take a replica are on {} machines, and {} are needed",
-                      replicas.size(), replication_factor);
+                      replicas.size(), replica_count);
       return exhausted_resource == nullptr ? make_unavailable_error(detail)
                                            : make_capacity_refusal(exhausted_resource, detail);
     }
@@ -179,8 +184,8 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
   std::vector<Candidate> candidates;
   std::vector<Candidate> fully_reserved;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
-    if (node.role != Role::merger || !state.is_available(id) || contains_node(channel.replicas, id) ||
-        is_machine_taken(state, channel.replicas, leaving, node))
+    if (node.role != Role::merger || !state.is_available(id) || state.get_status(id).is_suspected ||
+        contains_node(channel.replicas, id) || is_machine_taken(state, channel.replicas, leaving, node))
       continue;
     const char* resource = find_exhausted_resource(state, node, demand);
     if (resource != nullptr && !can_shorten_retention(state, node, resource)) continue;
@@ -189,7 +194,7 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
         .push_back(
             {&node, &state.get_status(id).usage, incoming == incoming_counts.end() ? 0 : incoming->second});
   }
-  const bool can_wait = state.get_status(leaving).is_connected;
+  const bool can_wait = leaving != NodeId::none && state.get_status(leaving).is_connected;
   if (candidates.empty() && !can_wait) candidates = std::move(fully_reserved);
   if (candidates.empty()) return NodeId::none;
   std::vector<NodeId> members = channel.replicas;

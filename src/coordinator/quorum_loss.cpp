@@ -24,7 +24,8 @@ std::optional<Error> check_quorum_loss(const ClusterState& state, const LostInca
   const size_t failing_count = channel == nullptr ? 0
                                                   : std::ranges::count_if(channel->replicas, is_failing) +
                                                         std::ranges::count_if(channel->retiring, is_failing);
-  if (failing_count <= replication_factor / 2 || channel->state != ChannelState::live)
+  if (channel == nullptr || 2 * failing_count < channel->replicas.size() ||
+      channel->state != ChannelState::live)
     return make_unavailable_error("the channel is not live, or a majority of its mergers is fit");
   return std::nullopt;
 }

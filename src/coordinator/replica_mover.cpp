@@ -28,8 +28,7 @@ constexpr int64_t replica_imbalance_percent = 25;
 constexpr int64_t max_incomplete_count = 4;
 
 bool is_movable(const ChannelEntry& channel) {
-  return channel.state != ChannelState::starting && channel.config &&
-         channel.replicas.size() == replication_factor;
+  return channel.state != ChannelState::starting && channel.config && channel.replicas.size() > 1;
 }
 
 int64_t get_weight(const ChannelEntry& channel) { return compute_replica_demand(*channel.config).weight; }
@@ -75,7 +74,7 @@ void ReplicaMover::plan_moves(bool may_judge_links) {
     if (!is_movable(channel)) continue;
     adopt_leader(channel);
     evacuate_leader(channel, move_counts);
-    evacuate_replica(channel);
+    channel.replicas.size() < replication_factor ? add_replica(channel) : evacuate_replica(channel);
   }
   const std::vector<NodeId> stable_mergers = update_stable_mergers();
   if (stable_mergers.empty() || state_.now() < next_rebalance_time_) return;
@@ -119,6 +118,12 @@ void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move
   const NodeId successor = find_least_leading_follower(channel);
   if (successor != NodeId::none && move_counts[preferred]++ < max_leader_move_count)
     move_leader(channel, successor);
+}
+
+void ReplicaMover::add_replica(const ChannelEntry& channel) {
+  if (!std::ranges::all_of(channel.replicas, [this](NodeId merger) { return is_running(merger); })) return;
+  const NodeId target = choose_replacement(state_, channel, NodeId::none, incoming_counts_);
+  if (target != NodeId::none) move_replica(channel, NodeId::none, target);
 }
 
 void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
@@ -290,7 +295,7 @@ void ReplicaMover::move_replica(const ChannelEntry& channel, NodeId source, Node
   std::erase(replicas, source);
   replicas.push_back(target);
   std::erase(retiring, target);
-  retiring.push_back(source);
+  if (source != NodeId::none) retiring.push_back(source);
   state_.set_placement(channel.id, std::move(replicas), std::move(retiring));
 }
 

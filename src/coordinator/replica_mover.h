@@ -28,6 +28,8 @@ class ReplicaMover {
   bool is_running(NodeId merger) const;
   void adopt_leader(const ChannelEntry& channel);
   void evacuate_leader(const ChannelEntry& channel, MoveCounts& move_counts);
+  /// For a channel that continued while only two mergers were left.
+  void add_replica(const ChannelEntry& channel);
   void evacuate_replica(const ChannelEntry& channel);
   /// Returns the mergers that have been fit for a while.
   std::vector<NodeId> update_stable_mergers();

@@ -8,7 +8,8 @@ namespace tracksplit {
 
 inline constexpr Duration orphan_report_interval = 250ms;
 
-/// If a majority of the mergers of `channel` is lost for good, returns the remaining ones, which may be none.
+/// If a merger of `channel` is lost for good, returns the remaining ones, which may be none. Only their logs
+/// tell whether they are a quorum: a listed merger may not have become a voter yet.
 inline std::optional<std::vector<NodeId>> find_orphans(const ChannelEntry& channel,
                                                        const std::map<NodeId, NodeEntry>& nodes) {
   std::vector<NodeId> holders = channel.replicas;
@@ -18,8 +19,7 @@ inline std::optional<std::vector<NodeId>> find_orphans(const ChannelEntry& chann
     return found != nodes.end() && found->second.state == NodeState::lost;
   });
   // The entry of a last copy no longer lists the lost majority.
-  return lost_count > replication_factor / 2 || channel.replicas.size() == 1 ? std::optional(holders)
-                                                                             : std::nullopt;
+  return lost_count != 0 || channel.replicas.size() == 1 ? std::optional(holders) : std::nullopt;
 }
 
 }  // namespace tracksplit

@@ -34,6 +34,10 @@ std::optional<Membership> plan_membership_change(const Membership& current, cons
     next.outgoing_voters = current.voters;
     *surplus = *learner;
     next.learners.erase(learner);
+  } else if (learner != next.learners.end() && next.voters.size() < placement.replicas.size()) {
+    next.outgoing_voters = current.voters;
+    next.voters.push_back(*learner);
+    next.learners.erase(learner);
   }
   if (next == current) return std::nullopt;
   return next;

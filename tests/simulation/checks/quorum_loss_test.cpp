@@ -140,8 +140,27 @@ TEST_F(QuorumLossTest, BroadcastContinuesAfterAllDisksAreErased) {
   EXPECT_TRUE(get_workload().get_viewers().front().is_finished);
 }
 
-TEST_F(QuorumLossTest, NothingIsAbandonedIfNoSuccessorCanBePlaced) {
+TEST_F(QuorumLossTest, SuccessorStartsOnTwoMergersAndGainsAThird) {
   plan.cluster.node_counts[Role::merger] = 4;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (const size_t index : {0, 1}) replicas[index]->host.pause();
+  run_for(8s);
+  expect_live_viewer(1500ms);
+  const std::vector<SimulatedNode*> first_voters = list_replicas();
+  ASSERT_EQ(first_voters.size(), 2);
+  for (const size_t index : {0, 1}) replicas[index]->host.resume();
+  run_for(5s);
+  first_voters.front()->host.pause();
+  run_for(3s);
+  expect_live_viewer(1500ms);
+  first_voters.front()->host.resume();
+  finish_run();
+  EXPECT_EQ(get_workload().get_incarnation_count(), 2);
+}
+
+TEST_F(QuorumLossTest, NothingIsAbandonedIfNoSuccessorCanBePlaced) {
+  plan.cluster.node_counts[Role::merger] = 3;
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
   for (const size_t index : {0, 1}) replicas[index]->host.pause();

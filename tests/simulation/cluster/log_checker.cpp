@@ -90,7 +90,9 @@ bool LogChecker::is_decision_durable(ChannelId channel, TrackIndex track, const 
   if (!channels_.contains(channel)) return false;
   const ChannelRecord& record = channels_.at(channel);
   const auto is_durable = [&](EntryId entry) {
-    return record.is_replicated(entry) || (are_survivor_terms_allowed_ && record.has_survivor_term());
+    return record.is_replicated(entry) ||
+           ((are_survivor_terms_allowed_ || two_replica_channels_.contains(channel)) &&
+            record.has_survivor_term());
   };
   const auto [first, end] = record.units.equal_range(UnitKey(unit));
   return std::any_of(first, end, [&](const auto& item) {

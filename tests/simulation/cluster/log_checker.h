@@ -42,6 +42,8 @@ class LogChecker {
   bool is_decision_durable(ChannelId channel, TrackIndex track, const Unit& unit, Epoch epoch) const;
   /// The number of terms with a logged entry, over all channels.
   size_t get_term_count() const;
+  /// One disk is half of this log's voters, so losing it leaves a last copy.
+  void record_two_replicas(ChannelId channel) { two_replica_channels_.insert(channel); }
 
  private:
   struct EntryRecord {
@@ -77,6 +79,7 @@ class LogChecker {
   void check_epochs(ChannelId channel, LogIndex index, const LogEntry& entry);
 
   Violations& violations_;
+  std::set<ChannelId> two_replica_channels_;
   bool are_survivor_terms_allowed_ = false;
   std::map<ChannelId, ChannelRecord> channels_;
 };
