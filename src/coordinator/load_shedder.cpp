@@ -16,10 +16,14 @@ constexpr Duration speed_window = 6 * load_report_interval;
 /// Channels are ended only once they have lost this much on average, and are not catching up.
 constexpr Duration max_mean_lag = 1500ms;
 constexpr double min_catch_up_speed = 1.05;
+/// One must also have lost this much, which is more than CPU steal on a shared host causes.
+constexpr Duration max_channel_lag = 15s;
+/// The number of channels to end follows from the mean speed over at least this time.
+constexpr Duration min_shortage_time = 4s;
 /// The channels that stay need the rest of the capacity to catch up.
-constexpr double kept_capacity_share = 0.7;
+constexpr double kept_capacity_share = 0.8;
 /// A node is less efficient the further it is behind, so one measurement does not end more than this.
-constexpr double max_shed_share = 0.8;
+constexpr double max_shed_share = 0.9;
 /// Channels that stand still at a congested disk would not gain from the end of others.
 constexpr double min_speed = 0.02;
 /// A merger that has just returned is busy with its recovery, as are its peers.
@@ -49,6 +53,7 @@ LoadShedder::Actions LoadShedder::plan_actions() {
   std::erase_if(delayed_channels_,
                 [&](const auto& item) { return now - item.second.samples.back().time > speed_window; });
   std::erase_if(next_action_times_, [&](const auto& item) { return item.second <= now; });
+  std::erase_if(shortages_, [&](const auto& item) { return now - item.second.last_time > speed_window; });
   Actions actions;
   if (delayed_channels_.empty()) return actions;
   // An overloaded leader takes a while to output the last units of a channel, and the others to recover.
@@ -117,6 +122,7 @@ LoadShedder::Progress LoadShedder::measure_progress(const std::vector<const Chan
     if (delayed == delayed_channels_.end()) continue;
     const auto& samples = delayed->second.samples;
     mean.lag += samples.back().lag / std::ssize(channels);
+    mean.max_lag = std::max(mean.max_lag, samples.back().lag);
     mean.speed -= compute_loss(samples.front(), samples.back());
     mean.half_speeds[0] -= compute_loss(samples.front(), samples[samples.size() / 2]);
     mean.half_speeds[1] -= compute_loss(samples[samples.size() / 2], samples.back());
@@ -136,6 +142,14 @@ bool LoadShedder::can_move_replica(const ChannelEntry& channel, NodeId source) c
   });
 }
 
+std::optional<double> LoadShedder::confirm_shortage(NodeId node, double speed) {
+  Shortage& shortage = shortages_.try_emplace(node, Shortage{state_.now(), state_.now()}).first->second;
+  shortage.progress += speed * (state_.now() - std::exchange(shortage.last_time, state_.now()));
+  const Duration duration = shortage.last_time - shortage.start_time;
+  if (duration < min_shortage_time) return std::nullopt;
+  return shortage.progress / duration;
+}
+
 void LoadShedder::relieve_node(const NodeEntry& node, Actions& actions) {
   std::vector<const ChannelEntry*> channels = list_limited_channels(node);
   if (channels.empty()) return;
@@ -145,11 +159,13 @@ void LoadShedder::relieve_node(const NodeEntry& node, Actions& actions) {
   if (progress.lag < (can_move_publishers ? max_mean_lag / 3 : max_mean_lag) ||
       std::ranges::max(progress.half_speeds) >= min_catch_up_speed)
     return;
-  const double share = 1 - progress.speed * kept_capacity_share;
-  const auto channel_count = static_cast<double>(channels.size());
+  const auto count_excess_channels = [&](double speed, double max_share) {
+    const double share = std::clamp(1 - speed * kept_capacity_share, 0.0, max_share);
+    return static_cast<size_t>(std::ceil(static_cast<double>(channels.size()) * share));
+  };
 
   if (can_move_publishers) {
-    channels.resize(static_cast<size_t>(std::ceil(channel_count * std::min(share, 1.0))));
+    channels.resize(count_excess_channels(progress.speed, 1));
     for (const ChannelEntry* channel : channels) {
       const NodeEntry* target = find_spare_ingest(state_);
       if (target == nullptr) break;
@@ -165,14 +181,15 @@ void LoadShedder::relieve_node(const NodeEntry& node, Actions& actions) {
   const bool may_stand_still = node.role == Role::merger &&
                                state_.get_status(node.id).history.get_saturation().has_lasted(speed_window);
   if (std::ranges::min(progress.half_speeds) < min_speed && !may_stand_still) return;
+  const std::optional<double> speed = confirm_shortage(node.id, progress.speed);
+  if (!speed || progress.max_lag < max_channel_lag) return;
   next_action_times_[node.id] = state_.now() + 2 * speed_window;
-  channels.resize(std::min(static_cast<size_t>(std::ceil(channel_count * std::min(share, max_shed_share))),
-                           channels.size() - 1));
+  channels.resize(std::min(count_excess_channels(*speed, max_shed_share), channels.size() - 1));
   for (const ChannelEntry* channel : channels) {
     actions.ended_channels.try_emplace(channel->id,
                                        fmt::format("the cluster has lost capacity and ends its newest "
                                                    "channels: node {:?} carries {:.0f}% of its load",
-                                                   node.name, std::clamp(progress.speed, 0.0, 1.0) * 100));
+                                                   node.name, std::clamp(*speed, 0.0, 1.0) * 100));
   }
 }
 

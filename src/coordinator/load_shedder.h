@@ -42,6 +42,16 @@ class LoadShedder {
     double speed = 0;
     /// The same for the older and the newer half of the measurement.
     std::array<double, 2> half_speeds{};
+    /// Of the channel that is furthest behind.
+    Duration max_lag{};
+  };
+
+  /// A period in which a node has been too slow for its channels.
+  struct Shortage {
+    Instant start_time;
+    Instant last_time;
+    /// Source time that its channels have advanced since start_time, on average.
+    std::chrono::duration<double> progress{};
   };
 
   bool is_saturated(NodeId node, Duration min_duration) const;
@@ -49,10 +59,13 @@ class LoadShedder {
   std::vector<const ChannelEntry*> list_limited_channels(const NodeEntry& node) const;
   Progress measure_progress(const std::vector<const ChannelEntry*>& channels) const;
   bool can_move_replica(const ChannelEntry& channel, NodeId source) const;
+  /// Records that `node` is too slow now. Returns its mean speed once that has lasted long enough.
+  std::optional<double> confirm_shortage(NodeId node, double speed);
   void relieve_node(const NodeEntry& node, Actions& actions);
 
   ClusterState& state_;
   std::map<ChannelId, DelayedChannel> delayed_channels_;
+  std::map<NodeId, Shortage> shortages_;
   /// Until then, the measurements of a node predate the work that left it.
   std::map<NodeId, Instant> next_action_times_;
 };

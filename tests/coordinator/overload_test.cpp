@@ -85,7 +85,9 @@ TEST_F(OverloadTest, ShortDelayPostponesAStartWithoutRefusingIt) {
 TEST_F(OverloadTest, LostCapacityEndsTheNewestChannelsUntilTheRestCatchUp) {
   start_loaded_cluster(3, 100);
   capacity = 50;
-  simulation_.run_for(30s);
+  ASSERT_TRUE(simulation_.run_until([&] { return list_live_channels().size() < 100; }, 40s));
+  EXPECT_THAT(lag, AllOf(Ge(15s), Le(16s)));
+  simulation_.run_for(70s);
   const std::vector<ChannelId> channels = list_live_channels();
   EXPECT_THAT(channels.size(), AllOf(Ge(30), Le(45)));
   EXPECT_EQ(channels.back(), ChannelId{channels.size()});
@@ -100,6 +102,18 @@ TEST_F(OverloadTest, ShortPauseAndItsBacklogEndNoChannel) {
   capacity = 110;
   simulation_.run_for(15s);
   EXPECT_EQ(list_live_channels().size(), 100);
+}
+
+TEST_F(OverloadTest, RepeatedCpuStealOfTenSecondsEndsNoChannel) {
+  start_loaded_cluster(3, 100);
+  limited.push_back(ingest_);
+  for (const int64_t remaining_capacity : {0, 20, 50}) {
+    capacity = remaining_capacity;
+    simulation_.run_for(10s);
+    capacity = 200;
+    simulation_.run_for(15s);
+    EXPECT_EQ(list_live_channels().size(), 100) << "remaining_capacity=" << remaining_capacity;
+  }
 }
 
 TEST_F(OverloadTest, RecoveryOfAMergerEndsNoChannel) {
