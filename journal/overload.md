@@ -37,7 +37,7 @@ also counted one full disk beside a failed merger, and ended channels in 2 of 10
 | It shrinks to 128 KiB (kept: 8 KiB per iteration can starve the input by itself) | 3.5 s | 13 s, one run |
 | Disk reads also wait 100 ms (dropped: it could slow a restart as much) | | 7 s, one run |
 
-## Pacing the input (tried, not adopted)
+## Pacing the input
 
 In those runs commits stopped instead of slowing. A profile and the logs showed no elections at first, but this:
 
@@ -45,7 +45,7 @@ In those runs commits stopped instead of slowing. A profile and the logs showed 
 2. The resulting replays read the disk, which took 45% of the mergers' CPU time, two thirds of it in prefetching.
 3. Leaders read units faster than followers read entries, and acknowledgements queued behind those entries.
 
-In a prototype, a merger announces its lag, and its backlog waits in the ingests. All runs were on a contended machine:
+Now a merger announces its lag, and its backlog waits in the ingests. All runs were on a contended machine:
 
 | Step | `capacity_loss` |
 | --- | --- |
@@ -54,11 +54,10 @@ In a prototype, a merger announces its lag, and its backlog waits in the ingests
 | It grants more only once it has read all links | One run kept 20 channels at 1.2 s of delay. In four, clients moved before the first announcement: 5 to 10 s |
 | A node that still hears another peer does not advise a move at the first suspicion | No client moved in two runs. One kept 30 channels at 1.2 s from the first second and ended 97; at a load average of 100, the other stalled 3 s and ended 108 |
 
-Strict priority turned a deficit of 1 s in `starved_mergers` into a stall of 4 s for the newest channels, so channels then shared
-equally until one was 1 s behind. That scenario still failed once, with a gap of 4.5 s at a load average of 100.
-The prototype was left out because it neither passed `capacity_loss` nor improved `starved_mergers`.
+Strict priority turned a deficit of 1 s in `starved_mergers` into a stall of 4 s for the newest channels, so channels share
+equally until one is 1 s behind. That scenario still failed once, with a gap of 4.5 s at a load average of 100.
 
-Ending channels 1.5 s behind ended 906 of 2,000 during CPU steal, so one must now be 15 s behind. Without pacing, all channels
+Ending channels 1.5 s behind ended 906 of 2,000 during CPU steal, so one must now be 15 s behind. The channels that wait
 stall for that long, which `capacity_loss` counts as violations.
 
 ## Slow disks

@@ -16,7 +16,8 @@ constexpr Duration speed_window = 6 * load_report_interval;
 /// Channels are ended only once they have lost this much on average, and are not catching up.
 constexpr Duration max_mean_lag = 1500ms;
 constexpr double min_catch_up_speed = 1.05;
-/// One must also have lost this much, which is more than CPU steal on a shared host causes.
+/// One must also have lost this much, which is more than CPU steal on a shared host causes. Until then
+/// ingests serve the oldest channels first.
 constexpr Duration max_channel_lag = 15s;
 /// The number of channels to end follows from the mean speed over at least this time.
 constexpr Duration min_shortage_time = 4s;

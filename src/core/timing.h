@@ -27,6 +27,8 @@ struct Timing {
   constexpr Duration get_failure_timeout(Duration jitter = {}) const {
     return std::max(silence_timeout, 2 * get_suspicion_timeout(jitter));
   }
+  /// Added to the timeouts of a peer that has announced a lack of CPU time.
+  constexpr Duration get_lag_allowance() const { return 3 * silence_timeout; }
   /// Covers the round trips of TCP, TLS and Hello, each of which is shorter than silence_timeout.
   constexpr Duration get_handshake_timeout() const { return std::min(4 * silence_timeout, close_timeout); }
 };

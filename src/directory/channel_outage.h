@@ -20,6 +20,8 @@ struct ChannelOutage {
   /// The coordinator has not confirmed the failure of one of `unreachable_mergers`.
   bool is_disputed = false;
   bool is_coordinator_responsive = true;
+  /// See LinkPool::has_responsive_link.
+  bool has_responsive_link = false;
 
   /// A restarted merger does not vote while another is away.
   bool has_failed_majority() const {
@@ -41,7 +43,9 @@ struct ChannelOutage {
   /// Weaker evidence suffices to tell clients to try another node as well, because they keep their
   /// connections.
   bool may_be_cut_off(const Timing& timing) const {
-    if (responsive_count == 0) return stall_time >= timing.get_suspicion_timeout();
+    // Mergers that lose CPU time are quiet together too, and clients that moved would add to their load.
+    if (responsive_count == 0 && (reachable_count == 0 || !has_responsive_link))
+      return stall_time >= timing.get_suspicion_timeout();
     if (is_partitioned()) return stall_time >= 2 * timing.silence_timeout;
     // Otherwise the mergers are more likely at fault, and a new leader or a new incarnation is about to
     // appear.

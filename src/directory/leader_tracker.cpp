@@ -61,6 +61,7 @@ ChannelOutage LeaderTracker::describe_outage(ChannelId id, Duration stall_time) 
   const Instant now = runtime_.get_observed_time();
   ChannelOutage outage{.stall_time = std::min(stall_time, now - channel.tracking_start_time)};
   outage.is_coordinator_responsive = directory_.is_coordinator_responsive();
+  outage.has_responsive_link = links_.has_responsive_link();
   if (channel.leaderless_since) {
     outage.leaderless_time = std::min(now - *channel.leaderless_since, stall_time);
   } else if (!channel.leader_link->is_up_both_ways()) {
@@ -83,8 +84,11 @@ ChannelOutage LeaderTracker::describe_outage(ChannelId id, Duration stall_time) 
   return outage;
 }
 
-bool LeaderTracker::handle_frame(Link& /*link*/, const Frame& frame) {
-  return dispatch_frame<LeaderNotice>(frame, [this](const LeaderNotice& notice) { handle_notice(notice); });
+// Clients that moved because a lagging merger looked cut off would cost it resent units and replays.
+bool LeaderTracker::handle_frame(Link& link, const Frame& frame) {
+  return dispatch_frame<LeaderNotice>(frame, [this](const LeaderNotice& notice) { handle_notice(notice); }) ||
+         dispatch_frame<MergerLag>(
+             frame, [&](const MergerLag& message) { links_.set_peer_lagging(link, message.is_lagging); });
 }
 
 void LeaderTracker::handle_link_up(Link& link) {

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration tick_interval = max_ingest_silence - publisher_heartbeat_interval;
 /// Lets the redirects and the drain announcement leave before the process exits.
 constexpr Duration drain_delay = 200ms;
+/// Half of the delay that viewers tolerate; the merger's queues may add the rest.
+constexpr Duration max_shared_backlog = 1s;
 
 }  // namespace
 
@@ -23,7 +25,7 @@ class Ingest::Impl {
         links_(runtime, Hello{directory.get_self_id(), Role::ingest},
                {.on_frame = [this](Link& link, const Frame& frame) { handle_link_frame(link, frame); },
                 .on_up = [this](Link& link) { leaders_.handle_link_up(link); },
-                .on_down = [this](Link& link, LinkLoss loss) { leaders_.handle_link_down(link, loss); },
+                .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
                 .on_status = [this](const StatusRequest& request) { return format_status(request.channel); },
                 .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
                options_.links),
@@ -101,7 +103,39 @@ class Ingest::Impl {
           const auto found = publishers_.find(PublisherConnection::get_stream_owner(message.stream));
           if (found != publishers_.end()) found->second->handle_message(message);
         });
-    if (!is_handled) leaders_.handle_frame(link, frame);
+    if (is_handled) return;
+    dispatch_frame<MergerLag>(frame, [&](const MergerLag& message) { handle_merger_lag(link, message); });
+    leaders_.handle_frame(link, frame);
+  }
+
+  /// Shares the new budget of `link` equally while all channels can still be on time. Otherwise the oldest
+  /// come first, because the coordinator ends the newest.
+  void handle_merger_lag(const Link& link, const MergerLag& message) {
+    absl::btree_multimap<ChannelId, LeaderStream*> streams_by_start;
+    for (const auto& [channel, connection] : context_.connections_by_channel) {
+      LeaderStream* stream = publishers_.at(connection)->find_stream(link);
+      if (stream == nullptr) continue;
+      const ChannelEntry* entry = context_.directory.find_channel(channel);
+      streams_by_start.emplace(entry == nullptr ? channel : entry->timeline_start, stream);
+    }
+    context_.pacer.handle_lag(link, message, streams_by_start.size(), context_.runtime.now());
+    std::deque<LeaderStream*> queue;
+    for (const auto& [start, stream] : streams_by_start) queue.push_back(stream);
+    const bool is_budget_shared = std::ranges::all_of(queue, [](const LeaderStream* stream) {
+      return stream->get_deferred_duration() < max_shared_backlog;
+    });
+    for (; !queue.empty(); queue.pop_front()) {
+      if (!is_budget_shared) {
+        queue.front()->send_deferred_units();
+      } else if (queue.front()->send_deferred_unit()) {
+        queue.push_back(queue.front());
+      }
+    }
+  }
+
+  void handle_link_down(Link& link, LinkLoss loss) {
+    if (loss == LinkLoss::closed) context_.pacer.remove_link(link);
+    leaders_.handle_link_down(link, loss);
   }
 
   template <class Visitor>

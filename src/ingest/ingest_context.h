@@ -4,6 +4,7 @@
 
 #include "directory/leader_tracker.h"
 #include "ingest/ingest.h"
+#include "ingest/input_pacer.h"
 #include "ingest/reference_forwarder.h"
 
 namespace tracksplit {
@@ -37,6 +38,7 @@ struct IngestContext {
   const IngestOptions& options;
   IngestCounters counters;
   std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
+  InputPacer pacer;
   ReferenceForwarder references{runtime, directory, leaders, options.links};
 
   /// Returns the client address of a random other ingest that is up, or an empty string.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/unit_window.h"
+#include "ingest/input_pacer.h"
 #include "net/link_pool.h"
 #include "protocol/directory_entries.h"
 #include "protocol/stream_messages.h"
@@ -10,8 +11,9 @@ namespace tracksplit {
 /// The merger side of one publisher connection: its unacknowledged units, resent to each new leader.
 class LeaderStream {
  public:
-  LeaderStream(ChannelId channel, const PublishRequest& request, bool is_backup)
-      : key_{channel},
+  LeaderStream(InputPacer& pacer, ChannelId channel, const PublishRequest& request, bool is_backup)
+      : pacer_(pacer),
+        key_{channel},
         session_(request.session),
         has_timestamp_offset_(request.lost_incarnation != ChannelId::none),
         is_backup_(is_backup) {}
@@ -23,6 +25,14 @@ class LeaderStream {
 
   void send_unit(Unit unit);
   void send_end();
+  /// Sends as many of the units that the pacer has deferred as it now allows.
+  void send_deferred_units();
+  /// Sends one of them, or returns false.
+  bool send_deferred_unit();
+  /// The source time that the deferred units span.
+  Duration get_deferred_duration() const;
+  /// Lets the stream end after the units that the leader already has.
+  void discard_deferred_units() { deferred_units_.clear(); }
   void apply_progress(const PublishProgress& progress);
 
   const StreamKey& get_key() const { return key_; }
@@ -43,12 +53,15 @@ class LeaderStream {
   std::optional<ChannelProgress> find_delayed_progress(Duration min_backlog) const;
 
  private:
+  InputPacer& pacer_;
   StreamKey key_;
   PublisherSession session_;
   bool has_timestamp_offset_;
   bool is_backup_;
   Link* link_ = nullptr;
   UnitWindow window_;
+  /// The units of `window_` that `link_` has not been sent yet. EndInput waits behind them.
+  std::deque<Unit> deferred_units_;
   /// Starts at the first unit.
   std::optional<SourceTime> acknowledged_time_;
   SourceTime sent_time_;

@@ -153,7 +153,7 @@ void PublisherConnection::attach_channel(ChannelId channel) {
       return close_with_error(*error);
   }
   set_state(State::awaiting_leader);
-  stream_.emplace(channel, request_, is_backup_);
+  stream_.emplace(context_.pacer, channel, request_, is_backup_);
   last_progress_time_ = context_.runtime.get_observed_time();
   context_.connections_by_channel.emplace(channel, id_);
   context_.leaders.track(channel);
@@ -327,6 +327,7 @@ void PublisherConnection::handle_raise_result(const PerSource<SourceRate>& rates
 void PublisherConnection::end_stream(Error cause) {
   if (stream_->is_end_sent()) return;
   end_cause_ = std::move(cause);
+  stream_->discard_deferred_units();
   stream_->send_end();
   update_reading();
 }

@@ -29,6 +29,10 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   std::optional<ChannelProgress> find_delayed_progress(Duration min_backlog) const {
     return stream_ ? stream_->find_delayed_progress(min_backlog) : std::nullopt;
   }
+  /// Returns null unless the connection's stream is open on `link`.
+  LeaderStream* find_stream(const Link& link) {
+    return stream_ && stream_->get_link() == &link ? &*stream_ : nullptr;
+  }
   /// Like redirect, but a publisher that can hedge first gets time to be accepted elsewhere.
   void drain();
 

@@ -7,6 +7,7 @@
 
 #include "merger/channel_status.h"
 #include "merger/drain_policy.h"
+#include "merger/lag_announcer.h"
 #include "merger/message_batch.h"
 #include "replication/quorum.h"
 
@@ -75,6 +76,7 @@ class Merger::Impl {
  private:
   void tick() {
     batch_.handle_messages();
+    lag_announcer_.tick();
     video_pool_.tick();
     audio_pool_.tick();
     peers_.hang_up_unused_links();
@@ -133,6 +135,8 @@ class Merger::Impl {
 
   void handle_link_up(Link& link) {
     if (ProcessorPool* pool = find_pool(link)) pool->handle_link_up(link.get_peer());
+    if (link.get_peer_role() == Role::ingest || link.get_peer_role() == Role::edge)
+      lag_announcer_.add_link(link);
     if (link.get_peer_role() != Role::merger) return;
     if (!link.is_dialed()) return peers_.add_accepted_link(link);
     for (auto& [id, slot] : channels_.get_slots()) slot.channel.handle_peer_up(link.get_peer());
@@ -182,7 +186,7 @@ class Merger::Impl {
           dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
     } else {
       is_known = dispatch_frame<OpenInput, ReferenceFrame, EndInput, Subscribe, ReportAudience, CloseStream,
-                                WatchLeader, UnwatchLeader>(
+                                WatchLeader, UnwatchLeader, LagProbe>(
           frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
     if (!is_known && !directory_.serve_cached_view(link, frame)) link.handle_unknown_frame(frame);
@@ -233,6 +237,8 @@ class Merger::Impl {
   void handle_stream(Link& link, UnwatchLeader message) {
     leader_watches_.erase({message.channel, link.get_id()});
   }
+
+  void handle_stream(Link& link, LagProbe /*message*/) { lag_announcer_.add_probe(link); }
 
   void announce_leadership(ChannelId id) {
     ++leadership_count_;
@@ -321,6 +327,7 @@ class Merger::Impl {
   std::string name_;
   std::function<StoreMetrics()> get_store_metrics_;
   LinkPool links_;
+  LagAnnouncer lag_announcer_{runtime_, links_};
   PeerTable peers_;
   ProcessorPool video_pool_;
   ProcessorPool audio_pool_;

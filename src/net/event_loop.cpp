@@ -19,6 +19,8 @@ namespace {
 
 /// The time beyond its wait that an iteration may take before the excess counts as a stall.
 constexpr Duration stall_threshold = 20ms;
+/// Just below the default heartbeat interval.
+constexpr Duration overrun_interval = 2 * stall_threshold;
 constexpr Duration utilization_window = 100ms;
 /// One long pause must not look like lasting overload.
 constexpr Duration max_lag_sample = 40ms;
@@ -62,9 +64,18 @@ struct EventLoop::Impl {
     tcp.has_unread_input = poller.wait(timeout);
     advance_clocks(planned_wait + timeout);
 
-    poller.dispatch();
+    overrun_time = now + overrun_interval;
+    poller.dispatch([this] { check_overrun(); });
     timers.run_expired(now);
+    check_overrun();
     tcp.flush_connections();
+  }
+
+  void check_overrun() {
+    if (!on_overrun || read_clock() < overrun_time) return;
+    on_overrun();
+    tcp.flush_connections();
+    overrun_time = read_clock() + overrun_interval;
   }
 
   std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept,
@@ -126,6 +137,9 @@ struct EventLoop::Impl {
   std::optional<SignalRouter> signals;
   std::mt19937_64 random_generator = create_random_generator();
 
+  std::function<void()> on_overrun;
+  Instant overrun_time;
+
   bool is_running = false;
   std::atomic<bool> is_stopping = false;
   Instant now = read_clock();
@@ -184,6 +198,10 @@ uint64_t EventLoop::generate_random() { return impl_->random_generator(); }
 float EventLoop::get_utilization() const { return impl_->utilization; }
 
 Duration EventLoop::get_lag() const { return impl_->lag; }
+
+bool EventLoop::has_unread_input() const { return impl_->tcp.has_unread_input; }
+
+void EventLoop::set_overrun_handler(const std::function<void()>& handler) { impl_->on_overrun = handler; }
 
 std::string EventLoop::get_process_status() const {
   const ProcessUsage usage = read_process_usage(getpid());

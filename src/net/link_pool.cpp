@@ -40,6 +40,7 @@ struct ManagedLink final : Link {
   /// The address changed, so the connection is gone, but on_down has not run yet.
   bool has_unreported_close = false;
   bool has_urgent_messages = false;
+  bool is_peer_lagging = false;
   Instant next_echo_time;
   Instant last_receive_time;
   /// Observed times.
@@ -119,6 +120,13 @@ class LinkPool::Impl {
     return found == dialed_links_.end() ? nullptr : found->second;
   }
 
+  bool has_responsive_link() const {
+    return std::ranges::any_of(links_, [](const auto& item) {
+      const ManagedLink& link = *item.second;
+      return !link.peer_.is_urgent && link.is_up_both_ways() && !link.is_quiet();
+    });
+  }
+
  private:
   ManagedLink& create_link() {
     const LinkId id{++link_count_};
@@ -180,7 +188,7 @@ class LinkPool::Impl {
   static void detach_connection(ManagedLink& link) {
     link.connection_.reset();
     close_urgent_connection(link);
-    link.is_identified = link.is_up_ = link.is_silent_to_peer_ = false;
+    link.is_identified = link.is_up_ = link.is_silent_to_peer_ = link.is_peer_lagging = false;
   }
 
   void handle_frame(ManagedLink& link, const Frame& frame) {
@@ -383,7 +391,8 @@ class LinkPool::Impl {
       record_arrival(link, std::max({link.silence_start, last_check_observed_time_,
                                      observed_time - (now - receive_time)}));
     }
-    const Duration silence = observed_time - link.silence_start;
+    const Duration silence =
+        observed_time - link.silence_start - (link.is_peer_lagging ? timing_.get_lag_allowance() : 0us);
     if (silence < timing_.get_suspicion_timeout()) return timing_.get_suspicion_timeout() - silence;
     // A false alarm is cheap only for a node with spare time. On a busy one it causes the next alarm.
     const Duration jitter = std::max(link.jitter_.get_jitter(observed_time),
@@ -452,9 +461,15 @@ void LinkPool::enable_urgent_messages(Link& link) {
   static_cast<ManagedLink&>(link).has_urgent_messages = true;
 }
 
+void LinkPool::set_peer_lagging(Link& link, bool is_lagging) {
+  static_cast<ManagedLink&>(link).is_peer_lagging = is_lagging;
+}
+
 const Timing& LinkPool::get_timing() const { return impl_->get_timing(); }
 
 void LinkPool::hang_up(LinkId id) { impl_->remove_link(id); }
+
+bool LinkPool::has_responsive_link() const { return impl_->has_responsive_link(); }
 
 Link* LinkPool::find(LinkId id) { return impl_->find(id); }
 

@@ -101,12 +101,16 @@ class LinkPool {
   Link& dial(NodeId peer, const std::string& address);
   /// Keeps a second connection beside a dialed link, for Link::send_urgent.
   void enable_urgent_messages(Link& link);
+  /// Extends the silence timeouts of `link` by Timing::get_lag_allowance(), until its connection closes.
+  void set_peer_lagging(Link& link, bool is_lagging);
   /// Closes and destroys a link without a callback.
   void hang_up(LinkId id);
 
   const Timing& get_timing() const;
   Link* find(LinkId id);
   Link* find_dialed(NodeId peer);
+  /// Some peer is up and not quiet.
+  bool has_responsive_link() const;
 
  private:
   class Impl;

@@ -34,7 +34,7 @@ bool Poller::wait(Duration timeout) {
   return ready_count_ == ready_events_.size();
 }
 
-void Poller::dispatch() {
+void Poller::dispatch(const std::function<void()>& after_each) {
   for (const epoll_event& event : std::span(ready_events_).first(std::exchange(ready_count_, 0))) {
     const auto descriptor = static_cast<uint32_t>(event.data.u64);
     const auto generation = static_cast<uint32_t>(event.data.u64 >> 32);
@@ -44,6 +44,7 @@ void Poller::dispatch() {
     handler(event.events);
     Registration& registration = registrations_[descriptor];
     if (registration.generation == generation) registration.handler = std::move(handler);
+    after_each();
   }
 }
 

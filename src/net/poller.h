@@ -28,7 +28,7 @@ class Poller {
 
   /// Returns true if more descriptors may be ready than one dispatch handles.
   bool wait(Duration timeout);
-  void dispatch();
+  void dispatch(const std::function<void()>& after_each = [] {});
 
  private:
   struct Registration {

@@ -110,6 +110,11 @@ class Runtime {
   /// How long a recent event waited, on average, for the iteration in progress. A busy loop fills its core
   /// with small batches long before it is overloaded, so only this shows that it falls behind.
   virtual Duration get_lag() const = 0;
+  /// This iteration has left input for the next one.
+  virtual bool has_unread_input() const { return false; }
+  /// Runs `handler` repeatedly during an iteration that is long enough to delay heartbeats, and flushes
+  /// output after it. It may only send. Simulated iterations take no time.
+  virtual void set_overrun_handler(const std::function<void()>& /*handler*/) {}
   /// A JSON object with the resource usage of this process, for status replies.
   virtual std::string get_process_status() const { return "{}"; }
 

@@ -93,6 +93,20 @@ struct InputProgress {
   std::optional<Error> end_cause;
 };
 
+/// Sent to ingests and edges when `is_lagging` changes. While it is set, they tolerate a longer silence, and
+/// ingests limit their units in flight.
+struct MergerLag {
+  static constexpr MessageType type = 317;
+  bool is_lagging = false;
+  /// Answers a LagProbe.
+  bool is_reply = false;
+};
+
+/// Its answer shows that the merger has read the link's earlier units; see LagAnnouncer::add_probe.
+struct LagProbe {
+  static constexpr MessageType type = 318;
+};
+
 /// Subscribes to all outputs of a channel. A link may hold several subscriptions to one channel.
 struct Subscribe {
   static constexpr MessageType type = 320;

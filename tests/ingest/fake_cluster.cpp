@@ -40,7 +40,7 @@ FakeMerger::FakeMerger(SimulatedRuntime& host, FakeClusterState& state, NodeId i
       links_(host, {id, Role::merger},
              {.on_frame =
                   [this](Link& link, const Frame& frame) {
-                    dispatch_frame<WatchLeader, OpenInput, InputUnit, EndInput>(
+                    dispatch_frame<WatchLeader, OpenInput, InputUnit, EndInput, LagProbe>(
                         frame, [&](const auto& message) { handle(link, message); });
                   },
               .on_up = [](Link&) {},
@@ -54,6 +54,25 @@ void FakeMerger::announce_leadership() {
     if (link != nullptr && is_leading(channel)) link->send(LeaderNotice{channel, state_.term, id_});
   }
 }
+
+void FakeMerger::announce_lag(bool is_lagging) {
+  is_lagging_ = is_lagging;
+  for (const auto& [link_id, channel] : watches_) {
+    if (Link* link = links_.find(link_id)) link->send(MergerLag{.is_lagging = is_lagging});
+  }
+}
+
+void FakeMerger::process_units(size_t unit_count) {
+  for (; !queue_.empty(); queue_.pop_front()) {
+    if (Link* link = links_.find(queue_.front())) {
+      link->send(MergerLag{.is_lagging = is_lagging_, .is_reply = true});
+    } else if (unit_count-- == 0) {
+      return;
+    }
+  }
+}
+
+void FakeMerger::handle(Link& link, const LagProbe& /*message*/) { queue_.push_back(link.get_id()); }
 
 void FakeMerger::handle(Link& link, const WatchLeader& message) {
   watches_.emplace_back(link.get_id(), message.channel);
@@ -77,6 +96,7 @@ void FakeMerger::handle(Link& link, const OpenInput& message) {
 }
 
 void FakeMerger::handle(Link& link, const InputUnit& message) {
+  if (is_lagging_) queue_.push_back(LinkId::none);
   FakeLog* log = find_log(link, message.stream);
   const Unit& unit = message.unit;
   if (log == nullptr || unit.sequence < log->progress.next_sequence[unit.source]) return;

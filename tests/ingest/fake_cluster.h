@@ -68,6 +68,9 @@ class FakeMerger {
  public:
   FakeMerger(SimulatedRuntime& host, FakeClusterState& state, NodeId id);
   void announce_leadership();
+  void announce_lag(bool is_lagging);
+  /// Answers the probes that follow the next `unit_count` units in the queue of a lagging merger.
+  void process_units(size_t unit_count);
 
  private:
   bool is_leading(ChannelId channel) const {
@@ -77,11 +80,15 @@ class FakeMerger {
   void handle(Link& link, const OpenInput& message);
   void handle(Link& link, const InputUnit& message);
   void handle(Link& link, const EndInput& message);
+  void handle(Link& link, const LagProbe& message);
   FakeLog* find_log(Link& link, const StreamKey& stream);
 
   FakeClusterState& state_;
   NodeId id_;
   LinkPool links_;
+  bool is_lagging_ = false;
+  /// While lagging: the link of each probe, and LinkId::none for each unit.
+  std::deque<LinkId> queue_;
   std::vector<std::pair<LinkId, ChannelId>> watches_;
   std::map<std::pair<LinkId, uint64_t>, PublisherSession> sessions_;
 };
