@@ -20,6 +20,8 @@ void LastCopySelector::handle_report(NodeId merger, const ChannelReport& report)
   const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
   auto orphans = find_orphans(channel, state_.get_view().get_nodes());
   if (channel.state == ChannelState::starting || !orphans || orphans->empty()) return;
+  // `has_quorum` holds only for the placement that the reporter knew.
+  if (report.settled_placement_version != channel.placement_version) return;
   // A last copy that has stayed connected may be leading, although its earlier report has not expired.
   if (channel.replicas.size() == 1 && state_.get_status(channel.replicas.front()).disconnect_time <
                                           state_.get_status(channel.id).placement_time)

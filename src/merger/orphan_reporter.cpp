@@ -16,8 +16,9 @@ void OrphanReporter::tick(const Replica& replica, Directory& directory, Instant 
   const EntryId last_entry = replica.get_log().get_last_entry();
   const bool has_quorum = is_quorum(replica.get_log().get_membership(),
                                     [&](NodeId node) { return contains_node(*orphans, node); });
-  directory.report_channel(
-      {.channel = entry->id, .orphan = OrphanReport{last_entry.term, last_entry.index, has_quorum}});
+  directory.report_channel({.channel = entry->id,
+                            .settled_placement_version = entry->placement_version,
+                            .orphan = OrphanReport{last_entry.term, last_entry.index, has_quorum}});
   // The report expires at the coordinator, so a reconnect must not repeat it.
   directory.withdraw_report(entry->id);
 }

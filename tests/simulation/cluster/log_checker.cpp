@@ -32,6 +32,11 @@ void LogChecker::record_synced_entry(NodeId node, ChannelId channel, LogIndex in
     term.is_led_twice |= is_second_start || found->second.checksum != sink.checksum;
   }
   const EntryId id{entry.term, index};
+  if (const auto* membership = std::get_if<Membership>(&entry.record);
+      membership != nullptr && membership->voters.size() == 3 && membership->outgoing_voters.empty() &&
+      found->second.first_node != node) {
+    two_replica_channels_.erase(channel);
+  }
   if (entry.term >= survivor_term_step || found->second.first_node != node)
     record.last_durable_entry = std::max(record.last_durable_entry, id);
   if (is_new) {
