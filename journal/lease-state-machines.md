@@ -11,7 +11,7 @@ longer disturbs the candidate, which is what fixes slow stages.
 **Steady fallback.** Releasing all waiting units at once puts the output ahead of the stage, so it must stall for the whole
 latency again when processing resumes. Units fall back at the current delay instead. That delay first grew only while a
 candidate had delivered something; simulator seed 11615 then had a successor that was always late, and a track in fallback for
-good. It now grows while the candidate is ready.
+good. It now grows while the candidate is ready, by one unit interval per fallback: two made a gap of 200 ms at 15 frames a second.
 
 **Resuming.** A new leader asks the processor of the latest grant to resume. The processor returns its results only once the new
 log's input has matched everything that the stage consumed.

@@ -94,7 +94,7 @@ void Track::decide_fallbacks(Instant now) {
     ++fallback_count_;
     ++context_.counters.fallback_count;
     if (candidate_ && candidate_->is_ready() && watermark >= candidate_->get_first_position()) {
-      schedule_.extend_passthrough_delay(2 * get_result_interval());
+      schedule_.extend_passthrough_delay(get_result_interval());
     }
     decide_results(now);
   }
