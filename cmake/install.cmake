@@ -12,11 +12,13 @@ install(DIRECTORY docs DESTINATION share/doc/tracksplit)
 install(DIRECTORY deploy/examples deploy/monitoring deploy/nginx scenarios DESTINATION share/tracksplit)
 
 # The client library: find_package(tracksplit), then link tracksplit::client.
-foreach(component IN ITEMS core protocol net client)
+# Programs may include the base layer's headers with or without "base/".
+foreach(directory IN ITEMS base/core base/net protocol client)
+  cmake_path(GET directory FILENAME component)
   set_target_properties(tracksplit_${component} PROPERTIES EXPORT_NAME ${component})
   install(TARGETS tracksplit_${component} EXPORT tracksplit_targets
-          DESTINATION lib/tracksplit INCLUDES DESTINATION include/tracksplit)
-  install(DIRECTORY src/${component} DESTINATION include/tracksplit FILES_MATCHING PATTERN *.h)
+          DESTINATION lib/tracksplit INCLUDES DESTINATION include/tracksplit include/tracksplit/base)
+  install(DIRECTORY src/${directory}/ DESTINATION include/tracksplit/${directory} FILES_MATCHING PATTERN *.h)
 endforeach()
 target_compile_features(tracksplit_core INTERFACE cxx_std_20)
 install(EXPORT tracksplit_targets FILE tracksplit-targets.cmake NAMESPACE tracksplit:: DESTINATION lib/cmake/tracksplit)

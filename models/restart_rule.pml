@@ -1,4 +1,4 @@
-/* The restart and last-copy rules of src/replication, together with a membership change. See README.md.
+/* The restart and last-copy rules of src/channel/replication, together with a membership change. See README.md.
  *
  * Nodes 0, 1 and 2 are the voters, and node 3 replaces node 2. A request and its reply are one step. What
  * the sender learned (a vote, an acknowledgement, an answer) stays valid for it however the peer changes

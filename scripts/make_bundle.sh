@@ -17,7 +17,7 @@ fi
 output=${1:-$repository/dist/bundle}
 mkdir -p "$output"/{bin,libexec,lib}
 cp --remove-destination "${programs[@]}" "$output/libexec"
-cp "$repository"/{LICENSE,src/media_stage/LICENSE.blazeface} "$output"
+cp "$repository"/{LICENSE,src/media/stages/LICENSE.blazeface} "$output"
 
 # The C library stays the machine's own, because it must match the machine's dynamic loader.
 ldd "${programs[@]}" 2>/dev/null | awk '$2 == "=>" { print $3 }' | sort --unique |

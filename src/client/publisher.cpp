@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "base/core/checksum.h"
 #include "client/reconnecting_connection.h"
 #include "client/unit_window.h"
-#include "core/checksum.h"
 
 namespace tracksplit {
 namespace {

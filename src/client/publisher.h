@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/runtime.h"
+#include "base/net/runtime.h"
 #include "protocol/client_messages.h"
 
 namespace tracksplit {

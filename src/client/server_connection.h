@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/timing.h"
-#include "net/runtime.h"
+#include "base/core/timing.h"
+#include "base/net/runtime.h"
 
 namespace tracksplit {
 

@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "core/unit.h"
+#include "base/core/unit.h"
 
 namespace tracksplit {
 

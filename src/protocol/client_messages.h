@@ -2,7 +2,7 @@
 
 // The public protocol of publishers and viewers, specified in docs/protocol.md.
 
-#include "core/bundle.h"
+#include "base/core/bundle.h"
 #include "protocol/frame.h"
 
 namespace tracksplit {

@@ -10,8 +10,8 @@
 #include <stdexcept>
 #include <variant>
 
-#include "core/byte_chain.h"
-#include "core/time.h"
+#include "base/core/byte_chain.h"
+#include "base/core/time.h"
 
 namespace tracksplit {
 

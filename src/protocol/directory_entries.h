@@ -2,7 +2,7 @@
 
 // The cluster directory: the desired state that the coordinator publishes and the other roles act on.
 
-#include "core/channel_config.h"
+#include "base/core/channel_config.h"
 #include "protocol/disk_load.h"
 #include "protocol/link_messages.h"
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "core/time.h"
+#include "base/core/time.h"
 
 namespace tracksplit {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/byte_queue.h"
+#include "base/core/byte_queue.h"
 #include "protocol/codec_types.h"
 
 namespace tracksplit {

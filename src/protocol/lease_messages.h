@@ -4,7 +4,7 @@
 // LeaseRefused. One whose leader is gone is detached: its stage keeps working, and it ends unless the next
 // leader resumes it within lease_resume_timeout.
 
-#include "core/channel_config.h"
+#include "base/core/channel_config.h"
 #include "protocol/frame.h"
 
 namespace tracksplit {

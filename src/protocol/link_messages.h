@@ -2,7 +2,7 @@
 
 // Messages that every node's peer port understands.
 
-#include "core/identifiers.h"
+#include "base/core/identifiers.h"
 #include "protocol/frame.h"
 
 namespace tracksplit {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "storage/log_fixture.h"
+#include "adapters/storage/log_fixture.h"
 
 namespace tracksplit::bench {
 namespace {

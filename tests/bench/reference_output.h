@@ -2,10 +2,10 @@
 
 // Builds the output of a correct cluster, for tests to corrupt.
 
+#include "adapters/stage/synthetic_payload.h"
+#include "base/core/checksum.h"
 #include "bench/channel_model.h"
-#include "core/checksum.h"
 #include "protocol/client_messages.h"
-#include "stage/synthetic_payload.h"
 
 namespace tracksplit::bench {
 

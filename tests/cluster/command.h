@@ -5,9 +5,9 @@
 #include <sys/wait.h>
 #include <csignal>
 
-#include "launcher/probe_cluster.h"
-#include "launcher/process_group.h"
-#include "launcher/temporary_directory.h"
+#include "app/launcher/probe_cluster.h"
+#include "app/launcher/process_group.h"
+#include "app/launcher/temporary_directory.h"
 
 namespace tracksplit {
 

@@ -1,6 +1,6 @@
+#include "app/config/default_addresses.h"
+#include "app/launcher/port_allocator.h"
 #include "cluster/command.h"
-#include "config/default_addresses.h"
-#include "launcher/port_allocator.h"
 
 namespace tracksplit {
 namespace {

@@ -1,9 +1,9 @@
 #include <list>
 
+#include "base/net/event_loop.h"
 #include "client/publisher.h"
 #include "client/viewer.h"
 #include "cluster/command.h"
-#include "net/event_loop.h"
 
 namespace tracksplit {
 namespace {

@@ -1,9 +1,9 @@
 #include <fstream>
 
+#include "base/net/event_loop.h"
+#include "base/net/status_query.h"
+#include "base/security/credentials.h"
 #include "cluster/command.h"
-#include "net/event_loop.h"
-#include "net/status_query.h"
-#include "security/credentials.h"
 
 namespace tracksplit {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "launcher/probe_cluster.h"
+#include "app/launcher/probe_cluster.h"
 
 namespace tracksplit {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "app/launcher/probe_cluster.h"
 #include "faults/target_selection.h"
-#include "launcher/probe_cluster.h"
 
 namespace tracksplit {
 namespace {

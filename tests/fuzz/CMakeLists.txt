@@ -14,6 +14,6 @@ function(add_fuzzer name)
 endfunction()
 
 add_fuzzer(log tracksplit_storage)
-add_fuzzer(rtmp tracksplit_ingest tracksplit_media_ingest)
-add_fuzzer(transport_stream tracksplit_ingest tracksplit_media_ingest)
+add_fuzzer(rtmp tracksplit_ingest tracksplit_gateway)
+add_fuzzer(transport_stream tracksplit_ingest tracksplit_gateway)
 add_fuzzer(wire tracksplit_net)

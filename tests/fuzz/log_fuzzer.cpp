@@ -7,10 +7,10 @@
 
 #include <map>
 
-#include "core/check.h"
-#include "launcher/temporary_directory.h"
-#include "storage/extent_reader.h"
-#include "storage/recovery.h"
+#include "adapters/storage/extent_reader.h"
+#include "adapters/storage/recovery.h"
+#include "app/launcher/temporary_directory.h"
+#include "base/core/check.h"
 
 namespace tracksplit::storage {
 namespace {

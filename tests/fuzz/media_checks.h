@@ -1,12 +1,12 @@
 #pragma once
 
-#include "aac/adts.h"
-#include "core/check.h"
-#include "core/checksum.h"
-#include "ingest/validation.h"
-#include "media_ingest/timeline.h"
-#include "media_ingest/unit_builder.h"
-#include "media_ingest/video_router.h"
+#include "base/core/check.h"
+#include "base/core/checksum.h"
+#include "media/aac/adts.h"
+#include "media/gateway/timeline.h"
+#include "media/gateway/unit_builder.h"
+#include "media/gateway/video_router.h"
+#include "roles/ingest/validation.h"
 
 namespace tracksplit {
 

@@ -1,9 +1,9 @@
 // The first byte selects how much of a valid session precedes the input, and the size of each read.
 
-#include "../media_ingest/rtmp_samples.h"
+#include "../media/gateway/rtmp_samples.h"
+#include "media/gateway/rtmp_session.h"
+#include "media/gateway/stream_name.h"
 #include "media_checks.h"
-#include "media_ingest/rtmp_session.h"
-#include "media_ingest/stream_name.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tracksplit;

@@ -4,9 +4,9 @@
 #include <bitstream/mpeg/psi.h>
 #include <bitstream/mpeg/ts.h>
 
+#include "media/gateway/big_endian.h"
+#include "media/gateway/transport_stream_parser.h"
 #include "media_checks.h"
-#include "media_ingest/big_endian.h"
-#include "media_ingest/transport_stream_parser.h"
 
 namespace tracksplit {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "core/check.h"
-#include "net/frame_splitter.h"
+#include "base/core/check.h"
+#include "base/net/frame_splitter.h"
 #include "protocol/control_messages.h"
 #include "protocol/lease_messages.h"
 #include "protocol/link_messages.h"

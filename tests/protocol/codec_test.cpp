@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "core/checksum.h"
+#include "base/core/checksum.h"
 #include "protocol/directory_entries.h"
 #include "protocol/lease_messages.h"
 #include "protocol/log_records.h"

@@ -8,10 +8,10 @@
 #include <fstream>
 #include <map>
 
-#include "directory/directory_cache.h"
-#include "merge/merge_state.h"
+#include "adapters/directory/directory_cache.h"
+#include "adapters/storage/segment_format.h"
+#include "channel/merge/merge_state.h"
 #include "protocol/directory_entries.h"
-#include "storage/segment_format.h"
 
 namespace tracksplit {
 namespace {

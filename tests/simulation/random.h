@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "core/time.h"
+#include "base/core/time.h"
 
 namespace tracksplit {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "core/time.h"
+#include "base/core/time.h"
 
 namespace tracksplit {
 

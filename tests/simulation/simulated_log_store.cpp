@@ -1,6 +1,6 @@
 #include "simulation/simulated_log_store.h"
 
-#include "core/check.h"
+#include "base/core/check.h"
 
 namespace tracksplit {
 

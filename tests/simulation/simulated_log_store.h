@@ -2,10 +2,10 @@
 
 #include <map>
 
-#include "net/runtime.h"
+#include "adapters/storage/log_store.h"
+#include "base/net/runtime.h"
 #include "simulation/random.h"
 #include "simulation/shared_bandwidth.h"
-#include "storage/log_store.h"
 
 namespace tracksplit {
 

@@ -2,8 +2,8 @@
 
 #include <system_error>
 
-#include "core/checksum.h"
-#include "net/framed_connection.h"
+#include "base/core/checksum.h"
+#include "base/net/framed_connection.h"
 #include "simulation/simulation.h"
 
 namespace tracksplit {

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "net/frame_splitter.h"
+#include "base/net/frame_splitter.h"
 #include "simulation/shared_bandwidth.h"
 #include "simulation/simulated_runtime.h"
 

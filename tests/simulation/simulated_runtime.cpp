@@ -2,7 +2,7 @@
 
 #include <ctime>
 
-#include "core/check.h"
+#include "base/core/check.h"
 #include "simulation/simulation.h"
 
 namespace tracksplit {

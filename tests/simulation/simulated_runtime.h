@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/timer_queue.h"
+#include "base/net/timer_queue.h"
 #include "simulation/random.h"
 
 namespace tracksplit {

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "stage/synthetic_payload.h"
+#include "adapters/stage/synthetic_payload.h"
 
 namespace tracksplit::bench {
 namespace {

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <ranges>
 
-#include "stage/synthetic_payload.h"
+#include "adapters/stage/synthetic_payload.h"
 
 namespace tracksplit::bench {
 namespace {

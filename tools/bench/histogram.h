@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/time.h"
+#include "base/core/time.h"
 
 namespace tracksplit::bench {
 

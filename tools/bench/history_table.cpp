@@ -1,7 +1,7 @@
 #include "bench/history_table.h"
 
+#include "adapters/stage/synthetic_payload.h"
 #include "bench/stream_checker.h"
-#include "stage/synthetic_payload.h"
 
 namespace tracksplit::bench {
 namespace {

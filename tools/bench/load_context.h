@@ -1,8 +1,8 @@
 #pragma once
 
+#include "base/net/runtime.h"
+#include "base/security/access_token.h"
 #include "bench/recorder.h"
-#include "net/runtime.h"
-#include "security/access_token.h"
 
 namespace tracksplit::bench {
 

@@ -5,9 +5,9 @@
 #include <cmath>
 #include <thread>
 
+#include "base/net/event_loop.h"
 #include "bench/audience.h"
 #include "bench/channel_load.h"
-#include "net/event_loop.h"
 
 namespace tracksplit::bench {
 namespace {

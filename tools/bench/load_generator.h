@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/security/credentials.h"
 #include "bench/load_context.h"
-#include "security/credentials.h"
 
 namespace tracksplit::bench {
 

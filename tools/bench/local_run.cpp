@@ -2,12 +2,12 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/cluster_client.h"
+#include "app/admin/cluster_client.h"
+#include "base/net/event_loop.h"
 #include "bench/fault_observer.h"
 #include "bench/log_audit.h"
 #include "bench/report.h"
 #include "faults/disk_usage.h"
-#include "net/event_loop.h"
 
 namespace tracksplit::bench {
 namespace {

@@ -5,7 +5,7 @@
 #include <future>
 #include <map>
 
-#include "storage/segment_scanner.h"
+#include "adapters/storage/segment_scanner.h"
 
 namespace tracksplit::bench {
 namespace {

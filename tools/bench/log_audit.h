@@ -5,9 +5,9 @@
 #include <mutex>
 #include <thread>
 
+#include "adapters/storage/file.h"
 #include "bench/log_audit_checker.h"
 #include "faults/sync_record.h"
-#include "storage/file.h"
 
 namespace tracksplit::bench {
 

@@ -4,8 +4,8 @@
 
 #include <sstream>
 
+#include "app/config/config.h"
 #include "bench/report.h"
-#include "config/config.h"
 
 namespace tracksplit::bench {
 namespace {

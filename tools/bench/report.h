@@ -4,7 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
-#include "core/time.h"
+#include "base/core/time.h"
 
 namespace tracksplit::bench {
 

@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/core/process_usage.h"
 #include "bench/report.h"
-#include "core/process_usage.h"
 
 namespace tracksplit::bench {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <iosfwd>
 
+#include "base/security/credentials.h"
 #include "bench/run_record.h"
-#include "security/credentials.h"
 
 namespace tracksplit::bench {
 

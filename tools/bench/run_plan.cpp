@@ -1,6 +1,6 @@
 #include "bench/run_plan.h"
 
-#include "stage/synthetic_payload.h"
+#include "adapters/stage/synthetic_payload.h"
 
 namespace tracksplit::bench {
 namespace {

@@ -6,8 +6,8 @@
 #include <charconv>
 #include <set>
 
+#include "app/config/pipeline_config.h"
 #include "bench/report.h"
-#include "config/pipeline_config.h"
 
 namespace tracksplit::bench {
 namespace {

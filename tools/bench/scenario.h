@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "config/config_table.h"
+#include "adapters/stage/synthetic_work.h"
+#include "app/config/config_table.h"
 #include "faults/fault.h"
-#include "stage/synthetic_work.h"
 
 namespace tracksplit::bench {
 

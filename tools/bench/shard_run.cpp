@@ -3,9 +3,9 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/net/event_loop.h"
+#include "base/net/status_query.h"
 #include "bench/report.h"
-#include "net/event_loop.h"
-#include "net/status_query.h"
 
 namespace tracksplit::bench {
 namespace {

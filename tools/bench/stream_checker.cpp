@@ -1,6 +1,6 @@
 #include "bench/stream_checker.h"
 
-#include "core/checksum.h"
+#include "base/core/checksum.h"
 
 namespace tracksplit::bench {
 

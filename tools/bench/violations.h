@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "core/identifiers.h"
+#include "base/core/identifiers.h"
 
 namespace tracksplit::bench {
 

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "http/http_message.h"
-#include "net/framed_connection.h"
+#include "base/http/http_message.h"
+#include "base/net/framed_connection.h"
 
 namespace tracksplit {
 namespace {

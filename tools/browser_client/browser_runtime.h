@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/runtime.h"
+#include "base/net/runtime.h"
 
 namespace tracksplit {
 

@@ -5,7 +5,7 @@
 
 #include <csignal>
 
-#include "net/socket.h"
+#include "base/net/socket.h"
 
 namespace tracksplit {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "app/launcher/open_file.h"
 #include "faults/undo_log.h"
-#include "launcher/open_file.h"
 
 namespace tracksplit {
 namespace {

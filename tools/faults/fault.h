@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "core/time.h"
+#include "base/core/time.h"
 #include "protocol/link_messages.h"
 
 namespace tracksplit {

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "app/launcher/cluster.h"
 #include "faults/fault.h"
 #include "faults/sync_record.h"
-#include "launcher/cluster.h"
 
 namespace tracksplit {
 

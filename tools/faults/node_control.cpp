@@ -3,9 +3,9 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 
+#include "app/launcher/open_file.h"
 #include "faults/disk_faults.h"
 #include "faults/disk_usage.h"
-#include "launcher/open_file.h"
 
 namespace tracksplit {
 namespace {

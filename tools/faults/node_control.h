@@ -3,9 +3,9 @@
 #include <bitset>
 #include <mutex>
 
+#include "app/launcher/cluster.h"
 #include "faults/shared_memory.h"
 #include "faults/shim_control.h"
-#include "launcher/cluster.h"
 
 namespace tracksplit {
 

@@ -5,7 +5,7 @@
 
 #include <string>
 
-#include "net/socket.h"
+#include "base/net/socket.h"
 
 namespace tracksplit {
 

@@ -2,8 +2,8 @@
 
 #include <random>
 
+#include "app/launcher/cluster.h"
 #include "faults/fault.h"
-#include "launcher/cluster.h"
 
 namespace tracksplit {
 

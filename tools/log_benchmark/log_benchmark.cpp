@@ -6,9 +6,9 @@
 #include <CLI/CLI.hpp>
 #include <random>
 
-#include "launcher/temporary_directory.h"
-#include "net/event_loop.h"
-#include "storage/write_ahead_log.h"
+#include "adapters/storage/write_ahead_log.h"
+#include "app/launcher/temporary_directory.h"
+#include "base/net/event_loop.h"
 
 namespace tracksplit {
 namespace {

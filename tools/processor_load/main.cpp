@@ -5,15 +5,15 @@
 
 #include <CLI/CLI.hpp>
 
-#include "core/checksum.h"
-#include "net/event_loop.h"
-#include "net/link_pool.h"
-#include "processor/processor.h"
-#include "processor/self_directory.h"
-#include "processor/thread_pool.h"
+#include "adapters/stage/synthetic_payload.h"
+#include "adapters/stage/synthetic_work.h"
+#include "base/core/checksum.h"
+#include "base/net/event_loop.h"
+#include "base/net/link_pool.h"
 #include "protocol/lease_messages.h"
-#include "stage/synthetic_payload.h"
-#include "stage/synthetic_work.h"
+#include "roles/processor/processor.h"
+#include "roles/processor/self_directory.h"
+#include "roles/processor/thread_pool.h"
 
 namespace tracksplit {
 namespace {

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
-#include "coordinator/pipeline.h"
-#include "core/checksum.h"
+#include "adapters/stage/synthetic_payload.h"
+#include "base/core/checksum.h"
+#include "roles/coordinator/pipeline.h"
 #include "simulation/cluster/channel_checker.h"
-#include "stage/synthetic_payload.h"
 
 namespace tracksplit {
 namespace {

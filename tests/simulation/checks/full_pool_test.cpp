@@ -1,5 +1,5 @@
+#include "adapters/stage/synthetic_work.h"
 #include "simulation/checks/scripted_run.h"
-#include "stage/synthetic_work.h"
 
 namespace tracksplit {
 namespace {

@@ -1,6 +1,6 @@
+#include "adapters/stage/synthetic_work.h"
 #include "protocol/lease_messages.h"
 #include "simulation/checks/scripted_run.h"
-#include "stage/synthetic_work.h"
 
 namespace tracksplit {
 namespace {

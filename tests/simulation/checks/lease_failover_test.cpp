@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "adapters/stage/synthetic_work.h"
 #include "simulation/cluster/cluster_run.h"
-#include "stage/synthetic_work.h"
 
 namespace tracksplit {
 namespace {

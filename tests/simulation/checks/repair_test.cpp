@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "net/status_query.h"
+#include "base/net/status_query.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {

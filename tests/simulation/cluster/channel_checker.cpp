@@ -1,9 +1,9 @@
 #include "simulation/cluster/channel_checker.h"
 
-#include "coordinator/lanes.h"
-#include "core/checksum.h"
-#include "stage/synthetic_payload.h"
-#include "stage/synthetic_work.h"
+#include "adapters/stage/synthetic_payload.h"
+#include "adapters/stage/synthetic_work.h"
+#include "base/core/checksum.h"
+#include "roles/coordinator/lanes.h"
 
 namespace tracksplit {
 

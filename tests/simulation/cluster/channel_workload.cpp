@@ -1,6 +1,6 @@
 #include "simulation/cluster/channel_workload.h"
 
-#include "core/check.h"
+#include "base/core/check.h"
 
 namespace tracksplit {
 namespace {

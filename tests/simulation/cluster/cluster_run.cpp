@@ -1,7 +1,7 @@
 #include "simulation/cluster/cluster_run.h"
 
+#include "adapters/stage/synthetic_work.h"
 #include "protocol/lease_messages.h"
-#include "stage/synthetic_work.h"
 
 #include "protocol/control_messages.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/checksum.h"
+#include "base/core/checksum.h"
 
 namespace tracksplit {
 namespace {

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "bench/grant_history.h"
+#include "channel/replication/replica.h"
 #include "protocol/log_records.h"
-#include "replication/replica.h"
 #include "simulation/cluster/violations.h"
 
 namespace tracksplit {

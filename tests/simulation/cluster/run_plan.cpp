@@ -1,6 +1,6 @@
 #include "simulation/cluster/run_plan.h"
 
-#include "stage/synthetic_work.h"
+#include "adapters/stage/synthetic_work.h"
 
 namespace tracksplit {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
-#include "coordinator/coordinator.h"
-#include "edge/edge.h"
-#include "ingest/ingest.h"
-#include "merger/merger.h"
-#include "processor/processor.h"
+#include "roles/coordinator/coordinator.h"
+#include "roles/edge/edge.h"
+#include "roles/ingest/ingest.h"
+#include "roles/merger/merger.h"
+#include "roles/processor/processor.h"
 
 namespace tracksplit {
 namespace {

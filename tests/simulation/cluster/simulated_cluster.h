@@ -1,12 +1,12 @@
 #pragma once
 
-#include "coordinator/cluster_policy.h"
-#include "coordinator/memory_store.h"
-#include "directory/directory_client.h"
-#include "directory/service.h"
-#include "edge/edge_options.h"
-#include "lease/duplicate_selection.h"
-#include "processor/simulated_executor.h"
+#include "adapters/directory/directory_client.h"
+#include "adapters/directory/service.h"
+#include "channel/lease/duplicate_selection.h"
+#include "roles/coordinator/cluster_policy.h"
+#include "roles/coordinator/memory_store.h"
+#include "roles/edge/edge_options.h"
+#include "roles/processor/simulated_executor.h"
 #include "simulation/simulated_log_store.h"
 #include "simulation/simulation.h"
 

@@ -1,6 +1,6 @@
 #include "simulation/cluster/source_generator.h"
 
-#include "stage/synthetic_payload.h"
+#include "adapters/stage/synthetic_payload.h"
 
 namespace tracksplit {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/channel_config.h"
-#include "net/runtime.h"
+#include "base/core/channel_config.h"
+#include "base/net/runtime.h"
 #include "simulation/random.h"
 
 namespace tracksplit {

@@ -10,7 +10,7 @@
 #include <csignal>
 #include <thread>
 
-#include "net/socket.h"
+#include "base/net/socket.h"
 #include "simulation/runner/replay_log.h"
 
 namespace tracksplit {

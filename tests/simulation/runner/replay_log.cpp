@@ -5,7 +5,7 @@
 
 #include <boost/core/demangle.hpp>
 
-#include "net/status_query.h"
+#include "base/net/status_query.h"
 #include "protocol/control_messages.h"
 #include "protocol/lease_messages.h"
 #include "protocol/replication_messages.h"

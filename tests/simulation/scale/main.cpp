@@ -7,7 +7,7 @@
 
 #include "client/publisher.h"
 #include "client/viewer.h"
-#include "coordinator/coordinator.h"
+#include "roles/coordinator/coordinator.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/cluster/source_generator.h"
 #include "simulation/scale/placement_meter.h"

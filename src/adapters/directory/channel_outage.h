@@ -1,0 +1,57 @@
+#pragma once
+
+#include "base/core/timing.h"
+#include "protocol/directory_entries.h"
+
+namespace tracksplit {
+
+/// What an ingest or an edge knows about a channel whose streams make no progress.
+struct ChannelOutage {
+  Duration stall_time{};
+  /// The part of `stall_time` without a leader that has accepted a stream and hears this node.
+  Duration leaderless_time{};
+  /// Mergers of the channel whose links work in both directions, and those of them that have just
+  /// reconnected.
+  size_t reachable_count = 0;
+  size_t restarted_count = 0;
+  /// Those that have not missed a heartbeat.
+  size_t responsive_count = 0;
+  std::vector<NodeId> unreachable_mergers;
+  /// The coordinator has not confirmed the failure of one of `unreachable_mergers`.
+  bool is_disputed = false;
+  bool is_coordinator_responsive = true;
+  /// See LinkPool::has_responsive_link.
+  bool has_responsive_link = false;
+
+  /// A restarted merger does not vote while another is away.
+  bool has_failed_majority() const {
+    return !unreachable_mergers.empty() &&
+           unreachable_mergers.size() + restarted_count > replication_factor / 2;
+  }
+
+  /// The signs of a partition, beyond which an idle leader may have been replaced.
+  bool is_partitioned() const { return is_disputed && !is_coordinator_responsive; }
+
+  /// A node is cut off if it has no leader while a merger that it cannot reach may be leading. The mergers
+  /// that it does reach get `resolution_time` to show otherwise; if there are none, only a reconnect is
+  /// awaited.
+  bool is_cut_off(const Timing& timing, Duration resolution_time) const {
+    return (is_disputed || (reachable_count == 0 && !is_coordinator_responsive)) &&
+           leaderless_time >= (reachable_count == 0 ? timing.silence_timeout * 3 / 2 : resolution_time);
+  }
+
+  /// Weaker evidence suffices to tell clients to try another node as well, because they keep their
+  /// connections.
+  bool may_be_cut_off(const Timing& timing) const {
+    // Mergers that lose CPU time are quiet together too, and clients that moved would add to their load.
+    if (responsive_count == 0 && (reachable_count == 0 || !has_responsive_link))
+      return stall_time >= timing.get_suspicion_timeout();
+    if (is_partitioned()) return stall_time >= 2 * timing.silence_timeout;
+    // Otherwise the mergers are more likely at fault, and a new leader or a new incarnation is about to
+    // appear.
+    if (has_failed_majority()) return stall_time >= 5 * timing.silence_timeout;
+    return !unreachable_mergers.empty() && leaderless_time >= 2 * timing.silence_timeout;
+  }
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,379 @@
+#include "adapters/directory/directory_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include "adapters/directory/control_link.h"
+#include "adapters/directory/directory_cache.h"
+#include "adapters/directory/directory_view.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration min_connect_timeout = 150ms;
+constexpr Duration max_connect_timeout = 600ms;
+/// A standby coordinator holds a registration until it knows the leader, which takes about a second.
+constexpr Duration registration_timeout = 3s;
+constexpr Duration redirect_delay = 10ms;
+constexpr Duration retry_delay = 200ms;
+constexpr Duration open_timeout = 5s;
+/// How often a node that has no coordinator asks a merger for a view: without one, and with one.
+constexpr Duration first_fetch_interval = 200ms;
+constexpr Duration refresh_interval = 2s;
+
+}  // namespace
+
+class DirectoryClient::Impl {
+ public:
+  Impl(Runtime& runtime, DirectoryClientOptions options)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        cache_(decode_directory_cache(options_.cache)),
+        links_(runtime, Hello{NodeId{generate_nonzero_random(runtime)}, Role::coordinator},
+               {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
+                .on_up = [this](Link& link) { handle_link_up(link); },
+                .on_down = [this](Link& link, LinkLoss) { handle_link_down(link); }},
+               control_link_options),
+        dial_timer_(runtime.create_timer([this] { dial_coordinator(); })),
+        fetch_timer_(runtime.create_timer([this] { fetch_view(); })),
+        open_timer_(runtime.create_timer([this] { expire_opens(); })) {}
+
+  void start(const NodeEntry& self, Handlers handlers) {
+    self_ = self;
+    self_.id = options_.self_id;
+    handlers_ = std::move(handlers);
+    load_timer_.emplace(runtime_, load_report_interval, [this] {
+      if (is_registered_ && handlers_.get_load) send(ReportLoad{handlers_.get_load()});
+    });
+    next_coordinator_index_ = runtime_.generate_random();
+    next_merger_index_ = runtime_.generate_random();
+    dial_coordinator();
+    if (!is_processor(self_.role)) fetch_view();
+  }
+
+  NodeId get_self_id() const { return options_.self_id; }
+  const NodeEntry& get_self() const { return self_; }
+  bool is_registered() const { return is_registered_; }
+  bool is_coordinator_responsive() {
+    const Link* link = links_.find(coordinator_link_);
+    return is_registered_ && link != nullptr && !link->is_quiet();
+  }
+  const DirectoryView& get_view() const { return view_; }
+
+  bool is_channel_removed(ChannelId channel) const {
+    return !is_processor(self_.role) && channel != ChannelId::none && channel < view_.get_next_channel_id() &&
+           view_.find_channel(channel) == nullptr;
+  }
+
+  void open_channel(OpenChannel message, OpenHandler on_open) {
+    message.serial = ++last_open_serial_;
+    const PendingOpen& open =
+        opens_[last_open_serial_] = {std::move(message), runtime_.now() + open_timeout, std::move(on_open)};
+    if (is_registered_) send(open.message);
+    if (!open_timer_->is_running()) open_timer_->start_at(open.deadline);
+  }
+
+  void report_channel(const ChannelReport& report) {
+    ChannelReport& stored = reports_[report.channel];
+    if (stored == report) return;
+    stored = report;
+    if (is_registered_) send(ReportChannel{report});
+  }
+
+  void withdraw_report(ChannelId channel) { reports_.erase(channel); }
+
+  void announce_drain() {
+    self_.state = NodeState::draining;
+    send_registration();
+  }
+
+  void send_view(Link& link, const FetchView& request) const {
+    const ViewVersion version = view_.get_version();
+    if (version.cluster_id == request.min_version.cluster_id &&
+        version.number >= request.min_version.number && view_.is_initialized()) {
+      link.send(view_.make_snapshot());
+    }
+  }
+
+ private:
+  struct PendingOpen {
+    OpenChannel message;
+    Instant deadline;
+    OpenHandler on_open;
+  };
+
+  template <class Message>
+  void send(const Message& message) {
+    Link* link = links_.find(coordinator_link_);
+    if (link != nullptr && link->is_up()) link->send(message);
+  }
+
+  void hang_up(LinkId& link) {
+    if (link != LinkId::none) links_.hang_up(std::exchange(link, LinkId::none));
+  }
+
+  ViewVersion get_known_version() const {
+    return view_.is_initialized() ? view_.get_version() : cache_.version;
+  }
+
+  void dial_coordinator() {
+    const auto& addresses = options_.coordinator_addresses;
+    if (addresses.empty()) return;
+    hang_up(coordinator_link_);
+    std::string address = std::exchange(leader_address_, {});
+    if (address.empty()) address = addresses[next_coordinator_index_++ % addresses.size()];
+    coordinator_link_ = links_.dial(NodeId::none, address).get_id();
+    dial_timer_->start_at(runtime_.now() + connect_timeout_);
+    connect_timeout_ = std::min(connect_timeout_ * 5 / 4, max_connect_timeout);
+  }
+
+  void redial_after(Duration delay) {
+    hang_up(coordinator_link_);
+    is_registered_ = false;
+    pending_configs_.clear();
+    dial_timer_->start_at(runtime_.now() + delay);
+  }
+
+  void send_registration() { send(RegisterNode{self_, get_known_version(), view_.is_initialized()}); }
+
+  /// Asks the next merger, and abandons the previous request.
+  void fetch_view() {
+    hang_up(merger_link_);
+    fetch_timer_->start_at(runtime_.now() +
+                           (view_.is_initialized() ? refresh_interval : first_fetch_interval));
+    if (is_registered_ || cache_.mergers.empty()) return;
+    const auto get_next_merger = [this] {
+      return &cache_.mergers[next_merger_index_++ % cache_.mergers.size()];
+    };
+    const DirectoryCache::Merger* merger = get_next_merger();
+    if (merger->id == self_.id) merger = get_next_merger();
+    if (merger->id != self_.id) merger_link_ = links_.dial(merger->id, merger->peer_address).get_id();
+  }
+
+  void handle_link_up(Link& link) {
+    if (link.get_id() == merger_link_) {
+      ViewVersion min_version = get_known_version();
+      if (view_.is_initialized()) ++min_version.number;
+      link.send(FetchView{min_version});
+    } else if (link.get_id() == coordinator_link_) {
+      connect_timeout_ = min_connect_timeout;
+      dial_timer_->start_at(runtime_.now() + registration_timeout);
+      send_registration();
+    }
+  }
+
+  void handle_link_down(const Link& link) {
+    if (link.get_id() != coordinator_link_) return;
+    if (is_registered_) spdlog::info("lost the link to the active coordinator");
+    redial_after(redirect_delay);
+  }
+
+  void handle_frame(Link& link, const Frame& frame) {
+    if (link.get_id() == coordinator_link_) {
+      dispatch_frame<RedirectNode, ChannelConfigNotice, DirectoryUpdate, OpenChannelReply, FetchView,
+                     DrainNode, MovePublisher>(
+          frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
+    } else if (frame.type == DirectoryUpdate::type) {
+      auto update = decode<DirectoryUpdate>(frame.body);
+      hang_up(merger_link_);
+      // The channel may be live by now. Without its configuration, a merger cannot create a second, empty
+      // log.
+      for (ChannelEntry& channel : update.channels) {
+        if (channel.state == ChannelState::starting) channel.config.reset();
+      }
+      // While registered, the view must stay at the version to which the coordinator's next delta applies.
+      if (!is_registered_ && update.is_snapshot && is_acceptable(update.version))
+        apply_update(std::move(update));
+    }
+  }
+
+  void handle_message(RedirectNode redirect) {
+    if (redirect.rejection != last_rejection_ && !redirect.rejection.empty()) {
+      spdlog::error("the coordinator rejects this node: {}", redirect.rejection);
+      last_rejection_ = redirect.rejection;
+    }
+    leader_address_ = std::move(redirect.leader_address);
+    redial_after(leader_address_.empty() ? retry_delay : redirect_delay);
+    if (redirect.is_lost && options_.on_lost) options_.on_lost();
+  }
+
+  void handle_message(ChannelConfigNotice notice) {
+    pending_configs_[notice.channel] = std::move(notice.config);
+  }
+
+  void handle_message(DrainNode) {
+    if (options_.on_drain_request) options_.on_drain_request();
+  }
+
+  void handle_message(const MovePublisher& move) const {
+    if (handlers_.on_publisher_move) handlers_.on_publisher_move(move.channel, move.address);
+  }
+
+  void handle_message(const FetchView& request) { send_view(*links_.find(coordinator_link_), request); }
+
+  void handle_message(DirectoryUpdate update) {
+    if (!is_acceptable(update.version)) {
+      spdlog::warn(
+          "ignored a directory: cluster_id={:x} version={}; this node has cluster_id={:x} version={}",
+          update.version.cluster_id, update.version.number, get_known_version().cluster_id,
+          get_known_version().number);
+      redial_after(retry_delay);
+      return;
+    }
+    for (ChannelEntry& channel : update.channels) {
+      if (auto config = pending_configs_.extract(channel.id)) channel.config = std::move(config.mapped());
+    }
+    if (!is_registered_) complete_registration();
+    apply_update(std::move(update));
+  }
+
+  void handle_message(OpenChannelReply reply) {
+    if (auto open = opens_.extract(reply.serial)) open.mapped().on_open(std::move(reply.result));
+  }
+
+  void complete_registration() {
+    is_registered_ = true;
+    last_rejection_.clear();
+    dial_timer_->cancel();
+    hang_up(merger_link_);
+    for (const auto& [channel, report] : reports_) send(ReportChannel{report});
+    for (const auto& [serial, open] : opens_) send(open.message);
+  }
+
+  bool is_acceptable(ViewVersion version) const {
+    const ViewVersion known = get_known_version();
+    return known.cluster_id == 0 ||
+           (version.cluster_id == known.cluster_id && version.number >= known.number);
+  }
+
+  void apply_update(DirectoryUpdate update) {
+    const bool has_block_change =
+        update.is_snapshot || !update.blocks.empty() || !update.removed_blocks.empty();
+    const ViewChanges changes = view_.apply_update(std::move(update));
+    // The cluster id is durable before any handler stores data of that cluster.
+    if (!changes.nodes.empty() || cache_.version.cluster_id == 0) update_cache();
+    if (has_block_change && handlers_.on_block_change) handlers_.on_block_change();
+    for (const NodeId node : changes.nodes) {
+      if (handlers_.on_node_change) handlers_.on_node_change(node);
+    }
+    for (const ChannelId channel : changes.channels) {
+      if (handlers_.on_channel_change) handlers_.on_channel_change(channel);
+    }
+    const NodeEntry* self = view_.find_node(self_.id);
+    if (self != nullptr && self->state == NodeState::lost && options_.on_lost) options_.on_lost();
+  }
+
+  void update_cache() {
+    DirectoryCache cache{.version = view_.get_version()};
+    for (const auto& [id, node] : view_.get_nodes()) {
+      if (node.role == Role::merger) cache.mergers.push_back({id, node.peer_address});
+    }
+    // Storing costs two disk syncs, so a removed merger alone is not worth it.
+    const auto is_cached = [this](const DirectoryCache::Merger& merger) {
+      return std::find(cache_.mergers.begin(), cache_.mergers.end(), merger) != cache_.mergers.end();
+    };
+    const bool must_store =
+        cache_.version.cluster_id == 0 || !std::all_of(cache.mergers.begin(), cache.mergers.end(), is_cached);
+    cache_ = std::move(cache);
+    if (must_store && options_.store_cache) options_.store_cache(encode_directory_cache(cache_));
+  }
+
+  void expire_opens() {
+    while (!opens_.empty() && opens_.begin()->second.deadline <= runtime_.now()) {
+      const auto open = opens_.extract(opens_.begin());
+      open.mapped().on_open(Error{
+          .code = ErrorCode::unavailable,
+          .message =
+              fmt::format("no coordinator admitted the channel within timeout_ms={}", open_timeout / 1ms),
+          .retry_after = retry_delay});
+    }
+    if (!opens_.empty()) open_timer_->start_at(opens_.begin()->second.deadline);
+  }
+
+  Runtime& runtime_;
+  DirectoryClientOptions options_;
+  DirectoryCache cache_;
+  DirectoryView view_;
+  NodeEntry self_;
+  Handlers handlers_;
+
+  LinkPool links_;
+  LinkId coordinator_link_ = LinkId::none;
+  LinkId merger_link_ = LinkId::none;
+  /// The coordinator link has delivered the directory.
+  bool is_registered_ = false;
+  std::string leader_address_;
+  std::string last_rejection_;
+  uint64_t next_coordinator_index_ = 0;
+  uint64_t next_merger_index_ = 0;
+  Duration connect_timeout_ = min_connect_timeout;
+
+  std::map<ChannelId, ChannelConfig> pending_configs_;
+  std::map<ChannelId, ChannelReport> reports_;
+  /// By serial, which is also the order of their deadlines.
+  std::map<uint64_t, PendingOpen> opens_;
+  uint64_t last_open_serial_ = 0;
+
+  std::unique_ptr<Timer> dial_timer_;
+  std::unique_ptr<Timer> fetch_timer_;
+  std::unique_ptr<Timer> open_timer_;
+  std::optional<PeriodicTimer> load_timer_;
+};
+
+DirectoryClient::DirectoryClient(Runtime& runtime, DirectoryClientOptions options)
+    : impl_(std::make_unique<Impl>(runtime, std::move(options))) {}
+
+DirectoryClient::~DirectoryClient() = default;
+
+void DirectoryClient::start(const NodeEntry& self, Handlers handlers) {
+  impl_->start(self, std::move(handlers));
+}
+
+const NodeEntry& DirectoryClient::get_self() const { return impl_->get_self(); }
+
+NodeId DirectoryClient::get_self_id() const { return impl_->get_self_id(); }
+
+const std::map<NodeId, NodeEntry>& DirectoryClient::get_nodes() const {
+  return impl_->get_view().get_nodes();
+}
+
+const std::map<ChannelId, ChannelEntry>& DirectoryClient::get_channels() const {
+  return impl_->get_view().get_channels();
+}
+
+const ChannelEntry* DirectoryClient::find_channel_by_name(const std::string& name) const {
+  return impl_->get_view().find_channel_by_name(name);
+}
+
+bool DirectoryClient::is_channel_removed(ChannelId channel) const {
+  return impl_->is_channel_removed(channel);
+}
+
+const std::set<AccessBlock>& DirectoryClient::get_blocks() const { return impl_->get_view().get_blocks(); }
+
+uint64_t DirectoryClient::get_cluster_id() const { return impl_->get_view().get_version().cluster_id; }
+
+bool DirectoryClient::is_coordinator_reachable() const { return impl_->is_registered(); }
+
+bool DirectoryClient::is_coordinator_responsive() const { return impl_->is_coordinator_responsive(); }
+
+void DirectoryClient::open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+                                   OpenHandler on_open) {
+  impl_->open_channel({.request = request, .lost_incarnation = lost_incarnation}, std::move(on_open));
+}
+
+void DirectoryClient::raise_reservation(ChannelId channel, const ChannelRequest& request,
+                                        OpenHandler on_raise) {
+  impl_->open_channel({.request = request, .raised_incarnation = channel}, std::move(on_raise));
+}
+
+void DirectoryClient::report_channel(const ChannelReport& report) { impl_->report_channel(report); }
+
+void DirectoryClient::withdraw_report(ChannelId channel) { impl_->withdraw_report(channel); }
+
+void DirectoryClient::announce_drain() { impl_->announce_drain(); }
+
+bool DirectoryClient::serve_cached_view(Link& link, const Frame& frame) {
+  return dispatch_frame<FetchView>(frame, [&](const FetchView& request) { impl_->send_view(link, request); });
+}
+
+}  // namespace tracksplit

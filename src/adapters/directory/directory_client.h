@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "adapters/directory/directory.h"
+#include "base/net/runtime.h"
+
+namespace tracksplit {
+
+struct DirectoryClientOptions {
+  /// The identity of this node's data directory.
+  NodeId self_id = NodeId::none;
+  /// "host:port" of each coordinator's peer port.
+  std::vector<std::string> coordinator_addresses;
+  /// The last value that an earlier process on this data directory passed to `store_cache`, or empty.
+  Bytes cache;
+  /// Must replace the stored cache atomically and durably before it returns. It is called when the node first
+  /// joins a cluster, and afterwards only when the set of mergers or their addresses change.
+  std::function<void(const Bytes&)> store_cache;
+  /// An operator has asked this node to drain.
+  std::function<void()> on_drain_request;
+  /// This node was declared lost, which is final. It may be called more than once.
+  std::function<void()> on_lost;
+};
+
+/// Follows the directory of the active coordinator: one snapshot, then deltas. While no coordinator is
+/// reachable it fetches newer views from mergers. It binds to the first cluster that it joins and ignores the
+/// directory of any other.
+///
+/// A processor's view holds only its own entry and the lost mergers. Links to mergers identify themselves
+/// with a random id and Role::coordinator, so that they are never mistaken for the node's data links.
+class DirectoryClient final : public Directory {
+ public:
+  /// Throws std::runtime_error if `options.cache` is damaged or has an unknown format version.
+  DirectoryClient(Runtime& runtime, DirectoryClientOptions options);
+  ~DirectoryClient() override;
+
+  void start(const NodeEntry& self, Handlers handlers) override;
+  NodeId get_self_id() const override;
+  const std::map<NodeId, NodeEntry>& get_nodes() const override;
+  const std::map<ChannelId, ChannelEntry>& get_channels() const override;
+  const ChannelEntry* find_channel_by_name(const std::string& name) const override;
+  bool is_channel_removed(ChannelId channel) const override;
+  const std::set<AccessBlock>& get_blocks() const override;
+  uint64_t get_cluster_id() const override;
+  bool is_coordinator_reachable() const override;
+  bool is_coordinator_responsive() const override;
+  void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+                    OpenHandler on_open) override;
+  void raise_reservation(ChannelId channel, const ChannelRequest& request, OpenHandler on_raise) override;
+  void report_channel(const ChannelReport& report) override;
+  void withdraw_report(ChannelId channel) override;
+  void announce_drain() override;
+  bool serve_cached_view(Link& link, const Frame& frame) override;
+
+  /// The entry that was passed to start().
+  const NodeEntry& get_self() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,109 @@
+#include "adapters/directory/directory_view.h"
+
+namespace tracksplit {
+namespace {
+
+/// Returns the keys of `current` that no element of `entries` has.
+template <class Id, class Entry>
+std::vector<Id> list_absent_ids(const std::map<Id, Entry>& current, const std::vector<Entry>& entries) {
+  std::set<Id> present;
+  for (const Entry& entry : entries) present.insert(entry.id);
+  std::vector<Id> absent;
+  for (const auto& [id, entry] : current) {
+    if (!present.contains(id)) absent.push_back(id);
+  }
+  return absent;
+}
+
+}  // namespace
+
+ViewChanges DirectoryView::apply_update(DirectoryUpdate update) {
+  version_ = update.version;
+  next_channel_id_ = update.next_channel_id;
+  if (update.is_snapshot) {
+    update.removed_nodes = list_absent_ids(nodes_, update.nodes);
+    update.removed_channels = list_absent_ids(channels_, update.channels);
+    blocks_.clear();
+  }
+  blocks_.insert(update.blocks.begin(), update.blocks.end());
+  for (const AccessBlock& block : update.removed_blocks) blocks_.erase(block);
+  ViewChanges changes;
+  for (NodeEntry& node : update.nodes) {
+    const NodeId id = node.id;
+    if (put_node(std::move(node))) changes.nodes.push_back(id);
+  }
+  for (const NodeId id : update.removed_nodes) {
+    if (erase_node(id)) changes.nodes.push_back(id);
+  }
+  for (ChannelEntry& channel : update.channels) {
+    const ChannelId id = channel.id;
+    if (put_channel(std::move(channel))) changes.channels.push_back(id);
+  }
+  for (const ChannelId id : update.removed_channels) {
+    if (erase_channel(id)) changes.channels.push_back(id);
+  }
+  return changes;
+}
+
+DirectoryUpdate DirectoryView::make_snapshot() const {
+  DirectoryUpdate snapshot{.version = version_, .next_channel_id = next_channel_id_, .is_snapshot = true};
+  for (const auto& [id, node] : nodes_) snapshot.nodes.push_back(node);
+  for (const auto& [id, channel] : channels_) snapshot.channels.push_back(channel);
+  snapshot.blocks.assign(blocks_.begin(), blocks_.end());
+  return snapshot;
+}
+
+const NodeEntry* DirectoryView::find_node(NodeId id) const {
+  const auto found = nodes_.find(id);
+  return found == nodes_.end() ? nullptr : &found->second;
+}
+
+const ChannelEntry* DirectoryView::find_channel(ChannelId id) const {
+  const auto found = channels_.find(id);
+  return found == channels_.end() ? nullptr : &found->second;
+}
+
+const ChannelEntry* DirectoryView::find_channel_by_name(const std::string& name) const {
+  const auto found = incarnations_.find(name);
+  return found == incarnations_.end() ? nullptr : find_channel(*found->second.rbegin());
+}
+
+bool DirectoryView::put_node(NodeEntry node) {
+  NodeEntry& stored = nodes_[node.id];
+  if (stored == node) return false;
+  stored = std::move(node);
+  return true;
+}
+
+bool DirectoryView::put_channel(ChannelEntry channel) {
+  const auto [position, is_new] = channels_.try_emplace(channel.id);
+  ChannelEntry& stored = position->second;
+  if (is_new) {
+    incarnations_[channel.name].insert(channel.id);
+  } else {
+    // The name and the configuration of an incarnation never change.
+    channel.name = stored.name;
+    if (!channel.config) channel.config = stored.config;
+    if (stored == channel) return false;
+  }
+  stored = std::move(channel);
+  return true;
+}
+
+bool DirectoryView::set_blocked(const AccessBlock& block, bool is_blocked) {
+  return is_blocked ? blocks_.insert(block).second : blocks_.erase(block) != 0;
+}
+
+bool DirectoryView::erase_node(NodeId id) { return nodes_.erase(id) != 0; }
+
+bool DirectoryView::erase_channel(ChannelId id) {
+  const auto found = channels_.find(id);
+  if (found == channels_.end()) return false;
+  const auto incarnations = incarnations_.find(found->second.name);
+  incarnations->second.erase(id);
+  if (incarnations->second.empty()) incarnations_.erase(incarnations);
+  channels_.erase(found);
+  return true;
+}
+
+}  // namespace tracksplit

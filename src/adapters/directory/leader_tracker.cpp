@@ -1,0 +1,228 @@
+#include "adapters/directory/leader_tracker.h"
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration min_retry_delay = 10ms;
+constexpr Duration max_retry_delay = 160ms;
+/// An unused link stays open for this long, so that short-lived users do not reconnect each time.
+constexpr Duration unused_link_timeout = 5s;
+
+}  // namespace
+
+LeaderTracker::LeaderTracker(Runtime& runtime, const Directory& directory, LinkPool& links, Handlers handlers)
+    : runtime_(runtime),
+      directory_(directory),
+      links_(links),
+      handlers_(std::move(handlers)),
+      hang_up_timer_(runtime, 1s, [this] { hang_up_unused_links(); }) {}
+
+void LeaderTracker::track(ChannelId channel) {
+  Channel& state = channels_[channel];
+  if (state.user_count++ != 0) return;
+  state.retry_timer = runtime_.create_timer([this, channel] { offer_leader(channel); });
+  state.tracking_start_time = runtime_.get_observed_time();
+  mark_leaderless(state);
+  update_members(channel, state);
+}
+
+void LeaderTracker::untrack(ChannelId channel) {
+  Channel* state = find_channel(channel);
+  if (state == nullptr || --state->user_count != 0) return;
+  for (const NodeId node : state->members) remove_member(channel, node);
+  channels_.erase(channel);
+}
+
+Link* LeaderTracker::find_leader_link(ChannelId channel) const {
+  const auto found = channels_.find(channel);
+  return found == channels_.end() ? nullptr : found->second.leader_link;
+}
+
+void LeaderTracker::confirm_leader(ChannelId channel) {
+  Channel* state = find_channel(channel);
+  if (state == nullptr || state->leader_link == nullptr) return;
+  state->is_confirmed = true;
+  state->leaderless_since.reset();
+  state->retry_delay = {};
+}
+
+void LeaderTracker::report_unavailable(ChannelId channel) {
+  Channel* state = find_channel(channel);
+  if (state == nullptr || state->leader_link == nullptr) return;
+  state->retry_delay = std::clamp(state->retry_delay * 2, min_retry_delay, max_retry_delay);
+  state->retry_timer->start_at(runtime_.now() + state->retry_delay);
+  withdraw_leader(channel, state->leader_link);
+}
+
+ChannelOutage LeaderTracker::describe_outage(ChannelId id, Duration stall_time) const {
+  const Channel& channel = channels_.at(id);
+  const Instant now = runtime_.get_observed_time();
+  ChannelOutage outage{.stall_time = std::min(stall_time, now - channel.tracking_start_time)};
+  outage.is_coordinator_responsive = directory_.is_coordinator_responsive();
+  outage.has_responsive_link = links_.has_responsive_link();
+  if (channel.leaderless_since) {
+    outage.leaderless_time = std::min(now - *channel.leaderless_since, stall_time);
+  } else if (!channel.leader_link->is_up_both_ways()) {
+    outage.leaderless_time = stall_time;
+  }
+  for (const NodeId node : channel.members) {
+    const Member& member = members_.at(node);
+    if (member.link != nullptr && member.link->is_up_both_ways()) {
+      ++outage.reachable_count;
+      if (!member.link->is_quiet()) ++outage.responsive_count;
+      if (member.reconnect_time && now - *member.reconnect_time < links_.get_timing().close_timeout)
+        ++outage.restarted_count;
+      continue;
+    }
+    outage.unreachable_mergers.push_back(node);
+    const NodeEntry* entry = directory_.find_node(node);
+    outage.is_disputed |=
+        entry != nullptr && entry->state != NodeState::down && entry->state != NodeState::lost;
+  }
+  return outage;
+}
+
+// Clients that moved because a lagging merger looked cut off would cost it resent units and replays.
+bool LeaderTracker::handle_frame(Link& link, const Frame& frame) {
+  return dispatch_frame<LeaderNotice>(frame, [this](const LeaderNotice& notice) { handle_notice(notice); }) ||
+         dispatch_frame<MergerLag>(
+             frame, [&](const MergerLag& message) { links_.set_peer_lagging(link, message.is_lagging); });
+}
+
+void LeaderTracker::handle_link_up(Link& link) {
+  Member* member = find_member(link);
+  if (member == nullptr) return;
+  if (!std::exchange(member->is_watching, true)) {
+    if (std::exchange(member->has_been_connected, true))
+      member->reconnect_time = runtime_.get_observed_time();
+    for (const ChannelId id : member->channels) link.send(WatchLeader{id});
+  }
+  // A copy, because handlers may untrack channels.
+  for (const ChannelId id : std::set(member->channels)) {
+    Channel* channel = find_channel(id);
+    if (channel == nullptr || channel->leader != link.get_peer()) continue;
+    if (channel->is_confirmed) channel->leaderless_since.reset();
+    offer_leader(id);
+  }
+}
+
+void LeaderTracker::handle_link_down(Link& link, LinkLoss loss) {
+  Member* member = find_member(link);
+  if (member == nullptr) return;
+  if (loss == LinkLoss::closed) member->is_watching = false;
+  for (const ChannelId id : std::set(member->channels)) {
+    Channel* channel = find_channel(id);
+    if (channel == nullptr || channel->leader_link != &link) continue;
+    // A silent link loses no message, so its streams stay open until another leader is announced.
+    loss == LinkLoss::closed ? withdraw_leader(id, nullptr)
+                             : mark_leaderless(*channel, links_.get_timing().silence_timeout);
+  }
+}
+
+void LeaderTracker::handle_channel_change(ChannelId channel) {
+  if (Channel* state = find_channel(channel)) update_members(channel, *state);
+}
+
+void LeaderTracker::handle_node_change(NodeId node) {
+  if (const auto found = members_.find(node); found != members_.end()) dial_member(node, found->second);
+}
+
+LeaderTracker::Channel* LeaderTracker::find_channel(ChannelId id) {
+  const auto found = channels_.find(id);
+  return found == channels_.end() ? nullptr : &found->second;
+}
+
+LeaderTracker::Member* LeaderTracker::find_member(const Link& link) {
+  const auto found = members_.find(link.get_peer());
+  return found != members_.end() && found->second.link == &link ? &found->second : nullptr;
+}
+
+void LeaderTracker::update_members(ChannelId id, Channel& channel) {
+  std::set<NodeId> members;
+  if (const ChannelEntry* entry = directory_.find_channel(id)) {
+    members.insert(entry->replicas.begin(), entry->replicas.end());
+    members.insert(entry->retiring.begin(), entry->retiring.end());
+  }
+  // The directory view may lag behind the channel's membership.
+  if (channel.leader != NodeId::none) members.insert(channel.leader);
+  for (const NodeId node : channel.members) {
+    if (!members.contains(node)) remove_member(id, node);
+  }
+  for (const NodeId node : members) {
+    if (!channel.members.contains(node)) add_member(id, node);
+  }
+  channel.members = std::move(members);
+}
+
+void LeaderTracker::add_member(ChannelId id, NodeId node) {
+  Member& member = members_[node];
+  member.channels.insert(id);
+  if (member.link == nullptr) dial_member(node, member);
+  if (member.is_watching) member.link->send(WatchLeader{id});
+}
+
+void LeaderTracker::remove_member(ChannelId id, NodeId node) {
+  Member& member = members_.at(node);
+  member.channels.erase(id);
+  member.unused_since = runtime_.now();
+  if (member.is_watching) member.link->send(UnwatchLeader{id});
+}
+
+void LeaderTracker::dial_member(NodeId node, Member& member) {
+  if (const NodeEntry* entry = directory_.find_node(node)) {
+    member.link = &links_.dial(node, entry->peer_address);
+  }
+}
+
+void LeaderTracker::hang_up_unused_links() {
+  std::erase_if(members_, [this](const auto& item) {
+    const Member& member = item.second;
+    if (!member.channels.empty() || runtime_.now() - member.unused_since < unused_link_timeout) return false;
+    if (member.link != nullptr) links_.hang_up(member.link->get_id());
+    return true;
+  });
+}
+
+void LeaderTracker::handle_notice(const LeaderNotice& notice) {
+  Channel* channel = find_channel(notice.channel);
+  if (channel == nullptr || notice.leader == NodeId::none) return;
+  // The last copy of a log leads without an election, so it may not know the term of its predecessor.
+  const ChannelEntry* entry = directory_.find_channel(notice.channel);
+  const bool is_last_copy = entry != nullptr && entry->replicas == std::vector{notice.leader};
+  if (notice.term < channel->term && !is_last_copy) return;
+  if (notice.term > channel->term ||
+      (channel->leader != notice.leader && (is_last_copy || channel->leader == NodeId::none))) {
+    channel->term = notice.term;
+    channel->leader = notice.leader;
+    channel->retry_delay = {};
+    update_members(notice.channel, *channel);
+    if (channel->leader_link != nullptr) withdraw_leader(notice.channel, channel->leader_link);
+  }
+  offer_leader(notice.channel);
+}
+
+void LeaderTracker::offer_leader(ChannelId id) {
+  Channel* channel = find_channel(id);
+  if (channel == nullptr || channel->leader_link != nullptr || channel->leader == NodeId::none) return;
+  const Member& member = members_.at(channel->leader);
+  if (!member.is_watching || !member.link->is_up()) return;
+  channel->retry_timer->cancel();
+  channel->leader_link = member.link;
+  handlers_.on_leader(id, *member.link);
+}
+
+void LeaderTracker::withdraw_leader(ChannelId id, Link* open_link) {
+  Channel& channel = channels_.at(id);
+  channel.leader_link = nullptr;
+  channel.is_confirmed = false;
+  mark_leaderless(channel);
+  handlers_.on_leader_lost(id, open_link);
+}
+
+void LeaderTracker::mark_leaderless(Channel& channel, Duration age) {
+  if (!channel.leaderless_since) channel.leaderless_since = runtime_.get_observed_time() - age;
+}
+
+}  // namespace tracksplit

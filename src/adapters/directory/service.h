@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/core/token_verdict.h"
+
+namespace tracksplit {
+
+/// Judges `token` on `channel`, apart from revocations, which the directory has. Thread-safe.
+using TokenCheck = std::function<TokenVerdict(std::string_view channel, std::string_view token)>;
+
+/// What every role needs to know about its own node.
+struct NodeOptions {
+  std::string name;
+  std::string zone;
+  /// "host:port" of the peer port; port 0 picks a free one.
+  std::string listen_address = "127.0.0.1:0";
+  /// The host that other nodes and clients dial; empty uses the bound host.
+  std::string advertised_host;
+  /// For an ingest's publishers, an edge's viewers, or a coordinator's admin requests, whose channel is
+  /// empty. Null allows everyone.
+  TokenCheck check_token;
+
+  /// Returns nothing if the node requires no tokens.
+  std::optional<TokenVerdict> judge_token(std::string_view channel, std::string_view token) const {
+    return check_token ? std::optional(check_token(channel, token)) : std::nullopt;
+  }
+  std::optional<std::string> find_token_refusal(std::string_view channel, std::string_view token) const {
+    return check_token ? check_token(channel, token).refusal : std::nullopt;
+  }
+  std::string get_advertised_address(const std::string& bound_address) const {
+    if (advertised_host.empty()) return bound_address;
+    return advertised_host + bound_address.substr(bound_address.rfind(':'));
+  }
+};
+
+/// A running role. It serves from construction to destruction.
+class Service {
+ public:
+  virtual ~Service() = default;
+  /// Moves this node's work elsewhere, then calls `on_drained` once.
+  virtual void drain(std::function<void()> on_drained) = 0;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,63 @@
+#pragma once
+
+// The stages of the default pipeline for MediaFormat::h264_aac. docs/stages.md gives the measured costs from
+// which the reservations here come.
+
+#include "base/core/channel_config.h"
+
+namespace tracksplit {
+
+inline constexpr std::string_view untranslated_stage_kind = "untranslated";
+inline constexpr std::string_view transcribe_stage_kind = "transcribe";
+
+/// A bundled stage that has had no input for this long stops waiting for the units that it looks ahead to.
+inline constexpr Duration media_stage_idle_timeout = 400ms;
+inline constexpr Duration media_stage_max_latency = media_stage_idle_timeout + 100ms;
+
+inline constexpr Duration face_blur_cpu_per_megapixel = 13ms;
+/// 1080p at 60 frames/s. Decoding and detection share one thread, which sets the limit.
+inline constexpr uint32_t face_blur_max_megapixels_per_second = 126;
+
+inline StageConfig get_face_blur_config() {
+  return {
+      .kind = "face_blur", .cpu_per_unit = 6500us, .max_latency = media_stage_max_latency, .privacy = true};
+}
+
+inline StageConfig get_denoise_config() {
+  return {.kind = "denoise", .cpu_per_unit = 700us, .max_latency = media_stage_max_latency};
+}
+
+inline StageConfig get_transcribe_config() {
+  return {.kind = std::string(transcribe_stage_kind),
+          .cpu_per_unit = 4300us,
+          .max_latency = media_stage_max_latency};
+}
+
+inline StageConfig get_captions_config() {
+  return {.kind = "captions", .cpu_per_unit = 50us, .max_latency = media_stage_max_latency};
+}
+
+/// Translates English into Spanish. Its input has not passed `denoise`, which would add recognition errors.
+inline StageConfig get_translate_config() {
+  return {.kind = "translate",
+          .parameters = R"({"suppression_db":15})",
+          .cpu_per_unit = 700us,
+          .max_latency = media_stage_max_latency};
+}
+
+inline bool reads_transcripts(const StageConfig& stage) {
+  return stage.kind == get_captions_config().kind || stage.kind == get_translate_config().kind;
+}
+
+inline bool is_bundled_program(const StageConfig& stage) {
+  return reads_transcripts(stage) || stage.kind == transcribe_stage_kind ||
+         stage.kind == get_denoise_config().kind || stage.kind == get_face_blur_config().kind ||
+         stage.kind == "detect_faces" || stage.kind == "render";
+}
+
+/// For a language that has no translator.
+inline StageConfig get_untranslated_config() {
+  return {.kind = std::string(untranslated_stage_kind), .max_latency = 10ms};
+}
+
+}  // namespace tracksplit

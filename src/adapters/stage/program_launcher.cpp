@@ -1,0 +1,124 @@
+#include "adapters/stage/program_launcher.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "adapters/stage/external_protocol.h"
+#include "base/security/sandbox.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration reap_interval = 100ms;
+constexpr size_t max_kind_size = 64;
+
+bool is_valid_kind(const std::string& kind) {
+  return !kind.empty() && kind.size() <= max_kind_size &&
+         kind.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_-") == std::string::npos;
+}
+
+}  // namespace
+
+std::pair<UniqueDescriptor, UniqueDescriptor> create_program_sockets() {
+  std::array<int, 2> ends{};
+  check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  UniqueDescriptor own_end(ends[0]);
+  UniqueDescriptor program_end(ends[1]);
+  check_system_call(fcntl(own_end.get(), F_SETFL, O_NONBLOCK), "fcntl");
+  return {std::move(own_end), std::move(program_end)};
+}
+
+StageProgram::~StageProgram() { launcher_.kill_process(process_id_); }
+
+std::string StageProgram::describe_exit() const {
+  // WNOWAIT keeps the process id reserved until kill_process has used it.
+  siginfo_t info{};
+  if (waitid(P_PID, process_id_, &info, WEXITED | WNOHANG | WNOWAIT) != 0 || info.si_pid == 0) {
+    return "closed its standard output";
+  }
+  if (info.si_code == CLD_EXITED) return fmt::format("exited with status {}", info.si_status);
+  return fmt::format("was killed by signal {}", info.si_status);
+}
+
+ProgramLauncher::ProgramLauncher(Runtime& runtime, Poller& poller,
+                                 std::vector<std::filesystem::path> directories)
+    : runtime_(runtime),
+      poller_(poller),
+      directories_(std::move(directories)),
+      reap_timer_(runtime.create_timer([this] { reap_processes(); })) {}
+
+ProgramLauncher::~ProgramLauncher() {
+  for (const pid_t process_id : killed_process_ids_) waitpid(process_id, nullptr, 0);
+}
+
+std::unique_ptr<StageProgram> ProgramLauncher::start_program(const std::string& kind) {
+  return start_executable(find_program(kind));
+}
+
+std::unique_ptr<StageProgram> ProgramLauncher::start_executable(const std::filesystem::path& program) {
+  auto [own_end, program_end] = create_program_sockets();
+  const pid_t process_id = spawn_sandboxed(program, {}, program_end.get());
+  cpu_times_.emplace(process_id, 0);
+  return std::make_unique<StageProgram>(*this, process_id, std::move(own_end));
+}
+
+std::map<std::string, std::filesystem::path> ProgramLauncher::list_servers() const {
+  std::map<std::string, std::filesystem::path> servers;
+  for (const auto& directory : directories_) {
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+      const std::string name = entry.path().filename();
+      if (!name.starts_with(stage_server_prefix) || !entry.is_regular_file()) continue;
+      const std::string kind = name.substr(stage_server_prefix.size());
+      if (is_valid_kind(kind)) servers.try_emplace(kind, entry.path());
+    }
+  }
+  return servers;
+}
+
+std::chrono::nanoseconds ProgramLauncher::take_cpu_time() {
+  std::chrono::nanoseconds total{};
+  for (auto& [process_id, previous_time] : cpu_times_) {
+    clockid_t clock = 0;
+    timespec reading{};
+    if (clock_getcpuclockid(process_id, &clock) != 0 || clock_gettime(clock, &reading) != 0) continue;
+    const std::chrono::nanoseconds time = reading.tv_sec * 1s + reading.tv_nsec * 1ns;
+    total += time - std::exchange(previous_time, time);
+  }
+  return total;
+}
+
+std::filesystem::path ProgramLauncher::find_program(const std::string& kind) const {
+  if (!is_valid_kind(kind)) {
+    throw std::invalid_argument(
+        fmt::format("stage kind {:?} is not 1 to {} characters of a-z, 0-9, '_' and '-'",
+                    kind.substr(0, max_kind_size + 1), max_kind_size));
+  }
+  const std::string name = stage_program_prefix + kind;
+  std::vector<std::string> searched_directories;
+  for (const auto& directory : directories_) {
+    if (std::filesystem::is_regular_file(directory / name)) return directory / name;
+    searched_directories.push_back(directory.string());
+  }
+  throw std::invalid_argument(fmt::format("unknown stage kind {:?}: no program {} in [{}]", kind, name,
+                                          fmt::join(searched_directories, ", ")));
+}
+
+void ProgramLauncher::kill_process(pid_t process_id) {
+  kill(process_id, SIGKILL);
+  cpu_times_.erase(process_id);
+  killed_process_ids_.push_back(process_id);
+  if (!reap_timer_->is_running()) reap_timer_->start_at(runtime_.now() + reap_interval);
+}
+
+void ProgramLauncher::reap_processes() {
+  std::erase_if(killed_process_ids_,
+                [](pid_t process_id) { return waitpid(process_id, nullptr, WNOHANG) != 0; });
+  if (!killed_process_ids_.empty()) reap_timer_->start_at(runtime_.now() + reap_interval);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <map>
+#include <vector>
+
+#include "base/net/runtime.h"
+#include "base/net/socket.h"
+
+namespace tracksplit {
+
+class Poller;
+class ProgramLauncher;
+
+/// Returns a connected pair: a non-blocking socket for this process, and a blocking one for a program.
+std::pair<UniqueDescriptor, UniqueDescriptor> create_program_sockets();
+
+/// A running stage program. Destroying it kills the program without waiting for it.
+class StageProgram {
+ public:
+  StageProgram(ProgramLauncher& launcher, pid_t process_id, UniqueDescriptor socket)
+      : launcher_(launcher), process_id_(process_id), socket_(std::move(socket)) {}
+  StageProgram(const StageProgram&) = delete;
+  StageProgram& operator=(const StageProgram&) = delete;
+  ~StageProgram();
+
+  /// A non-blocking socket whose peer is the standard input and output of the program.
+  int get_socket() const { return socket_.get(); }
+  /// Returns a phrase such as "exited with status 1", for a program that has closed its output.
+  std::string describe_exit() const;
+
+ private:
+  ProgramLauncher& launcher_;
+  pid_t process_id_;
+  UniqueDescriptor socket_;
+};
+
+/// Starts stage programs and reaps them. It must outlive them. A peer names only the kind of a stage, so it
+/// can start nothing but the programs that the operator has put in `directories`.
+class ProgramLauncher {
+ public:
+  ProgramLauncher(Runtime& runtime, Poller& poller, std::vector<std::filesystem::path> directories);
+  ProgramLauncher(const ProgramLauncher&) = delete;
+  ProgramLauncher& operator=(const ProgramLauncher&) = delete;
+  ~ProgramLauncher();
+
+  /// Throws std::invalid_argument if `kind` has no program, and std::system_error if that cannot start.
+  std::unique_ptr<StageProgram> start_program(const std::string& kind);
+  std::unique_ptr<StageProgram> start_executable(const std::filesystem::path& program);
+  /// The stage servers in the directories, by kind.
+  std::map<std::string, std::filesystem::path> list_servers() const;
+  /// Returns the CPU time of the running programs since the previous call, without their child processes.
+  std::chrono::nanoseconds take_cpu_time();
+  Poller& get_poller() { return poller_; }
+
+ private:
+  friend class StageProgram;
+
+  std::filesystem::path find_program(const std::string& kind) const;
+  void kill_process(pid_t process_id);
+  void reap_processes();
+
+  Runtime& runtime_;
+  Poller& poller_;
+  const std::vector<std::filesystem::path> directories_;
+  /// The running programs, with their CPU time at the last call of take_cpu_time.
+  std::map<pid_t, std::chrono::nanoseconds> cpu_times_;
+  std::vector<pid_t> killed_process_ids_;
+  std::unique_ptr<Timer> reap_timer_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "adapters/stage/program_launcher.h"
+#include "base/core/unit.h"
+
+namespace tracksplit {
+
+/// A program that serves every lease of one stage kind on a processor, so that its model is loaded once, and
+/// before the first lease. It is restarted whenever it fails. docs/stages.md describes the protocol.
+class StageServer {
+ public:
+  enum class State : uint8_t { loading, ready, stopped };
+
+  /// `on_change` runs after each change of state, never inside this call.
+  StageServer(Runtime& runtime, ProgramLauncher& launcher, std::filesystem::path path, Source source,
+              std::function<void()> on_change);
+  StageServer(const StageServer&) = delete;
+  StageServer& operator=(const StageServer&) = delete;
+  ~StageServer();
+
+  State get_state() const { return state_; }
+  /// Returns a non-blocking socket on which the program serves one lease. Throws if it cannot.
+  UniqueDescriptor open_session();
+  void handle_answer() { last_answer_time_ = runtime_.get_observed_time(); }
+  /// A session has had no answer since `start_time`. Restarts the program if no other session has either.
+  void handle_session_timeout(Instant start_time);
+
+ private:
+  void start_program();
+  void read_output();
+  void stop_program(const std::string& cause);
+
+  Runtime& runtime_;
+  ProgramLauncher& launcher_;
+  const std::filesystem::path path_;
+  const Source source_;
+  const std::function<void()> on_change_;
+  State state_ = State::loading;
+  std::unique_ptr<StageProgram> program_;
+  /// Held until the program is ready: reading the start line through a buffer would discard them.
+  std::vector<UniqueDescriptor> waiting_sessions_;
+  /// The incomplete last line.
+  std::string output_;
+  std::string stop_cause_;
+  Instant last_answer_time_;
+  Duration restart_delay_;
+  std::unique_ptr<Timer> start_timer_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,178 @@
+#include "app/admin/admin_server.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "app/admin/channel_creation.h"
+#include "app/admin/cluster_client.h"
+#include "base/http/http_server.h"
+#include "base/security/access_token.h"
+#include "embedded/dashboard_css.h"
+#include "embedded/dashboard_js.h"
+#include "embedded/index_html.h"
+#include "embedded/openapi_json.h"
+
+namespace tracksplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t max_connection_count = 256;
+
+struct StaticFile {
+  std::string_view path;
+  const char* content_type;
+  std::string_view content;
+};
+
+constexpr StaticFile static_files[] = {
+    {"", "text/html; charset=utf-8", embedded::index_html},
+    {"dashboard.css", "text/css; charset=utf-8", embedded::dashboard_css},
+    {"dashboard.js", "text/javascript; charset=utf-8", embedded::dashboard_js},
+    {"openapi.json", "application/json", embedded::openapi_json}};
+
+HttpResponse make_response(unsigned status, const char* content_type, std::string_view content) {
+  return {
+      .status = status,
+      .content_type = content_type,
+      .headers = {{"Cache-Control", "no-store"},
+                  {"X-Content-Type-Options", "nosniff"},
+                  {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"}},
+      .body = {Bytes::copy_from(content)}};
+}
+
+HttpResponse make_json_response(unsigned status, const json& body) {
+  HttpResponse response = make_response(status, "application/json",
+                                        body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n");
+  if (status == 401) response.headers.emplace_back("WWW-Authenticate", "Bearer");
+  return response;
+}
+
+HttpResponse make_error_response(unsigned status, const std::string& message) {
+  return make_json_response(status, {{"error", message}});
+}
+
+unsigned get_http_status(AdminOutcome outcome) {
+  constexpr std::array<unsigned, 6> statuses{200, 400, 404, 409, 429, 503};
+  return statuses.at(std::min<size_t>(to_integer(outcome), statuses.size() - 1));
+}
+
+/// Accepts "localhost" and numeric loopback addresses, with or without a port.
+bool is_loopback_host(std::string_view host) {
+  if (host.starts_with("[::1]")) return true;
+  host = host.substr(0, host.find(':'));
+  return host == "localhost" ||
+         (host.starts_with("127.") && host.find_first_not_of("0123456789.") == host.npos);
+}
+
+}  // namespace
+
+class AdminServer::Impl {
+ public:
+  explicit Impl(AdminServerOptions options)
+      : options_(std::move(options)),
+        loop_({.tls = make_tls_context(TlsUsage::peer)}),
+        cluster_(loop_, options_.coordinator_addresses),
+        server_(loop_, options_.listen_address,
+                [this](auto id, const HttpRequest& request) { handle_request(id, request); },
+                {.max_connection_count = max_connection_count, .tls = make_tls_context(TlsUsage::server)}),
+        address_(server_.get_address()),
+        thread_([this] { loop_.run(); }) {}
+  ~Impl() { loop_.stop(); }
+  Impl(const Impl&) = delete;
+  Impl& operator=(const Impl&) = delete;
+
+  const std::string& get_address() const { return address_; }
+
+ private:
+  std::shared_ptr<TlsContext> make_tls_context(TlsUsage usage) const {
+    return options_.tls ? std::make_shared<TlsContext>(usage, *options_.tls) : nullptr;
+  }
+
+  void handle_request(HttpServer::RequestId id, const HttpRequest& request) {
+    const std::string first_segment = request.path.empty() ? "" : request.path.front();
+    const StaticFile* file = std::ranges::find(static_files, first_segment, &StaticFile::path);
+    if (file != std::end(static_files) && request.path.size() <= 1 && request.method == "GET") {
+      return server_.send_response(id, make_response(200, file->content_type, file->content));
+    }
+    if (const auto refusal = check_access(request)) return server_.send_response(id, *refusal);
+    ++pending_count_;
+    const auto on_result = [this, id](const AdminResult& result) {
+      --pending_count_;
+      server_.send_response(id, make_json_response(get_http_status(result.outcome), result.body));
+    };
+    try {
+      route_request(request, on_result);
+    } catch (const std::invalid_argument& error) {
+      on_result(make_admin_error(AdminOutcome::invalid_request, error.what()));
+    }
+  }
+
+  std::optional<HttpResponse> check_access(const HttpRequest& request) const {
+    const std::string host(request.get_header("host"));
+    if (options_.check_token) {
+      if (const auto refusal = options_.check_token("", request.get_bearer_token()).refusal)
+        return make_error_response(401, *refusal);
+    } else if (is_loopback_host(address_) && !is_loopback_host(host)) {
+      // Without tokens, this check and the next keep web pages in the operator's browser away from the API.
+      return make_error_response(403, "the Host header must be localhost or a loopback address");
+    } else if (const std::string origin(request.get_header("origin"));
+               !origin.empty() && origin != "http://" + host) {
+      return make_error_response(403, "requests from another origin are not allowed");
+    }
+    if (pending_count_ >= max_connection_count) return make_error_response(503, "too many pending requests");
+    return std::nullopt;
+  }
+
+  void route_request(const HttpRequest& request, const ClusterClient::Handler& on_result) {
+    // The third segment is a name.
+    std::vector<std::string> segments = request.path;
+    const std::string name = segments.size() > 2 ? std::exchange(segments[2], "{name}") : "";
+    const std::string route = fmt::format("{} /{}", request.method, fmt::join(segments, "/"));
+    if (route == "GET /v1/cluster") {
+      cluster_.get_cluster(on_result);
+    } else if (route == "GET /v1/nodes") {
+      cluster_.list_nodes(on_result);
+    } else if (route == "POST /v1/nodes/{name}/drain") {
+      cluster_.execute({AdminAction::drain_node, name}, on_result);
+    } else if (route == "DELETE /v1/nodes/{name}") {
+      cluster_.execute({AdminAction::remove_node, name}, on_result);
+    } else if (route == "GET /v1/channels") {
+      cluster_.list_channels(on_result);
+    } else if (route == "POST /v1/channels") {
+      cluster_.execute(parse_channel_creation(json::parse(request.body, nullptr, false)), on_result);
+    } else if (route == "GET /v1/channels/{name}") {
+      cluster_.inspect_channel(name, on_result);
+    } else if (route == "DELETE /v1/channels/{name}") {
+      cluster_.execute({AdminAction::stop_channel, name}, on_result);
+    } else if (route == "POST /v1/channels/{name}/end") {
+      cluster_.execute({AdminAction::end_channel, name}, on_result);
+    } else if (route == "POST /v1/channels/{name}/allow") {
+      cluster_.execute({AdminAction::allow_channel, name}, on_result);
+    } else if (route == "POST /v1/revocations/{name}") {
+      cluster_.execute({AdminAction::revoke_credential, get_revocation_id(name)}, on_result);
+    } else if (route == "DELETE /v1/revocations/{name}") {
+      cluster_.execute({AdminAction::allow_credential, get_revocation_id(name)}, on_result);
+    } else {
+      on_result(
+          make_admin_error(AdminOutcome::not_found, fmt::format("no route {:?}; see /openapi.json", route)));
+    }
+  }
+
+  AdminServerOptions options_;
+  EventLoop loop_;
+  ClusterClient cluster_;
+  HttpServer server_;
+  std::string address_;
+  size_t pending_count_ = 0;
+  std::jthread thread_;
+};
+
+AdminServer::AdminServer(AdminServerOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}
+
+AdminServer::~AdminServer() = default;
+
+const std::string& AdminServer::get_address() const { return impl_->get_address(); }
+
+}  // namespace tracksplit

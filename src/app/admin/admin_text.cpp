@@ -1,0 +1,156 @@
+#include "app/admin/admin_text.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+namespace tracksplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t shown_event_count = 10;
+constexpr size_t shown_name_count = 8;
+
+struct Column {
+  const char* heading;
+  const char* key;
+  /// Numbers are multiplied by it and shown with one decimal, unless it is zero.
+  double scale = 0;
+  /// Between the elements of an array.
+  const char* separator = ",";
+};
+
+/// Control characters are replaced, so that text from a node or a stage cannot drive the terminal.
+std::string format_value(const json& value, const char* separator = ",") {
+  if (value.is_array()) {
+    std::string text;
+    for (const json& element : value) text += (text.empty() ? "" : separator) + format_value(element);
+    return text.empty() ? "-" : text;
+  }
+  if (value.is_number_float()) return fmt::format("{:.2f}", value.get<double>());
+  if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
+  if (!value.is_string()) return value.is_null() ? "-" : value.dump();
+  auto text = value.get<std::string>();
+  std::ranges::replace_if(
+      text, [](unsigned char character) { return std::iscntrl(character) != 0; }, '?');
+  return text.empty() ? "-" : text;
+}
+
+std::string format_field(const json& object, const char* key) {
+  return format_value(object.value(key, json()));
+}
+
+std::string format_table(const json& rows, const std::vector<Column>& columns) {
+  std::vector<std::string> lines(rows.size() + 1);
+  for (const Column& column : columns) {
+    size_t width = 0;
+    for (const std::string& line : lines) width = std::max(width, line.empty() ? 0 : line.size() + 2);
+    for (std::string& line : lines) line.resize(width, ' ');
+    lines.front() += column.heading;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const json value = rows[index].value(column.key, json());
+      lines[index + 1] += column.scale != 0 && value.is_number()
+                              ? fmt::format("{:.1f}", value.get<double>() * column.scale)
+                              : format_value(value, column.separator);
+    }
+  }
+  return fmt::format("{}\n", fmt::join(lines, "\n"));
+}
+
+/// Returns a line with the first of `names`, or nothing if there is none.
+std::string format_names(const char* heading, const json& names) {
+  if (names.empty()) return "";
+  const size_t count = std::min(names.size(), shown_name_count);
+  return fmt::format("  ! {}: {}{}\n", heading,
+                     format_value(json(names.begin(), names.begin() + static_cast<ptrdiff_t>(count))),
+                     count < names.size() ? fmt::format(" and {} more", names.size() - count) : "");
+}
+
+}  // namespace
+
+std::string format_nodes(const json& body) {
+  json nodes = body.at("nodes");
+  std::sort(nodes.begin(), nodes.end(), [](const json& first, const json& second) {
+    return std::tie(first.at("role"), first.at("name")) < std::tie(second.at("role"), second.at("name"));
+  });
+  return format_table(nodes, {{"NODE", "name"},
+                              {"ROLE", "role"},
+                              {"STATE", "state"},
+                              {"ZONE", "zone"},
+                              {"ITEMS", "item_count"},
+                              {"REPLICAS", "replica_count"},
+                              {"RECOVERING", "recovering_replica_count"},
+                              {"LOAD %", "pressure", 100},
+                              {"PEER ADDRESS", "peer_address"},
+                              {"CLIENT ADDRESS", "client_address"}});
+}
+
+std::string format_cluster(const json& cluster) {
+  const json& gauges = cluster.at("gauges");
+  json pools = json::array();
+  for (const char* name : {"video", "audio"}) pools.emplace_back(cluster.at("pools").at(name))["name"] = name;
+  const json& events = cluster.at("events");
+  const json recent_events(events.end() - static_cast<ptrdiff_t>(std::min(events.size(), shown_event_count)),
+                           events.end());
+  return fmt::format(
+      "Channels: {} live, {} starting, {} in fallback, {} under-replicated, {} moving\n{}{}\n{}\n{}\n{}\n{}",
+      format_field(gauges, "live_channel_count"), format_field(gauges, "starting_channel_count"),
+      cluster.at("fallback_channels").size(), format_field(gauges, "under_replicated_channel_count"),
+      format_field(gauges, "moving_channel_count"),
+      format_names("in fallback", cluster.at("fallback_channels")),
+      format_names("lagging", cluster.at("lagging_channels")),
+      format_table(cluster.at("coordinators"),
+                   {{"COORDINATOR", "name"}, {"STATE", "state"}, {"ADDRESS", "address"}}),
+      format_table(pools, {{"POOL", "name"},
+                           {"NODES", "node_count"},
+                           {"RESERVED CORES", "reserved_cores"},
+                           {"USABLE CORES", "usable_cores"},
+                           {"TRACKS", "reserved_track_count"},
+                           {"MAX TRACKS", "usable_track_count"}}),
+      format_nodes(cluster), format_table(recent_events, {{"AGE S", "age_ms", 1e-3}, {"EVENT", "text"}}));
+}
+
+std::string format_channels(const json& body) {
+  std::string text = format_table(body.at("channels"), {{"CHANNEL", "name"},
+                                                        {"INCARNATION", "incarnation"},
+                                                        {"STATE", "state"},
+                                                        {"LANGUAGES", "languages"},
+                                                        {"LEADER", "leader"},
+                                                        {"REPLICAS", "replicas"},
+                                                        {"RETIRING", "retiring"}});
+  for (const auto& [label, key] :
+       {std::pair("Stopped channels", "stopped_channels"), {"Revoked tokens and keys", "revoked_ids"}}) {
+    if (!body.value(key, json()).empty()) text += fmt::format("\n{}: {}\n", label, format_field(body, key));
+  }
+  return text;
+}
+
+std::string format_channel_detail(const json& channel) {
+  std::string text = fmt::format("Channel {} (incarnation {}) is {}.\n", format_field(channel, "name"),
+                                 format_field(channel, "incarnation"), format_field(channel, "state"));
+  for (const json& finding : channel.at("diagnosis")) text += fmt::format("  ! {}\n", format_value(finding));
+  if (channel.at("diagnosis").empty()) text += "  No problem found.\n";
+  const auto append_table = [&](const char* key, const std::vector<Column>& columns) {
+    if (const json rows = channel.value(key, json()); !rows.empty())
+      text += '\n' + format_table(rows, columns);
+  };
+  append_table("tracks", {{"TRACK", "name"},
+                          {"PROCESSOR", "processor"},
+                          {.heading = "EPOCH", .key = "epoch", .separator = "."},
+                          {"WATERMARK S", "watermark_us", 1e-6},
+                          {"LAG MS", "lag_us", 1e-3},
+                          {"PENDING", "pending_count"},
+                          {"IN FALLBACK", "is_in_fallback"},
+                          {"FALLBACK UNITS", "fallback_count"}});
+  append_table("members",
+               {{"REPLICA", "name"}, {"STATE", "state"}, {"TERM", "term"}, {"COMMIT INDEX", "commit_index"}});
+  append_table("recent_moves", {{"AGE S", "age_ms", 1e-3},
+                                {"MOVED TRACK", "track"},
+                                {"FROM", "from"},
+                                {"TO", "to"},
+                                {"REASON", "reason"}});
+  return text;
+}
+
+}  // namespace tracksplit

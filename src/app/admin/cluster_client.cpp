@@ -1,0 +1,227 @@
+#include "app/admin/cluster_client.h"
+
+#include <fmt/format.h>
+
+#include "adapters/directory/control_link.h"
+#include "app/admin/channel_diagnosis.h"
+#include "app/admin/merger_activity.h"
+#include "base/net/status_query.h"
+
+namespace tracksplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration status_timeout = 2s;
+constexpr Duration standby_timeout = 100ms;
+constexpr Duration request_timeout = 10s;
+
+bool is_leader(const json& status) { return status.is_object() && status.value("is_leader", false); }
+
+/// A query to a node that the coordinator knows to have failed would only wait for its timeout.
+bool is_running(const json& node) { return node.at("state") == "up" || node.at("state") == "draining"; }
+
+json describe_coordinator(const std::string& address, const json& status) {
+  if (!status.is_object()) return {{"address", address}, {"name", nullptr}, {"state", "unreachable"}};
+  const char* state = is_leader(status)                 ? "active"
+                      : status.value("is_ready", false) ? "standby"
+                                                        : "not_ready";
+  return {{"address", address}, {"name", status.value("name", "")}, {"state", state}};
+}
+
+}  // namespace
+
+/// The connections of one step. Its timer ends it, at the timeout or as soon as it is complete.
+class ClusterClient::Operation {
+ public:
+  std::unique_ptr<Timer> timer;
+  std::vector<std::unique_ptr<StatusQuery>> queries;
+  Answers answers;
+  size_t answer_count = 0;
+  std::unique_ptr<LinkPool> links;
+  std::optional<AdminReply> reply;
+};
+
+AdminResult make_admin_error(AdminOutcome outcome, const std::string& message) {
+  return {outcome, {{"error", message}}};
+}
+
+ClusterClient::ClusterClient(Runtime& runtime, std::vector<std::string> coordinator_addresses)
+    : runtime_(runtime), coordinator_addresses_(std::move(coordinator_addresses)) {}
+
+ClusterClient::~ClusterClient() = default;
+
+void ClusterClient::get_cluster(const Handler& on_result) {
+  query_leader("", on_result, [this, on_result](json status) {
+    json cluster;
+    for (const char* key : {"cluster_id", "coordinators", "pools", "nodes", "counters", "gauges", "events"}) {
+      cluster[key] = std::move(status[key]);
+    }
+    std::vector<std::string> addresses;
+    for (json& node : cluster["nodes"]) {
+      if (node["role"] == "merger" && is_running(node)) addresses.push_back(node["peer_address"]);
+    }
+    query_statuses(addresses, "!", [on_result, cluster = std::move(cluster)](Answers answers) mutable {
+      add_merger_activity(cluster, std::move(answers.statuses));
+      on_result({.body = std::move(cluster)});
+    });
+  });
+}
+
+void ClusterClient::list_nodes(const Handler& on_result) {
+  get_cluster([on_result](AdminResult result) {
+    if (result.outcome == AdminOutcome::ok) result.body = {{"nodes", std::move(result.body["nodes"])}};
+    on_result(std::move(result));
+  });
+}
+
+void ClusterClient::list_channels(const Handler& on_result) {
+  query_leader("*", on_result, [on_result](json status) {
+    on_result({.body = {{"channels", std::move(status["channels"])},
+                        {"stopped_channels", std::move(status["stopped_channels"])},
+                        {"revoked_ids", std::move(status["revoked_ids"])}}});
+  });
+}
+
+void ClusterClient::inspect_channel(const std::string& name, const Handler& on_result) {
+  query_leader(name, on_result, [this, name, on_result](json status) {
+    std::vector<std::string> addresses;
+    for (json& node : status["nodes"]) {
+      if (node["role"] == "ingest" && is_running(node)) addresses.push_back(node["peer_address"]);
+    }
+    query_statuses(addresses, name, [=, this, status = std::move(status)](const Answers& answers) {
+      inspect_replicas(name, status, list_encoder_problems(answers.statuses), on_result);
+    });
+  });
+}
+
+void ClusterClient::inspect_replicas(const std::string& name, json status, std::vector<std::string> findings,
+                                     const Handler& on_result) {
+  json& channels = status["channels"];
+  if (channels.empty() || channels.back()["name"] != name) {
+    findings.insert(findings.begin(), fmt::format("no channel is named {:?}", name));
+    return on_result(make_admin_error(AdminOutcome::not_found, fmt::format("{}", fmt::join(findings, "; "))));
+  }
+  json channel = std::move(channels.back());
+  std::vector<std::string> names;
+  std::vector<std::string> addresses;
+  for (json& node : status["nodes"]) {
+    const auto is_listed = [&](const json& list) {
+      return std::count(list.begin(), list.end(), node["name"]) != 0;
+    };
+    if (!is_listed(channel["replicas"]) && !is_listed(channel["retiring"])) continue;
+    if (is_running(node)) {
+      names.push_back(node["name"]);
+      addresses.push_back(node["peer_address"]);
+    } else {
+      channel["members"].push_back({{"name", node["name"]}, {"state", node["state"]}});
+    }
+  }
+  query_statuses(addresses, name, [=, pools = status["pools"]](const Answers& answers) mutable {
+    for (size_t index = 0; index < names.size(); ++index)
+      add_replica_status(channel, names[index], answers.statuses[index]);
+    std::ranges::copy(diagnose_channel(channel, pools), std::back_inserter(findings));
+    channel["diagnosis"] = findings;
+    on_result({.body = std::move(channel)});
+  });
+}
+
+void ClusterClient::execute(const AdminRequest& request, const Handler& on_result) {
+  query_leader("", on_result, [this, request, on_result](const json& status) {
+    send_request(status.value("leader_address", ""), request, on_result);
+  });
+}
+
+std::list<ClusterClient::Operation>::iterator ClusterClient::start_operation(
+    Duration timeout, std::function<void(Operation&)> on_finish) {
+  const auto operation = operations_.emplace(operations_.end());
+  operation->timer = runtime_.create_timer([this, operation, on_finish = std::move(on_finish)] {
+    std::list<Operation> finished;
+    finished.splice(finished.end(), operations_, operation);
+    on_finish(finished.front());
+  });
+  operation->timer->start_at(runtime_.now() + timeout);
+  return operation;
+}
+
+void ClusterClient::query_statuses(const std::vector<std::string>& addresses, const std::string& channel,
+                                   std::function<void(Answers)> on_done) {
+  const auto operation = start_operation(
+      addresses.empty() ? 0us : status_timeout,
+      [on_done = std::move(on_done)](Operation& finished) { on_done(std::move(finished.answers)); });
+  operation->answers.statuses.resize(addresses.size());
+  operation->answers.errors.resize(addresses.size(), "no answer in time");
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    const auto on_answer = [this, operation, index](const StatusResult& result) {
+      json& status = operation->answers.statuses[index];
+      if (result.json) status = json::parse(*result.json, nullptr, false);
+      operation->answers.errors[index] = result.error;
+      if (++operation->answer_count == operation->queries.size()) {
+        operation->timer->start_at(runtime_.now());
+      } else if (is_leader(status)) {
+        operation->timer->start_at(runtime_.now() + standby_timeout);
+      }
+    };
+    operation->queries.push_back(
+        query_status(runtime_, addresses[index], {channel}, status_timeout, on_answer));
+  }
+}
+
+void ClusterClient::query_leader(const std::string& channel, const Handler& on_result,
+                                 LeaderHandler on_leader) {
+  const auto on_answers = [this, channel, on_result, on_leader = std::move(on_leader)](Answers answers) {
+    json coordinators = json::array();
+    std::vector<std::string> states;
+    std::vector<std::string> leader_addresses;
+    for (size_t index = 0; index < answers.statuses.size(); ++index) {
+      const json& status = answers.statuses[index];
+      coordinators.push_back(describe_coordinator(coordinator_addresses_[index], status));
+      const std::string state = coordinators.back()["state"];
+      states.push_back(coordinator_addresses_[index] + " is " + state);
+      if (state == "unreachable") states.back() += " (" + answers.errors[index] + ")";
+      if (state == "standby") leader_addresses = {status.value("leader_address", "")};
+    }
+    const auto finish = [=](Answers candidates) {
+      const auto leader = std::ranges::find_if(candidates.statuses, is_leader);
+      if (leader == candidates.statuses.end()) {
+        return on_result(
+            make_admin_error(AdminOutcome::unavailable,
+                             fmt::format("found no active coordinator: {}", fmt::join(states, ", "))));
+      }
+      (*leader)["coordinators"] = coordinators;
+      on_leader(std::move(*leader));
+    };
+    // The active coordinator may be missing from the list.
+    std::ranges::any_of(answers.statuses, is_leader) ? finish(std::move(answers))
+                                                     : query_statuses(leader_addresses, channel, finish);
+  };
+  query_statuses(coordinator_addresses_, channel, on_answers);
+}
+
+void ClusterClient::send_request(const std::string& address, const AdminRequest& request,
+                                 const Handler& on_result) {
+  const auto operation = start_operation(request_timeout, [on_result](Operation& finished) {
+    const AdminReply reply = finished.reply.value_or(AdminReply{
+        AdminOutcome::unavailable, "the coordinator did not answer; the request may have taken effect"});
+    on_result(reply.outcome == AdminOutcome::ok ? AdminResult{.body = {{"message", reply.message}}}
+                                                : make_admin_error(reply.outcome, reply.message));
+  });
+  const auto finish = [this, operation](const Link& link) {
+    operation->links->hang_up(link.get_id());
+    operation->timer->start_at(runtime_.now());
+  };
+  operation->links = std::make_unique<LinkPool>(
+      runtime_, Hello{NodeId{generate_nonzero_random(runtime_)}, Role::coordinator},
+      LinkPool::Handlers{.on_frame =
+                             [=](Link& link, const Frame& frame) {
+                               dispatch_frame<AdminReply>(
+                                   frame, [&](AdminReply reply) { operation->reply = std::move(reply); });
+                               finish(link);
+                             },
+                         .on_up = [request](Link& link) { link.send(request); },
+                         .on_down = [=](Link& link, LinkLoss) { finish(link); }},
+      control_link_options);
+  operation->links->dial(NodeId::none, address);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <list>
+#include <nlohmann/json.hpp>
+
+#include "base/net/runtime.h"
+#include "protocol/control_messages.h"
+
+namespace tracksplit {
+
+struct AdminResult {
+  AdminOutcome outcome = AdminOutcome::ok;
+  /// Unless the outcome is ok, an object with the text `error`.
+  nlohmann::json body;
+};
+
+AdminResult make_admin_error(AdminOutcome outcome, const std::string& message);
+
+/// The operator's operations, shared by the command line and the HTTP API. It talks to the peer ports of the
+/// coordinators and mergers. Each handler runs once, never inside the call.
+class ClusterClient {
+ public:
+  using Handler = std::function<void(AdminResult)>;
+
+  ClusterClient(Runtime& runtime, std::vector<std::string> coordinator_addresses);
+  ~ClusterClient();
+
+  /// Coordinators, pools, nodes, gauges and recent events, and the disturbed channels of all mergers.
+  void get_cluster(const Handler& on_result);
+  /// `nodes`: every node in the directory.
+  void list_nodes(const Handler& on_result);
+  /// `channels`: every incarnation in the directory.
+  void list_channels(const Handler& on_result);
+  /// The latest incarnation with its replicas' states, its tracks and recent moves, and `diagnosis`.
+  void inspect_channel(const std::string& name, const Handler& on_result);
+  /// `message`, once the effect is committed.
+  void execute(const AdminRequest& request, const Handler& on_result);
+
+ private:
+  class Operation;
+  /// In the order of the addresses. A node that does not answer has a null status and an error.
+  struct Answers {
+    std::vector<nlohmann::json> statuses;
+    std::vector<std::string> errors;
+  };
+  using LeaderHandler = std::function<void(nlohmann::json leader_status)>;
+
+  /// Stops waiting for the other nodes shortly after the active coordinator has answered.
+  void query_statuses(const std::vector<std::string>& addresses, const std::string& channel,
+                      std::function<void(Answers)> on_done);
+  /// Passes the status of the active coordinator, with `coordinators` added, or fails `on_result`.
+  void query_leader(const std::string& channel, const Handler& on_result, LeaderHandler on_leader);
+  /// `status` is the active coordinator's; the diagnosis starts with `findings`.
+  void inspect_replicas(const std::string& name, nlohmann::json status, std::vector<std::string> findings,
+                        const Handler& on_result);
+  void send_request(const std::string& address, const AdminRequest& request, const Handler& on_result);
+  std::list<Operation>::iterator start_operation(Duration timeout, std::function<void(Operation&)> on_finish);
+
+  Runtime& runtime_;
+  std::vector<std::string> coordinator_addresses_;
+  std::list<Operation> operations_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,60 @@
+#include "app/cli/commands.h"
+#include "app/cli/node_runner.h"
+#include "app/config/default_addresses.h"
+#include "media/hls/hls_server.h"
+#include "roles/edge/edge.h"
+
+namespace tracksplit {
+namespace {
+
+struct EdgeFlags {
+  NodeFlags node;
+  std::string client_listen_address = get_loopback_address(default_ports::edge);
+  std::string http_listen_address;
+};
+
+void run_edge(const EdgeFlags& flags) {
+  NodeRunner runner(flags.node, Role::edge);
+  EdgeOptions options = runner.get_config().edge;
+  options.node = runner.get_node_options();
+  options.links = runner.get_config().links;
+  options.client_listen_address = flags.client_listen_address;
+  EventLoop& loop = runner.get_loop();
+  std::optional<Edge> edge;
+  std::optional<HlsServer> http;
+  if (!flags.http_listen_address.empty()) {
+    http.emplace(
+        loop,
+        ViewerHandlers{.on_internal_viewer =
+                           [&](auto connection) { edge->accept_internal_viewer(std::move(connection)); },
+                       .on_browser =
+                           [&](auto connection, auto request) {
+                             edge->accept_browser(std::move(connection), std::move(request));
+                           }},
+        HlsOptions{.listen_address = flags.http_listen_address,
+                   .check_token = options.node.check_token,
+                   .max_stream_count = options.max_hls_stream_count,
+                   .thread_count = loop.get_options().handshake_thread_count,
+                   .http = {.max_connection_count = options.max_http_connection_count,
+                            .max_body_size = 0,
+                            .tls = loop.get_options().client_port_tls,
+                            .transport = options.http_transport}});
+    options.http_address = http->get_address();
+    options.on_access_change = std::bind_front(&HlsServer::set_access_rules, &*http);
+  }
+  runner.run(edge.emplace(loop, runner.get_directory(), options));
+}
+
+}  // namespace
+
+void add_edge_command(CLI::App& app) {
+  const auto flags = std::make_shared<EdgeFlags>();
+  CLI::App* command = app.add_subcommand("edge", "Run an edge node, which serves viewers");
+  add_node_flags(*command, flags->node);
+  command->add_option("--client-listen", flags->client_listen_address, "HOST:PORT for viewers")
+      ->capture_default_str();
+  command->add_option("--http-listen", flags->http_listen_address, "HOST:PORT for HLS and the player page");
+  command->callback([flags] { run_edge(*flags); });
+}
+
+}  // namespace tracksplit

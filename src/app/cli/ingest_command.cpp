@@ -1,0 +1,162 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "app/cli/commands.h"
+#include "app/cli/node_runner.h"
+#include "app/cli/node_security.h"
+#include "app/config/default_addresses.h"
+#include "base/net/event_loop.h"
+#include "base/security/credentials.h"
+#include "media/gateway/media_gateway.h"
+#include "media/gateway/rtmp_connection.h"
+#include "media/gateway/srt_access.h"
+#include "roles/ingest/ingest.h"
+
+namespace tracksplit {
+namespace {
+
+struct IngestFlags {
+  NodeFlags node;
+  std::string client_listen_address = get_loopback_address(default_ports::ingest);
+  /// The rest of the machine is for the ingest itself.
+  MediaGatewayOptions gateway{.conversion_cores = 0.75 * std::thread::hardware_concurrency()};
+  std::string srt_passphrase_path;
+  bool allows_unencrypted_encoders = false;
+};
+
+/// Returns what the gateway needs to reach the ingests' client ports, or null for plaintext. It dials their
+/// advertised hosts, which the certificates need not hold, so neither context checks the host.
+std::shared_ptr<const TlsContext> make_gateway_tls_context(NodeRunner& runner) {
+  const EventLoopOptions& loop = runner.get_loop().get_options();
+  const SecurityConfig& security = runner.get_config().security;
+  if (!loop.client_port_tls) return nullptr;
+  if (security.client_certificate.empty()) return loop.tls;
+  return std::make_shared<TlsContext>(
+      TlsUsage::pinned_client,
+      TlsFiles{.certificate = security.client_certificate, .key = security.client_key});
+}
+
+/// Tokens and unblurred video must not cross a network in clear text, unless the operator allows it.
+void configure_encryption(NodeRunner& runner, const IngestFlags& flags, MediaGatewayOptions& gateway) {
+  const auto requires_encryption = [&](const std::string& address) {
+    return !flags.node.credentials_directory.empty() && !flags.allows_unencrypted_encoders &&
+           !address.empty() && !is_loopback_address(address);
+  };
+  if (requires_encryption(gateway.rtmp_listen_address)) {
+    throw std::runtime_error(fmt::format(
+        "--rtmp-listen {} is beyond loopback and not encrypted: use --rtmps-listen or, behind a TLS proxy or "
+        "a VPN, --allow-unencrypted-encoders",
+        gateway.rtmp_listen_address));
+  }
+  gateway.requires_srt_encryption = requires_encryption(gateway.srt_listen_address);
+  if (!flags.srt_passphrase_path.empty())
+    gateway.srt_passphrase = read_srt_passphrase(flags.srt_passphrase_path);
+  if (gateway.rtmps_listen_address.empty()) return;
+
+  const SecurityConfig& security = runner.get_config().security;
+  if (security.client_certificate.empty() && flags.node.credentials_directory.empty())
+    throw std::runtime_error("--rtmps-listen needs --credentials or security.client_certificate");
+  gateway.rtmps_tls = make_rtmps_context(
+      security.client_certificate.empty()
+          ? Credentials(flags.node.credentials_directory).get_tls_files()
+          : TlsFiles{.certificate = security.client_certificate, .key = security.client_key});
+}
+
+/// Implements ReservationUpdate on the loop of `directory`.
+void update_reservation(Directory& directory, const IngestOptions& options, PublishRequest request,
+                        ChannelId incarnation, const ReservationHandler& on_result) {
+  const std::optional<TokenVerdict> verdict = options.node.judge_token(request.channel.name, request.token);
+  if (const auto refusal =
+          PublisherAccess(directory, options.publish_policy).authorize_request(request, verdict))
+    return on_result({.refusal = refusal->message});
+  const auto report_reservation = [&directory, name = request.channel.name, on_result](const auto&...) {
+    const ChannelEntry* entry = directory.find_channel_by_name(name);
+    const bool is_live = entry != nullptr && entry->state == ChannelState::live && entry->config;
+    on_result({.reserved = is_live ? std::optional(entry->config->request) : std::nullopt});
+  };
+  if (incarnation == ChannelId::none) return report_reservation();
+  directory.raise_reservation(incarnation, request.channel, report_reservation);
+}
+
+MediaGatewayOptions make_gateway_options(NodeRunner& runner, const IngestFlags& flags,
+                                         const IngestOptions& ingest) {
+  MediaGatewayOptions gateway = flags.gateway;
+  configure_encryption(runner, flags, gateway);
+  gateway.loop.tls = make_gateway_tls_context(runner);
+  gateway.check_token = std::bind_front(&NodeOptions::find_token_refusal, ingest.node);
+  gateway.compute_token_signature = make_token_completion(flags.node);
+  gateway.update_reservation = [&runner, &ingest](const auto&... arguments) {
+    runner.get_loop().post([&runner, &ingest, arguments...] {
+      update_reservation(runner.get_directory(), ingest, arguments...);
+    });
+  };
+  return gateway;
+}
+
+/// An ingest, and the gateway through which encoders reach it.
+class IngestNode final : public Service {
+ public:
+  IngestNode(NodeRunner& runner, const IngestOptions& options, MediaGatewayOptions gateway_options)
+      : ingest_(runner.get_loop(), runner.get_directory(), add_problem_lookup(options)) {
+    if (gateway_options.rtmp_listen_address.empty() && gateway_options.rtmps_listen_address.empty() &&
+        gateway_options.srt_listen_address.empty())
+      return;
+    gateway_options.ingest_address = ingest_.get_client_address();
+    gateway_options.max_connection_count = options.max_connection_count;
+    gateway_.emplace(std::move(gateway_options));
+  }
+
+  void drain(std::function<void()> on_drained) override {
+    if (gateway_) gateway_->drain();
+    ingest_.drain(std::move(on_drained));
+  }
+
+ private:
+  IngestOptions add_problem_lookup(IngestOptions options) {
+    options.find_encoder_problem = [this](const std::string& channel) {
+      return gateway_ ? gateway_->find_encoder_problem(channel) : "";
+    };
+    return options;
+  }
+
+  Ingest ingest_;
+  std::optional<MediaGateway> gateway_;
+};
+
+void run_ingest(const IngestFlags& flags) {
+  NodeRunner runner(flags.node, Role::ingest);
+  IngestOptions options = runner.get_config().ingest;
+  options.node = runner.get_node_options();
+  options.links = runner.get_config().links;
+  options.client_listen_address = flags.client_listen_address;
+  IngestNode node(runner, options, make_gateway_options(runner, flags, options));
+  runner.run(node);
+}
+
+}  // namespace
+
+void add_ingest_command(CLI::App& app) {
+  const auto flags = std::make_shared<IngestFlags>();
+  CLI::App* command = app.add_subcommand("ingest", "Run an ingest node, which accepts publishers");
+  add_node_flags(*command, flags->node);
+  command->add_option("--client-listen", flags->client_listen_address, "HOST:PORT for publishers")
+      ->capture_default_str();
+  command->add_option("--rtmp-listen", flags->gateway.rtmp_listen_address, "HOST:PORT for RTMP encoders");
+  command->add_option("--rtmps-listen", flags->gateway.rtmps_listen_address, "HOST:PORT for RTMP over TLS");
+  command->add_option("--srt-listen", flags->gateway.srt_listen_address, "HOST:PORT (UDP) for SRT encoders");
+  command
+      ->add_option("--srt-passphrase-file", flags->srt_passphrase_path,
+                   "The passphrase of SRT encoders whose token does not supply one")
+      ->check(CLI::ExistingFile);
+  command->add_flag("--allow-unencrypted-encoders", flags->allows_unencrypted_encoders,
+                    "With credentials, accept tokens in clear text over RTMP and SRT beyond loopback");
+  command
+      ->add_option("--conversion-cores", flags->gateway.conversion_cores,
+                   "Cores that converters of encoders' streams may reserve")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command->callback([flags] { run_ingest(*flags); });
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,202 @@
+#include "app/cli/node_runner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "adapters/directory/directory_client.h"
+#include "app/admin/metrics_server.h"
+#include "app/cli/address_flags.h"
+#include "app/cli/background_file_writer.h"
+#include "app/cli/data_directory.h"
+#include "app/cli/join_diagnosis.h"
+#include "app/cli/node_security.h"
+#include "base/core/logging.h"
+#include "base/net/event_loop.h"
+#include "base/net/socket.h"
+#include "base/security/credentials.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr const char* directory_cache_file_name = "directory_cache";
+
+std::string validate_identifier(const std::string& value) {
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || std::string_view("-_.").find(character) != std::string_view::npos;
+  };
+  return !value.empty() && value.size() <= 64 && std::ranges::all_of(value, is_allowed)
+             ? ""
+             : "expected 1 to 64 letters, digits, '-', '_' or '.'";
+}
+
+/// Otherwise other machines would dial the wildcard address, and reach themselves.
+void require_advertised_host(const NodeOptions& node) {
+  const std::string resolved = format_address(resolve_address(node.listen_address));
+  if (node.advertised_host.empty() && (resolved.starts_with("0.0.0.0:") || resolved.starts_with("[::]:"))) {
+    throw std::runtime_error(fmt::format("--listen {} needs --advertise-host, the host that other nodes dial",
+                                         node.listen_address));
+  }
+}
+
+}  // namespace
+
+void add_node_flags(CLI::App& command, NodeFlags& flags) {
+  flags.node.zone = "default";
+  command.add_option("--name", flags.node.name, "Unique name of this node")
+      ->required()
+      ->check(validate_identifier);
+  command.add_option("--zone", flags.node.zone, "Failure zone")
+      ->capture_default_str()
+      ->check(validate_identifier);
+  command.add_option("--listen", flags.node.listen_address, "HOST:PORT for other nodes")
+      ->capture_default_str();
+  command
+      .add_option("--advertise-host", flags.node.advertised_host,
+                  "Host that others dial, if not the bound one")
+      ->check([](const std::string& host) {
+        const bool has_port = host.find(':') != std::string::npos && host.find(':') == host.rfind(':');
+        return host.empty() || (!has_port && validate_address(host + ":0").empty())
+                   ? std::string()
+                   : fmt::format("expected a host without a port, not {:?}", host);
+      });
+  command.add_option("--metrics-listen", flags.metrics_listen_address,
+                     "HOST:PORT for /metrics, /healthz and /readyz");
+  command.add_option("--data-directory", flags.data_directory, "Created if missing; one for each node")
+      ->required();
+  add_address_list_option(command, "--coordinators", flags.coordinators,
+                          "The --listen addresses of all coordinators")
+      ->required();
+  command.add_option("--config", flags.config_path, "TOML configuration file");
+  CLI::Option* credentials =
+      command
+          .add_option("--credentials", flags.credentials_directory,
+                      "Directory from 'tracksplit credentials'; enables TLS and tokens")
+          ->envname("TRACKSPLIT_CREDENTIALS");
+  command
+      .add_flag("--insecure", flags.is_insecure,
+                "Listen beyond loopback without authentication or encryption")
+      ->excludes(credentials);
+  command
+      .add_option("--hide", flags.hidden_paths,
+                  "With --credentials: a further path that stage programs and decoders cannot read")
+      ->envname("TRACKSPLIT_HIDE");
+  command.add_option("--log-format", flags.log_format, "Format of the log on standard error")
+      ->capture_default_str()
+      ->check(CLI::IsMember({"text", "json"}));
+  command.add_option("--log-level", flags.log_level, "Least severe level to log")
+      ->capture_default_str()
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  command.parse_complete_callback([&command, &flags] {
+    for (const CLI::Option* option : command.get_options()) {
+      const std::string flag = option->get_name();
+      if (!flag.ends_with("listen") || option->empty() || option->as<std::string>().empty()) continue;
+      const std::string& address = flags.listen_addresses[flag] = option->as<std::string>();
+      if (const std::string error = validate_address(address); !error.empty())
+        throw CLI::ValidationError(flag, error);
+    }
+  });
+}
+
+class NodeRunner::Impl {
+ public:
+  Impl(const NodeFlags& node_flags, Role role)
+      : flags(node_flags),
+        config(flags.config_path.empty() ? read_config(ConfigTable::parse_text("", ""))
+                                         : read_config(ConfigTable::parse_file(flags.config_path))),
+        data_directory(flags.data_directory, flags.node.name, role),
+        loop(make_loop_options(flags, config, role)),
+        must_sync_cache(role == Role::merger && !data_directory.read_file(directory_cache_file_name)) {
+    flags.node.check_token = make_token_check(flags, config, role);
+    hide_secrets(flags, config, role);
+  }
+
+  void store_cache(const Bytes& cache) {
+    if (std::exchange(must_sync_cache, false))
+      return data_directory.replace_file(directory_cache_file_name, cache);
+    cache_writer.set_content(std::string(cache.as_text()));
+  }
+
+  NodeFlags flags;
+  const Config config;
+  DataDirectory data_directory;
+  BackgroundFileWriter cache_writer{data_directory, directory_cache_file_name};
+  EventLoop loop;
+  /// A new merger stores its cluster id before any entry of that cluster. It serves nothing yet.
+  bool must_sync_cache;
+  std::optional<DirectoryClient> directory;
+  /// Set while the role runs.
+  std::function<void()> start_drain;
+  bool is_lost = false;
+};
+
+NodeRunner::NodeRunner(const NodeFlags& flags, Role role) {
+  configure_logging(flags.node.name, flags.log_level,
+                    flags.log_format == "json" ? LogFormat::json : LogFormat::text);
+  require_secure_listeners(flags);
+  require_advertised_host(flags.node);
+  impl_ = std::make_unique<Impl>(flags, role);
+  spdlog::info("starting: version={} name={} node_id={}", TRACKSPLIT_VERSION, flags.node.name,
+               to_integer(get_node_id()));
+}
+
+NodeRunner::~NodeRunner() = default;
+
+const Config& NodeRunner::get_config() const { return impl_->config; }
+const NodeOptions& NodeRunner::get_node_options() const { return impl_->flags.node; }
+NodeId NodeRunner::get_node_id() const { return impl_->data_directory.get_node_id(); }
+const std::filesystem::path& NodeRunner::get_data_directory() const {
+  return impl_->data_directory.get_path();
+}
+EventLoop& NodeRunner::get_loop() { return impl_->loop; }
+
+std::optional<TlsFiles> NodeRunner::get_tls_files() const {
+  if (impl_->flags.credentials_directory.empty()) return std::nullopt;
+  return Credentials(impl_->flags.credentials_directory).get_tls_files();
+}
+
+Directory& NodeRunner::get_directory() {
+  if (impl_->directory) return *impl_->directory;
+  const DataDirectory& files = impl_->data_directory;
+  return impl_->directory.emplace(
+      impl_->loop, DirectoryClientOptions{
+                       .self_id = get_node_id(),
+                       .coordinator_addresses = impl_->flags.coordinators,
+                       .cache = Bytes::copy_from(files.read_file(directory_cache_file_name).value_or("")),
+                       .store_cache = [this](const Bytes& cache) { impl_->store_cache(cache); },
+                       .on_drain_request = [this] { impl_->start_drain(); },
+                       .on_lost =
+                           [this] {
+                             impl_->is_lost = true;
+                             impl_->loop.stop();
+                           }});
+}
+
+void NodeRunner::run(Service& service) {
+  EventLoop& loop = impl_->loop;
+  bool is_draining = false;
+  impl_->start_drain = [&] {
+    if (std::exchange(is_draining, true)) return;
+    spdlog::info("draining; SIGTERM now stops at once");
+    service.drain([&loop] { loop.stop(); });
+  };
+  loop.on_signal(SIGINT, [&] { loop.stop(); });
+  loop.on_signal(SIGTERM, [&] { is_draining ? loop.stop() : impl_->start_drain(); });
+  std::optional<MetricsServer> metrics;
+  if (const NodeFlags& flags = impl_->flags; !flags.metrics_listen_address.empty()) {
+    metrics.emplace(loop, flags.metrics_listen_address,
+                    impl_->directory ? impl_->directory->get_self().peer_address : flags.node.listen_address,
+                    get_tls_files());
+  }
+  const JoinDiagnosis join_diagnosis(loop, impl_->directory ? &*impl_->directory : nullptr,
+                                     impl_->flags.coordinators);
+  spdlog::info("running");
+  loop.run();
+  if (impl_->is_lost) {
+    throw std::runtime_error(fmt::format(
+        "merger {:?} was declared lost; restart it with an empty data directory", impl_->flags.node.name));
+  }
+  spdlog::info("stopping");
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,119 @@
+#include "app/cli/node_security.h"
+
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+#include <spdlog/spdlog.h>
+
+#include "adapters/directory/control_link.h"
+#include "base/net/socket.h"
+#include "base/security/credentials.h"
+#include "base/security/sandbox.h"
+
+namespace tracksplit {
+
+bool is_loopback_address(const std::string& address) {
+  const std::string resolved = format_address(resolve_address(address));
+  return resolved.starts_with("127.") || resolved.starts_with("[::1]");
+}
+
+void require_secure_listeners(const NodeFlags& flags) {
+  if (!flags.credentials_directory.empty()) return;
+  for (const auto& [flag, address] : flags.listen_addresses) {
+    if (is_loopback_address(address)) continue;
+    if (!flags.is_insecure) {
+      throw std::runtime_error(fmt::format(
+          "{} {} is beyond loopback, which needs --credentials (see 'tracksplit credentials') or, on a "
+          "network where everyone is trusted, --insecure",
+          flag, address));
+    }
+    spdlog::warn("anyone who can reach this address is trusted: flag={} address={}", flag, address);
+  }
+}
+
+void require_certified_host(const TlsFiles& files, const std::string& address) {
+  std::string host = address.substr(0, address.rfind(':'));
+  std::erase_if(host, [](char character) { return character == '[' || character == ']'; });
+  const std::unique_ptr<BIO, decltype(&BIO_free_all)> file(BIO_new_file(files.certificate.c_str(), "r"),
+                                                           BIO_free_all);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+      file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
+  if (certificate && (X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
+                      X509_check_host(certificate.get(), host.data(), host.size(), 0, nullptr) == 1)) {
+    return;
+  }
+  throw std::runtime_error(
+      fmt::format("the certificate {} is not valid for host {}; issue one with that host in --hosts",
+                  files.certificate.string(), host));
+}
+
+EventLoopOptions make_loop_options(const NodeFlags& flags, const Config& config, Role role) {
+  EventLoopOptions options = config.event_loops.at(role);
+  TlsFiles node_files;
+  if (!flags.credentials_directory.empty()) {
+    node_files = Credentials(flags.credentials_directory).get_tls_files();
+    options.tls = std::make_shared<TlsContext>(TlsUsage::peer, node_files);
+  }
+  if (role != Role::ingest && role != Role::edge) return options;
+  const SecurityConfig& security = config.security;
+  const TlsFiles server_files =
+      security.client_certificate.empty()
+          ? node_files
+          : TlsFiles{.certificate = security.client_certificate, .key = security.client_key};
+  if (security.is_client_tls_enabled && !server_files.certificate.empty()) {
+    options.client_port_tls =
+        std::make_shared<TlsContext>(TlsUsage::server, server_files, options.handshake_thread_count);
+  }
+  return options;
+}
+
+TokenCheck make_token_check(const NodeFlags& flags, const Config& config, Role role) {
+  const bool is_protected_edge = role == Role::edge && config.security.requires_playback_tokens;
+  if (flags.credentials_directory.empty()) {
+    if (is_protected_edge) throw std::runtime_error("security.require_playback_tokens needs --credentials");
+    return nullptr;
+  }
+  const Credentials credentials(flags.credentials_directory);
+  const bool has_foreign_keys =
+      (role != Role::coordinator && !credentials.list_key_ids(TokenScope::admin).empty()) ||
+      (role != Role::ingest && !credentials.list_key_ids(TokenScope::publish).empty());
+  if (has_foreign_keys && !flags.node.listen_address.starts_with("127.")) {
+    spdlog::warn("--credentials {} has token keys that this role does not need; use the role's subdirectory",
+                 flags.credentials_directory);
+  }
+  if (role != Role::ingest && !flags.listen_addresses.contains("--admin-listen") && !is_protected_edge)
+    return nullptr;
+  const TokenScope scope = role == Role::ingest ? TokenScope::publish
+                           : is_protected_edge  ? TokenScope::playback
+                                                : TokenScope::admin;
+  return [signer = credentials.load_token_signer(scope)](std::string_view channel, std::string_view token) {
+    return signer.check_token(channel, token,
+                              std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+  };
+}
+
+std::function<std::optional<std::string>(std::string_view, std::string_view)> make_token_completion(
+    const NodeFlags& flags) {
+  if (flags.credentials_directory.empty()) return nullptr;
+  return std::bind_front(&TokenSigner::compute_signature,
+                         Credentials(flags.credentials_directory).load_token_signer(TokenScope::publish));
+}
+
+void hide_secrets(const NodeFlags& flags, const Config& config, Role role) {
+  // Without credentials, any local process can read a channel through the peer ports.
+  if (flags.credentials_directory.empty() || (role != Role::ingest && !is_processor(role))) return;
+  if (config.security.requires_sandbox && !is_sandbox_supported()) {
+    throw std::runtime_error(
+        "this kernel has no Landlock, so stage programs and decoders could read the node's keys; "
+        "enable it, or set security.require_sandbox = false");
+  }
+  std::vector<std::string> paths = flags.hidden_paths;
+  paths.insert(paths.end(), {flags.data_directory, flags.credentials_directory, config.security.client_key});
+  const Credentials parent(std::filesystem::canonical(flags.credentials_directory).parent_path());
+  if (std::error_code error; std::filesystem::exists(parent.get_tls_files().key, error))
+    paths.push_back(parent.get_directory());
+  for (const std::string& path : paths) {
+    if (!path.empty()) hide_from_sandboxes(path);
+  }
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,100 @@
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <thread>
+
+#include "adapters/stage/media_stage_configs.h"
+#include "adapters/stage/program_launcher.h"
+#include "adapters/stage/stage_check.h"
+#include "app/cli/commands.h"
+#include "app/cli/node_runner.h"
+#include "base/net/event_loop.h"
+#include "roles/processor/processor.h"
+#include "roles/processor/thread_pool.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr uint32_t max_core_count = 1024;
+
+uint32_t count_available_cores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
+  return std::clamp(std::thread::hardware_concurrency(), 1U, max_core_count);
+}
+
+struct ProcessorFlags {
+  NodeFlags node;
+  std::string pool;
+  uint32_t core_count = count_available_cores();
+  uint32_t max_track_count = 0;
+  std::vector<std::string> stage_directories;
+};
+
+/// Refuses parameters that would fail every lease, before a channel depends on them.
+void check_stage_parameters(ProgramLauncher& launcher, const PipelineConfig& pipeline, Source pool) {
+  for (const PipelineStage& stage : pipeline.stages) {
+    if (stage.source != pool || !is_bundled_program(stage.config)) continue;
+    // A cluster without real media need not have the default pipeline's models.
+    if (stage.config.parameters.empty() || stage.config == get_translate_config()) continue;
+    const auto& languages =
+        stage.supported_languages.empty() ? pipeline.languages : stage.supported_languages;
+    for (const std::string& language :
+         std::span(languages).first(stage.is_per_language ? languages.size() : 1)) {
+      const std::string track_name = stage.is_per_language ? stage.name + "." + language : stage.name;
+      try {
+        check_stage_program(launcher, {.format = pipeline.format,
+                                       .track = {.name = track_name, .source = pool, .stage = stage.config}});
+      } catch (const std::invalid_argument& error) {
+        throw std::invalid_argument(fmt::format("pipeline {:?}: {}", pipeline.name, error.what()));
+      }
+    }
+  }
+}
+
+void run_processor(const ProcessorFlags& flags) {
+  const Source pool = flags.pool == "video" ? Source::video : Source::audio;
+  NodeRunner runner(flags.node, pool == Source::video ? Role::video_processor : Role::audio_processor);
+  EventLoop& loop = runner.get_loop();
+  std::vector<std::filesystem::path> stage_directories(flags.stage_directories.begin(),
+                                                       flags.stage_directories.end());
+  stage_directories.push_back(std::filesystem::read_symlink("/proc/self/exe").parent_path());
+  ProgramLauncher launcher(loop, loop.get_poller(), std::move(stage_directories));
+  for (const PipelineConfig& pipeline : runner.get_config().policy.pipelines)
+    check_stage_parameters(launcher, pipeline, pool);
+  ThreadPoolOptions pool_options = runner.get_config().processor;
+  pool_options.thread_count = flags.core_count;
+  ThreadPool thread_pool(loop, pool_options);
+  Processor processor(loop, runner.get_directory(), thread_pool,
+                      {.node = runner.get_node_options(),
+                       .links = runner.get_config().links,
+                       .pool = pool,
+                       .max_track_count = flags.max_track_count,
+                       .launcher = &launcher});
+  runner.run(processor);
+}
+
+}  // namespace
+
+void add_processor_command(CLI::App& app) {
+  auto flags = std::make_shared<ProcessorFlags>();
+  CLI::App* command =
+      app.add_subcommand("processor", "Run a node that processes leased video or audio tracks");
+  add_node_flags(*command, flags->node);
+  command->add_option("--pool", flags->pool, "The kind of tracks to process")
+      ->required()
+      ->check(CLI::IsMember({"video", "audio"}));
+  command
+      ->add_option("--cores", flags->core_count, "Work threads, and the CPU capacity offered to the cluster")
+      ->capture_default_str()
+      ->check(CLI::Range(1U, max_core_count));
+  command->add_option("--max-tracks", flags->max_track_count, "The most tracks at once; 0 is unlimited")
+      ->capture_default_str();
+  command
+      ->add_option("--stage-directory", flags->stage_directories,
+                   "A directory with tracksplit-stage-KIND programs, searched before that of this program")
+      ->check(CLI::ExistingDirectory);
+  command->callback([flags] { run_processor(*flags); });
+}
+
+}  // namespace tracksplit

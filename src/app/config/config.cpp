@@ -1,0 +1,150 @@
+#include "app/config/config.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "app/config/pipeline_config.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr int64_t mebibyte = 1 << 20;
+
+void read_mebibytes(const ConfigTable& table, std::string_view key, uint64_t& size, int64_t min,
+                    int64_t max) {
+  uint64_t mebibyte_count = 0;
+  if (table.read(key, mebibyte_count, min, max)) size = mebibyte_count * mebibyte;
+}
+
+void read_policy(const ConfigTable& table, ClusterPolicy& policy) {
+  table.read("retention_s", policy.retention, 1ms);
+  table.read("headroom_fraction", policy.headroom.fraction, 0, 0.9);
+  table.read("spare_nodes", policy.headroom.spare_node_count, 1, 1000);
+  table.read("spare_zones", policy.headroom.spare_zone_count, 0, 1000);
+  table.read("max_node_utilization", policy.headroom.max_node_utilization, 0.1,
+             HeadroomPolicy().max_node_utilization);
+  table.read("repair_delay_s", policy.repair_delay, 100ms);
+  table.read("lost_timeout_s", policy.lost_timeout, 1s);
+  if (policy.lost_timeout < policy.repair_delay)
+    table.reject("lost_timeout_s", "must be at least repair_delay_s");
+}
+
+void read_storage(const ConfigTable& table, WriteAheadLogOptions& options) {
+  read_mebibytes(table, "segment_size_mib", options.segment_size, 1, 128);
+  table.read("min_commit_interval_ms", options.min_commit_interval, 0us, 1s);
+  read_mebibytes(table, "max_unsynced_mib", options.max_unsynced_size, 1, 1 << 16);
+  read_mebibytes(table, "min_free_mib", options.min_free_size, 0, 1 << 30);
+}
+
+void read_event_loops(const ConfigTable& root, std::map<Role, EventLoopOptions>& loops) {
+  constexpr std::pair<Role, const char*> tables[] = {{Role::coordinator, "coordinator"},
+                                                     {Role::ingest, "ingest"},
+                                                     {Role::merger, "merger"},
+                                                     {Role::video_processor, "processor"},
+                                                     {Role::audio_processor, "processor"},
+                                                     {Role::edge, "edge"}};
+  for (const auto& [role, name] : tables) {
+    if (role != Role::coordinator && role != Role::edge) loops[role].batch_interval = 500us;
+    root.get_table(name).read("batch_interval_ms", loops[role].batch_interval, 0us, 20ms);
+  }
+  EventLoopOptions& edge = loops[Role::edge];
+  // An edge reaches its default limits on viewers and connections with fewer cores than this.
+  constexpr unsigned max_default_thread_count = 16;
+  edge.write_thread_count = edge.handshake_thread_count =
+      std::clamp(std::thread::hardware_concurrency(), 1U, max_default_thread_count);
+  root.get_table("edge").read("write_thread_count", edge.write_thread_count, 1, 64);
+  root.get_table("edge").read("request_thread_count", edge.handshake_thread_count, 1, 64);
+}
+
+void read_edge(const ConfigTable& table, EdgeOptions& options) {
+  table.read("max_viewer_count", options.max_viewer_count, 1);
+  table.read("write_interval_ms", options.write_interval, 0us, max_write_interval);
+  table.read("max_adaptive_write_interval_ms", options.max_adaptive_write_interval, 0us,
+             adaptive_write_interval_limit);
+  table.read("congestion_control", options.transport.congestion_control);
+  table.read("cache_duration_s", options.cache_duration, 1s, 60s);
+  table.read("max_replay_count", options.max_replay_count, 1, 4096);
+  table.read("max_direct_edge_count", options.max_direct_edge_count, 1);
+  table.read("relay_fanout", options.relay_fanout, 2, 64);
+  table.read("spread_viewer_count", options.spread_viewer_count, 1);
+  table.read("max_hls_stream_count", options.max_hls_stream_count, 1);
+  table.read("max_http_connection_count", options.max_http_connection_count, 1);
+  table.read("drain_duration_s", options.drain_duration, 0us, 600s);
+}
+
+void read_security(const ConfigTable& table, SecurityConfig& security) {
+  table.read("client_tls", security.is_client_tls_enabled);
+  if (table.read("client_certificate", security.client_certificate) !=
+      table.read("client_key", security.client_key)) {
+    table.reject("", "client_certificate and client_key must be given together");
+  }
+  table.read("require_playback_tokens", security.requires_playback_tokens);
+  table.read("require_sandbox", security.requires_sandbox);
+}
+
+void read_publish_policy(const ConfigTable& table, const std::vector<PipelineConfig>& pipelines,
+                         PublishPolicy& policy) {
+  std::string name;
+  const bool has_name = table.read("publish_pipeline", name);
+  const auto pipeline = std::ranges::find_if(pipelines, [&](const PipelineConfig& candidate) {
+    return candidate.format == MediaFormat::h264_aac &&
+           (has_name ? candidate.name == name : blurs_faces(candidate));
+  });
+  if (pipeline != pipelines.end()) {
+    policy.settings = {pipeline->name, pipeline->languages};
+  } else if (has_name) {
+    table.reject("publish_pipeline", "no pipeline of format h264_aac has this name");
+  }
+  table.read("max_video_kbps", policy.max_kbps.video, 1);
+  table.read("max_audio_kbps", policy.max_kbps.audio, 1);
+}
+
+void read_ingest(const ConfigTable& table, IngestOptions& options) {
+  table.read("max_connection_count", options.max_connection_count, 1);
+  table.read("quorum_loss_timeout_s", options.quorum_loss_timeout, 1s);
+  table.read("ack_batching_utilization", options.ack_batching_utilization, 0, 1);
+}
+
+void read_processor(const ConfigTable& table, ThreadPoolOptions& options) {
+  table.read("completion_interval_us", options.completion_interval, 1us, 20ms);
+  table.read("inline_budget_us", options.inline_budget, 0us, 5ms);
+}
+
+void read_duplicates(const ConfigTable& table, DuplicateOptions& options) {
+  table.read("max_count", options.max_count);
+  table.read("min_viewer_count", options.min_viewer_count, 1);
+  table.read("min_viewers_per_core", options.min_viewers_per_core);
+}
+
+void read_links(const ConfigTable& table, LinkOptions& options) {
+  table.read("heartbeat_interval_ms", options.heartbeat_interval, 1ms, 10s);
+  table.read("silence_timeout_ms", options.silence_timeout, 2ms, 60s);
+  table.read("close_timeout_ms", options.close_timeout, 2ms, 600s);
+  if (options.silence_timeout < 2 * options.heartbeat_interval) {
+    table.reject("silence_timeout_ms", "must be at least twice heartbeat_interval_ms");
+  }
+  if (options.close_timeout < options.silence_timeout) {
+    table.reject("close_timeout_ms", "must be at least silence_timeout_ms");
+  }
+}
+
+}  // namespace
+
+Config read_config(const ConfigTable& root) {
+  Config config;
+  read_policy(root.get_table("cluster"), config.policy);
+  config.policy.pipelines = read_pipelines(root);
+  read_storage(root.get_table("storage"), config.storage);
+  read_event_loops(root, config.event_loops);
+  read_edge(root.get_table("edge"), config.edge);
+  read_security(root.get_table("security"), config.security);
+  read_publish_policy(root.get_table("security"), config.policy.pipelines, config.ingest.publish_policy);
+  read_ingest(root.get_table("ingest"), config.ingest);
+  read_processor(root.get_table("processor"), config.processor);
+  read_duplicates(root.get_table("duplicates"), config.duplicates);
+  read_links(root.get_table("links"), config.links);
+  root.reject_unknown_keys();
+  return config;
+}
+
+}  // namespace tracksplit

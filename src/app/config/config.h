@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "adapters/storage/write_ahead_log_options.h"
+#include "app/config/config_table.h"
+#include "base/net/event_loop.h"
+#include "base/net/link_pool.h"
+#include "channel/lease/duplicate_selection.h"
+#include "roles/coordinator/cluster_policy.h"
+#include "roles/edge/edge_options.h"
+#include "roles/ingest/ingest.h"
+#include "roles/processor/thread_pool_options.h"
+
+namespace tracksplit {
+
+struct SecurityConfig {
+  /// Client ports use TLS if they have a certificate: this one, or else that of the node's credentials.
+  bool is_client_tls_enabled = true;
+  std::string client_certificate;
+  std::string client_key;
+  bool requires_playback_tokens = false;
+  bool requires_sandbox = true;
+};
+
+/// The cluster configuration; docs/configuration.md describes its keys. All nodes can share one file, and
+/// each validates all of it. What differs between nodes of a role is on the command line.
+struct Config {
+  ClusterPolicy policy;
+  EdgeOptions edge;
+  SecurityConfig security;
+  IngestOptions ingest;
+  ThreadPoolOptions processor;
+  DuplicateOptions duplicates;
+  LinkOptions links;
+  std::map<Role, EventLoopOptions> event_loops;
+  WriteAheadLogOptions storage;
+};
+
+/// Throws ConfigError.
+Config read_config(const ConfigTable& root);
+
+}  // namespace tracksplit

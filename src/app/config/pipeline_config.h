@@ -1,0 +1,15 @@
+#pragma once
+
+#include "adapters/stage/synthetic_work.h"
+#include "app/config/config_table.h"
+#include "roles/coordinator/pipeline.h"
+
+namespace tracksplit {
+
+/// Overrides the fields of `work` whose keys are in `table`, a [work.<stage>] table.
+void read_synthetic_work(const ConfigTable& table, Source source, SyntheticWork& work);
+
+/// Returns the [[pipelines]] of `root`, followed by the built-in pipelines that they do not replace.
+std::vector<PipelineConfig> read_pipelines(const ConfigTable& root);
+
+}  // namespace tracksplit

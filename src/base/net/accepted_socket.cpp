@@ -1,0 +1,25 @@
+#include "base/net/accepted_socket.h"
+
+#include <array>
+
+namespace tracksplit {
+
+bool receive_plaintext(int socket, TlsSession* tls, std::string& plaintext) {
+  std::array<uint8_t, TlsSession::max_record_size> received;
+  const ssize_t size = recv(socket, received.data(), received.size(), 0);
+  if (size <= 0) return size < 0 && (errno == EAGAIN || errno == EINTR);
+  if (tls == nullptr) {
+    plaintext.append(reinterpret_cast<const char*>(received.data()), size);
+    return true;
+  }
+  try {
+    std::array<uint8_t, 2 * TlsSession::max_record_size> decrypted;
+    plaintext.append(reinterpret_cast<const char*>(decrypted.data()),
+                     tls->decrypt(std::span(received).first(size), decrypted));
+    return true;
+  } catch (const TlsError&) {
+    return false;
+  }
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "base/net/runtime.h"
+
+namespace tracksplit {
+
+class Poller;
+class TlsContext;
+struct AcceptedSocket;
+
+struct EventLoopOptions {
+  /// While utilization is at least `min_batch_utilization`, iterations start at most this often, so that
+  /// each wake-up and system call carries more messages. It adds up to this much delay per hop; see
+  /// journal/merger-cpu.md.
+  Duration batch_interval{};
+  float min_batch_utilization = 0.1F;
+  /// Sleeps for `batch_interval` instead of ever blocking in epoll, so that no sender on this machine pays
+  /// for waking the loop. Off because it never idles; it is for load generators (journal/edge-send-path.md).
+  bool is_polling = false;
+  /// The threads, this loop's included, that share an iteration's writes when there are hundreds of them.
+  size_t write_thread_count = 1;
+  /// The threads that perform the TLS handshakes of listen_for_clients. With zero, this loop does.
+  size_t handshake_thread_count = 0;
+  /// A pause inside a wait looks like idle time until the wait is overdue, so waits are kept short.
+  Duration max_wait_time = 25ms;
+  /// How long a closed connection may take to deliver its remaining output.
+  Duration linger_timeout = 5s;
+  /// For the incomplete messages of all connections of one listener.
+  size_t max_incomplete_size = 2 * max_frame_body_size;
+  /// For connect and listen; null is plaintext.
+  std::shared_ptr<const TlsContext> tls;
+  /// For listen_for_clients; null is plaintext.
+  std::shared_ptr<const TlsContext> client_port_tls;
+};
+
+/// The Runtime of a real process: epoll, TCP and the monotonic clock. Each iteration reads input and runs
+/// posted tasks, then runs expired timers, then writes once to each connection that has new output.
+/// The loop must outlive its connections, listeners and timers.
+class EventLoop final : public Runtime {
+ public:
+  explicit EventLoop(const EventLoopOptions& options = {});
+  ~EventLoop() override;
+
+  /// Runs until stop(), and may then be called again.
+  void run();
+  /// Ends the current or next run() after its current iteration. Any thread may call it.
+  void stop();
+  /// Runs `callback` on this loop for each delivery of the signal to the process.
+  void on_signal(int signal_number, std::function<void()> callback);
+  /// For descriptors that do not carry frames (net/poller.h).
+  Poller& get_poller();
+  const EventLoopOptions& get_options() const;
+  std::unique_ptr<Connection> adopt_socket(AcceptedSocket accepted);
+
+  /// Outside run(), both clocks are read at the time of the call.
+  Instant now() const override;
+  Instant get_observed_time() const override;
+  uint64_t generate_random() override;
+  float get_utilization() const override;
+  Duration get_lag() const override;
+  bool has_unread_input() const override;
+  void set_overrun_handler(const std::function<void()>& handler) override;
+  std::string get_process_status() const override;
+  std::unique_ptr<Connection> connect(const std::string& address) override;
+  std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept) override;
+  std::unique_ptr<Listener> listen_for_clients(const std::string& address, AcceptHandler on_accept) override;
+  std::unique_ptr<Timer> create_timer(std::function<void()> on_expiry) override;
+  void post(std::function<void()> task) override;
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit

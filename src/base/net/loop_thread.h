@@ -1,0 +1,35 @@
+#pragma once
+
+#include <pthread.h>
+#include <sys/resource.h>
+
+#include <thread>
+
+#include "base/net/event_loop.h"
+
+namespace tracksplit {
+
+/// Runs `loop` on a background thread until it is destroyed. Declare it after everything that the loop uses.
+class LoopThread {
+ public:
+  /// For a loop that judges no peer's silence, and so need not wake up while it is idle.
+  static EventLoopOptions get_loop_options() { return {.max_wait_time = 10s}; }
+
+  /// `name` is a literal of at most 15 characters.
+  LoopThread(EventLoop& loop, const char* name)
+      : thread_([&loop, name](const std::stop_token& token) {
+          pthread_setname_np(pthread_self(), name);
+          // On Linux this affects the calling thread alone.
+          setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + nice_increment);
+          const std::stop_callback on_stop(token, [&loop] { loop.stop(); });
+          loop.run();
+        }) {}
+
+ private:
+  /// Leaves three quarters of a contended core to a thread that writes to viewers (journal/edge-threads.md).
+  static constexpr int nice_increment = 5;
+
+  std::jthread thread_;
+};
+
+}  // namespace tracksplit

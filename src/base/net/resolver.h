@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <variant>
+
+#include "base/net/task_queue.h"
+
+namespace tracksplit {
+
+/// Resolves host names off the loop, with one thread per distinct address in progress.
+class Resolver {
+ public:
+  /// The addresses in the order in which to try them, or the reason for the failure. Each result for a name
+  /// starts at the next address, so that load spreads and a retry avoids a host that does not answer.
+  using Result = std::variant<std::vector<SocketAddress>, std::string>;
+  using Handler = std::function<void(const Result&)>;
+
+  /// `tasks` must not run any task after this object is destroyed.
+  explicit Resolver(std::shared_ptr<TaskQueue> tasks) : tasks_(std::move(tasks)) {}
+
+  /// Calls `on_result` from the task queue, unless it has expired by then.
+  void resolve(const std::string& address, std::weak_ptr<Handler> on_result);
+
+ private:
+  void rotate_addresses(const std::string& name, std::vector<SocketAddress>& addresses);
+  void finish(const std::string& address, Result result);
+
+  std::shared_ptr<TaskQueue> tasks_;
+  std::map<std::string, std::vector<std::weak_ptr<Handler>>> handlers_by_address_;
+  /// Only for names with several addresses.
+  std::map<std::string, size_t> next_start_indexes_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,304 @@
+#include "base/net/tcp_connection.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <system_error>
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t read_block_size = 256 * 1024;
+/// A block with less free space is abandoned, which bounds the waste at an eighth.
+constexpr size_t min_read_size = 32 * 1024;
+/// Bounds the ciphertext in flight, so that a backlog stays in output_, where get_queued_size counts it.
+constexpr size_t max_ciphertext_size = 128 * 1024;
+
+}  // namespace
+
+void TcpContext::flush_connections() {
+  shared_writes.perform_writes(write_threads);
+  for (SharedWriteBatch::Write& write : shared_writes.get_writes()) {
+    if (write.connection == nullptr || write.is_complete) continue;
+    // The flush below finds out whether the socket is full or has failed.
+    write.connection->schedule_flush();
+    write.connection->requeue_shared_write(write);
+  }
+  shared_writes.clear();
+  // Flushing runs no handler and touches only its own connection, so the list does not change meanwhile and
+  // several threads can share it.
+  write_threads.run_tasks(dirty_connections.size(), [this](size_t index, size_t /*thread_index*/) {
+    TcpConnection* connection = dirty_connections[index];
+    if (connection == nullptr) return;
+    connection->dirty_index_ = TcpConnection::not_dirty;
+    connection->flush();
+  });
+  dirty_connections.clear();
+}
+
+TcpConnection::TcpConnection(TcpContext& context, AcceptedSocket accepted,
+                             std::shared_ptr<AssemblyBudget> budget)
+    : context_(context),
+      tls_(std::move(accepted.tls)),
+      state_(State::open),
+      last_receive_time_(context.runtime.now()) {
+  if (budget != nullptr)
+    incomplete_message_.emplace(std::move(budget), [this] { drop_incomplete_message(); });
+  attach_socket(std::move(accepted.socket));
+  if (accepted.input.empty()) return;
+  splitter_.feed(std::move(accepted.input));
+  defer([this] { deliver_frames(); });
+}
+
+TcpConnection::TcpConnection(TcpContext& context, const std::string& address, const TlsContext* tls)
+    : context_(context), last_receive_time_(context.runtime.now()) {
+  if (tls != nullptr) tls_ = std::make_unique<TlsSession>(*tls, address);
+  try {
+    if (const auto numeric_address = parse_numeric_address(address)) {
+      attach_socket(start_connect(*numeric_address));
+      return;
+    }
+    on_resolved_ = std::make_shared<Resolver::Handler>([this](const Resolver::Result& result) {
+      if (const auto* reason = std::get_if<std::string>(&result)) return close_and_notify(*reason);
+      untried_addresses_ = std::get<std::vector<SocketAddress>>(result);
+      connect_to_next_address();
+    });
+    context_.resolver.resolve(address, on_resolved_);
+  } catch (const std::system_error& error) {
+    defer([this, reason = std::string(error.what())] { close_and_notify(reason); });
+  }
+}
+
+TcpConnection::~TcpConnection() { close_transport(); }
+
+void TcpConnection::send_shared(const SharedFramesPointer& frames) {
+  if (state_ != State::open || is_write_blocked_ || !output_.empty() || find_shared_write() != nullptr)
+    return Connection::send_shared(frames);
+  shared_write_index_ = context_.shared_writes.add_write(*this, socket_.get(), tls_.get(), frames);
+}
+
+void TcpConnection::set_reading_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) == is_paused || state_ != State::open) return;
+  update_events();
+  if (!is_paused) defer([this] { deliver_frames(); });
+}
+
+void TcpConnection::delay_acknowledgements() { is_delaying_acknowledgements_ = true; }
+
+void TcpConnection::schedule_flush() {
+  if (state_ == State::closed) return output_.consume(output_.size());
+  if (dirty_index_ != not_dirty || is_write_blocked_ || state_ == State::connecting) return;
+  dirty_index_ = context_.dirty_connections.size();
+  context_.dirty_connections.push_back(this);
+}
+
+void TcpConnection::close_transport() {
+  const State previous_state = std::exchange(state_, State::closed);
+  if (dirty_index_ != not_dirty) context_.dirty_connections[std::exchange(dirty_index_, not_dirty)] = nullptr;
+  if (SharedWriteBatch::Write* write = find_shared_write()) requeue_shared_write(*write);
+  deferred_task_.reset();
+  on_resolved_.reset();
+  if (incomplete_message_) incomplete_message_->resize(0);
+  if (socket_.is_open()) {
+    context_.poller.remove(socket_.get());
+    if (tls_ != nullptr) {
+      tls_->encrypt(output_, SIZE_MAX);
+      output_ = std::exchange(tls_->get_output(), {});
+    }
+    if (previous_state == State::open || !output_.empty()) {
+      context_.lingering_sockets.add(std::move(socket_), std::exchange(output_, {}));
+    }
+    socket_ = {};
+  }
+  output_.consume(output_.size());
+}
+
+SharedWriteBatch::Write* TcpConnection::find_shared_write() {
+  const std::span writes = context_.shared_writes.get_writes();
+  const bool is_found = shared_write_index_ < writes.size() && writes[shared_write_index_].connection == this;
+  return is_found ? &writes[shared_write_index_] : nullptr;
+}
+
+void TcpConnection::requeue_shared_write(SharedWriteBatch::Write& write) {
+  ByteQueue output;
+  for (const Bytes& slice : context_.shared_writes.get_frames(write).slices) output.append_shared(slice);
+  output.consume(write.sent_size);
+  for (const Bytes& slice : output_.get_slices()) output.append_shared(slice);
+  output_ = std::move(output);
+  write.connection = nullptr;
+}
+
+void TcpConnection::connect_to_next_address() {
+  for (;;) {
+    const SocketAddress address = untried_addresses_.front();
+    untried_addresses_.erase(untried_addresses_.begin());
+    try {
+      return attach_socket(start_connect(address));
+    } catch (const std::system_error& error) {
+      if (untried_addresses_.empty()) return close_and_notify(error.what());
+    }
+  }
+}
+
+void TcpConnection::drop_incomplete_message() {
+  const Error error{.code = ErrorCode::unavailable,
+                    .message = "too many large messages are incomplete on this port: dropped body_size=" +
+                               std::to_string(splitter_.get_incomplete_size())};
+  splitter_ = {};
+  send(error);
+  close_transport();
+  // Another connection may be on the stack, which the handler could destroy.
+  defer([this, reason = error.message] { close_and_notify(reason); });
+}
+
+void TcpConnection::attach_socket(UniqueDescriptor socket) {
+  context_.poller.add(socket.get(), state_ == State::open ? EPOLLIN : EPOLLOUT,
+                      [this](uint32_t events) { handle_events(events); });
+  socket_ = std::move(socket);
+}
+
+void TcpConnection::defer(std::function<void()> task) {
+  deferred_task_ = context_.runtime.create_timer(std::move(task));
+  deferred_task_->start_at(context_.runtime.now());
+}
+
+void TcpConnection::handle_events(uint32_t events) {
+  const bool has_failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
+  if (has_failed && state_ == State::connecting && !untried_addresses_.empty()) {
+    context_.poller.remove(socket_.get());
+    socket_ = {};
+    return connect_to_next_address();
+  }
+  // A failure cannot be masked in epoll, so it also ends a paused connection.
+  if (has_failed && (state_ == State::connecting || is_paused_)) {
+    int error = 0;
+    socklen_t size = sizeof error;
+    getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+    return fail(state_ == State::connecting ? "connect" : "connection", error != 0 ? error : ECONNRESET);
+  }
+  if ((events & EPOLLOUT) != 0) {
+    state_ = State::open;
+    is_write_blocked_ = false;
+    schedule_flush();
+  }
+  if (has_failed || (events & EPOLLIN) != 0) read_input();
+}
+
+void TcpConnection::read_input() {
+  // Frames that were buffered during a pause come first.
+  if (deferred_task_ != nullptr) {
+    deferred_task_.reset();
+    if (!deliver_frames()) return;
+  }
+  if (is_delaying_acknowledgements_) {
+    // The kernel forgets this whenever its acknowledgement timer expires.
+    const int is_quick = 0;
+    setsockopt(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof is_quick);
+  }
+  size_t total_size = 0;
+  for (bool is_full = true; is_full && !is_paused_ && state_ != State::closed;) {
+    if (total_size >= context_.read_limit) {
+      context_.has_unread_input = true;
+      return;
+    }
+    ssize_t size = 0;
+    try {
+      size = receive_into_splitter(is_full);
+    } catch (const TlsError& error) {
+      output_.consume(output_.size());
+      return close_and_notify(error.what());
+    }
+    if (size == 0) return close_and_notify("connection closed by the peer");
+    if (size < 0) {
+      if (errno != EAGAIN && errno != EINTR) fail("receive", errno);
+      return;
+    }
+    total_size += size;
+    // An unfinished handshake counts as silence, so that the owner's idle timeout also bounds it.
+    if (tls_ == nullptr || tls_->is_established()) last_receive_time_ = context_.runtime.now();
+    if (!deliver_frames()) return;
+    if (incomplete_message_) incomplete_message_->resize(splitter_.get_incomplete_size());
+  }
+}
+
+ssize_t TcpConnection::receive_into_splitter(bool& is_full) {
+  Bytes& block = context_.read_block;
+  size_t& used_size = context_.read_block_used_size;
+  // Reusing a block that no frame refers to keeps it in the cache.
+  if (block.is_unique()) used_size = 0;
+  if (block.size() - used_size < min_read_size) {
+    block = Bytes::allocate(read_block_size);
+    used_size = 0;
+  }
+  if (tls_ != nullptr) {
+    size_t size = 0;
+    const ssize_t result =
+        receive_encrypted({block.get_writable_data() + used_size, block.size() - used_size}, size, is_full);
+    splitter_.feed(block.slice(used_size, size));
+    used_size += size;
+    return result;
+  }
+  const std::span<uint8_t> body = splitter_.get_missing_body();
+  std::array<iovec, 2> vectors{
+      {{body.data(), body.size()},
+       {block.get_writable_data() + used_size, std::min(block.size() - used_size, context_.read_limit)}}};
+  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t result = body.empty() ? recv(socket_.get(), vectors[1].iov_base, vectors[1].iov_len, 0)
+                                      : recvmsg(socket_.get(), &message, 0);
+  if (result <= 0) return result;
+
+  const size_t body_size = std::min<size_t>(result, body.size());
+  const size_t shared_size = result - body_size;
+  is_full = shared_size == vectors[1].iov_len;
+  splitter_.commit_body_bytes(body_size);
+  splitter_.feed(block.slice(used_size, shared_size));
+  used_size += shared_size;
+  return result;
+}
+
+ssize_t TcpConnection::receive_encrypted(std::span<uint8_t> free_space, size_t& plaintext_size,
+                                         bool& is_full) {
+  // Everything that is read is decrypted at once, so no input hides from epoll inside the session.
+  std::array<uint8_t, max_ciphertext_size> ciphertext;
+  const size_t max_size =
+      std::min({ciphertext.size(), free_space.size() - TlsSession::max_record_size, context_.read_limit});
+  const ssize_t result = recv(socket_.get(), ciphertext.data(), max_size, 0);
+  if (result <= 0) return result;
+  is_full = static_cast<size_t>(result) == max_size;
+  plaintext_size = tls_->decrypt(std::span(ciphertext).first(result), free_space);
+  if (!tls_->get_output().empty() || !output_.empty()) schedule_flush();
+  return result;
+}
+
+int TcpConnection::send_encrypted() {
+  ByteQueue& ciphertext = tls_->get_output();
+  for (;;) {
+    tls_->encrypt(output_, max_ciphertext_size);
+    if (ciphertext.empty()) return 0;
+    const int error = send_queue(socket_.get(), ciphertext);
+    if (error != 0) ciphertext.consume(ciphertext.size());
+    if (error != 0 || !ciphertext.empty()) return error;
+  }
+}
+
+void TcpConnection::flush() {
+  if ((tls_ == nullptr ? send_queue(socket_.get(), output_) : send_encrypted()) != 0) {
+    // The read path reports the failure, after any input that explains it.
+    output_.consume(output_.size());
+    shutdown(socket_.get(), SHUT_RDWR);
+  }
+  is_write_blocked_ = !(tls_ == nullptr ? output_ : tls_->get_output()).empty();
+  update_events();
+}
+
+void TcpConnection::update_events() {
+  context_.poller.set_events(socket_.get(),
+                             (is_paused_ ? 0U : EPOLLIN) | (is_write_blocked_ ? EPOLLOUT : 0U));
+}
+
+void TcpConnection::fail(const char* operation, int error) {
+  output_.consume(output_.size());
+  close_and_notify(std::string(operation) + " failed: " + std::generic_category().message(error));
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,97 @@
+#pragma once
+
+#include "base/net/accepted_socket.h"
+#include "base/net/assembly_budget.h"
+#include "base/net/fork_join_pool.h"
+#include "base/net/framed_connection.h"
+#include "base/net/lingering_sockets.h"
+#include "base/net/resolver.h"
+#include "base/net/shared_write_batch.h"
+
+namespace tracksplit {
+
+class TcpConnection;
+
+/// What the connections of one EventLoop share.
+struct TcpContext {
+  Runtime& runtime;
+  Poller& poller;
+  Resolver resolver;
+  LingeringSockets lingering_sockets;
+  ForkJoinPool write_threads;
+  SharedWriteBatch shared_writes{write_threads.get_thread_count()};
+  /// Connections with new output; null where one has been closed since.
+  std::vector<TcpConnection*> dirty_connections;
+  /// All connections read into one block, one after another, so that retained frames pack it densely and an
+  /// idle connection owns no buffer.
+  Bytes read_block;
+  size_t read_block_used_size = 0;
+  /// What one connection may read per iteration, so that it cannot starve the others and the timers.
+  static constexpr size_t max_read_limit = size_t{1} << 20;
+  size_t read_limit = max_read_limit;
+  /// A connection has reached its read limit for this iteration.
+  bool has_unread_input = false;
+
+  void flush_connections();
+};
+
+class TcpConnection final : public FramedConnection {
+ public:
+  /// A null `budget` is unlimited.
+  TcpConnection(TcpContext& context, AcceptedSocket accepted, std::shared_ptr<AssemblyBudget> budget);
+  /// A null `tls` is plaintext.
+  TcpConnection(TcpContext& context, const std::string& address, const TlsContext* tls);
+  ~TcpConnection() override;
+
+  void send_shared(const SharedFramesPointer& frames) override;
+  void set_reading_paused(bool is_paused) override;
+  void delay_acknowledgements() override;
+  Instant get_last_receive_time() const override { return last_receive_time_; }
+
+ private:
+  friend TcpContext;
+  enum class State : uint8_t { connecting, open, closed };
+  static constexpr size_t not_dirty = SIZE_MAX;
+
+  void schedule_flush() override;
+  void close_transport() override;
+
+  /// Returns null unless this connection has a write in the current batch.
+  SharedWriteBatch::Write* find_shared_write();
+  /// Puts the unsent part of `write` before the queued output, and cancels the write.
+  void requeue_shared_write(SharedWriteBatch::Write& write);
+  void connect_to_next_address();
+  void drop_incomplete_message();
+  void attach_socket(UniqueDescriptor socket);
+  /// Runs `task` from the loop unless the connection closes first; it replaces an earlier task.
+  void defer(std::function<void()> task);
+  void handle_events(uint32_t events);
+  void read_input();
+  /// Returns like recv, and sets `is_full` if the socket may hold more.
+  ssize_t receive_into_splitter(bool& is_full);
+  /// Returns like recv, for ciphertext. Throws TlsError.
+  ssize_t receive_encrypted(std::span<uint8_t> free_space, size_t& plaintext_size, bool& is_full);
+  void flush();
+  /// Returns like send_queue.
+  int send_encrypted();
+  void update_events();
+  void fail(const char* operation, int error);
+
+  TcpContext& context_;
+  UniqueDescriptor socket_;
+  std::unique_ptr<TlsSession> tls_;
+  State state_ = State::connecting;
+  bool is_write_blocked_ = false;
+  bool is_delaying_acknowledgements_ = false;
+  /// Valid only if the write at this index belongs to this connection.
+  size_t shared_write_index_ = 0;
+  size_t dirty_index_ = not_dirty;
+  Instant last_receive_time_;
+  std::unique_ptr<Timer> deferred_task_;
+  std::shared_ptr<Resolver::Handler> on_resolved_;
+  std::vector<SocketAddress> untried_addresses_;
+  /// Accepted connections only.
+  std::optional<AssemblyBudget::Reservation> incomplete_message_;
+};
+
+}  // namespace tracksplit

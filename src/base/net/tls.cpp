@@ -1,0 +1,216 @@
+#include "base/net/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include <array>
+#include <mutex>
+#include <system_error>
+
+#include "base/core/check.h"
+
+namespace tracksplit {
+namespace {
+
+std::string take_error_reason() {
+  const unsigned long code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "closed by the peer";
+}
+
+/// A handshake takes its library context's locks hundreds of times (journal/edge-threads.md). Index 0 is the
+/// default context. None is ever freed, because a session may outlive its TlsContext.
+OSSL_LIB_CTX* get_library_context(size_t index) {
+  static std::mutex mutex;
+  static std::array<OSSL_LIB_CTX*, 64> contexts{};
+  const std::lock_guard lock(mutex);
+  OSSL_LIB_CTX*& context = contexts.at(index);
+  if (index == 0 || context != nullptr) return context;
+  context = OSSL_LIB_CTX_new();
+  // The system's choice of providers applies here too. Its file is optional.
+  OSSL_LIB_CTX_load_config(context, nullptr);
+  ERR_clear_error();
+  return context;
+}
+
+void require_host(SSL* handle, const std::string& address) {
+  std::string host = address.substr(0, address.rfind(':'));
+  if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(handle), host.c_str()) == 1) return;
+  // An empty name would turn the check off; no certificate matches this one.
+  if (host.empty()) host = "invalid";
+  SSL_set1_host(handle, host.c_str());
+  SSL_set_tlsext_host_name(handle, host.c_str());
+}
+
+}  // namespace
+
+/// The BIO through which OpenSSL reads a session's input and appends to its output.
+struct TlsTransport {
+  static TlsSession& get_session(BIO* bio) { return *static_cast<TlsSession*>(BIO_get_data(bio)); }
+
+  static int read(BIO* bio, char* buffer, size_t size, size_t* read_size) {
+    std::span<const uint8_t>& input = get_session(bio).input_;
+    BIO_clear_retry_flags(bio);
+    *read_size = std::min(size, input.size());
+    if (*read_size == 0) {
+      BIO_set_retry_read(bio);
+      return 0;
+    }
+    std::memcpy(buffer, input.data(), *read_size);
+    input = input.subspan(*read_size);
+    return 1;
+  }
+
+  static int write(BIO* bio, const char* buffer, size_t size, size_t* written_size) {
+    TlsSession& session = get_session(bio);
+    if (session.direct_output_ != nullptr) {
+      session.direct_output_->append(buffer, size);
+    } else {
+      session.output_.append(buffer, size);
+    }
+    *written_size = size;
+    return 1;
+  }
+
+  static BIO* create(TlsSession& session) {
+    static BIO_METHOD* const method = [] {
+      BIO_METHOD* result = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "tracksplit");
+      BIO_meth_set_read_ex(result, read);
+      BIO_meth_set_write_ex(result, write);
+      BIO_meth_set_ctrl(result,
+                        [](BIO*, int command, long, void*) { return long{command == BIO_CTRL_FLUSH}; });
+      return result;
+    }();
+    BIO* bio = BIO_new(method);
+    TRACKSPLIT_CHECK(bio != nullptr);
+    BIO_set_data(bio, &session);
+    BIO_set_init(bio, 1);
+    return bio;
+  }
+};
+
+TlsError::TlsError(const std::string& operation)
+    : std::runtime_error(operation + ": " + take_error_reason()) {}
+
+TlsContext::TlsContext(TlsUsage usage, const TlsFiles& files, size_t thread_count) : usage_(usage) {
+  do {
+    handles_.emplace_back(SSL_CTX_new_ex(get_library_context(handles_.size()), nullptr, TLS_method()),
+                          SSL_CTX_free);
+    configure_handle(handles_.back().get(), files);
+  } while (handles_.size() < thread_count);
+}
+
+SSL_CTX* TlsContext::get_handle() const {
+  static std::atomic<size_t> thread_count = 0;
+  thread_local const size_t thread_index = thread_count++;
+  return handles_[thread_index % handles_.size()].get();
+}
+
+void TlsContext::configure_handle(SSL_CTX* handle, const TlsFiles& files) const {
+  if (handle == nullptr) throw TlsError("cannot initialize TLS");
+  SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(handle,
+                           "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  // P-384 makes a handshake ten times as long (journal/transport-security.md).
+  SSL_CTX_set1_groups_list(handle, "X25519:P-256:P-384");
+  SSL_CTX_set_num_tickets(handle, 0);
+  // An idle viewer then holds no record buffers.
+  if (usage_ != TlsUsage::peer) SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS);
+  if (usage_ != TlsUsage::client) {
+    if (SSL_CTX_use_certificate_chain_file(handle, files.certificate.c_str()) != 1) {
+      throw TlsError("cannot load the certificate " + files.certificate.string());
+    }
+    if (SSL_CTX_use_PrivateKey_file(handle, files.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+        SSL_CTX_check_private_key(handle) != 1) {
+      throw TlsError("cannot load the key " + files.key.string());
+    }
+    if (X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(handle))) < 0) {
+      throw std::runtime_error("the certificate " + files.certificate.string() + " has expired");
+    }
+  }
+  if (usage_ == TlsUsage::server) return;
+  SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  if (usage_ == TlsUsage::pinned_client) {
+    const auto is_pinned = [](X509_STORE_CTX* store, void* pinned) -> int {
+      return X509_cmp(X509_STORE_CTX_get0_cert(store), static_cast<X509*>(pinned)) == 0 ? 1 : 0;
+    };
+    SSL_CTX_set_cert_verify_callback(handle, is_pinned, SSL_CTX_get0_certificate(handle));
+    return;
+  }
+  const bool uses_system_authorities = usage_ == TlsUsage::client && files.authority.empty();
+  if ((uses_system_authorities ? SSL_CTX_set_default_verify_paths(handle)
+                               : SSL_CTX_load_verify_file(handle, files.authority.c_str())) != 1) {
+    throw TlsError("cannot load the certificate authority " + files.authority.string());
+  }
+}
+
+TlsSession::TlsSession(const TlsContext& context, const std::string& dialed_address)
+    : handle_(SSL_new(context.get_handle())) {
+  TRACKSPLIT_CHECK(handle_ != nullptr);
+  BIO* transport = TlsTransport::create(*this);
+  SSL_set_bio(handle_, transport, transport);
+  if (dialed_address.empty()) {
+    SSL_set_accept_state(handle_);
+    return;
+  }
+  if (context.get_usage() == TlsUsage::client) require_host(handle_, dialed_address);
+  SSL_connect(handle_);
+}
+
+TlsSession::~TlsSession() { SSL_free(handle_); }
+
+bool TlsSession::is_established() const { return SSL_is_init_finished(handle_) == 1; }
+
+size_t TlsSession::decrypt(std::span<const uint8_t> ciphertext, std::span<uint8_t> plaintext) {
+  TRACKSPLIT_CHECK(plaintext.size() >= ciphertext.size() + max_record_size);
+  input_ = ciphertext;
+  ERR_clear_error();
+  size_t total_size = 0;
+  for (size_t size = 0;
+       SSL_read_ex(handle_, &plaintext[total_size], plaintext.size() - total_size, &size) == 1;) {
+    total_size += size;
+  }
+  input_ = {};
+  const int error = SSL_get_error(handle_, 0);
+  // After a close_notify, the end of the TCP stream reports the close.
+  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_ZERO_RETURN) return total_size;
+  const long verify_result = SSL_get_verify_result(handle_);
+  throw TlsError(verify_result == X509_V_OK
+                     ? "TLS failed"
+                     : std::string("TLS failed (") + X509_verify_cert_error_string(verify_result) + ')');
+}
+
+void TlsSession::encrypt(ByteQueue& plaintext, size_t max_size) {
+  std::array<uint8_t, max_record_size> gathered;
+  while (!plaintext.empty() && output_.size() < max_size && is_established()) {
+    const std::deque<Bytes>& slices = plaintext.get_slices();
+    const size_t size = std::min(plaintext.size(), max_record_size);
+    const uint8_t* record = slices.front().data();
+    // Each record has a fixed cost, so small slices share one.
+    if (slices.front().size() < size) {
+      record = gathered.data();
+      size_t offset = 0;
+      for (auto slice = slices.begin(); offset < size; offset += (slice++)->size()) {
+        std::memcpy(&gathered[offset], slice->data(), std::min(slice->size(), size - offset));
+      }
+    }
+    // The transport takes everything, so this fails only on a session whose failure decrypt has reported.
+    SSL_write(handle_, record, static_cast<int>(size));
+    plaintext.consume(size);
+  }
+}
+
+bool TlsSession::encrypt_directly(std::span<const uint8_t> plaintext, std::string& ciphertext) {
+  if (!output_.empty() || !is_established()) return false;
+  ciphertext.clear();
+  direct_output_ = &ciphertext;
+  SSL_write(handle_, plaintext.data(), static_cast<int>(plaintext.size()));
+  direct_output_ = nullptr;
+  return true;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,220 @@
+#include "base/security/access_token.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+
+#include <charconv>
+#include <jwt/jwt.hpp>
+
+#include "base/core/check.h"
+
+namespace tracksplit {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t min_key_size = 32;
+constexpr size_t max_token_size = 2048;
+constexpr size_t max_srt_stream_id_size = 512;
+constexpr size_t token_id_size = 32;
+constexpr size_t hexadecimal_signature_size = 64;
+constexpr size_t base64_signature_size = 43;
+constexpr std::string_view scope_names[] = {"publish", "playback", "admin"};
+constexpr std::string_view token_characters =
+    "-._0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
+
+/// "<expiry>.<signature>", or "<header>.<claims>.<signature>".
+struct TokenParts {
+  std::string_view content;
+  std::string_view signature;
+
+  bool is_jwt() const { return content.find('.') != std::string_view::npos; }
+};
+
+bool is_token_text(std::string_view text) {
+  return text.size() <= max_token_size && text.find_first_not_of(token_characters) == std::string_view::npos;
+}
+
+std::optional<TokenParts> split_token(std::string_view token) {
+  const size_t dot_index = token.rfind('.');
+  if (!is_token_text(token) || dot_index == std::string_view::npos) return std::nullopt;
+  const TokenParts parts{token.substr(0, dot_index), token.substr(dot_index + 1)};
+  if (parts.signature.size() != (parts.is_jwt() ? base64_signature_size : hexadecimal_signature_size))
+    return std::nullopt;
+  return parts;
+}
+
+/// Each token has one spelling, because its signature is compared as text.
+std::string compute_token_id(std::string_view token) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const uint8_t*>(token.data()), token.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, "")).substr(0, token_id_size);
+}
+
+std::string sign_content(const TokenParts& parts, TokenScope scope, std::string_view channel,
+                         const TokenKey& key) {
+  const std::string message =
+      parts.is_jwt() ? std::string(parts.content)
+                     : fmt::format("{}:{}:{}", scope_names[to_integer(scope)], parts.content, channel);
+  const auto [digest, error] = jwt::HMACSign<jwt::algo::HS256>::sign(key.secret, message);
+  TRACKSPLIT_CHECK(!error);
+  if (!parts.is_jwt()) return absl::BytesToHexString(digest);
+  std::string signature = jwt::base64_encode(digest.data(), digest.size());
+  signature.resize(jwt::base64_uri_encode(signature.data(), signature.size()));
+  return signature;
+}
+
+json decode_json(std::string_view text) {
+  return json::parse(jwt::base64_uri_decode(text.data(), text.size()), nullptr, false);
+}
+
+json decode_header(const TokenParts& parts) {
+  return decode_json(parts.content.substr(0, parts.content.find('.')));
+}
+
+json decode_claims(const TokenParts& parts) {
+  return decode_json(parts.content.substr(parts.content.find('.') + 1));
+}
+
+/// Throws std::invalid_argument that names the claim.
+template <class Value>
+Value read_claim(const json& claims, const char* name, Value default_value = {}) {
+  const auto claim = claims.find(name);
+  if (claim == claims.end()) return default_value;
+  try {
+    // The round trip refuses numbers that the type cannot hold.
+    if (auto value = claim->get<Value>(); json(value) == *claim) return value;
+  } catch (const json::exception&) {
+  }
+  throw std::invalid_argument(fmt::format("has a claim {:?} of the wrong type or range", name));
+}
+
+PublishGrant read_grant(const json& claims) {
+  return {.settings = {read_claim<std::string>(claims, "pipeline"),
+                       read_claim<std::vector<std::string>>(claims, "languages"),
+                       read_claim<uint32_t>(claims, "playout_delay_ms") * 1ms},
+          .max_kbps = {read_claim<uint32_t>(claims, "max_video_kbps"),
+                       read_claim<uint32_t>(claims, "max_audio_kbps")},
+          .is_unrestricted = read_claim<bool>(claims, "unrestricted")};
+}
+
+template <class Value>
+void write_claim(jwt::jwt_object& token, const char* name, const Value& value) {
+  if (value != Value{}) token.add_claim(name, json(value));
+}
+
+}  // namespace
+
+TokenSigner::TokenSigner(TokenScope scope, std::vector<TokenKey> keys)
+    : scope_(scope), keys_(std::move(keys)) {
+  for (const TokenKey& key : keys_) {
+    if (key.secret.size() >= min_key_size) continue;
+    throw std::invalid_argument(fmt::format("the token key {:?} has {} bytes; at least {} are required",
+                                            key.id, key.secret.size(), min_key_size));
+  }
+}
+
+std::string TokenSigner::issue_token(std::string_view channel, std::optional<Time> expiry,
+                                     const PublishGrant& grant) const {
+  uint64_t serial = 0;
+  TRACKSPLIT_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&serial), sizeof(serial)) == 1);
+  jwt::jwt_object token{jwt::params::algorithm(jwt::algorithm::HS256),
+                        jwt::params::secret(keys_.at(0).secret)};
+  token.header().add_header("kid", keys_[0].id);
+  write_claim(token, "scope", scope_names[to_integer(scope_)]);
+  write_claim(token, "sub", channel);
+  write_claim(token, "jti", fmt::format("{:016x}", serial));
+  write_claim(token, "exp", expiry.value_or(Time()).time_since_epoch().count());
+  write_claim(token, "pipeline", grant.settings.pipeline);
+  write_claim(token, "languages", grant.settings.languages);
+  write_claim(token, "playout_delay_ms", grant.settings.playout_delay / 1ms);
+  write_claim(token, "max_video_kbps", grant.max_kbps.video);
+  write_claim(token, "max_audio_kbps", grant.max_kbps.audio);
+  write_claim(token, "unrestricted", grant.is_unrestricted);
+  std::string text = token.signature();
+  if (const size_t size = fmt::formatted_size("{}?token={}", channel, text);
+      scope_ == TokenScope::publish && size > max_srt_stream_id_size) {
+    throw std::invalid_argument(fmt::format(
+        "CHANNEL?token=TOKEN would have {} bytes, but an SRT stream id holds {}: shorten the channel "
+        "name or the grant",
+        size, max_srt_stream_id_size));
+  }
+  return text;
+}
+
+TokenVerdict TokenSigner::check_token(std::string_view channel, std::string_view token, Time now) const {
+  const std::string_view scope_name = scope_names[to_integer(scope_)];
+  const auto refuse_token = [&](std::string_view problem) {
+    return TokenVerdict{.refusal = fmt::format("the {} token {}", scope_name, problem)};
+  };
+  const char* const mismatch = scope_ == TokenScope::admin ? "is not valid" : "is not valid for this channel";
+  if (token.empty()) return refuse_token("is missing");
+  const std::optional<TokenParts> parts = split_token(token);
+  if (!parts) return refuse_token(mismatch);
+  // jwt::decode is unfit for input from anyone: it parses before it verifies, aborts on an unknown algorithm,
+  // and compares signatures in variable time.
+  const auto key = std::ranges::find_if(keys_, [&](const TokenKey& candidate) {
+    const std::string expected = sign_content(*parts, scope_, channel, candidate);
+    return CRYPTO_memcmp(parts->signature.data(), expected.data(), expected.size()) == 0;
+  });
+  if (key == keys_.end()) return refuse_token(mismatch);
+
+  TokenVerdict verdict{.token_id = compute_token_id(token), .key_id = key->id};
+  const int64_t now_s = now.time_since_epoch().count();
+  if (!parts->is_jwt()) {
+    int64_t expiry_s = 0;
+    const auto result = std::from_chars(parts->content.begin(), parts->content.end(), expiry_s);
+    if (result.ec != std::errc() || result.ptr != parts->content.end()) return refuse_token(mismatch);
+    return expiry_s != 0 && expiry_s <= now_s ? refuse_token("has expired") : verdict;
+  }
+  try {
+    const json header = decode_header(*parts);
+    const json claims = decode_claims(*parts);
+    const auto subject = read_claim<std::string>(claims, "sub");
+    if (read_claim(header, "kid", key->id) != key->id)
+      return refuse_token(fmt::format("has another kid than {:?}, the key that signed it", key->id));
+    if (read_claim<std::string>(claims, "scope") != scope_name ||
+        (subject != channel && (scope_ != TokenScope::playback || subject != any_channel)))
+      return refuse_token(mismatch);
+    if (read_claim(claims, "exp", std::numeric_limits<double>::max()) <= now_s)
+      return refuse_token("has expired");
+    if (read_claim<double>(claims, "nbf") > now_s) return refuse_token("is not valid yet");
+    verdict.is_for_all_channels = subject == any_channel;
+    verdict.grant = read_grant(claims);
+    return verdict;
+  } catch (const std::invalid_argument& error) {
+    return refuse_token(error.what());
+  }
+}
+
+std::optional<std::string> TokenSigner::compute_signature(std::string_view channel,
+                                                          std::string_view content) const {
+  if (!is_token_text(content)) return std::nullopt;
+  const TokenParts parts{content};
+  const json header = parts.is_jwt() ? decode_header(parts) : json();
+  const auto key = std::ranges::find_if(keys_, [&](const TokenKey& candidate) {
+    return !header.contains("kid") || header["kid"] == candidate.id;
+  });
+  return key == keys_.end() ? std::nullopt : std::optional(sign_content(parts, scope_, channel, *key));
+}
+
+std::string get_revocation_id(std::string_view text) {
+  const std::optional<TokenParts> parts = split_token(text);
+  const std::string_view key_name = text.substr(0, text.find('-'));
+  if (parts ? parts->is_jwt() && read_claim<std::string>(decode_claims(*parts), "scope") == "admin"
+            : key_name == "admin")
+    throw std::invalid_argument("admin tokens cannot be revoked: replace their key on the coordinators");
+  if (parts) return compute_token_id(text);
+  const bool is_key_id =
+      (key_name == "token" || key_name == "playback") && is_token_text(text) && !text.ends_with(".key");
+  const bool is_token_id =
+      text.size() == token_id_size && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+  if (!is_key_id && !is_token_id)
+    throw std::invalid_argument("expected a whole token, a token id, or a key id such as token-shop");
+  return std::string(text);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <chrono>
+
+#include "base/core/token_verdict.h"
+
+namespace tracksplit {
+
+enum class TokenScope : uint8_t { publish, playback, admin };
+
+/// The channel of a playback token for all channels, such as a CDN's.
+inline constexpr std::string_view any_channel = "*";
+
+struct TokenKey {
+  std::string id;
+  std::string secret;
+};
+
+/// Issues and checks the tokens of one scope: JWTs, and on input also "<expiry>.<signature>".
+/// docs/security.md specifies both, so that other systems can issue them. Nothing is stored for a token.
+/// Thread-safe.
+class TokenSigner {
+ public:
+  using Time = std::chrono::sys_seconds;
+
+  /// The first key signs, and each verifies. Throws std::invalid_argument if one is shorter than 32 bytes.
+  TokenSigner(TokenScope scope, std::vector<TokenKey> keys);
+
+  /// `channel` is empty for the admin scope. Without `expiry` the token lasts as long as the key. Each call
+  /// returns another token. Throws std::invalid_argument if an SRT stream id cannot hold a publish token.
+  std::string issue_token(std::string_view channel, std::optional<Time> expiry = {},
+                          const PublishGrant& grant = {}) const;
+  TokenVerdict check_token(std::string_view channel, std::string_view token, Time now) const;
+
+  /// Returns the text after the last dot of the token that starts with `content`, or nothing if that is
+  /// malformed or names no key. The result is as secret as the token.
+  std::optional<std::string> compute_signature(std::string_view channel, std::string_view content) const;
+
+ private:
+  TokenScope scope_;
+  std::vector<TokenKey> keys_;
+};
+
+/// Returns the id under which `text`, a token, a token id or a key id, is revoked. Throws
+/// std::invalid_argument if it is none of these, or belongs to the admin scope.
+std::string get_revocation_id(std::string_view text);
+
+}  // namespace tracksplit

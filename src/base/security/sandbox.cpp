@@ -1,0 +1,135 @@
+#include "base/security/sandbox.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <linux/landlock.h>
+#include <spawn.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <future>
+#include <mutex>
+#include <set>
+
+#include "base/net/socket.h"
+
+namespace tracksplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::mutex hidden_paths_mutex;
+std::set<fs::path> hidden_paths;
+
+long get_landlock_version() {
+  return syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION);
+}
+
+/// Landlock has only rules that allow, so this one allows everything beside the path to each hidden file.
+/// Needs hidden_paths_mutex.
+class Ruleset {
+ public:
+  Ruleset() {
+    const landlock_ruleset_attr attributes{.handled_access_fs = directory_rights_};
+    descriptor_ = UniqueDescriptor(check_system_call(
+        static_cast<int>(syscall(SYS_landlock_create_ruleset, &attributes, sizeof(attributes), 0)),
+        "landlock_create_ruleset"));
+    allow_visible_files("/");
+  }
+
+  void restrict_this_thread() const {
+    check_system_call(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "prctl");
+    check_system_call(static_cast<int>(syscall(SYS_landlock_restrict_self, descriptor_.get(), 0)),
+                      "landlock_restrict_self");
+  }
+
+ private:
+  void allow_visible_files(const fs::path& path) {
+    if (hidden_paths.contains(path)) return;
+    const auto is_below_path = [&](const fs::path& hidden) {
+      return std::mismatch(path.begin(), path.end(), hidden.begin(), hidden.end()).first == path.end();
+    };
+    if (std::ranges::none_of(hidden_paths, is_below_path)) return allow_path(path);
+    std::error_code error;
+    for (const fs::directory_entry& entry : fs::directory_iterator(path, error))
+      allow_visible_files(entry.path());
+  }
+
+  /// A path that cannot be added, such as one that has just been removed, stays hidden.
+  void allow_path(const fs::path& path) {
+    const UniqueDescriptor file(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    struct stat status {};
+    if (fstat(file.get(), &status) != 0) return;
+    const landlock_path_beneath_attr rule{
+        .allowed_access = S_ISDIR(status.st_mode) ? directory_rights_ : LANDLOCK_ACCESS_FS_READ_FILE,
+        .parent_fd = file.get()};
+    syscall(SYS_landlock_add_rule, descriptor_.get(), LANDLOCK_RULE_PATH_BENEATH, &rule, 0);
+  }
+
+  /// Without REFER, no file could be moved or linked to another directory. A hidden one never can.
+  const uint64_t directory_rights_ =
+      LANDLOCK_ACCESS_FS_READ_FILE | (get_landlock_version() >= 2 ? LANDLOCK_ACCESS_FS_REFER : 0);
+  UniqueDescriptor descriptor_;
+};
+
+pid_t spawn_process(std::vector<std::string>& arguments, int socket) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, socket, STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, socket, STDOUT_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  sigset_t blocked_signals;
+  sigemptyset(&blocked_signals);
+  sigaddset(&blocked_signals, SIGTERM);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
+  pid_t process_id = 0;
+  const int error = posix_spawn(&process_id, pointers[0], &actions, &attributes, pointers.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start " + arguments[0]);
+  return process_id;
+}
+
+}  // namespace
+
+void hide_from_sandboxes(const fs::path& path) {
+  std::vector<fs::path> targets{fs::weakly_canonical(fs::absolute(path))};
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(targets[0], error)) {
+    if (entry.is_symlink()) targets.push_back(fs::weakly_canonical(entry));
+  }
+  const std::scoped_lock lock(hidden_paths_mutex);
+  hidden_paths.insert(targets.begin(), targets.end());
+}
+
+bool is_sandbox_supported() { return get_landlock_version() >= 1; }
+
+pid_t spawn_sandboxed(const fs::path& program, std::vector<std::string> arguments, int socket) {
+  arguments.insert(arguments.begin(), program);
+  if (!is_sandbox_supported()) return spawn_process(arguments, socket);
+  // A restriction is for one thread and its children, and for good. Until that thread has ended, it is in the
+  // program's sandbox, and only the dumpable flag keeps the program from reading the node's memory through
+  // it.
+  const std::scoped_lock lock(hidden_paths_mutex);
+  const int was_dumpable = prctl(PR_GET_DUMPABLE);
+  check_system_call(prctl(PR_SET_DUMPABLE, 0), "prctl");
+  const absl::Cleanup restore_flag = [&] { prctl(PR_SET_DUMPABLE, was_dumpable); };
+  return std::async(std::launch::async,
+                    [&] {
+                      Ruleset().restrict_this_thread();
+                      return spawn_process(arguments, socket);
+                    })
+      .get();
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/core/channel_config.h"
+#include "channel/lease/lease_timing.h"
+
+namespace tracksplit {
+
+/// How long after its admission a unit of one track falls back.
+class FallbackSchedule {
+ public:
+  FallbackSchedule(const ChannelConfig& config, TrackIndex index, const LeaseTiming& timing);
+
+  /// The declared latency of the track's stage and of those before it.
+  Duration get_declared_delay() const { return declared_delay_; }
+  /// From admission to decision, for the latest processed unit.
+  Duration get_current_delay() const { return current_delay_; }
+  void set_current_delay(Duration delay) {
+    current_delay_ = delay;
+    is_measured_ = true;
+    max_stall_ = LeaseTiming::max_stall;
+  }
+  /// For an output that another leader has served until it failed, which has used up part of the longest
+  /// stall.
+  void set_inherited_delay(Duration delay, Duration max_stall) {
+    current_delay_ = std::min(delay, declared_delay_);
+    is_measured_ = true;
+    max_stall_ = max_stall;
+  }
+  /// A lane without a result yet must not hold the output back for longer than one that has had some.
+  void adopt_first_delay(const FallbackSchedule& sibling) {
+    if (!is_measured_ && sibling.is_measured_) set_current_delay(sibling.current_delay_);
+  }
+  /// Slows the fallback down, so that a stage that has become slower than its predecessor can catch up.
+  void extend_passthrough_delay(Duration step) {
+    current_delay_ = std::min(current_delay_ + step, get_max_passthrough_delay());
+  }
+
+  /// For a unit whose result may still arrive: the declared latencies and one failover.
+  Duration get_deadline() const { return declared_delay_ + timing_.get_failover_budget() + upstream_margin_; }
+  /// The same, but no later than the output must resume, however much latency the stages declare.
+  Duration get_stall_deadline() const;
+  /// For a unit that nobody will process in time. Keeping the current delay makes the output steady: faster
+  /// fallback would have to stall for the stage's whole latency when processing resumes.
+  Duration get_passthrough_delay() const {
+    return std::min(current_delay_, get_max_passthrough_delay()) + upstream_margin_ +
+           LeaseTiming::downstream_margin;
+  }
+
+ private:
+  /// A lease that takes over at this delay still has half of the failover budget for its jitter.
+  Duration get_max_passthrough_delay() const { return declared_delay_ + timing_.get_failover_budget() / 2; }
+
+  const LeaseTiming& timing_;
+  Duration declared_delay_{};
+  Duration current_delay_{};
+  Duration max_stall_ = LeaseTiming::max_stall;
+  Duration upstream_margin_{};
+  Duration playout_delay_{};
+  /// False for a track that only captions depend on.
+  bool can_stall_output_ = false;
+  bool is_measured_ = false;
+};
+
+}  // namespace tracksplit

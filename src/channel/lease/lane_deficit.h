@@ -1,0 +1,32 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/core/time.h"
+
+namespace tracksplit {
+
+/// How far a lane has fallen behind because its processor is too slow. A lane nearly fills its core, so its
+/// latency alone does not tell: it creeps up on a slow core, and stays high for seconds after a burst of
+/// input, where another processor would be no faster.
+class LaneDeficit {
+ public:
+  /// `excess_latency` is beyond the declared one, and `interval` is the nominal time between two results.
+  void add_result(Duration excess_latency, Duration interval, Instant now) {
+    if (last_result_time_) {
+      deficit_ += std::min(excess_latency - last_excess_latency_, now - *last_result_time_ - interval);
+      deficit_ = std::max(std::min(deficit_, excess_latency), 0us);
+    }
+    last_excess_latency_ = excess_latency;
+    last_result_time_ = now;
+  }
+  Duration get_duration() const { return deficit_; }
+
+ private:
+  Duration deficit_{};
+  Duration last_excess_latency_{};
+  std::optional<Instant> last_result_time_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+
+#include "base/core/time.h"
+
+namespace tracksplit {
+
+/// The upper end of one track's distribution of latencies, as two decaying maxima. A latency within the
+/// declared one belongs to the stage, whose bursts recur, so it is remembered for long. Anything above comes
+/// from the machine or the network, and is soon forgotten.
+class LatencyEstimator {
+ public:
+  /// One sample of a lane stands for `units_per_sample` units, so that it learns as soon as a whole track.
+  explicit LatencyEstimator(Duration declared_latency, uint8_t units_per_sample = 1)
+      : declared_latency_(declared_latency), units_per_sample_(units_per_sample) {}
+
+  void add_sample(Duration latency, Instant now) {
+    const Duration elapsed = std::min(now - std::exchange(last_sample_time_, now), noise_decay_time);
+    const auto update_peak = [&](Duration& peak, Duration sample, Duration decay_time) {
+      peak = sample >= peak ? sample : peak - (peak - sample) * elapsed.count() / decay_time.count();
+    };
+    update_peak(stage_peak_, std::min(latency, declared_latency_), stage_decay_time);
+    update_peak(noise_peak_, latency, noise_decay_time);
+    sample_count_ += units_per_sample_;
+  }
+
+  /// What the stage needs on a healthy processor.
+  Duration get_stage_latency() const {
+    return sample_count_ < min_sample_count ? declared_latency_ : stage_peak_;
+  }
+  /// A result that takes longer is an outlier.
+  Duration get_outlier_threshold() const {
+    return std::max(std::min(get_stage_latency() + declared_tolerance, declared_latency_), noise_peak_);
+  }
+
+ private:
+  static constexpr uint64_t min_sample_count = 16;
+  static constexpr Duration stage_decay_time = 60s;
+  static constexpr Duration noise_decay_time = 2s;
+  /// A stage may exceed its peak by this much as long as it keeps its declared latency.
+  static constexpr Duration declared_tolerance = 100ms;
+
+  Duration declared_latency_;
+  uint8_t units_per_sample_;
+  Duration stage_peak_{};
+  Duration noise_peak_{};
+  Instant last_sample_time_;
+  uint64_t sample_count_ = 0;
+};
+
+}  // namespace tracksplit

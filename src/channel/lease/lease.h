@@ -1,0 +1,146 @@
+#pragma once
+
+#include "channel/lease/lease_effects.h"
+#include "channel/merge/track_buffers.h"
+
+namespace tracksplit {
+
+/// One epoch of a track on one processor, from the offer to the release: it feeds the input in order and
+/// holds the results until they are decided. It performs no I/O.
+class Lease {
+ public:
+  enum class Phase : uint8_t {
+    /// The stage starts, and receives no input.
+    idle,
+    /// Receives decode-only input, and is probed until it keeps up.
+    warming,
+    /// Processes the units from its first position on.
+    processing,
+  };
+
+  /// Sends the offer. `effects` must outlive the lease.
+  Lease(ProcessorHandle processor, const OfferLease& offer, LeaseEffects& effects, Instant now);
+  /// Continues an earlier leader's lease. `request` is sent with the first input, once the processor is up.
+  Lease(ProcessorHandle processor, const ResumeLease& request, Lane lane, LeaseEffects& effects, Instant now);
+  ~Lease();
+  Lease(const Lease&) = delete;
+  Lease& operator=(const Lease&) = delete;
+
+  ProcessorView& get_processor() const { return *processor_; }
+  NodeId get_node() const { return node_; }
+  Epoch get_epoch() const { return key_.epoch; }
+  Phase get_phase() const { return phase_; }
+  Reservation get_reservation() const { return reservation_.reservation; }
+  Instant get_start_time() const { return start_time_; }
+  /// The first position that it processes, or can still be told to.
+  Position get_first_position() const {
+    return phase_ == Phase::processing ? first_position_ : next_position_;
+  }
+  bool is_accepted() const { return is_accepted_; }
+  /// The stage has finished its start-up.
+  bool is_ready() const { return is_ready_; }
+  void prefetch_members() const {
+    slots_.prefetch_front();
+    slots_.prefetch_back();
+  }
+
+  void mark_accepted() { is_accepted_ = true; }
+  void mark_ready(Instant now);
+  /// Tells the processor, if anything differs from the current reservation.
+  void reserve_capacity(Reservation reservation, uint32_t viewer_count, uint64_t cost_microcores);
+  void start_warming() { set_phase(Phase::warming); }
+  /// Takes a LeaseWarm. Returns false, and probes again, while the stage is still reducing a backlog.
+  bool finish_probe(Duration max_round_trip, Instant now);
+  /// `first_position` must not have been sent yet. A lane starts at its next own position.
+  void start_processing(Position first_position);
+  /// Sends ReleaseLease or DetachLease.
+  template <class Message>
+  void send_end() {
+    if (processor_->health != ProcessorHealth::disconnected && !unsent_resume_) send(Message{key_});
+  }
+
+  struct Input {
+    const TrackBuffers& buffers;
+    const TrackConfig& track;
+    Position committed_end = 0;
+    Position watermark = 0;
+    Position end = 0;
+    /// No unit follows `end`.
+    bool is_final = false;
+  };
+  /// Sends what the phase allows. Returns false if the rest must wait for the link.
+  bool send_input(const Input& input, Instant now);
+  /// True if its next input is below `first_buffered_position`.
+  bool has_lost_input(Position first_buffered_position) const {
+    return has_input_ && next_position_ < first_buffered_position;
+  }
+
+  /// Returns the result's latency, unless it is unexpected or has also waited for a start-up or a replay.
+  std::optional<Duration> store_result(WorkResult result, Instant now);
+  /// Null unless this result and all earlier ones have arrived.
+  DecisionRecord* find_result(Position position) {
+    return position >= slots_.get_first() && position < result_end_ ? &slots_[position].result : nullptr;
+  }
+  /// Returns the latest keyframe up to `position`, if the results from there to it fit into one record.
+  std::optional<Position> find_keyframe(Position position);
+  void drop_results_before(Position position) {
+    slots_.drop_before(std::min({position, result_end_, slots_.get_end()}));
+  }
+  /// True if the unit at `position` was sent with a picture that its result must not show.
+  bool is_withheld(Position position) const {
+    return slots_.contains(position) && slots_[position].is_withheld;
+  }
+
+  /// When the oldest unit without a result, or the probe, was sent.
+  std::optional<Instant> find_oldest_send_time() const {
+    return slots_.contains(result_end_) ? slots_[result_end_].send_time : probe_time_;
+  }
+  Instant get_last_send_time() const { return last_send_time_; }
+  Instant get_last_progress_time() const { return last_progress_time_; }
+  /// True if it is ready and further behind than `max_age`, not counting a backlog that it is reducing.
+  bool is_lagging(Duration max_age, Instant now) const;
+
+ private:
+  struct Slot {
+    Instant send_time;
+    bool is_withheld = false;
+    /// Has the zero epoch until it arrives.
+    DecisionRecord result;
+  };
+
+  template <class Message>
+  void send(Message message) {
+    effects_.messages.push_back({processor_.get(), std::move(message)});
+  }
+  void set_phase(Phase phase);
+  void attach_analysis(const Input& input, Work& work) const;
+
+  LeaseEffects& effects_;
+  ProcessorHandle processor_;
+  NodeId node_;
+  LeaseKey key_;
+  Lane lane_;
+  Phase phase_ = Phase::idle;
+  bool is_accepted_ = false;
+  bool is_ready_ = false;
+  bool has_input_ = false;
+  bool is_flushed_ = false;
+  Position next_position_ = 0;
+  Position first_position_ = 0;
+  /// The first position of `lane_` without a result.
+  Position result_end_ = 0;
+  /// The first position that was sent after the first result.
+  Position first_sampled_position_ = std::numeric_limits<Position>::max();
+  SlidingWindow<Slot> slots_;
+  Instant last_send_time_;
+  Instant last_progress_time_;
+  /// What remains of the backlog that built up during the start-up.
+  Duration backlog_allowance_{};
+  std::optional<Instant> probe_time_;
+  std::unique_ptr<ResumeLease> unsent_resume_;
+  Duration last_probe_round_trip_ = Duration::max();
+  Instant start_time_;
+  ReserveLease reservation_;
+};
+
+}  // namespace tracksplit

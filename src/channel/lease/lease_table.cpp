@@ -1,0 +1,119 @@
+#include "channel/lease/lease_table.h"
+
+#include <bit>
+
+namespace tracksplit {
+namespace {
+
+/// Returns the source time from the unit at `position` to the latest one.
+Duration get_pending_span(const SlidingWindow<LoggedUnit>& units, Position position) {
+  if (!units.contains(position)) return 0us;
+  return units[units.get_end() - 1].unit.timestamp - units[position].unit.timestamp;
+}
+
+}  // namespace
+
+LeaseTable::LeaseTable(const LeaseEnvironment& environment, ChannelId channel, Term term,
+                       const MergeState& state, Instant now)
+    : context_{environment, channel, state, {.term = term}, {}, tracks_} {
+  const TrackBuffers& buffers = state.get_buffers();
+  const ChannelConfig& config = state.get_config();
+  tracks_.reserve(config.tracks.size());
+  for (size_t index = 0; index < config.tracks.size(); ++index) {
+    const TrackConfig& track = config.tracks[index];
+    tracks_.emplace_back(context_, index,
+                         get_pending_span(buffers.get_units()[track.source], buffers.get_watermark(index)),
+                         now);
+    const TrackSet reader = TrackSet{1} << index;
+    if (track.analyser) {
+      for (size_t lane = 0; lane < config.tracks[*track.analyser].get_lane().count; ++lane)
+        downstream_tracks_[*track.analyser + lane] |= reader;
+    } else {
+      (track.input ? downstream_tracks_[*track.input] : source_readers_[track.source]) |= reader;
+    }
+  }
+  pending_tracks_ = get_all_tracks();
+
+  // An inherited unit is as old as its distance from the latest one, or a failure during the election would
+  // stall the output for a slow stage's whole latency. Each track that awaits it keeps a full failover
+  // budget.
+  for (const Source source : all_sources) {
+    const auto& units = buffers.get_units()[source];
+    auto& times = context_.admission_times[source] =
+        SlidingWindow<Instant>(buffers.get_min_watermark(source));
+    while (times.get_end() < units.get_end()) {
+      Duration age = get_pending_span(units, times.get_end());
+      for (size_t index = 0; index < tracks_.size(); ++index) {
+        if (config.tracks[index].source != source || buffers.get_watermark(index) > times.get_end()) continue;
+        age = std::min(age, tracks_[index].get_declared_delay());
+      }
+      times.push_back(now - age);
+    }
+  }
+}
+
+void LeaseTable::prefetch_tracks(TrackSet tracks, size_t depth) const {
+  for (; tracks != 0; tracks &= tracks - 1) {
+    const auto index = static_cast<TrackIndex>(std::countr_zero(tracks));
+    const Track& track = tracks_[index];
+    if (depth == 0) {
+      prefetch_object(track);
+    } else if (track.get_holder() != nullptr && depth == 1) {
+      prefetch_object(*track.get_holder());
+      context_.state.get_buffers().prefetch_track(index);
+    } else if (track.get_holder() != nullptr) {
+      track.get_holder()->prefetch_members();
+    }
+  }
+}
+
+std::optional<Source> LeaseTable::find_exhausted_pool() const {
+  for (size_t index = 0; index < tracks_.size(); ++index) {
+    if (tracks_[index].is_new() && tracks_[index].get_fallback_reason() == FallbackReason::no_processor) {
+      return context_.state.get_config().tracks[index].source;
+    }
+  }
+  return std::nullopt;
+}
+
+void LeaseTable::handle_disconnect(NodeId processor, Instant now) {
+  for (Track& track : tracks_) track.handle_disconnect(processor, now);
+  pending_tracks_ = get_all_tracks();
+}
+
+bool LeaseTable::scatter(Instant now) {
+  for (const Source source : all_sources) {
+    auto& times = context_.admission_times[source];
+    while (times.get_end() < context_.state.get_buffers().get_units()[source].get_end()) {
+      times.push_back(now);
+      pending_tracks_ |= source_readers_[source];
+    }
+  }
+  for (TrackSet tracks = pending_tracks_; tracks != 0; tracks &= tracks - 1) {
+    const int index = std::countr_zero(tracks);
+    if (tracks_[index].send_input(now)) pending_tracks_ &= ~(TrackSet{1} << index);
+    if (index == video_track) hedge_time_ = tracks_[index].get_hedge_time();
+  }
+  return pending_tracks_ == 0;
+}
+
+void LeaseTable::tick(LogIndex commit_index, Instant now) {
+  if (commit_index >= awaited_commit_index_) {
+    for (Track& track : tracks_) track.advance_committed_end();
+    awaited_commit_index_ = context_.state.get_next_index() - 1;
+  }
+  const std::vector<TrackConfig>& configs = context_.state.get_config().tracks;
+  for (size_t index = configs.size() - 1; const std::optional<Lane> lane = configs[index].lane; --index)
+    tracks_[index].adopt_first_delay(tracks_[index - lane->index + (lane->index + 1) % lane->count]);
+  for (Track& track : tracks_) track.tick(now);
+  pending_tracks_ = get_all_tracks();
+  for (const Source source : all_sources) {
+    context_.admission_times[source].drop_before(context_.state.get_buffers().get_min_watermark(source));
+  }
+}
+
+void LeaseTable::detach() {
+  for (Track& track : tracks_) track.detach();
+}
+
+}  // namespace tracksplit

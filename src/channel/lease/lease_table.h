@@ -1,0 +1,78 @@
+#pragma once
+
+#include "channel/lease/track.h"
+
+namespace tracksplit {
+
+/// The tracks of one channel during one term. It routes events to them and passes each track's decisions on
+/// to the tracks that read it. It performs no I/O: each call adds to the environment's LeaseEffects.
+class LeaseTable {
+ public:
+  using TrackSet = uint64_t;
+  static_assert(max_track_count + max_lane_count <= std::numeric_limits<TrackSet>::digits);
+
+  /// `state` has applied the whole log.
+  LeaseTable(const LeaseEnvironment& environment, ChannelId channel, Term term, const MergeState& state,
+             Instant now);
+  LeaseTable(const LeaseTable&) = delete;
+  LeaseTable& operator=(const LeaseTable&) = delete;
+
+  /// Takes a WorkResult, LeaseAccepted, LeaseRefused or LeaseWarm.
+  template <class Message>
+  void handle(NodeId processor, Message message, Instant now) {
+    const TrackIndex index = message.lease.track;
+    if (index >= tracks_.size()) return;
+    Track& track = tracks_[index];
+    const bool was_serving = track.get_state() == TrackState::serving;
+    track.handle(processor, std::move(message), now);
+    pending_tracks_ |= downstream_tracks_[index];
+    if (!was_serving || track.get_state() != TrackState::serving) pending_tracks_ |= TrackSet{1} << index;
+    if (index == video_track) hedge_time_ = track.get_hedge_time();
+  }
+  void handle_disconnect(NodeId processor, Instant now);
+  /// Starts the deadlines of newly logged units and sends all available input. It must follow the logging of
+  /// units before any other call. Returns false if some input must wait for its link.
+  bool scatter(Instant now);
+  void tick(LogIndex commit_index, Instant now);
+  /// Leaves the leases to the next leader. No call may follow.
+  void detach();
+
+  void mark_continuation() { std::ranges::for_each(tracks_, &Track::mark_continuation); }
+  /// A channel with viewers runs a duplicate of its video track where capacity is idle.
+  void set_viewer_count(uint32_t viewer_count) { tracks_[video_track].set_viewer_count(viewer_count); }
+
+  /// A tick is due at this time, however soon after the previous one: the video is about to be late.
+  Instant get_hedge_time() const { return hedge_time_; }
+  const std::vector<Track>& get_tracks() const { return tracks_; }
+  const std::deque<LeaseMove>& get_recent_moves() const { return context_.recent_moves; }
+  /// Every track has had a lease accepted.
+  bool is_started() const { return std::ranges::none_of(tracks_, &Track::is_new); }
+  /// The pool in which a track that has never had a lease finds no processor.
+  std::optional<Source> find_exhausted_pool() const;
+
+  /// Starts loading the state of `tracks`. Each depth, from 0 to 2, follows the pointers of the one before.
+  void prefetch_tracks(TrackSet tracks, size_t depth) const;
+  /// The tracks whose state a result of track `index` may change.
+  TrackSet get_dependent_tracks(TrackIndex index) const {
+    return index < tracks_.size() ? TrackSet{1} << index | downstream_tracks_[index] : 0;
+  }
+  TrackSet get_source_readers(Source source) const { return source_readers_[source]; }
+  TrackSet get_all_tracks() const {
+    return ~TrackSet{0} >> (std::numeric_limits<TrackSet>::digits - tracks_.size());
+  }
+
+ private:
+  std::vector<Track> tracks_;
+  /// The tracks that may have input to send; scatter() runs for every batch of messages and visits only
+  /// these.
+  TrackSet pending_tracks_ = 0;
+  PerSource<TrackSet> source_readers_;
+  Instant hedge_time_ = Instant::max();
+  /// The last entry when the tracks last advanced their committed ends.
+  LogIndex awaited_commit_index_ = 0;
+  /// By track: the tracks that read it.
+  std::array<TrackSet, max_track_count> downstream_tracks_{};
+  TrackContext context_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/core/timing.h"
+
+namespace tracksplit {
+
+/// The durations by which a leader judges processors.
+struct LeaseTiming {
+  Timing links;
+
+  /// How late a result may be before a hedge starts, if every millisecond until then adds to a viewer's gap.
+  Duration get_hedge_margin(Duration jitter = {}) const {
+    return std::min(std::max(jitter, links.get_min_jitter() * 3 / 2), links.silence_timeout);
+  }
+  /// A lease that is this far behind its stage's declared latency has failed, although it may still deliver.
+  Duration get_lag_timeout() const { return 2 * links.silence_timeout; }
+  /// Beyond the stage's latency, the time to detect a lagging lease and to start its successor.
+  Duration get_failover_budget() const {
+    return std::clamp(get_lag_timeout() + max_replay_time, max_stall / 2, max_stall);
+  }
+
+  static constexpr Duration max_replay_time = 300ms;
+  /// Lets a stage process a unit that its upstream stage decided at the last moment.
+  static constexpr Duration downstream_margin = 100ms;
+  /// An output resumes within 2 s. The rest is for the downstream margins, the commit and the delivery.
+  static constexpr Duration max_stall = 1400ms;
+  /// Between two offers if no processor has room.
+  static constexpr Duration offer_interval = 100ms;
+  /// Between two leases that a track may not need: hedges on weak evidence, standbys and duplicates.
+  static constexpr Duration speculation_interval = 1s;
+  /// The wait after a failed lease doubles between these limits.
+  static constexpr Duration min_retry_delay = 500ms;
+  static constexpr Duration max_retry_delay = 8s;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,195 @@
+#include "channel/lease/processor_placement.h"
+
+#include <algorithm>
+
+#include "base/core/hash.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration connect_timeout = 500ms;
+constexpr Duration penalty_duration = 10s;
+/// A processor that has just joined or woken must stay up this long before tracks move to it.
+constexpr Duration min_uptime_for_moves = 1s;
+/// The leadership often returns when the failed merger does, and its leases then need not move.
+constexpr Duration inherited_lease_move_delay = 30s;
+/// Moves start when a processor is this far, relatively, from the mean utilization.
+constexpr double imbalance_threshold = 0.2;
+constexpr uint32_t max_warming_count_per_processor = 8;
+
+double compute_utilization(const ProcessorView& processor, LeaseUsage added = {}) {
+  const LeaseUsage usage = processor.load->reserved + processor.offered + added;
+  const NodeEntry& entry = processor.entry;
+  return std::max(
+      static_cast<double>(usage.microcores + processor.load->unreserved_microcores) /
+          static_cast<double>(std::max<uint64_t>(entry.capacity_microcores, 1)),
+      entry.max_item_count == 0 ? 0.0 : static_cast<double>(usage.track_count) / entry.max_item_count);
+}
+
+/// Judges by the reported load alone; the processor itself has the last word. Only a duplicate yields to the
+/// measured load: any other track is better off on a busy processor than on none.
+bool has_room(const ProcessorView& processor, const PlacementRequest& request) {
+  const ProcessorLoad& load = *processor.load;
+  // A standby is of use only where its failover would fit.
+  const Reservation reservation =
+      request.reservation == Reservation::standby ? Reservation::failover : request.reservation;
+  LeaseUsage usage = load.reserved + LeaseUsage{request.cost_microcores, 1};
+  if (reservation == Reservation::failover) usage = usage - load.reclaimable;
+  // The factor keeps channels with similar audiences from preempting each other in turn.
+  if (reservation == Reservation::duplicate && request.viewer_count / 2 < load.min_duplicate_viewer_count) {
+    usage = usage + load.duplicates;
+  }
+  if (reservation == Reservation::duplicate) usage.microcores += load.unreserved_microcores;
+  const NodeEntry& entry = processor.entry;
+  return usage.microcores <= get_limit_microcores(reservation, entry.capacity_microcores) &&
+         (entry.max_item_count == 0 || usage.track_count <= entry.max_item_count);
+}
+
+bool displaces_lane(const ProcessorView& processor, const PlacementRequest& request) {
+  if (request.lane_microcores <= request.cost_microcores) return false;
+  const uint64_t limit = get_limit_microcores(Reservation::planned, processor.entry.capacity_microcores);
+  const uint64_t room = limit - std::min(limit, (processor.load->reserved + processor.offered).microcores);
+  return room % request.lane_microcores < request.cost_microcores;
+}
+
+/// The processor with the lowest score is preferred.
+double compute_score(const ProcessorView& processor, const PlacementRequest& request) {
+  if (request.reservation == Reservation::standby) {
+    return static_cast<double>(combine_keys(request.standby_key, to_integer(processor.entry.id)));
+  }
+  const LeaseUsage added{request.cost_microcores, 1};
+  return compute_utilization(
+      processor, request.reservation == Reservation::duplicate ? added + processor.load->duplicates : added);
+}
+
+bool is_usable(const ProcessorView& processor) {
+  return processor.is_up() && processor.load && !processor.is_draining();
+}
+
+bool is_last_resort(const ProcessorView& processor, Instant now) {
+  return now < processor.penalty_end || (processor.load && processor.load->is_loading);
+}
+
+bool must_vacate(const ProcessorView& processor, Instant now) {
+  return processor.is_inherited && now - processor.dial_time > inherited_lease_move_delay;
+}
+
+bool contains(std::span<const NodeId> nodes, NodeId node) {
+  return std::ranges::find(nodes, node) != nodes.end();
+}
+
+ProcessorHandle count_offer(ProcessorHandle processor, const PlacementRequest& request) {
+  if (request.reservation != Reservation::standby) {
+    processor->offered = processor->offered + LeaseUsage{request.cost_microcores, 1};
+  }
+  return processor;
+}
+
+}  // namespace
+
+ProcessorHandle ProcessorPlacement::find_processor(NodeId node) const {
+  const auto found = processors_.find(node);
+  return found == processors_.end() ? nullptr : found->second;
+}
+
+void ProcessorPlacement::penalize_processor(ProcessorView& processor, Instant now) {
+  processor.penalty_end = now + penalty_duration;
+}
+
+void ProcessorPlacement::update_move_budget(double sharing_merger_count, double rounding, Instant now) {
+  shedding_processor_ = nullptr;
+  move_budget_ = 0;
+  double sum = 0;
+  double lowest = 1;
+  double highest = 0;
+  size_t count = 0;
+  for (const auto& [id, processor] : processors_) {
+    if (!is_usable(*processor) || is_last_resort(*processor, now) ||
+        now - processor->up_time < min_uptime_for_moves) {
+      continue;
+    }
+    // Half of the calls, so that a lease that finds no room does not block the balancing.
+    if (must_vacate(*processor, now) && rounding < 0.5) {
+      shedding_processor_ = processor.get();
+      move_budget_ = 1;
+      return;
+    }
+    const double utilization = compute_utilization(*processor);
+    sum += utilization;
+    ++count;
+    if (processor->is_in_window) lowest = std::min(lowest, utilization);
+    if (processor.use_count() > 1 && utilization > highest) {
+      highest = utilization;
+      shedding_processor_ = processor.get();
+    }
+  }
+  if (shedding_processor_ == nullptr) return;
+  const double mean = sum / static_cast<double>(count);
+  if (highest <= mean || (lowest >= mean * (1 - imbalance_threshold) &&
+                          highest <= std::min(mean * (1 + imbalance_threshold), 1.0))) {
+    return;
+  }
+  // Every merger sees the same imbalance, so each corrects a fraction of its share and rounds at random.
+  const double surplus_count =
+      (highest - lowest) / (2 * highest) * shedding_processor_->load->reserved.track_count;
+  move_budget_ = static_cast<uint32_t>(surplus_count / (4 * sharing_merger_count) + rounding);
+}
+
+ProcessorHandle ProcessorPlacement::find_best(const PlacementRequest& request, Instant now) const {
+  const ProcessorHandle* best = nullptr;
+  std::tuple<bool, bool, bool, bool, double> best_rank;
+  for (const auto& [id, processor] : processors_) {
+    const bool is_penalized = is_last_resort(*processor, now);
+    if (!is_usable(*processor) ||
+        ((is_penalized || !processor->is_responsive()) && !request.allows_suspect) ||
+        contains(request.excluded, id) || !processor->is_in_window || !has_room(*processor, request)) {
+      continue;
+    }
+    const std::tuple rank(!processor->is_responsive(), is_penalized, contains(request.avoided, id),
+                          displaces_lane(*processor, request), compute_score(*processor, request));
+    if (best == nullptr || rank < best_rank) {
+      best = &processor;
+      best_rank = rank;
+    }
+  }
+  return best == nullptr ? nullptr : *best;
+}
+
+ProcessorHandle ProcessorPlacement::choose_processor(const PlacementRequest& request, Instant now) {
+  if (ProcessorHandle best = find_best(request, now)) return count_offer(best, request);
+  has_shortage_ |= !is_preemptible(request.reservation);
+  return nullptr;
+}
+
+ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& holder, PlacementRequest request,
+                                                       Instant now) {
+  request.allows_suspect = holder.is_draining();
+  const ProcessorHandle target = find_best(request, now);
+  if (target == nullptr || target.get() == &holder ||
+      target->warming_count >= max_warming_count_per_processor) {
+    return nullptr;
+  }
+  if (!holder.is_draining()) {
+    // The margin of one more track keeps a lease from moving back and forth.
+    const bool improves_balance =
+        holder.load &&
+        compute_utilization(*target, {2 * request.cost_microcores, 2}) <= compute_utilization(holder);
+    if (contains(request.avoided, target->entry.id) || displaces_lane(*target, request) ||
+        now - target->up_time < min_uptime_for_moves || !(improves_balance || must_vacate(holder, now))) {
+      return nullptr;
+    }
+    --move_budget_;
+  }
+  return count_offer(target, request);
+}
+
+bool ProcessorPlacement::is_exhaustion_certain(Instant now) const {
+  return covers_pool_ && std::ranges::none_of(processors_, [&](const auto& item) {
+           const ProcessorView& processor = *item.second;
+           if (processor.health == ProcessorHealth::disconnected)
+             return now - processor.dial_time < connect_timeout;
+           return !processor.is_up() || !processor.load;
+         });
+}
+
+}  // namespace tracksplit

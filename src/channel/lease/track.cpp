@@ -1,0 +1,356 @@
+#include "channel/lease/track.h"
+
+#include <bit>
+
+#include "base/core/hash.h"
+
+namespace tracksplit {
+
+Track::Track(TrackContext& context, TrackIndex index, Duration pending_span, Instant now)
+    : context_(context),
+      buffers_(context.state.get_buffers()),
+      config_(context.state.get_config().tracks[index]),
+      index_(index),
+      source_(config_.source),
+      lane_(config_.get_lane()),
+      latency_(config_.stage.max_latency, lane_.count),
+      schedule_(context.state.get_config(), index, context.timing),
+      next_standby_time_(now + LeaseTiming::speculation_interval) {
+  const Position watermark = get_watermark();
+  if (watermark >= buffers_.get_units()[source_].get_first() + lane_.count) {
+    const Duration past_stall = std::max(pending_span - get_declared_delay(), 0us);
+    const Duration max_stall =
+        std::max(LeaseTiming::max_stall / 2 - past_stall, LeaseTiming::max_replay_time);
+    if (pending_span > 0us) schedule_.set_inherited_delay(pending_span, max_stall);
+    is_last_decision_fallback_ =
+        buffers_.get_decision(index, watermark - lane_.count).fallback_reason != FallbackReason::none;
+  }
+  const TrackLease& grant = context.state.get_lease(index);
+  last_node_ = grant.processor;
+  holder_ = resume_lease(grant.epoch, grant.processor, get_resume_position(), now);
+  if (holder_) state_ = TrackState::serving;
+
+  const CandidateRecord& inherited = grant.inherited_candidate;
+  std::optional<Position> first_position = inherited.first_position;
+  if (first_position) first_position = std::max(*first_position, get_resume_position());
+  candidate_ = resume_lease(inherited.epoch, inherited.processor, first_position, now);
+  if (!candidate_) return;
+  is_slow_to_start_ = true;
+  // The first tick puts a standby to work, or cancels the hedge.
+  if (first_position) state_ = holder_ ? TrackState::hedging : TrackState::starting;
+}
+
+std::unique_ptr<Lease> Track::resume_lease(Epoch epoch, NodeId node, std::optional<Position> watermark,
+                                           Instant now) {
+  ProcessorHandle processor = get_placement().find_processor(node);
+  if (epoch == Epoch{} || processor == nullptr) return nullptr;
+  const ResumeLease request{{context_.channel, index_, epoch}, context_.last_epoch.term, watermark};
+  auto lease = std::make_unique<Lease>(std::move(processor), request, lane_, context_.effects, now);
+  lease->reserve_capacity(lease->get_reservation(), 0, config_.cost_microcores);
+  return lease;
+}
+
+Position Track::get_resume_position() const {
+  const Position watermark = get_watermark();
+  return watermark -
+         std::min<Position>(lane_.count - 1, watermark - buffers_.get_units()[source_].get_first());
+}
+
+bool Track::is_new() const {
+  return state_ != TrackState::finished && !has_accepted_lease_ &&
+         buffers_.get_units()[source_].get_end() == 0;
+}
+
+void Track::handle(NodeId processor, const LeaseAccepted& message, Instant now) {
+  Lease* lease = find_lease(processor, message.lease);
+  if (lease == nullptr) return;
+  if (!is_last_decision_fallback_) fallback_reason_ = FallbackReason::none;
+  has_accepted_lease_ = true;
+  lease->mark_accepted();
+  if (last_node_ == NodeId::none) last_node_ = processor;
+  excluded_.clear();
+  if (!message.is_ready) return;
+  lease->mark_ready(now);
+  if (message.startup_time) startup_time_ = message.startup_time;
+  is_slow_to_start_ = !startup_time_ || *startup_time_ > LeaseTiming::max_replay_time;
+}
+
+void Track::handle(NodeId processor, const LeaseRefused& message, Instant now) {
+  const Lease* lease = find_lease(processor, message.lease);
+  if (lease == nullptr) return;
+  const bool is_holder = lease == holder_.get();
+  // A processor that cannot resume a lease can still take a new one.
+  if (!is_holder || message.is_stage_error) excluded_.push_back(processor);
+  if (!is_holder && holder_) {
+    if (message.is_stage_error) next_standby_time_ = now + LeaseTiming::max_retry_delay;
+    const bool retries_hedge = state_ == TrackState::hedging && !message.is_stage_error;
+    end_candidate();
+    if (retries_hedge && start_successor(now)) state_ = TrackState::hedging;
+    return;
+  }
+  if (message.is_stage_error) {
+    // If the stage has failed before, the cause is probably the input and not the node.
+    if (retry_delay_ > 0us) fallback_reason_ = FallbackReason::stage_error;
+    delay_next_offer(now);
+  }
+  if (is_holder) return end_holder(message.reason, now);
+  last_lease_end_ = message.reason;
+  end_candidate();
+  find_processor(now);
+}
+
+void Track::handle(NodeId processor, const LeaseWarm& message, Instant now) {
+  Lease* lease = find_lease(processor, message.lease);
+  if (lease == nullptr || !lease->finish_probe(context_.timing.links.get_suspicion_timeout(), now)) return;
+  const Position input_end = buffers_.get_input_end(index_);
+  lease->start_processing(input_end);
+}
+
+void Track::handle_disconnect(NodeId processor, Instant now) {
+  if (candidate_ && candidate_->get_node() == processor) {
+    if (!holder_) last_lease_end_ = "connection closed";
+    end_candidate();
+    if (!holder_) find_processor(now);
+  }
+  if (holder_ && holder_->get_node() == processor) end_holder("connection closed", now);
+}
+
+void Track::detach() {
+  if (candidate_) std::exchange(candidate_, nullptr)->send_end<DetachLease>();
+  if (holder_) std::exchange(holder_, nullptr)->send_end<DetachLease>();
+  state_ = TrackState::finished;
+}
+
+bool Track::send_input(Instant now) {
+  const auto& units = buffers_.get_units()[source_];
+  // A candidate does not hold the buffers back.
+  if (candidate_ && candidate_->has_lost_input(units.get_first())) end_candidate();
+  // Nor does a lane with the frames of other lanes, which a congested link may not have taken yet.
+  if (holder_ && holder_->has_lost_input(units.get_first()))
+    end_holder("its input is no longer buffered", now);
+  const Position end = buffers_.get_input_end(index_);
+  const Lease::Input input{.buffers = buffers_,
+                           .track = config_,
+                           .committed_end = committed_end_,
+                           .watermark = get_watermark(),
+                           .end = end,
+                           .is_final = context_.state.get_input().is_ended && end == units.get_end()};
+  const bool is_holder_complete = !holder_ || holder_->send_input(input, now);
+  return (!candidate_ || candidate_->send_input(input, now)) && is_holder_complete;
+}
+
+void Track::tick(Instant now) {
+  const MergeState& state = context_.state;
+  if (!state.get_config().request.rates[source_].is_present() ||
+      (state.get_input().is_ended && get_watermark() >= buffers_.get_units()[source_].get_end())) {
+    if (holder_) std::exchange(holder_, nullptr)->send_end<ReleaseLease>();
+    end_candidate();
+    state_ = TrackState::finished;
+    return;
+  }
+  if (candidate_) supervise_candidate(now);
+  if (holder_) supervise_holder(now);
+  if (state_ == TrackState::unassigned) find_processor(now);
+  if (state_ != TrackState::serving || holder_->find_result(get_watermark()) != nullptr) decide_results(now);
+  decide_fallbacks(now);
+  log_candidate();
+}
+
+void Track::supervise_candidate(Instant now) {
+  ProcessorView& processor = candidate_->get_processor();
+  // A lease that takes seconds to replace is worth the wait for a short silence to end.
+  const bool is_costly = is_slow_to_start_ || (candidate_->is_accepted() && !candidate_->is_ready()) ||
+                         std::min(latency_.get_stage_latency(), schedule_.get_current_delay()) >
+                             context_.timing.get_failover_budget();
+  const bool may_recover = is_costly && processor.health == ProcessorHealth::silent &&
+                           now - processor.down_time < context_.timing.get_lag_timeout();
+  if (may_recover || is_connecting(processor, now)) return;
+  if (processor.is_up() && is_lagging(*candidate_, now)) {
+    ProcessorPlacement::penalize_processor(processor, now);
+    delay_next_offer(now);
+    end_candidate();
+  } else if (holder_ && !processor.is_up()) {
+    end_candidate();
+  } else if (!holder_ &&
+             (!processor.is_up() || (processor.is_draining() && !candidate_->find_oldest_send_time()))) {
+    // Without a better processor, a silent one keeps its lease: it may recover before the deadline.
+    if (offer_candidate(is_new() ? Reservation::planned : Reservation::failover, false, now))
+      start_successor(now);
+  } else {
+    // Drops the results that can no longer be used.
+    find_candidate_start();
+  }
+}
+
+void Track::supervise_holder(Instant now) {
+  holder_->reserve_capacity(holder_->get_reservation(), 0, config_.cost_microcores);
+  const Symptom symptom = diagnose_holder(now);
+  if (state_ == TrackState::hedging) {
+    if (is_holder_on_time(now) || is_candidate_passed()) cancel_hedge();
+  } else if (symptom != Symptom::none) {
+    start_hedge(symptom, now);
+  } else if (state_ == TrackState::moving) {
+    // Without input, no result will ever show that the candidate has caught up.
+    const Position watermark = get_watermark();
+    if (candidate_->get_phase() == Lease::Phase::processing &&
+        candidate_->get_first_position() == watermark && watermark >= buffers_.get_input_end(index_) &&
+        now - holder_->get_last_send_time() > context_.timing.get_failover_budget()) {
+      grant_candidate(watermark, now);
+    }
+  } else if (get_placement().should_shed(holder_->get_processor())) {
+    start_move(now);
+  } else {
+    maintain_standby(now);
+  }
+}
+
+void Track::start_hedge(Symptom symptom, Instant now) {
+  if (symptom < Symptom::lagging ? now < next_hedge_time_ : now < next_offer_time_ && !candidate_) return;
+  // A duplicate is running anyway, so its false alarms are free.
+  if (!has_duplicate()) next_hedge_time_ = now + LeaseTiming::speculation_interval;
+  if (!start_successor(now)) return;
+  next_offer_time_ = now + LeaseTiming::offer_interval;
+  ++context_.counters.hedge_count;
+  state_ = TrackState::hedging;
+}
+
+void Track::cancel_hedge() {
+  ++context_.counters.cancelled_hedge_count;
+  state_ = TrackState::serving;
+  // A stage that has consumed input cannot be idle again. If a failure during the start of a new standby
+  // would cause a fallback, this one keeps running.
+  if (viewer_count_ == 0 && startup_time_ <= context_.timing.get_failover_budget()) return end_candidate();
+  candidate_->reserve_capacity(Reservation::duplicate, std::bit_floor(viewer_count_),
+                               config_.cost_microcores);
+}
+
+void Track::start_move(Instant now) {
+  if (now < next_offer_time_) return;
+  // A draining node is about to leave, so its tracks may use the headroom as after a failure.
+  const bool is_drain = holder_->get_processor().is_draining();
+  if (is_drain && is_slow_to_start_ && candidate_) {
+    candidate_->reserve_capacity(Reservation::failover, 0, config_.cost_microcores);
+  } else if (!offer_candidate(is_drain ? Reservation::failover : Reservation::planned, true, now)) {
+    return;
+  }
+  if (candidate_->get_phase() == Lease::Phase::idle) {
+    candidate_->start_warming();
+  }
+  next_offer_time_ = now + LeaseTiming::offer_interval;
+  state_ = TrackState::moving;
+}
+
+void Track::maintain_standby(Instant now) {
+  if (viewer_count_ == 0 && !is_slow_to_start_) return end_candidate();
+  if (has_duplicate()) {
+    // Rounded, so that only a large change of the audience sends a message.
+    return candidate_->reserve_capacity(Reservation::duplicate, std::bit_floor(viewer_count_),
+                                        config_.cost_microcores);
+  }
+  if (candidate_ || now < next_standby_time_) return;
+  next_standby_time_ = now + LeaseTiming::speculation_interval;
+  if (viewer_count_ > 0 && offer_candidate(Reservation::duplicate, false, now)) {
+    candidate_->start_processing(get_watermark());
+  } else if (is_slow_to_start_) {
+    offer_candidate(Reservation::standby, false, now);
+  }
+}
+
+bool Track::start_successor(Instant now) {
+  const Position first_position = choose_first_position(now);
+  if (candidate_ && !is_slow_to_start_) {
+    const bool is_unusable = candidate_->get_first_position() > first_position || is_candidate_passed() ||
+                             (candidate_->find_result(get_watermark()) != nullptr && !find_candidate_start());
+    if (is_unusable || !candidate_->get_processor().is_up()) end_candidate();
+  }
+  if (!candidate_ && !offer_candidate(is_new() ? Reservation::planned : Reservation::failover, false, now)) {
+    return false;
+  }
+  if (candidate_->get_reservation() == Reservation::standby) {
+    candidate_->reserve_capacity(Reservation::failover, 0, config_.cost_microcores);
+  }
+  if (candidate_->get_phase() != Lease::Phase::processing) {
+    candidate_->start_processing(std::max(first_position, candidate_->get_first_position()));
+  }
+  return true;
+}
+
+bool Track::offer_candidate(Reservation reservation, bool is_move, Instant now) {
+  const ChannelConfig& channel = context_.state.get_config();
+  std::vector<NodeId> excluded = excluded_;
+  if (holder_ && !is_move) excluded.push_back(holder_->get_node());
+  // The channel's languages go to different processors, so that one failure touches one output.
+  std::vector<NodeId> siblings;
+  if (std::ranges::count(channel.outputs, index_, &OutputConfig::audio_track) != 0) {
+    for (const OutputConfig& output : channel.outputs) {
+      const Track& sibling = context_.tracks[output.audio_track];
+      const Lease* lease =
+          sibling.get_successor() != nullptr ? sibling.get_successor() : sibling.get_holder();
+      if (&sibling != this && lease != nullptr) siblings.push_back(lease->get_node());
+    }
+  }
+  const PlacementRequest request{
+      .cost_microcores = config_.cost_microcores,
+      .reservation = reservation,
+      .viewer_count = reservation == Reservation::duplicate ? std::bit_floor(viewer_count_) : 0,
+      .standby_key = combine_keys(to_integer(context_.channel), index_),
+      .allows_suspect = !is_preemptible(reservation),
+      .excluded = excluded,
+      .avoided = siblings,
+      .lane_microcores = config_.analyser ? channel.tracks[*config_.analyser].cost_microcores : 0};
+  ProcessorHandle processor = is_move
+                                  ? get_placement().choose_move_target(holder_->get_processor(), request, now)
+                                  : get_placement().choose_processor(request, now);
+  if (processor == nullptr) {
+    excluded_.clear();
+    return false;
+  }
+  if (is_slow_to_start_ && candidate_ && candidate_->get_node() == processor->entry.id) {
+    candidate_->reserve_capacity(reservation, request.viewer_count, config_.cost_microcores);
+    return true;
+  }
+  if (candidate_) candidate_->send_end<ReleaseLease>();
+  ++context_.last_epoch.counter;
+  const OfferLease offer{.lease = {context_.channel, index_, context_.last_epoch},
+                         .reservation = reservation,
+                         .viewer_count = request.viewer_count,
+                         .channel_name = channel.request.name,
+                         .format = channel.request.format,
+                         .track = config_};
+  candidate_ = std::make_unique<Lease>(std::move(processor), offer, context_.effects, now);
+  return true;
+}
+
+void Track::end_holder(std::string cause, Instant now) {
+  std::exchange(holder_, nullptr)->send_end<ReleaseLease>();
+  last_lease_end_ = std::move(cause);
+  state_ = candidate_ ? TrackState::starting : TrackState::unassigned;
+  // Only a failed lease may delay the successor, not the pacing of hedges and moves.
+  if (retry_delay_ == 0us) next_offer_time_ = now;
+  find_processor(now);
+  decide_results(now);
+}
+
+void Track::end_candidate() {
+  if (candidate_) std::exchange(candidate_, nullptr)->send_end<ReleaseLease>();
+  state_ = holder_ ? TrackState::serving : TrackState::unassigned;
+}
+
+void Track::find_processor(Instant now) {
+  if (!candidate_ && now < next_offer_time_) return;
+  if (start_successor(now)) {
+    state_ = TrackState::starting;
+    return;
+  }
+  if (has_accepted_lease_) next_offer_time_ = now + LeaseTiming::offer_interval;
+  if (fallback_reason_ == FallbackReason::none && get_placement().is_exhaustion_certain(now)) {
+    fallback_reason_ = FallbackReason::no_processor;
+  }
+}
+
+void Track::delay_next_offer(Instant now) {
+  next_offer_time_ = now + retry_delay_;
+  retry_delay_ = std::clamp(2 * retry_delay_, LeaseTiming::min_retry_delay, LeaseTiming::max_retry_delay);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,211 @@
+#pragma once
+
+#include <deque>
+
+#include "channel/lease/fallback_schedule.h"
+#include "channel/lease/lane_deficit.h"
+#include "channel/lease/latency_estimator.h"
+#include "channel/lease/lease.h"
+#include "channel/merge/merge_state.h"
+
+namespace tracksplit {
+
+/// What the lease state machines of one merger share.
+struct LeaseEnvironment {
+  PerSource<ProcessorPlacement*> placements;
+  const LeaseTiming& timing;
+  LeaseTotals& counters;
+  LeaseEffects& effects;
+};
+
+/// A change of a track's processor, kept for operators.
+struct LeaseMove {
+  TrackIndex track = 0;
+  NodeId from = NodeId::none;
+  NodeId to = NodeId::none;
+  std::string reason;
+  Instant time;
+};
+
+class Track;
+
+/// What the tracks of one channel share during one term.
+struct TrackContext : LeaseEnvironment {
+  ChannelId channel = ChannelId::none;
+  const MergeState& state;
+  Epoch last_epoch;
+  /// When each undecided unit was admitted.
+  PerSource<SlidingWindow<Instant>> admission_times;
+  const std::vector<Track>& tracks;
+  std::deque<LeaseMove> recent_moves;
+};
+
+/// The holder is the lease of the track's latest grant. The candidate is a second lease, with a higher epoch,
+/// whose results count only once it is granted.
+enum class TrackState : uint8_t {
+  /// No lease: no processor has room, or a retry is not due.
+  unassigned,
+  /// Only a candidate, which has not yet delivered the unit at the watermark.
+  starting,
+  /// A healthy holder. A candidate is its standby or duplicate.
+  serving,
+  /// The holder is silent or late, and a candidate processes the same units.
+  hedging,
+  /// The holder is healthy, and hands over to the candidate once that is warm and has caught up.
+  moving,
+  /// Every unit is decided, or the channel lacks the track's source.
+  finished,
+};
+
+inline const char* get_state_name(TrackState state) {
+  constexpr std::array names{"unassigned", "starting", "serving", "hedging", "moving", "finished"};
+  return names.at(to_integer(state));
+}
+
+/// The state machine of one track's leases. It performs no I/O: events and the time go in, and LeaseEffects
+/// come out. One rule covers every change of processor: a candidate is granted the track when it has the
+/// result at the watermark, and the holder is gone, failing or leaving. Units that are due meanwhile fall
+/// back, which does not disturb the candidate.
+class Track {
+ public:
+  /// Resumes the leases that the log names. `pending_span` is the source time of the undecided units.
+  Track(TrackContext& context, TrackIndex index, Duration pending_span, Instant now);
+
+  void handle(NodeId processor, WorkResult message, Instant now);
+  void handle(NodeId processor, const LeaseAccepted& message, Instant now);
+  void handle(NodeId processor, const LeaseRefused& message, Instant now);
+  void handle(NodeId processor, const LeaseWarm& message, Instant now);
+  void handle_disconnect(NodeId processor, Instant now);
+  void tick(Instant now);
+  /// Sends the available input. Returns false if some must wait for its link.
+  bool send_input(Instant now);
+  /// Leaves the holder to the next leader. No call may follow.
+  void detach();
+
+  /// Viewers of an earlier incarnation are waiting, so the first units cannot take a slow stage's whole
+  /// latency.
+  void mark_continuation() {
+    if (get_watermark() == 0) schedule_.set_inherited_delay(0us, LeaseTiming::max_stall / 3);
+  }
+  void adopt_first_delay(const Track& sibling) { schedule_.adopt_first_delay(sibling.schedule_); }
+  /// The decisions before the previous call are committed.
+  void advance_committed_end() { committed_end_ = std::exchange(next_committed_end_, get_resume_position()); }
+  /// A track with viewers runs a duplicate where capacity is idle.
+  void set_viewer_count(uint32_t viewer_count) { viewer_count_ = viewer_count; }
+
+  Duration get_declared_delay() const { return schedule_.get_declared_delay(); }
+  TrackState get_state() const { return state_; }
+  const Lease* get_holder() const { return holder_.get(); }
+  const Lease* get_candidate() const { return candidate_.get(); }
+  /// The lease that is expected to hold the track next, or null.
+  const Lease* get_successor() const { return state_ == TrackState::serving ? nullptr : candidate_.get(); }
+  bool has_duplicate() const { return candidate_ && candidate_->get_reservation() == Reservation::duplicate; }
+  /// When a tick would start a hedge, unless a result arrives first.
+  Instant get_hedge_time() const;
+  /// No processor has accepted it, and no unit has arrived.
+  bool is_new() const;
+  /// Why its units fall back now, or none.
+  FallbackReason get_fallback_reason() const { return fallback_reason_; }
+  FallbackReason get_last_fallback_reason() const { return last_fallback_reason_; }
+  uint64_t get_fallback_count() const { return fallback_count_; }
+  const std::string& get_last_lease_end() const { return last_lease_end_; }
+
+ private:
+  /// What is wrong with the holder, from weak evidence to strong.
+  enum class Symptom : uint8_t { none, suspected, late, lagging, silent };
+
+  ProcessorPlacement& get_placement() const { return *context_.placements[config_.source]; }
+  /// Includes the decisions that the caller has yet to apply.
+  Position get_watermark() const { return std::max(buffers_.get_watermark(index_), decided_end_); }
+  /// The first unit after the last decision. For a lane, the frames up to the watermark are not its own.
+  Position get_resume_position() const;
+  /// Its results are one bitstream, which another lease can continue only from a keyframe.
+  bool is_renderer() const { return index_ == video_track; }
+  Instant get_admission_time(Position position) const { return context_.admission_times[source_][position]; }
+  Lease* find_lease(NodeId processor, const LeaseKey& key) const;
+
+  // Judging leases: track_health.cpp
+  Duration get_hedge_margin() const;
+  /// The nominal time between two results.
+  Duration get_result_interval() const;
+  Instant get_late_time(const Lease& lease, Instant now) const;
+  bool is_connecting(const ProcessorView& processor, Instant now) const;
+  Symptom diagnose_holder(Instant now) const;
+  /// It has no symptom, and no backlog either.
+  bool is_holder_on_time(Instant now) const;
+  bool is_lagging(const Lease& lease, Instant now) const;
+  /// When the unit at the watermark falls back.
+  Instant get_fallback_time(Instant now) const;
+  /// Returns the first undecided unit that a lease that starts now can process before it falls back.
+  Position choose_first_position(Instant now) const;
+
+  // Deciding units: track_decisions.cpp
+  void decide_results(Instant now);
+  void decide_fallbacks(Instant now);
+  /// True if the candidate's result at the watermark is preferred to the holder's: the holder is leaving or
+  /// behind, and a change here needs no reference frames.
+  bool is_at_cutover(Instant now) const;
+  /// True for video whose first result was not used, so that it can take over only at its next keyframe.
+  bool is_candidate_passed() const;
+  bool is_candidate_awaited(Instant now) const;
+  /// Returns where the candidate's results must start for it to take over at the watermark, if it can.
+  std::optional<Position> find_candidate_start();
+  void grant_candidate(Position start, Instant now);
+  void log_candidate();
+
+  // Changing state: track.cpp
+  std::unique_ptr<Lease> resume_lease(Epoch epoch, NodeId node, std::optional<Position> watermark,
+                                      Instant now);
+  void supervise_holder(Instant now);
+  void supervise_candidate(Instant now);
+  void start_hedge(Symptom symptom, Instant now);
+  void cancel_hedge();
+  void start_move(Instant now);
+  void maintain_standby(Instant now);
+  /// Ensures a candidate that processes the undecided units. Returns false if no processor has room.
+  bool start_successor(Instant now);
+  /// Replaces the candidate, unless no processor has room. With `is_move`, the new one must improve on the
+  /// holder.
+  bool offer_candidate(Reservation reservation, bool is_move, Instant now);
+  void end_holder(std::string cause, Instant now);
+  void end_candidate();
+  void find_processor(Instant now);
+  void delay_next_offer(Instant now);
+
+  TrackContext& context_;
+  const TrackBuffers& buffers_;
+  const TrackConfig& config_;
+  TrackIndex index_;
+  Source source_;
+  Lane lane_;
+  TrackState state_ = TrackState::unassigned;
+  FallbackReason fallback_reason_ = FallbackReason::none;
+  FallbackReason last_fallback_reason_ = FallbackReason::none;
+  bool is_last_decision_fallback_ = false;
+  bool has_accepted_lease_ = false;
+  /// A new lease would cause a long gap or a fallback, so the track keeps a standby.
+  bool is_slow_to_start_ = false;
+  std::unique_ptr<Lease> holder_;
+  std::unique_ptr<Lease> candidate_;
+  Position decided_end_ = 0;
+  Position committed_end_ = 0;
+  Position next_committed_end_ = 0;
+  /// Grows with each failed lease, and shrinks with each result.
+  Duration retry_delay_{};
+  std::optional<Duration> startup_time_;
+  LatencyEstimator latency_;
+  LaneDeficit deficit_;
+  FallbackSchedule schedule_;
+  Instant next_hedge_time_;
+  Instant next_offer_time_;
+  Instant next_standby_time_;
+  uint32_t viewer_count_ = 0;
+  uint64_t fallback_count_ = 0;
+  /// Processors that refused or failed since the last accepted offer.
+  std::vector<NodeId> excluded_;
+  /// The processor of the latest grant, or else the first one that accepted the track.
+  NodeId last_node_ = NodeId::none;
+  std::string last_lease_end_ = "start of term";
+};
+
+}  // namespace tracksplit

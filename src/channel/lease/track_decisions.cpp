@@ -1,0 +1,196 @@
+// The records that a Track logs: decisions and grants. Checking and granting an epoch in this one place
+// leaves no window for a stale result.
+
+#include "base/core/checksum.h"
+#include "channel/lease/track.h"
+
+namespace tracksplit {
+namespace {
+
+/// A lease must deliver for a while before the next failure counts as a first one again.
+constexpr Duration retry_credit_per_result = 10ms;
+
+}  // namespace
+
+Lease* Track::find_lease(NodeId processor, const LeaseKey& key) const {
+  for (Lease* lease : {holder_.get(), candidate_.get()}) {
+    if (lease != nullptr && lease->get_epoch() == key.epoch && lease->get_node() == processor) return lease;
+  }
+  return nullptr;
+}
+
+void Track::handle(NodeId processor, WorkResult message, Instant now) {
+  Lease* lease = find_lease(processor, message.lease);
+  if (lease == nullptr) {
+    ++context_.counters.fenced_result_count;
+    return;
+  }
+  const bool lacks_keyframe = is_renderer() && lease->get_epoch().term == context_.last_epoch.term &&
+                              message.position == lease->get_first_position() &&
+                              (message.flags & unit_flags::keyframe) == 0;
+  const bool shows_withheld_picture =
+      lease->is_withheld(message.position) && (message.flags & unit_flags::repeated) == 0;
+  if (lacks_keyframe || shows_withheld_picture ||
+      message.payload.size() > (config_.lane ? max_annotation_size : max_payload_size) ||
+      compute_checksum(message.payload) != message.checksum) {
+    return handle(processor, LeaseRefused{message.lease, true, "the stage returned an invalid result"}, now);
+  }
+  const std::optional<Duration> latency = lease->store_result(std::move(message), now);
+  // The outliers of a failing holder must not become its norm.
+  const bool is_failing = state_ == TrackState::hedging && latency > config_.stage.max_latency;
+  if (latency && lease == holder_.get() && !is_failing) latency_.add_sample(*latency, now);
+  if (config_.lane && latency && lease == holder_.get())
+    deficit_.add_result(*latency - config_.stage.max_latency, get_result_interval(), now);
+  decide_results(now);
+}
+
+void Track::decide_results(Instant now) {
+  while (true) {
+    const Position watermark = get_watermark();
+    if (is_at_cutover(now)) {
+      if (find_candidate_start() == watermark) {
+        grant_candidate(watermark, now);
+      } else if (is_candidate_awaited(now)) {
+        return;
+      }
+    }
+    DecisionRecord* result = holder_ ? holder_->find_result(watermark) : nullptr;
+    if (result == nullptr) {
+      const bool is_vacant =
+          state_ == TrackState::starting || (state_ == TrackState::hedging && !is_holder_on_time(now));
+      const std::optional<Position> start = is_vacant ? find_candidate_start() : std::nullopt;
+      if (!start) return;
+      grant_candidate(*start, now);
+      continue;
+    }
+    context_.effects.records.emplace_back(std::move(*result));
+    decided_end_ = watermark + lane_.count;
+    holder_->drop_results_before(decided_end_);
+    schedule_.set_current_delay(now - get_admission_time(watermark));
+    fallback_reason_ = FallbackReason::none;
+    is_last_decision_fallback_ = false;
+    retry_delay_ -= std::min(retry_delay_, retry_credit_per_result);
+  }
+}
+
+void Track::decide_fallbacks(Instant now) {
+  while (get_watermark() < buffers_.get_input_end(index_) && now >= get_fallback_time(now)) {
+    if (holder_) {
+      ProcessorPlacement::penalize_processor(holder_->get_processor(), now);
+      if (!candidate_) delay_next_offer(now);
+      end_holder("deadline missed", now);
+      continue;
+    }
+    if (fallback_reason_ == FallbackReason::none) {
+      fallback_reason_ =
+          candidate_ || retry_delay_ > 0us ? FallbackReason::deadline : FallbackReason::no_processor;
+    }
+    const Position watermark = get_watermark();
+    context_.effects.records.emplace_back(
+        DecisionRecord{.track = index_, .fallback_reason = fallback_reason_, .position = watermark});
+    decided_end_ = watermark + lane_.count;
+    is_last_decision_fallback_ = true;
+    last_fallback_reason_ = fallback_reason_;
+    ++fallback_count_;
+    ++context_.counters.fallback_count;
+    if (candidate_ && candidate_->is_ready() && watermark >= candidate_->get_first_position()) {
+      schedule_.extend_passthrough_delay(get_result_interval());
+    }
+    decide_results(now);
+  }
+}
+
+bool Track::is_at_cutover(Instant now) const {
+  if (state_ != TrackState::moving && state_ != TrackState::hedging) return false;
+  const Position watermark = get_watermark();
+  if (candidate_->get_phase() != Lease::Phase::processing || watermark < candidate_->get_first_position() ||
+      watermark >= buffers_.get_input_end(index_)) {
+    return false;
+  }
+  if (state_ == TrackState::hedging) {
+    return is_renderer() && watermark == candidate_->get_first_position() && !is_holder_on_time(now);
+  }
+  return !is_renderer() || watermark == candidate_->get_first_position() ||
+         buffers_.get_units().video[watermark].unit.has_flag(unit_flags::keyframe);
+}
+
+bool Track::is_candidate_passed() const {
+  return is_renderer() && !has_duplicate() && candidate_->get_phase() == Lease::Phase::processing &&
+         candidate_->get_first_position() < get_watermark();
+}
+
+bool Track::is_candidate_awaited(Instant now) const {
+  const Duration replay_time = state_ == TrackState::hedging ? LeaseTiming::max_replay_time : 0us;
+  return candidate_->find_result(get_watermark()) == nullptr &&
+         now - replay_time < get_late_time(*candidate_, now) && now < get_fallback_time(now);
+}
+
+std::optional<Position> Track::find_candidate_start() {
+  const Position watermark = get_watermark();
+  if (!is_renderer()) {
+    candidate_->drop_results_before(watermark);
+    return candidate_->find_result(watermark) != nullptr ? std::optional(watermark) : std::nullopt;
+  }
+  // A reference frame takes its timestamp from its source unit, which is buffered from this keyframe on.
+  candidate_->drop_results_before(buffers_.find_decode_start(source_, watermark));
+  const std::optional<Position> keyframe = candidate_->find_keyframe(watermark);
+  // Every viewer receives the reference frames at once, which is worthwhile only to use a duplicate.
+  return keyframe == watermark || has_duplicate() ? keyframe : std::nullopt;
+}
+
+void Track::log_candidate() {
+  CandidateRecord record{.track = index_};
+  if (candidate_ && candidate_->is_accepted() && (is_slow_to_start_ || !candidate_->is_ready()) &&
+      candidate_->get_phase() != Lease::Phase::warming) {
+    record = {index_, candidate_->get_epoch(), candidate_->get_node()};
+    if (candidate_->get_phase() == Lease::Phase::processing)
+      record.first_position = candidate_->get_first_position();
+  }
+  const CandidateRecord& logged = context_.state.get_lease(index_).candidate;
+  if (record.epoch != logged.epoch || record.first_position != logged.first_position) {
+    context_.effects.records.emplace_back(record);
+  }
+}
+
+void Track::grant_candidate(Position start, Instant now) {
+  LeaseTotals& counters = context_.counters;
+  const NodeId previous_node = std::exchange(last_node_, candidate_->get_node());
+  if (state_ == TrackState::moving) {
+    ++counters.planned_move_count;
+    last_lease_end_ = holder_->get_processor().is_draining() ? "drain" : "imbalance";
+  } else if (previous_node != NodeId::none) {
+    ++counters.failover_count;
+    if (has_duplicate()) ++counters.duplicate_failover_count;
+  }
+  if (state_ == TrackState::hedging) {
+    const bool is_slow = holder_->get_processor().is_responsive();
+    last_lease_end_ = is_slow ? "processor slow" : "processor silent";
+    if (is_slow) {
+      ++counters.stall_count;
+      ProcessorPlacement::penalize_processor(holder_->get_processor(), now);
+    }
+  }
+  if (previous_node != NodeId::none && previous_node != candidate_->get_node()) {
+    constexpr size_t max_recent_move_count = 16;
+    if (context_.recent_moves.size() == max_recent_move_count) context_.recent_moves.pop_front();
+    context_.recent_moves.push_back({index_, previous_node, candidate_->get_node(), last_lease_end_, now});
+  }
+
+  GrantRecord grant{index_, candidate_->get_epoch(), candidate_->get_node(), get_watermark()};
+  for (Position position = start; position < grant.first_position; ++position) {
+    DecisionRecord& result = *candidate_->find_result(position);
+    grant.reference_frames.push_back({result.flags, result.checksum, std::move(result.payload)});
+  }
+  context_.effects.records.emplace_back(std::move(grant));
+  if (has_duplicate()) candidate_->reserve_capacity(Reservation::failover, 0, config_.cost_microcores);
+  // The results that the old epoch still holds go with it.
+  if (holder_) holder_->send_end<ReleaseLease>();
+  holder_ = std::move(candidate_);
+  deficit_ = {};
+  state_ = TrackState::serving;
+  next_hedge_time_ = now;
+  // The start of the next standby must not compete with the recovery.
+  next_standby_time_ = now + LeaseTiming::speculation_interval;
+}
+
+}  // namespace tracksplit

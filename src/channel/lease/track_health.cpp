@@ -1,0 +1,111 @@
+// How a Track judges its leases and its deadlines. Nothing here changes state.
+
+#include "channel/lease/track.h"
+
+namespace tracksplit {
+
+Duration Track::get_hedge_margin() const {
+  // The others can wait longer: audio is usually ahead of the video, a duplicate has its results ready, and a
+  // lane's false alarm takes much of a core.
+  const Duration jitter = holder_->get_processor().jitter;
+  return is_renderer() && !has_duplicate() ? context_.timing.get_hedge_margin(jitter)
+                                           : context_.timing.links.get_suspicion_timeout(jitter);
+}
+
+Duration Track::get_result_interval() const {
+  return context_.state.get_config().request.rates[source_].unit_interval * lane_.count;
+}
+
+Instant Track::get_late_time(const Lease& lease, Instant now) const {
+  const std::optional<Instant> send_time = lease.find_oldest_send_time();
+  if (!send_time) return Instant::max();
+  Duration threshold = latency_.get_outlier_threshold();
+  // A stage that looks ahead holds its last results back while the publisher stalls.
+  const Duration unit_interval = context_.state.get_config().request.rates[source_].unit_interval;
+  if (now - lease.get_last_send_time() > 2 * unit_interval) {
+    threshold = std::max(threshold, config_.stage.max_latency);
+  }
+  // A lease that works through a backlog is not late as long as it delivers.
+  const Duration progress_interval =
+      config_.lane ? get_result_interval() : context_.timing.get_hedge_margin();
+  return std::max(*send_time + threshold, lease.get_last_progress_time() + progress_interval) +
+         get_hedge_margin();
+}
+
+Instant Track::get_hedge_time() const {
+  if (state_ != TrackState::serving) return Instant::max();
+  return std::max(get_late_time(*holder_, holder_->get_last_send_time()), next_hedge_time_);
+}
+
+bool Track::is_lagging(const Lease& lease, Instant now) const {
+  // Nothing waits for a warm-up, and a long group of pictures takes seconds to decode.
+  const Duration timeout = lease.get_phase() == Lease::Phase::warming ? LeaseTiming::max_retry_delay / 2
+                                                                      : context_.timing.get_lag_timeout();
+  // Each failed attempt gives the next one more time, so that even a very long replay completes.
+  return lease.is_lagging(
+      config_.stage.max_latency + timeout + (&lease == holder_.get() ? 0us : retry_delay_), now);
+}
+
+bool Track::is_connecting(const ProcessorView& processor, Instant now) const {
+  return processor.health == ProcessorHealth::disconnected &&
+         now - processor.dial_time < context_.timing.links.silence_timeout;
+}
+
+Track::Symptom Track::diagnose_holder(Instant now) const {
+  const ProcessorView& processor = holder_->get_processor();
+  if (!processor.is_up()) return is_connecting(processor, now) ? Symptom::none : Symptom::silent;
+  if (is_lagging(*holder_, now)) return Symptom::lagging;
+  const bool is_late =
+      now >= get_late_time(*holder_, now) || (config_.lane && deficit_.get_duration() > get_hedge_margin());
+  if (processor.is_responsive()) return is_late ? Symptom::late : Symptom::none;
+  return is_late || (holder_->find_oldest_send_time() && !has_duplicate()) ? Symptom::suspected
+                                                                           : Symptom::none;
+}
+
+bool Track::is_holder_on_time(Instant now) const {
+  return diagnose_holder(now) == Symptom::none && now - holder_->find_oldest_send_time().value_or(now) <
+                                                      latency_.get_outlier_threshold() + get_hedge_margin();
+}
+
+Instant Track::get_fallback_time(Instant now) const {
+  const Position watermark = get_watermark();
+  const Instant admission_time = get_admission_time(watermark);
+  const Instant stall_deadline = admission_time + schedule_.get_stall_deadline();
+  if (!holder_) {
+    // Once units fall back, the output stalls only for the first result of a stage that has started.
+    bool is_awaited = fallback_reason_ == FallbackReason::none;
+    if (candidate_) {
+      const Position first_position = candidate_->get_first_position();
+      is_awaited = is_last_decision_fallback_ ? candidate_->is_ready() && watermark == first_position
+                                              : watermark >= first_position;
+    }
+    return is_awaited ? stall_deadline : admission_time + schedule_.get_passthrough_delay();
+  }
+  if (now < stall_deadline || !holder_->get_processor().is_up()) return stall_deadline;
+
+  // A stall is the stage's own, and no failure, if it is usual or if a second processor shows it too.
+  const Duration threshold = latency_.get_outlier_threshold();
+  const bool is_usual =
+      now - holder_->find_oldest_send_time().value_or(now) <= threshold + get_hedge_margin();
+  const bool is_reproduced = state_ == TrackState::hedging && candidate_->get_processor().is_up() &&
+                             (candidate_->is_ready() || !is_slow_to_start_) &&
+                             now - candidate_->find_oldest_send_time().value_or(now) > threshold;
+  return is_usual || is_reproduced ? admission_time + schedule_.get_deadline() : stall_deadline;
+}
+
+Position Track::choose_first_position(Instant now) const {
+  const Position end = buffers_.get_input_end(index_);
+  const Duration latency = std::min(latency_.get_stage_latency(), schedule_.get_current_delay());
+  const Instant min_admission_time = now + latency - schedule_.get_stall_deadline();
+  Position position = get_watermark();
+  if (position >= end ||
+      (!is_last_decision_fallback_ && get_admission_time(position) >= min_admission_time)) {
+    return position;
+  }
+  // Some units fall back anyway, so the lease gets a safe lead.
+  const Duration lead = context_.timing.get_failover_budget() / 2;
+  while (position < end && get_admission_time(position) < min_admission_time + lead) position += lane_.count;
+  return position;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,96 @@
+#include "channel/merge/input_state.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t max_replaced_session_count = 16;
+constexpr size_t max_rejected_range_count = 1024;
+/// After a gap this long, the units before it stop holding the log back from retention.
+constexpr Duration max_bridged_gap = 10s;
+
+}  // namespace
+
+void InputState::apply(const SessionRecord& record) {
+  if (replaced_session_ids.size() == max_replaced_session_count)
+    replaced_session_ids.erase(replaced_session_ids.begin());
+  if (session_id != 0) replaced_session_ids.push_back(session_id);
+  session_id = record.session_id;
+  has_session_offset = false;
+  rejected.clear();
+  // Another encoder's delta frames cannot reference the previous one's.
+  gop_frame_count = 0;
+  for (const Source source : all_sources) {
+    sources[source].next_sequence = record.first_sequence[source];
+    sources[source].has_session_unit = false;
+  }
+}
+
+void InputState::apply(const TimestampOffsetRecord& record) {
+  has_session_offset = true;
+  timestamp_offset = record.offset;
+}
+
+void InputState::apply(const UnitRecord& record) {
+  const Unit& unit = record.unit;
+  SourceState& source = sources[unit.source];
+  if (unit.has_flag(unit_flags::decode_only)) {
+    // A leader may fail after it has replicated only some references, so they count from the last one on.
+    if (unit.sequence + 1 == source.next_sequence) gop_frame_count = record.position + 1;
+    gop_size += unit.payload.size();
+    return;
+  }
+  source.next_sequence = unit.sequence + 1;
+  source.has_session_unit = true;
+  source.last_timestamp = unit.timestamp;
+  source.last_duration = unit.get_duration();
+  if (unit.source != Source::video) return;
+  if (unit.has_flag(unit_flags::keyframe)) {
+    gop_frame_count = 0;
+    gop_size = 0;
+  }
+  ++gop_frame_count;
+  gop_size += unit.payload.size();
+}
+
+void InputState::apply(const RejectionRecord& record) {
+  const uint64_t sequence = sources[record.source].next_sequence++;
+  if (record.source == Source::video) gop_frame_count = 0;
+  for (RejectedRange& range : rejected | std::views::reverse) {
+    if (range.source != record.source) continue;
+    if (range.reason != record.reason || range.end_sequence != sequence) break;
+    ++range.end_sequence;
+    return;
+  }
+  if (rejected.size() == max_rejected_range_count) rejected.erase(rejected.begin());
+  rejected.push_back({record.source, record.reason, sequence, sequence + 1});
+}
+
+void InputState::apply(const GapRecord& record) {
+  sources[record.source].gap_until = record.until;
+  if (is_history_obsolete(Source::video)) gop_frame_count = 0;
+}
+
+void InputState::apply(const EndRecord& record) {
+  is_ended = true;
+  is_interrupted = record.is_interrupted;
+  for (const Source source : all_sources) sources[source].gap_until = SourceTime::max();
+}
+
+bool InputState::has_replaced_session(uint64_t id) const {
+  return std::ranges::find(replaced_session_ids, id) != replaced_session_ids.end();
+}
+
+bool InputState::is_session_unknown(uint64_t id) const {
+  return id != session_id && !has_replaced_session(id) &&
+         replaced_session_ids.size() < max_replaced_session_count;
+}
+
+bool InputState::is_history_obsolete(Source source) const {
+  const SourceState& state = sources[source];
+  return !state.last_timestamp || state.gap_until > *state.last_timestamp + max_bridged_gap;
+}
+
+}  // namespace tracksplit

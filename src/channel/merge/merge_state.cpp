@@ -1,0 +1,116 @@
+#include "channel/merge/merge_state.h"
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+/// About one second, which bounds the entries that a new leader must apply in full.
+constexpr BundleIndex checkpoint_bundle_interval = 32;
+constexpr LogIndex max_checkpoint_entry_interval = 4096;
+
+ChannelSnapshot create_initial_snapshot(const ChannelConfig& config) {
+  ChannelSnapshot snapshot{.leases = std::vector<TrackLease>(config.tracks.size())};
+  for (const Source source : all_sources) {
+    if (!config.request.rates[source].is_present())
+      snapshot.input.sources[source].gap_until = SourceTime::max();
+  }
+  return snapshot;
+}
+
+}  // namespace
+
+MergeState::MergeState(const ChannelConfig& config)
+    : MergeState(config, 1, 0, create_initial_snapshot(config)) {}
+
+MergeState::MergeState(const ChannelConfig& config, LogIndex checkpoint_index,
+                       const CheckpointRecord& checkpoint)
+    : MergeState(config, checkpoint.replay_from, checkpoint_index,
+                 decode<ChannelSnapshot>(checkpoint.snapshot)) {}
+
+MergeState::MergeState(const ChannelConfig& config, LogIndex first_index, LogIndex checkpoint_index,
+                       ChannelSnapshot snapshot)
+    : config_(config),
+      input_(std::move(snapshot.input)),
+      buffers_(config, snapshot.first_positions),
+      outputs_(config, std::move(snapshot.outputs)),
+      leases_(std::move(snapshot.leases)),
+      next_index_(first_index),
+      checkpoint_index_(checkpoint_index),
+      checkpoint_bundle_(outputs_.get_slowest_bundle()) {}
+
+void MergeState::apply(const Record& record, std::vector<Release>& releases) {
+  const LogIndex index = next_index_++;
+  const auto* decision = std::get_if<DecisionRecord>(&record);
+  if (decision != nullptr) buffers_.add_decision(*decision);
+  if (const auto* unit = std::get_if<UnitRecord>(&record)) buffers_.add_unit(index, *unit);
+  if (const auto* grant = std::get_if<GrantRecord>(&record)) buffers_.add_grant(*grant);
+  // The snapshot already reflects every other effect of the entries before its checkpoint.
+  if (index < checkpoint_index_) return;
+
+  if (decision != nullptr) {
+    apply_decision(*decision);
+  } else {
+    std::visit(
+        [&]<class Type>(const Type& value) {
+          if constexpr (requires { input_.apply(value); }) {
+            input_.apply(value);
+          } else if constexpr (std::is_same_v<Type, GrantRecord>) {
+            leases_[value.track] = {value.epoch, value.processor};
+          } else if constexpr (std::is_same_v<Type, CandidateRecord>) {
+            leases_[value.track].candidate = value;
+          } else if constexpr (std::is_same_v<Type, TermStartRecord>) {
+            for (TrackLease& lease : leases_) lease.inherited_candidate = std::exchange(lease.candidate, {});
+          } else if constexpr (std::is_same_v<Type, CheckpointRecord>) {
+            checkpoint_index_ = index;
+            checkpoint_bundle_ = outputs_.get_slowest_bundle();
+          }
+        },
+        record);
+    outputs_.plan_bundles(buffers_, input_);
+  }
+
+  const BundleIndex slowest_bundle = outputs_.get_slowest_bundle();
+  outputs_.release_bundles(buffers_, releases);
+  if (outputs_.get_slowest_bundle() != slowest_bundle) drop_released_units();
+}
+
+void MergeState::apply_decision(const DecisionRecord& record) {
+  Epoch& current_epoch = leases_[record.track].epoch;
+  if (record.fallback_reason != FallbackReason::none) {
+    current_epoch = {};
+  } else {
+    TRACKSPLIT_CHECK(record.epoch == current_epoch);
+  }
+}
+
+void MergeState::drop_released_units() {
+  for (const Source source : all_sources) {
+    const Position needed =
+        std::min(outputs_.get_first_needed_position(source), buffers_.get_min_watermark(source));
+    const bool is_history_needed =
+        needed < buffers_.get_units()[source].get_end() || !input_.is_history_obsolete(source);
+    buffers_.drop_before(source, is_history_needed ? buffers_.find_decode_start(source, needed) : needed);
+  }
+}
+
+bool MergeState::is_checkpoint_due() const {
+  return outputs_.get_slowest_bundle() >= checkpoint_bundle_ + checkpoint_bundle_interval ||
+         next_index_ >= checkpoint_index_ + max_checkpoint_entry_interval;
+}
+
+CheckpointRecord MergeState::create_checkpoint() const {
+  CheckpointRecord checkpoint{.replay_from = next_index_,
+                              .next_bundle = outputs_.get_fastest_bundle(),
+                              .output_time = get_outputs().slowest_time};
+  ChannelSnapshot snapshot{.input = input_, .outputs = get_outputs(), .leases = leases_};
+  for (const Source source : all_sources) {
+    const auto& units = buffers_.get_units()[source];
+    snapshot.first_positions[source] = units.get_first();
+    if (!units.empty()) checkpoint.replay_from = std::min(checkpoint.replay_from, units.front().index);
+  }
+  checkpoint.snapshot = encode_to_bytes(snapshot);
+  return checkpoint;
+}
+
+}  // namespace tracksplit

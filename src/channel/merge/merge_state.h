@@ -1,0 +1,75 @@
+#pragma once
+
+#include "channel/merge/output_merger.h"
+
+namespace tracksplit {
+
+/// The latest grant of a track.
+struct TrackLease {
+  static constexpr size_t base_field_count = 2;
+  /// Zero once a fallback has ended the lease.
+  Epoch epoch;
+  NodeId processor = NodeId::none;
+  /// The latest one of the current term, and of the term before it.
+  CandidateRecord candidate;
+  CandidateRecord inherited_candidate;
+};
+
+/// The state in a CheckpointRecord. Units and decisions are not part of it: a replay reloads them from the
+/// entries before the checkpoint. Its layout is part of the stored format.
+struct ChannelSnapshot {
+  static constexpr size_t base_field_count = 4;
+  PerSource<Position> first_positions;
+  InputState input;
+  OutputProgress outputs;
+  std::vector<TrackLease> leases;
+};
+
+/// The deterministic state machine of a channel log: entries in, bundles out. Every replica that applies the
+/// same entries, from the start or from any checkpoint, releases the same bundles at the same entries.
+class MergeState {
+ public:
+  /// Starts at the first entry of the log.
+  explicit MergeState(const ChannelConfig& config);
+  /// Starts at checkpoint.replay_from.
+  MergeState(const ChannelConfig& config, LogIndex checkpoint_index, const CheckpointRecord& checkpoint);
+
+  /// Applies the entry at get_next_index() and appends what it releases to `releases`.
+  void apply(const Record& record, std::vector<Release>& releases);
+
+  LogIndex get_next_index() const { return next_index_; }
+  const ChannelConfig& get_config() const { return config_; }
+  const InputState& get_input() const { return input_; }
+  const TrackBuffers& get_buffers() const { return buffers_; }
+  const OutputProgress& get_outputs() const { return outputs_.get_progress(); }
+  const TrackLease& get_lease(TrackIndex track) const { return leases_[track]; }
+
+  void prefetch_members() const {
+    buffers_.prefetch_members();
+    outputs_.prefetch_members();
+    prefetch_elements(leases_);
+  }
+  void prefetch_next_bundle() const { outputs_.prefetch_next_bundle(buffers_); }
+
+  bool is_checkpoint_due() const;
+  /// Returns the record to append as the next entry.
+  CheckpointRecord create_checkpoint() const;
+
+ private:
+  MergeState(const ChannelConfig& config, LogIndex first_index, LogIndex checkpoint_index,
+             ChannelSnapshot snapshot);
+
+  void apply_decision(const DecisionRecord& record);
+  void drop_released_units();
+
+  const ChannelConfig& config_;
+  InputState input_;
+  TrackBuffers buffers_;
+  OutputMerger outputs_;
+  std::vector<TrackLease> leases_;
+  LogIndex next_index_;
+  LogIndex checkpoint_index_;
+  BundleIndex checkpoint_bundle_;
+};
+
+}  // namespace tracksplit

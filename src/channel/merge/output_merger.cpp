@@ -1,0 +1,177 @@
+#include "channel/merge/output_merger.h"
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+void remove_payload(Unit& unit) {
+  unit.payload = {};
+  unit.checksum = 0;
+}
+
+/// True if a privacy stage between the source and `track` passed the unit through.
+bool is_private(const ChannelConfig& config, const TrackBuffers& buffers, TrackIndex track,
+                Position position) {
+  const TrackConfig& track_config = config.tracks[track];
+  if (track_config.stage.privacy &&
+      buffers.get_decision(track, position).fallback_reason != FallbackReason::none) {
+    return true;
+  }
+  return track_config.input && is_private(config, buffers, *track_config.input, position);
+}
+
+OutputUnit get_public_output(const ChannelConfig& config, const TrackBuffers& buffers, TrackIndex track,
+                             Position position) {
+  OutputUnit output = buffers.get_output(track, position);
+  if (output.unit.has_flag(unit_flags::fallback) && is_private(config, buffers, track, position)) {
+    output.unit.flags |= unit_flags::withheld;
+    remove_payload(output.unit);
+  }
+  return output;
+}
+
+}  // namespace
+
+OutputMerger::OutputMerger(const ChannelConfig& config, OutputProgress progress)
+    : config_(config), progress_(std::move(progress)) {
+  progress_.outputs.resize(config.outputs.size());
+  const auto [slowest, fastest] = std::ranges::minmax(progress_.outputs, {}, &OutputCursor::next_bundle);
+  bundle_ends_ = SlidingWindow<PerSource<Position>>(slowest.next_bundle);
+  fastest_bundle_ = fastest.next_bundle;
+}
+
+Position OutputMerger::get_first_needed_position(Source source) const {
+  Position position = progress_.slowest_positions[source];
+  if (source == Source::audio) {
+    for (const OutputCursor& output : progress_.outputs) position = std::min(position, output.next_caption);
+  }
+  return position;
+}
+
+PerSource<Position> OutputMerger::get_bundle_start(BundleIndex bundle) const {
+  return bundle == bundle_ends_.get_first() ? progress_.slowest_positions : bundle_ends_[bundle - 1];
+}
+
+void OutputMerger::prefetch_next_bundle(const TrackBuffers& buffers) const {
+  if (bundle_ends_.empty()) return;
+  prefetch_elements(config_.outputs);
+  for (const Source source : all_sources) {
+    buffers.prefetch_positions(source, progress_.slowest_positions[source], bundle_ends_.front()[source]);
+  }
+}
+
+void OutputMerger::plan_bundles(const TrackBuffers& buffers, const InputState& input) {
+  if (final_bundle_ || progress_.is_finished) return;
+  // Until the first frame, the buffers hold only its references.
+  if (!input.sources.video.last_timestamp)
+    progress_.slowest_positions.video = buffers.get_units().video.get_end();
+  const PerSource<SourceTime> gap_until{input.sources.video.gap_until, input.sources.audio.gap_until};
+  while (const auto end =
+             find_bundle_end(buffers.get_units(), get_bundle_start(bundle_ends_.get_end()), gap_until)) {
+    bundle_ends_.push_back(*end);
+  }
+  if (input.is_ended) {
+    final_bundle_ = bundle_ends_.get_end();
+    is_interrupted_ = input.is_interrupted;
+    bundle_ends_.push_back(get_bundle_start(*final_bundle_));
+  }
+}
+
+bool OutputMerger::is_releasable(const TrackBuffers& buffers, size_t output_index) const {
+  const BundleIndex bundle = progress_.outputs[output_index].next_bundle;
+  if (!bundle_ends_.contains(bundle)) return false;
+  const OutputConfig& output = config_.outputs[output_index];
+  const PerSource<Position> end = bundle_ends_[bundle];
+  if (buffers.get_watermark(video_track) < end.video ||
+      buffers.get_watermark(output.audio_track) < end.audio) {
+    return false;
+  }
+  return bundle != final_bundle_ || !output.caption_track ||
+         buffers.get_watermark(*output.caption_track) >= end.audio;
+}
+
+void OutputMerger::release_bundles(const TrackBuffers& buffers, std::vector<Release>& releases) {
+  // Usually every output waits for the same frame.
+  if (bundle_ends_.empty() || buffers.get_watermark(video_track) < bundle_ends_.front().video) return;
+
+  for (size_t output_index = 0; output_index < progress_.outputs.size(); ++output_index) {
+    while (is_releasable(buffers, output_index)) {
+      if (progress_.outputs[output_index].next_bundle == fastest_bundle_) {
+        VideoRelease video = build_video(buffers, fastest_bundle_++);
+        if (video.is_join_point) progress_.last_join_bundle = video.bundle;
+        releases.emplace_back(std::move(video));
+      }
+      releases.emplace_back(build_audio(buffers, output_index));
+    }
+  }
+
+  const BundleIndex slowest = std::ranges::min(progress_.outputs, {}, &OutputCursor::next_bundle).next_bundle;
+  if (slowest == get_slowest_bundle()) return;
+  progress_.slowest_time = get_bundle_time(buffers, slowest - 1);
+  progress_.slowest_positions = bundle_ends_[slowest - 1];
+  bundle_ends_.drop_before(slowest);
+  if (final_bundle_ && slowest > *final_bundle_) {
+    progress_.is_finished = true;
+    releases.emplace_back(EndRelease{is_interrupted_});
+  }
+}
+
+SourceTime OutputMerger::get_bundle_time(const TrackBuffers& buffers, BundleIndex bundle) const {
+  const PerSource<Position> start = get_bundle_start(bundle);
+  for (const Source source : all_sources) {
+    if (start[source] < bundle_ends_[bundle][source])
+      return buffers.get_units()[source][start[source]].unit.timestamp;
+  }
+  return progress_.slowest_time;
+}
+
+VideoRelease OutputMerger::build_video(const TrackBuffers& buffers, BundleIndex bundle) const {
+  VideoRelease release{.bundle = bundle, .timestamp = get_bundle_time(buffers, bundle)};
+  const Position position = get_bundle_start(bundle).video;
+  const auto& frames = buffers.get_units().video;
+  if (position == bundle_ends_[bundle].video) {
+    // Once the buffers hold no earlier frame, the next one is a keyframe.
+    release.is_join_point = position == frames.get_first();
+    return release;
+  }
+
+  OutputUnit frame = buffers.get_output(video_track, position);
+  // A frame that lacks only its analysis is not raw: the renderer has concealed it.
+  release.is_private = frame.epochs.back() == Epoch{} && config_.tracks[video_track].stage.privacy;
+  release.video.frames = buffers.list_reference_frames(position);
+  release.video.frames.push_back(std::move(frame));
+  release.is_join_point = release.video.frames.front().unit.has_flag(unit_flags::keyframe);
+  return release;
+}
+
+AudioRelease OutputMerger::build_audio(const TrackBuffers& buffers, size_t output_index) {
+  const OutputConfig& output = config_.outputs[output_index];
+  OutputCursor& cursor = progress_.outputs[output_index];
+  AudioRelease release{.bundle = cursor.next_bundle++, .output_index = static_cast<uint8_t>(output_index)};
+  const Position start = get_bundle_start(release.bundle).audio;
+  const Position end = bundle_ends_[release.bundle].audio;
+  release.audio.packets.reserve(end - start);
+  for (Position position = start; position < end; ++position) {
+    release.audio.packets.push_back(get_public_output(config_, buffers, output.audio_track, position));
+  }
+
+  if (!output.caption_track) {
+    cursor.next_caption = end;
+    return release;
+  }
+  const Position caption_end = std::min(end, buffers.get_watermark(*output.caption_track));
+  for (; cursor.next_caption < caption_end; ++cursor.next_caption) {
+    const DecisionRecord& decision = buffers.get_decision(*output.caption_track, cursor.next_caption);
+    const bool is_fallback = decision.fallback_reason != FallbackReason::none;
+    if (!is_fallback && decision.payload.empty()) continue;
+    release.audio.captions.reserve(caption_end - cursor.next_caption);
+    OutputUnit& caption = release.audio.captions.emplace_back(
+        get_public_output(config_, buffers, *output.caption_track, cursor.next_caption));
+    // The stage's input is audio, which is no substitute for text.
+    if (is_fallback) remove_payload(caption.unit);
+  }
+  return release;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <variant>
+
+#include "channel/merge/input_state.h"
+#include "channel/merge/track_buffers.h"
+
+namespace tracksplit {
+
+/// Precedes the first AudioRelease of its bundle.
+struct VideoRelease {
+  BundleIndex bundle = 0;
+  bool is_join_point = false;
+  bool is_private = false;
+  SourceTime timestamp;
+  BundleVideo video;
+};
+
+struct AudioRelease {
+  BundleIndex bundle = 0;
+  uint8_t output_index = 0;
+  BundleAudio audio;
+};
+
+/// Follows the last bundle of the last output.
+struct EndRelease {
+  bool is_interrupted = false;
+};
+
+using Release = std::variant<VideoRelease, AudioRelease, EndRelease>;
+
+struct OutputCursor {
+  BundleIndex next_bundle = 0;
+  Position next_caption = 0;
+};
+
+/// How far the outputs have come.
+struct OutputProgress {
+  std::vector<OutputCursor> outputs;
+  /// Where the slowest output's next bundle starts.
+  PerSource<Position> slowest_positions;
+  SourceTime slowest_time;
+  BundleIndex last_join_bundle = 0;
+  bool is_finished = false;
+};
+
+/// Releases each output's bundles as the watermarks of that output's own tracks pass them.
+class OutputMerger {
+ public:
+  OutputMerger(const ChannelConfig& config, OutputProgress progress);
+
+  const OutputProgress& get_progress() const { return progress_; }
+  BundleIndex get_slowest_bundle() const { return bundle_ends_.get_first(); }
+  BundleIndex get_fastest_bundle() const { return fastest_bundle_; }
+  /// The first position of `source` that some output still needs.
+  Position get_first_needed_position(Source source) const;
+
+  void prefetch_members() const {
+    prefetch_elements(progress_.outputs);
+    bundle_ends_.prefetch_front();
+    bundle_ends_.prefetch_back();
+  }
+  /// Starts loading what the release of the slowest output's next bundle reads.
+  void prefetch_next_bundle(const TrackBuffers& buffers) const;
+
+  /// Pairs the units that have arrived.
+  void plan_bundles(const TrackBuffers& buffers, const InputState& input);
+  void release_bundles(const TrackBuffers& buffers, std::vector<Release>& releases);
+
+ private:
+  PerSource<Position> get_bundle_start(BundleIndex bundle) const;
+  bool is_releasable(const TrackBuffers& buffers, size_t output_index) const;
+  SourceTime get_bundle_time(const TrackBuffers& buffers, BundleIndex bundle) const;
+  VideoRelease build_video(const TrackBuffers& buffers, BundleIndex bundle) const;
+  AudioRelease build_audio(const TrackBuffers& buffers, size_t output_index);
+
+  const ChannelConfig& config_;
+  OutputProgress progress_;
+  /// From the slowest output's next bundle on.
+  SlidingWindow<PerSource<Position>> bundle_ends_;
+  BundleIndex fastest_bundle_ = 0;
+  /// The bundle after the end of the stream, which holds no unit and carries the remaining captions.
+  std::optional<BundleIndex> final_bundle_;
+  bool is_interrupted_ = false;
+};
+
+}  // namespace tracksplit

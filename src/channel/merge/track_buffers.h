@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+
+#include "base/core/prefetch.h"
+#include "channel/merge/pairing.h"
+#include "protocol/log_records.h"
+
+namespace tracksplit {
+
+/// What a chain of analysers has decided for one frame.
+struct Analysis {
+  /// Of the first analyser that gave no result.
+  FallbackReason fallback_reason = FallbackReason::none;
+  Bytes annotation;
+};
+
+/// The recent source units of a channel and each track's decisions on them.
+///
+/// Decisions are logged in order, so a track's watermark is the position of its first undecided unit. Source
+/// timestamps increase with position, which makes that equivalent to a watermark in source time. A lane's
+/// watermark is its next own position, which may be beyond the last unit.
+class TrackBuffers {
+ public:
+  TrackBuffers(const ChannelConfig& config, PerSource<Position> first_positions);
+
+  /// Each ignores a position before the buffers' start, as a replay from a checkpoint delivers some.
+  void add_unit(LogIndex index, const UnitRecord& record);
+  void add_decision(const DecisionRecord& record);
+  void add_grant(const GrantRecord& record);
+  void drop_before(Source source, Position position);
+
+  void prefetch_members() const {
+    prefetch_elements(decisions_);
+    for (const Source source : all_sources) units_[source].prefetch_back();
+  }
+  /// Starts loading what the next decision of `track` reads and writes.
+  void prefetch_track(TrackIndex track) const {
+    decisions_[track].prefetch_back();
+    prefetch_object(config_.tracks[track].source);
+  }
+  /// Starts loading the units of `source` in [first, end) and all decisions on them.
+  void prefetch_positions(Source source, Position first, Position end) const;
+
+  const UnitWindows& get_units() const { return units_; }
+  Position get_watermark(TrackIndex track) const { return decisions_[track].get_end(); }
+  /// The lowest watermark of the tracks that derive from `source`.
+  Position get_min_watermark(Source source) const;
+  /// A downstream track receives only decided input, so a stale result cannot pass through it.
+  Position get_input_end(TrackIndex track) const;
+  /// Where a decoder must start in order to process `position`.
+  Position find_decode_start(Source source, Position position) const;
+
+  Unit get_input(TrackIndex track, Position position) const;
+  /// `position` must be below get_input_end(track). Empty for a track that reads no analyser.
+  Analysis get_analysis(TrackIndex track, Position position) const;
+  OutputUnit get_output(TrackIndex track, Position position) const;
+  /// The decode-only frames that a viewer needs before the video output at `position`, where that continues
+  /// another bitstream than the frame before it.
+  std::vector<OutputUnit> list_reference_frames(Position position) const;
+  const DecisionRecord& get_decision(TrackIndex track, Position position) const {
+    return decisions_[track][position];
+  }
+
+ private:
+  /// Moves the watermark of a lane over the positions of the other lanes.
+  void skip_foreign_positions(TrackIndex track);
+  void mark_missing_analysis(OutputUnit& output, TrackIndex track, Position position) const;
+
+  const ChannelConfig& config_;
+  UnitWindows units_;
+  std::vector<SlidingWindow<DecisionRecord>> decisions_;
+  /// By the first position of their grant.
+  std::map<Position, std::vector<ReferenceResult>> reference_frames_;
+};
+
+}  // namespace tracksplit

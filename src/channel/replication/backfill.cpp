@@ -1,0 +1,83 @@
+#include "channel/replication/backfill.h"
+
+#include "channel/replication/quorum.h"
+
+namespace tracksplit {
+
+std::vector<NodeId> Backfill::list_holders() const {
+  std::vector<NodeId> holders = list_possible_holders(log_.get_membership(), placement_);
+  std::erase_if(holders,
+                [&](NodeId node) { return node == environment_.self || environment_.is_lost(node); });
+  return holders;
+}
+
+void Backfill::request_next_chunk(bool is_urgent) {
+  const Instant now = environment_.now;
+  if (now < next_request_time_ && environment_.is_up(holder_)) return;
+  slot_ = nullptr;
+  // One unsynced chunk per channel bounds what history adds to a commit of live entries.
+  if (log_.has_unsynced_history() || (environment_.is_copying_head() && !is_urgent)) return;
+  next_request_time_ = now + environment_.timing.get_fast_retry_delay();
+
+  const EntryId base = log_.get_state().base.last_removed;
+  if (std::exchange(requested_entry_, base) != base) {
+    absent_holders_.clear();
+    is_second_round_ = false;
+  }
+  std::vector<NodeId> holders = list_holders();
+  const auto is_absent = [&](NodeId node) { return contains_node(absent_holders_, node); };
+  // One round of answers does not prove a loss:
+  //   1. two voters lack the entry;
+  //   2. they fetch it from a former member, which then deletes its copy;
+  //   3. the former member lacks the entry.
+  if (!is_second_round_ && !absent_holders_.empty() && std::ranges::all_of(holders, is_absent)) {
+    is_second_round_ = true;
+    absent_holders_.clear();
+  }
+  log_.set_history_lost(!placement_.replicas.empty() && std::ranges::all_of(holders, is_absent));
+  const bool is_expired =
+      std::ranges::any_of(expired_indexes_, [&](const auto& item) { return item.second >= base.index; });
+  if (is_expired &&
+      std::ranges::all_of(holders, [&](NodeId node) { return is_absent(node) || !environment_.is_up(node); }))
+    return log_.complete_history();
+  if (environment_.is_store_congested || environment_.is_low_on_space) return;
+
+  if (const auto last = std::ranges::find(holders, holder_); last != holders.end())
+    std::ranges::rotate(holders, last + 1);
+  // The coordinator lists former members until two voters hold the history.
+  const Transfer transfer =
+      placement_.retiring.empty() && !is_urgent ? Transfer::history : Transfer::needed_history;
+  for (const NodeId node : holders) {
+    if (!environment_.is_up(node) || (is_absent(node) && now < next_absent_request_time_)) continue;
+    slot_ = environment_.transfer_slots.acquire_slot(node, transfer);
+    if (slot_ == nullptr) continue;
+    holder_ = node;
+    next_request_time_ = now + 2 * environment_.timing.get_stall_timeout();
+    return environment_.send(node, HistoryRequest{log_.get_channel(), base, is_urgent});
+  }
+}
+
+void Backfill::handle_reply(NodeId peer, const HistoryReply& reply) {
+  const Instant now = environment_.now;
+  if (peer == holder_) {
+    slot_ = nullptr;
+    next_request_time_ =
+        now +
+        (reply.has_entry && reply.entries.count == 0 ? environment_.timing.get_fast_retry_delay() : 0us);
+  }
+  expired_indexes_[peer] = reply.expired_index;
+  for (const auto& [node, index] : expired_indexes_) {
+    if (node != peer) log_.expire_fragments(std::min(index, reply.expired_index));
+  }
+  if (reply.last_entry != requested_entry_) return;
+  if (reply.has_entry) {
+    std::erase(absent_holders_, peer);
+  } else {
+    absent_holders_ = merge_nodes(std::move(absent_holders_), {peer});
+    // It may still fetch the entry, from a node that this one cannot reach.
+    next_absent_request_time_ = now + environment_.timing.get_reply_timeout();
+  }
+  log_.add_history(reply, now);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "channel/replication/membership_change.h"
+#include "channel/replication/replica_environment.h"
+#include "channel/replication/replica_log.h"
+
+namespace tracksplit {
+
+/// Fetches the entries before a log's base, newest first, from all their holders in turn. Those entries are
+/// committed, so it needs no leader and no term.
+class Backfill {
+ public:
+  Backfill(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement)
+      : environment_(environment), log_(log), placement_(placement) {}
+
+  /// Sends the next request if one is due. Call it while the log's history is missing.
+  void request_next_chunk(bool is_urgent);
+  void handle_reply(NodeId peer, const HistoryReply& reply);
+
+ private:
+  std::vector<NodeId> list_holders() const;
+
+  ReplicaEnvironment& environment_;
+  ReplicaLog& log_;
+  const Placement& placement_;
+
+  /// The peer that was asked last, and until its reply the slot of that request.
+  NodeId holder_ = NodeId::none;
+  std::shared_ptr<void> slot_;
+  /// The log's base, and the peers that lack that entry.
+  EntryId requested_entry_;
+  std::vector<NodeId> absent_holders_;
+  bool is_second_round_ = false;
+  /// How far each peer has expired its log. One that is low on space does so early.
+  std::map<NodeId, LogIndex> expired_indexes_;
+  Instant next_request_time_;
+  Instant next_absent_request_time_;
+};
+
+}  // namespace tracksplit

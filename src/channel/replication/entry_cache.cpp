@@ -1,0 +1,78 @@
+#include "channel/replication/entry_cache.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tracksplit {
+namespace {
+
+/// Bounds how far get_entries exceeds `max_size` when one flush logs a whole backlog.
+constexpr size_t max_open_block_size = 128 * 1024;
+
+}  // namespace
+
+void EntryCache::append(const LogEntry& entry) {
+  open_block_.add_entry(entry);
+  if (open_block_.get_size() >= max_open_block_size) seal_open_block();
+}
+
+void EntryCache::append(EncodedEntries entries) {
+  seal_open_block();
+  if (entries.count == 0) return;
+  const LogIndex first_index = std::exchange(end_index_, end_index_ + entries.count);
+  blocks_.push_back({first_index, std::move(entries)});
+}
+
+void EntryCache::seal_open_block() const {
+  if (open_block_.get_entry_count() == 0) return;
+  const LogIndex first_index = std::exchange(end_index_, get_end_index());
+  blocks_.push_back({first_index, open_block_.take_entries()});
+}
+
+EncodedEntries EntryCache::get_entries(LogIndex first_index, size_t max_size) const {
+  seal_open_block();
+  if (first_index == end_index_) return {};
+  uint64_t ordinal = blocks_.get_end() - 1;
+  // Nearly every read is of the last block, and a search would touch memory that is not in the CPU's cache.
+  if (blocks_[ordinal].first_index > first_index) {
+    ordinal = *std::ranges::partition_point(
+        std::views::iota(blocks_.get_first(), ordinal),
+        [&](uint64_t item) { return blocks_[item + 1].first_index <= first_index; });
+  }
+
+  const Block& block = blocks_[ordinal];
+  EncodedEntries entries = block.entries;
+  if (block.first_index < first_index) {
+    const std::vector<LogEntry> decoded = decode_entries(entries);
+    entries = encode_entries(std::span(decoded).subspan(first_index - block.first_index));
+  }
+  while (++ordinal < blocks_.get_end() && entries.bytes.size() < max_size) {
+    entries.append(blocks_[ordinal].entries);
+  }
+  return entries;
+}
+
+void EntryCache::truncate(LogIndex index) {
+  seal_open_block();
+  SlidingWindow<Block> kept_blocks;
+  for (; !blocks_.empty() && blocks_.front().first_index < index; blocks_.pop_front()) {
+    Block& block = blocks_.front();
+    if (block.get_end_index() > index) {
+      const std::vector<LogEntry> decoded = decode_entries(block.entries);
+      block.entries = encode_entries(std::span(decoded).first(index - block.first_index));
+    }
+    kept_blocks.push_back(std::move(block));
+  }
+  TRACKSPLIT_CHECK(index <= end_index_ || kept_blocks.empty());
+  blocks_ = std::move(kept_blocks);
+  end_index_ = index;
+  first_index_ = blocks_.empty() ? index : first_index_;
+}
+
+void EntryCache::drop_before(LogIndex index) {
+  for (; !blocks_.empty() && blocks_.front().get_end_index() <= index; blocks_.pop_front()) {
+    first_index_ = blocks_.front().get_end_index();
+  }
+}
+
+}  // namespace tracksplit

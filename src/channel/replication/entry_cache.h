@@ -1,0 +1,47 @@
+#pragma once
+
+#include "base/core/sliding_window.h"
+#include "protocol/encoded_entries.h"
+
+namespace tracksplit {
+
+/// The last entries of a log, in the blocks in which they were appended.
+class EntryCache {
+ public:
+  explicit EntryCache(LogIndex first_index) : first_index_(first_index), end_index_(first_index) {}
+
+  LogIndex get_first_index() const { return first_index_; }
+  LogIndex get_end_index() const { return end_index_ + open_block_.get_entry_count(); }
+
+  void append(const LogEntry& entry);
+  void append(EncodedEntries entries);
+  /// Returns about `max_size` bytes of entries from `first_index`, which must be cached or the end.
+  EncodedEntries get_entries(LogIndex first_index, size_t max_size) const;
+  /// Removes the entries at and after `index`, which becomes the end even if it is not cached.
+  void truncate(LogIndex index);
+  /// Removes the blocks that hold only entries before `index`.
+  void drop_before(LogIndex index);
+  void prefetch_members() const {
+    blocks_.prefetch_back();
+    open_block_.prefetch_end();
+  }
+
+ private:
+  struct Block {
+    LogIndex first_index = 0;
+    EncodedEntries entries;
+
+    LogIndex get_end_index() const { return first_index + entries.count; }
+  };
+
+  void seal_open_block() const;
+
+  LogIndex first_index_;
+  // Reads seal the open block, which does not change the content.
+  mutable SlidingWindow<Block> blocks_;
+  /// The end of blocks_.
+  mutable LogIndex end_index_;
+  mutable EntryEncoder open_block_;
+};
+
+}  // namespace tracksplit

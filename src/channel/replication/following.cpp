@@ -1,0 +1,39 @@
+#include "channel/replication/following.h"
+
+namespace tracksplit {
+
+std::optional<AppendReply> Following::handle_append(Append message) {
+  is_needed_ = message.is_receiver_needed;
+  is_leader_suspected_ = message.is_sender_isolated;
+  const EntryId previous = message.suffix.previous;
+  if (environment_.is_store_congested) {
+    // Retention follows the commit index, and may be what ends the congestion.
+    const EntryId match = log_.find_possible_match(previous);
+    if (match.term == previous.term) log_.advance_commit_index(std::min(message.commit_index, match.index));
+    return AppendReply{.round = message.round, .status = AppendStatus::not_ready};
+  }
+
+  const LogIndex last_index = previous.index + message.suffix.entries.count;
+  if (!log_.merge_suffix(std::move(message.suffix))) {
+    return AppendReply{.round = message.round,
+                       .status = AppendStatus::mismatch,
+                       .position = log_.find_possible_match(previous)};
+  }
+  is_reply_requested_ |=
+      last_index == previous.index || round_ != message.round || last_index <= acknowledged_index_;
+  if (last_index < message.commit_index) environment_.extend_head_copy();
+  round_ = message.round;
+  matched_index_ = std::max(matched_index_, last_index);
+  log_.advance_commit_index(std::min(message.commit_index, matched_index_));
+  return std::nullopt;
+}
+
+std::optional<AppendReply> Following::take_acknowledgement() {
+  const LogIndex index = std::min(matched_index_, log_.get_synced_index());
+  if (!log_.is_state_synced() || (index <= acknowledged_index_ && !is_reply_requested_)) return std::nullopt;
+  acknowledged_index_ = index;
+  is_reply_requested_ = false;
+  return AppendReply{.round = round_, .status = AppendStatus::synced, .position = {.index = index}};
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,136 @@
+#include "channel/replication/leadership.h"
+
+#include "channel/replication/quorum.h"
+
+namespace tracksplit {
+namespace {
+
+/// Gives the coordinator time to adopt a newly elected leader as the preferred one, which saves a transfer.
+constexpr Duration min_tenure = 2s;
+/// The least time between batched commits grows from zero to the maximum over this range of loop utilization.
+constexpr float min_batching_utilization = 0.65F;
+constexpr float batching_utilization_range = 0.2F;
+constexpr Duration max_batching_interval = 40ms;
+
+}  // namespace
+
+Leadership::Leadership(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement,
+                       Quorum quorum)
+    : environment_(environment),
+      log_(log),
+      placement_(placement),
+      quorum_(quorum),
+      replicator_(environment, log),
+      start_time_(environment.now) {
+  log.append({log.get_state().term, TermStartRecord{environment.self}});
+}
+
+size_t Leadership::count_complete_voters() const {
+  return std::ranges::count_if(log_.get_membership().voters, [&](NodeId node) {
+    return node == environment_.self ? !log_.is_history_pending() : replicator_.is_complete(node);
+  });
+}
+
+NodeId Leadership::find_lagging_voter() const {
+  NodeId lagging = NodeId::none;
+  for (const NodeId node : log_.get_membership().voters) {
+    if (node == environment_.self || (replicator_.is_caught_up(node) && environment_.is_responsive(node)))
+      continue;
+    if (std::exchange(lagging, node) != NodeId::none) return NodeId::none;
+  }
+  return lagging;
+}
+
+void Leadership::request_batched_commit() {
+  const float excess = (environment_.utilization - min_batching_utilization) / batching_utilization_range;
+  const auto interval = std::chrono::duration_cast<Duration>(std::min(excess, 1.0F) * max_batching_interval);
+  if (environment_.now - last_write_time_ >= interval) request_commit();
+}
+
+void Leadership::flush() {
+  if (std::exchange(is_commit_requested_, false)) {
+    // The leader does not wait for its own write, so that all three disks sync in parallel.
+    replicator_.send_new_entries();
+    log_.write_new_entries();
+    has_written_since_tick_ = true;
+    last_write_time_ = environment_.now;
+  }
+  log_.advance_commit_index(compute_commit_index(log_.get_synced_index()));
+}
+
+LogIndex Leadership::compute_commit_index(LogIndex own_synced_index) const {
+  const auto get_synced_index = [&](NodeId node) {
+    return node == environment_.self ? own_synced_index : replicator_.get_synced_index(node);
+  };
+  const LogIndex index = quorum_ == Quorum::self
+                             ? own_synced_index
+                             : compute_quorum_index(log_.get_membership(), get_synced_index);
+  // An entry of an earlier term can be overwritten even after a majority holds it.
+  const bool is_committed =
+      index > log_.get_commit_index() && log_.get_entry_term(index) == log_.get_state().term;
+  return is_committed ? index : log_.get_commit_index();
+}
+
+bool Leadership::tick() {
+  if (!std::exchange(has_written_since_tick_, false)) request_commit();
+  if (quorum_ == Quorum::self) return true;
+  const Instant now = environment_.now;
+  const auto is_reachable = [&](NodeId node) {
+    return node == environment_.self || environment_.is_up(node);
+  };
+  if (is_quorum(log_.get_membership(), is_reachable)) last_quorum_time_ = now;
+  if (!environment_.is_store_congested) last_uncongested_time_ = now;
+  if (now - last_quorum_time_ > environment_.timing.get_stall_timeout()) return false;
+
+  replicator_.tick();
+  // One membership change at a time, and none before this term has committed an entry.
+  const LogIndex commit_index = log_.get_commit_index();
+  const bool is_settled = log_.get_entry_term(commit_index) == log_.get_state().term &&
+                          log_.get_outline().get_membership_index() <= commit_index;
+  if (!is_settled || try_change_membership()) return true;
+
+  const NodeId successor = choose_successor();
+  if (successor == NodeId::none) return true;
+  replicator_.send_new_entries();
+  environment_.send(successor, TakeLeadership{log_.get_channel(), log_.get_state().term});
+  return false;
+}
+
+bool Leadership::try_change_membership() {
+  if (is_placement_reached(log_.get_membership(), placement_)) return false;
+  auto next = plan_membership_change(log_.get_membership(), placement_, environment_.self,
+                                     [&](NodeId node) { return replicator_.is_caught_up(node); });
+  if (!next) return false;
+  log_.append({log_.get_state().term, std::move(*next)});
+  request_commit();
+  replicator_.update_followers();
+  return true;
+}
+
+NodeId Leadership::choose_successor() const {
+  const Membership& membership = log_.get_membership();
+  const bool is_placement_current =
+      placement_.version >= membership.placement_version && !placement_.replicas.empty();
+  // Otherwise the successor would wait for this disk or a lagging one, first for a vote and then to commit.
+  const auto has_quorum_without_self = [&] {
+    return is_quorum(membership, [&](NodeId node) { return replicator_.is_caught_up(node); });
+  };
+  // A leader whose store stays congested admits nothing.
+  const bool is_obstructing =
+      environment_.now - last_uncongested_time_ > environment_.timing.get_slow_retry_delay() &&
+      has_quorum_without_self();
+  const bool must_leave =
+      environment_.is_draining || is_obstructing || !contains_node(membership.voters, environment_.self);
+  if (must_leave || (is_placement_current && !contains_node(placement_.replicas, environment_.self))) {
+    for (const NodeId node :
+         must_leave ? merge_nodes(placement_.replicas, membership.voters) : placement_.replicas) {
+      if (replicator_.can_take_leadership(node)) return node;
+    }
+  } else if (is_placement_current && environment_.now - start_time_ >= min_tenure &&
+             replicator_.can_take_leadership(placement_.replicas.front()) && has_quorum_without_self()) {
+    return placement_.replicas.front();
+  }
+  return NodeId::none;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "channel/replication/membership_change.h"
+#include "channel/replication/replicator.h"
+
+namespace tracksplit {
+
+/// A leader's decisions during one term: when to write, what is committed, which membership comes next, and
+/// when to hand over.
+class Leadership {
+ public:
+  enum class Quorum : uint8_t {
+    majority,
+    /// The last copy of a log commits alone, and only in order to finish its output.
+    self,
+  };
+
+  /// Appends the term's first entry. `placement` follows the directory.
+  Leadership(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement, Quorum quorum);
+
+  Quorum get_quorum() const { return quorum_; }
+  Replicator& get_replicator() { return replicator_; }
+  /// The voters that are reachable, caught up, may vote and hold the history.
+  size_t count_complete_voters() const;
+  /// Returns none if several lag, because the leader itself is then the likely cause.
+  NodeId find_lagging_voter() const;
+
+  void request_commit() { is_commit_requested_ = true; }
+  void request_batched_commit();
+  /// Sends and writes what request_commit asked for, and advances the commit index.
+  void flush();
+  /// A follower's reply causes a flush anyway, so this disk's sync matters only if it is the slower one.
+  bool is_waiting_for_own_sync() const {
+    return compute_commit_index(log_.get_last_index()) != log_.get_commit_index();
+  }
+  /// Returns false if the leadership ends.
+  [[nodiscard]] bool tick();
+
+  void prefetch_members() const { replicator_.prefetch_members(); }
+
+ private:
+  LogIndex compute_commit_index(LogIndex own_synced_index) const;
+  bool try_change_membership();
+  NodeId choose_successor() const;
+
+  ReplicaEnvironment& environment_;
+  ReplicaLog& log_;
+  const Placement& placement_;
+  Quorum quorum_;
+  bool is_commit_requested_ = true;
+  bool has_written_since_tick_ = false;
+  Replicator replicator_;
+  Instant start_time_;
+  Instant last_write_time_;
+  Instant last_quorum_time_ = start_time_;
+  Instant last_uncongested_time_ = start_time_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,173 @@
+#include "channel/replication/recovery.h"
+
+#include "channel/replication/quorum.h"
+
+namespace tracksplit {
+namespace {
+
+/// Steps over the terms that a voter has forgotten and that only a lost member knew besides.
+constexpr Term forgotten_term_step = 256;
+
+}  // namespace
+
+Recovery::Recovery(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement)
+    : environment_(environment), log_(log), placement_(placement) {
+  start_round();
+}
+
+void Recovery::start_round() {
+  nonce_ = environment_.generate_random();
+  is_round_open_ = true;
+  answers_.clear();
+  next_query_time_ = {};
+}
+
+void Recovery::tick(bool has_leader) {
+  const Instant now = environment_.now;
+  if (has_leader) last_progress_time_ = now;
+  // The required entry may be unreachable, because the peer that reported it has crashed before syncing it.
+  if (!is_round_open_ && now - last_progress_time_ > environment_.timing.get_stall_timeout()) start_round();
+
+  if (is_round_open_ && now >= next_query_time_) {
+    next_query_time_ = now + 2 * environment_.timing.get_probe_interval();
+    for (const NodeId peer : list_possible_holders(get_most_current_membership(), placement_)) {
+      if (peer != environment_.self) repeat_query(peer);
+    }
+  }
+  // A further round only looks for an entry that is easier to reach. It may wait for a failed node.
+  if (has_adopted_term() && !has_leader && now >= next_fetch_time_) send_fetch(log_.get_last_entry());
+}
+
+void Recovery::repeat_query(NodeId peer) {
+  if (!is_round_open_) return;
+  const auto found = answers_.find(peer);
+  if (found == answers_.end()) environment_.send(peer, RecoveryQuery{log_.get_channel(), nonce_});
+}
+
+std::optional<Term> Recovery::handle_answer(NodeId peer, const RecoveryAnswer& answer) {
+  if (!is_round_open_ || answer.nonce != nonce_) return std::nullopt;
+  answers_[peer] = answer;
+  return evaluate_answers();
+}
+
+NodeId Recovery::find_most_current_peer() const {
+  const auto get_rank = [](EntryId last_entry, const Membership& membership) {
+    return std::pair(last_entry, !membership.voters.empty());
+  };
+  NodeId best_peer = NodeId::none;
+  auto best_rank = get_rank(log_.get_last_entry(), log_.get_membership());
+  for (const auto& [peer, answer] : answers_) {
+    if (const auto rank = get_rank(answer.last_entry, answer.membership); rank > best_rank) {
+      best_peer = peer;
+      best_rank = rank;
+    }
+  }
+  return best_peer;
+}
+
+const Membership& Recovery::get_most_current_membership() const {
+  const NodeId peer = find_most_current_peer();
+  return peer == NodeId::none ? log_.get_membership() : answers_.at(peer).membership;
+}
+
+bool Recovery::has_all_answers(const Membership& membership) const {
+  const auto is_settled = [&](NodeId node) {
+    return node == environment_.self || answers_.contains(node) || environment_.is_lost(node);
+  };
+  const auto get_created_version = [&](NodeId node) {
+    if (node == environment_.self) return log_.get_state().created_placement_version;
+    return answers_.contains(node) ? answers_.at(node).created_placement_version : 0;
+  };
+  const std::vector<NodeId> members = list_members(membership);
+  if (!std::ranges::all_of(members, is_settled)) return false;
+
+  // A member that is lost, or whose replica was deleted and created again, cannot tell that it was replaced.
+  // This membership may then be obsolete, and only a directory that is recent enough knows its successors.
+  const bool may_be_obsolete = std::ranges::any_of(members, [&](NodeId node) {
+    return environment_.is_lost(node) || get_created_version(node) > membership.placement_version;
+  });
+  return !may_be_obsolete ||
+         std::ranges::all_of(list_possible_holders(membership, placement_), [&](NodeId node) {
+           return is_settled(node) && get_created_version(node) <= placement_.version;
+         });
+}
+
+std::optional<Term> Recovery::evaluate_answers() {
+  const Membership& membership = get_most_current_membership();
+  if (!is_round_open_ || membership.voters.empty()) return std::nullopt;
+
+  // A lost member may have committed entries with the others after they answered, so they answer again.
+  bool has_lost_member = false;
+  bool has_new_loss = false;
+  for (const NodeId node : list_members(membership)) {
+    if (!environment_.is_lost(node) || answers_.contains(node)) continue;
+    has_lost_member = true;
+    has_new_loss |= lost_members_.insert(node).second;
+  }
+  if (has_new_loss) {
+    start_round();
+    return std::nullopt;
+  }
+
+  // A voter needs every member: its forgotten vote may be known only to a candidate, which can be a learner
+  // in the other logs. A learner needs a peer with a current answer in every possible quorum.
+  const auto is_unknown = [&](NodeId node) {
+    return !answers_.contains(node) || !answers_.at(node).is_recovered;
+  };
+  if (!has_all_answers(membership) &&
+      (is_voter(membership, environment_.self) || is_majority(membership.voters, is_unknown) ||
+       is_majority(membership.outgoing_voters, is_unknown))) {
+    // A newer answer may settle it: the peer has recovered, or its membership has dropped the silent node.
+    if (environment_.now - last_progress_time_ > environment_.timing.get_heartbeat_interval()) {
+      last_progress_time_ = environment_.now;
+      for (const auto& [peer, answer] : answers_)
+        environment_.send(peer, RecoveryQuery{log_.get_channel(), nonce_});
+    }
+    return std::nullopt;
+  }
+
+  is_round_open_ = false;
+  last_progress_time_ = environment_.now;
+  // A leader is probably about to send the same entries to a new member.
+  next_fetch_time_ =
+      environment_.now +
+      (is_voter(membership, environment_.self) ? 0us : environment_.timing.get_reply_timeout());
+  source_ = find_most_current_peer();
+  required_entry_ = source_ == NodeId::none ? log_.get_last_entry() : answers_.at(source_).last_entry;
+  Term term = log_.get_state().term;
+  other_sources_.clear();
+  for (const auto& [peer, answer] : answers_) {
+    term = std::max(term, answer.term);
+    if (answer.is_recovered && is_voter(membership, peer)) other_sources_.push_back(peer);
+  }
+  return has_lost_member && is_voter(membership, environment_.self) ? term + forgotten_term_step : term;
+}
+
+void Recovery::send_fetch(EntryId position) {
+  next_fetch_time_ = environment_.now + environment_.timing.get_reply_timeout();
+  environment_.send(choose_fetch_peer(), RecoveryFetch{log_.get_channel(), nonce_, position});
+}
+
+// The source is usually the leader. If it has failed since it answered, its other follower has most likely
+// received the required entry, whereas a new round would have to wait for the failed node.
+NodeId Recovery::choose_fetch_peer() {
+  if (environment_.is_up(source_)) return source_;
+  for (const NodeId peer : other_sources_) {
+    if (environment_.is_up(peer)) return peer;
+  }
+  return source_;
+}
+
+void Recovery::handle_entries(RecoveryEntries message) {
+  // Only a more current log is certain to hold every committed entry that merging it could truncate.
+  if (!has_adopted_term() || message.nonce != nonce_ || message.last_entry <= log_.get_last_entry()) return;
+  if (message.suffix.entries.count == 0 || environment_.is_store_congested) return;
+  last_progress_time_ = environment_.now;
+  const EntryId previous = message.suffix.previous;
+  const EntryId last_received{decode_entries(message.suffix.entries).back().term,
+                              previous.index + message.suffix.entries.count};
+  const bool is_merged = log_.merge_suffix(std::move(message.suffix));
+  if (!is_complete()) send_fetch(is_merged ? last_received : log_.find_possible_match(previous));
+}
+
+}  // namespace tracksplit

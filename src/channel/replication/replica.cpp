@@ -1,0 +1,318 @@
+#include "channel/replication/replica.h"
+
+#include "base/core/check.h"
+#include "channel/replication/quorum.h"
+
+namespace tracksplit {
+
+Replica::Replica(ReplicaEnvironment& environment, ReplicaLog& log) : environment_(environment), log_(log) {
+  recovery_ = std::make_unique<Recovery>(environment, log, placement_);
+}
+
+ReplicaRole Replica::get_role() const {
+  if (const auto* campaign = std::get_if<Campaign>(&state_))
+    return campaign->get_kind() == Campaign::Kind::pre_vote ? ReplicaRole::pre_candidate
+                                                            : ReplicaRole::candidate;
+  return is_leader() ? ReplicaRole::leader : ReplicaRole::follower;
+}
+
+bool Replica::is_last_copy() const {
+  // A choice from before a restart may rest on entries that a rollback has removed, and that others hold.
+  return placement_.replicas.size() == 1 && placement_.replicas.front() == environment_.self &&
+         (placement_.retiring.empty() || placement_.version > first_placement_version_);
+}
+
+void Replica::set_placement(Placement placement) {
+  if (first_placement_version_ == 0) first_placement_version_ = placement.version;
+  placement_ = std::move(placement);
+}
+
+bool Replica::is_needed_by_leader() const {
+  const auto* following = std::get_if<Following>(&state_);
+  return following != nullptr && following->is_needed();
+}
+
+uint32_t Replica::get_settled_placement_version() const {
+  const bool is_settled = log_.get_outline().get_membership_index() <= get_commit_index() &&
+                          is_placement_reached(log_.get_membership(), placement_);
+  return is_settled ? placement_.version : 0;
+}
+
+Following* Replica::find_following(NodeId leader) {
+  auto* following = std::get_if<Following>(&state_);
+  return following != nullptr && following->get_leader() == leader ? following : nullptr;
+}
+
+void Replica::observe_term(Term term) {
+  if (term <= get_term()) return;
+  // A recovering replica may have voted in this term before it restarted.
+  log_.set_term(term, is_recovering() ? environment_.self : NodeId::none);
+  unsent_vote_ = NodeId::none;
+  become_leaderless(environment_.timing.get_slow_retry_delay());
+}
+
+void Replica::become_leaderless(Duration campaign_delay) {
+  if (has_live_leader()) leader_loss_time_ = environment_.now;
+  state_.emplace<Leaderless>();
+  delay_campaign(campaign_delay);
+}
+
+void Replica::become_leader(Leadership::Quorum quorum) {
+  state_.emplace<Leadership>(environment_, log_, placement_, quorum);
+}
+
+void Replica::abandon_leader() {
+  become_leaderless(0us);
+  if (can_campaign()) start_campaign(Campaign::Kind::pre_vote);
+}
+
+void Replica::append(const LogEntry& entry) {
+  TRACKSPLIT_CHECK(is_leader() && entry.term == get_term());
+  log_.append(entry);
+}
+
+void Replica::send_append_reply(NodeId peer, AppendReply reply) {
+  reply.channel = log_.get_channel();
+  reply.term = get_term();
+  reply.can_lead = !is_recovering() && !environment_.is_draining && !environment_.is_store_congested;
+  reply.is_complete = is_complete();
+  environment_.send(peer, reply);
+}
+
+void Replica::handle(NodeId peer, Append message) {
+  if (message.term < get_term() || (is_recovering() && !recovery_->has_adopted_term()))
+    return send_append_reply(peer, {.round = message.round, .status = AppendStatus::not_ready});
+  observe_term(message.term);
+  TRACKSPLIT_CHECK(!is_leader());
+  Following* following = find_following(peer);
+  if (following == nullptr) following = &state_.emplace<Following>(environment_, log_, peer);
+  // Catches a leader that has resigned unnoticed. A failed leader is detected sooner, through its link.
+  campaign_time_ = environment_.now + environment_.timing.get_stall_timeout();
+  if (const auto refusal = following->handle_append(std::move(message))) send_append_reply(peer, *refusal);
+  finish_recovery_if_complete();
+}
+
+void Replica::handle(NodeId peer, const AppendReply& message) {
+  if (is_recovering()) return;
+  observe_term(message.term);
+  // A node that is not ready may not know the term yet.
+  if (is_leader() && (message.term == get_term() || message.status == AppendStatus::not_ready))
+    std::get<Leadership>(state_).get_replicator().handle_reply(peer, message);
+}
+
+void Replica::handle(NodeId peer, const HistoryReply& message) {
+  if (backfill_ != nullptr) backfill_->handle_reply(peer, message);
+}
+
+void Replica::handle_read(const LogRead& read, LogSuffix suffix) {
+  if (read.purpose == LogRead::Purpose::recovery) {
+    log_.allow_skip(suffix);
+    environment_.send(read.peer, RecoveryEntries{log_.get_channel(), read.token, get_term(),
+                                                 log_.get_last_entry(), std::move(suffix)});
+  } else if (is_leader()) {
+    std::get<Leadership>(state_).get_replicator().handle_read(read, std::move(suffix));
+  }
+}
+
+void Replica::handle_link_up(NodeId peer) {
+  if (is_recovering() && (is_voter(log_.get_membership(), peer) || contains_node(placement_.replicas, peer)))
+    recovery_->repeat_query(peer);
+}
+
+void Replica::handle_link_down(NodeId peer) {
+  if (find_following(peer) != nullptr) abandon_leader();
+}
+
+bool Replica::handle_suspicion_change(NodeId peer) {
+  Following* following = find_following(peer);
+  if (following != nullptr) following->set_leader_suspected(environment_.get_peer_state(peer).is_suspected);
+  return following != nullptr;
+}
+
+void Replica::tick() {
+  if (environment_.is_low_on_space) log_.expire_oldest_checkpoint(environment_.now);
+  log_.trim(environment_.now);
+  auto* leadership = std::get_if<Leadership>(&state_);
+  if (is_last_copy() && (leadership == nullptr || leadership->get_quorum() != Leadership::Quorum::self)) {
+    if (environment_.now < campaign_time_) return;
+    recovery_.reset();
+    // The placement version keeps two successive last copies out of the same term.
+    log_.set_term(
+        (get_term() / survivor_term_step + 2) * survivor_term_step + placement_.version % survivor_term_step,
+        environment_.self);
+    return become_leader(Leadership::Quorum::self);
+  }
+  if (leadership != nullptr) {
+    if (!leadership->tick()) become_leaderless(environment_.timing.get_election_timeout());
+    return;
+  }
+  if (environment_.now >= campaign_time_) abandon_leader();
+  if (is_recovering()) {
+    recovery_->tick(has_live_leader());
+    adopt_recovered_term(recovery_->evaluate_answers());
+  }
+}
+
+bool Replica::flush() {
+  if (log_.get_state().is_history_missing) {
+    if (backfill_ == nullptr) backfill_ = std::make_unique<Backfill>(environment_, log_, placement_);
+    backfill_->request_next_chunk(is_leader());
+  } else {
+    backfill_.reset();
+  }
+  if (auto* leadership = std::get_if<Leadership>(&state_)) {
+    leadership->flush();
+    return backfill_ != nullptr || leadership->is_waiting_for_own_sync();
+  }
+
+  log_.write_new_entries();
+  if (unsent_vote_ != NodeId::none && log_.is_state_synced()) {
+    environment_.send(std::exchange(unsent_vote_, NodeId::none),
+                      VoteReply{.channel = log_.get_channel(), .term = get_term(), .is_granted = true});
+  }
+  if (auto* following = std::get_if<Following>(&state_)) {
+    if (const auto reply = following->take_acknowledgement())
+      send_append_reply(following->get_leader(), *reply);
+    // A disk that has not caught up during the whole silence would make a false alarm expensive.
+    if (following->is_leader_suspected() && log_.get_synced_index() == log_.get_last_index() &&
+        can_campaign())
+      abandon_leader();
+  }
+  return true;
+}
+
+// Elections
+
+bool Replica::can_campaign() const {
+  // A campaign would only delay the last copy.
+  return !is_recovering() && placement_.replicas.size() != 1 &&
+         is_voter(log_.get_membership(), environment_.self);
+}
+
+void Replica::delay_campaign(Duration min_delay) {
+  const Duration jitter(environment_.generate_random() % static_cast<uint64_t>(min_delay.count() / 2 + 1));
+  campaign_time_ = environment_.now + min_delay + jitter;
+}
+
+void Replica::start_campaign(Campaign::Kind kind) {
+  const ReplicationTiming& timing = environment_.timing;
+  if (kind == Campaign::Kind::election) {
+    unsent_vote_ = NodeId::none;
+    delay_campaign(timing.get_election_timeout(get_leaderless_time()));
+  } else {
+    delay_campaign(get_leaderless_time() < timing.get_reply_timeout() ? timing.get_fast_retry_delay()
+                                                                      : timing.get_slow_retry_delay());
+  }
+  state_.emplace<Campaign>(environment_, log_, kind);
+}
+
+void Replica::count_votes() {
+  const auto* campaign = std::get_if<Campaign>(&state_);
+  if (campaign == nullptr || !campaign->is_won()) return;
+  if (campaign->get_kind() == Campaign::Kind::pre_vote) return start_campaign(Campaign::Kind::election);
+  become_leader(Leadership::Quorum::majority);
+}
+
+bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) const {
+  if (has_live_leader() || request.term <= get_term() ||
+      !is_candidate_current(log_, environment_.self, request.last_entry))
+    return false;
+  // Two followers that campaign together would split the vote, so at first the lower-ranked one yields.
+  const bool is_tie = std::holds_alternative<Campaign>(state_) &&
+                      request.last_entry == log_.get_last_entry() &&
+                      get_leaderless_time() < environment_.timing.get_reply_timeout();
+  return !is_tie || compute_candidate_rank(log_.get_channel(), peer) >
+                        compute_candidate_rank(log_.get_channel(), environment_.self);
+}
+
+void Replica::handle(NodeId peer, const VoteRequest& message) {
+  if (is_recovering()) return;
+  const auto yield_to_peer = [&] {
+    become_leaderless(environment_.timing.get_election_timeout(get_leaderless_time()));
+  };
+  if (message.is_pre_vote) {
+    // A leader does not campaign, so this one has resigned or restarted.
+    if (find_following(peer) != nullptr && message.term > get_term()) become_leaderless(0us);
+    if (should_grant_pre_vote(peer, message)) {
+      yield_to_peer();
+      return environment_.send(peer, VoteReply{log_.get_channel(), message.term, true, true});
+    }
+    if (get_role() == ReplicaRole::pre_candidate) std::get<Campaign>(state_).repeat_request_once(peer);
+  } else {
+    observe_term(message.term);
+    const NodeId voted_for = log_.get_state().voted_for;
+    // A request may arrive after the first append of its term, and must not end the following then.
+    if (message.term == get_term() && !has_live_leader() &&
+        (voted_for == NodeId::none || voted_for == peer) &&
+        is_candidate_current(log_, environment_.self, message.last_entry)) {
+      log_.set_term(get_term(), peer);
+      unsent_vote_ = peer;
+      return yield_to_peer();
+    }
+  }
+  environment_.send(peer, VoteReply{log_.get_channel(), get_term(), message.is_pre_vote, false});
+}
+
+void Replica::handle(NodeId peer, const VoteReply& message) {
+  if (is_recovering()) return;
+  if (!message.is_granted) return observe_term(message.term);
+  if (auto* campaign = std::get_if<Campaign>(&state_)) campaign->handle_grant(peer, message);
+  count_votes();
+}
+
+void Replica::handle(NodeId, const TakeLeadership& message) {
+  if (message.term != get_term() || !can_campaign()) return;
+  become_leaderless(0us);
+  start_campaign(Campaign::Kind::election);
+}
+
+// The restart rule
+
+void Replica::handle(NodeId peer, const RecoveryQuery& message) {
+  environment_.send(peer, RecoveryAnswer{log_.get_channel(), message.nonce, get_term(), !is_recovering(),
+                                         log_.get_last_entry(), log_.get_membership(),
+                                         log_.get_state().created_placement_version});
+  if (is_recovering()) recovery_->repeat_query(peer);
+  if (is_leader()) std::get<Leadership>(state_).get_replicator().restart_follower(peer);
+}
+
+void Replica::handle(NodeId peer, const RecoveryAnswer& message) {
+  if (is_recovering()) adopt_recovered_term(recovery_->handle_answer(peer, message));
+}
+
+void Replica::handle(NodeId peer, const RecoveryFetch& message) {
+  const LogIndex first_index =
+      std::max(log_.find_possible_match(message.position).index, log_.find_head_base()) + 1;
+  environment_.effects.reads.push_back({LogRead::Purpose::recovery, peer, message.nonce, first_index});
+}
+
+void Replica::handle(NodeId, RecoveryEntries message) {
+  // While a leader is known, only it may change the log, or an acknowledgement could become untrue.
+  if (!is_recovering() || !recovery_->has_adopted_term() || has_live_leader()) return;
+  observe_term(message.term);
+  recovery_->handle_entries(std::move(message));
+  finish_recovery_if_complete();
+}
+
+void Replica::adopt_recovered_term(std::optional<Term> term) {
+  if (!term) return;
+  observe_term(*term);
+  if (get_term() > 0 && log_.get_state().voted_for != environment_.self)
+    log_.set_term(get_term(), environment_.self);
+  finish_recovery_if_complete();
+}
+
+void Replica::finish_recovery_if_complete() {
+  if (!is_recovering() || !recovery_->is_complete()) return;
+  recovery_.reset();
+  if (has_live_leader()) return;
+  leader_loss_time_ = environment_.now;
+  // The preferred leader campaigns first when all replicas start together.
+  if (!placement_.replicas.empty() && placement_.replicas.front() == environment_.self && can_campaign()) {
+    start_campaign(Campaign::Kind::pre_vote);
+  } else {
+    delay_campaign(environment_.timing.get_slow_retry_delay());
+  }
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,124 @@
+#pragma once
+
+#include "channel/replication/backfill.h"
+#include "channel/replication/campaign.h"
+#include "channel/replication/following.h"
+#include "channel/replication/leadership.h"
+#include "channel/replication/recovery.h"
+
+namespace tracksplit {
+
+/// The last copy skips the terms that only the lost replicas knew, which edges and processors may have seen.
+/// The step is far larger than that of a recovery, which those replicas may have taken several times.
+inline constexpr Term survivor_term_step = 65536;
+
+enum class ReplicaRole : uint8_t { follower, pre_candidate, candidate, leader };
+
+/// One node's member of a channel's Raft group, without I/O: each call reads the environment, and leaves its
+/// messages there and its writes in the log. This class holds the term rules and the transitions:
+///
+///   Leaderless -> Campaign (pre-vote) -> Campaign (election) -> Leadership
+///   any state  -> Following    on an append of the current or a later term
+///   Following  -> Campaign     when the leader is suspected, fails or hands over
+///   any state  -> Leaderless   on a later term, a granted vote or the end of a leadership
+///
+/// Recovery runs beside Leaderless and Following, and Backfill beside any state.
+class Replica {
+ public:
+  Replica(ReplicaEnvironment& environment, ReplicaLog& log);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+
+  const ReplicaLog& get_log() const { return log_; }
+  ReplicaRole get_role() const;
+  bool is_leader() const { return std::holds_alternative<Leadership>(state_); }
+  bool has_live_leader() const { return is_leader() || std::holds_alternative<Following>(state_); }
+  bool is_recovering() const { return recovery_ != nullptr; }
+  /// It may vote, and has synced all retained history that still exists.
+  bool is_complete() const { return !is_recovering() && !log_.is_history_pending(); }
+  /// The coordinator has chosen it as the last copy of a log that has lost its majority.
+  bool is_last_copy() const;
+  /// The leader could not commit without this follower, because another voter is down or lags.
+  bool is_needed_by_leader() const;
+  Term get_term() const { return log_.get_state().term; }
+  LogIndex get_commit_index() const { return log_.get_commit_index(); }
+  /// The placement version whose replicas are the committed voters, or zero.
+  uint32_t get_settled_placement_version() const;
+
+  // Only on the leader. None of these has an effect before the next flush().
+  size_t count_complete_voters() const { return std::get<Leadership>(state_).count_complete_voters(); }
+  NodeId find_lagging_voter() const { return std::get<Leadership>(state_).find_lagging_voter(); }
+  /// The entry waits for request_commit, or at most a few ticks, so that entries which nobody awaits share
+  /// the messages and syncs of those that somebody does.
+  void append(const LogEntry& entry);
+  void request_commit() { std::get<Leadership>(state_).request_commit(); }
+  /// Like request_commit, unless the event loop nears saturation and the last commit was recent. Commits are
+  /// most of a merger's work, so it then delays acknowledgements rather than viewers (journal/merger-cpu.md).
+  void request_batched_commit() { std::get<Leadership>(state_).request_batched_commit(); }
+  /// Gives up the leadership and lets the other replicas campaign first.
+  void resign() { become_leaderless(3 * environment_.timing.get_stall_timeout()); }
+
+  void set_placement(Placement placement);
+  void handle(NodeId peer, Append message);
+  void handle(NodeId peer, const AppendReply& message);
+  void handle(NodeId peer, const VoteRequest& message);
+  void handle(NodeId peer, const VoteReply& message);
+  void handle(NodeId peer, const TakeLeadership& message);
+  void handle(NodeId peer, const RecoveryQuery& message);
+  void handle(NodeId peer, const RecoveryAnswer& message);
+  void handle(NodeId peer, const RecoveryFetch& message);
+  void handle(NodeId peer, RecoveryEntries message);
+  void handle(NodeId peer, const HistoryReply& message);
+  /// `suffix` has no entry if the read failed.
+  void handle_read(const LogRead& read, LogSuffix suffix);
+  void handle_link_up(NodeId peer);
+  void handle_link_down(NodeId peer);
+  /// Returns true if `peer` is the leader. The next flush() campaigns if it is suspected, and wins only if
+  /// another voter has lost it too.
+  bool handle_suspicion_change(NodeId peer);
+  void tick();
+
+  /// A candidate's own vote counts once it is synced, so call this before flush().
+  void count_votes();
+  /// Writes and sends what the calls since the last flush have left pending. Returns true if it needs another
+  /// call once the log's writes are synced.
+  bool flush();
+
+  void prefetch_members() const {
+    if (const auto* leadership = std::get_if<Leadership>(&state_)) leadership->prefetch_members();
+  }
+
+ private:
+  struct Leaderless {};
+
+  /// Returns null unless this replica follows `leader`.
+  Following* find_following(NodeId leader);
+  void observe_term(Term term);
+  void become_leaderless(Duration campaign_delay);
+  void become_leader(Leadership::Quorum quorum);
+  void abandon_leader();
+  void send_append_reply(NodeId peer, AppendReply reply);
+
+  bool can_campaign() const;
+  void delay_campaign(Duration min_delay);
+  void start_campaign(Campaign::Kind kind);
+  bool should_grant_pre_vote(NodeId peer, const VoteRequest& request) const;
+  Duration get_leaderless_time() const { return environment_.now - leader_loss_time_; }
+
+  void adopt_recovered_term(std::optional<Term> term);
+  void finish_recovery_if_complete();
+
+  ReplicaEnvironment& environment_;
+  ReplicaLog& log_;
+  Placement placement_;
+  uint32_t first_placement_version_ = 0;
+  std::variant<Leaderless, Following, Campaign, Leadership> state_;
+  std::unique_ptr<Recovery> recovery_;
+  std::unique_ptr<Backfill> backfill_;
+  /// The candidate that learns of this replica's vote once the vote is synced.
+  NodeId unsent_vote_ = NodeId::none;
+  Instant campaign_time_;
+  Instant leader_loss_time_;
+};
+
+}  // namespace tracksplit

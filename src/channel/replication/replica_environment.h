@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <random>
+
+#include "adapters/storage/log_store.h"
+#include "channel/replication/replication_timing.h"
+#include "channel/replication/transfer_slots.h"
+#include "protocol/replication_messages.h"
+
+namespace tracksplit {
+
+struct PeerState {
+  bool is_up = false;
+  /// It is up, but has missed a heartbeat or does not hear this node.
+  bool is_suspected = false;
+  bool is_lost = false;
+  /// Bytes that wait to be sent to it.
+  size_t queued_size = 0;
+};
+
+using ReplicaMessage =
+    std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
+                 RecoveryFetch, RecoveryEntries, HistoryRequest>;
+
+/// Bytes of entries per message.
+inline constexpr size_t replication_chunk_size = 512 * 1024;
+
+/// Asks for a chunk of entries that may be on disk. The result goes to Replica::handle_read.
+struct LogRead {
+  enum class Purpose : uint8_t { catch_up, recovery };
+
+  Purpose purpose = Purpose::catch_up;
+  NodeId peer = NodeId::none;
+  /// Identifies the follower's round, or is the nonce of the recovery.
+  uint64_t token = 0;
+  LogIndex first_index = 0;
+  ReadPriority priority = ReadPriority::urgent;
+};
+
+/// What a call to a replica asks its owner to do. The writes wait in its ReplicaLog.
+struct ReplicaEffects {
+  /// Any of them may be lost.
+  std::vector<std::pair<NodeId, ReplicaMessage>> messages;
+  std::vector<LogRead> reads;
+  /// A follower misses the entries that are being written.
+  bool expects_reads = false;
+};
+
+/// All that the replicas of one node know of the outside world, and all that they do to it. Their owner
+/// updates the inputs before each call, and takes the effects after it.
+struct ReplicaEnvironment {
+  NodeId self = NodeId::none;
+  ReplicationTiming timing;
+  std::function<PeerState(NodeId)> get_peer_state;
+  /// It stands still while the node is stalled, so that a replica never blames a peer for its own pause.
+  Instant now;
+  /// Of the event loop, from 0 to 1.
+  float utilization = 0;
+  bool is_store_congested = false;
+  bool is_low_on_space = false;
+  bool is_draining = false;
+  ReplicaEffects effects;
+  TransferSlots transfer_slots;
+  Instant head_copy_end_time;
+  std::mt19937_64 generate_random;
+
+  bool is_up(NodeId peer) const { return get_peer_state(peer).is_up; }
+  bool is_responsive(NodeId peer) const {
+    const PeerState state = get_peer_state(peer);
+    return state.is_up && !state.is_suspected;
+  }
+  /// History then waits, because a quorum matters more.
+  bool is_copying_head() const { return now < head_copy_end_time; }
+  void extend_head_copy() { head_copy_end_time = now + timing.get_heartbeat_interval(); }
+  bool is_lost(NodeId node) const { return node != self && get_peer_state(node).is_lost; }
+  template <class Message>
+  void send(NodeId peer, Message&& message) {
+    effects.messages.emplace_back(peer, std::forward<Message>(message));
+  }
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,162 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <deque>
+#include <memory>
+
+#include "adapters/storage/log_store.h"
+#include "base/core/reservation.h"
+#include "channel/replication/entry_cache.h"
+#include "channel/replication/log_outline.h"
+#include "protocol/replication_messages.h"
+
+namespace tracksplit {
+
+/// Without `state`, the entries replace those from `first_index` on. With it they are history, or none.
+struct LogWrite {
+  LogIndex first_index = 0;
+  EncodedEntries entries;
+  std::unique_ptr<ReplicaState> state;
+};
+
+/// One replica's entries, term and vote, without I/O: it keeps recent entries in memory and queues its
+/// writes. Consensus sees the consecutive entries after the base. The base moves forward with retention and
+/// when the replica skips to the head of a leader's log, and back as the skipped history arrives.
+class ReplicaLog {
+ public:
+  explicit ReplicaLog(StoredReplica stored);
+
+  ChannelId get_channel() const { return channel_; }
+  const ChannelConfig& get_config() const { return config_; }
+  void raise_reservation(const ChannelConfig& config) { adopt_reservation(config_, config); }
+  const ReplicaState& get_state() const { return state_; }
+  LogIndex get_base_index() const { return outline_.get_base_index(); }
+  LogIndex get_last_index() const { return cache_.get_end_index() - 1; }
+  LogIndex get_commit_index() const { return commit_index_; }
+  EntryId get_last_entry() const { return {get_entry_term(get_last_index()), get_last_index()}; }
+  /// `index` must be from the base to the last entry.
+  Term get_entry_term(LogIndex index) const { return outline_.get_entry_term(index); }
+  /// Returns the last entry with an index and a term no greater than those of `limit`, or zero if it precedes
+  /// the base. No later entry can match a log that ends with `limit`.
+  EntryId find_possible_match(EntryId limit) const {
+    return outline_.find_possible_match({limit.term, std::min(limit.index, get_last_index())});
+  }
+
+  const LogOutline& get_outline() const { return outline_; }
+  const Membership& get_membership() const { return outline_.get_membership_at(get_last_index()); }
+  /// Returns the index after which a replica needs every entry in order to lead: the start of the head.
+  LogIndex find_head_base() const { return find_replay_base(commit_index_, 1); }
+  /// Lets the receiver start its log with `suffix`, unless that omits part of the head.
+  void allow_skip(LogSuffix& suffix) const;
+  /// Returns the latest checkpoint up to `max_index` from which a replay releases `bundle`, zero for the
+  /// start of the log, or nothing if that bundle is not on this disk.
+  std::optional<LogIndex> find_checkpoint(BundleIndex bundle, LogIndex max_index) const;
+  const CheckpointRecord& get_checkpoint(LogIndex index) const;
+
+  bool is_cached(LogIndex index) const { return index >= cache_.get_first_index(); }
+  /// A truncation invalidates the reads in progress.
+  uint64_t get_truncation_count() const { return truncation_count_; }
+  /// Returns cached entries from `first_index`, which may be one past the end.
+  LogSuffix get_cached_suffix(LogIndex first_index, size_t max_size) const;
+  /// Returns the suffix without entries that starts at `first_index`.
+  LogSuffix get_empty_suffix(LogIndex first_index) const;
+
+  /// Some retained history is not on this disk yet, and another node may hold it.
+  bool is_history_pending() const {
+    return (state_.is_history_missing && !is_history_lost_) || has_unsynced_history();
+  }
+  bool has_unsynced_history() const { return synced_write_count_ < history_write_count_; }
+  /// Returns the outline of the log or the fragment that holds `entry`, or null.
+  const LogOutline* find_outline(EntryId entry) const;
+  /// `entries` end with `last_entry`, or are none.
+  HistoryReply make_history_reply(EntryId last_entry, std::span<const LogEntry> entries, Instant now) const;
+  /// Ignores a `reply` that does not end at the base.
+  void add_history(const HistoryReply& reply, Instant now);
+  /// Drops the fragments that end at or before `index`.
+  void expire_fragments(LogIndex index);
+  /// Retention has expired all entries up to the base.
+  void complete_history() { advance_base(get_base_index()); }
+  /// `is_lost` says that no node holds the entry at the base.
+  void set_history_lost(bool is_lost) { is_history_lost_ = is_lost; }
+
+  void set_term(Term term, NodeId voted_for);
+  void append(const LogEntry& entry);
+  /// Makes the log agree with `suffix`. Returns false, with no change, if it lacks the preceding entry.
+  bool merge_suffix(LogSuffix suffix);
+  void advance_commit_index(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
+  /// Drops entries from memory, and those older than the retention time from the log.
+  void trim(Instant now);
+  /// Shortens the retention, step by step. Call it while the disk is low on space.
+  void expire_oldest_checkpoint(Instant now);
+
+  /// Queues the writes of the entries that were added since the last call.
+  void write_new_entries();
+  /// Passes the queued writes to `submit`, which must make them durable in that order.
+  template <class Submit>
+  void take_writes(Submit submit) {
+    for (const LogWrite& write : queued_writes_) submit(write);
+    queued_writes_.clear();
+  }
+  /// The first `count` writes of this object are durable.
+  void set_synced_write_count(uint64_t count);
+  bool is_state_synced() const { return synced_write_count_ >= state_write_count_; }
+  LogIndex get_synced_index() const { return synced_index_; }
+
+  void prefetch_members() const {
+    cache_.prefetch_members();
+    outline_.prefetch_members();
+    pending_writes_.prefetch_back();
+  }
+
+ private:
+  struct Fragment {
+    LogOutline outline;
+    LogIndex last_index = 0;
+  };
+
+  /// Returns the index before the entries that the last `checkpoint_count` checkpoints up to `max_index`
+  /// need.
+  LogIndex find_replay_base(LogIndex max_index, size_t checkpoint_count) const;
+  size_t count_checkpoints(LogIndex max_index) const;
+  void truncate_from(LogIndex index);
+  /// Retention has expired the entries up to `last_removed_index`, which completes the history.
+  void advance_base(LogIndex last_removed_index);
+  /// Each returns the number of writes so far.
+  uint64_t queue_write(LogWrite write);
+  uint64_t write_state(LogIndex first_history_index = 0, const EncodedEntries& history = {});
+
+  // replica_log_history.cpp
+  void skip_to(LogBase base);
+  void prepend_entries(const LogBase& base, const EncodedEntries& entries);
+
+  ChannelId channel_;
+  ChannelConfig config_;
+  ReplicaState state_;
+
+  EntryCache cache_;
+  LogOutline outline_;
+  std::vector<Fragment> fragments_;
+  bool is_history_lost_ = false;
+
+  LogIndex commit_index_ = 0;
+  LogIndex written_index_ = 0;
+  LogIndex synced_index_ = 0;
+  LogIndex trimmed_checkpoint_index_ = 0;
+  Instant next_early_expiry_time_;
+  /// When checkpoints were seen committed, and the latest one for which that was a retention time ago.
+  std::deque<Indexed<Instant>> commit_times_;
+  LogIndex expired_checkpoint_index_ = 0;
+  uint64_t truncation_count_ = 0;
+
+  boost::container::small_vector<LogWrite, 1> queued_writes_;
+  uint64_t write_count_ = 0;
+  uint64_t synced_write_count_ = 0;
+  /// The write counts at which entries, the term and vote, and the history become durable.
+  SlidingWindow<Indexed<uint64_t>> pending_writes_;
+  uint64_t state_write_count_ = 0;
+  uint64_t history_write_count_ = 0;
+  /// While history is unsynced, the entries up to here cannot be read.
+  LogIndex unsynced_history_index_ = 0;
+};
+
+}  // namespace tracksplit

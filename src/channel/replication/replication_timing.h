@@ -1,0 +1,28 @@
+#pragma once
+
+#include "base/core/timing.h"
+
+namespace tracksplit {
+
+/// The durations of replication. Safety depends on none of them.
+struct ReplicationTiming {
+  Timing links;
+
+  /// Of empty appends on an idle channel.
+  constexpr Duration get_heartbeat_interval() const { return links.silence_timeout; }
+  /// Of empty appends to a follower whose position is unknown.
+  constexpr Duration get_probe_interval() const { return links.heartbeat_interval; }
+  /// After a refusal that should not last, as when a peer notices a failure slightly later.
+  constexpr Duration get_fast_retry_delay() const { return links.get_min_jitter(); }
+  constexpr Duration get_slow_retry_delay() const { return 3 * links.heartbeat_interval; }
+  /// By then, every peer has noticed a failure or answered a request.
+  constexpr Duration get_reply_timeout() const { return 2 * links.silence_timeout; }
+  /// Ends a state that makes no progress although no link reports a failure.
+  constexpr Duration get_stall_timeout() const { return 4 * links.silence_timeout; }
+  /// Covers the disk syncs of an election. It grows while elections fail, so that slow disks can finish one.
+  constexpr Duration get_election_timeout(Duration leaderless_time = {}) const {
+    return std::max(std::min(leaderless_time / 2, 4 * get_stall_timeout()), 4 * links.heartbeat_interval);
+  }
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,191 @@
+#include "channel/replication/replicator.h"
+
+#include "channel/replication/quorum.h"
+
+namespace tracksplit {
+namespace {
+
+/// A follower that is at most this far behind is streamed to without a catch-up slot.
+constexpr LogIndex max_streaming_lag = 256;
+constexpr LogIndex max_unacknowledged_count = 8192;
+constexpr size_t max_queued_size = 32 * 1024 * 1024;
+
+}  // namespace
+
+Replicator::Replicator(ReplicaEnvironment& environment, ReplicaLog& log)
+    : environment_(environment), log_(log) {
+  update_followers();
+}
+
+void Replicator::update_followers() {
+  const std::vector<NodeId> members = list_members(log_.get_membership());
+  std::erase_if(followers_, [&](const Follower& follower) { return !contains_node(members, follower.node); });
+  for (const NodeId node : members) {
+    if (node == environment_.self || find_follower(node) != nullptr) continue;
+    followers_.push_back({.node = node, .round = ++last_round_, .next_index = log_.get_last_index() + 1});
+  }
+}
+
+const Replicator::Follower* Replicator::find_follower(NodeId node) const {
+  const auto found = std::ranges::find(followers_, node, &Follower::node);
+  return found == followers_.end() ? nullptr : &*found;
+}
+
+Replicator::Follower* Replicator::find_follower(NodeId node) {
+  return const_cast<Follower*>(std::as_const(*this).find_follower(node));
+}
+
+LogIndex Replicator::get_synced_index(NodeId peer) const {
+  const Follower* follower = find_follower(peer);
+  return follower == nullptr ? 0 : follower->synced_index;
+}
+
+bool Replicator::is_caught_up(NodeId peer) const {
+  const Follower* follower = find_follower(peer);
+  return follower != nullptr && follower->mode == Mode::streaming && follower->synced_index > 0 &&
+         follower->synced_index + max_streaming_lag >= log_.get_last_index() && environment_.is_up(peer);
+}
+
+bool Replicator::can_take_leadership(NodeId peer) const {
+  return is_caught_up(peer) && find_follower(peer)->can_lead && environment_.is_responsive(peer) &&
+         contains_node(log_.get_membership().voters, peer);
+}
+
+bool Replicator::is_complete(NodeId peer) const {
+  return is_caught_up(peer) && find_follower(peer)->is_complete;
+}
+
+void Replicator::rewind(Follower& follower, Mode mode, LogIndex next_index) {
+  follower.mode = mode;
+  follower.round = ++last_round_;
+  follower.next_index = std::max(next_index, log_.get_base_index() + 1);
+  follower.is_reading = false;
+  follower.awaited_index = follower.last_chunk_index = 0;
+  if (mode == Mode::probing) follower.catch_up_slot = nullptr;
+}
+
+void Replicator::restart_follower(NodeId peer) {
+  Follower* follower = find_follower(peer);
+  if (follower == nullptr) return;
+  follower->synced_index = 0;
+  rewind(*follower, Mode::probing, log_.get_last_index() + 1);
+}
+
+void Replicator::send_suffix(Follower& follower, LogSuffix suffix) {
+  follower.next_index = suffix.previous.index + suffix.entries.count + 1;
+  if (follower.catch_up_slot != nullptr) log_.allow_skip(suffix);
+  environment_.send(follower.node,
+                    Append{log_.get_channel(), log_.get_state().term, follower.round, log_.get_commit_index(),
+                           follower.is_needed, std::move(suffix), is_isolated_});
+  follower.last_send_time = environment_.now;
+}
+
+void Replicator::send_new_entries() {
+  for (Follower& follower : followers_) {
+    if (follower.mode == Mode::streaming) stream_entries(follower);
+  }
+}
+
+void Replicator::stream_entries(Follower& follower) {
+  while (follower.next_index <= log_.get_last_index()) {
+    const PeerState peer = environment_.get_peer_state(follower.node);
+    const bool is_stalled =
+        follower.synced_index > 0 && follower.next_index > follower.synced_index + max_unacknowledged_count;
+    if (!peer.is_up || peer.queued_size > max_queued_size || is_stalled ||
+        !log_.is_cached(follower.next_index)) {
+      return rewind(follower, Mode::probing, follower.next_index);
+    }
+    send_suffix(follower, log_.get_cached_suffix(follower.next_index, replication_chunk_size));
+  }
+}
+
+bool Replicator::is_needed_for_commit(NodeId peer) const {
+  const Membership& membership = log_.get_membership();
+  const auto is_counted = [&](NodeId node) {
+    return node == environment_.self || (node != peer && is_caught_up(node));
+  };
+  return is_voter(membership, peer) && !is_quorum(membership, is_counted);
+}
+
+void Replicator::continue_catch_up(Follower& follower) {
+  if (follower.is_reading || follower.synced_index < follower.awaited_index) return;
+  follower.next_index = std::max(follower.next_index, log_.get_base_index() + 1);
+  if (log_.is_cached(follower.next_index) &&
+      follower.next_index + max_streaming_lag > log_.get_last_index()) {
+    follower.mode = Mode::streaming;
+    follower.catch_up_slot = nullptr;
+    return stream_entries(follower);
+  }
+  const Transfer transfer = is_needed_for_commit(follower.node) ? Transfer::needed_head : Transfer::head;
+  if (std::exchange(follower.transfer, transfer) != transfer || follower.catch_up_slot == nullptr) {
+    follower.catch_up_slot = environment_.transfer_slots.acquire_slot(follower.node, transfer);
+    if (follower.catch_up_slot == nullptr) return;
+    follower.next_index = std::max(follower.next_index, log_.find_head_base() + 1);
+  }
+
+  environment_.extend_head_copy();
+  follower.is_reading = true;
+  environment_.effects.reads.push_back(
+      {LogRead::Purpose::catch_up, follower.node, make_read_token(follower), follower.next_index,
+       transfer == Transfer::head ? ReadPriority::background : ReadPriority::urgent});
+}
+
+// Rounds start over in each term, and a read may outlast one.
+uint64_t Replicator::make_read_token(const Follower& follower) const {
+  return uint64_t{log_.get_state().term} << 32U | follower.round;
+}
+
+void Replicator::handle_read(const LogRead& read, LogSuffix suffix) {
+  Follower* follower = find_follower(read.peer);
+  if (follower == nullptr || make_read_token(*follower) != read.token) return;
+  if (suffix.entries.count == 0) return rewind(*follower, Mode::probing, follower->next_index);
+  follower->is_reading = false;
+  follower->awaited_index =
+      std::exchange(follower->last_chunk_index, suffix.previous.index + suffix.entries.count);
+  send_suffix(*follower, std::move(suffix));
+}
+
+void Replicator::tick() {
+  const bool was_isolated =
+      std::exchange(is_isolated_, !is_quorum(log_.get_membership(), [&](NodeId node) {
+                      return node == environment_.self || environment_.is_responsive(node);
+                    }));
+  for (Follower& follower : followers_) {
+    follower.is_needed = is_needed_for_commit(follower.node);
+    if (follower.mode != Mode::streaming || !environment_.is_up(follower.node))
+      environment_.effects.expects_reads = true;
+    if (follower.mode == Mode::catching_up) {
+      if (!environment_.is_up(follower.node)) rewind(follower, Mode::probing, follower.next_index);
+      if (follower.mode == Mode::catching_up) continue_catch_up(follower);
+    }
+    const Duration interval = follower.mode == Mode::probing ? environment_.timing.get_probe_interval()
+                                                             : environment_.timing.get_heartbeat_interval();
+    if (environment_.now - follower.last_send_time >= interval || is_isolated_ != was_isolated) {
+      send_suffix(follower, log_.get_empty_suffix(std::max(follower.next_index, log_.get_base_index() + 1)));
+    }
+  }
+}
+
+void Replicator::handle_reply(NodeId peer, const AppendReply& reply) {
+  Follower* follower = find_follower(peer);
+  if (follower == nullptr || reply.round != follower->round) return;
+  follower->can_lead = reply.can_lead;
+  follower->is_complete = reply.is_complete;
+  if (reply.status == AppendStatus::not_ready) {
+    if (follower->mode != Mode::probing) rewind(*follower, Mode::probing, follower->next_index);
+    return;
+  }
+  if (reply.status == AppendStatus::mismatch) {
+    follower->synced_index = std::min(follower->synced_index, reply.position.index);
+    rewind(*follower, Mode::catching_up, log_.find_possible_match(reply.position).index + 1);
+  } else {
+    follower->synced_index = std::max(follower->synced_index, reply.position.index);
+    if (follower->synced_index + 1 >= follower->next_index && !follower->is_reading) {
+      follower->next_index = follower->synced_index + 1;
+      if (follower->mode == Mode::probing) follower->mode = Mode::catching_up;
+    }
+  }
+  if (follower->mode == Mode::catching_up) continue_catch_up(*follower);
+}
+
+}  // namespace tracksplit

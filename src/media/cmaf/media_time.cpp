@@ -1,0 +1,18 @@
+#include "media/cmaf/media_time.h"
+
+namespace tracksplit {
+
+std::optional<MediaSpan> get_media_span(const Bundle& bundle) {
+  const bool has_video = !bundle.video.frames.empty();
+  if (!has_video && bundle.audio.packets.empty()) return std::nullopt;
+  const Unit& first = has_video ? bundle.video.frames.back().unit : bundle.audio.packets.front().unit;
+  const Unit& last = has_video ? first : bundle.audio.packets.back().unit;
+  return MediaSpan{to_media_time(first.timestamp), to_media_time(last.timestamp) + last.get_duration()};
+}
+
+bool is_random_access_point(const Bundle& bundle) {
+  return !bundle.video.frames.empty() &&
+         bundle.video.frames.front().unit.has_flag(unit_flags::keyframe | unit_flags::withheld);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,80 @@
+#include "media/gateway/audio_clock.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace tracksplit {
+namespace {
+
+/// Timestamps that are exact, apart from their rounding, move the clock beyond this deviation.
+constexpr Duration max_steady_deviation = 10ms;
+constexpr Duration max_steady_spread = 3ms;
+constexpr size_t min_steady_packet_count = 4;
+/// Others may be a packet off, because an encoder stamps a packet with the capture block in which it starts.
+constexpr Duration max_unsteady_deviation = 24ms;
+/// Muxers separate equal timestamps by a millisecond.
+constexpr Duration max_repeated_step = 1ms;
+/// Timeline has confirmed a larger step already.
+constexpr Duration min_confirmed_step = 500ms;
+constexpr Duration max_jitter = 150ms;
+constexpr Duration max_mean_deviation = 20ms;
+constexpr int averaged_packet_count = 64;
+constexpr Duration min_packet_step = 1ms;
+
+}  // namespace
+
+void AudioClock::add_packet(Duration encoder_time, int sample_count, int sample_rate) {
+  const std::optional<Duration> previous_time = std::exchange(last_encoder_time_, encoder_time);
+  if (!previous_time) next_time_ = encoder_time;
+  const bool is_repeated = previous_time && abs(encoder_time - *previous_time) <= max_repeated_step;
+  packets_.push_back({is_repeated ? std::nullopt : std::optional(encoder_time),
+                      FineDuration(1s) * sample_count / sample_rate});
+  emit_packets(false);
+}
+
+void AudioClock::emit_packets(bool is_final) {
+  while (!packets_.empty()) {
+    const std::optional<FineDuration> correction = choose_correction(is_final);
+    if (!correction) return;
+    next_time_ += *correction;
+    if (*correction != 0us) mean_deviation_ = {};
+    if (packets_.front().encoder_time) record_deviation(*packets_.front().encoder_time - next_time_);
+    const auto exact_time = floor<Duration>(next_time_);
+    next_time_ += packets_.front().duration;
+    packets_.pop_front();
+    const Duration time = last_time_ ? std::max(exact_time, *last_time_ + min_packet_step) : exact_time;
+    const bool is_covered = time - exact_time > max_unsteady_deviation;
+    if (!is_covered) last_time_ = time;
+    on_time_(is_covered ? std::nullopt : last_time_);
+  }
+}
+
+std::optional<AudioClock::FineDuration> AudioClock::choose_correction(bool is_final) const {
+  if (!packets_.front().encoder_time) return 0us;
+  std::vector<FineDuration> deviations;
+  FineDuration time = next_time_;
+  for (const Packet& packet : packets_) {
+    if (packet.encoder_time) deviations.push_back(*packet.encoder_time - time);
+    time += packet.duration;
+  }
+  std::ranges::sort(deviations);
+  const FineDuration spread = deviations.back() - deviations.front();
+  // The part of the deviation that all waiting packets share. The rest is jitter, or a later loss.
+  const FineDuration lasting = std::clamp(FineDuration{}, deviations.front(), deviations.back());
+  const FineDuration drift = abs(mean_deviation_) > max_mean_deviation ? mean_deviation_ : FineDuration{};
+  if (last_time_ && abs(lasting) <= max_steady_deviation) return drift;
+  if (!is_final && time - next_time_ < lookahead && abs(lasting) <= min_confirmed_step) return std::nullopt;
+  if (!last_time_) return spread <= max_jitter / 2 ? deviations.front() + spread / 2 : FineDuration{};
+  const bool is_steady = deviations.size() >= min_steady_packet_count && spread <= max_steady_spread;
+  const FineDuration tolerance = std::max<FineDuration>(max_unsteady_deviation, 3 * jitter_);
+  return is_steady || abs(lasting) > tolerance ? lasting : drift;
+}
+
+void AudioClock::record_deviation(FineDuration deviation) {
+  deviation = std::clamp<FineDuration>(deviation, -max_jitter, max_jitter);
+  mean_deviation_ += (deviation - mean_deviation_) / averaged_packet_count;
+  jitter_ += (abs(deviation - std::exchange(last_deviation_, deviation)) - jitter_) / averaged_packet_count;
+}
+
+}  // namespace tracksplit

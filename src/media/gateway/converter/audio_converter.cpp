@@ -1,0 +1,97 @@
+#include "media/gateway/converter/audio_converter.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "media/aac/adts.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr AacFormat output_format;
+constexpr int kbps_per_channel = 72;
+/// Covers the rounding of times.
+constexpr Duration max_contiguous_step = 1ms;
+
+}  // namespace
+
+ConversionResult AudioConverter::convert(const ConversionRequest& request) {
+  if (request.frame) decoder_.decode_frame(*request.frame);
+  if (request.is_last) {
+    decoder_.flush();
+    clock_.flush();
+    finish_run();
+  }
+  return std::exchange(result_, {});
+}
+
+void AudioConverter::handle_decoded_frame(FfmpegPointer<AVFrame> frame) {
+  if (frame->pts != AV_NOPTS_VALUE) last_encoder_time_ = Duration(frame->pts);
+  if (!last_encoder_time_ || frame->sample_rate <= 0) return;
+  const AVFrame& added = *untimed_frames_.emplace_back(std::move(frame));
+  clock_.add_packet(*last_encoder_time_, added.nb_samples, added.sample_rate);
+}
+
+void AudioConverter::handle_frame_time(std::optional<Duration> time) {
+  const FfmpegPointer<AVFrame> frame = std::move(untimed_frames_.front());
+  untimed_frames_.pop_front();
+  if (!time) return;
+  if (abs(*time - run_end_time_) > max_contiguous_step) finish_run();
+  if (!encoder_) {
+    encoder_.emplace(output_format.get_sample_rate(), output_format.get_channel_count(), kbps_per_channel);
+    block_ = encoder_->make_silent_block();
+    resampler_.reset(swr_alloc());
+    run_start_time_ = *time;
+    run_packet_count_ = -static_cast<int64_t>(AacEncoder::priming_packet_count);
+  }
+  run_end_time_ = *time + Duration(1s) * frame->nb_samples / frame->sample_rate;
+  resample_frame(*frame);
+}
+
+void AudioConverter::resample_frame(AVFrame& frame) {
+  if (frame.ch_layout.order == AV_CHANNEL_ORDER_UNSPEC)
+    av_channel_layout_default(&frame.ch_layout, frame.ch_layout.nb_channels);
+  const auto output = allocate_frame();
+  output->format = AV_SAMPLE_FMT_FLTP;
+  output->sample_rate = output_format.get_sample_rate();
+  av_channel_layout_default(&output->ch_layout, output_format.get_channel_count());
+  // Keeps a downmix from clipping.
+  av_opt_set_double(resampler_.get(), "rematrix_maxval", 1, 0);
+  int status = swr_convert_frame(resampler_.get(), output.get(), &frame);
+  if (status == AVERROR_INPUT_CHANGED) {
+    swr_close(resampler_.get());
+    status = swr_convert_frame(resampler_.get(), output.get(), &frame);
+  }
+  check_ffmpeg_call(status, "resample audio");
+  for (int index = 0; index < output->nb_samples; ++index) {
+    for (size_t channel = 0; channel < block_.channels.size(); ++channel) {
+      const float sample = reinterpret_cast<const float*>(output->extended_data[channel])[index];
+      block_.channels[channel][block_sample_count_] =
+          std::isnan(sample) ? 0 : std::clamp(sample, -1.0F, 1.0F);
+    }
+    if (++block_sample_count_ == AacFormat::frame_sample_count) encode_block();
+  }
+}
+
+void AudioConverter::encode_block() {
+  encoder_->encode_block(block_, [this](ByteSpan packet) {
+    const int64_t packet_index = run_packet_count_++;
+    if (packet_index < 0) return;
+    result_.frames.push_back({.source = Source::audio,
+                              .codec = Codec::aac,
+                              .decode_time = run_start_time_ + output_format.get_duration(packet_index),
+                              .payload = Bytes::copy_from(packet)});
+  });
+  block_ = encoder_->make_silent_block();
+  block_sample_count_ = 0;
+}
+
+void AudioConverter::finish_run() {
+  if (!encoder_) return;
+  if (block_sample_count_ != 0) encode_block();
+  // The encoder also looks one block ahead.
+  for (size_t count = 0; count <= AacEncoder::priming_packet_count; ++count) encode_block();
+  encoder_.reset();
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "media/gateway/audio_clock.h"
+#include "media/gateway/converter/source_decoder.h"
+#include "media/gateway/converter_messages.h"
+#include "media/stages/aac_codec.h"
+
+namespace tracksplit {
+
+/// Converts any audio to AAC-LC in stereo at 48 kHz. Each sample keeps its time.
+class AudioConverter {
+ public:
+  ConversionResult convert(const ConversionRequest& request);
+
+ private:
+  void handle_decoded_frame(FfmpegPointer<AVFrame> frame);
+  void handle_frame_time(std::optional<Duration> time);
+  void resample_frame(AVFrame& frame);
+  void encode_block();
+  /// Encodes the rest of the current run of contiguous samples.
+  void finish_run();
+
+  SourceDecoder decoder_{[this](FfmpegPointer<AVFrame> frame) { handle_decoded_frame(std::move(frame)); }};
+  AudioClock clock_{[this](std::optional<Duration> time) { handle_frame_time(time); }};
+  std::deque<FfmpegPointer<AVFrame>> untimed_frames_;
+  std::optional<Duration> last_encoder_time_;
+  FfmpegPointer<SwrContext> resampler_;
+  std::optional<AacEncoder> encoder_;
+  AudioBlock block_;
+  int block_sample_count_ = 0;
+  Duration run_start_time_{};
+  Duration run_end_time_{};
+  int64_t run_packet_count_ = 0;
+  ConversionResult result_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,97 @@
+#include "media/gateway/converter/video_converter.h"
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+/// Below 2 s, so that rounded timestamps do not add a frame to each group.
+constexpr Duration keyframe_interval = 1990ms;
+/// Bounds the work for one request. The start of a longer pause stays a gap.
+constexpr Duration max_repeat_span = 10s;
+constexpr uint32_t max_kbps = 100'000;
+
+}  // namespace
+
+ConversionResult VideoConverter::convert(const ConversionRequest& request) {
+  if (!picture_converter_ || request.video.max_pixel_count != settings_.max_pixel_count) {
+    picture_converter_.emplace(request.video.max_pixel_count);
+    converted_picture_.reset();
+  }
+  settings_ = request.video;
+  last_output_time_ = std::max(last_output_time_, settings_.start_time);
+  if (settings_.needs_keyframe) last_keyframe_time_.reset();
+  if (request.frame) {
+    last_decode_time_ = request.frame->decode_time;
+    decoder_.decode_frame(*request.frame);
+  }
+  if (request.is_last) decoder_.flush();
+  if (early_picture_ && (request.is_last || Duration(early_picture_->pts) <= settings_.repeat_end_time))
+    present_picture(std::move(early_picture_));
+  if (settings_.repeat_end_time) repeat_picture(*settings_.repeat_end_time);
+  return std::exchange(result_, {});
+}
+
+void VideoConverter::handle_decoded_picture(FfmpegPointer<AVFrame> picture) {
+  if (picture->pts == AV_NOPTS_VALUE) return;
+  result_.source_picture_size = {static_cast<uint16_t>(picture->width),
+                                 static_cast<uint16_t>(picture->height)};
+  const ByteSpan matrix = get_side_data(*picture, AV_FRAME_DATA_DISPLAYMATRIX);
+  if (picture->key_frame != 0 || !matrix.empty()) orientation_ = Bytes::copy_from(matrix);
+  set_side_data(*picture, AV_FRAME_DATA_DISPLAYMATRIX, orientation_);
+  if (early_picture_) {
+    if (picture_ && early_picture_->pts >= picture->pts)
+      early_picture_->pts = (picture_->pts + picture->pts) / 2;
+    present_picture(std::move(early_picture_));
+  }
+  if (Duration(picture->pts) <= last_decode_time_ + min_video_pause / 2)
+    return present_picture(std::move(picture));
+  early_picture_ = std::move(picture);
+}
+
+void VideoConverter::present_picture(FfmpegPointer<AVFrame> picture) {
+  const Duration time(picture->pts);
+  if (picture_ && time - Duration(picture_->pts) > min_video_pause)
+    repeat_picture(time - repeat_interval / 2);
+  picture_ = std::move(picture);
+  converted_picture_.reset();
+  if (!last_output_time_ || time <= last_output_time_) return;
+  const Duration interval = settings_.frame_interval;
+  if (settings_.limits_frame_rate && time < due_time_ - interval / 4) return;
+  due_time_ = std::clamp(due_time_, time - interval / 2, time + interval / 4) + interval;
+  encode_picture(time);
+}
+
+void VideoConverter::repeat_picture(Duration end_time) {
+  if (!last_output_time_ || picture_ == nullptr) return;
+  const Duration interval = std::max(repeat_interval, settings_.frame_interval);
+  const Duration start_time = std::max(*last_output_time_, end_time - max_repeat_span);
+  for (Duration time = start_time + interval; time <= end_time; time += interval) encode_picture(time);
+}
+
+void VideoConverter::encode_picture(Duration time) {
+  if (converted_picture_ == nullptr) converted_picture_ = picture_converter_->convert_picture(*picture_);
+  AVFrame& picture = *converted_picture_;
+  // Captions are a stream of commands, so each is sent once.
+  set_side_data(picture, AV_FRAME_DATA_A53_CC,
+                time.count() == picture_->pts ? get_side_data(*picture_, AV_FRAME_DATA_A53_CC) : ByteSpan());
+  const bool is_keyframe = !last_keyframe_time_ || time - *last_keyframe_time_ >= keyframe_interval;
+  if (is_keyframe) last_keyframe_time_ = time;
+  picture.pts = time.count();
+  picture.pict_type = is_keyframe ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
+  last_output_time_ = time;
+
+  if (!encoder_) {
+    StageParameters parameters(nlohmann::json{{"max_kbps", std::min(settings_.max_kbps, max_kbps)}});
+    encoder_.emplace(parameters);
+  }
+  encoder_->encode_picture(
+      picture, static_cast<int>(std::max<int64_t>(1s / settings_.frame_interval, 1)),
+      [&](const AVPacket& packet) {
+        result_.frames.push_back({.is_keyframe = (packet.flags & AV_PKT_FLAG_KEY) != 0,
+                                  .decode_time = time,
+                                  .payload = Bytes::copy_from(ByteSpan(packet.data, packet.size))});
+      });
+}
+
+}  // namespace tracksplit

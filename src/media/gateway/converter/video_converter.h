@@ -1,0 +1,43 @@
+#pragma once
+
+#include "media/gateway/converter/source_decoder.h"
+#include "media/gateway/converter_messages.h"
+#include "media/stages/h264_encoder.h"
+#include "media/stages/picture_converter.h"
+
+namespace tracksplit {
+
+/// Converts any video to H.264 with a keyframe every 2 s, and repeats the last picture during pauses. Each
+/// picture keeps its presentation time.
+class VideoConverter {
+ public:
+  ConversionResult convert(const ConversionRequest& request);
+
+ private:
+  void handle_decoded_picture(FfmpegPointer<AVFrame> picture);
+  void present_picture(FfmpegPointer<AVFrame> picture);
+  void repeat_picture(Duration end_time);
+  void encode_picture(Duration time);
+
+  SourceDecoder decoder_{
+      [this](FfmpegPointer<AVFrame> picture) { handle_decoded_picture(std::move(picture)); }};
+  std::optional<PictureConverter> picture_converter_;
+  std::optional<H264Encoder> encoder_;
+  VideoConversion settings_;
+  Duration last_decode_time_{};
+  /// FFmpeg reports it for one picture, but it holds until the next keyframe.
+  Bytes orientation_;
+  /// A picture that left the decoder long before its time: it follows a pause, or that time is wrong.
+  FfmpegPointer<AVFrame> early_picture_;
+  /// The latest picture as decoded, and as converted if it has been encoded.
+  FfmpegPointer<AVFrame> picture_;
+  FfmpegPointer<AVFrame> converted_picture_;
+  /// Empty while frames are only decoded.
+  std::optional<Duration> last_output_time_;
+  std::optional<Duration> last_keyframe_time_;
+  /// When a limited frame rate allows the next picture.
+  Duration due_time_ = -max_timestamp_magnitude;
+  ConversionResult result_;
+};
+
+}  // namespace tracksplit

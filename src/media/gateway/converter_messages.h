@@ -1,0 +1,48 @@
+#pragma once
+
+// Between the gateway and the program tracksplit-converter, which answers each request with one result.
+
+#include "media/gateway/media_frame.h"
+#include "protocol/frame.h"
+
+namespace tracksplit {
+
+inline constexpr const char* converter_program_name = "tracksplit-converter";
+
+/// Video pauses if it has no frame for this long. Its last picture is then repeated.
+inline constexpr Duration min_video_pause = 400ms;
+inline constexpr Duration repeat_interval = Duration(1s) / 15;
+
+struct VideoConversion {
+  /// Only later pictures are output. While it is empty, frames are only decoded.
+  std::optional<Duration> start_time;
+  /// The source has no further picture up to this time.
+  std::optional<Duration> repeat_end_time;
+  bool needs_keyframe = false;
+  /// Zero is unlimited.
+  int64_t max_pixel_count = 0;
+  Duration frame_interval{};
+  /// Drops the pictures that exceed the rate of `frame_interval`.
+  bool limits_frame_rate = false;
+  uint32_t max_kbps = 0;
+};
+
+/// All requests to one process have the same source.
+struct ConversionRequest {
+  static constexpr MessageType type = 1;
+  Source source = Source::video;
+  std::optional<MediaFrame> frame;
+  VideoConversion video;
+  /// Asks for all that the codecs hold back.
+  bool is_last = false;
+};
+
+struct ConversionResult {
+  static constexpr MessageType type = 2;
+  /// H.264 without B-frames, or AAC-LC in ADTS.
+  std::vector<MediaFrame> frames;
+  /// Of the last decoded picture.
+  std::optional<PictureSize> source_picture_size;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "adapters/stage/program_launcher.h"
+#include "base/net/frame_splitter.h"
+#include "media/gateway/converter_messages.h"
+
+namespace tracksplit {
+
+/// What the converters of one gateway share.
+struct ConverterPool {
+  ProgramLauncher& launcher;
+  std::filesystem::path program;
+  double max_cores = 0;
+  double reserved_cores = 0;
+
+  bool has_room(double cores) const { return reserved_cores + cores <= max_cores; }
+};
+
+/// A running tracksplit-converter and its reservation. Codecs run there, so they can neither block nor crash
+/// the ingest.
+class ConverterProcess {
+ public:
+  /// `on_change` runs after new results or the failure, and may destroy this object. Throws MediaError.
+  ConverterProcess(ConverterPool& pool, std::function<void()> on_change);
+  ConverterProcess(const ConverterProcess&) = delete;
+  ConverterProcess& operator=(const ConverterProcess&) = delete;
+  ~ConverterProcess();
+
+  /// Replaces the reservation. Returns false, and keeps it, if the pool has no room.
+  bool reserve_cores(double cores);
+  void send_request(const ConversionRequest& request);
+  /// Drops the results of the requests so far.
+  void discard_results();
+  std::optional<ConversionResult> take_result();
+
+  size_t get_unanswered_count() const { return unanswered_count_; }
+  /// Why no further result will come.
+  const std::optional<std::string>& get_failure() const { return failure_; }
+
+ private:
+  void handle_events();
+  void read_results();
+  void flush_requests();
+
+  ConverterPool& pool_;
+  std::function<void()> on_change_;
+  std::unique_ptr<StageProgram> program_;
+  double cores_ = 0;
+  ByteQueue requests_;
+  FrameSplitter splitter_;
+  std::deque<ConversionResult> results_;
+  size_t unanswered_count_ = 0;
+  size_t discarded_count_ = 0;
+  std::optional<std::string> failure_;
+};
+
+}  // namespace tracksplit

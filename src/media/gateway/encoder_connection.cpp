@@ -1,0 +1,79 @@
+#include "media/gateway/encoder_connection.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tracksplit {
+namespace {
+
+/// Covers the handshake too.
+constexpr Duration frame_timeout = 10s;
+/// Slides without audio send nothing while they stay.
+constexpr Duration silent_still_timeout = 6 * frame_timeout;
+/// Longer than the usual retry delay of encoders, which is up to 10 s.
+constexpr Duration encoder_reconnect_timeout = 15s;
+
+}  // namespace
+
+EncoderConnection::EncoderConnection(GatewayContext& context)
+    : context_(context), last_frame_time_(context.loop.get_observed_time()) {}
+
+void EncoderConnection::handle_tick() {
+  if (publisher_) publisher_->handle_tick();
+  if (is_stream_closed_) return;
+  const Duration timeout = publisher_ && publisher_->is_silent_still() ? silent_still_timeout : frame_timeout;
+  if (publisher_ && publisher_->get_refusal()) {
+    refuse(*publisher_->get_refusal());
+  } else if (context_.loop.get_observed_time() - last_frame_time_ >= timeout) {
+    refuse(fmt::format("received no video or audio frame for {} s", timeout / 1s));
+  } else if (publisher_) {
+    update_warning();
+  }
+}
+
+void EncoderConnection::update_warning() {
+  const std::string previous_warning = std::exchange(warning_, publisher_->explain_missing_picture());
+  if (warning_.empty() && previous_warning.empty()) return;
+  const std::string& channel = publisher_->get_channel_name();
+  context_.problems.set_problem(channel, warning_.empty() ? "" : "has no picture: " + warning_,
+                                context_.loop.now());
+  if (warning_.empty() || warning_ == previous_warning) return;
+  spdlog::warn("encoder has no picture: channel={:?} cause={:?}", channel, warning_);
+  send_warning(warning_);
+}
+
+void EncoderConnection::refuse(const std::string& reason) {
+  if (is_stream_closed_) return;
+  const std::string channel = publisher_ ? publisher_->get_channel_name() : "";
+  spdlog::warn("refused encoder: channel={:?} cause={:?}", channel, reason);
+  if (publisher_) context_.problems.set_problem(channel, "was refused: " + reason, context_.loop.now());
+  interrupt_stream();
+  disconnect(reason);
+}
+
+bool EncoderConnection::is_finished() const {
+  return is_stream_closed_ && (!publisher_ || publisher_->is_finished());
+}
+
+void EncoderConnection::start_stream(PublisherOptions options) {
+  if (const auto& check_token = context_.options.check_token) {
+    if (const auto refusal = check_token(options.channel.name, options.token)) throw MediaError(*refusal);
+  }
+  context_.problems.set_problem(options.channel.name, "", context_.loop.now());
+  options.addresses = {context_.options.ingest_address};
+  publisher_.emplace(context_, std::move(options), [this] { announce_start(); });
+}
+
+void EncoderConnection::add_frame(MediaFrame frame) {
+  last_frame_time_ = context_.loop.get_observed_time();
+  publisher_->add_frame(std::move(frame));
+}
+
+void EncoderConnection::end_stream() { close_stream(0s); }
+
+void EncoderConnection::interrupt_stream() { close_stream(encoder_reconnect_timeout); }
+
+void EncoderConnection::close_stream(Duration reconnect_timeout) {
+  if (!std::exchange(is_stream_closed_, true) && publisher_) publisher_->close(reconnect_timeout);
+}
+
+}  // namespace tracksplit

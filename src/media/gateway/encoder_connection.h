@@ -1,0 +1,48 @@
+#pragma once
+
+#include "media/gateway/media_publisher.h"
+
+namespace tracksplit {
+
+/// What RTMP and SRT connections share: the token check, the publisher session, timeouts and refusals.
+class EncoderConnection {
+ public:
+  virtual ~EncoderConnection() = default;
+
+  /// Applies the timeouts, and passes refusals and warnings on to the encoder.
+  virtual void handle_tick();
+  /// Closes the connection, with `reason` where the protocol can carry it. The encoder may reconnect.
+  void refuse(const std::string& reason);
+  /// Nothing is left to receive or to deliver.
+  virtual bool is_finished() const;
+
+ protected:
+  explicit EncoderConnection(GatewayContext& context);
+
+  /// Throws MediaError unless the token is valid. Nothing of `options` is logged before that is known.
+  void start_stream(PublisherOptions options);
+  void add_frame(MediaFrame frame);
+  /// The encoder has ended its stream on purpose.
+  void end_stream();
+  /// The connection is gone, and the encoder may reconnect.
+  void interrupt_stream();
+  bool is_stream_closed() const { return is_stream_closed_; }
+
+  virtual void disconnect(const std::string& reason) = 0;
+  virtual void announce_start() {}
+  virtual void send_warning(const std::string& /*text*/) {}
+
+  GatewayContext& context_;
+
+ private:
+  void close_stream(Duration reconnect_timeout);
+  void update_warning();
+
+  std::optional<MediaPublisher> publisher_;
+  /// In observed time; the creation time before the first frame.
+  Instant last_frame_time_;
+  std::string warning_;
+  bool is_stream_closed_ = false;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "media/gateway/converter_process.h"
+#include "media/gateway/media_gateway.h"
+#include "media/gateway/problem_log.h"
+
+namespace tracksplit {
+
+/// What the connections of one gateway share.
+struct GatewayContext {
+  EventLoop& loop;
+  const MediaGatewayOptions& options;
+  ConverterPool converters;
+  /// MediaGatewayOptions::update_reservation, answering on `loop`.
+  ReservationUpdate update_reservation;
+  ProblemLog problems;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,166 @@
+#include "media/gateway/media_publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+constexpr ptrdiff_t measured_frame_count = 6;
+/// About two seconds of audio; a stream without video by then gets the default format.
+constexpr size_t max_first_frame_count = 100;
+constexpr size_t max_queued_frame_count = 1 << 16;
+/// Over twice the time after which a silent session loses its channel.
+constexpr Duration takeover_timeout = 1500ms;
+constexpr Duration missing_picture_timeout = 3s;
+/// How long a closed connection's units may wait for the cluster.
+constexpr Duration finish_timeout = 30s;
+
+}  // namespace
+
+void MediaPublisher::FrameQueue::push(MediaFrame frame) {
+  size += frame.payload.size();
+  if (size > max_queued_media_size || frames.size() == max_queued_frame_count) {
+    throw MediaError(fmt::format("{} bytes are waiting for the cluster to accept the channel", size));
+  }
+  frames.push_back(std::move(frame));
+}
+
+MediaPublisher::MediaPublisher(GatewayContext& context, PublisherOptions options,
+                               std::function<void()> on_authorized)
+    : context_(context),
+      options_(std::move(options)),
+      on_authorized_(std::move(on_authorized)),
+      normalizer_(context.converters, options_.channel.rates.video.kbps,
+                  {.on_frame = [this](MediaFrame frame) { handle_normalized_frame(std::move(frame)); },
+                   .on_ready = [this] { run_step(); }}),
+      reservation_(context, {.channel = options_.channel, .token = options_.token}, normalizer_.get_video(),
+                   [this] { run_step(); }),
+      builder_([this](Unit unit) {
+        if (publisher_->publish(std::move(unit)) || refusal_) return;
+        refusal_ = fmt::format("{} bytes are waiting for the cluster's acknowledgement",
+                               publisher_->get_buffered_size());
+      }),
+      last_picture_time_(context.loop.get_observed_time()),
+      last_video_input_time_(last_picture_time_) {}
+
+void MediaPublisher::add_frame(MediaFrame frame) {
+  if (frame.source == Source::video) last_video_input_time_ = context_.loop.get_observed_time();
+  run_step([&] { input_.push(std::move(frame)); });
+}
+
+void MediaPublisher::handle_tick() {
+  const Instant now = context_.loop.now();
+  if (state_ == State::waiting && now - wait_start_time_ >= takeover_timeout) {
+    spdlog::info("encoder waits as a backup: channel={:?}", get_channel_name());
+    state_ = State::discarding;
+    output_ = {};
+  }
+  run_step([&] { normalizer_.handle_tick(now); });
+}
+
+void MediaPublisher::close(Duration reconnect_timeout) {
+  end_time_ = context_.loop.now() + reconnect_timeout;
+  run_step();
+}
+
+std::string MediaPublisher::explain_missing_picture() {
+  const Instant now = context_.loop.get_observed_time();
+  if (now - last_picture_time_ < missing_picture_timeout) return "";
+  if (now - last_video_input_time_ >= missing_picture_timeout) return "the encoder sends no video";
+  return normalizer_.get_video().explain_missing_picture();
+}
+
+void MediaPublisher::run_step(const std::function<void()>& action) {
+  try {
+    if (!refusal_ && state_ < State::ending) {
+      if (action) action();
+      process_frames();
+    }
+  } catch (const MediaError& error) {
+    refusal_ = error.what();
+  }
+  if (end_time_ && !is_finished()) advance_closing();
+}
+
+void MediaPublisher::process_frames() {
+  if (!reservation_.is_looked_up()) return;
+  if (reservation_.get_refusal()) throw MediaError(*reservation_.get_refusal());
+  if (on_authorized_) std::exchange(on_authorized_, nullptr)();
+  for (MediaFrame& frame : std::exchange(input_, {}).frames)
+    normalizer_.add_frame(std::move(frame), context_.loop.now());
+  if (end_time_ && !std::exchange(is_normalizer_finished_, true)) normalizer_.finish();
+  normalizer_.emit_frames();
+  if (state_ != State::publishing) return;
+  reservation_.raise_limit(incarnation_);
+  builder_.set_frame_interval(std::max(reservation_.get_frame_interval(),
+                                       normalizer_.get_video().get_source_format().frame_interval));
+  for (MediaFrame& frame : std::exchange(output_, {}).frames) builder_.add_frame(std::move(frame));
+}
+
+void MediaPublisher::handle_normalized_frame(MediaFrame frame) {
+  if (frame.source == Source::video) last_picture_time_ = context_.loop.get_observed_time();
+  if (state_ != State::discarding) output_.push(std::move(frame));
+  if (state_ == State::measuring && has_measured_video()) request_channel();
+}
+
+bool MediaPublisher::has_measured_video() const {
+  return output_.frames.size() >= max_first_frame_count ||
+         std::ranges::count(output_.frames, Source::video, &MediaFrame::source) >= measured_frame_count;
+}
+
+void MediaPublisher::request_channel() {
+  state_ = State::requesting;
+  options_.channel = reservation_.declare_video();
+  options_.is_backup = true;
+  publisher_.emplace(
+      context_.loop, options_,
+      Publisher::Handlers{
+          .on_accepted = [this](ChannelId id, const std::string& address) { handle_acceptance(id, address); },
+          .on_outcome = [this](const Unit&, UnitOutcome outcome,
+                               auto) { lost_unit_count_ += outcome == UnitOutcome::acknowledged ? 0 : 1; },
+          .on_finished =
+              [this](const std::optional<Error>& error) {
+                spdlog::info("encoder session finished: channel={:?} unacknowledged_unit_count={}",
+                             get_channel_name(), lost_unit_count_);
+                state_ = State::finished;
+                if (error) refusal_ = error->message;
+              },
+          .on_waiting =
+              [this] {
+                if (state_ != State::requesting) return;
+                state_ = State::waiting;
+                wait_start_time_ = context_.loop.now();
+              }});
+}
+
+void MediaPublisher::handle_acceptance(ChannelId incarnation, const std::string& address) {
+  spdlog::info("encoder is publishing: channel={:?} incarnation={} ingest={}", get_channel_name(),
+               to_integer(incarnation), address);
+  incarnation_ = incarnation;
+  if (state_ == State::discarding) normalizer_.get_video().request_keyframe();
+  state_ = std::max(state_, State::publishing);
+  run_step();
+}
+
+void MediaPublisher::advance_closing() {
+  const Instant now = context_.loop.now();
+  const bool is_drained = refusal_ || (is_normalizer_finished_ && normalizer_.is_idle());
+  // Neither a connection that carried only a few frames nor a backup that is gone may take a channel over.
+  if ((state_ == State::measuring && is_drained) || state_ == State::discarding) {
+    publisher_.reset();
+    state_ = State::finished;
+  } else if (now >= *end_time_ + finish_timeout) {
+    spdlog::warn("abandoned encoder session: channel={:?} unacknowledged_size={}", get_channel_name(),
+                 output_.size + (publisher_ ? publisher_->get_buffered_size() : 0));
+    state_ = State::finished;
+  } else if (state_ == State::publishing && is_drained) {
+    builder_.flush();
+    if (now < *end_time_) return;
+    publisher_->finish();
+    state_ = State::ending;
+  }
+}
+
+}  // namespace tracksplit

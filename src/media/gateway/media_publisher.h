@@ -1,0 +1,83 @@
+#pragma once
+
+#include "client/publisher.h"
+#include "media/gateway/stream_normalizer.h"
+#include "media/gateway/unit_builder.h"
+#include "media/gateway/video_reservation.h"
+
+namespace tracksplit {
+
+/// Publishes the frames of one encoder connection as one backup session. It outlives that connection, to
+/// deliver the last units and to end the channel if the encoder does not come back.
+class MediaPublisher {
+ public:
+  /// `options` needs no video frame interval or picture size: those come from the first frames.
+  /// `on_authorized` runs unless an operator has revoked the token or stopped the channel.
+  MediaPublisher(GatewayContext& context, PublisherOptions options, std::function<void()> on_authorized);
+
+  void add_frame(MediaFrame frame);
+  void handle_tick();
+  /// No frame follows. The channel ends after `reconnect_timeout`, unless another connection takes it over.
+  void close(Duration reconnect_timeout);
+
+  const std::string& get_channel_name() const { return options_.channel.name; }
+  /// Why no further frame of this connection is published.
+  const std::optional<std::string>& get_refusal() const { return refusal_; }
+  /// Why the connection has produced no picture for a while, or an empty string.
+  std::string explain_missing_picture();
+  bool is_silent_still() const { return normalizer_.is_silent_still(); }
+  bool is_finished() const { return state_ == State::finished; }
+
+ private:
+  enum class State : uint8_t {
+    /// Collects the frames from which the request is made.
+    measuring,
+    requesting,
+    /// Another encoder has the channel. It may be this one's previous connection, so the frames are kept.
+    waiting,
+    /// As a backup of another encoder, it discards its frames.
+    discarding,
+    publishing,
+    ending,
+    finished,
+  };
+  struct FrameQueue {
+    std::vector<MediaFrame> frames;
+    size_t size = 0;
+
+    void push(MediaFrame frame);
+  };
+
+  /// Runs `action`, then everything that has become possible. A MediaError becomes the refusal.
+  void run_step(const std::function<void()>& action = nullptr);
+  void process_frames();
+  void handle_normalized_frame(MediaFrame frame);
+  bool has_measured_video() const;
+  void request_channel();
+  void handle_acceptance(ChannelId incarnation, const std::string& address);
+  void advance_closing();
+
+  GatewayContext& context_;
+  PublisherOptions options_;
+  std::function<void()> on_authorized_;
+  State state_ = State::measuring;
+  /// The frames that wait for the lookup of the channel, and normalized ones that wait for its acceptance.
+  FrameQueue input_;
+  FrameQueue output_;
+  StreamNormalizer normalizer_;
+  VideoReservation reservation_;
+  UnitBuilder builder_;
+  std::optional<Publisher> publisher_;
+  ChannelId incarnation_ = ChannelId::none;
+  std::optional<std::string> refusal_;
+  uint64_t lost_unit_count_ = 0;
+  bool is_normalizer_finished_ = false;
+  Instant wait_start_time_;
+  /// In observed time; the creation time before the first frame.
+  Instant last_picture_time_;
+  Instant last_video_input_time_;
+  /// When the channel ends; set by close.
+  std::optional<Instant> end_time_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,95 @@
+#include "media/gateway/rtmp_connection.h"
+
+#include <openssl/ssl.h>
+
+#include "media/gateway/stream_name.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t read_size = 64 * 1024;
+/// Replies that the encoder has not read.
+constexpr size_t max_output_size = 64 * 1024;
+/// Closing a socket with unread input resets it, and the encoder would never see why it was refused.
+constexpr Duration linger_timeout = 2s;
+
+}  // namespace
+
+std::shared_ptr<const TlsContext> make_rtmps_context(const TlsFiles& files) {
+  auto context = std::make_shared<TlsContext>(TlsUsage::server, files);
+  SSL_CTX_set_min_proto_version(context->get_handle(), TLS1_2_VERSION);
+  SSL_CTX_set_cipher_list(context->get_handle(), "ECDHE+AESGCM:ECDHE+CHACHA20");
+  return context;
+}
+
+RtmpConnection::RtmpConnection(GatewayContext& context, UniqueDescriptor socket, const TlsContext* tls)
+    : EncoderConnection(context),
+      poller_(context.loop.get_poller()),
+      socket_(std::move(socket)),
+      session_({.on_publish =
+                    [this](std::string_view stream_name) { start_stream(parse_stream_name(stream_name)); },
+                .on_frame = [this](MediaFrame frame) { add_frame(std::move(frame)); },
+                .on_end = [this] { end_stream(); }}) {
+  if (tls != nullptr) tls_.emplace(*tls, "");
+  poller_.add(socket_.get(), EPOLLIN, [this](uint32_t) { read_input(); });
+}
+
+RtmpConnection::~RtmpConnection() {
+  if (socket_.is_open()) poller_.remove(socket_.get());
+}
+
+void RtmpConnection::handle_tick() {
+  EncoderConnection::handle_tick();
+  flush_output();
+  if (!is_stream_closed()) return;
+  if (!linger_deadline_) linger_deadline_ = context_.loop.now() + linger_timeout;
+  if (context_.loop.now() >= *linger_deadline_) close_socket();
+}
+
+void RtmpConnection::disconnect(const std::string& reason) {
+  session_.refuse(reason);
+  flush_output();
+}
+
+void RtmpConnection::announce_start() {
+  session_.announce_start();
+  flush_output();
+}
+
+void RtmpConnection::read_input() {
+  std::array<uint8_t, read_size> buffer;
+  const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  if (size < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (size <= 0) return close_socket();
+  try {
+    const ByteSpan input = ByteSpan(buffer).first(size);
+    std::array<uint8_t, read_size + TlsSession::max_record_size> plaintext;
+    session_.feed(tls_ ? ByteSpan(plaintext.data(), tls_->decrypt(input, plaintext)) : input);
+  } catch (const MediaError& error) {
+    refuse(error.what());
+  } catch (const TlsError& error) {
+    refuse(error.what());
+    flush_output();
+    close_socket();
+  }
+  flush_output();
+}
+
+// Replies are few and small, so the next tick retries what a full socket does not take.
+void RtmpConnection::flush_output() {
+  const std::string replies = session_.take_output();
+  output_.append(replies.data(), replies.size());
+  if (!socket_.is_open()) return;
+  if (tls_) tls_->encrypt(output_, max_output_size);
+  ByteQueue& queue = tls_ ? tls_->get_output() : output_;
+  if (send_queue(socket_.get(), queue) != 0 || output_.size() > max_output_size) close_socket();
+}
+
+void RtmpConnection::close_socket() {
+  if (!socket_.is_open()) return;
+  poller_.remove(socket_.get());
+  socket_ = {};
+  interrupt_stream();
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,174 @@
+#include <srt/access_control.h>
+#include <srt/srt.h>
+
+#include <array>
+#include <mutex>
+#include <set>
+#include <stdexcept>
+#include <system_error>
+#include <thread>
+#include <utility>
+
+#include "media/gateway/srt_server.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr int listen_backlog = 128;
+constexpr int64_t poll_timeout_ms = 50;
+/// Keeps one fast sender from starving the others.
+constexpr size_t max_read_size = 64 * 1024;
+constexpr int max_stream_id_size = 512;
+
+int check_srt_call(int result) {
+  if (result != SRT_ERROR) return result;
+  int system_error = 0;
+  srt_getlasterror(&system_error);
+  if (system_error > 0)
+    throw std::system_error(system_error, std::generic_category(), srt_getlasterror_str());
+  throw std::runtime_error(srt_getlasterror_str());
+}
+
+/// libsrt counts its users.
+struct SrtLibrary {
+  SrtLibrary() {
+    check_srt_call(srt_startup());
+    srt_setloglevel(LOG_CRIT);
+  }
+  SrtLibrary(const SrtLibrary&) = delete;
+  SrtLibrary& operator=(const SrtLibrary&) = delete;
+  ~SrtLibrary() { srt_cleanup(); }
+};
+
+class LibsrtServer final : public SrtServer {
+ public:
+  LibsrtServer(const sockaddr* address, socklen_t address_size, Handlers handlers)
+      : handlers_(std::move(handlers)),
+        listener_(check_srt_call(srt_create_socket())),
+        poller_(check_srt_call(srt_epoll_create())) {
+    // Accepted sockets inherit the options.
+    const bool is_enabled = false;
+    for (const SRT_SOCKOPT option : {SRTO_RCVSYN, SRTO_REUSEADDR}) {
+      check_srt_call(srt_setsockflag(listener_, option, &is_enabled, sizeof is_enabled));
+    }
+    // From version 1.5.2 on, libsrt refuses to bind the IPv6 wildcard unless this option is set.
+    if (address->sa_family == AF_INET6) {
+      const int is_ipv6_only = 0;
+      check_srt_call(srt_setsockflag(listener_, SRTO_IPV6ONLY, &is_ipv6_only, sizeof is_ipv6_only));
+    }
+    check_srt_call(srt_bind(listener_, address, static_cast<int>(address_size)));
+    check_srt_call(srt_listen_callback(listener_, &check_caller, this));
+    check_srt_call(srt_listen(listener_, listen_backlog));
+    watch_socket(listener_);
+    thread_ = std::jthread([this](const std::stop_token& stop) { poll_sockets(stop); });
+  }
+
+  ~LibsrtServer() override {
+    thread_ = {};
+    srt_close(listener_);
+    for (const SRTSOCKET socket : sockets_) srt_close(socket);
+    srt_epoll_release(poller_);
+  }
+
+  uint16_t get_port() const override {
+    // The port has the same offset in both address families.
+    sockaddr_in6 address{};
+    int size = sizeof address;
+    check_srt_call(srt_getsockname(listener_, reinterpret_cast<sockaddr*>(&address), &size));
+    return ntohs(address.sin6_port);
+  }
+
+  void close_socket(int socket) override {
+    const std::lock_guard lock(mutex_);
+    close_requests_.insert(socket);
+  }
+
+ private:
+  static int check_caller(void* server, SRTSOCKET socket, int, const sockaddr*, const char* stream_id) {
+    const std::optional<std::string> passphrase =
+        static_cast<LibsrtServer*>(server)->handlers_.find_passphrase(stream_id == nullptr ? "" : stream_id);
+    // libsrt then rejects a caller with another passphrase or none, as SRTO_ENFORCEDENCRYPTION is the
+    // default.
+    if (passphrase && (passphrase->empty() || srt_setsockflag(socket, SRTO_PASSPHRASE, passphrase->data(),
+                                                              static_cast<int>(passphrase->size())) == 0)) {
+      return 0;
+    }
+    srt_setrejectreason(socket, SRT_REJX_BAD_REQUEST);
+    return -1;
+  }
+
+  void watch_socket(SRTSOCKET socket) const {
+    const int events = SRT_EPOLL_IN | SRT_EPOLL_ERR;
+    srt_epoll_add_usock(poller_, socket, &events);
+  }
+
+  void poll_sockets(const std::stop_token& stop) {
+    std::array<SRT_EPOLL_EVENT, 256> events{};
+    const int capacity = static_cast<int>(events.size());
+    while (!stop.stop_requested()) {
+      const int count =
+          std::min(srt_epoll_uwait(poller_, events.data(), capacity, poll_timeout_ms), capacity);
+      for (int index = 0; index < count; ++index) {
+        events[index].fd == listener_ ? accept_caller() : read_socket(events[index].fd);
+      }
+      for (const SRTSOCKET socket : take_close_requests()) remove_socket(socket);
+    }
+  }
+
+  std::set<SRTSOCKET> take_close_requests() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(close_requests_, {});
+  }
+
+  void accept_caller() {
+    const SRTSOCKET socket = srt_accept(listener_, nullptr, nullptr);
+    if (socket == SRT_INVALID_SOCK) return;
+    std::array<char, max_stream_id_size + 1> stream_id{};
+    int size = max_stream_id_size + 1;
+    srt_getsockflag(socket, SRTO_STREAMID, stream_id.data(), &size);
+    sockets_.insert(socket);
+    handlers_.on_connect(socket, stream_id.data());
+    watch_socket(socket);
+  }
+
+  void read_socket(SRTSOCKET socket) {
+    std::string data;
+    std::array<char, SRT_LIVE_MAX_PLSIZE> message;
+    bool is_open = true;
+    while (data.size() < max_read_size) {
+      const int size = srt_recvmsg(socket, message.data(), message.size());
+      if (size <= 0) {
+        is_open = size == SRT_ERROR && srt_getlasterror(nullptr) == SRT_EASYNCRCV;
+        break;
+      }
+      data.append(message.data(), size);
+    }
+    if (!data.empty() && !handlers_.on_data(socket, std::move(data))) is_open = false;
+    if (!is_open) remove_socket(socket);
+  }
+
+  void remove_socket(SRTSOCKET socket) {
+    if (sockets_.erase(socket) == 0) return;
+    srt_epoll_remove_usock(poller_, socket);
+    srt_close(socket);
+    handlers_.on_close(socket);
+  }
+
+  Handlers handlers_;
+  SrtLibrary library_;
+  SRTSOCKET listener_;
+  int poller_;
+  std::set<SRTSOCKET> sockets_;
+  std::mutex mutex_;
+  std::set<SRTSOCKET> close_requests_;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+void tracksplit_create_srt_server(const sockaddr* address, socklen_t address_size,
+                                  SrtServer::Handlers handlers, std::unique_ptr<SrtServer>& server) {
+  server = std::make_unique<LibsrtServer>(address, address_size, std::move(handlers));
+}
+
+}  // namespace tracksplit

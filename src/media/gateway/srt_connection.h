@@ -1,0 +1,49 @@
+#pragma once
+
+#include "media/gateway/big_endian.h"
+#include "media/gateway/encoder_connection.h"
+#include "media/gateway/srt_access.h"
+#include "media/gateway/srt_server.h"
+#include "media/gateway/transport_stream_parser.h"
+
+namespace tracksplit {
+
+/// Publishes the transport stream of one SRT caller. SRT cannot carry the reason for a refusal, nor tell a
+/// deliberate end from a lost connection.
+class SrtConnection final : public EncoderConnection {
+ public:
+  SrtConnection(GatewayContext& context, SrtServer& server, int socket)
+      : EncoderConnection(context),
+        server_(server),
+        socket_(socket),
+        parser_([this](MediaFrame frame) { add_frame(std::move(frame)); }) {}
+
+  void handle_connect(const std::string& stream_id) {
+    run_or_refuse([&] { start_stream(resolve_srt_access(context_.options, stream_id).options); });
+  }
+  void handle_data(const std::string& data) {
+    run_or_refuse([&] { parser_.feed(as_bytes(data)); });
+  }
+  void handle_close() {
+    run_or_refuse([&] { parser_.finish(); });
+    interrupt_stream();
+  }
+
+ private:
+  void disconnect(const std::string&) override { server_.close_socket(socket_); }
+
+  template <class Action>
+  void run_or_refuse(Action action) {
+    try {
+      if (!is_stream_closed()) action();
+    } catch (const MediaError& error) {
+      refuse(error.what());
+    }
+  }
+
+  SrtServer& server_;
+  int socket_;
+  TransportStreamParser parser_;
+};
+
+}  // namespace tracksplit

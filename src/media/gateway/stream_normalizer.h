@@ -1,0 +1,65 @@
+#pragma once
+
+#include "media/gateway/converter_process.h"
+#include "media/gateway/timeline.h"
+#include "media/gateway/video_router.h"
+
+namespace tracksplit {
+
+/// Turns whatever an encoder sends into H.264 and AAC-LC on one continuous timeline. Frames leave in the
+/// order of their arrival, so a converter delays both sources alike and the cluster takes neither for silent.
+/// All methods but the getters throw MediaError.
+class StreamNormalizer {
+ public:
+  struct Handlers {
+    MediaFrameHandler on_frame;
+    /// A converter has answered. The owner calls emit_frames, so that it receives the errors.
+    std::function<void()> on_ready;
+  };
+
+  StreamNormalizer(ConverterPool& pool, uint32_t video_kbps, Handlers handlers);
+
+  void add_frame(MediaFrame frame, Instant now);
+  void handle_tick(Instant now);
+  /// Passes on the frames that are ready.
+  void emit_frames();
+  /// No frame follows.
+  void finish();
+
+  VideoRouter& get_video() { return video_; }
+  bool is_idle() const { return entries_.empty(); }
+  /// Sparse video without audio: only the local clock shows that the stream goes on.
+  bool is_silent_still() const;
+
+ private:
+  /// A frame, or the converter whose next result belongs here.
+  struct Entry {
+    MediaFrame frame;
+    std::shared_ptr<ConverterProcess> converter;
+  };
+
+  void route_frame(MediaFrame frame);
+  void route_audio_frame(MediaFrame frame);
+  void push_entry(Entry entry);
+  bool start_converter(Source source);
+  void send_request(ConversionRequest request);
+  void handle_result(ConverterProcess& converter, ConversionResult result);
+  /// Replaces failed converters, a few times.
+  void check_converters();
+  double estimate_cores(Source source) const;
+
+  ConverterPool& pool_;
+  uint32_t video_kbps_;
+  Handlers handlers_;
+  Timeline timeline_;
+  VideoRouter video_;
+  PerSource<std::shared_ptr<ConverterProcess>> converters_;
+  std::vector<std::weak_ptr<ConverterProcess>> running_converters_;
+  std::deque<Entry> entries_;
+  size_t queued_size_ = 0;
+  PerSource<std::optional<Instant>> last_arrival_times_;
+  Duration last_video_time_{};
+  int failure_count_ = 0;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <queue>
+
+#include "media/gateway/audio_clock.h"
+#include "media/gateway/media_frame.h"
+
+namespace tracksplit {
+
+/// Gives the frames of a StreamNormalizer the timestamps that Unit requires.
+class UnitBuilder {
+ public:
+  using UnitHandler = std::function<void(Unit)>;
+
+  explicit UnitBuilder(UnitHandler on_unit) : on_unit_(std::move(on_unit)) {}
+
+  /// The duration of later video units.
+  void set_frame_interval(Duration interval) { frame_interval_ = interval; }
+  void add_frame(MediaFrame frame);
+  /// Emits the frames that wait for later ones.
+  void flush();
+
+ private:
+  void add_video_frame(MediaFrame frame);
+  void emit_video_frame();
+  void emit_audio_frame(std::optional<Duration> time);
+
+  UnitHandler on_unit_;
+  Duration frame_interval_ = 40ms;
+
+  /// In decode order.
+  std::deque<MediaFrame> waiting_frames_;
+  /// As many as `waiting_frames_`: the presentation times that no unit has carried yet.
+  std::priority_queue<Duration, std::vector<Duration>, std::greater<>> presentation_times_;
+  std::optional<Duration> last_video_timestamp_;
+  bool has_keyframe_ = false;
+
+  std::deque<Bytes> waiting_packets_;
+  /// The time of the first video frame since the last audio packet.
+  std::optional<Duration> audio_pause_start_;
+  AudioClock audio_clock_{[this](std::optional<Duration> time) { emit_audio_frame(time); }};
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,61 @@
+#include "media/gateway/video_reservation.h"
+
+namespace tracksplit {
+namespace {
+
+/// Between two requests for the same limit.
+constexpr Duration retry_interval = 10s;
+
+}  // namespace
+
+VideoReservation::VideoReservation(GatewayContext& context, PublishRequest request, VideoRouter& router,
+                                   std::function<void()> on_change)
+    : context_(context),
+      request_(std::move(request)),
+      router_(router),
+      on_change_(std::make_shared<std::function<void()>>(std::move(on_change))) {
+  send_update(request_.channel, ChannelId::none);
+}
+
+ChannelRequest VideoReservation::declare_video() {
+  if (!limit_) limit_ = router_.get_source_format();
+  router_.set_limit(*limit_);
+  return make_request(*limit_);
+}
+
+void VideoReservation::raise_limit(ChannelId incarnation) {
+  const VideoFormat required = router_.get_required_limit();
+  const Instant now = context_.loop.now();
+  if (required == limit_ || is_updating_ || (required == last_requested_limit_ && now < retry_time_)) return;
+  last_requested_limit_ = required;
+  retry_time_ = now + retry_interval;
+  send_update(make_request(required), incarnation);
+}
+
+ChannelRequest VideoReservation::make_request(const VideoFormat& format) const {
+  ChannelRequest request = request_.channel;
+  request.pipeline =
+      PipelineSelector{PipelineSelector::parse(request.pipeline).name, format.picture_size}.format();
+  request.rates.video.unit_interval = format.frame_interval;
+  return request;
+}
+
+void VideoReservation::send_update(const ChannelRequest& request, ChannelId incarnation) {
+  is_updating_ = true;
+  context_.update_reservation(
+      {.channel = request, .token = request_.token}, incarnation,
+      [this, weak_handler = std::weak_ptr(on_change_)](const ReservationStatus& status) {
+        const auto on_change = weak_handler.lock();
+        if (on_change == nullptr) return;
+        is_updating_ = false;
+        if (!std::exchange(is_looked_up_, true)) refusal_ = status.refusal;
+        if (const auto& reserved = status.reserved; reserved && reserved->rates.video.is_present()) {
+          limit_ = {PipelineSelector::parse(reserved->pipeline).picture_size.value_or(default_picture_size),
+                    reserved->rates.video.unit_interval};
+          router_.set_limit(*limit_);
+        }
+        (*on_change)();
+      });
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "media/gateway/gateway_context.h"
+#include "media/gateway/video_router.h"
+
+namespace tracksplit {
+
+/// Keeps the limit of a VideoRouter at what the cluster has reserved for its channel, and asks for more when
+/// the encoder sends more.
+class VideoReservation {
+ public:
+  /// Looks the channel up. `on_change` runs after that and after each raise.
+  VideoReservation(GatewayContext& context, PublishRequest request, VideoRouter& router,
+                   std::function<void()> on_change);
+
+  bool is_looked_up() const { return is_looked_up_; }
+  const std::optional<std::string>& get_refusal() const { return refusal_; }
+  /// Returns the request with which to publish. For a live channel it declares what is reserved, so that a
+  /// reconnect needs neither a coordinator nor capacity; for a new one, what the encoder sends.
+  ChannelRequest declare_video();
+  /// Asks for what the encoder sends now, if that is more. Requires declare_video.
+  void raise_limit(ChannelId incarnation);
+  Duration get_frame_interval() const { return limit_->frame_interval; }
+
+ private:
+  ChannelRequest make_request(const VideoFormat& format) const;
+  void send_update(const ChannelRequest& request, ChannelId incarnation);
+
+  GatewayContext& context_;
+  PublishRequest request_;
+  VideoRouter& router_;
+  /// Shared, so that a late answer can tell that this object is gone.
+  std::shared_ptr<std::function<void()>> on_change_;
+  std::optional<VideoFormat> limit_;
+  std::optional<std::string> refusal_;
+  bool is_looked_up_ = false;
+  bool is_updating_ = false;
+  VideoFormat last_requested_limit_;
+  Instant retry_time_;
+};
+
+}  // namespace tracksplit

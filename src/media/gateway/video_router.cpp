@@ -1,0 +1,173 @@
+#include "media/gateway/video_router.h"
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+/// Above x264's default of 250 frames. A processor replays a group after a failure, so it must be short.
+constexpr size_t max_group_frame_count = 320;
+constexpr size_t max_group_size = 15 * 1024 * 1024;
+/// A group may exceed these limits by this factor while a converter warms up, and mergers still accept it.
+constexpr size_t group_limit_factor = 3;
+constexpr size_t measured_frame_count = 30;
+/// Leaves time for a raise of the limit, so that no frame is dropped if that succeeds.
+constexpr size_t max_fast_frame_count = 10;
+/// Repetitions stay this far behind the stream, so that they leave room for a frame that arrives late.
+constexpr Duration repeat_margin = min_video_pause / 2;
+/// Video that has never paused is more likely late, and repetitions would displace its frames. This is just
+/// below the time after which a merger takes a source for silent.
+constexpr Duration first_pause_timeout = 900ms;
+
+}  // namespace
+
+void VideoRouter::add_frame(MediaFrame frame) {
+  // The decoder of another codec runs anyway, and conceals a loss.
+  if (std::exchange(codec_, frame.codec) != frame.codec || (frame.follows_loss && codec_ == Codec::h264))
+    reset_decoder();
+  measure_frame(frame);
+  if (frame.is_keyframe) start_group();
+  ++group_.frame_count;
+  group_.size += frame.payload.size();
+  choose_state(frame);
+  // This frame's own irregularity has counted against the group that it ends.
+  if (frame.is_keyframe) group_.is_irregular = false;
+
+  if (state_ >= State::warming_up) send_request({.frame = frame});
+  if (state_ == State::passing) group_.history.push_back(frame);
+  if (state_ != State::passing && state_ != State::warming_up) return;
+  passed_time_ = std::max(passed_time_, std::optional(frame.get_presentation_time()));
+  handlers_.pass_frame(std::move(frame));
+}
+
+void VideoRouter::measure_frame(const MediaFrame& frame) {
+  if (frame.picture_size) picture_size_ = frame.picture_size;
+  if (!decode_times_.empty()) {
+    const Duration step = frame.decode_time - decode_times_.back();
+    // With B-frames, a pause shows in the presentation times first.
+    const bool is_passing = state_ == State::passing || state_ == State::warming_up;
+    const bool is_pause =
+        (is_passing ? frame.get_presentation_time() - *passed_time_ : step) > min_video_pause;
+    has_paused_ |= is_pause;
+    group_.is_irregular |= is_pause || step < -max_skew / 2;
+  }
+  decode_times_.push_back(frame.decode_time);
+  if (decode_times_.size() > measured_frame_count) decode_times_.pop_front();
+  fast_frame_count_ = is_too_fast() ? fast_frame_count_ + 1 : 0;
+}
+
+void VideoRouter::start_group() {
+  const bool needs_conversion = group_.is_irregular || is_too_large() || is_too_fast();
+  if (state_ < State::warming_up || !(needs_conversion || is_group_too_long())) {
+    // The last picture before a pause is in the group that ends here.
+    if (state_ == State::passing && group_.is_irregular) start_converter();
+    if (state_ != State::warming_up || !group_.is_irregular) {
+      reset_decoder();
+      state_ = State::passing;
+      needs_keyframe_ = false;
+    }
+  }
+  group_.frame_count = 0;
+  group_.size = 0;
+}
+
+void VideoRouter::choose_state(const MediaFrame& frame) {
+  if (state_ == State::converting) return;
+  const bool is_start = state_ == State::awaiting_recovery_point;
+  if (is_start && !frame.is_recovery_point) return;
+  // A conversion that starts at a B-frame loses it, because a later picture has passed already.
+  const bool is_reordered = frame.get_presentation_time() < passed_time_;
+  const bool is_overdue = !is_reordered && (group_.frame_count > group_limit_factor * max_group_frame_count ||
+                                            group_.size > group_limit_factor * max_group_size);
+  const bool can_pass = !is_start && !is_too_large() && !is_overdue;
+  const bool is_urgent = !can_pass || group_.is_irregular || needs_keyframe_;
+  if (state_ != State::warming_up && (is_urgent || must_drop_frames() || is_group_too_long()))
+    start_converter();
+  if (state_ == State::warming_up) {
+    if (is_urgent || (!is_reordered && handlers_.has_converter_caught_up())) state_ = State::converting;
+  } else if (codec_ != Codec::h264) {
+    throw MediaError("this ingest has no capacity to convert the video codec: send H.264");
+  } else if (!can_pass) {
+    reset_decoder();
+  }
+}
+
+void VideoRouter::advance_time(Duration time) {
+  if (state_ == State::awaiting_recovery_point) return;
+  const Duration video_time = state_ == State::converting ? decode_times_.back() : *passed_time_;
+  const Duration timeout = is_sparse() ? min_video_pause : first_pause_timeout;
+  if (time - video_time <= timeout || time - repeat_margin - repeat_interval < repeat_end_time_) return;
+  has_paused_ = true;
+  if (state_ == State::passing && !start_converter()) return;
+  state_ = State::converting;
+  group_.is_irregular = true;
+  repeat_end_time_ = time - repeat_margin;
+  send_request({.video = {.repeat_end_time = repeat_end_time_}});
+}
+
+void VideoRouter::reset_decoder() {
+  if (state_ >= State::warming_up) send_request({.is_last = true});
+  state_ = State::awaiting_recovery_point;
+  group_ = {};
+}
+
+bool VideoRouter::start_converter() {
+  lacks_capacity_ = !handlers_.start_converter();
+  if (lacks_capacity_) return false;
+  state_ = State::warming_up;
+  for (MediaFrame& frame : std::exchange(group_.history, {})) send_request({.frame = std::move(frame)});
+  return true;
+}
+
+void VideoRouter::send_request(ConversionRequest request) {
+  VideoConversion& video = request.video;
+  if (state_ == State::converting) {
+    video.start_time = passed_time_.value_or(-max_timestamp_magnitude);
+    video.needs_keyframe = std::exchange(needs_keyframe_, false);
+  }
+  video.max_pixel_count = limit_ ? limit_->picture_size.get_pixel_count() : 0;
+  video.limits_frame_rate = must_drop_frames();
+  video.frame_interval =
+      video.limits_frame_rate ? limit_->frame_interval : get_source_format().frame_interval;
+  handlers_.convert(std::move(request));
+}
+
+// Rounds to a usual rate, so that jitter does not change the reservation.
+VideoFormat VideoRouter::get_source_format() const {
+  int rate = 30;
+  if (decode_times_.size() >= 2 && decode_times_.back() > decode_times_.front()) {
+    const Duration mean = (decode_times_.back() - decode_times_.front()) / (std::ssize(decode_times_) - 1);
+    rate = std::ranges::min({15, 20, 24, 25, 30, 50, 60, 120, 240}, {},
+                            [&](int candidate) { return abs(Duration(1s) / candidate - mean); });
+  }
+  return {picture_size_.value_or(default_picture_size), Duration(1s) / rate};
+}
+
+VideoFormat VideoRouter::get_required_limit() const {
+  return {is_too_large() ? *picture_size_ : limit_->picture_size,
+          is_too_fast() ? get_source_format().frame_interval : limit_->frame_interval};
+}
+
+const char* VideoRouter::explain_missing_picture() const {
+  if (lacks_capacity_) return "the video needs conversion, for which this ingest has no capacity";
+  if (state_ == State::awaiting_recovery_point)
+    return "the video has had no keyframe or recovery point with its parameter sets";
+  return "the video cannot be decoded";
+}
+
+bool VideoRouter::is_too_large() const {
+  return limit_ && picture_size_ && picture_size_->get_pixel_count() > limit_->picture_size.get_pixel_count();
+}
+
+bool VideoRouter::is_too_fast() const {
+  return limit_ && decode_times_.size() == measured_frame_count &&
+         get_source_format().frame_interval * 11 / 10 < limit_->frame_interval;
+}
+
+bool VideoRouter::must_drop_frames() const { return fast_frame_count_ > max_fast_frame_count; }
+
+bool VideoRouter::is_group_too_long() const {
+  return group_.frame_count > max_group_frame_count || group_.size > max_group_size;
+}
+
+}  // namespace tracksplit

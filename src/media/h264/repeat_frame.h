@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+
+#include "media/h264/sequence_parameters.h"
+
+namespace tracksplit::h264 {
+
+/// The start of a frame's first slice header.
+struct FrameHeader {
+  bool is_idr = false;
+  bool is_reference = false;
+  int64_t frame_number = 0;
+  /// pic_order_cnt_lsb.
+  int64_t order_count = 0;
+};
+
+/// `frame` is in Annex B. Returns nothing if it has no slice.
+std::optional<FrameHeader> parse_frame_header(const SequenceParameters& parameters,
+                                              std::span<const uint8_t> frame);
+
+/// The frames that determine a repeat frame's header.
+struct RepeatContext {
+  /// In decode order.
+  FrameHeader last_reference;
+  /// In presentation order.
+  FrameHeader last_shown;
+  /// The reference frame whose picture is repeated.
+  FrameHeader source;
+};
+
+/// Returns a P-frame of about 20 bytes in Annex B that skips every macroblock, and so repeats a picture. It
+/// is not a reference frame, so the frames after it decode as they would without it.
+std::string build_repeat_frame(const SequenceParameters& parameters, const RepeatContext& context);
+
+}  // namespace tracksplit::h264

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "adapters/directory/service.h"
+#include "base/http/http_server.h"
+
+namespace tracksplit {
+
+struct HlsOptions {
+  std::string listen_address = "127.0.0.1:0";
+  /// Checks the bearer token or else the "token" parameter of each request, on any thread; null allows
+  /// everyone.
+  TokenCheck check_token;
+  size_t max_stream_count = 256;
+  /// From 1 to 64.
+  size_t thread_count = 1;
+  HttpServerOptions http;
+};
+
+}  // namespace tracksplit

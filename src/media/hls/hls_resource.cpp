@@ -1,0 +1,199 @@
+#include "media/hls/hls_resource.h"
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+using Type = HlsResource::Type;
+using Segment = Rendition::Segment;
+
+constexpr const char* playlist_type = "application/vnd.apple.mpegurl";
+constexpr std::string_view caption_header = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00:00.000\n\n";
+constexpr std::chrono::seconds media_max_age = 60s;
+/// RFC 8216bis, section 6.2.5.2.
+constexpr uint64_t max_segment_advance = 2;
+constexpr uint64_t max_part_advance = 3s / Rendition::part_target_duration;
+
+HttpResponse make_response(const char* content_type, std::string cache_control, std::vector<Bytes> body) {
+  return {.content_type = content_type,
+          .headers = {{"Cache-Control", std::move(cache_control)}, {"Access-Control-Allow-Origin", "*"}},
+          .body = std::move(body)};
+}
+
+HttpResponse make_cacheable_response(const HlsResource& resource, const char* content_type,
+                                     std::chrono::seconds max_age, std::vector<Bytes> body) {
+  const std::string age = std::to_string(max_age.count());
+  HttpResponse response = make_response(content_type,
+                                        (resource.is_protected ? "private, max-age=" : "public, max-age=") +
+                                            age + (max_age == media_max_age ? ", immutable" : ""),
+                                        std::move(body));
+  // A CDN sends its token in a header, and checks its viewers itself.
+  if (resource.is_protected && resource.token_parameter.empty()) {
+    response.headers.emplace_back("CDN-Cache-Control", "max-age=" + age);
+    // For nginx, which obeys whichever of this and Cache-Control comes first.
+    response.headers.emplace(response.headers.begin(), "X-Accel-Expires", age);
+  }
+  return response;
+}
+
+HttpResponse make_playlist_response(Bytes playlist, const HlsResource& resource) {
+  // A blocking request names its position, so its answer stays valid.
+  return make_cacheable_response(resource, playlist_type, resource.number ? 10s : 1s, {std::move(playlist)});
+}
+
+HttpResponse make_media_response(const NamedRendition& named, const HlsResource& resource,
+                                 std::vector<Bytes> body) {
+  const char* content_type = named.kind == NamedRendition::Kind::video ? "video/mp4" : "audio/mp4";
+  if (named.kind == NamedRendition::Kind::captions) {
+    content_type = "text/vtt; charset=utf-8";
+    body.insert(body.begin(), Bytes::copy_from(caption_header));
+  }
+  const bool is_unique_url = resource.type == Type::header || !resource.cluster_tag.empty();
+  return make_cacheable_response(resource, content_type, is_unique_url ? media_max_age : 1s, std::move(body));
+}
+
+HttpResponse convert_error(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::unknown_channel:
+      return make_text_response(404, error.message);
+    case ErrorCode::channel_ended:
+      return make_text_response(410, error.message);
+    case ErrorCode::invalid_request:
+    case ErrorCode::malformed_message:
+      return make_text_response(415, error.message);
+    default:
+      return make_text_response(503, error.message);
+  }
+}
+
+std::optional<HttpResponse> get_multivariant_playlist(const HlsStream& stream, const HlsResource& resource) {
+  for (const NamedRendition& named : stream.get_renditions()) {
+    if (!stream.is_ready(named)) return std::nullopt;
+    if (named.rendition.get_segments().empty()) return make_text_response(404, "the stream has ended");
+  }
+  const std::string text = write_multivariant_playlist(stream.get_incarnation(), stream.get_source_language(),
+                                                       stream.get_renditions());
+  return make_playlist_response(Bytes::copy_from(text), resource);
+}
+
+std::optional<HttpResponse> get_media_playlist(const HlsStream& stream, const NamedRendition& named,
+                                               const HlsResource& resource) {
+  const Segment& last = named.rendition.get_segments().back();
+  if (resource.number && *resource.number >= last.number && !named.rendition.is_finished()) {
+    if (*resource.number > last.number + max_segment_advance) {
+      return make_text_response(400, "_HLS_msn is too far ahead of segment " + std::to_string(last.number));
+    }
+    if (*resource.number == last.number && resource.part_index > last.parts.size() - 1 + max_part_advance) {
+      return make_text_response(
+          400, "_HLS_part is too far ahead of part " + std::to_string(last.parts.size() - 1));
+    }
+    const bool is_listed = resource.part_index ? *resource.part_index < last.parts.size() : last.is_complete;
+    if (*resource.number > last.number || !is_listed) return std::nullopt;
+  }
+  return make_playlist_response(stream.get_media_playlist(named), resource);
+}
+
+std::optional<HttpResponse> get_media_file(const NamedRendition& named, const HlsResource& resource) {
+  const Rendition& rendition = named.rendition;
+  const uint64_t number = *resource.number;
+  if (resource.extension != (resource.type == Type::header ? "mp4" : named.get_extension())) {
+    return make_text_response(404, "no such file");
+  }
+  for (auto segment = rendition.get_segments().rbegin(); segment != rendition.get_segments().rend();
+       ++segment) {
+    if (resource.type == Type::header && segment->header_id == number) {
+      return make_media_response(named, resource, {segment->parts.front().content.header});
+    }
+    if (resource.type == Type::segment && segment->number == number && segment->is_complete) {
+      std::vector<Bytes> body;
+      for (const Rendition::Part& part : segment->parts) body.push_back(part.content.data);
+      return make_media_response(named, resource, std::move(body));
+    }
+    if (resource.type != Type::part) continue;
+    const auto part = std::ranges::find(segment->parts, number, &Rendition::Part::get_id);
+    if (part != segment->parts.end()) return make_media_response(named, resource, {part->content.data});
+  }
+  // The file may be hinted, or listed by an edge that is ahead of this one.
+  const uint64_t last_number = rendition.get_segments().back().number;
+  const bool is_coming =
+      resource.type == Type::part
+          ? number >= rendition.get_next_part_id() &&
+                number / Rendition::window_duration.count() <= last_number + max_segment_advance
+          : resource.type == Type::segment && number - last_number <= max_segment_advance;
+  if (is_coming && !rendition.is_finished()) return std::nullopt;
+  return make_text_response(404, "no such file");
+}
+
+std::optional<HttpResponse> read_resource(const HlsStream& stream, const HlsResource& resource) {
+  const auto lock = stream.lock_for_reading();
+  // A stop ends the playlists at once. They stay for one more reload, because players retry after an error.
+  if (const std::optional<Duration> time = stream.get_time_since_stop();
+      time && (resource.type == Type::multivariant_playlist || *time >= Rendition::target_duration))
+    return make_text_response(410, stopped_channel_message);
+  if (stream.get_error()) return convert_error(*stream.get_error());
+  if (stream.get_incarnation() == ChannelId::none) return std::nullopt;
+  if (resource.type == Type::multivariant_playlist) return get_multivariant_playlist(stream, resource);
+
+  if (resource.incarnation != stream.get_incarnation() ||
+      (!resource.cluster_tag.empty() && resource.cluster_tag != stream.get_cluster_tag()))
+    return make_text_response(404, "not the current incarnation");
+  const auto named =
+      std::ranges::find(stream.get_renditions(), resource.rendition_name, &NamedRendition::name);
+  if (named == stream.get_renditions().end()) return make_text_response(404, "no such rendition");
+  if (!stream.is_ready(*named)) return std::nullopt;
+  if (named->rendition.get_segments().empty()) return make_text_response(404, "the stream has ended");
+  return resource.type == Type::media_playlist ? get_media_playlist(stream, *named, resource)
+                                               : get_media_file(*named, resource);
+}
+
+}  // namespace
+
+std::optional<HlsResource> HlsResource::parse_request(const HttpRequest& request) {
+  const std::vector<std::string>& path = request.path;
+  if (path.size() == 3 && path[2] == "index.m3u8") return HlsResource{};
+  if (path.size() != 5 || parse_number(path[2]).value_or(0) == 0) return std::nullopt;
+  HlsResource resource{.type = Type::media_playlist,
+                       .incarnation = ChannelId{*parse_number(path[2])},
+                       .cluster_tag = request.query.contains("cluster") ? request.query.at("cluster") : "",
+                       .rendition_name = path[3]};
+  const std::string_view file = path[4];
+  if (file == "playlist.m3u8") {
+    for (const auto& [name, value] :
+         {std::pair("_HLS_msn", &resource.number), {"_HLS_part", &resource.part_index}}) {
+      const auto found = request.query.find(name);
+      if (found == request.query.end()) continue;
+      *value = parse_number(found->second);
+      if (!*value || !resource.number) return std::nullopt;
+    }
+    return resource;
+  }
+  constexpr std::pair<std::string_view, Type> prefixes[] = {
+      {"init-", Type::header}, {"segment-", Type::segment}, {"part-", Type::part}};
+  const size_t dot = file.find('.');
+  for (const auto& [prefix, type] : prefixes) {
+    if (!file.starts_with(prefix) || dot == std::string_view::npos) continue;
+    resource.type = type;
+    resource.number = parse_number(file.substr(prefix.size(), dot - prefix.size()));
+    resource.extension = file.substr(dot + 1);
+  }
+  return resource.number ? std::optional(resource) : std::nullopt;
+}
+
+HttpResponse make_text_response(unsigned status, const std::string& message) {
+  HttpResponse response =
+      make_response("text/plain; charset=utf-8", "no-store", {Bytes::copy_from(message + "\n")});
+  response.status = status;
+  return response;
+}
+
+std::optional<HttpResponse> get_hls_response(const HlsStream& stream, const HlsResource& resource) {
+  std::optional<HttpResponse> response = read_resource(stream, resource);
+  if (response && !resource.token_parameter.empty() && response->content_type == playlist_type) {
+    Bytes& playlist = response->body.front();
+    playlist = Bytes::copy_from(add_parameter_to_uris(playlist.as_text(), resource.token_parameter));
+  }
+  return response;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/http/http_message.h"
+#include "media/hls/hls_stream.h"
+
+namespace tracksplit {
+
+/// What a URL below /live/CHANNEL/ asks for.
+struct HlsResource {
+  enum class Type : uint8_t { multivariant_playlist, media_playlist, header, segment, part };
+
+  /// Returns nothing if the path or a blocking-reload parameter is not valid.
+  static std::optional<HlsResource> parse_request(const HttpRequest& request);
+
+  Type type = Type::multivariant_playlist;
+  /// None for the multivariant playlist.
+  ChannelId incarnation = ChannelId::none;
+  /// Empty if the URL has none.
+  std::string cluster_tag;
+  std::string rendition_name;
+  std::string extension;
+  /// The id of the media file, or the _HLS_msn of a playlist.
+  std::optional<uint64_t> number;
+  std::optional<uint64_t> part_index;
+  /// Appended to the URIs in a playlist.
+  std::string token_parameter;
+  /// The request needed a token.
+  bool is_protected = false;
+};
+
+/// An uncacheable plain-text response.
+HttpResponse make_text_response(unsigned status, const std::string& message);
+/// Returns nothing if the resource does not exist yet and the request should wait.
+std::optional<HttpResponse> get_hls_response(const HlsStream& stream, const HlsResource& resource);
+
+}  // namespace tracksplit

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "media/hls/hls_options.h"
+#include "protocol/client_messages.h"
+#include "protocol/packager_messages.h"
+
+namespace tracksplit {
+
+/// The edge's side of its HTTP port. Both run on the edge's loop.
+struct ViewerHandlers {
+  /// A viewer that needs no token, and expects a FeedDescription.
+  std::function<void(std::unique_ptr<Connection>)> on_internal_viewer;
+  /// An open WebSocket (docs/browser-protocol.md).
+  std::function<void(std::unique_ptr<Connection>, WatchRequest)> on_browser;
+};
+
+/// An edge's HTTP port: low-latency HLS, the player page and WebSocket handshakes. docs/hls.md lists the
+/// URLs. It accepts, answers and packages on threads of its own, so none of that delays the edge's loop.
+class HlsServer {
+ public:
+  /// `edge_loop` must not run after the server's destruction. Throws if the address cannot be bound or the
+  /// muxer cannot be loaded.
+  HlsServer(EventLoop& edge_loop, ViewerHandlers handlers, HlsOptions options);
+  ~HlsServer();
+
+  void set_access_rules(AccessRules rules);
+  std::string get_address() const;
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,193 @@
+#include "media/hls/hls_stream.h"
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t video_index = 0;
+/// The listed segments and the open one, the packagers' warm-up, and the window in which it ends.
+constexpr Duration backfill_duration =
+    (Rendition::listed_segment_count + 3) * Rendition::window_duration + Packager::max_memory;
+/// The range of bundle rates for which the backfill is sized. Below 30 frames a second, audio may form
+/// bundles of its own.
+constexpr Duration min_bundle_interval = 8ms;
+constexpr Duration max_bundle_interval = 33ms;
+
+}  // namespace
+
+HlsStream::HlsStream(Connector connect, std::string channel_name, ChangeHandler on_change)
+    : connect_(std::move(connect)),
+      channel_name_(std::move(channel_name)),
+      on_change_(std::move(on_change)) {}
+
+void HlsStream::start_packaging() {
+  apply_change([this] {
+    connections_.push_back(open_connection({.channel = channel_name_}, [this](const Frame& frame) {
+      dispatch_frame<WatchAccepted, FeedDescription, Bundle, WatchEnded>(
+          frame, [this](const auto& message) { handle_probe_message(message); });
+    }));
+  });
+}
+
+void HlsStream::advance_time(Duration elapsed_time, const AccessRules& rules) {
+  const std::lock_guard lock(mutex_);
+  if (time_since_stop_) {
+    *time_since_stop_ += elapsed_time;
+  } else if (rules.stopped_incarnations.contains(incarnation_)) {
+    time_since_stop_ = 0us;
+  }
+  for (NamedRendition& named : renditions_) named.rendition.extend_gap_budget(elapsed_time);
+}
+
+bool HlsStream::is_ready(const NamedRendition& named) const {
+  const Rendition& rendition = named.rendition;
+  if (rendition.is_finished()) return true;
+  return rendition.get_next_index() > live_index_ && !rendition.get_segments().empty() &&
+         rendition.get_segments().front().is_complete;
+}
+
+Bytes HlsStream::get_media_playlist(const NamedRendition& named) const {
+  const std::lock_guard lock(playlist_mutex_);
+  if (named.cached_playlist.empty())
+    named.cached_playlist =
+        Bytes::copy_from(write_media_playlist(named, renditions_, "?cluster=" + get_cluster_tag()));
+  return named.cached_playlist;
+}
+
+void HlsStream::apply_change(const std::function<void()>& change) {
+  const std::lock_guard lock(mutex_);
+  try {
+    change();
+  } catch (const std::system_error& error) {
+    handle_error({.code = ErrorCode::unavailable, .message = error.what()});
+  } catch (const std::runtime_error& error) {
+    handle_error({.code = ErrorCode::malformed_message, .message = error.what()});
+  }
+}
+
+std::unique_ptr<Connection> HlsStream::open_connection(const WatchRequest& request,
+                                                       std::function<void(const Frame&)> on_frame) {
+  std::unique_ptr<Connection> connection = connect_();
+  connection->set_handlers({.on_frame =
+                                [this, on_frame = std::move(on_frame)](const Frame& frame) {
+                                  apply_change([&] {
+                                    frame.type == Error::type ? handle_error(decode<Error>(frame.body))
+                                                              : on_frame(frame);
+                                  });
+                                },
+                            .on_close =
+                                [this](const std::string& reason) {
+                                  apply_change([&] { handle_error({ErrorCode::unavailable, reason}); });
+                                }});
+  connection->send(request);
+  return connection;
+}
+
+void HlsStream::handle_probe_message(const WatchAccepted& accepted) {
+  if (accepted.format != MediaFormat::h264_aac) {
+    return handle_error({ErrorCode::invalid_request, "the channel does not carry H.264 and AAC"});
+  }
+  probed_incarnation_ = accepted.cursor.incarnation;
+}
+
+void HlsStream::handle_probe_message(const FeedDescription& description) {
+  description_ = description;
+  cluster_tag_ = std::to_string(static_cast<uint32_t>(description.cluster_id));
+}
+
+void HlsStream::handle_probe_message(const Bundle& bundle) {
+  incarnation_ = probed_incarnation_;
+  if (description_.languages.empty())
+    return handle_error({ErrorCode::unavailable, "the channel's feed has closed"});
+  live_index_ = description_.released_end - 1;
+  const MediaSpan span = get_media_span(bundle).value_or(MediaSpan{});
+  const BundleIndex backfill_count =
+      backfill_duration / std::clamp(span.end - span.start, min_bundle_interval, max_bundle_interval);
+  // The probe starts at the last keyframe, which can be older: the picture may be still, or keyframes rare.
+  first_index_ = std::min(live_index_ - std::min(live_index_, backfill_count), bundle.index);
+  earlier_video_ = bundle.video.frames.empty() ? EarlierVideo::none : EarlierVideo::possible;
+  start_outputs();
+  on_change_(nullptr);
+}
+
+void HlsStream::handle_probe_message(const WatchEnded&) {
+  handle_error({ErrorCode::unknown_channel, "the stream has ended"});
+}
+
+void HlsStream::start_outputs() {
+  using Kind = NamedRendition::Kind;
+  connections_.clear();
+  renditions_.clear();
+  renditions_.push_back(
+      {Kind::video, "video", "", {make_video_packager(load_cmaf_muxer(), earlier_video_), first_index_}});
+  output_renditions_.assign(description_.languages.size(), {});
+  for (size_t index = 0; index < description_.languages.size(); ++index) {
+    const auto add_rendition = [&](Kind kind, std::string name, std::string language) {
+      output_renditions_[index].push_back(renditions_.size());
+      renditions_.push_back(
+          {kind,
+           std::move(name),
+           std::move(language),
+           {kind == Kind::audio ? make_audio_packager(load_cmaf_muxer()) : make_caption_packager(),
+            first_index_}});
+    };
+    const std::string& language = description_.languages[index];
+    // Outputs may carry a late caption in different bundles, so shared captions always come from the first.
+    if (!description_.has_per_language_captions && index == 0) add_rendition(Kind::captions, "captions", "");
+    if (description_.has_per_language_captions && language != original_language)
+      add_rendition(Kind::captions, "captions-" + language, language);
+    add_rendition(Kind::audio, "audio-" + language, language);
+    connections_.push_back(open_connection(
+        {.channel = channel_name_, .language = language, .cursor = Cursor{incarnation_, first_index_}},
+        [this, index](const Frame& frame) { handle_output_frame(index, frame); }));
+  }
+}
+
+void HlsStream::handle_output_frame(size_t output_index, const Frame& frame) {
+  if (frame.type == Bundle::type) {
+    add_bundle(output_index, decode<Bundle>(frame.body));
+  } else if (frame.type == WatchEnded::type ||
+             (frame.type == WatchAccepted::type &&
+              decode<WatchAccepted>(frame.body).cursor.incarnation != incarnation_)) {
+    finish_output(output_index);
+  }
+}
+
+void HlsStream::add_bundle(size_t output_index, const Bundle& bundle) {
+  const auto add_to_rendition = [&](size_t index) {
+    NamedRendition& named = renditions_[index];
+    if (!named.rendition.add_bundle(bundle) && bundle.index != live_index_) return;
+    named.cached_playlist = {};
+    on_change_(&named);
+  };
+  // The video comes from whichever output is first, so that no language holds it back.
+  add_to_rendition(video_index);
+  std::ranges::for_each(output_renditions_[output_index], add_to_rendition);
+}
+
+void HlsStream::finish_output(size_t output_index) {
+  connections_[output_index].reset();
+  for (const size_t index : output_renditions_[output_index]) renditions_[index].rendition.finish();
+  if (std::ranges::all_of(connections_, std::logical_not())) renditions_[video_index].rendition.finish();
+  for (const NamedRendition& named : renditions_) named.cached_playlist = {};
+  on_change_(nullptr);
+}
+
+void HlsStream::handle_error(const Error& error) {
+  if (error.code == ErrorCode::cursor_expired && first_index_ < live_index_) {
+    // The retention is shorter than the backfill.
+    first_index_ += (live_index_ - first_index_) / 4 + 1;
+    return start_outputs();
+  }
+  if (error.code == ErrorCode::channel_ended && !renditions_.empty()) {
+    time_since_stop_ = time_since_stop_.value_or(0us);
+    for (size_t index = 0; index < connections_.size(); ++index) finish_output(index);
+    return;
+  }
+  connections_.clear();
+  error_ = error;
+  on_change_(nullptr);
+}
+
+}  // namespace tracksplit

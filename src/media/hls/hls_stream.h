@@ -1,0 +1,88 @@
+#pragma once
+
+#include <mutex>
+#include <shared_mutex>
+
+#include "base/net/runtime.h"
+#include "media/hls/playlist.h"
+#include "protocol/packager_messages.h"
+
+namespace tracksplit {
+
+/// The renditions of a channel's current incarnation. It starts far enough in the past to have every segment
+/// that another edge's playlist lists, so a cache or a player can change edges at any request.
+///
+/// One thread packages it. Others call its const methods while they hold the result of lock_for_reading.
+class HlsStream {
+ public:
+  /// Receives the rendition that has a new part or segment, or null if the stream's state has changed. It
+  /// must not destroy the stream.
+  using ChangeHandler = std::function<void(const NamedRendition*)>;
+
+  /// Opens a viewer connection that needs no token. It may throw std::system_error.
+  using Connector = std::function<std::unique_ptr<Connection>()>;
+
+  HlsStream(Connector connect, std::string channel_name, ChangeHandler on_change);
+
+  void start_packaging();
+  void advance_time(Duration elapsed_time, const AccessRules& rules);
+  std::shared_lock<std::shared_mutex> lock_for_reading() const { return std::shared_lock(mutex_); }
+
+  /// None until the edge has answered.
+  ChannelId get_incarnation() const { return incarnation_; }
+  /// Part of the URLs of media, because every new cluster has the same incarnations again.
+  const std::string& get_cluster_tag() const { return cluster_tag_; }
+  const std::string& get_source_language() const { return description_.source_language; }
+  /// The time since an operator stopped the channel; nothing if none has.
+  std::optional<Duration> get_time_since_stop() const { return time_since_stop_; }
+  const std::vector<NamedRendition>& get_renditions() const { return renditions_; }
+  /// The rendition has caught up with the live output and has a complete segment, or has finished.
+  bool is_ready(const NamedRendition& named) const;
+  /// `named` must have a segment.
+  Bytes get_media_playlist(const NamedRendition& named) const;
+  /// The incarnation has ended or has been replaced.
+  bool is_finished() const { return !renditions_.empty() && renditions_.front().rendition.is_finished(); }
+  /// A failed stream stays so; its replacement produces the same bytes.
+  const std::optional<Error>& get_error() const { return error_; }
+
+ private:
+  /// Runs `change` under the exclusive lock. An exception fails the stream.
+  void apply_change(const std::function<void()>& change);
+  std::unique_ptr<Connection> open_connection(const WatchRequest& request,
+                                              std::function<void(const Frame&)> on_frame);
+  /// The probe finds the incarnation, and its first bundle gives the bundle rate.
+  void handle_probe_message(const WatchAccepted& accepted);
+  void handle_probe_message(const FeedDescription& description);
+  void handle_probe_message(const Bundle& bundle);
+  void handle_probe_message(const WatchEnded&);
+  void start_outputs();
+  void handle_output_frame(size_t output_index, const Frame& frame);
+  void add_bundle(size_t output_index, const Bundle& bundle);
+  void finish_output(size_t output_index);
+  void handle_error(const Error& error);
+
+  mutable std::shared_mutex mutex_;
+  /// Readers fill the renditions' cached_playlist under this.
+  mutable std::mutex playlist_mutex_;
+  Connector connect_;
+  std::string channel_name_;
+  ChangeHandler on_change_;
+  ChannelId probed_incarnation_ = ChannelId::none;
+  ChannelId incarnation_ = ChannelId::none;
+  FeedDescription description_;
+  std::string cluster_tag_;
+  /// The latest bundle when the stream started.
+  BundleIndex live_index_ = 0;
+  BundleIndex first_index_ = 0;
+  EarlierVideo earlier_video_ = EarlierVideo::possible;
+  /// The probe, and then one per output until it finishes.
+  std::vector<std::unique_ptr<Connection>> connections_;
+  /// The video is first.
+  std::vector<NamedRendition> renditions_;
+  /// For each output, the indices of its audio and its captions in `renditions_`.
+  std::vector<std::vector<size_t>> output_renditions_;
+  std::optional<Error> error_;
+  std::optional<Duration> time_since_stop_;
+};
+
+}  // namespace tracksplit

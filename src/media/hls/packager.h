@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "base/core/pipeline_selector.h"
+#include "media/cmaf/cmaf_muxer.h"
+#include "media/cmaf/media_time.h"
+
+namespace tracksplit {
+
+/// The bundles of one HLS partial segment.
+struct PartInput {
+  /// Empty in a gap of the timeline.
+  std::vector<Bundle> bundles;
+  MediaSpan span;
+  bool starts_segment = false;
+
+  int get_sequence_number() const { return static_cast<int>(span.start / 1ms % INT32_MAX) + 1; }
+};
+
+struct PackagedPart {
+  /// Empty if the part has no sample or cue.
+  Bytes data;
+  /// If the part starts a CMAF segment: its initialization section and RFC 6381 codec name.
+  Bytes header;
+  std::string codec;
+  /// If it starts a segment of video, or of audio.
+  PictureSize picture_size;
+  Duration frame_duration{};
+  int channel_count = 0;
+  bool is_independent = true;
+  /// The union of the units' flags.
+  uint8_t flags = 0;
+  /// A sample does not start where the previous one ended, so a player that counts samples must
+  /// resynchronize.
+  bool has_audio_shift = false;
+  /// False while the result may depend on bundles before the first that the packager saw.
+  bool is_reproducible = true;
+};
+
+/// Turns one track of consecutive bundles into parts. Packagers that started at different bundles produce the
+/// same bytes once both have seen `max_memory` of media, unless they say otherwise.
+class Packager {
+ public:
+  static constexpr Duration max_memory = 4s;
+
+  virtual ~Packager() = default;
+  /// Throws std::runtime_error for media that cannot be muxed.
+  virtual PackagedPart package_part(const PartInput& input) = 0;
+};
+
+/// Whether the channel had video before the first bundle that a packager receives.
+enum class EarlierVideo : uint8_t { possible, none };
+
+/// Repeats the last picture while there is no frame, and substitutes black frames for withheld video and
+/// before the first keyframe, so that players go on with the audio.
+std::unique_ptr<Packager> make_video_packager(const CmafMuxer& muxer,
+                                              EarlierVideo earlier_video = EarlierVideo::possible);
+/// Keeps the samples continuous, with silence for missing audio.
+std::unique_ptr<Packager> make_audio_packager(const CmafMuxer& muxer);
+/// Produces WebVTT cues without the file header.
+std::unique_ptr<Packager> make_caption_packager();
+
+}  // namespace tracksplit

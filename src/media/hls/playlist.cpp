@@ -1,0 +1,201 @@
+#include "media/hls/playlist.h"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+
+#include "base/http/http_message.h"
+
+namespace tracksplit {
+namespace {
+
+using Kind = NamedRendition::Kind;
+using Segment = Rendition::Segment;
+
+/// Parts are listed for this many of the latest segments.
+constexpr size_t detailed_segment_count = 3;
+/// Leaves room for a processor failover on top of the three parts that the specification requires.
+constexpr Duration part_hold_back = 1s;
+
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+/// Edges share no wall clock with the publisher, so dates are media times counted from 1970.
+std::string format_date(Duration media_time) {
+  const Duration time = std::clamp<Duration>(media_time, 0s, std::chrono::years(8000));
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:03}Z", fmt::gmtime(time / 1s), time / 1ms % 1000);
+}
+
+size_t get_size(const Segment& segment) {
+  size_t size = 0;
+  for (const Rendition::Part& part : segment.parts) size += part.content.data.size();
+  return size;
+}
+
+struct BitRates {
+  double peak = 0;
+  double average = 0;
+};
+
+/// Raises `rates` to those of `rendition`.
+void include_bit_rates(BitRates& rates, const Rendition& rendition) {
+  const auto compute_rate = [](size_t size, Duration duration) {
+    return 8.0 * size / to_seconds(std::max<Duration>(duration, 1s));
+  };
+  size_t total_size = 0;
+  Duration total_duration{};
+  for (const Segment& segment : rendition.get_segments()) {
+    rates.peak = std::max(rates.peak, compute_rate(get_size(segment), segment.get_duration()));
+    total_size += get_size(segment);
+    total_duration += segment.get_duration();
+  }
+  rates.average = std::max(rates.average, std::min(rates.peak, compute_rate(total_size, total_duration)));
+}
+
+bool is_untranslated(const Rendition& rendition) {
+  return std::ranges::any_of(rendition.get_segments(), [](const Segment& segment) {
+    return std::ranges::any_of(segment.parts, [](const Rendition::Part& part) {
+      return (part.content.flags & unit_flags::untranslated) != 0;
+    });
+  });
+}
+
+void write_marks(std::string& text, const NamedRendition& named, const Rendition::Part& part) {
+  const auto write_mark = [&](std::string_view id_suffix, std::string_view class_name,
+                              std::string_view content) {
+    fmt::format_to(std::back_inserter(text),
+                   "#EXT-X-DATERANGE:ID=\"{}-{}{}\",CLASS=\"tracksplit.{}\",START-DATE=\"{}\","
+                   "DURATION={:.3f},X-CONTENT=\"{}\"\n",
+                   encode_url_component(named.name), part.get_id(), id_suffix, class_name,
+                   format_date(part.span.start), to_seconds(part.span.end - part.span.start), content);
+  };
+  const uint8_t flags = part.content.flags;
+  if ((flags & unit_flags::fallback) != 0)
+    write_mark("", "fallback", (flags & unit_flags::withheld) != 0 ? "withheld" : "unprocessed");
+  if ((flags & unit_flags::repeated) != 0 || part.content.has_audio_shift)
+    write_mark("-sync", "sync", part.content.has_audio_shift ? "shifted" : "repeated");
+}
+
+void write_segment(std::string& text, const NamedRendition& named, const Segment& segment,
+                   std::string_view suffix, bool lists_parts) {
+  const auto output = std::back_inserter(text);
+  fmt::format_to(output, "#EXT-X-PROGRAM-DATE-TIME:{}\n", format_date(segment.parts.front().span.start));
+  for (const Rendition::Part& part : segment.parts) {
+    const auto& [span, content] = part;
+    const double duration = to_seconds(span.end - span.start);
+    write_marks(text, named, part);
+    if (!lists_parts) continue;
+    fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}\n", duration, part.get_id(),
+                   suffix, content.is_independent ? ",INDEPENDENT=YES" : "");
+  }
+  if (!segment.is_complete) return;
+  fmt::format_to(output, "#EXTINF:{:.5f},\nsegment-{}.{}\n", to_seconds(segment.get_duration()),
+                 segment.number, suffix);
+}
+
+/// Returns the attributes of EXT-X-MEDIA between the group and the URI.
+std::string describe_alternative(const NamedRendition& named, const std::string& source_language,
+                                 bool is_default) {
+  std::string name = named.language.empty() ? "Captions" : encode_url_component(named.language);
+  std::string language = name;
+  if (named.language.empty() || named.language == original_language) {
+    language = source_language.empty() ? "und" : encode_url_component(source_language);
+  } else if (is_untranslated(named.rendition)) {
+    // What is not in the language does not claim it.
+    name += " (untranslated)";
+    language.clear();
+  }
+  // RFC 8216, section 4.3.4.1: AUTOSELECT needs a distinct language, and DEFAULT needs AUTOSELECT.
+  return fmt::format("NAME=\"{}\"{},AUTOSELECT={},DEFAULT={}", name,
+                     language.empty() ? "" : ",LANGUAGE=\"" + language + '"',
+                     !language.empty() || is_default ? "YES" : "NO", is_default ? "YES" : "NO");
+}
+
+}  // namespace
+
+std::string write_multivariant_playlist(ChannelId incarnation, const std::string& source_language,
+                                        const std::vector<NamedRendition>& renditions) {
+  std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
+  const auto output = std::back_inserter(text);
+  std::string video_uri;
+  std::map<Kind, PackagedPart> formats;
+  std::map<Kind, BitRates> rates;
+  for (const NamedRendition& named : renditions) {
+    const std::string uri =
+        fmt::format("{}/{}/playlist.m3u8", to_integer(incarnation), encode_url_component(named.name));
+    const PackagedPart& format = named.rendition.get_segments().back().parts[0].content;
+    const bool is_first = formats.emplace(named.kind, format).second;
+    include_bit_rates(rates[named.kind], named.rendition);
+    if (named.kind == Kind::video) {
+      video_uri = uri;
+    } else if (named.kind == Kind::captions) {
+      fmt::format_to(output, "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"captions\",{},URI=\"{}\"\n",
+                     describe_alternative(named, source_language, false), uri);
+    } else {
+      fmt::format_to(output, "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"audio\",{},URI=\"{}\",CHANNELS=\"{}\"\n",
+                     describe_alternative(named, source_language, is_first), uri, format.channel_count);
+    }
+  }
+  const PackagedPart& video = formats[Kind::video];
+  fmt::format_to(output, "#EXT-X-STREAM-INF:BANDWIDTH={:.0f},AVERAGE-BANDWIDTH={:.0f},RESOLUTION={},",
+                 rates[Kind::video].peak + rates[Kind::audio].peak,
+                 rates[Kind::video].average + rates[Kind::audio].average, video.picture_size.format());
+  if (video.frame_duration > 0us)
+    fmt::format_to(output, "FRAME-RATE={:.3f},", 1 / to_seconds(video.frame_duration));
+  fmt::format_to(output, "CODECS=\"{},{}\",AUDIO=\"audio\",SUBTITLES=\"captions\"\n{}\n", video.codec,
+                 formats[Kind::audio].codec, video_uri);
+  return text;
+}
+
+std::string write_media_playlist(const NamedRendition& named, const std::vector<NamedRendition>& renditions,
+                                 std::string_view media_query) {
+  const std::string suffix = fmt::format("{}{}", named.get_extension(), media_query);
+  const Rendition& rendition = named.rendition;
+  const std::deque<Segment>& segments = rendition.get_segments();
+  const size_t first_index = segments.size() - std::min(segments.size(), Rendition::listed_segment_count + 1);
+  std::string text = fmt::format(
+      "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-PART-INF:PART-TARGET={:.3f}\n"
+      "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={:.3f}\n#EXT-X-MEDIA-SEQUENCE:{}\n",
+      Rendition::target_duration.count(), to_seconds(Rendition::part_target_duration),
+      to_seconds(part_hold_back), segments[first_index].number);
+  const auto output = std::back_inserter(text);
+  for (size_t index = first_index; index < segments.size(); ++index) {
+    const Segment& segment = segments[index];
+    if (named.kind != Kind::captions &&
+        (index == first_index || segment.header_id != segments[index - 1].header_id)) {
+      fmt::format_to(output, "#EXT-X-MAP:URI=\"init-{}.mp4\"\n", segment.header_id);
+    }
+    write_segment(text, named, segment, suffix, index + detailed_segment_count >= segments.size());
+  }
+  if (rendition.is_finished()) return text + "#EXT-X-ENDLIST\n";
+
+  fmt::format_to(output, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part-{}.{}\"\n", rendition.get_next_part_id(),
+                 suffix);
+  for (const NamedRendition& other : renditions) {
+    if (&other == &named || other.rendition.get_segments().empty()) continue;
+    const Segment& last = other.rendition.get_segments().back();
+    fmt::format_to(output, "#EXT-X-RENDITION-REPORT:URI=\"../{}/playlist.m3u8\",LAST-MSN={},LAST-PART={}\n",
+                   encode_url_component(other.name), last.number, last.parts.size() - 1);
+  }
+  return text;
+}
+
+std::string add_parameter_to_uris(std::string_view playlist, std::string_view parameter) {
+  constexpr std::string_view uri_prefix = "URI=\"";
+  std::string text;
+  while (!playlist.empty()) {
+    const std::string_view line = playlist.substr(0, playlist.find('\n') + 1);
+    playlist.remove_prefix(line.size());
+    size_t uri_end = line.size() - 1;
+    if (line.starts_with('#')) {
+      const size_t attribute = line.find(uri_prefix);
+      uri_end =
+          attribute == std::string_view::npos ? attribute : line.find('"', attribute + uri_prefix.size());
+    }
+    text += line.substr(0, uri_end);
+    if (uri_end == std::string_view::npos) continue;
+    text.append(line.find('?') < uri_end ? "&" : "?").append(parameter).append(line.substr(uri_end));
+  }
+  return text;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "media/hls/rendition.h"
+
+namespace tracksplit {
+
+/// A rendition and its URLs: "<name>/playlist.m3u8", next to its media files.
+struct NamedRendition {
+  enum class Kind : uint8_t { video, audio, captions };
+
+  Kind kind = Kind::video;
+  std::string name;
+  /// The output of audio or of per-language captions; otherwise empty.
+  std::string language;
+  Rendition rendition;
+  /// Empty until the first request after each change.
+  mutable Bytes cached_playlist;
+
+  std::string_view get_extension() const { return kind == Kind::captions ? "vtt" : "m4s"; }
+};
+
+/// Every rendition must have a segment. `source_language` may be empty.
+std::string write_multivariant_playlist(ChannelId incarnation, const std::string& source_language,
+                                        const std::vector<NamedRendition>& renditions);
+/// `named` must have a segment. `media_query` follows the names of segments and parts; that of a header is a
+/// checksum, and needs none.
+std::string write_media_playlist(const NamedRendition& named, const std::vector<NamedRendition>& renditions,
+                                 std::string_view media_query = "");
+/// `playlist` is a result of the functions above, and `parameter` is "key=value".
+std::string add_parameter_to_uris(std::string_view playlist, std::string_view parameter);
+
+}  // namespace tracksplit

@@ -1,0 +1,137 @@
+#include "media/hls/rendition.h"
+
+#include <fmt/format.h>
+
+#include "base/core/checksum.h"
+
+namespace tracksplit {
+namespace {
+
+/// A segment stays available for as long again after it leaves the playlist (RFC 8216, section 6.2.2).
+constexpr size_t retained_segment_count = 2 * Rendition::listed_segment_count + 1;
+/// The rest of a longer frame counts as a gap.
+constexpr Duration max_bundle_duration = 100ms;
+/// A shorter gap is rounding, and belongs to the part that follows it.
+constexpr Duration max_absorbed_gap = 10ms;
+/// A window without a random access point starts its segment this long before its end, so that the segment
+/// is not empty if the next window starts with one.
+constexpr Duration window_margin = 125ms;
+static_assert(window_margin > max_bundle_duration + max_absorbed_gap);
+static_assert(2 * Rendition::window_duration - window_margin + max_bundle_duration + max_absorbed_gap <
+              Rendition::target_duration + 500ms);
+/// Filling a longer gap would push all media out of the retained segments anyway.
+constexpr Duration max_filled_gap = retained_segment_count * Rendition::window_duration;
+/// Bounds the work for a timeline that leaps ahead of real time, to that of a stream with one frame a second.
+constexpr Duration gap_budget_per_bundle = 1s;
+/// Covers the retained output of a channel that consists of pauses.
+constexpr Duration max_gap_budget = 3 * max_filled_gap;
+/// Bounds the memory for a timeline that hardly advances.
+constexpr size_t max_segment_bundle_count = 2048;
+
+Duration get_window_start(uint64_t number) {
+  return static_cast<int64_t>(number) * Rendition::window_duration;
+}
+Duration get_latest_segment_start(uint64_t number) { return get_window_start(number + 1) - window_margin; }
+
+}  // namespace
+
+Rendition::Rendition(std::unique_ptr<Packager> packager, BundleIndex first_index)
+    : packager_(std::move(packager)), next_index_(first_index), gap_budget_(max_gap_budget) {}
+
+bool Rendition::add_bundle(const Bundle& bundle) {
+  if (bundle.index != next_index_ || is_finished_) return false;
+  ++next_index_;
+  PartInput& part = pending_part_;
+  MediaSpan span = get_media_span(bundle).value_or(MediaSpan{part.span.end, part.span.end});
+  span.end = std::min(span.end, span.start + max_bundle_duration);
+  const Duration gap = std::max(span.start - part.span.end, 0us);
+  extend_gap_budget(gap_budget_per_bundle);
+  if (!segment_number_ || gap > std::min(max_filled_gap, gap_budget_)) {
+    start_timeline(span.start, bundle.index == 0 ? 0s : Packager::max_memory);
+  } else {
+    gap_budget_ -= gap;
+    advance_timeline(span, is_random_access_point(bundle));
+  }
+  if (++segment_bundle_count_ > max_segment_bundle_count) {
+    throw std::runtime_error(fmt::format("segment {} exceeds max_segment_bundle_count={}", *segment_number_,
+                                         max_segment_bundle_count));
+  }
+  part.bundles.push_back(bundle);
+  part.span.end = std::max(span.end, part.span.end + 1us);
+  // Completing the part before the bundle that would overfill it arrives saves a frame interval of delay.
+  if (part.span.end + (span.end - span.start) - part.span.start > part_target_duration) complete_part();
+  return std::exchange(has_changed_, false);
+}
+
+void Rendition::extend_gap_budget(Duration duration) {
+  gap_budget_ = std::min(gap_budget_ + duration, max_gap_budget);
+}
+
+void Rendition::finish() {
+  complete_segment();
+  is_finished_ = true;
+}
+
+void Rendition::start_timeline(Duration time, Duration warmup_duration) {
+  if (time < 0s) {
+    throw std::runtime_error(fmt::format("timestamp_us={} is below the minimum of {}",
+                                         (time - to_media_time({})).count(), -to_media_time({}).count()));
+  }
+  segments_.clear();
+  segment_number_ = time / window_duration;
+  segment_bundle_count_ = 0;
+  warmup_end_ = time + warmup_duration;
+  pending_part_ = {.span = {time, time}, .starts_segment = true};
+}
+
+void Rendition::advance_timeline(MediaSpan span, bool is_random_access) {
+  while (span.start >= get_latest_segment_start(*segment_number_ + 1)) {
+    start_segment(get_latest_segment_start(*segment_number_ + 1));
+  }
+  if (is_random_access && span.start >= get_window_start(*segment_number_ + 1)) start_segment(span.start);
+  const auto overfills_part = [&] { return span.end - pending_part_.span.start > part_target_duration; };
+  if (overfills_part()) fill_gap(span.start);
+  if (overfills_part()) complete_part();
+}
+
+void Rendition::start_segment(Duration time) {
+  fill_gap(time);
+  complete_segment();
+  ++*segment_number_;
+  segment_bundle_count_ = 0;
+  pending_part_.starts_segment = true;
+}
+
+void Rendition::fill_gap(Duration time) {
+  MediaSpan& span = pending_part_.span;
+  if (time - span.end <= max_absorbed_gap) return;
+  while (time - span.start > part_target_duration) {
+    span.end = std::max(span.end, span.start + part_target_duration);
+    complete_part();
+  }
+  span.end = time;
+}
+
+void Rendition::complete_part() {
+  const MediaSpan span = pending_part_.span;
+  if (span.start == span.end) return;
+  const PartInput input = std::exchange(pending_part_, {.span = {span.end, span.end}});
+  Part part{span, packager_->package_part(input)};
+  if (input.starts_segment) {
+    if (segments_.empty() && (span.start < warmup_end_ || !part.content.is_reproducible)) return;
+    if (segments_.size() == retained_segment_count) segments_.pop_front();
+    segments_.push_back({.number = *segment_number_, .header_id = compute_checksum(part.content.header)});
+  }
+  if (segments_.empty()) return;
+  segments_.back().parts.push_back(std::move(part));
+  has_changed_ = true;
+}
+
+void Rendition::complete_segment() {
+  complete_part();
+  if (segments_.empty()) return;
+  segments_.back().is_complete = true;
+  has_changed_ = true;
+}
+
+}  // namespace tracksplit

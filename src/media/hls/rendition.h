@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+
+#include "media/hls/packager.h"
+
+namespace tracksplit {
+
+/// Cuts one track of consecutive bundles into HLS segments and parts, and keeps the recent ones.
+///
+/// Media time is divided into windows. Segment n starts at the first random access point in window n, or near
+/// the window's end if there is none. So every edge gives a segment the same number and content, whenever it
+/// started, and no input makes a segment longer than two windows. Parts cover the timeline without holes.
+class Rendition {
+ public:
+  static constexpr Duration window_duration = 2250ms;
+  /// Every segment's duration rounds to at most this, as HLS requires.
+  static constexpr std::chrono::seconds target_duration{4};
+  /// Whole frames fill at least the required 85% of it, at every usual frame rate.
+  static constexpr Duration part_target_duration = 270ms;
+  static constexpr size_t listed_segment_count = 8;
+
+  struct Part {
+    MediaSpan span;
+    PackagedPart content;
+
+    /// The start in microseconds, which is known before the part's first bundle.
+    uint64_t get_id() const { return span.start.count(); }
+  };
+  struct Segment {
+    uint64_t number = 0;
+    /// Never empty.
+    std::vector<Part> parts;
+    /// The checksum of the first part's header.
+    uint32_t header_id = 0;
+    bool is_complete = false;
+
+    Duration get_duration() const { return parts.back().span.end - parts.front().span.start; }
+  };
+
+  Rendition(std::unique_ptr<Packager> packager, BundleIndex first_index);
+
+  /// Ignores any but the next bundle. Returns true if a part or segment was completed. Throws
+  /// std::runtime_error for media that cannot be packaged.
+  bool add_bundle(const Bundle& bundle);
+  void finish();
+  /// Allows gaps of a further `duration` to be filled; beyond that, a gap restarts the timeline. The owner
+  /// passes the real time that has elapsed, so that a source may pause for as long as it likes.
+  void extend_gap_budget(Duration duration);
+
+  const std::deque<Segment>& get_segments() const { return segments_; }
+  BundleIndex get_next_index() const { return next_index_; }
+  uint64_t get_next_part_id() const { return pending_part_.span.start.count(); }
+  bool is_finished() const { return is_finished_; }
+
+ private:
+  void start_timeline(Duration time, Duration warmup_duration);
+  /// Completes what cannot hold a bundle with `span`.
+  void advance_timeline(MediaSpan span, bool is_random_access);
+  void start_segment(Duration time);
+  /// Extends the timeline to `time` without bundles. The packager fills such parts, because hls.js stalls at
+  /// a part that is marked as a gap.
+  void fill_gap(Duration time);
+  void complete_part();
+  void complete_segment();
+
+  std::unique_ptr<Packager> packager_;
+  BundleIndex next_index_;
+  /// The segment of `pending_part_`; none before the first bundle.
+  std::optional<uint64_t> segment_number_;
+  size_t segment_bundle_count_ = 0;
+  /// No segment that starts earlier is kept.
+  Duration warmup_end_{};
+  /// How much more of gaps may be filled.
+  Duration gap_budget_{};
+  PartInput pending_part_;
+  std::deque<Segment> segments_;
+  bool has_changed_ = false;
+  bool is_finished_ = false;
+};
+
+}  // namespace tracksplit

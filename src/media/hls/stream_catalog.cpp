@@ -1,0 +1,93 @@
+#include "media/hls/stream_catalog.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration unused_stream_timeout = 30s;
+/// The shortest time between two streams of one name, which bounds the work that requests can cause.
+constexpr Duration restart_interval = 1s;
+constexpr Duration expiry_interval = 250ms;
+
+}  // namespace
+
+StreamCatalog::StreamCatalog(Runtime& runtime, HlsStream::Connector connect, size_t max_stream_count,
+                             ChangeHandler on_change)
+    : runtime_(runtime),
+      connect_(std::move(connect)),
+      max_stream_count_(max_stream_count),
+      on_change_(std::move(on_change)),
+      expiry_timer_(runtime, expiry_interval, [this] { expire_entries(); }) {}
+
+std::shared_ptr<StreamCatalog::Entry> StreamCatalog::get_entry(const std::string& channel_name,
+                                                               ChannelId incarnation, Instant now) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<Entry> entry;
+  bool is_match = false;
+  for (auto [item, end] = entries_.equal_range(channel_name); item != end && !is_match; ++item) {
+    entry = item->second;
+    is_match = incarnation != ChannelId::none && entry->incarnation == incarnation;
+  }
+  // Only the edge knows whether a finished stream has a successor.
+  if (entry == nullptr || (!is_match && entry->is_finished && now - entry->start_time >= restart_interval))
+    entry = add_entry(channel_name, now);
+  if (entry != nullptr) entry->last_request_time = now;
+  return entry;
+}
+
+void StreamCatalog::set_access_rules(AccessRules rules) {
+  const std::lock_guard lock(mutex_);
+  rules_ = std::make_shared<AccessRules>(std::move(rules));
+}
+
+std::shared_ptr<const AccessRules> StreamCatalog::get_access_rules() const {
+  const std::lock_guard lock(mutex_);
+  return rules_;
+}
+
+std::shared_ptr<StreamCatalog::Entry> StreamCatalog::add_entry(const std::string& channel_name, Instant now) {
+  // Requests for names that are not live must not use up the limit.
+  if (entries_.size() >= max_stream_count_) {
+    std::erase_if(entries_, [this](const auto& item) {
+      if (!item.second->has_failed) return false;
+      // The packaging thread may still be inside the call in which the stream failed.
+      runtime_.post([entry = item.second] {});
+      return true;
+    });
+  }
+  if (entries_.size() >= max_stream_count_) return nullptr;
+  auto entry = std::make_shared<Entry>();
+  entry->start_time = now;
+  entry->stream = std::make_unique<HlsStream>(
+      connect_, channel_name, [this, &changed = *entry](const NamedRendition* rendition) {
+        changed.incarnation = changed.stream->get_incarnation();
+        changed.is_finished = changed.stream->is_finished();
+        changed.has_failed = changed.stream->get_error().has_value();
+        on_change_(changed, rendition != nullptr ? rendition->name : "");
+      });
+  entries_.emplace(channel_name, entry);
+  runtime_.post([entry] { entry->stream->start_packaging(); });
+  return entry;
+}
+
+void StreamCatalog::expire_entries() {
+  // These references move the streams' locking and destruction out of the catalog's lock.
+  std::vector<std::shared_ptr<Entry>> visited;
+  std::unique_lock lock(mutex_);
+  for (auto item = entries_.begin(); item != entries_.end();) {
+    const bool is_referenced = item->second.use_count() > 1;
+    const Entry& entry = *visited.emplace_back(item->second);
+    const auto previous = item == entries_.begin() ? entries_.end() : std::prev(item);
+    const bool is_duplicate = previous != entries_.end() && previous->first == item->first &&
+                              previous->second->incarnation == entry.incarnation;
+    const bool has_failed = entry.has_failed && runtime_.now() - entry.start_time >= restart_interval;
+    const bool is_unused = runtime_.now() - entry.last_request_time >= unused_stream_timeout;
+    // A failed stream has no connections, so any thread may destroy it.
+    item = has_failed || (!is_referenced && (is_duplicate || is_unused)) ? entries_.erase(item)
+                                                                         : std::next(item);
+  }
+  const std::shared_ptr<const AccessRules> rules = rules_;
+  lock.unlock();
+  for (const std::shared_ptr<Entry>& entry : visited) entry->stream->advance_time(expiry_interval, *rules);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "media/hls/hls_stream.h"
+
+namespace tracksplit {
+
+/// The HLS streams of an edge, which its HTTP threads share. A channel is packaged from its first request
+/// until nobody has asked for it for a while. Thread-safe.
+class StreamCatalog {
+ public:
+  struct Entry {
+    std::unique_ptr<HlsStream> stream;
+    /// Bit n is set while HTTP thread n has waiting requests.
+    std::atomic<uint64_t> waiting_threads = 0;
+    /// Copies of the stream's state, so that a lookup never waits for packaging.
+    std::atomic<ChannelId> incarnation = ChannelId::none;
+    std::atomic<bool> is_finished = false;
+    std::atomic<bool> has_failed = false;
+    /// Guarded by the catalog's mutex.
+    Instant start_time;
+    Instant last_request_time;
+  };
+  /// Runs on the packaging thread. `rendition_name` is empty if the whole stream has changed.
+  using ChangeHandler = std::function<void(const Entry&, const std::string& rendition_name)>;
+
+  /// `runtime` is that of the packaging thread, which must not be running yet.
+  StreamCatalog(Runtime& runtime, HlsStream::Connector connect, size_t max_stream_count,
+                ChangeHandler on_change);
+
+  /// Returns null at max_stream_count. An entry that has not failed stays current while it is referenced.
+  std::shared_ptr<Entry> get_entry(const std::string& channel_name, ChannelId incarnation, Instant now);
+  void set_access_rules(AccessRules rules);
+  std::shared_ptr<const AccessRules> get_access_rules() const;
+
+ private:
+  std::shared_ptr<Entry> add_entry(const std::string& channel_name, Instant now);
+  void expire_entries();
+
+  Runtime& runtime_;
+  const HlsStream::Connector connect_;
+  const size_t max_stream_count_;
+  const ChangeHandler on_change_;
+  mutable std::mutex mutex_;
+  /// By channel name, oldest incarnation first.
+  std::multimap<std::string, std::shared_ptr<Entry>> entries_;
+  std::shared_ptr<const AccessRules> rules_ = std::make_shared<AccessRules>();
+  PeriodicTimer expiry_timer_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,25 @@
+#include "media/hls/stream_request.h"
+
+namespace tracksplit {
+
+std::optional<WatchRequest> parse_stream_request(const HttpRequest& request) {
+  const auto get_parameter = [&](const std::string& name, std::string_view default_value = "") {
+    const auto found = request.query.find(name);
+    return found == request.query.end() ? std::string(default_value) : found->second;
+  };
+  const std::optional<uint64_t> redirect_count = parse_number(get_parameter("redirect_count", "0"));
+  if (!redirect_count || *redirect_count > UINT8_MAX) return std::nullopt;
+  WatchRequest result{.channel = request.path[1],
+                      .language = get_parameter("language"),
+                      .token = get_parameter("token"),
+                      .redirect_count = static_cast<uint8_t>(*redirect_count)};
+  if (const std::string_view token = request.get_bearer_token(); !token.empty()) result.token = token;
+  if (!request.query.contains("incarnation") && !request.query.contains("next_bundle")) return result;
+  const std::optional<uint64_t> incarnation = parse_number(get_parameter("incarnation"));
+  const std::optional<uint64_t> next_bundle = parse_number(get_parameter("next_bundle"));
+  if (!incarnation || !next_bundle) return std::nullopt;
+  result.cursor = Cursor{ChannelId{*incarnation}, *next_bundle};
+  return result;
+}
+
+}  // namespace tracksplit

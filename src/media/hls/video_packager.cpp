@@ -1,0 +1,163 @@
+#include <algorithm>
+
+#include "media/cmaf/picture_history.h"
+#include "media/cmaf/samples.h"
+#include "media/hls/packager.h"
+
+namespace tracksplit {
+namespace {
+
+/// A player's buffer covers a shorter pause between frames. In a longer one it needs samples to go on.
+constexpr Duration min_filled_pause = 500ms;
+constexpr Duration max_bridged_pause = 2 * min_filled_pause;
+/// Until then, a new viewer can wait for the next keyframe.
+constexpr Duration min_replayed_pause = 4s;
+/// Chromium drops a frame that follows another within 1 ms, and keeps showing the first.
+constexpr Duration replay_margin = 1100us;
+
+class VideoPackager final : public Packager {
+ public:
+  VideoPackager(const CmafMuxer& muxer, EarlierVideo earlier_video)
+      : muxer_(muxer),
+        state_(earlier_video == EarlierVideo::none ? State::awaiting_keyframe : State::unknown) {}
+
+  PackagedPart package_part(const PartInput& input) override {
+    PackagedPart part;
+    samples_.clear();
+    if (input.bundles.empty()) describe_start(input, part);
+    for (const Bundle& bundle : input.bundles) {
+      add_bundle(bundle);
+      if (!bundle.video.frames.empty()) part.flags |= bundle.video.frames.back().unit.flags;
+      if (&bundle == &input.bundles.front()) describe_start(input, part);
+    }
+    if (state_ == State::decodable && input.span.end - video_end_ >= min_filled_pause) hold_picture(input);
+    if (state_ == State::awaiting_keyframe && input.bundles.empty()) {
+      const Duration middle = input.span.start + (input.span.end - input.span.start) / 2;
+      add_black_frame(0, {input.span.start, middle});
+      add_black_frame(1, {middle, input.span.end});
+    }
+    part.is_independent = !samples_.empty() && samples_.front().is_keyframe;
+    if (samples_.empty()) return part;
+    part.data = Bytes::copy_from(
+        muxer_.write_fragment({.configuration = get_black_frame(0)}, samples_, input.get_sequence_number()));
+    return part;
+  }
+
+ private:
+  enum class State : uint8_t { unknown, decodable, awaiting_keyframe };
+
+  void describe_start(const PartInput& input, PackagedPart& part) const {
+    part.is_reproducible = state_ != State::unknown;
+    if (!input.starts_segment) return;
+    const std::span<const uint8_t> keyframe =
+        state_ == State::decodable ? std::span<const uint8_t>(keyframe_.payload) : get_black_frame(0);
+    part.header = Bytes::copy_from(muxer_.write_header({.configuration = keyframe}));
+    part.codec = get_video_codec_name(part.header);
+    if (const auto parameters = h264::parse_sequence_parameters(keyframe))
+      part.picture_size = parameters->picture_size;
+    part.frame_duration = keyframe_.get_duration();
+  }
+
+  void add_bundle(const Bundle& bundle) {
+    const std::optional<MediaSpan> span = get_media_span(bundle);
+    if (!span) return;
+    const std::vector<OutputUnit>& frames = bundle.video.frames;
+    if (bundle.index == 0) state_ = State::awaiting_keyframe;
+    if (!frames.empty()) video_end_ = span->end;
+    if (!frames.empty() && frames.back().unit.has_flag(unit_flags::withheld)) {
+      state_ = State::awaiting_keyframe;
+    } else if (is_random_access_point(bundle)) {
+      state_ = State::decodable;
+      keyframe_ = frames.front().unit;
+      first_shown_time_ = frames.size() > 1 ? span->start : Duration::min();
+    }
+    state_ == State::awaiting_keyframe ? add_black_frame(bundle.index, *span) : add_frames(frames, *span);
+  }
+
+  /// Continues the last picture to the end of the part.
+  void hold_picture(const PartInput& input) {
+    MediaSpan span{*sample_end_, input.span.end};
+    const Duration pause = span.start - video_end_;
+    // A lone keyframe is replayed at once, but not twice in a row, which would need another idr_pic_id.
+    const bool is_replay_due = history_.get_frames().size() == 1 ? pause > 0us : pause >= min_replayed_pause;
+    if (input.starts_segment && samples_.empty() && is_replay_due && history_.can_replay())
+      span.start = replay_history(span.start);
+    span.end = std::max(span.end, span.start + hidden_frame_duration);
+    const Bytes& frame = history_.get_repeat_frame();
+    if (frame.empty()) {
+      state_ = State::awaiting_keyframe;
+      return;
+    }
+    add_sample(frame, span).is_keyframe = false;
+  }
+
+  /// Lets a new viewer start at a still picture. Returns the end of the frames, a few milliseconds after
+  /// `start`.
+  Duration replay_history(Duration start) {
+    const std::deque<Unit>& frames = history_.get_frames();
+    Duration end = start;
+    for (const Unit& frame : frames) {
+      const Duration duration = &frame == &frames.back() ? replay_margin : hidden_frame_duration;
+      MediaSample& sample = add_sample(frame.payload, {end, end + duration});
+      end += duration;
+      sample.is_keyframe = &frame == &frames.front();
+      sample.presentation_time =
+          start + hidden_frame_duration * std::ranges::count_if(frames, [&](const Unit& other) {
+                    return get_presentation_time(other) < get_presentation_time(frame);
+                  });
+    }
+    return end;
+  }
+
+  /// A frame after a short pause is decoded where the previous one ended. Otherwise a browser would find a
+  /// hole in its buffer, and stall or skip the audio too.
+  MediaSpan advance_decode_time(MediaSpan span) {
+    const Duration previous_end = std::exchange(sample_end_, span.end).value_or(span.start);
+    const bool is_bridged = span.start - previous_end <= max_bridged_pause;
+    return {(is_bridged ? std::min(previous_end, span.start) : span.start) - reorder_delay,
+            span.end - reorder_delay};
+  }
+
+  MediaSample& add_sample(std::span<const uint8_t> data, MediaSpan span) {
+    const MediaSpan decode_span = advance_decode_time(span);
+    return samples_.emplace_back(MediaSample{.data = data,
+                                             .decode_time = decode_span.start,
+                                             .presentation_time = span.start,
+                                             .duration = decode_span.end - decode_span.start});
+  }
+
+  void add_black_frame(uint64_t index, MediaSpan span) { add_sample(get_black_frame(index), span); }
+
+  void add_frames(const std::vector<OutputUnit>& frames, MediaSpan span) {
+    if (frames.empty()) return;
+    const MediaSpan decode_span = advance_decode_time(span);
+    int64_t later_frame_count = std::ssize(frames);
+    for (const OutputUnit& frame : frames) {
+      --later_frame_count;
+      const Unit& unit = frame.unit;
+      if (unit.payload.empty()) continue;
+      history_.add_frame(unit);
+      samples_.push_back(make_video_sample(unit, later_frame_count, decode_span, first_shown_time_));
+    }
+  }
+
+  const CmafMuxer& muxer_;
+  State state_;
+  /// The source of the parameter sets.
+  Unit keyframe_;
+  PictureHistory history_;
+  /// Of the last frame of the input, and of the last sample, which may be black or repeated.
+  Duration video_end_{};
+  std::optional<Duration> sample_end_;
+  /// The start of the current fallback span. Earlier frames have been shown already, in processed form.
+  Duration first_shown_time_ = Duration::min();
+  std::vector<MediaSample> samples_;
+};
+
+}  // namespace
+
+std::unique_ptr<Packager> make_video_packager(const CmafMuxer& muxer, EarlierVideo earlier_video) {
+  return std::make_unique<VideoPackager>(muxer, earlier_video);
+}
+
+}  // namespace tracksplit

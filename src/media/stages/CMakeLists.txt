@@ -1,0 +1,81 @@
+# Each stage is a program of its own, so that no node loads a media library and no stage loads another's.
+pkg_check_modules(stage_ffmpeg REQUIRED IMPORTED_TARGET libavcodec libavutil libswresample libswscale)
+pkg_check_modules(avfilter REQUIRED IMPORTED_TARGET libavfilter)
+pkg_check_modules(pangocairo REQUIRED IMPORTED_TARGET pangocairo)
+pkg_check_modules(speexdsp REQUIRED IMPORTED_TARGET speexdsp)
+# Debian's component packages of OpenCV have no CMake or pkg-config file, and the pkg-config file of
+# PocketSphinx names a directory that does not exist.
+find_path(OPENCV_INCLUDE_DIRECTORY opencv2/imgproc.hpp PATH_SUFFIXES opencv4 REQUIRED)
+find_path(POCKETSPHINX_INCLUDE_DIRECTORY pocketsphinx.h PATH_SUFFIXES pocketsphinx REQUIRED)
+find_path(SPHINXBASE_INCLUDE_DIRECTORY sphinx_config.h PATH_SUFFIXES sphinxbase REQUIRED)
+find_program(FLATC_PROGRAM flatc REQUIRED)
+
+add_library(tracksplit_stages STATIC
+  aac_codec.cpp audio_block.cpp audio_filter_stage.cpp ffmpeg.cpp noise_suppressor.cpp stage_main.cpp
+  stage_parameters.cpp transcript.cpp)
+target_link_libraries(tracksplit_stages PUBLIC
+  tracksplit_aac tracksplit_net nlohmann_json::nlohmann_json PkgConfig::speexdsp PkgConfig::stage_ffmpeg)
+
+add_library(tracksplit_video_coding STATIC
+  analyser_stage.cpp annotation.cpp h264_decoder.cpp h264_encoder.cpp picture.cpp picture_converter.cpp
+  presentation_queue.cpp video_filter_stage.cpp)
+target_include_directories(tracksplit_video_coding SYSTEM PUBLIC ${OPENCV_INCLUDE_DIRECTORY})
+target_link_libraries(tracksplit_video_coding PUBLIC
+  tracksplit_h264 tracksplit_stages PkgConfig::avfilter opencv_core opencv_imgproc)
+
+# Google's BlazeFace model, which face_detector.cpp embeds.
+include(${PROJECT_SOURCE_DIR}/cmake/npm_package.cmake)
+set(face_model package/face_detection_full_range.tflite)
+extract_npm_package(@mediapipe/face_detection 0.4.1657300184
+  a118cde74923dc4435257fbfbb613464a0f58d115dff6314d4ff96c8aebf6419 TRACKSPLIT_FACE_MODEL_ARCHIVE ${face_model})
+set_source_files_properties(face_detector.cpp PROPERTIES
+  COMPILE_DEFINITIONS FACE_MODEL_PATH="${CMAKE_CURRENT_BINARY_DIR}/${face_model}")
+install(FILES LICENSE.blazeface DESTINATION share/doc/tracksplit)
+
+# Generated at configure time, so that clang-tidy needs no build.
+execute_process(COMMAND ${FLATC_PROGRAM} --cpp --scoped-enums -o ${CMAKE_CURRENT_BINARY_DIR}/generated
+                        ${CMAKE_CURRENT_SOURCE_DIR}/tflite_model.fbs COMMAND_ERROR_IS_FATAL ANY)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS tflite_model.fbs)
+add_library(tracksplit_face_tracker STATIC change_detector.cpp face_detector.cpp face_tracker.cpp neural_network.cpp)
+target_include_directories(tracksplit_face_tracker SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)
+target_link_libraries(tracksplit_face_tracker PUBLIC tracksplit_video_coding XNNPACK)
+
+add_library(tracksplit_video_effects STATIC blur.cpp overlay.cpp text_image.cpp)
+target_link_libraries(tracksplit_video_effects PUBLIC tracksplit_video_coding PRIVATE PkgConfig::pangocairo)
+
+add_custom_target(stage_programs)
+function(add_media_program name)
+  add_executable(${name} ${ARGN})
+  target_link_libraries(${name} PRIVATE tracksplit_stages)
+  target_link_options(${name} PRIVATE LINKER:--as-needed)
+  add_dependencies(stage_programs ${name})
+  install(TARGETS ${name})
+endfunction()
+
+function(add_stage_program kind)
+  add_media_program(tracksplit-stage-${kind} ${kind}_main.cpp ${ARGN})
+endfunction()
+
+add_media_program(tracksplit-analyser analyser_main.cpp model_process.cpp)
+target_link_libraries(tracksplit-analyser PRIVATE tracksplit_video_coding)
+
+add_stage_program(captions)
+
+add_stage_program(denoise)
+
+add_stage_program(detect_faces)
+target_link_libraries(tracksplit-stage-detect_faces PRIVATE tracksplit_face_tracker)
+
+add_stage_program(face_blur)
+target_link_libraries(tracksplit-stage-face_blur PRIVATE tracksplit_face_tracker tracksplit_video_effects)
+
+add_stage_program(render)
+target_link_libraries(tracksplit-stage-render PRIVATE tracksplit_video_effects)
+
+add_stage_program(transcribe speech_recognizer.cpp)
+target_include_directories(tracksplit-stage-transcribe SYSTEM PRIVATE
+  ${POCKETSPHINX_INCLUDE_DIRECTORY} ${SPHINXBASE_INCLUDE_DIRECTORY})
+target_link_libraries(tracksplit-stage-transcribe PRIVATE pocketsphinx sphinxbase)
+
+add_stage_program(translate speech_translator.cpp voice_over.cpp)
+target_compile_definitions(tracksplit-stage-translate PRIVATE BOOST_PROCESS_USE_STD_FS)

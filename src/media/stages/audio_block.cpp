@@ -1,0 +1,43 @@
+#include "media/stages/audio_block.h"
+
+namespace tracksplit {
+
+AVChannelLayout get_aac_channel_layout(int channel_count) {
+  AVChannelLayout layout{};
+  switch (channel_count) {
+    case 3:
+      av_channel_layout_from_mask(&layout, AV_CH_LAYOUT_SURROUND);
+      break;
+    case 5:
+      av_channel_layout_from_mask(&layout, AV_CH_LAYOUT_5POINT0_BACK);
+      break;
+    case 6:
+      av_channel_layout_from_mask(&layout, AV_CH_LAYOUT_5POINT1_BACK);
+      break;
+    default:
+      av_channel_layout_default(&layout, channel_count);
+  }
+  return layout;
+}
+
+int Resampler::convert_samples(SampleFormat input_format, const uint8_t* const* input, int input_count,
+                               SampleFormat output_format, uint8_t** output, int output_capacity) {
+  if (context_ == nullptr || input_format != input_format_ || output_format != output_format_) {
+    AVChannelLayout input_layout = get_aac_channel_layout(input_format.channel_count);
+    AVChannelLayout output_layout = get_aac_channel_layout(output_format.channel_count);
+    SwrContext* context = nullptr;
+    check_ffmpeg_call(
+        swr_alloc_set_opts2(&context, &output_layout, output_format.encoding, output_format.sample_rate,
+                            &input_layout, input_format.encoding, input_format.sample_rate, 0, nullptr),
+        "configure the resampler");
+    context_.reset(context);
+    check_ffmpeg_call(swr_init(context), "start the resampler");
+    input_format_ = input_format;
+    output_format_ = output_format;
+  }
+  return check_ffmpeg_call(
+      swr_convert(context_.get(), output, output_capacity, const_cast<const uint8_t**>(input), input_count),
+      "resample");
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "media/stages/ffmpeg.h"
+
+namespace tracksplit {
+
+inline constexpr int samples_per_packet = 1024;
+
+/// The decoded samples of one AAC-LC packet, from -1 to 1.
+struct AudioBlock {
+  int sample_rate = 0;
+  std::vector<std::array<float, samples_per_packet>> channels;
+};
+
+struct SampleFormat {
+  AVSampleFormat encoding = AV_SAMPLE_FMT_NONE;
+  int sample_rate = 0;
+  int channel_count = 0;
+
+  bool operator==(const SampleFormat&) const = default;
+};
+
+/// Returns the layout that an AAC channel configuration of `channel_count` channels has.
+AVChannelLayout get_aac_channel_layout(int channel_count);
+
+/// Converts a stream of samples. It starts over whenever a format changes.
+class Resampler {
+ public:
+  /// Returns the number of samples per channel that it has written to `output`, at most `output_capacity`.
+  int convert_samples(SampleFormat input_format, const uint8_t* const* input, int input_count,
+                      SampleFormat output_format, uint8_t** output, int output_capacity);
+
+ private:
+  FfmpegPointer<SwrContext> context_;
+  SampleFormat input_format_;
+  SampleFormat output_format_;
+};
+
+}  // namespace tracksplit

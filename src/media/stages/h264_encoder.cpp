@@ -1,0 +1,89 @@
+#include "media/stages/h264_encoder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace tracksplit {
+namespace {
+
+/// The default limit: 2.8 Mbit/s for 720p at 30 frames/s.
+constexpr double default_bits_per_pixel = 0.1;
+/// Headers would take most of that limit for a tiny picture.
+constexpr double min_default_bit_rate = 100e3;
+/// 1080p at 30 frames/s: under half of what one core encodes, which leaves room for catching up.
+constexpr double pixels_per_second_per_thread = 63e6;
+constexpr int max_thread_count = 16;
+/// Fewer frames get the same default bitrate, because slides need far more bits per pixel than motion does.
+constexpr int min_rated_frame_rate = 30;
+/// Rate control divides the bitrate by the frame rate, so it restarts when that changes by this factor.
+constexpr double max_frame_rate_ratio = 1.15;
+constexpr int microseconds_per_second = 1'000'000;
+/// Every preset but ultrafast has CABAC, deblocking and the 8x8 transform. They give ultrafast most of
+/// superfast's quality (journal/media-stage-cost.md), and every preset the High profile.
+constexpr const char* x264_parameters =
+    "keyint=infinite:scenecut=0:stitchable=1:cabac=1:deblock=0,0:8x8dct=1";
+
+}  // namespace
+
+H264Encoder::H264Encoder(StageParameters& parameters)
+    : preset_(parameters.take_choice("preset", {"ultrafast", "superfast", "veryfast", "faster", "fast",
+                                                "medium", "slow", "slower", "veryslow", "placebo"})),
+      max_kbps_(parameters.take_integer("max_kbps", 0, 0, 100'000)),
+      thread_count_(parameters.take_integer("encoder_thread_count", 0, 0, max_thread_count)) {}
+
+void H264Encoder::encode_picture(const AVFrame& picture, int frame_rate,
+                                 const std::function<void(const AVPacket&)>& on_packet) {
+  const bool has_new_frame_rate =
+      picture.pict_type == AV_PICTURE_TYPE_I &&
+      std::max(frame_rate, frame_rate_) > max_frame_rate_ratio * std::min(frame_rate, frame_rate_);
+  if (describe_picture(picture) != description_ || has_new_frame_rate) {
+    description_ = describe_picture(picture);
+    frame_rate_ = frame_rate;
+    encoder_ = open_encoder("libx264", [this](AVCodecContext& encoder) { configure_encoder(encoder); });
+  }
+  int packet_count = 0;
+  encode_frame(*encoder_, picture, [&](const AVPacket& packet) {
+    ++packet_count;
+    on_packet(packet);
+  });
+  if (packet_count != 1) {
+    throw std::runtime_error(
+        fmt::format("the encoder returned packet_count={} for one picture", packet_count));
+  }
+}
+
+void H264Encoder::configure_encoder(AVCodecContext& encoder) const {
+  const double pixel_rate =
+      static_cast<double>(description_.size.area()) * std::max(frame_rate_, min_rated_frame_rate);
+  encoder.width = description_.size.width;
+  encoder.height = description_.size.height;
+  encoder.pix_fmt = AV_PIX_FMT_YUV420P;
+  encoder.sample_aspect_ratio = {description_.sample_shape.width, description_.sample_shape.height};
+  encoder.color_range = description_.range;
+  encoder.colorspace = description_.matrix;
+  encoder.color_primaries = description_.primaries;
+  encoder.color_trc = description_.transfer;
+  encoder.chroma_sample_location = description_.chroma_location;
+  encoder.time_base = {1, microseconds_per_second};
+  encoder.framerate = {frame_rate_, 1};
+  encoder.max_b_frames = 0;
+  // Slice threads add no delay; frame threads would.
+  encoder.thread_type = FF_THREAD_SLICE;
+  encoder.thread_count =
+      thread_count_ != 0 ? thread_count_
+                         : std::min(static_cast<int>(std::ceil(pixel_rate / pixels_per_second_per_thread)),
+                                    max_thread_count);
+  encoder.rc_max_rate =
+      max_kbps_ != 0 ? int64_t{1000} * max_kbps_
+                     : std::llround(std::max(default_bits_per_pixel * pixel_rate, min_default_bit_rate));
+  encoder.rc_buffer_size = static_cast<int>(encoder.rc_max_rate);
+  set_codec_option(encoder, "preset", preset_.c_str());
+  set_codec_option(encoder, "tune", "zerolatency");
+  set_codec_option(encoder, "crf", "21");
+  set_codec_option(encoder, "forced-idr", "1");
+  set_codec_option(encoder, "x264-params", x264_parameters);
+}
+
+}  // namespace tracksplit

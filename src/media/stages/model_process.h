@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "base/net/socket.h"
+
+namespace tracksplit {
+
+/// The connection to a model program, which reads its standard input and answers on descriptor 3. Its
+/// standard output goes to standard error, so that whatever a library prints is no answer.
+class ModelProcess {
+ public:
+  /// Forks, and returns in the child. The parent executes the null-terminated `arguments`, so the process
+  /// whose CPU time the processor measures, and which it kills, is the model. Call it before starting a
+  /// thread.
+  explicit ModelProcess(char* const* arguments);
+
+  /// These two block, and throw std::runtime_error if the model has exited.
+  void write_bytes(std::span<const uint8_t> bytes) const;
+  /// Returns a line with its newline.
+  std::string read_line();
+
+ private:
+  UniqueDescriptor socket_;
+  std::string unread_text_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,116 @@
+#include "media/stages/overlay.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "media/stages/text_image.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t max_image_file_size = 16 * 1024 * 1024;
+/// The font size and the margins are the picture's shorter side divided by this.
+constexpr int lines_per_picture = 20;
+constexpr int min_font_size = 8;
+constexpr int alpha_plane_index = 3;
+
+FfmpegPointer<AVFrame> load_png(const std::string& path) {
+  std::error_code error;
+  const size_t size = std::filesystem::file_size(path, error);
+  if (error)
+    throw std::invalid_argument(fmt::format("cannot read overlay_image={}: {}", path, error.message()));
+  if (size > max_image_file_size) {
+    throw std::invalid_argument(fmt::format("overlay_image={} exceeds {} bytes", path, max_image_file_size));
+  }
+  std::ifstream file(path, std::ios::binary);
+  const std::vector<uint8_t> content(std::istreambuf_iterator<char>(file), {});
+  FfmpegPointer<AVFrame> image;
+  decode_packet(*open_decoder("png"), content, 0,
+                [&](FfmpegPointer<AVFrame> frame) { image = std::move(frame); });
+  if (image == nullptr)
+    throw std::invalid_argument(fmt::format("overlay_image={} is not a readable PNG file", path));
+  return image;
+}
+
+/// Returns the displayed width of a sample whose height is 1. The limits bound the size of an overlay.
+double get_sample_width(const PictureDescription& description) {
+  return description.sample_shape.empty() ? 1 : std::clamp(description.sample_shape.aspectRatio(), 0.25, 4.0);
+}
+
+/// Returns `source`, which has square pixels and the full range, as YUVA420P in the terms of `target`.
+FfmpegPointer<AVFrame> convert_image(const AVFrame& source, const PictureDescription& target) {
+  const int width = std::max(cvRound(source.width / get_sample_width(target)), 1);
+  auto image = allocate_picture(AV_PIX_FMT_YUVA420P, width, source.height);
+  const FfmpegPointer<SwsContext> scaler(
+      sws_getContext(source.width, source.height, static_cast<AVPixelFormat>(source.format), width,
+                     source.height, AV_PIX_FMT_YUVA420P, SWS_BILINEAR, nullptr, nullptr, nullptr));
+  if (scaler == nullptr)
+    throw std::runtime_error(fmt::format("cannot convert pixel_format={}", source.format));
+  const int* const matrix = target.get_matrix_coefficients();
+  constexpr int unity_gain = 1 << 16;
+  sws_setColorspaceDetails(scaler.get(), matrix, 1, matrix, target.range == AVCOL_RANGE_JPEG ? 1 : 0, 0,
+                           unity_gain, unity_gain);
+  check_ffmpeg_call(
+      sws_scale(scaler.get(), source.data, source.linesize, 0, source.height, image->data, image->linesize),
+      "convert an overlay");
+  return image;
+}
+
+/// Draws the part of the YUVA420P `image` that lies within `picture`.
+void blend_image(const AVFrame& image, cv::Point origin, AVFrame& picture) {
+  const cv::Mat alpha = get_plane(image, alpha_plane_index);
+  const cv::Point chroma_origin(std::max(origin.x, 0) / 2, std::max(origin.y, 0) / 2);
+  for (int index = 0; index < color_plane_count; ++index) {
+    const int divisor = index == 0 ? 1 : 2;
+    const cv::Mat source = get_plane(image, index);
+    cv::Mat plane = get_plane(picture, index);
+    const cv::Rect area = cv::Rect(chroma_origin * (2 / divisor), source.size()) & cv::Rect({}, plane.size());
+    for (int row = 0; row < area.height; ++row) {
+      for (int column = 0; column < area.width; ++column) {
+        const int opacity = alpha.at<uint8_t>(row * divisor, column * divisor);
+        auto& sample = plane.at<uint8_t>(area.y + row, area.x + column);
+        sample = static_cast<uint8_t>((source.at<uint8_t>(row, column) * opacity + sample * (255 - opacity)) /
+                                      255);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Overlay::Overlay(StageParameters& parameters) : text_(parameters.take_text("overlay_text", "")) {
+  if (!text_.empty()) check_text("overlay_text", text_);
+  const std::string image_path = parameters.take_text("overlay_image", "");
+  if (!image_path.empty()) image_ = load_png(image_path);
+}
+
+void Overlay::draw_overlay(AVFrame& picture) {
+  if (describe_picture(picture) != description_) {
+    description_ = describe_picture(picture);
+    create_layers();
+  }
+  for (const Layer& layer : layers_) blend_image(*layer.image, layer.origin, picture);
+}
+
+void Overlay::create_layers() {
+  layers_.clear();
+  const cv::Size size = description_.size;
+  const int margin = std::max(std::min(size.width, size.height) / lines_per_picture, min_font_size);
+  if (!text_.empty()) {
+    const cv::Mat text =
+        render_text(text_, margin, cvRound((size.width - 2 * margin) * get_sample_width(description_)));
+    const auto frame = allocate_picture(AV_PIX_FMT_BGRA, text.cols, text.rows);
+    text.copyTo(cv::Mat(text.size(), text.type(), frame->data[0], frame->linesize[0]));
+    layers_.push_back(
+        {.image = convert_image(*frame, description_), .origin = {margin, size.height - margin - text.rows}});
+  }
+  if (image_ != nullptr) {
+    auto image = convert_image(*image_, description_);
+    const cv::Point origin(size.width - margin - image->width, margin);
+    layers_.push_back({.image = std::move(image), .origin = origin});
+  }
+}
+
+}  // namespace tracksplit

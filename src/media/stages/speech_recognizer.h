@@ -1,0 +1,55 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "media/stages/audio_block.h"
+#include "media/stages/stage_parameters.h"
+#include "media/stages/transcript.h"
+
+namespace tracksplit {
+
+/// Recognizes English speech with PocketSphinx. It loads its model and decodes on a thread of its own, so
+/// neither delays the results of the stage.
+class SpeechRecognizer {
+ public:
+  explicit SpeechRecognizer(StageParameters& parameters);
+
+  /// Discards the audio that has waited for the recognizer longer than `max_lag_ms`. Only audio that is far
+  /// ahead of real time blocks, and no longer than that. Throws if the recognizer has failed.
+  void add_audio(const AudioBlock& block);
+  /// Returns the oldest new transcript. An utterance has about one per second while it grows, and a final
+  /// one.
+  std::optional<Transcript> take_transcript();
+  /// Waits for the model to load, and throws if the recognizer has failed.
+  void stop_recognition();
+
+ private:
+  struct Chunk {
+    std::vector<int16_t> samples;
+    std::chrono::steady_clock::time_point deadline;
+    /// The audio before it has been discarded.
+    bool follows_gap = false;
+  };
+
+  void queue_chunk(std::vector<int16_t> samples);
+  void recognize_until_stopped(const std::stop_token& stop);
+  /// Returns nothing when `stop` is requested.
+  std::optional<Chunk> take_chunk(const std::stop_token& stop);
+
+  const std::string model_directory_;
+  const std::chrono::milliseconds max_lag_;
+  Resampler resampler_;
+  std::vector<int16_t> partial_chunk_;
+  std::mutex mutex_;
+  std::condition_variable_any change_signal_;
+  std::deque<Chunk> chunks_;
+  /// Bounded by `chunks_`, if one is taken for each block.
+  std::deque<Transcript> transcripts_;
+  std::exception_ptr error_;
+  std::jthread thread_;
+};
+
+}  // namespace tracksplit

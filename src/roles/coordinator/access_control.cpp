@@ -1,0 +1,91 @@
+#include "roles/coordinator/access_control.h"
+
+#include <fmt/format.h>
+
+#include "base/core/channel_settings.h"
+
+namespace tracksplit {
+namespace {
+
+/// Every snapshot of the directory carries the blocks.
+constexpr size_t max_block_count = 50'000;
+constexpr size_t max_credential_id_size = 128;
+
+std::string describe_block(const AccessBlock& block) {
+  return fmt::format("{} {:?}", block.kind == BlockKind::channel ? "channel" : "token or key", block.name);
+}
+
+AdminReply add_block(ClusterState& state, const AccessBlock& block) {
+  const std::set<AccessBlock>& blocks = state.get_view().get_blocks();
+  if (blocks.size() >= max_block_count && !blocks.contains(block)) {
+    return {AdminOutcome::capacity_exhausted,
+            fmt::format("{} is not blocked: the directory has max_block_count={}; allow unused ones first",
+                        describe_block(block), max_block_count)};
+  }
+  state.set_blocked(block, true);
+  const std::string message =
+      fmt::format("{} is {}, and refused until it is allowed again", describe_block(block),
+                  block.kind == BlockKind::channel ? "stopping" : "revoked");
+  state.record_event(message);
+  return {AdminOutcome::ok, message};
+}
+
+}  // namespace
+
+AdminReply stop_channel(ClusterState& state, const std::string& name) {
+  const AccessBlock block{BlockKind::channel, name};
+  if (state.get_view().find_channel_by_name(name) == nullptr &&
+      !state.get_view().get_blocks().contains(block))
+    return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
+  std::vector<ChannelEntry> incarnations;
+  for (const auto& [id, channel] : state.get_view().get_channels()) {
+    if (channel.name == name) incarnations.push_back(channel);
+  }
+  for (ChannelEntry& channel : incarnations) {
+    channel.is_stopped = true;
+    if (channel.state == ChannelState::live) channel.state = ChannelState::stopping;
+    state.put_channel(std::move(channel));
+  }
+  return add_block(state, block);
+}
+
+AdminReply revoke_credential(ClusterState& state, const std::string& id) {
+  if (id.empty() || id.size() > max_credential_id_size) {
+    return {AdminOutcome::invalid_request,
+            fmt::format("the id has {} bytes; expected 1 to {}", id.size(), max_credential_id_size)};
+  }
+  return add_block(state, {BlockKind::credential, id});
+}
+
+AdminReply lift_block(ClusterState& state, const AccessBlock& block) {
+  if (!state.get_view().get_blocks().contains(block))
+    return {AdminOutcome::not_found, describe_block(block) + " is not blocked"};
+  state.set_blocked(block, false);
+  const std::string message = describe_block(block) + " is allowed again";
+  state.record_event(message);
+  return {AdminOutcome::ok, message};
+}
+
+AdminReply adopt_channel(ClusterState& state, ChannelId id, const ChannelRequest& request) {
+  if (ChannelEntry channel = *state.get_view().find_channel(id); channel.config) {
+    ChannelConfig& config = *channel.config;
+    if (auto conflict = describe_conflict(request, config))
+      return {AdminOutcome::conflict, std::move(*conflict)};
+    config.defaults = apply_defaults(get_requested_settings(request), config.defaults);
+    config.is_created_by_operator = true;
+    config.operator_kbps = {request.rates.video.kbps, request.rates.audio.kbps};
+    state.put_channel(std::move(channel));
+  }
+  return {AdminOutcome::ok, fmt::format("the channel is live: incarnation={}", to_integer(id))};
+}
+
+void inherit_operator_settings(ChannelConfig& config, const ChannelEntry& previous) {
+  if (!previous.config || !previous.config->is_created_by_operator ||
+      describe_conflict(config.request, *previous.config))
+    return;
+  config.defaults = previous.config->defaults;
+  config.is_created_by_operator = true;
+  config.operator_kbps = previous.config->operator_kbps;
+}
+
+}  // namespace tracksplit

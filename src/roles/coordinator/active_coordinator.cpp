@@ -1,0 +1,351 @@
+#include "roles/coordinator/active_coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "adapters/directory/control_link.h"
+#include "roles/coordinator/access_control.h"
+#include "roles/coordinator/admission.h"
+#include "roles/coordinator/quorum_loss.h"
+#include "roles/coordinator/reservation_change.h"
+#include "roles/coordinator/stored_directory.h"
+
+namespace tracksplit {
+namespace {
+
+/// Keeps a transaction at about a megabyte.
+constexpr size_t max_batch_entry_count = 512;
+static_assert(max_batch_entry_count < max_transaction_write_count);
+/// One commit advances the time by at most this much. A longer stall of the event loop is an outage.
+constexpr Duration max_commit_gap = 700ms;
+/// A node that falls this far behind the directory reconnects, and gets a snapshot.
+constexpr size_t max_queued_size = 256 * 1024 * 1024;
+
+AdminReply make_creation_reply(ClusterState& state, const ChannelRequest& request,
+                               const ChannelLifecycle::OpenResult& result) {
+  const Error* error = std::get_if<Error>(&result);
+  if (error == nullptr) return adopt_channel(state, std::get<ChannelId>(result), request);
+  if (error->code == ErrorCode::unauthorized) return {AdminOutcome::conflict, error->message};
+  if (error->code == ErrorCode::invalid_request) return {AdminOutcome::invalid_request, error->message};
+  const bool is_refusal = error->code == ErrorCode::capacity_exhausted;
+  return {is_refusal ? AdminOutcome::capacity_exhausted : AdminOutcome::unavailable, error->message};
+}
+
+}  // namespace
+
+ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const ClusterPolicy& policy,
+                                     CoordinatorCounters& counters, const DirectoryUpdate& stored_snapshot)
+    : runtime_(runtime),
+      links_(links),
+      counters_(counters),
+      state_(policy, stored_snapshot),
+      registry_(state_),
+      lifecycle_(std::in_place, state_, counters),
+      mover_(state_, counters),
+      publisher_(links, stored_snapshot),
+      is_serving_(stored_snapshot.version.cluster_id != 0),
+      base_version_(stored_snapshot.version),
+      last_commit_time_(runtime.now()),
+      last_commit_observed_time_(runtime.get_observed_time()) {
+  if (!is_serving_) base_version_.cluster_id = generate_nonzero_random(runtime);
+}
+
+ActiveCoordinator::~ActiveCoordinator() { disconnect_all(); }
+
+void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& registration) {
+  const auto subscriber = publisher_.get_subscribers().find(link.get_id());
+  const bool is_subscribed = subscriber != publisher_.get_subscribers().end();
+  if (is_subscribed && subscriber->second.node != registration.node.id) {
+    throw ProtocolError("a link cannot register a second node id");
+  }
+  if (!check_version(link, registration)) return;
+  if (!is_serving_ || recovery_) return reject(link, "");
+
+  if (const NodeEntry* known = get_committed_view().find_node(registration.node.id);
+      known != nullptr && known->state == NodeState::lost) {
+    ++counters_.rejected_registration_count;
+    link.send(RedirectNode{.rejection = "it was declared lost", .is_lost = true});
+    return disconnect(link.get_id());
+  }
+
+  // The node has restarted or reconnected before its old link timed out.
+  const auto old_link = node_links_.find(registration.node.id);
+  if (!is_subscribed && old_link != node_links_.end()) disconnect(old_link->second);
+  if (auto rejection = registry_.register_node(registration.node)) return reject(link, std::move(*rejection));
+  if (is_subscribed) return;
+  node_links_[registration.node.id] = link.get_id();
+  publisher_.subscribe(link, registration);
+}
+
+bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registration) {
+  const ViewVersion seen = registration.version;
+  const ViewVersion committed = get_committed_view().get_version();
+  const bool is_same_cluster = seen.cluster_id == committed.cluster_id;
+  if (seen.cluster_id == 0 || (is_same_cluster && seen.number <= committed.number)) return true;
+
+  const bool is_store_unused = state_.get_view().get_nodes().empty() && !state_.has_changes() &&
+                               get_committed_view().get_next_channel_id() == ChannelId{1};
+  const bool can_contribute = registration.has_view && !is_processor(registration.node.role);
+  if (!recovery_ && is_serving_ && can_contribute && (is_same_cluster || is_store_unused)) {
+    // A deposed coordinator also gets here, but its time stands still, so it never completes the recovery.
+    recovery_.emplace(seen.cluster_id, state_.now());
+  }
+  if (recovery_ && recovery_->get_cluster_id() == seen.cluster_id) {
+    if (!can_contribute || recovery_->has_view_from(registration.node.id)) {
+      reject(link, "");
+    } else {
+      view_requests_[link.get_id()] = registration.node.id;
+      link.send(FetchView{seen});
+    }
+  } else if (!is_serving_) {
+    reject(link, "");
+  } else if (is_same_cluster) {
+    reject(link, fmt::format("the node has seen directory version={}, but the metadata store has version={}",
+                             seen.number, committed.number));
+  } else {
+    reject(link,
+           fmt::format("the node belongs to cluster_id={:x}, but the metadata store has cluster_id={:x}; "
+                       "to join this cluster, restart the node with an empty data directory",
+                       seen.cluster_id, committed.cluster_id));
+  }
+  return false;
+}
+
+void ActiveCoordinator::reject(Link& link, std::string rejection) {
+  if (!rejection.empty()) ++counters_.rejected_registration_count;
+  link.send(RedirectNode{.rejection = std::move(rejection)});
+  disconnect(link.get_id());
+}
+
+void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
+  const LinkId link_id = link.get_id();
+  if (frame.type == AdminRequest::type)
+    return handle_admin_request(link_id, decode<AdminRequest>(frame.body));
+  if (const auto request = view_requests_.extract(link_id)) {
+    if (recovery_ && frame.type == DirectoryUpdate::type) {
+      recovery_->add_view(request.mapped(), decode<DirectoryUpdate>(frame.body));
+    }
+    return reject(link, "");
+  }
+  const auto subscriber = publisher_.get_subscribers().find(link_id);
+  if (subscriber == publisher_.get_subscribers().end()) return;
+  const NodeId node = subscriber->second.node;
+  dispatch_frame<OpenChannel, ReportChannel, ReportLoad>(
+      frame, [&](const auto& message) { handle_message(link_id, node, message); });
+}
+
+void ActiveCoordinator::handle_link_down(LinkId link, LinkLoss loss) {
+  view_requests_.erase(link);
+  const auto subscriber = publisher_.get_subscribers().find(link);
+  if (subscriber == publisher_.get_subscribers().end()) return;
+  registry_.handle_disconnect(subscriber->second.node,
+                              loss == LinkLoss::silent ? control_link_options.silence_timeout : 0us);
+  node_links_.erase(subscriber->second.node);
+  publisher_.unsubscribe(link);
+}
+
+void ActiveCoordinator::disconnect(LinkId link) {
+  handle_link_down(link, LinkLoss::closed);
+  links_.hang_up(link);
+}
+
+void ActiveCoordinator::disconnect_all() {
+  while (!node_links_.empty()) disconnect(node_links_.begin()->second);
+  while (!view_requests_.empty()) disconnect(view_requests_.begin()->first);
+}
+
+void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChannel& message) {
+  const auto send_reply = [this, link, serial = message.serial](const ChannelLifecycle::OpenResult& result) {
+    OpenChannelReply reply{serial, result};
+    if (!try_send_reply(link, reply)) waiting_replies_.emplace_back(link, reply);
+  };
+  if (message.raised_incarnation != ChannelId::none) {
+    const auto refusal = raise_reservation(state_, message.raised_incarnation, message.request);
+    return refusal ? send_reply(*refusal) : send_reply(message.raised_incarnation);
+  }
+  update_suspicions();
+  if (auto refusal = check_quorum_loss(state_, message.lost_incarnation, !registry_.is_in_grace_period()))
+    return send_reply(*refusal);
+  lifecycle_->open_channel(message.request, message.lost_incarnation.id, node, send_reply);
+}
+
+void ActiveCoordinator::update_suspicions() {
+  for (const auto& [node, link_id] : node_links_) {
+    const Link* link = links_.find(link_id);
+    if (state_.get_view().find_node(node) != nullptr)
+      state_.get_status(node).is_suspected = link != nullptr && link->is_quiet();
+  }
+}
+
+void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel& message) {
+  const ChannelReport& report = message.report;
+  const ChannelEntry* channel = state_.get_view().find_channel(report.channel);
+  if (channel == nullptr ||
+      !(contains_node(channel->replicas, node) || contains_node(channel->retiring, node))) {
+    return;
+  }
+  if (report.orphan) return lifecycle_->handle_orphan_report(node, report);
+  ChannelStatus& status = state_.get_status(report.channel);
+  if (report.term < status.term) return;
+  status.term = report.term;
+  status.leader = node;
+  lifecycle_->handle_report(report);
+  if (state_.get_view().find_channel(report.channel) != nullptr) mover_.handle_report(node, report);
+}
+
+void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportLoad& message) {
+  registry_.handle_load(node, message.load);
+  shedder_.add_progress(node, message.load.delayed_channels);
+}
+
+bool ActiveCoordinator::try_send_reply(LinkId link_id, OpenChannelReply& reply) {
+  if (const ChannelId* id = std::get_if<ChannelId>(&reply.result)) {
+    const ChannelEntry* committed = get_committed_view().find_channel(*id);
+    const ChannelEntry* intended = state_.get_view().find_channel(*id);
+    if (committed != nullptr && intended != nullptr && committed->config != intended->config) return false;
+    if (committed == nullptr || committed->state == ChannelState::starting) {
+      if (intended != nullptr) return false;
+      reply.result = make_unavailable_error("the channel was removed while it started");
+    }
+  }
+  if (Link* link = links_.find(link_id)) link->send(reply);
+  return true;
+}
+
+void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& request) {
+  const auto send_reply = [this, link](AdminReply reply) {
+    admin_replies_.emplace_back(link, std::move(reply));
+  };
+  if (!is_serving_ || recovery_)
+    return send_reply({AdminOutcome::unavailable, "the directory is being restored"});
+  switch (request.action) {
+    case AdminAction::create_channel:
+      return lifecycle_->open_channel(request.channel, ChannelId::none, NodeId::none,
+                                      [=, this](const ChannelLifecycle::OpenResult& result) {
+                                        send_reply(make_creation_reply(state_, request.channel, result));
+                                      });
+    case AdminAction::stop_channel:
+      return send_reply(stop_channel(state_, request.name));
+    case AdminAction::end_channel:
+      return send_reply(end_channel(request.name));
+    case AdminAction::allow_channel:
+      return send_reply(lift_block(state_, {BlockKind::channel, request.name}));
+    case AdminAction::revoke_credential:
+      return send_reply(revoke_credential(state_, request.name));
+    case AdminAction::allow_credential:
+      return send_reply(lift_block(state_, {BlockKind::credential, request.name}));
+    case AdminAction::drain_node:
+    case AdminAction::remove_node:
+      return send_reply(change_node(request.action, request.name));
+  }
+  send_reply({AdminOutcome::invalid_request, fmt::format("unknown action={}", to_integer(request.action))});
+}
+
+AdminReply ActiveCoordinator::end_channel(const std::string& name) {
+  const ChannelEntry* channel = state_.get_view().find_channel_by_name(name);
+  if (channel == nullptr) return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
+  if (channel->state == ChannelState::starting)
+    return {AdminOutcome::conflict, "the channel is still starting"};
+  lifecycle_->stop_channel(channel->id, "an operator requested it");
+  return {AdminOutcome::ok, fmt::format("channel {:?} is stopping", name)};
+}
+
+AdminReply ActiveCoordinator::change_node(AdminAction action, const std::string& name) {
+  const NodeEntry* node = registry_.find_node_by_name(name);
+  if (node == nullptr) return {AdminOutcome::not_found, fmt::format("no node is named {:?}", name)};
+  if (action == AdminAction::drain_node) {
+    const auto node_link = node_links_.find(node->id);
+    Link* link = node_link == node_links_.end() ? nullptr : links_.find(node_link->second);
+    if (link == nullptr) return {AdminOutcome::conflict, fmt::format("node {:?} is not connected", name)};
+    link->send(DrainNode{});
+    return {AdminOutcome::ok, fmt::format("node {:?} is draining, and exits when its work has moved", name)};
+  }
+  if (node->state != NodeState::down) {
+    return {AdminOutcome::conflict, fmt::format("node {:?} is not down; drain or stop it first", name)};
+  }
+  registry_.retire_node(node->id, "an operator requested it");
+  return {AdminOutcome::ok, fmt::format("node {:?} is removed", name)};
+}
+
+std::vector<StoreWrite> ActiveCoordinator::take_writes() {
+  if (!has_changes()) {
+    committing_admin_replies_ = std::exchange(admin_replies_, {});
+    return {};
+  }
+  DirectoryUpdate& update = update_in_flight_.emplace(state_.take_changes(max_batch_entry_count));
+  is_complete_update_in_flight_ = !state_.has_changes();
+  if (is_complete_update_in_flight_) committing_admin_replies_ = std::exchange(admin_replies_, {});
+  // A restored directory reaches its nodes' version only with its last batch, so a crash repeats the
+  // recovery.
+  const uint64_t min_number = is_complete_update_in_flight_ ? base_version_.number : 0;
+  update.version = {base_version_.cluster_id,
+                    std::max(get_committed_view().get_version().number, min_number) + 1};
+  return encode_store_writes(update);
+}
+
+void ActiveCoordinator::handle_commit() {
+  ++counters_.commit_count;
+  if (update_in_flight_) {
+    publisher_.publish(*std::exchange(update_in_flight_, std::nullopt));
+    is_serving_ = is_serving_ || is_complete_update_in_flight_;
+    std::erase_if(waiting_replies_,
+                  [this](auto& waiting) { return try_send_reply(waiting.first, waiting.second); });
+  }
+  for (const auto& [link_id, reply] : std::exchange(committing_admin_replies_, {})) {
+    if (Link* link = links_.find(link_id)) link->send(reply);
+  }
+  advance_time();
+}
+
+void ActiveCoordinator::advance_time() {
+  const Duration gap = runtime_.now() - last_commit_time_;
+  // Bursts of commits share one pass over the nodes and channels.
+  if (gap < 100ms) return;
+  last_commit_time_ = runtime_.now();
+  const Instant observed_time = runtime_.get_observed_time();
+  const Duration stall = gap - (observed_time - std::exchange(last_commit_observed_time_, observed_time));
+  // A slow store is no outage: the nodes stay connected, so a silent one has failed and needs repair.
+  stall > max_commit_gap ? registry_.start_grace_period()
+                         : state_.advance_time(std::min(gap, max_commit_gap));
+
+  if (recovery_ && recovery_->is_complete(state_.now())) complete_recovery();
+  if (recovery_ || !is_serving_) return;
+  std::vector<LinkId> dropped_links;
+  for (const auto& [node, link_id] : node_links_) {
+    const Link* link = links_.find(link_id);
+    if (link == nullptr || link->get_queued_size() > max_queued_size) dropped_links.push_back(link_id);
+  }
+  for (const LinkId link : dropped_links) disconnect(link);
+  update_suspicions();
+  registry_.check_timeouts();
+  lifecycle_->check_timeouts(!registry_.is_in_grace_period());
+  fitness_.update_mergers();
+  mover_.plan_moves(!registry_.is_in_grace_period());
+  shed_load();
+}
+
+void ActiveCoordinator::shed_load() {
+  const LoadShedder::Actions actions = shedder_.plan_actions();
+  for (const auto& [ingest, message] : actions.moves) {
+    if (Link* link = links_.find(node_links_.at(ingest))) link->send(message);
+  }
+  for (const auto& [id, reason] : actions.ended_channels) lifecycle_->shed_channel(id, reason);
+}
+
+void ActiveCoordinator::complete_recovery() {
+  const std::optional<DirectoryUpdate> snapshot = recovery_->take_snapshot();
+  recovery_.reset();
+  registry_.start_grace_period();
+  if (!snapshot) return;
+  disconnect_all();
+  waiting_replies_.clear();
+  state_.restore(*snapshot);
+  lifecycle_.emplace(state_, counters_);
+  base_version_ = snapshot->version;
+  is_serving_ = false;
+  ++counters_.restore_count;
+  state_.record_event(
+      fmt::format("the metadata store was behind the nodes; restored version={} with channel_count={}",
+                  snapshot->version.number, snapshot->channels.size()));
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "roles/coordinator/channel_lifecycle.h"
+#include "roles/coordinator/directory_publisher.h"
+#include "roles/coordinator/directory_recovery.h"
+#include "roles/coordinator/load_shedder.h"
+#include "roles/coordinator/merger_fitness.h"
+#include "roles/coordinator/metadata_store.h"
+#include "roles/coordinator/node_registry.h"
+#include "roles/coordinator/replica_mover.h"
+
+namespace tracksplit {
+
+/// One period of leadership. It turns the nodes' messages into changes of the ClusterState, hands those to
+/// the store in batches, and publishes each batch once it is committed.
+class ActiveCoordinator {
+ public:
+  ActiveCoordinator(Runtime& runtime, LinkPool& links, const ClusterPolicy& policy,
+                    CoordinatorCounters& counters, const DirectoryUpdate& stored_snapshot);
+  /// Closes the links of all nodes, which then look for the next leader.
+  ~ActiveCoordinator();
+  ActiveCoordinator(const ActiveCoordinator&) = delete;
+  ActiveCoordinator& operator=(const ActiveCoordinator&) = delete;
+
+  void handle_registration(Link& link, const RegisterNode& registration);
+  void handle_frame(Link& link, const Frame& frame);
+  void handle_link_down(LinkId link, LinkLoss loss);
+
+  bool has_changes() const { return !recovery_ && (!is_serving_ || state_.has_changes()); }
+  std::vector<StoreWrite> take_writes();
+  void handle_commit();
+
+  /// False until the directory that this coordinator will serve is committed.
+  bool is_serving() const { return is_serving_; }
+  const ClusterState& get_state() const { return state_; }
+  const DirectoryView& get_committed_view() const { return publisher_.get_view(); }
+
+ private:
+  /// Returns false if the node has seen a directory that this coordinator's store does not hold.
+  bool check_version(Link& link, const RegisterNode& registration);
+  void reject(Link& link, std::string rejection);
+  void disconnect(LinkId link);
+  void disconnect_all();
+  void handle_message(LinkId link, NodeId node, const OpenChannel& message);
+  void handle_message(LinkId link, NodeId node, const ReportChannel& message);
+  void handle_message(LinkId link, NodeId node, const ReportLoad& message);
+  /// Returns false, and sends nothing, while the channel of `reply` is not committed as live, with its latest
+  /// reservation.
+  bool try_send_reply(LinkId link, OpenChannelReply& reply);
+  void handle_admin_request(LinkId link, const AdminRequest& request);
+  AdminReply end_channel(const std::string& name);
+  AdminReply change_node(AdminAction action, const std::string& name);
+  void advance_time();
+  void update_suspicions();
+  void shed_load();
+  void complete_recovery();
+
+  Runtime& runtime_;
+  LinkPool& links_;
+  CoordinatorCounters& counters_;
+  ClusterState state_;
+  NodeRegistry registry_;
+  std::optional<ChannelLifecycle> lifecycle_;
+  MergerFitness fitness_{state_};
+  ReplicaMover mover_;
+  LoadShedder shedder_{state_};
+  DirectoryPublisher publisher_;
+
+  bool is_serving_;
+  /// The cluster id of all updates, and the version that the update which starts the service must exceed.
+  ViewVersion base_version_;
+  std::optional<DirectoryUpdate> update_in_flight_;
+  bool is_complete_update_in_flight_ = false;
+  Instant last_commit_time_;
+  Instant last_commit_observed_time_;
+  std::map<NodeId, LinkId> node_links_;
+  std::vector<std::pair<LinkId, OpenChannelReply>> waiting_replies_;
+  /// Admin replies that wait for the next transaction, and for the one in flight.
+  std::vector<std::pair<LinkId, AdminReply>> admin_replies_;
+  std::vector<std::pair<LinkId, AdminReply>> committing_admin_replies_;
+  std::optional<DirectoryRecovery> recovery_;
+  /// The links on which a node has been asked for its view.
+  std::map<LinkId, NodeId> view_requests_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "roles/coordinator/pipeline.h"
+#include "roles/coordinator/processor_capacity.h"
+
+namespace tracksplit {
+
+/// The part of the cluster configuration that the active coordinator applies.
+struct ClusterPolicy {
+  std::vector<PipelineConfig> pipelines{make_synthetic_pipeline()};
+  Duration retention = 60s;
+  HeadroomPolicy headroom;
+  /// The replicas of a merger that has been silent for this long move to other mergers.
+  Duration repair_delay = 1500ms;
+  /// A merger that has been silent for this long is declared lost; any other node is removed.
+  Duration lost_timeout = 10min;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,228 @@
+#include "roles/coordinator/cluster_state.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tracksplit {
+namespace {
+
+/// Headers of one log record, and the bandwidth that costs a merger as much as one record per second.
+constexpr int64_t record_overhead_bytes = 48;
+constexpr int64_t weight_per_record = 20;
+/// The log outlives the retention time by up to one checkpoint interval and one segment.
+constexpr Duration truncation_lag = 10s;
+constexpr size_t max_event_count = 100;
+
+template <class Key>
+void add_count(std::map<Key, int64_t>& counts, Key key, int64_t amount) {
+  counts[key] += amount;
+  if (counts[key] == 0) counts.erase(key);
+}
+
+}  // namespace
+
+ReplicaDemand compute_replica_demand(const ChannelConfig& config) {
+  ReplicaDemand demand;
+  int64_t lane_kbps = 0;
+  for (const Source source : all_sources) {
+    const SourceRate& rate = config.request.rates[source];
+    if (!rate.is_present()) continue;
+    // The log holds each source unit, and one result of about its size per track. An analyser adds a small
+    // result per frame, and each of its lanes a copy that the leader sends.
+    int64_t copy_count = 1;
+    int64_t analyser_count = 0;
+    for (const TrackConfig& track : config.tracks) {
+      if (track.source != source) continue;
+      if (track.lane) {
+        analyser_count += track.lane->index == 0 ? 1 : 0;
+        // The leader sends each logged copy to two followers, but this one only once.
+        lane_kbps += rate.kbps / 2;
+      } else {
+        ++copy_count;
+      }
+    }
+    const int64_t record_rate = (copy_count + analyser_count) * 1s / rate.unit_interval;
+    demand.kbps += copy_count * rate.kbps + record_rate * record_overhead_bytes * 8 / 1000;
+    demand.weight += record_rate * weight_per_record;
+  }
+  demand.weight += demand.kbps;
+  demand.disk_bytes = demand.kbps * ((config.retention + truncation_lag) / 1ms) / 8;
+  demand.kbps += lane_kbps;
+  demand.weight += lane_kbps;
+  return demand;
+}
+
+ClusterState::ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snapshot)
+    : policy_(std::move(policy)),
+      next_channel_id_(committed_snapshot.next_channel_id),
+      taken_next_channel_id_(next_channel_id_) {
+  for (const NodeEntry& node : committed_snapshot.nodes) put_node(node);
+  for (ChannelEntry& channel : committed_snapshot.channels) put_channel(std::move(channel));
+  for (const AccessBlock& block : committed_snapshot.blocks) view_.set_blocked(block, true);
+  changed_nodes_.clear();
+  changed_channels_.clear();
+}
+
+bool ClusterState::is_available(NodeId node) const {
+  return get_node_state(node) == NodeState::up && get_status(node).is_connected;
+}
+
+int64_t ClusterState::count_channels(const NodeEntry& node) const {
+  if (node.role == Role::merger) return get_status(node.id).usage.live_count;
+  return node.role == Role::ingest ? get_status(node.id).load.item_count : pools_.video.track_count;
+}
+
+NodeState ClusterState::get_node_state(NodeId node) const {
+  const NodeEntry* entry = view_.find_node(node);
+  return entry == nullptr ? NodeState::lost : entry->state;
+}
+
+void ClusterState::put_node(const NodeEntry& node) {
+  node_statuses_.try_emplace(node.id,
+                             NodeStatus{.disconnect_time = now_, .repair_time = now_ + policy_.repair_delay});
+  if (view_.put_node(node)) changed_nodes_.insert(node.id);
+}
+
+void ClusterState::set_node_state(NodeId id, NodeState state) {
+  NodeEntry node = *view_.find_node(id);
+  node.state = state;
+  put_node(node);
+}
+
+void ClusterState::remove_node(NodeId id) {
+  view_.erase_node(id);
+  node_statuses_.erase(id);
+  changed_nodes_.insert(id);
+}
+
+ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<NodeId> replicas) {
+  const ChannelId id = std::exchange(next_channel_id_, ChannelId{to_integer(next_channel_id_) + 1});
+  const bool has_per_language_captions = std::ranges::any_of(config.outputs, [&](const OutputConfig& output) {
+    return output.caption_track && config.tracks[*output.caption_track].name.ends_with('.' + output.language);
+  });
+  put_channel({.id = id,
+               .name = config.request.name,
+               .placement_version = 1,
+               .replicas = std::move(replicas),
+               .config = config,
+               .timeline_start = id,
+               .is_stopped = view_.get_blocks().contains({BlockKind::channel, config.request.name}),
+               .source_language = config.source_language,
+               .has_per_language_captions = has_per_language_captions});
+  return id;
+}
+
+void ClusterState::set_channel_state(ChannelId id, ChannelState state) {
+  ChannelEntry channel = *view_.find_channel(id);
+  channel.state = state;
+  put_channel(std::move(channel));
+  get_status(id).state_time = now_;
+}
+
+void ClusterState::interrupt_channel(ChannelId id, ChannelState state) {
+  ChannelEntry channel = *view_.find_channel(id);
+  channel.is_interrupted |= channel.state == ChannelState::live;
+  put_channel(std::move(channel));
+  set_channel_state(id, state);
+}
+
+void ClusterState::set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring) {
+  ChannelEntry channel = *view_.find_channel(id);
+  channel.replicas = std::move(replicas);
+  channel.retiring = std::move(retiring);
+  ++channel.placement_version;
+  put_channel(std::move(channel));
+  get_status(id).placement_time = now_;
+}
+
+void ClusterState::remove_channel(ChannelId id) {
+  update_usage(*view_.find_channel(id), -1);
+  view_.erase_channel(id);
+  channel_statuses_.erase(id);
+  changed_channels_.insert(id);
+}
+
+void ClusterState::set_blocked(const AccessBlock& block, bool is_blocked) {
+  if (view_.set_blocked(block, is_blocked)) changed_blocks_.insert(block);
+}
+
+void ClusterState::restore(const DirectoryUpdate& snapshot) {
+  for (const AccessBlock& block : std::set(view_.get_blocks())) set_blocked(block, false);
+  for (const AccessBlock& block : snapshot.blocks) set_blocked(block, true);
+  while (!view_.get_channels().empty()) remove_channel(view_.get_channels().begin()->first);
+  while (!view_.get_nodes().empty()) remove_node(view_.get_nodes().begin()->first);
+  for (const NodeEntry& node : snapshot.nodes) put_node(node);
+  for (const ChannelEntry& channel : snapshot.channels) put_channel(channel);
+  next_channel_id_ = std::max(next_channel_id_, snapshot.next_channel_id);
+}
+
+DirectoryUpdate ClusterState::take_changes(size_t max_entry_count) {
+  DirectoryUpdate update;
+  size_t entry_count = 0;
+  for (; entry_count < max_entry_count && !changed_blocks_.empty(); ++entry_count) {
+    const AccessBlock block = changed_blocks_.extract(changed_blocks_.begin()).value();
+    (view_.get_blocks().contains(block) ? update.blocks : update.removed_blocks).push_back(block);
+  }
+  // Nodes precede channels, so that a committed channel never names a merger that is not committed.
+  for (; entry_count < max_entry_count && !changed_nodes_.empty(); ++entry_count) {
+    const NodeId id = changed_nodes_.extract(changed_nodes_.begin()).value();
+    const NodeEntry* node = view_.find_node(id);
+    node != nullptr ? update.nodes.push_back(*node) : update.removed_nodes.push_back(id);
+  }
+  for (; entry_count < max_entry_count && !changed_channels_.empty(); ++entry_count) {
+    const ChannelId id = changed_channels_.extract(changed_channels_.begin()).value();
+    const ChannelEntry* channel = view_.find_channel(id);
+    channel != nullptr ? update.channels.push_back(*channel) : update.removed_channels.push_back(id);
+  }
+  // A missing id below next_channel_id means "removed", so it must not pass a channel that is still to come.
+  const ChannelId first_pending = changed_channels_.empty() ? next_channel_id_ : *changed_channels_.begin();
+  update.next_channel_id = taken_next_channel_id_ = std::max(taken_next_channel_id_, first_pending);
+  return update;
+}
+
+void ClusterState::record_event(std::string text) {
+  spdlog::info("{}", text);
+  if (events_.size() == max_event_count) events_.pop_front();
+  events_.push_back({now_, std::move(text)});
+}
+
+void ClusterState::put_channel(ChannelEntry channel) {
+  if (const ChannelEntry* previous = view_.find_channel(channel.id)) update_usage(*previous, -1);
+  update_usage(channel, 1);
+  channel_statuses_.try_emplace(channel.id, ChannelStatus{.state_time = now_, .placement_time = now_});
+  changed_channels_.insert(channel.id);
+  view_.put_channel(std::move(channel));
+}
+
+void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
+  const bool is_running = channel.state == ChannelState::starting || channel.state == ChannelState::live;
+  ReplicaDemand demand = channel.config ? compute_replica_demand(*channel.config) : ReplicaDemand{};
+  if (!is_running) demand.kbps = demand.weight = 0;
+  // Its successor takes the space over: on a full disk, old entries expire as fast as new ones arrive.
+  if (channel.is_interrupted) demand.disk_bytes = 0;
+
+  const auto reserve_capacity = [&](NodeId merger) -> MergerUsage& {
+    MergerUsage& usage = node_statuses_[merger].usage;
+    usage.replica_count += sign;
+    usage.demand.kbps += sign * demand.kbps;
+    usage.demand.disk_bytes += sign * demand.disk_bytes;
+    return usage;
+  };
+  for (const NodeId merger : channel.retiring) reserve_capacity(merger);
+  for (const NodeId merger : channel.replicas) {
+    MergerUsage& usage = reserve_capacity(merger);
+    if (!is_running) continue;
+    (channel.state == ChannelState::live ? usage.live_count : usage.starting_count) += sign;
+    usage.demand.weight += sign * demand.weight;
+    if (merger == channel.replicas.front()) {
+      usage.leader_count += sign;
+      usage.leader_weight += sign * demand.weight;
+    }
+    for (const NodeId partner : channel.replicas) {
+      if (partner != merger) add_count(usage.partners, partner, sign);
+    }
+  }
+  if (!is_running || !channel.config) return;
+  for (const TrackConfig& track : channel.config->tracks) pools_[track.source].count_track(track, sign);
+}
+
+}  // namespace tracksplit

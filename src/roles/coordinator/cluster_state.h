@@ -1,0 +1,157 @@
+#pragma once
+
+#include <deque>
+
+#include "adapters/directory/directory_view.h"
+#include "roles/coordinator/cluster_policy.h"
+#include "roles/coordinator/load_history.h"
+
+namespace tracksplit {
+
+/// What one replica of a channel needs of its merger.
+struct ReplicaDemand {
+  int64_t kbps = 0;
+  int64_t disk_bytes = 0;
+  /// Bandwidth and record rate in one figure, for balancing.
+  int64_t weight = 0;
+};
+
+ReplicaDemand compute_replica_demand(const ChannelConfig& config);
+
+struct MergerUsage {
+  /// Retiring replicas count for capacity, but not for `demand.weight`.
+  int64_t replica_count = 0;
+  int64_t starting_count = 0;
+  int64_t live_count = 0;
+  ReplicaDemand demand;
+  int64_t leader_count = 0;
+  int64_t leader_weight = 0;
+  /// The number of channels that it shares with each other merger.
+  std::map<NodeId, int64_t> partners;
+};
+
+/// What the active coordinator knows of a node beyond its entry. It is not stored.
+struct NodeStatus {
+  bool is_connected = false;
+  /// It is connected, but has missed its last heartbeats.
+  bool is_suspected = false;
+  Instant disconnect_time;
+  /// While it is disconnected, its replicas move from this time on.
+  Instant repair_time;
+  /// Mergers: why leaderships and replicas must move elsewhere although it runs, or null.
+  const char* unfit_reason = nullptr;
+  /// When it last registered after it had been down.
+  std::optional<Instant> return_time;
+  NodeLoad load;
+  LoadHistory history;
+  MergerUsage usage;
+};
+
+/// What the active coordinator knows of a channel beyond its entry. It is not stored.
+struct ChannelStatus {
+  /// The sender and the content of the latest report.
+  NodeId leader = NodeId::none;
+  Term term = 0;
+  uint32_t settled_placement_version = 0;
+  size_t complete_voter_count = 0;
+  NodeId lagging_voter = NodeId::none;
+  Instant lagging_since;
+  Instant state_time;
+  Instant placement_time;
+  /// Until then, a leader other than the preferred one is expected to hand over.
+  Instant handover_deadline;
+};
+
+struct ClusterEvent {
+  Instant time;
+  std::string text;
+};
+
+/// The directory as the active coordinator intends it, including changes that are not committed yet, and the
+/// reservations that follow from it. Every change goes through here, so the two cannot diverge.
+class ClusterState {
+ public:
+  ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snapshot);
+
+  /// Time as the active coordinator's decisions see it: it starts at zero with the election, and stands still
+  /// while the coordinator cannot commit, so that its own outage never counts against a node or a channel.
+  Instant now() const { return now_; }
+  void advance_time(Duration duration) { now_ += duration; }
+
+  const ClusterPolicy& get_policy() const { return policy_; }
+  const DirectoryView& get_view() const { return view_; }
+  const PoolUsage& get_pool_usage(Source pool) const { return pools_[pool]; }
+  /// The node or channel must be in the view.
+  NodeStatus& get_status(NodeId node) { return node_statuses_.at(node); }
+  const NodeStatus& get_status(NodeId node) const { return node_statuses_.at(node); }
+  ChannelStatus& get_status(ChannelId channel) { return channel_statuses_.at(channel); }
+  const ChannelStatus& get_status(ChannelId channel) const { return channel_statuses_.at(channel); }
+
+  /// The node is connected, and neither draining nor lost.
+  bool is_available(NodeId node) const;
+  /// The merger is available, and has no unfit_reason.
+  bool is_fit(NodeId merger) const {
+    return is_available(merger) && get_status(merger).unfit_reason == nullptr;
+  }
+  /// The channels that cause the load of `node`; for a processor, those of its whole pool.
+  int64_t count_channels(const NodeEntry& node) const;
+  bool is_overloaded(NodeId node) const { return get_status(node).history.get_overload().is_sustained(); }
+  /// Returns the state of `node`, which counts as lost if it has no entry.
+  NodeState get_node_state(NodeId node) const;
+
+  void put_node(const NodeEntry& node);
+  void set_node_state(NodeId id, NodeState state);
+  /// A merger must hold no replica.
+  void remove_node(NodeId id);
+
+  ChannelId add_channel(const ChannelConfig& config, std::vector<NodeId> replicas);
+  /// For the fields that have no method of their own.
+  void put_channel(ChannelEntry channel);
+  void set_channel_state(ChannelId id, ChannelState state);
+  /// Like set_channel_state, but a live broadcast may continue in a later incarnation.
+  void interrupt_channel(ChannelId id, ChannelState state);
+  /// Also increases the placement version.
+  void set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring);
+  void remove_channel(ChannelId id);
+  void set_blocked(const AccessBlock& block, bool is_blocked);
+
+  /// Replaces the whole directory by `snapshot`, as uncommitted changes.
+  void restore(const DirectoryUpdate& snapshot);
+
+  bool has_changes() const {
+    return !changed_nodes_.empty() || !changed_channels_.empty() || !changed_blocks_.empty();
+  }
+  /// Returns a delta, without a version, of at most `max_entry_count` changed entries. Any prefix of these
+  /// deltas gives a valid directory.
+  DirectoryUpdate take_changes(size_t max_entry_count);
+
+  /// Logs `text` and keeps it for the status.
+  void record_event(std::string text);
+  const std::deque<ClusterEvent>& get_events() const { return events_; }
+
+  /// After an election, a node that was up has neither registered nor used up its grace period.
+  bool is_awaiting_nodes = false;
+
+ private:
+  /// Adds (`sign` 1) or releases (`sign` -1) the reservations of `channel`.
+  void update_usage(const ChannelEntry& channel, int sign);
+
+  ClusterPolicy policy_;
+  Instant now_;
+  DirectoryView view_;
+  ChannelId next_channel_id_;
+  ChannelId taken_next_channel_id_;
+  std::set<NodeId> changed_nodes_;
+  std::set<ChannelId> changed_channels_;
+  std::set<AccessBlock> changed_blocks_;
+  std::map<NodeId, NodeStatus> node_statuses_;
+  std::map<ChannelId, ChannelStatus> channel_statuses_;
+  PerSource<PoolUsage> pools_;
+  std::deque<ClusterEvent> events_;
+};
+
+inline bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {
+  return std::find(nodes.begin(), nodes.end(), node) != nodes.end();
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "adapters/directory/service.h"
+#include "base/net/runtime.h"
+#include "roles/coordinator/cluster_policy.h"
+#include "roles/coordinator/metadata_store.h"
+
+namespace tracksplit {
+
+struct CoordinatorOptions {
+  NodeOptions node;
+  ClusterPolicy policy;
+  /// The identity of the data directory, for the status.
+  NodeId node_id = NodeId::none;
+  /// Returns the JSON of the status field `store`; optional.
+  std::function<std::string()> get_store_status;
+};
+
+/// One of the coordinators. The one that holds the store's leader record admits channels, places replicas and
+/// publishes the directory; the others redirect nodes to it, and take over when it stops renewing the record.
+class Coordinator final : public Service {
+ public:
+  /// Throws std::invalid_argument for an invalid pipeline.
+  Coordinator(Runtime& runtime, MetadataStore& store, CoordinatorOptions options);
+  ~Coordinator() override;
+
+  /// Gives up the leader record, so that another coordinator takes over at once.
+  void drain(std::function<void()> on_drained) override;
+
+  /// The advertised "host:port" of the peer port.
+  const std::string& get_address() const;
+  bool is_leader() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "base/net/runtime.h"
+#include "roles/coordinator/metadata_store.h"
+
+namespace tracksplit {
+
+/// Elects the active coordinator through the store's leader record, and carries its transactions. Each one
+/// compares and rewrites the record, so it both renews the leadership and fails for a deposed coordinator.
+/// Timeouts affect only how fast a standby takes over, never safety.
+class LeaderElection {
+ public:
+  struct Handlers {
+    /// This coordinator now leads, and `entries` is everything that earlier leaders committed.
+    std::function<void(const std::vector<StoreWrite>& entries)> on_elected;
+    /// Returns the writes of the next transaction, which may be none.
+    std::function<std::vector<StoreWrite>()> take_writes;
+    /// The writes that take_writes returned last are committed.
+    std::function<void()> on_committed;
+    /// This coordinator no longer leads. The outcome of its last transaction is unknown.
+    std::function<void()> on_deposed;
+    /// A standby has read the leader record, or failed to.
+    std::function<void()> on_observed;
+  };
+
+  /// `address` identifies this coordinator, and is where the others redirect nodes.
+  LeaderElection(Runtime& runtime, MetadataStore& store, std::string address, Handlers handlers);
+
+  /// Starts a transaction in this loop iteration, or after the one in flight.
+  void request_commit();
+  /// Stops competing and clears the record if this coordinator holds it; then calls `on_resigned`.
+  void resign(std::function<void()> on_resigned);
+
+  /// The address of another coordinator that has renewed the record recently, or empty.
+  std::string get_live_leader_address() const;
+  bool is_store_reachable() const;
+
+ private:
+  /// Wraps a store handler so that it does nothing once this object is destroyed.
+  template <class Handler>
+  auto guard_handler(Handler handler);
+  void start_request();
+  void finish_request(Duration next_delay);
+  void handle_observation(const std::optional<LeaderRecord>& record);
+  void acquire();
+  void load_contents();
+  void send_transaction();
+  void handle_commit(const std::optional<LeaderRecord>& record);
+  void step_down(std::string_view reason);
+  void complete_resignation();
+  std::string make_leader_value();
+
+  Runtime& runtime_;
+  MetadataStore& store_;
+  std::string address_;
+  Handlers handlers_;
+  std::unique_ptr<Timer> timer_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+
+  bool is_leader_ = false;
+  bool is_request_in_flight_ = false;
+  bool is_commit_requested_ = false;
+  bool is_resigning_ = false;
+  std::function<void()> on_resigned_;
+  StoreTransaction transaction_;
+  LeaderRecord record_;
+  /// Observed times. `reachable_since_` is empty after a failed request.
+  Instant record_change_time_;
+  std::optional<Instant> last_answer_time_;
+  std::optional<Instant> reachable_since_;
+};
+
+}  // namespace tracksplit

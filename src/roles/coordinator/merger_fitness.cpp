@@ -1,0 +1,60 @@
+#include "roles/coordinator/merger_fitness.h"
+
+#include <fmt/format.h>
+
+#include "roles/coordinator/admission.h"
+
+namespace tracksplit {
+namespace {
+
+/// Long enough for a move to show in the load reports.
+constexpr Duration decrease_interval = 4 * load_report_interval;
+
+}  // namespace
+
+void MergerFitness::update_mergers() {
+  std::erase_if(load_limits_, [this](const auto& item) {
+    return !state_.is_available(item.first) || !state_.is_overloaded(item.first);
+  });
+  for (const auto& [id, node] : state_.get_view().get_nodes()) {
+    if (node.role != Role::merger) continue;
+    const char* reason = find_unfit_reason(id);
+    if (std::exchange(state_.get_status(id).unfit_reason, reason) == nullptr && reason != nullptr) {
+      state_.record_event(
+          fmt::format("channels leave merger {:?} if others have room: {} exhausted", node.name, reason));
+    }
+  }
+}
+
+const char* MergerFitness::find_unfit_reason(NodeId merger) {
+  const NodeStatus& status = state_.get_status(merger);
+  // A small loss of space shortens nothing, because reservations include a margin.
+  const int64_t needed_size = status.usage.demand.disk_bytes - status.usage.demand.disk_bytes / 8;
+  if (status.load.disk.capacity && std::cmp_greater(needed_size, *status.load.disk.capacity))
+    return "merger disk";
+  if (status.history.has_disk_delay())
+    return status.load.disk.is_congested ? "merger disk" : "merger disk speed";
+  return exceeds_load_limit(merger) ? overloaded_merger_resource : nullptr;
+}
+
+// If all work left, the merger would look idle and get it back.
+bool MergerFitness::exceeds_load_limit(NodeId merger) {
+  const auto has_spare_time = [this](const auto& item) {
+    const auto& [id, node] = item;
+    return node.role == Role::merger && state_.is_available(id) && !state_.is_overloaded(id) &&
+           state_.get_status(id).load.queueing_delay < max_queueing_delay / 3;
+  };
+  // A move costs both mergers time, so none starts among busy ones.
+  if (!state_.is_overloaded(merger) || std::ranges::none_of(state_.get_view().get_nodes(), has_spare_time))
+    return false;
+  const NodeStatus& status = state_.get_status(merger);
+  // Leading a channel costs about three times as much as following it.
+  const int64_t weight = status.usage.demand.weight + 2 * status.usage.leader_weight;
+  LoadLimit& limit = load_limits_.try_emplace(merger, LoadLimit{weight, state_.now()}).first->second;
+  if (state_.now() >= limit.next_decrease_time &&
+      status.history.get_overload().has_lasted(load_report_interval))
+    limit = {weight / 4 * 3, state_.now() + decrease_interval};
+  return weight > limit.weight;
+}
+
+}  // namespace tracksplit

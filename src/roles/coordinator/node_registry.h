@@ -1,0 +1,35 @@
+#pragma once
+
+#include "roles/coordinator/cluster_state.h"
+
+namespace tracksplit {
+
+/// Keeps the node entries in step with registrations, disconnections and load reports.
+class NodeRegistry {
+ public:
+  explicit NodeRegistry(ClusterState& state);
+
+  /// Returns the reason if `node` is rejected.
+  std::optional<std::string> register_node(NodeEntry node);
+  /// `silence` has passed since the node was last heard.
+  void handle_disconnect(NodeId id, Duration silence);
+  void handle_load(NodeId id, const NodeLoad& load);
+  /// Returns the node of that name that is not lost, or null.
+  const NodeEntry* find_node_by_name(const std::string& name) const;
+  /// Removes a node that is gone for good. A merger is declared lost instead, which never reverts.
+  void retire_node(NodeId id, std::string_view reason);
+
+  /// Gives every node time to reconnect, after an election or an outage of this coordinator.
+  void start_grace_period();
+  bool is_in_grace_period() const { return state_.now() < grace_end_time_; }
+  /// Marks, declares lost or removes the nodes that have been disconnected for long enough.
+  void check_timeouts();
+
+ private:
+  void remove_node(NodeId id, std::string_view reason);
+
+  ClusterState& state_;
+  Instant grace_end_time_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,80 @@
+#pragma once
+
+#include "base/core/channel_config.h"
+
+namespace tracksplit {
+
+/// One stage of a pipeline's graph.
+struct PipelineStage {
+  /// The track name; "<name>.<language>" for a stage that runs per language.
+  std::string name;
+  Source source = Source::audio;
+  /// The name of an earlier stage of the same source, or empty. An audio stage reads its results instead of
+  /// the source. A video stage reads them as annotations of the source frames, which makes that stage an
+  /// analyser.
+  std::string input;
+  /// One track per language of the channel. Required if `input` runs per language.
+  bool is_per_language = false;
+  StageConfig config;
+  /// Empty allows all. The track of any other language passes its input on, marked as untranslated.
+  std::vector<std::string> supported_languages;
+  /// Video only: added to `config.cpu_per_unit` for each million pixels of a picture.
+  Duration cpu_per_megapixel{};
+  /// Video only: the most that one track processes in real time, or zero for no limit.
+  uint32_t max_megapixels_per_second = 0;
+  /// Analysers only: the part of `cpu_per_megapixel` that is added to `config.decode_cpu_per_unit`.
+  Duration decode_cpu_per_megapixel{};
+  /// Analysers only: the cores that one lane can use, or zero for no limit.
+  uint32_t thread_count = 0;
+};
+
+struct PipelineConfig {
+  std::string name;
+  /// The first pipeline of each format is the default for requests that name none.
+  MediaFormat format = MediaFormat::synthetic;
+  /// The languages of a request that lists none.
+  std::vector<std::string> languages{"es", "fr", "de", "ja"};
+  /// One chain of video stages, and at least one audio stage.
+  std::vector<PipelineStage> stages;
+  /// The stage whose result is the audio of each output.
+  std::string audio_output = "translate";
+  /// The stage whose result is the captions of each output, or empty.
+  std::string caption_output = "captions";
+  /// The stage whose result is the audio of the output "original", or empty for no such output.
+  std::string original_output;
+  /// Labels the original output and shared captions; empty if unknown.
+  std::string source_language;
+};
+
+/// The stages of the default graph: video; denoise -> captions; denoise -> translate.<language>.
+struct DefaultStages {
+  StageConfig video;
+  StageConfig denoise;
+  StageConfig captions;
+  StageConfig translate;
+};
+
+/// The default graph, named "synthetic".
+PipelineConfig make_synthetic_pipeline(const DefaultStages& stages);
+/// The same with the default synthetic work.
+PipelineConfig make_synthetic_pipeline();
+
+/// The bundled stages for H.264 and AAC, named "media": the default graph with "transcribe" after "denoise".
+PipelineConfig make_media_pipeline();
+
+/// If the bundled translator gives `pipeline` its audio, offers the English audio that it reads as the
+/// original.
+void add_default_original_output(PipelineConfig& pipeline);
+
+/// The video stage is the bundled blur, and its fallback is withheld.
+bool blurs_faces(const PipelineConfig& pipeline);
+
+/// Throws std::invalid_argument that names the defective stage or field.
+void validate_pipeline(const PipelineConfig& pipeline);
+
+/// Builds the tracks and outputs of a channel from valid `pipelines`, with one lane for each analyser. Throws
+/// std::invalid_argument that names the field of `request` that is invalid or exceeds its limit.
+ChannelConfig expand_request(const ChannelRequest& request, const std::vector<PipelineConfig>& pipelines,
+                             Duration retention);
+
+}  // namespace tracksplit

@@ -1,0 +1,206 @@
+#include "roles/coordinator/placement.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "roles/coordinator/admission.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t min_replica_count = replication_factor - 1;
+
+/// A merger shares its channels with about this many others: enough to spread its leaderships when it fails,
+/// and few enough for replication messages to batch.
+constexpr size_t preferred_partner_count = 6;
+/// Locality wins over balance until a merger exceeds the lightest by this share plus this many channels.
+constexpr int64_t balance_slack_percent = 15;
+constexpr int64_t balance_slack_channel_count = 4;
+/// A merger receives this many replicas before the others of its zone get their turn, however light it is.
+constexpr int64_t incoming_batch_size = 4;
+/// Planned moves wait while their target receives this many replicas.
+constexpr int64_t max_planned_incoming_count = 8;
+/// About a second of copying. Further repairs go to another zone, and rebalancing brings them back.
+constexpr int64_t max_zone_incoming_count = 32;
+
+struct Candidate {
+  const NodeEntry* node;
+  const MergerUsage* usage;
+  int64_t incoming_count = 0;
+};
+
+/// Keeps the candidates for which `get_key` is smallest.
+template <class GetKey>
+void keep_minimal(std::vector<Candidate>& candidates, GetKey get_key) {
+  auto min_key = get_key(candidates.front());
+  for (const Candidate& candidate : candidates) min_key = std::min(min_key, get_key(candidate));
+  std::erase_if(candidates, [&](const Candidate& candidate) { return min_key < get_key(candidate); });
+}
+
+/// Returns the price of the partnerships that `candidate` would form with `members`: negative while the
+/// mergers have too few partners, positive once they have enough.
+int compute_partnership_cost(const ClusterState& state, const Candidate& candidate,
+                             const std::vector<NodeId>& members) {
+  int cost = 0;
+  for (const NodeId member : members) {
+    if (candidate.usage->partners.contains(member)) continue;
+    const size_t partner_count =
+        std::max(candidate.usage->partners.size(), state.get_status(member).usage.partners.size());
+    cost += partner_count < preferred_partner_count ? -1 : 2;
+  }
+  return cost;
+}
+
+/// Chooses the candidate that joins `members`: by machine and zone, then pacing, then balance within a slack,
+/// then locality.
+const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>& candidates,
+                               const std::vector<NodeId>& members, int64_t weight) {
+  keep_minimal(candidates, [&](const Candidate& candidate) {
+    return std::tuple(shares_machine(state, members, NodeId::none, *candidate.node),
+                      candidate.incoming_count / max_zone_incoming_count,
+                      count_members_in_zone(state, members, NodeId::none, candidate.node->zone),
+                      candidate.incoming_count / incoming_batch_size);
+  });
+  int64_t min_weight = std::numeric_limits<int64_t>::max();
+  for (const Candidate& candidate : candidates)
+    min_weight = std::min(min_weight, candidate.usage->demand.weight);
+  const int64_t max_weight =
+      min_weight + min_weight * balance_slack_percent / 100 + weight * balance_slack_channel_count;
+  keep_minimal(candidates, [&](const Candidate& candidate) {
+    return std::tuple(candidate.usage->demand.weight > max_weight,
+                      compute_partnership_cost(state, candidate, members), candidate.usage->demand.weight);
+  });
+  return candidates.front();
+}
+
+/// A broadcast under way matters more than retention, so it may use a disk that is only fully reserved.
+bool can_shorten_retention(const ClusterState& state, const NodeEntry& merger,
+                           std::string_view exhausted_resource) {
+  return exhausted_resource == "merger disk" && merger.max_disk_bytes == 0 &&
+         !state.is_overloaded(merger.id) && !state.get_status(merger.id).history.has_disk_delay();
+}
+
+/// With fewer machines than replicas, as in a local cluster, sharing one cannot be avoided.
+bool has_enough_machines(const ClusterState& state) {
+  std::set<std::string_view> machines;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (!node.machine.empty() && node.state != NodeState::lost) machines.insert(node.machine);
+    if (machines.size() == replication_factor) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+bool shares_machine(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                    const NodeEntry& merger) {
+  return !merger.machine.empty() && std::ranges::any_of(members, [&](NodeId member) {
+    const NodeEntry* node = state.get_view().find_node(member);
+    return member != excluded && node != nullptr && node->machine == merger.machine;
+  });
+}
+
+bool is_machine_taken(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                      const NodeEntry& merger) {
+  return shares_machine(state, members, excluded, merger) && has_enough_machines(state);
+}
+
+size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                             const std::string& zone) {
+  return std::ranges::count_if(members, [&](NodeId member) {
+    const NodeEntry* node = state.get_view().find_node(member);
+    return member != excluded && node != nullptr && node->zone == zone;
+  });
+}
+
+std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
+                                                         const ReplicaDemand& demand,
+                                                         const ChannelEntry* superseded) {
+  std::vector<Candidate> eligible;
+  std::vector<Candidate> fully_reserved;
+  size_t available_count = 0;
+  const char* exhausted_resource = nullptr;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role != Role::merger || !state.is_available(id) || state.get_status(id).is_suspected) continue;
+    ++available_count;
+    std::optional<ReplicaDemand> released;
+    if (superseded != nullptr && superseded->config && contains_node(superseded->replicas, id))
+      released = compute_replica_demand(*superseded->config);
+    if (const char* resource = find_exhausted_resource(state, node, demand, released)) {
+      exhausted_resource = resource;
+      if (superseded != nullptr && can_shorten_retention(state, node, resource))
+        fully_reserved.push_back({&node, &state.get_status(id).usage});
+    } else {
+      eligible.push_back({&node, &state.get_status(id).usage});
+    }
+  }
+  // Two disks keep the promise, so a broadcast that is under way does not wait for a third merger.
+  const size_t replica_count =
+      superseded != nullptr && available_count == min_replica_count ? min_replica_count : replication_factor;
+  if (eligible.size() < replica_count) std::ranges::copy(fully_reserved, std::back_inserter(eligible));
+  if (available_count < replica_count) {
+    return make_unavailable_error(fmt::format("a new channel needs {} mergers, and available_merger_count={}",
+                                              replica_count, available_count));
+  }
+  if (eligible.size() < replica_count) {
+    return make_capacity_refusal(
+        exhausted_resource,
+        fmt::format("{} of {} mergers can take a replica of kbps={} disk_bytes={}, and {} are needed",
+                    eligible.size(), available_count, demand.kbps, demand.disk_bytes, replica_count));
+  }
+
+  std::vector<NodeId> replicas{std::ranges::min(eligible, {}, [](const Candidate& candidate) {
+                                 return std::pair(candidate.usage->leader_weight,
+                                                  candidate.usage->demand.weight);
+                               }).node->id};
+  while (replicas.size() < replica_count) {
+    std::erase_if(eligible, [&](const Candidate& candidate) {
+      return candidate.node->id == replicas.back() ||
+             is_machine_taken(state, replicas, NodeId::none, *candidate.node);
+    });
+    if (eligible.empty()) {
+      const std::string detail =
+          fmt::format("the mergers that can take a replica are on {} machines, and {} are needed",
+                      replicas.size(), replica_count);
+      return exhausted_resource == nullptr ? make_unavailable_error(detail)
+                                           : make_capacity_refusal(exhausted_resource, detail);
+    }
+    std::vector<Candidate> candidates = eligible;
+    replicas.push_back(choose_member(state, candidates, replicas, demand.weight).node->id);
+  }
+  return replicas;
+}
+
+NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel, NodeId leaving,
+                          const IncomingCounts& incoming_counts) {
+  // A retiring merger still has the data, so restoring it copies nothing.
+  for (const NodeId merger : channel.retiring) {
+    if (state.is_fit(merger) &&
+        !is_machine_taken(state, channel.replicas, leaving, *state.get_view().find_node(merger)))
+      return merger;
+  }
+  const ReplicaDemand demand = compute_replica_demand(*channel.config);
+  std::vector<Candidate> candidates;
+  std::vector<Candidate> fully_reserved;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role != Role::merger || !state.is_available(id) || state.get_status(id).is_suspected ||
+        contains_node(channel.replicas, id) || is_machine_taken(state, channel.replicas, leaving, node))
+      continue;
+    const char* resource = find_exhausted_resource(state, node, demand);
+    if (resource != nullptr && !can_shorten_retention(state, node, resource)) continue;
+    const auto incoming = incoming_counts.find(id);
+    (resource == nullptr ? candidates : fully_reserved)
+        .push_back(
+            {&node, &state.get_status(id).usage, incoming == incoming_counts.end() ? 0 : incoming->second});
+  }
+  const bool can_wait = leaving != NodeId::none && state.get_status(leaving).is_connected;
+  if (candidates.empty() && !can_wait) candidates = std::move(fully_reserved);
+  if (candidates.empty()) return NodeId::none;
+  std::vector<NodeId> members = channel.replicas;
+  std::erase(members, leaving);
+  const Candidate& chosen = choose_member(state, candidates, members, demand.weight);
+  return can_wait && chosen.incoming_count >= max_planned_incoming_count ? NodeId::none : chosen.node->id;
+}
+
+}  // namespace tracksplit

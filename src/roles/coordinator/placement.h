@@ -1,0 +1,33 @@
+#pragma once
+
+#include "roles/coordinator/cluster_state.h"
+
+namespace tracksplit {
+
+/// Chooses the mergers of a new channel, the leader first, or returns the refusal. It may use the reservation
+/// of the live incarnation `superseded`.
+std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
+                                                         const ReplicaDemand& demand,
+                                                         const ChannelEntry* superseded = nullptr);
+
+/// For each merger, the replicas that it has been given and that do not vote yet.
+using IncomingCounts = std::map<NodeId, int64_t>;
+
+/// Chooses the merger that takes over the replica of `channel` on `leaving`. Returns none if there is no
+/// spare, or if `leaving` still runs and the right merger is busy receiving other replicas.
+NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel, NodeId leaving,
+                          const IncomingCounts& incoming_counts);
+
+/// Whether one of `members`, apart from `excluded`, is on the machine of `merger`.
+bool shares_machine(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                    const NodeEntry& merger);
+
+/// The same, unless the cluster has too few machines to avoid that.
+bool is_machine_taken(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                      const NodeEntry& merger);
+
+/// Returns how many of `members`, apart from `excluded`, are in `zone`.
+size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                             const std::string& zone);
+
+}  // namespace tracksplit

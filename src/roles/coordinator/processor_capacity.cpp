@@ -1,0 +1,168 @@
+#include "roles/coordinator/processor_capacity.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+#include "roles/coordinator/lanes.h"
+
+namespace tracksplit {
+namespace {
+
+/// The mean of a pool stays below planned_utilization_limit, so that hedges and moves find room.
+constexpr double max_pool_utilization = 0.9;
+/// A failed node's tracks bring up to a failover budget, 800 ms, of undone work to the others, which have 2 s
+/// to catch up.
+constexpr double catch_up_share = 0.4;
+/// Each lane is one more copy of the video for its merger to send, so more lanes must admit this much more.
+constexpr int64_t min_split_gain_percent = 3;
+
+int64_t scale_amount(int64_t amount, double factor) {
+  return static_cast<int64_t>(static_cast<double>(amount) * factor);
+}
+
+double to_cores(int64_t microcores) { return static_cast<double>(microcores) / 1e6; }
+
+int64_t get_room(const PoolNode& node, double utilization) {
+  return std::max<int64_t>(scale_amount(node.capacity_microcores, utilization) - node.unreserved_microcores,
+                           0);
+}
+
+/// The last amount is never counted, because nothing could take over from it.
+int64_t sum_largest(std::vector<int64_t> amounts, int64_t count) {
+  if (amounts.empty()) return 0;
+  const auto end = amounts.begin() + std::min(count, std::ssize(amounts) - 1);
+  std::ranges::partial_sort(amounts, end, std::greater());
+  return std::accumulate(amounts.begin(), end, int64_t{0});
+}
+
+}  // namespace
+
+void PoolUsage::count_track(const TrackConfig& track, int64_t count) {
+  microcores += count * static_cast<int64_t>(track.cost_microcores);
+  track_count += count;
+  track_counts_by_cost[track.cost_microcores] += count;
+  if (track_counts_by_cost[track.cost_microcores] == 0) track_counts_by_cost.erase(track.cost_microcores);
+}
+
+template <class GetAmount>
+ProcessorCapacity::Sum ProcessorCapacity::sum_nodes(GetAmount get_amount) const {
+  std::vector<int64_t> amounts;
+  std::map<std::string_view, int64_t> zones;
+  for (const PoolNode& node : nodes_) {
+    amounts.push_back(get_amount(node));
+    if (policy_.spare_zone_count != 0) zones[node.zone] += amounts.back();
+  }
+  const int64_t total = std::accumulate(amounts.begin(), amounts.end(), int64_t{0});
+  const auto zone_amounts = std::views::values(zones);
+  return {total, std::max({sum_largest(std::move(amounts), policy_.spare_node_count),
+                           sum_largest({zone_amounts.begin(), zone_amounts.end()}, policy_.spare_zone_count),
+                           scale_amount(total, policy_.fraction)})};
+}
+
+ProcessorCapacity::ProcessorCapacity(std::vector<PoolNode> nodes, const HeadroomPolicy& policy)
+    : nodes_(std::move(nodes)), policy_(policy) {
+  const auto sum_room = [&](double utilization) {
+    return sum_nodes([&](const PoolNode& node) {
+      return get_room(node, std::min(utilization, policy.max_node_utilization));
+    });
+  };
+  for (const PoolNode& node : nodes_) total_microcores_ += node.capacity_microcores;
+  const Sum room = sum_room(failover_utilization_limit);
+  placeable_microcores_ = std::min(sum_room(planned_utilization_limit).total, room.total - room.lost);
+  const Sum cores = sum_nodes([](const PoolNode& node) { return get_room(node, 1); });
+  usable_microcores_ =
+      std::clamp<int64_t>(cores.total - scale_amount(cores.lost, 1 + catch_up_share), 0,
+                          std::min(placeable_microcores_, sum_room(max_pool_utilization).total));
+  if (std::ranges::count(nodes_, 0, &PoolNode::max_track_count) == 0) {
+    const Sum tracks = sum_nodes([](const PoolNode& node) { return node.max_track_count; });
+    usable_track_count_ = tracks.total - tracks.lost;
+  }
+}
+
+int64_t ProcessorCapacity::count_slots(int64_t cost, int64_t smaller_microcores) const {
+  const double smaller_share =
+      static_cast<double>(smaller_microcores) / static_cast<double>(total_microcores_);
+  const auto sum_slots = [&](double utilization) {
+    return sum_nodes([&](const PoolNode& node) {
+      const int64_t count =
+          get_room(node, std::min(utilization, policy_.max_node_utilization) - smaller_share) / cost;
+      return node.max_track_count == 0 ? count : std::min(count, node.max_track_count);
+    });
+  };
+  const Sum slots = sum_slots(failover_utilization_limit);
+  return std::min(sum_slots(planned_utilization_limit).total, slots.total - slots.lost);
+}
+
+std::optional<ProcessorCapacity::Shortage> ProcessorCapacity::find_shortage(const PoolUsage& usage) const {
+  if (usage.microcores > usable_microcores_) {
+    const Sum unreserved = sum_nodes([](const PoolNode& node) { return node.unreserved_microcores; });
+    return Shortage{
+        .detail = fmt::format("needed_cores={:.3f} usable_cores={:.3f} measured_unreserved_cores={:.3f}",
+                              to_cores(usage.microcores), to_cores(usable_microcores_),
+                              to_cores(unreserved.total))};
+  }
+  if (usable_track_count_ && usage.track_count > *usable_track_count_)
+    return Shortage{
+        "tracks", fmt::format("needed_tracks={} usable_tracks={}", usage.track_count, *usable_track_count_)};
+
+  // A track needs its room on one node, so large tracks fit less often than the sum of cores suggests.
+  int64_t smaller_microcores = 0;
+  for (const auto& [track_cost, count] : usage.track_counts_by_cost) {
+    const auto cost = static_cast<int64_t>(track_cost);
+    // With this much room in total, some node has room for the track, however the others are placed.
+    const bool always_fits =
+        !usable_track_count_ && placeable_microcores_ - usage.microcores >= cost * (std::ssize(nodes_) - 1);
+    if (cost > 0 && !always_fits) {
+      const int64_t needed_count = std::min((usage.microcores - smaller_microcores + cost - 1) / cost,
+                                            usable_track_count_ ? usage.track_count : INT64_MAX);
+      if (const int64_t slot_count = count_slots(cost, smaller_microcores); needed_count > slot_count) {
+        return Shortage{.detail =
+                            fmt::format("the nodes fit {} tracks of track_cores={:.3f}, and {} are needed",
+                                        slot_count, to_cores(cost), needed_count)};
+      }
+    }
+    smaller_microcores += cost * count;
+  }
+  return std::nullopt;
+}
+
+int64_t ProcessorCapacity::count_channels(const ChannelConfig& config, int64_t min_count) const {
+  const auto has_room = [&](int64_t channel_count) {
+    PoolUsage usage;
+    for (const TrackConfig& track : config.tracks) {
+      if (track.source == Source::video) usage.count_track(track, channel_count);
+    }
+    return !find_shortage(usage);
+  };
+  // Far more than any directory holds, so a channel that fits this often is not split.
+  constexpr int64_t max_count = 1 << 16;
+  if (min_count > max_count || !has_room(min_count)) return 0;
+  const auto counts = std::views::iota(min_count, max_count + 1);
+  return min_count - 1 +
+         static_cast<int64_t>(std::ranges::partition_point(counts, has_room) - counts.begin());
+}
+
+ChannelConfig choose_lanes(const ChannelConfig& config, const ProcessorCapacity& video_pool) {
+  const std::vector<LaneCounts> splits = list_lane_counts(config);
+  ChannelConfig best = split_into_lanes(config, splits.front());
+  int64_t best_count = video_pool.count_channels(best, 1);
+  for (const LaneCounts& counts : splits | std::views::drop(1)) {
+    const int64_t min_count = best_count + 1 + best_count * min_split_gain_percent / 100;
+    ChannelConfig candidate = split_into_lanes(config, counts);
+    int64_t cost = 0;
+    for (const TrackConfig& track : candidate.tracks)
+      cost += track.source == Source::video ? static_cast<int64_t>(track.cost_microcores) : 0;
+    // Still more lanes only cost more.
+    if (cost * min_count > video_pool.get_usable_microcores()) break;
+    if (const int64_t count = video_pool.count_channels(candidate, min_count); count > 0) {
+      best = std::move(candidate);
+      best_count = count;
+    }
+  }
+  return best;
+}
+
+}  // namespace tracksplit

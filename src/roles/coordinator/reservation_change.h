@@ -1,0 +1,11 @@
+#pragma once
+
+#include "roles/coordinator/cluster_state.h"
+
+namespace tracksplit {
+
+/// Raises the reservation of the live channel `id` so that it also covers `request`. Returns the refusal, and
+/// changes nothing, if its processor pools or its mergers have no room for that.
+std::optional<Error> raise_reservation(ClusterState& state, ChannelId id, const ChannelRequest& request);
+
+}  // namespace tracksplit

@@ -1,0 +1,81 @@
+#include "roles/coordinator/start_pacing.h"
+
+#include "adapters/directory/control_link.h"
+#include "roles/coordinator/admission.h"
+#include "roles/coordinator/placement.h"
+
+namespace tracksplit {
+namespace {
+
+int64_t count_allowed_starts(const ClusterState& state, const NodeEntry& node) {
+  const NodeStatus& status = state.get_status(node.id);
+  return std::max<int64_t>(
+      status.history.count_allowed_starts(state.count_channels(node)) - status.usage.starting_count, 0);
+}
+
+/// Leaders choose the processors, so a pool waits only if most of its nodes do.
+NodeId find_delayed_processor(const ClusterState& state, Role role) {
+  std::vector<NodeId> delayed;
+  size_t node_count = 0;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role != role || node.state != NodeState::up) continue;
+    ++node_count;
+    if (count_allowed_starts(state, node) == 0) delayed.push_back(id);
+  }
+  return delayed.size() * 2 > node_count ? delayed.front() : NodeId::none;
+}
+
+/// Such a merger takes no replica, but it is too early to refuse a channel because of it.
+NodeId find_briefly_delayed_disk(const ClusterState& state) {
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    const LoadHistory& history = state.get_status(id).history;
+    if (history.has_disk_delay() && !history.has_sustained_disk_delay()) return id;
+  }
+  return NodeId::none;
+}
+
+}  // namespace
+
+NodeId find_unmeasured_node(const ClusterState& state, const ChannelConfig& config, NodeId ingest) {
+  if (check_ingest_capacity(state, ingest)) return NodeId::none;
+  const auto must_wait = [&](NodeId id) {
+    const NodeEntry* node = state.get_view().find_node(id);
+    return node != nullptr && state.get_status(id).is_connected && count_allowed_starts(state, *node) == 0;
+  };
+  if (must_wait(ingest)) return ingest;
+  const auto placement = choose_replicas(state, compute_replica_demand(config));
+  const auto* replicas = std::get_if<std::vector<NodeId>>(&placement);
+  if (check_processor_capacity(state, config)) return NodeId::none;
+  if (replicas == nullptr) return find_briefly_delayed_disk(state);
+  if (const auto merger = std::ranges::find_if(*replicas, must_wait); merger != replicas->end())
+    return *merger;
+  const NodeId processor = find_delayed_processor(state, Role::video_processor);
+  return processor != NodeId::none ? processor : find_delayed_processor(state, Role::audio_processor);
+}
+
+void count_start(ClusterState& state, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    if (state.get_view().find_node(node) != nullptr) state.get_status(node).history.count_start();
+  }
+}
+
+void count_processor_start(ClusterState& state) {
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (is_processor(node.role)) state.get_status(id).history.count_start();
+  }
+}
+
+const NodeEntry* find_spare_ingest(const ClusterState& state) {
+  const NodeEntry* best = nullptr;
+  int64_t best_count = 0;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role != Role::ingest || !state.is_available(id)) continue;
+    if (const int64_t count = count_allowed_starts(state, node); count > best_count) {
+      best = &node;
+      best_count = count;
+    }
+  }
+  return best;
+}
+
+}  // namespace tracksplit

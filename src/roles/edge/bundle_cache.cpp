@@ -1,0 +1,146 @@
+#include "roles/edge/bundle_cache.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/core/checksum.h"
+
+namespace tracksplit {
+namespace {
+
+/// Beyond either limit, released bundles are evicted even if new viewers then wait for the next join point.
+constexpr size_t max_byte_count = 64 * 1024 * 1024;
+constexpr size_t max_entry_count = 8192;
+constexpr size_t audio_offset = frame_header_size + sizeof(BundleIndex);
+
+Bytes withhold_pictures(const Bytes& encoded_video) {
+  auto video = decode<BundleVideo>(encoded_video);
+  for (OutputUnit& frame : video.frames) {
+    frame.unit.flags |= unit_flags::withheld;
+    frame.unit.payload = {};
+    frame.unit.checksum = compute_checksum({});
+  }
+  return encode_to_bytes(video);
+}
+
+Bytes encode_frame_prefix(BundleIndex index, const Bytes& audio, size_t video_size) {
+  const FrameHeader header{.body_size = static_cast<uint32_t>(sizeof index + audio.size() + video_size),
+                           .type = Bundle::type};
+  Bytes prefix = Bytes::allocate(audio_offset + audio.size());
+  std::memcpy(prefix.get_writable_data(), &header, frame_header_size);
+  std::memcpy(prefix.get_writable_data() + frame_header_size, &index, sizeof index);
+  std::copy_n(audio.data(), audio.size(), prefix.get_writable_data() + audio_offset);
+  return prefix;
+}
+
+}  // namespace
+
+Bytes BundleCache::Entry::get_audio(size_t output_index) const {
+  const Bytes& prefix = frame_prefixes[output_index];
+  return prefix.slice(audio_offset, prefix.size() - audio_offset);
+}
+
+BundleCache::BundleCache(BundleIndex first_index, size_t output_count)
+    : first_index_(first_index),
+      outputs_(output_count, {first_index, first_index, first_index == 0 ? 0 : no_join_point}) {}
+
+bool BundleCache::add_video(const EncodedVideoPart& part, Instant now) {
+  if (part.index < get_video_end()) return false;
+  if (part.index > get_video_end()) {
+    throw ProtocolError(fmt::format("video part index={} skips index={}", part.index, get_video_end()));
+  }
+  // The copy keeps the cache from retaining receive buffers that hold mostly other channels' data.
+  entries_.push_back({.release_time = now + part.hold_time,
+                      .is_join_point = part.is_join_point,
+                      .video = part.is_private ? withhold_pictures(part.body.bytes)
+                                               : Bytes::copy_from(part.body.bytes.as_text()),
+                      .frame_prefixes = std::vector<Bytes>(outputs_.size())});
+  byte_count_ += entries_.back().video.size();
+  for (Output& output : outputs_) {
+    // The first one counts even before its release, because there is no earlier one to start at.
+    if (part.is_join_point && output.join_point == no_join_point) output.join_point = part.index;
+  }
+  return true;
+}
+
+bool BundleCache::add_audio(const EncodedAudioPart& part) {
+  if (part.output_index >= outputs_.size()) {
+    throw ProtocolError(fmt::format("audio part output_index={} is not below output_count={}",
+                                    part.output_index, outputs_.size()));
+  }
+  Output& output = outputs_[part.output_index];
+  if (part.index < output.received_end) return false;
+  if (part.index > output.received_end || part.index >= get_video_end()) {
+    throw ProtocolError(fmt::format("audio part index={} is out of order: next_index={} video_end={}",
+                                    part.index, output.received_end, get_video_end()));
+  }
+  Entry& entry = entries_[part.index - first_index_];
+  Bytes& prefix = entry.frame_prefixes[part.output_index];
+  prefix = encode_frame_prefix(part.index, part.body.bytes, entry.video.size());
+  byte_count_ += prefix.size();
+  ++output.received_end;
+  return true;
+}
+
+bool BundleCache::release_bundles(size_t output_index, Instant now) {
+  Output& output = outputs_[output_index];
+  const BundleIndex previous_end = output.released_end;
+  for (; output.released_end < output.received_end; ++output.released_end) {
+    Entry& entry = entries_[output.released_end - first_index_];
+    if (entry.release_time > now) break;
+    entry.last_release_time = now;
+    if (entry.is_join_point) output.join_point = output.released_end;
+  }
+  return output.released_end != previous_end;
+}
+
+std::optional<Instant> BundleCache::get_next_release_time() const {
+  std::optional<Instant> result;
+  for (const Output& output : outputs_) {
+    if (output.released_end == output.received_end) continue;
+    result = std::min(result.value_or(Instant::max()), get_entry(output.released_end).release_time);
+  }
+  return result;
+}
+
+void BundleCache::evict_bundles(Instant now, Duration duration) {
+  const BundleIndex released_end = std::ranges::min(outputs_, {}, &Output::released_end).released_end;
+  const BundleIndex join_point = std::ranges::min(outputs_, {}, &Output::join_point).join_point;
+  for (; first_index_ < released_end; ++first_index_, entries_.pop_front()) {
+    const Entry& entry = entries_.front();
+    const bool is_expired = first_index_ < join_point && entry.last_release_time + duration <= now;
+    if (!is_expired && byte_count_ <= max_byte_count && entries_.size() <= max_entry_count) return;
+    byte_count_ -= entry.video.size();
+    for (const Bytes& prefix : entry.frame_prefixes) byte_count_ -= prefix.size();
+  }
+}
+
+SharedFramesPointer BundleCache::collect_frames(size_t output_index, BundleRange range) const {
+  auto frames = std::make_shared<SharedFrames>();
+  frames->slices.reserve(2 * (range.end - range.first));
+  for (BundleIndex index = range.first; index < range.end; ++index) {
+    frames->append(get_entry(index).frame_prefixes[output_index]);
+    frames->append(get_entry(index).video);
+  }
+  return frames;
+}
+
+bool BundleCache::is_untranslated(size_t output_index) const {
+  for (BundleIndex end = get_received_end(output_index); end > first_index_; --end) {
+    const auto audio = decode<BundleAudio>(get_entry(end - 1).get_audio(output_index));
+    if (!audio.packets.empty()) return audio.packets.back().unit.has_flag(unit_flags::untranslated);
+  }
+  return false;
+}
+
+BundleIndex BundleCache::get_complete_end() const {
+  return std::ranges::min(outputs_, {}, &Output::received_end).received_end;
+}
+
+std::optional<BundleIndex> BundleCache::find_join_point(size_t output_index) const {
+  const BundleIndex join_point = outputs_[output_index].join_point;
+  return join_point != no_join_point && join_point >= first_index_ ? std::optional(join_point) : std::nullopt;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <deque>
+
+#include "base/net/shared_frames.h"
+#include "protocol/stream_messages.h"
+
+namespace tracksplit {
+
+/// The bundles [first, end) of an incarnation.
+struct BundleRange {
+  BundleIndex first = 0;
+  BundleIndex end = 0;
+
+  bool contains(BundleIndex index) const { return first <= index && index < end; }
+  bool operator==(const BundleRange&) const = default;
+};
+
+/// The consecutive bundles of one subscription, encoded once for all viewers. Parts may arrive again after a
+/// resubscription; each is kept once.
+class BundleCache {
+ public:
+  struct Entry {
+    Instant release_time;
+    /// When the slowest output so far released the bundle, which is later if that output was stalled.
+    Instant last_release_time;
+    bool is_join_point = false;
+    /// An encoded BundleVideo, shared by all outputs. Private pictures have been removed.
+    Bytes video;
+    /// By output: the start of the Bundle frame, which `video` completes. Empty until the audio arrives.
+    std::vector<Bytes> frame_prefixes;
+
+    Bytes get_audio(size_t output_index) const;
+  };
+
+  BundleCache(BundleIndex first_index, size_t output_count);
+
+  /// These return false for a duplicate, and throw ProtocolError for a part that skips an index.
+  bool add_video(const EncodedVideoPart& part, Instant now);
+  bool add_audio(const EncodedAudioPart& part);
+
+  /// Releases the output's complete bundles that are due, in order. Returns whether there were any.
+  bool release_bundles(size_t output_index, Instant now);
+  std::optional<Instant> get_next_release_time() const;
+  /// Evicts bundles that all outputs released `duration` ago, but keeps each output's last join point while
+  /// the size allows.
+  void evict_bundles(Instant now, Duration duration);
+
+  BundleIndex get_first_index() const { return first_index_; }
+  BundleIndex get_video_end() const { return first_index_ + entries_.size(); }
+  BundleIndex get_received_end(size_t output_index) const { return outputs_[output_index].received_end; }
+  BundleIndex get_released_end(size_t output_index) const { return outputs_[output_index].released_end; }
+  /// The first bundle that some output lacks.
+  BundleIndex get_complete_end() const;
+  /// Where a new viewer of the output starts; empty if the cache has no join point.
+  std::optional<BundleIndex> find_join_point(size_t output_index) const;
+  /// Judges by the last cached audio packet of the output.
+  bool is_untranslated(size_t output_index) const;
+  const Entry& get_entry(BundleIndex index) const { return entries_[index - first_index_]; }
+  /// Returns the output's Bundle frames in the cached `range`, in two slices each.
+  SharedFramesPointer collect_frames(size_t output_index, BundleRange range) const;
+  size_t get_byte_count() const { return byte_count_; }
+
+ private:
+  static constexpr BundleIndex no_join_point = UINT64_MAX;
+
+  struct Output {
+    BundleIndex received_end = 0;
+    BundleIndex released_end = 0;
+    BundleIndex join_point = no_join_point;
+  };
+
+  BundleIndex first_index_;
+  std::deque<Entry> entries_;
+  std::vector<Output> outputs_;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "adapters/directory/service.h"
+#include "base/net/link_pool.h"
+#include "protocol/client_messages.h"
+#include "protocol/packager_messages.h"
+
+namespace tracksplit {
+
+/// Well below the shortest cache_duration, because held bundles wait in the cache.
+inline constexpr Duration max_write_interval = 500ms;
+/// Viewers are not told about adaptive coalescing, so it must stay well within their idle timeout.
+inline constexpr Duration adaptive_write_interval_limit = 105ms;
+/// Session timers expire on multiples of this, so that thousands of them share few wake-ups.
+inline constexpr Duration viewer_timer_resolution = 10ms;
+inline constexpr Duration viewer_heartbeat_interval = max_edge_silence - viewer_timer_resolution;
+/// A viewer's connection is given no further bundle while this much is queued.
+inline constexpr size_t max_viewer_queue_size = 256 * 1024;
+
+/// docs/edge.md explains how these act together.
+struct EdgeOptions {
+  NodeOptions node;
+  /// "host:port" for viewers; port 0 picks a free one.
+  std::string client_listen_address = "127.0.0.1:0";
+  /// The bound "host:port" at which browsers reach this edge, or empty.
+  std::string http_address;
+  /// Optional. Receives the rules at the start and after each change.
+  std::function<void(AccessRules)> on_access_change;
+  LinkOptions links;
+  uint32_t max_viewer_count = 18'000;
+  /// If nonzero, each viewer gets one write per interval instead of one per bundle. That multiplies the
+  /// viewers per core, but adds up to this much delay, so it is off by default. Set it to 350 ms where
+  /// processor time costs more than delay (journal/edge-send-path.md).
+  Duration write_interval{};
+  /// While the event loop is nearly saturated, the write interval grows up to this. Zero disables that.
+  Duration max_adaptive_write_interval = adaptive_write_interval_limit;
+  /// For viewers' sockets. BBR costs a sixth more processor time per write than CUBIC.
+  TransportOptions transport{.max_unsent_size = 128 * 1024, .congestion_control = "cubic"};
+  /// For the HTTP port. At 1% loss and a round trip of 160 ms, CUBIC carries about 1 Mbit/s
+  /// (journal/player.md).
+  TransportOptions http_transport{.max_unsent_size = transport.max_unsent_size, .congestion_control = "bbr"};
+  /// How long bundles stay cached after their release, and so how far a viewer may fall behind.
+  Duration cache_duration = 4s;
+  /// The limit on concurrent subscriptions for cursors that are older than the cache.
+  uint32_t max_replay_count = 256;
+  /// Up to this many edges, each serves any channel and subscribes to the mergers itself.
+  uint32_t max_direct_edge_count = 8;
+  /// With more edges: the children per edge in a channel's relay tree.
+  uint32_t relay_fanout = 8;
+  /// With more edges: the viewers of one channel beyond which an edge passes new ones to its children.
+  uint32_t spread_viewer_count = 2'000;
+  /// The channels that the edge packages as HLS at one time, and its HTTP connections.
+  uint32_t max_hls_stream_count = 256;
+  uint32_t max_http_connection_count = 16'000;
+  /// The time over which a draining edge sends its viewers elsewhere.
+  Duration drain_duration = 2s;
+};
+
+}  // namespace tracksplit

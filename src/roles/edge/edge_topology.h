@@ -1,0 +1,53 @@
+#pragma once
+
+#include "adapters/directory/directory.h"
+#include "roles/edge/edge_options.h"
+
+namespace tracksplit {
+
+/// Arranges the edges in one tree per channel name, from the directory alone. Rendezvous hashing ranks them;
+/// rank r has the children r * fanout + 1 to r * fanout + fanout. Viewers enter at the root and overflow to
+/// children, and bundles follow the same tree. A parent always has a higher score than its child, so edges
+/// with different directory views cannot form a cycle.
+class EdgeTopology {
+ public:
+  EdgeTopology(Runtime& runtime, const Directory& directory, const EdgeOptions& options)
+      : runtime_(runtime), directory_(directory), options_(options) {}
+
+  void handle_node_change() {
+    edges_.reset();
+    http_addresses_.reset();
+  }
+
+  /// False while there are so few edges that each subscribes to the mergers itself.
+  bool has_trees() { return get_edges().size() > options_.max_direct_edge_count; }
+  /// Rank 0 is the root, and rank 1 replaces it when it is marked down. Null if this edge has that rank or a
+  /// lower one, or if there are no trees.
+  const NodeEntry* find_ranked_edge(const std::string& channel_name, size_t rank);
+  const NodeEntry* find_parent(const std::string& channel_name);
+  /// These choose at random, and return null if there is none.
+  const NodeEntry* choose_child(const std::string& channel_name);
+  const NodeEntry* choose_other_edge();
+  /// Returns those of up to `max_count` other edges, from a random one on.
+  std::vector<std::string> choose_http_addresses(size_t max_count);
+
+ private:
+  struct Ranking {
+    std::vector<NodeId> edges;
+    /// The size of `edges` if this edge is not up in the directory.
+    size_t own_rank = 0;
+  };
+
+  /// The edges that are up, in id order.
+  const std::vector<NodeId>& get_edges();
+  Ranking rank_edges(const std::string& channel_name);
+
+  Runtime& runtime_;
+  const Directory& directory_;
+  const EdgeOptions& options_;
+  std::optional<std::vector<NodeId>> edges_;
+  /// Of the other edges that are up and serve browsers.
+  std::optional<std::vector<std::string>> http_addresses_;
+};
+
+}  // namespace tracksplit

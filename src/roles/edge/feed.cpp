@@ -1,0 +1,157 @@
+#include "roles/edge/feed.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+/// A replay feed of a high-bitrate channel ends early, at about this size.
+constexpr size_t max_replay_byte_count = 2 * 1024 * 1024;
+
+}  // namespace
+
+Feed::Feed(Runtime& runtime, ChannelId channel, std::optional<BundleRange> range)
+    : runtime_(runtime),
+      channel_(channel),
+      range_(range),
+      last_progress_time_(runtime.get_observed_time()),
+      release_timer_(runtime.create_timer([this] { release_bundles(); })) {}
+
+Subscribe Feed::make_subscription(uint64_t serial) const {
+  Subscribe subscription{.stream = {channel_, serial}};
+  if (range_) {
+    subscription.first_bundle = range_->first;
+    subscription.end_bundle = range_->end;
+  }
+  if (cache_) subscription.first_bundle = cache_->get_complete_end();
+  return subscription;
+}
+
+void Feed::handle_message(const SubscribeAccepted& accepted) {
+  const size_t output_count = accepted.languages.size();
+  if (output_count == 0 || output_count > max_output_count) {
+    throw ProtocolError(fmt::format("output_count={} is not from 1 to {}", output_count, max_output_count));
+  }
+  const BundleIndex expected_index = make_subscription(0).first_bundle.value_or(accepted.first_bundle);
+  if (accepted.first_bundle != expected_index) {
+    throw ProtocolError(
+        fmt::format("accepted first_bundle={} instead of {}", accepted.first_bundle, expected_index));
+  }
+  if (cache_) return;
+  cache_.emplace(accepted.first_bundle, output_count);
+  format_ = accepted.format;
+  languages_ = accepted.languages;
+  notify_all_readers();
+}
+
+void Feed::handle_message(const EncodedVideoPart& part) {
+  if (!cache_) throw ProtocolError("a video part precedes SubscribeAccepted");
+  if (range_ && part.index >= range_->end) return;
+  if (!cache_->add_video(part, runtime_.now())) return;
+  if (part.is_join_point) {
+    const auto video = decode<BundleVideo>(part.body.bytes);
+    if (!video.frames.empty())
+      frame_interval_ = std::max<Duration>(video.frames.back().unit.get_duration(), 1ms);
+  }
+  if (range_ && cache_->get_byte_count() > max_replay_byte_count) range_->end = part.index + 1;
+  handle_progress();
+}
+
+void Feed::handle_message(const EncodedAudioPart& part) {
+  if (!cache_) throw ProtocolError("an audio part precedes SubscribeAccepted");
+  if (range_ && part.index >= range_->end) return;
+  if (cache_->add_audio(part)) handle_progress();
+}
+
+void Feed::handle_message(const OutputEnded& ended) {
+  if (!cache_) throw ProtocolError("OutputEnded precedes SubscribeAccepted");
+  is_ended_ = true;
+  is_interrupted_ = ended.is_interrupted;
+  notify_all_readers();
+}
+
+void Feed::fail(Error error) {
+  error_ = std::move(error);
+  notify_all_readers();
+}
+
+void Feed::set_status(const FeedStatus& status) {
+  if (std::exchange(status_, status) != status) notify_all_readers();
+}
+
+void Feed::evict_bundles(Duration cache_duration) {
+  if (cache_ && !range_) cache_->evict_bundles(runtime_.now(), cache_duration);
+  if (fragments_ != nullptr) fragments_->evict_bundles();
+}
+
+SharedFramesPointer Feed::collect_frames(ViewerProtocol protocol, size_t output_index, BundleRange range,
+                                         AnnouncedFormat& announced_format) {
+  if (protocol == ViewerProtocol::native) return cache_->collect_frames(output_index, range);
+  if (fragments_ == nullptr) fragments_ = std::make_unique<FragmentCache>(*cache_, format_);
+  return fragments_->collect_frames(output_index, range, announced_format);
+}
+
+void Feed::attach_to_output(FeedReader& reader, size_t output_index) {
+  reader.unlink();
+  output_readers_[output_index].push_back(reader);
+}
+
+void Feed::attach(FeedReader& reader) {
+  reader.unlink();
+  part_readers_.push_back(reader);
+}
+
+bool Feed::has_readers() const {
+  return !part_readers_.empty() || !std::ranges::all_of(output_readers_, &ReaderList::empty);
+}
+
+uint32_t Feed::count_viewers() const {
+  uint32_t viewer_count = 0;
+  const auto add_readers = [&](const ReaderList& readers) {
+    for (const FeedReader& reader : readers) viewer_count += reader.get_viewer_count();
+  };
+  add_readers(part_readers_);
+  std::ranges::for_each(output_readers_, add_readers);
+  return viewer_count;
+}
+
+bool Feed::is_incomplete() const {
+  return !is_ended_ && !error_ && !(range_ && cache_ && cache_->get_complete_end() >= range_->end);
+}
+
+void Feed::notify_readers(ReaderList& readers) {
+  // A reader that attaches again goes to the emptied list, so none is visited twice.
+  ReaderList unvisited;
+  unvisited.swap(readers);
+  while (!unvisited.empty()) {
+    FeedReader& reader = unvisited.front();
+    unvisited.pop_front();
+    readers.push_back(reader);
+    reader.handle_feed_change();
+  }
+}
+
+void Feed::notify_all_readers() {
+  for (ReaderList& readers : output_readers_) notify_readers(readers);
+  notify_readers(part_readers_);
+}
+
+void Feed::handle_progress() {
+  last_progress_time_ = runtime_.get_observed_time();
+  // Deferred until all input of this iteration is read, so that a busy edge visits each viewer once for
+  // several bundles.
+  release_timer_->start_at(runtime_.now());
+}
+
+void Feed::release_bundles() {
+  // Relays come first, because their viewers have a further hop to go.
+  notify_readers(part_readers_);
+  for (size_t index = 0; index < languages_.size(); ++index) {
+    if (cache_->release_bundles(index, runtime_.now())) notify_readers(output_readers_[index]);
+  }
+  if (const auto time = cache_->get_next_release_time()) release_timer_->start_at(*time);
+}
+
+}  // namespace tracksplit

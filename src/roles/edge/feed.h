@@ -1,0 +1,112 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "roles/edge/fragment_cache.h"
+#include "roles/edge/viewer_protocol.h"
+
+namespace tracksplit {
+
+/// A consumer of a Feed. Destroying it detaches it.
+class FeedReader
+    : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  virtual ~FeedReader() = default;
+  /// The feed has new bundles or a new state. The reader may detach or move itself, but no other reader.
+  virtual void handle_feed_change() = 0;
+  virtual uint32_t get_viewer_count() const { return 1; }
+};
+
+/// What the directory and the links say about a feed's channel.
+struct FeedStatus {
+  /// The latest incarnation of the name, if that is a newer one.
+  ChannelId successor = ChannelId::none;
+  /// There is a successor, and the rest of this incarnation is not worth waiting for.
+  bool is_abandoned = false;
+  /// This edge cannot reach the channel's mergers, so its viewers should try another edge.
+  bool is_cut_off = false;
+  /// The same is suspected, so viewers that can hedge should do so.
+  bool may_be_cut_off = false;
+  /// The feed is incomplete, and no copy of its log remains.
+  bool is_lost = false;
+
+  bool operator==(const FeedStatus&) const = default;
+};
+
+/// One channel's output on this edge, and its readers. A live feed follows the channel from its latest join
+/// point; a replay feed holds one range of older bundles. FeedPool supplies the messages, from whichever
+/// node.
+class Feed {
+ public:
+  /// `range` is empty for a live feed.
+  Feed(Runtime& runtime, ChannelId channel, std::optional<BundleRange> range);
+
+  /// Returns the subscription that continues this feed.
+  Subscribe make_subscription(uint64_t serial) const;
+  void handle_message(const SubscribeAccepted& accepted);
+  void handle_message(const EncodedVideoPart& part);
+  void handle_message(const EncodedAudioPart& part);
+  void handle_message(const OutputEnded& ended);
+  /// Readers detach when they see the error.
+  void fail(Error error);
+  void set_status(const FeedStatus& status);
+  void evict_bundles(Duration cache_duration);
+
+  /// Notifies `reader` of the output's releases and of state changes, instead of those of its previous feed.
+  void attach_to_output(FeedReader& reader, size_t output_index);
+  /// Notifies `reader` of every part that arrives and of state changes.
+  void attach(FeedReader& reader);
+  bool has_readers() const;
+  uint32_t count_viewers() const;
+
+  /// Returns the output's messages for the released `range`. Only browsers use `announced_format`.
+  SharedFramesPointer collect_frames(ViewerProtocol protocol, size_t output_index, BundleRange range,
+                                     AnnouncedFormat& announced_format);
+
+  ChannelId get_channel() const { return channel_; }
+  const std::optional<BundleRange>& get_range() const { return range_; }
+  /// Null until a subscription has been accepted.
+  const BundleCache* get_cache() const { return cache_ ? &*cache_ : nullptr; }
+  MediaFormat get_format() const { return format_; }
+  const std::vector<std::string>& get_languages() const { return languages_; }
+  /// The duration of the last join point's frame; very long before the first.
+  Duration get_frame_interval() const { return frame_interval_; }
+  /// The cache holds the last bundle of the stream.
+  bool is_ended() const { return is_ended_; }
+  /// The stream has ended, but its broadcast may continue in a later incarnation.
+  bool is_interrupted() const { return is_interrupted_; }
+  /// The feed needs a subscription.
+  bool is_incomplete() const;
+  const std::optional<Error>& get_error() const { return error_; }
+  const FeedStatus& get_status() const { return status_; }
+  /// Observed time since the last new part, or since construction.
+  Duration get_idle_time() const { return runtime_.get_observed_time() - last_progress_time_; }
+
+ private:
+  using ReaderList = boost::intrusive::list<FeedReader, boost::intrusive::constant_time_size<false>>;
+
+  static void notify_readers(ReaderList& readers);
+  void notify_all_readers();
+  void handle_progress();
+  void release_bundles();
+
+  Runtime& runtime_;
+  ChannelId channel_;
+  std::optional<BundleRange> range_;
+  std::optional<BundleCache> cache_;
+  /// Null until a browser reads this feed.
+  std::unique_ptr<FragmentCache> fragments_;
+  MediaFormat format_ = MediaFormat::synthetic;
+  std::vector<std::string> languages_;
+  Duration frame_interval_ = max_unit_duration;
+  bool is_ended_ = false;
+  bool is_interrupted_ = false;
+  std::optional<Error> error_;
+  FeedStatus status_;
+  Instant last_progress_time_;
+  std::unique_ptr<Timer> release_timer_;
+  ReaderList part_readers_;
+  std::array<ReaderList, max_output_count> output_readers_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,356 @@
+#include "roles/edge/feed_pool.h"
+
+#include <fmt/format.h>
+
+#include "adapters/directory/control_link.h"
+#include "adapters/directory/orphans.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration maintenance_interval = 50ms;
+constexpr BundleIndex replay_bundle_count = 64;
+/// Viewers that left another edge together have nearly equal cursors, and share a feed that starts at a
+/// multiple of this.
+constexpr BundleIndex lookahead_alignment = 8;
+/// A maintenance tick that is this late means that the process was paused.
+constexpr Duration min_pause_duration = 1s;
+/// Time to close the connections that viewers left during a pause, and to discard their feeds.
+constexpr Duration pause_recovery_duration = 3 * maintenance_interval;
+/// How long after an outage a feed may still be behind.
+constexpr Duration stale_feed_duration = 1s;
+/// Longer than a client's backoff: viewers that found no other edge keep asking.
+constexpr Duration cursor_request_timeout = 1500ms;
+/// Feeds without readers are kept for this long, because viewers of a channel tend to arrive together.
+constexpr Duration unused_live_feed_timeout = 5s;
+constexpr Duration unused_replay_feed_timeout = 500ms;
+constexpr Duration unused_relay_timeout = 10s;
+constexpr Duration relay_check_interval = 2s;
+
+}  // namespace
+
+FeedPool::FeedPool(Runtime& runtime, const Directory& directory, LinkPool& links, EdgeTopology& topology,
+                   const EdgeOptions& options)
+    : runtime_(runtime),
+      directory_(directory),
+      links_(links),
+      topology_(topology),
+      options_(options),
+      leaders_(runtime, directory, links,
+               {.on_leader = [this](ChannelId channel, Link& link) { handle_leader(channel, link); },
+                .on_leader_lost = [this](ChannelId channel, Link*) { handle_leader_loss(channel); }}),
+      last_maintenance_time_(runtime.now()),
+      maintenance_timer_(runtime, maintenance_interval, [this] { maintain_feeds(); }) {}
+
+const Feed* FeedPool::find_live_feed(ChannelId channel) const {
+  const Route* route = find_live_route(channel);
+  return route != nullptr ? route->feed.get() : nullptr;
+}
+
+Feed& FeedPool::get_live_feed(const ChannelEntry& channel, bool has_cursor) {
+  Route* route = find_live_route(channel.id);
+  if (route == nullptr) return add_feed(channel, std::nullopt);
+  route->last_use_time = runtime_.get_observed_time();
+  if (has_cursor) route->cursor_demand_end_time = runtime_.now() + cursor_request_timeout;
+  return *route->feed;
+}
+
+Feed* FeedPool::get_replay_feed(const ChannelEntry& channel, BundleIndex index) {
+  return find_or_add_replay_feed(channel, index, index, options_.max_replay_count);
+}
+
+Feed* FeedPool::get_lookahead_feed(const ChannelEntry& channel, BundleIndex index) {
+  return find_or_add_replay_feed(channel, index, index - index % lookahead_alignment,
+                                 options_.max_replay_count / 2);
+}
+
+Feed* FeedPool::find_or_add_replay_feed(const ChannelEntry& channel, BundleIndex index,
+                                        BundleIndex first_index, size_t max_feed_count) {
+  for (const auto& [key, route] : get_routes(channel.id)) {
+    Feed& feed = *route->feed;
+    if (!feed.get_range() || !feed.get_range()->contains(index) || feed.get_error()) continue;
+    // A subscription that starts earlier could still be refused as expired, although `index` is not.
+    if (feed.get_cache() != nullptr || feed.get_range()->first >= first_index) return &feed;
+  }
+  if (replay_feed_count_ >= max_feed_count) return nullptr;
+  ++replay_feed_count_;
+  return &add_feed(channel, BundleRange{first_index, first_index + replay_bundle_count});
+}
+
+bool FeedPool::is_recovering_from_pause() const {
+  return runtime_.now() - last_maintenance_time_ >= min_pause_duration ||
+         runtime_.get_observed_time() < pause_recovery_end_time_;
+}
+
+FeedPool::Statistics FeedPool::get_statistics() const {
+  Statistics result = counters_;
+  result.replay_feed_count = replay_feed_count_;
+  result.live_feed_count = routes_.size() - replay_feed_count_;
+  for (const auto& [key, route] : routes_) {
+    if (route->relay != NodeId::none) ++result.relayed_feed_count;
+    if (const BundleCache* cache = route->feed->get_cache())
+      result.cached_byte_count += cache->get_byte_count();
+  }
+  return result;
+}
+
+bool FeedPool::handle_frame(Link& link, const Frame& frame) {
+  return dispatch_frame<EncodedAudioPart, EncodedVideoPart, SubscribeAccepted, OutputEnded, CloseStream>(
+             frame,
+             [&]<class Message>(const Message& message) {
+               Route* route = find_route(link, message.stream);
+               if (route == nullptr) return;
+               if constexpr (std::is_same_v<Message, CloseStream>) {
+                 handle_close(*route, message.error);
+               } else {
+                 if constexpr (std::is_same_v<Message, SubscribeAccepted>) {
+                   route->relay_accept_deadline.reset();
+                   if (route->is_tracking_leader) leaders_.confirm_leader(message.stream.channel);
+                 }
+                 route->feed->handle_message(message);
+                 if (!route->feed->is_incomplete()) close_subscription(*route);
+               }
+             }) ||
+         leaders_.handle_frame(link, frame);
+}
+
+void FeedPool::handle_link_up(Link& link) {
+  if (link.get_peer_role() != Role::edge) return leaders_.handle_link_up(link);
+  for (const auto& [key, route] : routes_) {
+    if (route->relay == link.get_peer()) open_subscription(*route, link);
+    if (route->awaited_relay == link.get_peer() && route->feed->get_cache() == nullptr)
+      follow_relay(*route, link);
+  }
+}
+
+void FeedPool::handle_link_down(Link& link, LinkLoss loss) {
+  if (link.get_peer_role() != Role::edge) return leaders_.handle_link_down(link, loss);
+  handle_link_quiet(link);
+}
+
+void FeedPool::handle_link_quiet(const Link& link) {
+  for (const auto& [key, route] : routes_) {
+    if (route->relay == link.get_peer()) bypass_relay(*route);
+    if (route->is_tracking_leader) route->feed->set_status(compute_status(*route));
+  }
+}
+
+Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange> range) {
+  const Instant now = runtime_.get_observed_time();
+  auto& route = routes_[{channel.id, ++last_serial_}];
+  route = std::make_unique<Route>(Route{.feed = std::make_unique<Feed>(runtime_, channel.id, range),
+                                        .channel_name = channel.name,
+                                        .next_relay_check_time = now + relay_check_interval,
+                                        .last_use_time = now});
+  const NodeEntry* parent = range ? nullptr : topology_.find_parent(channel.name);
+  Link* parent_link = parent != nullptr ? &dial_relay(*parent) : nullptr;
+  if (parent_link != nullptr && parent_link->is_up() && !parent_link->is_quiet()) {
+    follow_relay(*route, *parent_link);
+  } else {
+    // A live parent answers one round trip before the leader does, and a dead one costs no timeout.
+    follow_leader(*route);
+    if (parent != nullptr) route->awaited_relay = parent->id;
+  }
+  return *route->feed;
+}
+
+FeedPool::Route* FeedPool::find_live_route(ChannelId channel) const {
+  for (const auto& [key, route] : get_routes(channel)) {
+    if (!route->feed->get_range() && !route->feed->get_error()) return route.get();
+  }
+  return nullptr;
+}
+
+FeedPool::Route* FeedPool::find_route(const Link& link, const StreamKey& stream) const {
+  for (const auto& [key, route] : get_routes(stream.channel)) {
+    if (route->serial == stream.serial && route->link == link.get_id()) return route.get();
+  }
+  return nullptr;
+}
+
+void FeedPool::follow_leader(Route& route) {
+  stop_following(route);
+  const ChannelId channel = route.feed->get_channel();
+  route.is_tracking_leader = true;
+  leaders_.track(channel);
+  if (Link* link = leaders_.find_leader_link(channel)) open_subscription(route, *link);
+}
+
+void FeedPool::follow_relay(Route& route, Link& link) {
+  stop_following(route);
+  route.relay = link.get_peer();
+  route.relay_accept_deadline =
+      runtime_.get_observed_time() + links_.get_timing().get_failure_timeout(link.get_jitter());
+  open_subscription(route, link);
+}
+
+void FeedPool::bypass_relay(Route& route) {
+  ++counters_.relay_failure_count;
+  route.next_relay_check_time = runtime_.get_observed_time() + relay_check_interval;
+  follow_leader(route);
+}
+
+void FeedPool::stop_following(Route& route) {
+  close_subscription(route);
+  if (std::exchange(route.is_tracking_leader, false)) leaders_.untrack(route.feed->get_channel());
+  route.relay = route.awaited_relay = NodeId::none;
+  route.relay_accept_deadline.reset();
+}
+
+Link& FeedPool::dial_relay(const NodeEntry& relay) {
+  relay_use_times_[relay.id] = runtime_.get_observed_time();
+  return links_.dial(relay.id, relay.peer_address);
+}
+
+void FeedPool::open_subscription(Route& route, Link& link) {
+  if (route.link != LinkId::none || !route.feed->is_incomplete()) return;
+  route.link = link.get_id();
+  route.serial = ++last_serial_;
+  route.reported_viewer_count = 0;
+  ++counters_.subscription_count;
+  link.send(route.feed->make_subscription(route.serial));
+}
+
+void FeedPool::close_subscription(Route& route) {
+  if (route.link == LinkId::none) return;
+  if (Link* link = links_.find(std::exchange(route.link, LinkId::none))) {
+    link->send(CloseStream{.stream = {route.feed->get_channel(), route.serial},
+                           .error = {.code = ErrorCode::unavailable, .message = "closed by the subscriber"}});
+  }
+}
+
+void FeedPool::handle_close(Route& route, const Error& error) {
+  route.link = LinkId::none;
+  if (route.relay != NodeId::none) return bypass_relay(route);
+  if (error.code == ErrorCode::cursor_expired) return route.feed->fail(error);
+  leaders_.report_unavailable(route.feed->get_channel());
+}
+
+void FeedPool::handle_leader(ChannelId channel, Link& link) {
+  for (const auto& [key, route] : get_routes(channel)) {
+    discard_feed_if_stale(*route);
+    if (route->is_tracking_leader) open_subscription(*route, link);
+  }
+}
+
+void FeedPool::handle_leader_loss(ChannelId channel) {
+  for (const auto& [key, route] : get_routes(channel)) {
+    if (route->is_tracking_leader) close_subscription(*route);
+  }
+}
+
+void FeedPool::maintain_feeds() {
+  const Instant now = runtime_.get_observed_time();
+  const bool was_paused =
+      runtime_.now() - std::exchange(last_maintenance_time_, runtime_.now()) >= min_pause_duration;
+  if (was_paused) pause_recovery_end_time_ = now + pause_recovery_duration;
+  // Readers may add feeds meanwhile, which invalidates no iterator.
+  for (auto item = routes_.begin(); item != routes_.end();) {
+    Route& route = *item->second;
+    Feed& feed = *route.feed;
+    if (!feed.get_error() && directory_.is_channel_removed(feed.get_channel()) && feed.is_incomplete()) {
+      feed.fail({.code = ErrorCode::cursor_expired,
+                 .message = fmt::format("incarnation={} has expired", to_integer(feed.get_channel()))});
+    }
+    feed.is_incomplete() ? maintain_relay(route) : stop_following(route);
+    report_audience(route);
+    feed.evict_bundles(options_.cache_duration);
+    feed.set_status(compute_status(route));
+    if (was_paused || feed.get_status().is_cut_off) {
+      route.stale_end_time = now + stale_feed_duration;
+    } else {
+      discard_feed_if_stale(route);
+    }
+    if (feed.has_readers()) route.last_use_time = now;
+    if (now - route.last_use_time <
+        (feed.get_range() ? unused_replay_feed_timeout : unused_live_feed_timeout)) {
+      ++item;
+      continue;
+    }
+    stop_following(route);
+    if (feed.get_range()) --replay_feed_count_;
+    item = routes_.erase(item);
+  }
+  std::erase_if(relay_use_times_, [&](const auto& item) {
+    if (now - item.second < unused_relay_timeout) return false;
+    if (const Link* link = links_.find_dialed(item.first)) links_.hang_up(link->get_id());
+    return true;
+  });
+}
+
+// Its viewers have moved to other edges. Catching up would read the whole outage from the leader's disk, and
+// new viewers would start at an old join point and wait for that read.
+void FeedPool::discard_feed_if_stale(Route& route) {
+  Feed& feed = *route.feed;
+  if (runtime_.get_observed_time() >= route.stale_end_time || !feed.is_incomplete() ||
+      feed.get_cache() == nullptr || feed.has_readers() || runtime_.now() < route.cursor_demand_end_time)
+    return;
+  feed.fail({.code = ErrorCode::unavailable, .message = "the feed is behind after an outage of this edge"});
+}
+
+void FeedPool::report_audience(Route& route) {
+  const Instant now = runtime_.get_observed_time();
+  if (route.feed->get_range() || now < route.next_audience_report_time) return;
+  route.next_audience_report_time = now + audience_report_interval;
+  const uint32_t viewer_count = route.feed->count_viewers();
+  Link* link = links_.find(route.link);
+  if (link != nullptr && std::exchange(route.reported_viewer_count, viewer_count) != viewer_count) {
+    link->send(ReportAudience{{route.feed->get_channel(), route.serial}, viewer_count});
+  }
+}
+
+void FeedPool::maintain_relay(Route& route) {
+  const Instant now = runtime_.get_observed_time();
+  if (route.relay != NodeId::none) relay_use_times_[route.relay] = now;
+  if (route.relay_accept_deadline && now >= *route.relay_accept_deadline) bypass_relay(route);
+  if (route.feed->get_range() || now < route.next_relay_check_time) return;
+  route.next_relay_check_time = now + relay_check_interval;
+  const NodeEntry* parent = topology_.find_parent(route.channel_name);
+  if (parent == nullptr) {
+    if (route.relay != NodeId::none) follow_leader(route);
+  } else if (parent->id != route.relay) {
+    // The current source is kept until the parent is known to be reachable.
+    if (Link& link = dial_relay(*parent); link.is_up() && !link.is_quiet()) follow_relay(route, link);
+  }
+}
+
+FeedStatus FeedPool::compute_status(Route& route) {
+  const Feed& feed = *route.feed;
+  const ChannelEntry* channel = directory_.find_channel(feed.get_channel());
+  const ChannelEntry* latest = directory_.find_channel_by_name(route.channel_name);
+  FeedStatus status;
+  if (latest != nullptr && latest->is_continuation_of(feed.get_channel())) {
+    status.successor = latest->id;
+    // An incarnation is replaced only after a longer stall, so only viewers that resume on a new feed wait.
+    status.is_abandoned =
+        feed.is_incomplete() && feed.get_idle_time() >= 2 * links_.get_timing().silence_timeout;
+  }
+  if (channel != nullptr && channel->state == ChannelState::ended && feed.is_incomplete())
+    status.is_lost = find_orphans(*channel, directory_.get_nodes()) == std::vector<NodeId>{};
+  if (!status.is_lost && route.is_tracking_leader && channel != nullptr &&
+      feed.get_idle_time() >= links_.get_timing().heartbeat_interval)
+    judge_outage(feed, status);
+  return status;
+}
+
+void FeedPool::judge_outage(const Feed& feed, FeedStatus& status) const {
+  ChannelOutage outage = leaders_.describe_outage(feed.get_channel(), feed.get_idle_time());
+  const Timing& timing = links_.get_timing();
+  // A wrong verdict disconnects a whole audience, so it waits for a slow election, or else for the
+  // coordinator to mark the failed mergers as down.
+  Duration resolution_time = 8 * timing.silence_timeout;
+  if (outage.has_failed_majority()) resolution_time += 2 * control_link_options.silence_timeout;
+  if (outage.is_partitioned()) {
+    outage.leaderless_time = outage.stall_time;
+    resolution_time /= 2;
+  }
+  // Without a coordinator the view may lack an edge that has started since, and that the viewers know.
+  status.is_cut_off = outage.is_cut_off(timing, resolution_time) &&
+                      (topology_.choose_other_edge() != nullptr || !directory_.is_coordinator_reachable());
+  // The links of a new feed may still be connecting.
+  status.may_be_cut_off =
+      (feed.get_cache() != nullptr || outage.stall_time >= timing.get_handshake_timeout()) &&
+      outage.may_be_cut_off(timing);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,129 @@
+#pragma once
+
+#include "roles/edge/viewer_admission.h"
+#include "roles/edge/write_group.h"
+
+namespace tracksplit {
+
+struct ViewerCounters {
+  uint64_t admitted_viewer_count = 0;
+  uint64_t refused_viewer_count = 0;
+  uint64_t slow_viewer_count = 0;
+  uint64_t cut_off_viewer_count = 0;
+  uint64_t switch_advice_count = 0;
+  uint64_t sent_bundle_count = 0;
+};
+
+enum class ViewerOrigin : uint8_t { network, browser, internal };
+
+/// What all sessions of an edge share.
+struct ViewerContext {
+  Runtime& runtime;
+  const Directory& directory;
+  const EdgeOptions& options;
+  FeedPool& feeds;
+  EdgeTopology& topology;
+  ViewerAdmission& admission;
+  WriteGroupPool& write_groups;
+  /// Must destroy the session with this id.
+  std::function<void(uint64_t id)> on_finished;
+  ViewerCounters counters;
+};
+
+/// One viewer's connection. The viewer is a cursor into a feed: its backlog stays in the shared cache, and it
+/// is too slow when the cache evicts its next bundle. While it keeps up, a WriteGroup serves it.
+class ViewerSession final : public FeedReader, public WriteGroup::Member {
+ public:
+  ViewerSession(ViewerContext& context, uint64_t id, std::unique_ptr<Connection> connection,
+                ViewerOrigin origin);
+  ~ViewerSession() override;
+
+  /// For a browser, whose request is in its URL.
+  void handle_request(WatchRequest request);
+  void handle_feed_change() override;
+  void handle_group_exit(BundleIndex next_bundle, Instant last_send_time) override;
+  /// Sends `error` after the queued output and finishes later. Does nothing if the session is closing.
+  void close(const Error& error);
+  /// Closes the session with the address of another edge.
+  void redirect_viewer(std::string reason);
+  /// Closes the session if it reads `channel`.
+  void handle_channel_stop(ChannelId channel);
+  /// Sends SwitchServer, or returns false if the viewer would not understand it.
+  bool advise_switch();
+
+ private:
+  enum class State : uint8_t { awaiting_request, awaiting_channel, watching, closing };
+
+  struct Backoff {
+    Instant next_time;
+    Duration delay;
+  };
+
+  void repeat_advice();
+  template <class Message>
+  void send_message(const Message& message) {
+    send_to_viewer(*connection_, protocol_, message);
+  }
+  void handle_frame(const Frame& frame);
+  void handle_browser_input(const Bytes& input);
+  void handle_timer();
+  void schedule_timer();
+  void resolve_channel();
+  void start_incarnation(ChannelId channel, std::optional<BundleIndex> first_bundle);
+
+  void advance();
+  /// These return true if the session has moved to another feed, which is then read at once.
+  bool read_feed();
+  bool select_feed();
+  bool select_lookahead_feed();
+  bool handle_feed_error();
+  bool move_to_successor();
+
+  const ChannelEntry* find_successor() const;
+  /// The viewer follows successors, and the coordinator still waits for one if the incarnation is
+  /// interrupted.
+  bool may_continue() const;
+  bool accept_request();
+  void send_channel_description();
+  void send_feed_description();
+  /// Returns whether it sent any.
+  bool send_bundles(BundleIndex end);
+  void join_write_group();
+  void leave_write_group();
+  void attach_to(Feed& feed);
+  void start_closing();
+  void close_as_too_slow();
+
+  ViewerContext& context_;
+  std::unique_ptr<Connection> connection_;
+  Feed* feed_ = nullptr;
+  /// Empty until the join point is known.
+  std::optional<BundleIndex> next_bundle_;
+  Instant last_send_time_;
+  /// While set, the session is detached from its feed, its timer is stopped and next_bundle_ is stale.
+  WriteGroup* write_group_ = nullptr;
+  uint64_t id_;
+  size_t output_index_ = 0;
+  State state_ = State::awaiting_request;
+  /// WatchAccepted has been sent for the current incarnation.
+  bool is_accepted_ = false;
+  /// Released bundles are waiting for room in the connection's queue.
+  bool is_blocked_ = false;
+  const bool is_internal_;
+  const ViewerProtocol protocol_;
+  bool can_switch_;
+  bool is_feed_described_ = false;
+  AnnouncedFormat announced_format_;
+  bool is_admitted_ = false;
+  bool has_changed_incarnation_ = false;
+
+  web_socket::ControlReader control_reader_;
+  WatchRequest request_;
+  ChannelId channel_ = ChannelId::none;
+  /// When the state or the feed last changed, in observed time.
+  Instant transition_time_;
+  std::optional<Backoff> advice_backoff_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,69 @@
+#include "roles/edge/write_interval_controller.h"
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+/// A little more than a frame at 30 frames/s.
+constexpr Duration interval_step = 35ms;
+constexpr Duration sampling_interval = 100ms;
+/// The loop's utilization takes about this long to follow a step, or to forget a burst.
+constexpr Duration settling_time = 500ms;
+constexpr float high_utilization = 0.8F;
+/// With less lag, a step would add more delay than it removes.
+constexpr Duration high_lag = 8ms;
+/// A step at most doubles the number of writes, so from here it cannot saturate the loop.
+constexpr float low_utilization = 0.35F;
+constexpr Duration min_probe_delay = settling_time;
+constexpr Duration max_probe_delay = 16s;
+/// Saturation this soon after a probe counts as its failure.
+constexpr Duration probe_duration = 2s;
+
+}  // namespace
+
+WriteIntervalController::WriteIntervalController(Runtime& runtime, const EdgeOptions& options)
+    : runtime_(runtime),
+      options_(options),
+      interval_(options.write_interval),
+      last_change_time_(runtime.now()),
+      last_unsaturated_time_(runtime.now()),
+      probe_delay_(min_probe_delay),
+      timer_(runtime, sampling_interval, [this] { adjust_interval(); }) {}
+
+void WriteIntervalController::adjust_interval() {
+  const Instant now = runtime_.now();
+  const float utilization = runtime_.get_utilization();
+  const Duration change_age = now - last_change_time_;
+  if (utilization > high_utilization && runtime_.get_lag() > high_lag) {
+    // Bundles are late already, so holding them costs little.
+    if (runtime_.get_lag() > interval_step / 2)
+      return increase_interval(options_.max_adaptive_write_interval);
+    if (std::min(change_age, now - last_unsaturated_time_) >= settling_time) increase_interval(interval_step);
+    return;
+  }
+  last_unsaturated_time_ = now;
+  const bool is_idle = utilization < low_utilization;
+  if (is_idle || (interval_ == options_.write_interval && change_age >= probe_duration))
+    probe_delay_ = min_probe_delay;
+  // The remaining utilization may not come from writes at all, so only a probe shows whether they need
+  // holding.
+  if (interval_ == options_.write_interval || change_age < probe_delay_) return;
+  is_probing_ = true;
+  change_interval(-interval_step);
+}
+
+void WriteIntervalController::increase_interval(Duration increase) {
+  const bool has_probe_failed =
+      std::exchange(is_probing_, false) && runtime_.now() - last_change_time_ < probe_duration;
+  if (has_probe_failed) probe_delay_ = std::min(4 * probe_delay_, max_probe_delay);
+  change_interval(increase);
+}
+
+void WriteIntervalController::change_interval(Duration change) {
+  interval_ =
+      std::max(options_.write_interval, std::min(interval_ + change, options_.max_adaptive_write_interval));
+  last_change_time_ = runtime_.now();
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,222 @@
+#include "roles/ingest/ingest.h"
+
+#include <absl/container/btree_map.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "roles/ingest/publisher_connection.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration tick_interval = max_ingest_silence - publisher_heartbeat_interval;
+/// Lets the redirects and the drain announcement leave before the process exits.
+constexpr Duration drain_delay = 200ms;
+/// Half of the delay that viewers tolerate; the merger's queues may add the rest.
+constexpr Duration max_shared_backlog = 1s;
+
+}  // namespace
+
+class Ingest::Impl {
+ public:
+  Impl(Runtime& runtime, Directory& directory, IngestOptions options)
+      : options_(std::move(options)),
+        links_(runtime, Hello{directory.get_self_id(), Role::ingest},
+               {.on_frame = [this](Link& link, const Frame& frame) { handle_link_frame(link, frame); },
+                .on_up = [this](Link& link) { leaders_.handle_link_up(link); },
+                .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
+                .on_status = [this](const StatusRequest& request) { return format_status(request.channel); },
+                .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
+               options_.links),
+        leaders_(runtime, directory, links_,
+                 {.on_leader =
+                      [this](ChannelId channel, Link& link) {
+                        visit_channel(channel, [&](auto& publisher) { publisher.handle_leader(link); });
+                      },
+                  .on_leader_lost =
+                      [this](ChannelId channel, Link* link) {
+                        visit_channel(
+                            channel, [&](auto& publisher) { publisher.handle_leader_loss(link != nullptr); });
+                      }}),
+        context_{runtime, directory, leaders_, options_},
+        listener_(runtime.listen_for_clients(
+            options_.client_listen_address,
+            [this](auto connection) { accept_connection(std::move(connection)); })),
+        client_address_(options_.node.get_advertised_address(listener_->get_address())),
+        tick_timer_(runtime, tick_interval, [this] { handle_tick(); }) {
+    const NodeOptions& node = options_.node;
+    directory.start({.id = directory.get_self_id(),
+                     .role = Role::ingest,
+                     .name = node.name,
+                     .zone = node.zone,
+                     .peer_address = node.get_advertised_address(links_.listen(node.listen_address)),
+                     .client_address = client_address_,
+                     .max_item_count = options_.max_connection_count},
+                    {.on_node_change = [this](NodeId id) { handle_node_change(id); },
+                     .on_channel_change = [this](ChannelId id) { leaders_.handle_channel_change(id); },
+                     .get_load = [this] { return measure_load(); },
+                     .on_publisher_move =
+                         [this](ChannelId id, const std::string& address) { move_publisher(id, address); }});
+  }
+
+  void drain(std::function<void()> on_drained) {
+    context_.directory.announce_drain();
+    drain_publishers();
+    drain_timer_ = context_.runtime.create_timer(std::move(on_drained));
+    drain_timer_->start_at(context_.runtime.now() + get_switch_timeout(options_.links) + drain_delay);
+  }
+
+  const std::string& get_client_address() const { return client_address_; }
+
+ private:
+  void accept_connection(std::unique_ptr<Connection> connection) {
+    const ConnectionId id{++context_.counters.connection_count};
+    auto publisher = std::make_shared<PublisherConnection>(context_, id, std::move(connection));
+    if (is_draining()) return publisher->redirect("this ingest is draining");
+    if (publishers_.size() >= options_.max_connection_count) {
+      return publisher->redirect(
+          fmt::format("this ingest is at max_connection_count={}", options_.max_connection_count));
+    }
+    publishers_.emplace(id, std::move(publisher));
+  }
+
+  bool is_draining() const {
+    const NodeEntry* self = context_.directory.find_node(context_.directory.get_self_id());
+    return drain_timer_ != nullptr || (self != nullptr && self->state == NodeState::draining);
+  }
+
+  void drain_publishers() {
+    for (const auto& [id, publisher] : publishers_) publisher->drain();
+  }
+
+  void handle_node_change(NodeId id) {
+    leaders_.handle_node_change(id);
+    // An operator can also drain this node through the coordinator.
+    if (id == context_.directory.get_self_id() && is_draining()) drain_publishers();
+  }
+
+  void handle_link_frame(Link& link, const Frame& frame) {
+    if (!link.is_dialed()) return;
+    const bool is_handled =
+        dispatch_frame<InputProgress, InputOccupied, CloseStream>(frame, [this](const auto& message) {
+          const auto found = publishers_.find(PublisherConnection::get_stream_owner(message.stream));
+          if (found != publishers_.end()) found->second->handle_message(message);
+        });
+    if (is_handled) return;
+    dispatch_frame<MergerLag>(frame, [&](const MergerLag& message) { handle_merger_lag(link, message); });
+    leaders_.handle_frame(link, frame);
+  }
+
+  /// Shares the new budget of `link` equally while all channels can still be on time. Otherwise the oldest
+  /// come first, because the coordinator ends the newest.
+  void handle_merger_lag(const Link& link, const MergerLag& message) {
+    absl::btree_multimap<ChannelId, LeaderStream*> streams_by_start;
+    for (const auto& [channel, connection] : context_.connections_by_channel) {
+      LeaderStream* stream = publishers_.at(connection)->find_stream(link);
+      if (stream == nullptr) continue;
+      const ChannelEntry* entry = context_.directory.find_channel(channel);
+      streams_by_start.emplace(entry == nullptr ? channel : entry->timeline_start, stream);
+    }
+    context_.pacer.handle_lag(link, message, streams_by_start.size(), context_.runtime.now());
+    std::deque<LeaderStream*> queue;
+    for (const auto& [start, stream] : streams_by_start) queue.push_back(stream);
+    const bool is_budget_shared = std::ranges::all_of(queue, [](const LeaderStream* stream) {
+      return stream->get_deferred_duration() < max_shared_backlog;
+    });
+    for (; !queue.empty(); queue.pop_front()) {
+      if (!is_budget_shared) {
+        queue.front()->send_deferred_units();
+      } else if (queue.front()->send_deferred_unit()) {
+        queue.push_back(queue.front());
+      }
+    }
+  }
+
+  void handle_link_down(Link& link, LinkLoss loss) {
+    if (loss == LinkLoss::closed) context_.pacer.remove_link(link);
+    leaders_.handle_link_down(link, loss);
+  }
+
+  template <class Visitor>
+  void visit_channel(ChannelId channel, Visitor visit) {
+    const auto& index = context_.connections_by_channel;
+    for (auto item = index.lower_bound({channel, {}}); item != index.end() && item->first == channel;
+         ++item) {
+      visit(*publishers_.at(item->second));
+    }
+  }
+
+  void handle_tick() {
+    for (const auto& [id, publisher] : publishers_) publisher->handle_tick();
+    absl::erase_if(publishers_, [](const auto& item) { return item.second->is_closed(); });
+    context_.references.tick();
+  }
+
+  uint32_t count_publishers() const { return context_.connections_by_channel.size(); }
+
+  NodeLoad measure_load() const {
+    NodeLoad load{.item_count = count_publishers(),
+                  .pressure = context_.runtime.get_utilization(),
+                  .queueing_delay = context_.runtime.get_lag()};
+    // What an overloaded ingest has not read yet queues in its sockets.
+    const Duration min_backlog = load.queueing_delay >= max_queueing_delay ? 0us : load_report_interval;
+    for (const auto& [id, publisher] : publishers_) {
+      if (const auto progress = publisher->find_delayed_progress(min_backlog))
+        load.delayed_channels.push_back(*progress);
+    }
+    return load;
+  }
+
+  void move_publisher(ChannelId channel, const std::string& address) {
+    const auto item = context_.connections_by_channel.lower_bound({channel, {}});
+    if (item != context_.connections_by_channel.end() && item->first == channel)
+      publishers_.at(item->second)->redirect("this ingest is overloaded", address);
+  }
+
+  std::string format_status(const std::string& channel) const {
+    const IngestCounters& counters = context_.counters;
+    const NodeId id = context_.directory.get_self_id();
+    return nlohmann::json{
+        {"name", options_.node.name},
+        {"role", "ingest"},
+        {"node_id", to_integer(id)},
+        {"is_ready", context_.directory.find_node(id) != nullptr && !is_draining()},
+        {"item_count", count_publishers()},
+        {"client_address", client_address_},
+        {"encoder_problem", options_.find_encoder_problem ? options_.find_encoder_problem(channel) : ""},
+        {"counters",
+         {{"connection_count", counters.connection_count},
+          {"unit_count", counters.unit_count},
+          {"payload_byte_count", counters.payload_byte_count},
+          {"duplicate_unit_count", counters.duplicate_unit_count},
+          {"stream_open_count", counters.stream_open_count},
+          {"error_count", counters.error_count},
+          {"switch_advice_count", counters.switch_advice_count},
+          {"redirect_count", counters.redirect_count},
+          {"lost_incarnation_count", counters.lost_incarnation_count}}},
+        {"gauges",
+         {{"open_connection_count", publishers_.size()},
+          {"utilization", context_.runtime.get_utilization()}}}}
+        .dump();
+  }
+
+  IngestOptions options_;
+  LinkPool links_;
+  LeaderTracker leaders_;
+  IngestContext context_;
+  absl::btree_map<ConnectionId, std::shared_ptr<PublisherConnection>> publishers_;
+  std::unique_ptr<Listener> listener_;
+  std::string client_address_;
+  PeriodicTimer tick_timer_;
+  std::unique_ptr<Timer> drain_timer_;
+};
+
+Ingest::Ingest(Runtime& runtime, Directory& directory, IngestOptions options)
+    : impl_(std::make_unique<Impl>(runtime, directory, std::move(options))) {}
+Ingest::~Ingest() = default;
+
+void Ingest::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+const std::string& Ingest::get_client_address() const { return impl_->get_client_address(); }
+
+}  // namespace tracksplit

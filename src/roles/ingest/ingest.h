@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "adapters/directory/directory.h"
+#include "adapters/directory/service.h"
+#include "base/net/link_pool.h"
+#include "roles/ingest/publisher_access.h"
+
+namespace tracksplit {
+
+struct IngestOptions {
+  NodeOptions node;
+  /// "host:port" for publishers; port 0 picks a free one.
+  std::string client_listen_address = "127.0.0.1:0";
+  /// Further connections are refused with `unavailable`.
+  uint32_t max_connection_count = 4096;
+  /// How long a channel may lack a leader, although most of its mergers run, before it moves to a new
+  /// incarnation.
+  Duration quorum_loss_timeout = 5s;
+  /// From this loop utilization on, a publisher gets one acknowledgement per 40 ms instead of one per commit.
+  /// That saves most of the sends, but only a busy ingest should trade acknowledgement latency for it
+  /// (journal/ingest-cost.md). The viewers' delay does not change.
+  double ack_batching_utilization = 0.6;
+  LinkOptions links;
+  /// Applies if `node` checks tokens.
+  PublishPolicy publish_policy;
+  /// MediaGateway::find_encoder_problem, for status replies; may be null.
+  std::function<std::string(const std::string& channel)> find_encoder_problem;
+};
+
+/// Validates the units of publishers and forwards them to their channels' leaders, across leader changes.
+/// It holds nothing that a publisher cannot resend.
+class Ingest final : public Service {
+ public:
+  Ingest(Runtime& runtime, Directory& directory, IngestOptions options);
+  ~Ingest() override;
+
+  /// Sends every publisher to another ingest.
+  void drain(std::function<void()> on_drained) override;
+
+  /// The advertised "host:port" for publishers.
+  const std::string& get_client_address() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <set>
+
+#include "adapters/directory/leader_tracker.h"
+#include "roles/ingest/ingest.h"
+#include "roles/ingest/input_pacer.h"
+#include "roles/ingest/reference_forwarder.h"
+
+namespace tracksplit {
+
+/// Checked at each tick.
+inline constexpr Duration publisher_heartbeat_interval = max_ingest_silence * 2 / 3;
+
+/// How long a draining ingest serves a publisher that it has sent SwitchServer.
+constexpr Duration get_switch_timeout(const Timing& timing) { return timing.get_handshake_timeout(); }
+
+/// Never reused within a process.
+enum class ConnectionId : uint64_t {};
+
+struct IngestCounters {
+  uint64_t connection_count = 0;
+  uint64_t unit_count = 0;
+  uint64_t payload_byte_count = 0;
+  uint64_t duplicate_unit_count = 0;
+  uint64_t stream_open_count = 0;
+  uint64_t error_count = 0;
+  uint64_t switch_advice_count = 0;
+  uint64_t redirect_count = 0;
+  uint64_t lost_incarnation_count = 0;
+};
+
+/// What the publisher connections of one ingest share.
+struct IngestContext {
+  Runtime& runtime;
+  Directory& directory;
+  LeaderTracker& leaders;
+  const IngestOptions& options;
+  IngestCounters counters;
+  std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
+  InputPacer pacer;
+  ReferenceForwarder references{runtime, directory, leaders, options.links};
+
+  /// Returns the client address of a random other ingest that is up, or an empty string.
+  std::string choose_other_ingest();
+};
+
+}  // namespace tracksplit

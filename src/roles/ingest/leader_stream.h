@@ -1,0 +1,72 @@
+#pragma once
+
+#include "base/net/link_pool.h"
+#include "client/unit_window.h"
+#include "protocol/directory_entries.h"
+#include "protocol/stream_messages.h"
+#include "roles/ingest/input_pacer.h"
+
+namespace tracksplit {
+
+/// The merger side of one publisher connection: its unacknowledged units, resent to each new leader.
+class LeaderStream {
+ public:
+  LeaderStream(InputPacer& pacer, ChannelId channel, const PublishRequest& request, bool is_backup)
+      : pacer_(pacer),
+        key_{channel},
+        session_(request.session),
+        has_timestamp_offset_(request.lost_incarnation != ChannelId::none),
+        is_backup_(is_backup) {}
+
+  /// Opens the stream on `link` and resends the window.
+  void open(Link& link, uint64_t serial);
+  /// Forgets the link, and tells the merger if `should_notify`.
+  void close(bool should_notify);
+
+  void send_unit(Unit unit);
+  void send_end();
+  /// Sends as many of the units that the pacer has deferred as it now allows.
+  void send_deferred_units();
+  /// Sends one of them, or returns false.
+  bool send_deferred_unit();
+  /// The source time that the deferred units span.
+  Duration get_deferred_duration() const;
+  /// Lets the stream end after the units that the leader already has.
+  void discard_deferred_units() { deferred_units_.clear(); }
+  void apply_progress(const PublishProgress& progress);
+
+  const StreamKey& get_key() const { return key_; }
+  /// Null while the stream is closed.
+  Link* get_link() const { return link_; }
+  /// The current leader has accepted the stream.
+  bool is_answered() const { return is_answered_; }
+  bool is_end_sent() const { return is_end_sent_; }
+  bool has_unacknowledged_units() const { return !window_.empty(); }
+  bool is_window_full() const {
+    return window_.size() >= input_window_unit_count || window_.get_payload_size() >= input_window_size;
+  }
+  /// There is no leader, or it owes an InputProgress.
+  bool is_awaiting_progress() const {
+    return link_ == nullptr || !is_answered_ || !window_.empty() || is_end_sent_;
+  }
+  /// Returns nothing unless the session waits to resume, or its unacknowledged units span `min_backlog`.
+  std::optional<ChannelProgress> find_delayed_progress(Duration min_backlog) const;
+
+ private:
+  InputPacer& pacer_;
+  StreamKey key_;
+  PublisherSession session_;
+  bool has_timestamp_offset_;
+  bool is_backup_;
+  Link* link_ = nullptr;
+  UnitWindow window_;
+  /// The units of `window_` that `link_` has not been sent yet. EndInput waits behind them.
+  std::deque<Unit> deferred_units_;
+  /// Starts at the first unit.
+  std::optional<SourceTime> acknowledged_time_;
+  SourceTime sent_time_;
+  bool is_answered_ = false;
+  bool is_end_sent_ = false;
+};
+
+}  // namespace tracksplit

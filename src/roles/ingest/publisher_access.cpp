@@ -1,0 +1,102 @@
+#include "roles/ingest/publisher_access.h"
+
+#include <fmt/format.h>
+
+#include "base/core/channel_settings.h"
+
+namespace tracksplit {
+namespace {
+
+/// 120 frames a second, or AAC at 96 kHz. Admission reserves processor time for each unit.
+constexpr Duration min_unit_interval = 8ms;
+
+Error make_refusal(std::string message) {
+  return {.code = ErrorCode::unauthorized, .message = std::move(message)};
+}
+
+Error refuse_value(const std::string& requested, const std::string& allowed) {
+  return make_refusal(
+      fmt::format("the publish token does not allow {}: the operator has set {}", requested, allowed));
+}
+
+}  // namespace
+
+std::optional<Error> PublisherAccess::authorize_request(PublishRequest& request,
+                                                        const std::optional<TokenVerdict>& verdict) {
+  verdict_ = verdict.value_or(TokenVerdict{.grant = {.is_unrestricted = true}});
+  if (auto refusal = check_blocks(request.channel.name)) return refusal;
+  const ChannelConfig* operator_channel = find_operator_channel(request);
+  if (!verdict_.grant.is_unrestricted) return restrict_request(request.channel, operator_channel);
+  ChannelSettings settings = apply_defaults(get_requested_settings(request.channel), verdict_.grant.settings);
+  // Explicit values carry over to a new incarnation.
+  if (operator_channel != nullptr) settings = apply_defaults(settings, operator_channel->defaults);
+  set_requested_settings(request.channel, settings);
+  return std::nullopt;
+}
+
+std::optional<Error> PublisherAccess::check_blocks(const std::string& channel_name) const {
+  if (auto refusal = directory_.find_token_refusal(verdict_)) return make_refusal(std::move(*refusal));
+  if (directory_.is_blocked(BlockKind::channel, channel_name)) return make_refusal(stopped_channel_message);
+  return std::nullopt;
+}
+
+std::optional<Error> PublisherAccess::check_settings(const ChannelRequest& request,
+                                                     ChannelConfig live_config) const {
+  // Version 0.1.0 stored no defaults.
+  if (live_config.defaults.pipeline.empty() && !live_config.tracks.empty() &&
+      live_config.tracks[video_track].stage.privacy)
+    live_config.defaults = policy_.settings;
+  const std::optional<std::string> conflict = describe_conflict(request, live_config);
+  return conflict ? std::optional(Error{.code = ErrorCode::invalid_request, .message = *conflict})
+                  : std::nullopt;
+}
+
+const ChannelConfig* PublisherAccess::find_operator_channel(const PublishRequest& request) const {
+  const ChannelEntry* entry = directory_.find_channel_by_name(request.channel.name);
+  if (entry == nullptr || !entry->config || !entry->config->is_created_by_operator) return nullptr;
+  const bool is_continued = entry->is_interrupted || request.session.resumed_incarnation != ChannelId::none ||
+                            request.lost_incarnation != ChannelId::none;
+  return entry->state <= ChannelState::live || is_continued ? &*entry->config : nullptr;
+}
+
+std::optional<Error> PublisherAccess::restrict_request(ChannelRequest& request,
+                                                       const ChannelConfig* operator_channel) {
+  const PublishGrant& grant = verdict_.grant;
+  const ChannelSettings allowed = apply_defaults(
+      grant.settings, operator_channel != nullptr ? operator_channel->defaults : policy_.settings);
+  if (allowed.pipeline == policy_.settings.pipeline && request.format != MediaFormat::h264_aac)
+    return make_refusal(
+        "the publish token allows only H.264 and AAC; other formats need a token with a pipeline");
+  if (allowed.pipeline.empty())
+    return make_refusal(
+        "the publish token has no pipeline, and the cluster has no security.publish_pipeline");
+  if (const auto conflict = find_conflict(apply_defaults(get_requested_settings(request), allowed), allowed))
+    return refuse_value(conflict->requested, conflict->actual);
+  set_requested_settings(request, allowed);
+
+  for (const Source source : all_sources) {
+    const uint32_t channel_kbps = operator_channel != nullptr ? operator_channel->operator_kbps[source] : 0;
+    max_kbps_[source] = grant.max_kbps[source] != 0 ? grant.max_kbps[source]
+                                                    : std::max(policy_.max_kbps[source], channel_kbps);
+  }
+  min_unit_interval_ = min_unit_interval;
+  return check_rates(request.rates);
+}
+
+std::optional<Error> PublisherAccess::check_rates(const PerSource<SourceRate>& rates) const {
+  for (const Source source : all_sources) {
+    const SourceRate& rate = rates[source];
+    const std::string_view name = source == Source::video ? "video" : "audio";
+    if (rate.kbps > max_kbps_[source])
+      return refuse_value(fmt::format("{}_kbps={}", name, rate.kbps),
+                          fmt::format("max_{}_kbps={}", name, max_kbps_[source]));
+    if (rate.is_present() && rate.unit_interval < min_unit_interval_) {
+      return make_refusal(
+          fmt::format("the publish token does not allow {} unit_interval_us={}, which is below {}", name,
+                      rate.unit_interval.count(), min_unit_interval.count()));
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "adapters/directory/directory.h"
+#include "base/core/token_verdict.h"
+
+namespace tracksplit {
+
+/// What a publish token without a grant gets, unless an operator has created its channel.
+struct PublishPolicy {
+  /// Of a pipeline for H.264 and AAC; empty if the cluster has none for such tokens.
+  ChannelSettings settings;
+  PerSource<uint32_t> max_kbps{.video = 8000, .audio = 512};
+};
+
+/// What one publisher connection may do. docs/security.md has the rules.
+class PublisherAccess {
+ public:
+  PublisherAccess(const Directory& directory, const PublishPolicy& policy)
+      : directory_(directory), policy_(policy) {}
+
+  /// Writes the operator's settings into `request`, or refuses it. `verdict` is empty on a cluster without
+  /// tokens.
+  std::optional<Error> authorize_request(PublishRequest& request, const std::optional<TokenVerdict>& verdict);
+  /// Refuses once an operator has stopped the channel or revoked the token.
+  std::optional<Error> check_blocks(const std::string& channel_name) const;
+  /// Refuses unless the live channel has the settings of `request`.
+  std::optional<Error> check_settings(const ChannelRequest& request, ChannelConfig live_config) const;
+  /// Refuses declared or measured rates that the token does not allow.
+  std::optional<Error> check_rates(const PerSource<SourceRate>& rates) const;
+  const PerSource<uint32_t>& get_max_kbps() const { return max_kbps_; }
+
+ private:
+  const ChannelConfig* find_operator_channel(const PublishRequest& request) const;
+  std::optional<Error> restrict_request(ChannelRequest& request, const ChannelConfig* operator_channel);
+
+  const Directory& directory_;
+  const PublishPolicy& policy_;
+  TokenVerdict verdict_;
+  PerSource<uint32_t> max_kbps_{UINT32_MAX, UINT32_MAX};
+  Duration min_unit_interval_{};
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,482 @@
+#include "roles/ingest/publisher_connection.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t max_request_size = 16 * 1024;
+/// The fields of a PublishUnit before its payload.
+constexpr size_t unit_header_size = 34;
+/// Acknowledgements that the publisher has not read.
+constexpr size_t max_output_size = 1024 * 1024;
+constexpr int stream_counter_bit_count = 24;
+
+constexpr Duration request_timeout = 5s;
+constexpr Duration idle_timeout = 30s;
+constexpr Duration directory_timeout = 1s;
+/// How long an error waits for the acknowledgement of the valid units before it.
+constexpr Duration pending_error_timeout = 2s;
+constexpr Duration ending_channel_retry_delay = 100ms;
+
+}  // namespace
+
+PublisherConnection::PublisherConnection(IngestContext& context, ConnectionId id,
+                                         std::unique_ptr<Connection> connection)
+    : context_(context),
+      id_(id),
+      connection_(std::move(connection)),
+      outage_policy_(context.options.links, context.options.quorum_loss_timeout),
+      state_start_time_(context.runtime.get_observed_time()),
+      last_send_time_(state_start_time_) {
+  connection_->set_max_body_size(max_request_size);
+  connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
+                             .on_close = [this](const std::string&) { close(); }});
+}
+
+ConnectionId PublisherConnection::get_stream_owner(const StreamKey& key) {
+  return ConnectionId{key.serial >> stream_counter_bit_count};
+}
+
+template <class Message>
+void PublisherConnection::send(const Message& message) {
+  connection_->send(message);
+  last_send_time_ = context_.runtime.get_observed_time();
+}
+
+void PublisherConnection::handle_frame(const Frame& frame) {
+  last_frame_time_ = context_.runtime.get_observed_time();
+  if (state_ == State::leaving) {
+    dispatch_frame<PublishUnit>(frame, [this](const PublishUnit& message) {
+      if (!validator_.validate_fields(message.unit) && !validator_.append(message.unit))
+        keep_reference(message.unit);
+    });
+    return;
+  }
+  try {
+    const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat, PublishAsBackup>(
+        frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
+    if (!is_known) throw ProtocolError("an ingest accepts only the types 2, 10, 12, 14 and 15");
+  } catch (const ProtocolError& error) {
+    reject_input({.code = ErrorCode::malformed_message,
+                  .message = fmt::format("invalid message of type={}: {}", frame.type, error.what())});
+  }
+}
+
+void PublisherConnection::handle_message(PublishRequest&& request) {
+  if (state_ != State::awaiting_request) throw ProtocolError("a connection carries only one PublishRequest");
+  if (const auto error = validate_request(request)) return close_with_error(*error);
+  if (const auto error = access_.authorize_request(
+          request, context_.options.node.judge_token(request.channel.name, request.token)))
+    return close_with_error(*error);
+  request_ = std::move(request);
+  lost_incarnation_ = request_.lost_incarnation;
+  validator_ = UnitValidator(request_.channel.rates);
+  rates_.set_reserved_rates(request_.channel.rates);
+  connection_->set_max_body_size(unit_header_size + max_payload_size);
+  if (!is_resuming()) return resolve_channel();
+  set_state(State::awaiting_directory);
+  resume_channel();
+}
+
+void PublisherConnection::handle_message(PublishUnit&& message) {
+  if (state_ != State::accepted) throw ProtocolError("received PublishUnit before PublishAccepted was sent");
+  if (stream_->is_end_sent()) throw ProtocolError("received PublishUnit after PublishEnd");
+  if (auto error = validator_.validate_fields(message.unit)) return reject_input(std::move(*error));
+  if (validator_.is_duplicate(message.unit)) {
+    ++context_.counters.duplicate_unit_count;
+    return;
+  }
+  if (auto error = validator_.append(message.unit)) return reject_input(std::move(*error));
+  rates_.add_unit(message.unit, context_.runtime.now());
+  ++context_.counters.unit_count;
+  context_.counters.payload_byte_count += message.unit.payload.size();
+  if (!stream_->is_awaiting_progress()) last_progress_time_ = last_frame_time_;
+  keep_reference(message.unit);
+  stream_->send_unit(std::move(message.unit));
+  update_reading();
+}
+
+void PublisherConnection::keep_reference(const Unit& unit) {
+  if (unit.source == Source::video) references_->add_frame(unit);
+}
+
+void PublisherConnection::handle_message(PublishEnd&&) {
+  if (state_ != State::accepted) throw ProtocolError("received PublishEnd before PublishAccepted was sent");
+  if (!stream_->is_end_sent()) stream_->send_end();
+}
+
+void PublisherConnection::resolve_channel() {
+  // A live channel needs no admission, so its publisher can be replaced while no coordinator is reachable.
+  const ChannelEntry* entry = context_.directory.find_channel_by_name(request_.channel.name);
+  if (entry != nullptr && entry->state == ChannelState::live && entry->id > lost_incarnation_ &&
+      entry->config && entry->config->request == request_.channel) {
+    return attach_channel(entry->id);
+  }
+  set_state(State::awaiting_admission);
+  context_.directory.open_channel(
+      request_.channel, {lost_incarnation_},
+      [weak_self = weak_from_this()](const std::variant<ChannelId, Error>& result) {
+        const auto self = weak_self.lock();
+        if (self == nullptr || self->is_closed()) return;
+        if (const auto* error = std::get_if<Error>(&result)) return self->close_with_error(*error);
+        self->attach_channel(std::get<ChannelId>(result));
+      });
+}
+
+// A session resumes its own incarnation or none: another one could output its resent units a second time.
+void PublisherConnection::resume_channel() {
+  const ChannelId channel = request_.session.resumed_incarnation;
+  if (const ChannelEntry* entry = context_.directory.find_channel(channel)) {
+    if (entry->name == request_.channel.name) return attach_channel(channel);
+    close_with_error({.code = ErrorCode::invalid_request,
+                      .message = fmt::format("session.resumed_incarnation={} belongs to another channel",
+                                             to_integer(channel))});
+  } else if (context_.directory.is_channel_removed(channel)) {
+    handle_channel_removal(channel);
+  }
+}
+
+void PublisherConnection::handle_channel_removal(ChannelId channel) {
+  const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel.name);
+  if (latest != nullptr && latest->is_continuation_of(channel)) return leave_incarnation(channel);
+  handle_channel_end({.code = ErrorCode::channel_ended,
+                      .message = fmt::format("incarnation={} has ended and expired", to_integer(channel))});
+}
+
+void PublisherConnection::attach_channel(ChannelId channel) {
+  const ChannelEntry* entry = context_.directory.find_channel(channel);
+  if (entry != nullptr && entry->config) {
+    if (const auto error = validate_takeover(request_.channel, entry->config->request))
+      return close_with_error(*error);
+    if (const auto error = access_.check_settings(request_.channel, *entry->config))
+      return close_with_error(*error);
+  }
+  set_state(State::awaiting_leader);
+  stream_.emplace(context_.pacer, channel, request_, is_backup_);
+  last_progress_time_ = context_.runtime.get_observed_time();
+  context_.connections_by_channel.emplace(channel, id_);
+  context_.leaders.track(channel);
+  if (Link* link = context_.leaders.find_leader_link(channel)) handle_leader(*link);
+}
+
+void PublisherConnection::detach_channel() {
+  if (!stream_) return;
+  stream_->close(true);
+  context_.connections_by_channel.erase({stream_->get_key().channel, id_});
+  context_.leaders.untrack(stream_->get_key().channel);
+  stream_.reset();
+}
+
+void PublisherConnection::handle_leader(Link& link) {
+  ++context_.counters.stream_open_count;
+  const uint64_t counter = ++stream_open_count_ % (uint64_t{1} << stream_counter_bit_count);
+  stream_->open(link, to_integer(id_) << stream_counter_bit_count | counter);
+}
+
+void PublisherConnection::handle_leader_loss(bool is_link_open) { stream_->close(is_link_open); }
+
+bool PublisherConnection::is_current_stream(const StreamKey& key) const {
+  return stream_ && stream_->get_link() != nullptr && stream_->get_key() == key;
+}
+
+void PublisherConnection::handle_message(const InputProgress& message) {
+  if (!is_current_stream(message.stream)) return;
+  const PublishProgress& progress = message.progress;
+  if (!stream_->is_answered()) context_.leaders.confirm_leader(message.stream.channel);
+  last_progress_time_ = context_.runtime.get_observed_time();
+  stream_->apply_progress(progress);
+  validator_.advance_to(progress.next_sequence);
+
+  if (message.end_cause) end_cause_ = message.end_cause;
+  if (end_cause_ && progress.is_ended && (state_ == State::accepted || is_resuming())) {
+    // A publisher takes is_ended as the last word, so the cause replaces it.
+    PublishProgress last_progress = progress;
+    last_progress.is_ended = false;
+    state_ == State::accepted ? queue_ack(last_progress)
+                              : send(PublishAccepted{message.stream.channel, last_progress});
+    return close_with_error(*end_cause_);
+  }
+  if (state_ == State::accepted) {
+    queue_ack(progress);
+  } else if (progress.is_ended && !is_resuming()) {
+    return handle_channel_end({});
+  } else {
+    set_state(State::accepted);
+    references_ = context_.references.get_references(request_.channel.name, message.stream.channel,
+                                                     request_.session.id);
+    send(PublishAccepted{message.stream.channel, progress});
+  }
+  if (pending_error_ && !stream_->has_unacknowledged_units()) return close_with_error(*pending_error_);
+  if (progress.is_ended) return close();
+  update_reading();
+}
+
+void PublisherConnection::handle_message(const InputOccupied& message) {
+  if (!is_current_stream(message.stream)) return;
+  stream_->close(false);
+  context_.leaders.confirm_leader(message.stream.channel);
+  last_progress_time_ = context_.runtime.get_observed_time();
+  if (state_ == State::awaiting_takeover) return;
+  set_state(State::awaiting_takeover);
+  send(PublishWaiting{});
+}
+
+void PublisherConnection::handle_message(const CloseStream& message) {
+  if (!is_current_stream(message.stream)) return;
+  stream_->close(false);
+  if (message.error.code == ErrorCode::unavailable) {
+    return context_.leaders.report_unavailable(message.stream.channel);
+  }
+  if (message.error.code == ErrorCode::channel_ended) return handle_channel_end(message.error);
+  if (message.error.code == ErrorCode::incarnation_lost) return leave_incarnation(message.stream.channel);
+  close_with_error(message.error);
+}
+
+void PublisherConnection::handle_channel_end(const Error& error) {
+  if (state_ == State::accepted || is_resuming()) {
+    const ChannelEntry* entry =
+        stream_ ? context_.directory.find_channel(stream_->get_key().channel) : nullptr;
+    if (entry == nullptr || entry->shed_reason.empty()) return close_with_error(error);
+    return close_with_error({.code = ErrorCode::capacity_exhausted, .message = entry->shed_reason});
+  }
+  // The directory still lists the previous stream as live; a new publisher gets a new incarnation after it.
+  close_with_error({.code = ErrorCode::unavailable,
+                    .message = "the previous stream of this channel is still ending",
+                    .retry_after = ending_channel_retry_delay});
+}
+
+void PublisherConnection::handle_tick() {
+  if (state_ == State::leaving) {
+    // One round trip after the error, nothing more is in flight.
+    if (context_.runtime.get_observed_time() - state_start_time_ >= context_.options.links.silence_timeout)
+      close();
+    return;
+  }
+  if (const auto error = access_.check_blocks(request_.channel.name); error && !is_closed())
+    return close_with_error(*error);
+  if (drain_deadline_ && context_.runtime.get_observed_time() >= *drain_deadline_)
+    redirect("this ingest is draining");
+  if (state_ == State::awaiting_directory && !is_closed()) resume_channel();
+  if (state_ == State::awaiting_takeover && stream_ && stream_->get_link() == nullptr) {
+    if (Link* link = context_.leaders.find_leader_link(stream_->get_key().channel)) handle_leader(*link);
+  }
+  if (stream_) check_leader();
+  if (stream_ && state_ == State::accepted && !pending_error_) check_rates();
+  if (!is_closed()) check_state_timeout();
+  if (is_closed() || state_ == State::leaving) return;
+  if (connection_->get_queued_size() > max_output_size) {
+    close_with_error(
+        {.code = ErrorCode::too_slow,
+         .message = fmt::format("over {} bytes of acknowledgements are unread", max_output_size)});
+  } else if (state_ != State::awaiting_request &&
+             context_.runtime.get_observed_time() - last_send_time_ >= publisher_heartbeat_interval) {
+    pending_ack_ ? flush_ack() : send(Heartbeat{});
+  }
+}
+
+void PublisherConnection::check_state_timeout() {
+  const Instant now = context_.runtime.get_observed_time();
+  const Duration state_age = now - state_start_time_;
+  if (pending_error_) {
+    if (now - last_frame_time_ >= pending_error_timeout) close_with_error(*pending_error_);
+  } else if (state_ == State::awaiting_request && state_age >= request_timeout) {
+    // Not final: the publisher of a live channel may just have been paused while it reconnected.
+    close_with_error({.code = ErrorCode::unavailable,
+                      .message = fmt::format("no PublishRequest within {} s", request_timeout / 1s)});
+  } else if (state_ == State::awaiting_directory && state_age >= directory_timeout) {
+    redirect(fmt::format("this ingest does not know incarnation={}",
+                         to_integer(request_.session.resumed_incarnation)));
+  } else if (state_ == State::awaiting_admission && lost_incarnation_ != ChannelId::none &&
+             state_age >= context_.options.links.heartbeat_interval &&
+             !context_.directory.is_coordinator_responsive()) {
+    redirect("this ingest cannot ask a coordinator for the channel's next incarnation");
+  } else if (state_ != State::accepted || is_reading_paused_) {
+    last_frame_time_ = now;
+  } else if (now - last_frame_time_ >= idle_timeout) {
+    close_with_error(
+        {.code = ErrorCode::unavailable, .message = fmt::format("no message for {} s", idle_timeout / 1s)});
+  }
+}
+
+void PublisherConnection::check_rates() {
+  const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel);
+  if (entry != nullptr && entry->config) rates_.set_reserved_rates(entry->config->request.rates);
+  if (entry != nullptr && !entry->shed_reason.empty())
+    return end_stream({.code = ErrorCode::capacity_exhausted, .message = entry->shed_reason});
+  update_reading();
+  const auto needed = rates_.find_needed_rates(access_.get_max_kbps());
+  if (!needed || context_.runtime.get_observed_time() < next_raise_time_) return;
+  if (auto error = access_.check_rates(*needed)) return end_stream(std::move(*error));
+  next_raise_time_ = Instant::max();
+  ChannelRequest request = request_.channel;
+  request.rates = *needed;
+  context_.directory.raise_reservation(
+      stream_->get_key().channel, request,
+      [weak_self = weak_from_this(), rates = *needed](const std::variant<ChannelId, Error>& result) {
+        if (const auto self = weak_self.lock()) self->handle_raise_result(rates, std::get_if<Error>(&result));
+      });
+}
+
+void PublisherConnection::handle_raise_result(const PerSource<SourceRate>& rates, const Error* refusal) {
+  next_raise_time_ = context_.runtime.get_observed_time() + (refusal == nullptr ? 0us : refusal->retry_after);
+  if (refusal == nullptr || refusal->code == ErrorCode::unavailable || !stream_ || pending_error_) return;
+  end_stream(make_excess_rate_error(rates, refusal->message));
+}
+
+void PublisherConnection::end_stream(Error cause) {
+  if (stream_->is_end_sent()) return;
+  end_cause_ = std::move(cause);
+  stream_->discard_deferred_units();
+  stream_->send_end();
+  update_reading();
+}
+
+void PublisherConnection::check_leader() {
+  const ChannelId channel = stream_->get_key().channel;
+  const ChannelEntry* entry = context_.directory.find_channel(channel);
+  if (entry != nullptr && entry->is_interrupted) return leave_incarnation(channel);
+  if (entry == nullptr && context_.directory.is_channel_removed(channel))
+    return handle_channel_removal(channel);
+
+  const Instant now = context_.runtime.get_observed_time();
+  if (!stream_->is_awaiting_progress()) last_progress_time_ = now;
+  if (now - last_progress_time_ < context_.options.links.heartbeat_interval) {
+    is_switch_advised_ = false;
+    return;
+  }
+  const ChannelOutage outage = context_.leaders.describe_outage(channel, now - last_progress_time_);
+  switch (outage_policy_.decide_action(outage, now)) {
+    case OutageAction::wait:
+      return;
+    case OutageAction::advise_switch:
+      if (!std::exchange(is_switch_advised_, true)) advise_switch();
+      return;
+    case OutageAction::redirect_publisher:
+      return redirect("this ingest cannot reach the channel's leader");
+    case OutageAction::request_successor:
+      // The last acknowledgement of an ended stream waits for the quorum.
+      if (entry != nullptr && entry->state == ChannelState::ended)
+        return outage_policy_.handle_answer(true, now);
+      // An operator's stop is final, even if no leader is left to end the stream.
+      if (entry != nullptr && entry->state == ChannelState::stopping)
+        return handle_channel_end({.code = ErrorCode::channel_ended, .message = "the stream has ended"});
+      return request_successor({channel, outage.unreachable_mergers});
+    case OutageAction::report_stall:
+      return request_successor(
+          {.id = channel, .unreachable_mergers = outage.unreachable_mergers, .is_only_stalled = true});
+  }
+}
+
+void PublisherConnection::request_successor(const LostIncarnation& lost_incarnation) {
+  // A successor interrupts the lost incarnation in the directory.
+  context_.directory.open_channel(
+      request_.channel, lost_incarnation, [weak_self = weak_from_this()](const auto& result) {
+        const auto self = weak_self.lock();
+        if (self == nullptr) return;
+        const Error* error = std::get_if<Error>(&result);
+        self->outage_policy_.handle_answer(error == nullptr || error->code != ErrorCode::unavailable,
+                                           self->context_.runtime.get_observed_time());
+        if (self->stream_) self->check_leader();
+      });
+}
+
+void PublisherConnection::leave_incarnation(ChannelId channel) {
+  ++context_.counters.lost_incarnation_count;
+  detach_channel();
+  if (state_ != State::accepted && !is_resuming()) {
+    // The publisher has sent no unit, so it need not know.
+    lost_incarnation_ = channel;
+    return resolve_channel();
+  }
+  const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel.name);
+  if (latest != nullptr && latest->id > channel &&
+      (!latest->is_continuation_of(channel) ||
+       (latest->state > ChannelState::live && !latest->is_interrupted))) {
+    return close_with_error(
+        {.code = ErrorCode::replaced,
+         .message = fmt::format("another publisher continued on incarnation={}", to_integer(latest->id))});
+  }
+  const Error error{.code = ErrorCode::incarnation_lost,
+                    .message = fmt::format("incarnation={} cannot continue", to_integer(channel))};
+  if (state_ != State::accepted || pending_error_) return close_with_error(error);
+  send_error(error);
+  set_state(State::leaving);
+  connection_->set_reading_paused(false);
+}
+
+void PublisherConnection::redirect(std::string reason, const std::string& address) {
+  if (is_closed()) return;
+  ++context_.counters.redirect_count;
+  close_with_error({.code = ErrorCode::unavailable,
+                    .message = std::move(reason),
+                    .redirect = address.empty() ? context_.choose_other_ingest() : address});
+}
+
+void PublisherConnection::drain() {
+  if (is_closed() || drain_deadline_) return;
+  if (!advise_switch()) return redirect("this ingest is draining");
+  drain_deadline_ = context_.runtime.get_observed_time() + get_switch_timeout(context_.options.links);
+}
+
+bool PublisherConnection::advise_switch() {
+  if (!can_switch_ || state_ != State::accepted) return false;
+  ++context_.counters.switch_advice_count;
+  send(SwitchServer{context_.choose_other_ingest()});
+  return true;
+}
+
+void PublisherConnection::set_state(State state) {
+  state_ = state;
+  state_start_time_ = context_.runtime.get_observed_time();
+}
+
+void PublisherConnection::update_reading() {
+  const bool should_pause = pending_error_ || end_cause_ || stream_->is_window_full() ||
+                            rates_.is_throttled(context_.runtime.now());
+  if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
+    connection_->set_reading_paused(should_pause);
+  }
+}
+
+void PublisherConnection::queue_ack(const PublishProgress& progress) {
+  pending_ack_ = PublishAck{progress};
+  // A later acknowledgement covers an earlier one, but does not repeat its rejections.
+  if (progress.is_ended || !progress.rejected.empty() ||
+      context_.runtime.get_utilization() < context_.options.ack_batching_utilization) {
+    flush_ack();
+  }
+}
+
+void PublisherConnection::flush_ack() {
+  if (pending_ack_) send(*std::exchange(pending_ack_, std::nullopt));
+}
+
+void PublisherConnection::reject_input(Error error) {
+  if (!stream_ || !stream_->has_unacknowledged_units()) return close_with_error(error);
+  pending_error_ = std::move(error);
+  update_reading();
+}
+
+void PublisherConnection::close_with_error(const Error& error) {
+  if (state_ != State::leaving) send_error(error);
+  close();
+}
+
+void PublisherConnection::send_error(const Error& error) {
+  // The publisher's own mistake takes precedence: resending the same input elsewhere would not help.
+  const Error& cause = pending_error_ ? *pending_error_ : error;
+  ++context_.counters.error_count;
+  spdlog::info("closed publisher connection: channel={:?} code={} cause={:?}", request_.channel.name,
+               to_integer(cause.code), cause.message);
+  flush_ack();
+  connection_->send(cause);
+}
+
+void PublisherConnection::close() {
+  detach_channel();
+  references_.reset();
+  connection_.reset();
+}
+
+}  // namespace tracksplit

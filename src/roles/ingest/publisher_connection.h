@@ -1,0 +1,132 @@
+#pragma once
+
+#include "roles/ingest/ingest_context.h"
+#include "roles/ingest/leader_stream.h"
+#include "roles/ingest/outage_policy.h"
+#include "roles/ingest/rate_enforcer.h"
+#include "roles/ingest/validation.h"
+
+namespace tracksplit {
+
+/// Serves one connection of a publisher: finds its channel, validates and forwards its units, and returns
+/// the acknowledgements. Its owner destroys it some time after is_closed().
+class PublisherConnection : public std::enable_shared_from_this<PublisherConnection> {
+ public:
+  PublisherConnection(IngestContext& context, ConnectionId id, std::unique_ptr<Connection> connection);
+
+  /// The connection that opened the stream with this serial.
+  static ConnectionId get_stream_owner(const StreamKey& key);
+
+  void handle_leader(Link& link);
+  void handle_leader_loss(bool is_link_open);
+  void handle_message(const InputProgress& message);
+  void handle_message(const InputOccupied& message);
+  void handle_message(const CloseStream& message);
+  /// Sends heartbeats and applies the timeouts.
+  void handle_tick();
+  /// Closes the connection with `unavailable` and `address`, by default that of any other ingest.
+  void redirect(std::string reason, const std::string& address = "");
+  std::optional<ChannelProgress> find_delayed_progress(Duration min_backlog) const {
+    return stream_ ? stream_->find_delayed_progress(min_backlog) : std::nullopt;
+  }
+  /// Returns null unless the connection's stream is open on `link`.
+  LeaderStream* find_stream(const Link& link) {
+    return stream_ && stream_->get_link() == &link ? &*stream_ : nullptr;
+  }
+  /// Like redirect, but a publisher that can hedge first gets time to be accepted elsewhere.
+  void drain();
+
+  bool is_closed() const { return connection_ == nullptr; }
+
+ private:
+  enum class State : uint8_t {
+    awaiting_request,
+    /// The directory view lacks the incarnation that the session resumes.
+    awaiting_directory,
+    awaiting_admission,
+    awaiting_leader,
+    /// A backup, while another session is sending units.
+    awaiting_takeover,
+    accepted,
+    /// The publisher has been sent incarnation_lost. Its frames in flight still count as references.
+    leaving,
+  };
+
+  void handle_frame(const Frame& frame);
+  void handle_message(PublishAsBackup&&) { is_backup_ = true; }
+  void handle_message(PublishRequest&& request);
+  void handle_message(PublishUnit&& message);
+  void handle_message(PublishEnd&&);
+  void handle_message(Heartbeat&&) { can_switch_ |= state_ == State::awaiting_request; }
+
+  void resolve_channel();
+  void resume_channel();
+  void attach_channel(ChannelId channel);
+  void detach_channel();
+  bool is_current_stream(const StreamKey& key) const;
+  bool is_resuming() const { return request_.session.resumed_incarnation != ChannelId::none; }
+  void handle_channel_removal(ChannelId channel);
+  void handle_channel_end(const Error& error);
+
+  void check_state_timeout();
+  /// Asks for a higher reservation if the publisher exceeds the current one.
+  void check_rates();
+  void handle_raise_result(const PerSource<SourceRate>& rates, const Error* refusal);
+  void end_stream(Error cause);
+  void check_leader();
+  /// Sends SwitchServer, or returns false if the publisher could not act on it.
+  bool advise_switch();
+  void request_successor(const LostIncarnation& lost_incarnation);
+  /// `channel` is interrupted, so the publisher continues on a later incarnation.
+  void leave_incarnation(ChannelId channel);
+
+  void set_state(State state);
+  void keep_reference(const Unit& unit);
+  void update_reading();
+  void queue_ack(const PublishProgress& progress);
+  void flush_ack();
+  template <class Message>
+  void send(const Message& message);
+  /// Stops reading, and sends `error` once the earlier units are acknowledged.
+  void reject_input(Error error);
+  void send_error(const Error& error);
+  void close_with_error(const Error& error);
+  void close();
+
+  IngestContext& context_;
+  ConnectionId id_;
+  std::unique_ptr<Connection> connection_;
+  State state_ = State::awaiting_request;
+  PublishRequest request_;
+  PublisherAccess access_{context_.directory, context_.options.publish_policy};
+  bool is_backup_ = false;
+  UnitValidator validator_;
+  RateEnforcer rates_;
+  std::optional<LeaderStream> stream_;
+  /// The latest incarnation that this connection must not publish to.
+  ChannelId lost_incarnation_ = ChannelId::none;
+  /// Set from the acceptance on.
+  std::shared_ptr<ReferenceFrames> references_;
+  uint32_t stream_open_count_ = 0;
+  OutagePolicy outage_policy_;
+  std::optional<PublishAck> pending_ack_;
+  std::optional<Error> pending_error_;
+  /// Why the cluster ends the stream. No more input is read, and the publisher is told once the end is
+  /// durable.
+  std::optional<Error> end_cause_;
+  bool is_reading_paused_ = false;
+  bool can_switch_ = false;
+  bool is_switch_advised_ = false;
+
+  // All in observed time.
+  Instant state_start_time_;
+  Instant last_send_time_;
+  /// The maximum while a request for a higher reservation is unanswered.
+  Instant next_raise_time_;
+  std::optional<Instant> drain_deadline_;
+  Instant last_frame_time_;
+  /// The last moment at which the leader owed nothing or made progress.
+  Instant last_progress_time_;
+};
+
+}  // namespace tracksplit

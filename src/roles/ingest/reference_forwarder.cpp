@@ -1,0 +1,50 @@
+#include "roles/ingest/reference_forwarder.h"
+
+namespace tracksplit {
+
+std::shared_ptr<ReferenceFrames> ReferenceForwarder::get_references(const std::string& name,
+                                                                    ChannelId channel, uint64_t session_id) {
+  Session& session = sessions_[channel];
+  if (session.id != session_id) {
+    set_successor(session, ChannelId::none);
+    session = {name, session_id, std::make_shared<ReferenceFrames>(), runtime_.now()};
+  }
+  return session.references;
+}
+
+void ReferenceForwarder::tick() {
+  for (auto item = sessions_.begin(); item != sessions_.end();) {
+    auto& [channel, session] = *item;
+    const bool is_connected = session.references.use_count() > 1;
+    if (is_connected) session.last_use_time = runtime_.now();
+    if (runtime_.now() - session.last_use_time >= retention_) {
+      set_successor(session, ChannelId::none);
+      item = sessions_.erase(item);
+      continue;
+    }
+    const ChannelEntry* latest =
+        is_connected ? nullptr : directory_.find_channel_by_name(session.channel_name);
+    if (latest != nullptr && latest->is_continuation_of(channel)) {
+      set_successor(session, latest->id);
+      forward_frames(session);
+    }
+    ++item;
+  }
+}
+
+void ReferenceForwarder::forward_frames(Session& session) {
+  Link* link = leaders_.find_leader_link(session.successor);
+  if (link == nullptr || std::exchange(session.is_forwarded, true)) return;
+  for (const Unit& frame : session.references->get_frames())
+    link->send(ReferenceFrame{{session.successor}, session.id, frame});
+}
+
+void ReferenceForwarder::set_successor(Session& session, ChannelId successor) {
+  if (session.successor == successor) return;
+  if (session.successor != ChannelId::none) leaders_.untrack(session.successor);
+  if (successor != ChannelId::none) leaders_.track(successor);
+  session.successor = successor;
+  session.is_forwarded = false;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "adapters/directory/leader_tracker.h"
+#include "base/core/reference_frames.h"
+
+namespace tracksplit {
+
+/// Keeps the last group of pictures of each publisher session for a few seconds beyond its connection. If its
+/// incarnation is replaced meanwhile, the frames go to the successor's leader, so that video continues
+/// without a keyframe whichever ingest the publisher reconnects to.
+class ReferenceForwarder {
+ public:
+  ReferenceForwarder(Runtime& runtime, const Directory& directory, LeaderTracker& leaders,
+                     const Timing& timing)
+      : runtime_(runtime), directory_(directory), leaders_(leaders), retention_(2 * timing.close_timeout) {}
+
+  /// The connection adds its frames to the result, and holds it while it is open.
+  std::shared_ptr<ReferenceFrames> get_references(const std::string& name, ChannelId channel,
+                                                  uint64_t session_id);
+  void tick();
+
+ private:
+  struct Session {
+    std::string channel_name;
+    uint64_t id = 0;
+    std::shared_ptr<ReferenceFrames> references;
+    Instant last_use_time;
+    /// Tracked while it is set.
+    ChannelId successor = ChannelId::none;
+    bool is_forwarded = false;
+  };
+
+  void forward_frames(Session& session);
+  void set_successor(Session& session, ChannelId successor);
+
+  Runtime& runtime_;
+  const Directory& directory_;
+  LeaderTracker& leaders_;
+  Duration retention_;
+  /// The latest session of each incarnation.
+  std::map<ChannelId, Session> sessions_;
+};
+
+}  // namespace tracksplit

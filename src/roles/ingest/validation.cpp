@@ -1,0 +1,126 @@
+#include "roles/ingest/validation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/core/checksum.h"
+
+namespace tracksplit {
+namespace {
+
+/// Leaves room to count on without overflow.
+constexpr uint64_t max_first_sequence = uint64_t{1} << 62;
+/// Less than the merger's threshold for a jump, so that the merger decides the borderline cases.
+constexpr Duration min_outlier_distance = 5s;
+
+bool is_within(Duration value, Duration magnitude) { return -magnitude <= value && value <= magnitude; }
+
+template <class... Arguments>
+Error make_error(ErrorCode code, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return {.code = code, .message = fmt::format(format, std::forward<Arguments>(arguments)...)};
+}
+
+template <class... Arguments>
+Error make_unit_error(const Unit& unit, ErrorCode code, fmt::format_string<Arguments...> format,
+                      Arguments&&... arguments) {
+  return make_error(code, "rejected {} unit sequence={}: {}",
+                    unit.source == Source::video ? "video" : "audio", unit.sequence,
+                    fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+}  // namespace
+
+std::optional<Error> validate_request(const PublishRequest& request) {
+  constexpr ErrorCode code = ErrorCode::invalid_request;
+  const PublisherSession& session = request.session;
+  if (request.channel.name.empty()) return make_error(code, "channel.name is empty");
+  if (session.id == 0) return make_error(code, "session.id is 0: expected a random nonzero value");
+  if (session.resumed_incarnation != ChannelId::none && request.lost_incarnation != ChannelId::none) {
+    return make_error(code, "session.resumed_incarnation={} and lost_incarnation={} are both set",
+                      to_integer(session.resumed_incarnation), to_integer(request.lost_incarnation));
+  }
+  if (!is_within(session.timestamp_offset, 2 * max_timestamp_magnitude)) {
+    return make_error(code, "session.timestamp_offset={} us exceeds the magnitude of {} us",
+                      session.timestamp_offset.count(), 2 * max_timestamp_magnitude.count());
+  }
+  const uint64_t first_sequence = std::max(session.first_sequence.video, session.first_sequence.audio);
+  if (first_sequence > max_first_sequence) {
+    return make_error(code, "session.first_sequence={} exceeds {}", first_sequence, max_first_sequence);
+  }
+  return std::nullopt;
+}
+
+std::optional<Error> validate_takeover(const ChannelRequest& request, const ChannelRequest& live_request) {
+  constexpr ErrorCode code = ErrorCode::invalid_request;
+  if (request.format != live_request.format) {
+    return make_error(code, "format={} cannot take over the live channel, which has format={}",
+                      to_integer(request.format), to_integer(live_request.format));
+  }
+  return std::nullopt;
+}
+
+void UnitValidator::advance_to(const PerSource<uint64_t>& next_sequence) {
+  for (const Source source : all_sources) {
+    next_sequence_[source] = std::max(next_sequence_[source], next_sequence[source]);
+  }
+}
+
+std::optional<Error> UnitValidator::validate_fields(const Unit& unit) const {
+  constexpr ErrorCode malformed = ErrorCode::malformed_message;
+  if (unit.source != Source::video && unit.source != Source::audio) {
+    return make_error(malformed, "rejected unit: source={}, expected 0 (video) or 1 (audio)",
+                      to_integer(unit.source));
+  }
+  if (!rates_[unit.source].is_present()) {
+    return make_unit_error(unit, ErrorCode::invalid_request, "the request did not declare this source");
+  }
+  if ((unit.flags & ~unit_flags::keyframe) != 0) {
+    return make_unit_error(unit, malformed, "flags={:#04x}, but a publisher may only set keyframe (0x01)",
+                           unit.flags);
+  }
+  if (!is_within(unit.timestamp.time_since_epoch(), max_timestamp_magnitude)) {
+    return make_unit_error(unit, malformed, "timestamp={} us exceeds the magnitude of {} us",
+                           unit.timestamp.time_since_epoch().count(), max_timestamp_magnitude.count());
+  }
+  if (unit.duration_us == 0 || unit.get_duration() > max_unit_duration) {
+    return make_unit_error(unit, malformed, "duration_us={} is outside [1, {}]", unit.duration_us,
+                           max_unit_duration.count());
+  }
+  const Duration max_offset = unit.source == Source::video ? max_unit_duration : 0us;
+  if (!is_within(Duration(unit.presentation_offset_us), max_offset)) {
+    return make_unit_error(unit, malformed, "presentation_offset_us={} exceeds the magnitude of {}",
+                           unit.presentation_offset_us, max_offset.count());
+  }
+  if (unit.payload.size() > max_payload_size) {
+    return make_unit_error(unit, ErrorCode::message_too_large, "payload size={} exceeds {} bytes",
+                           unit.payload.size(), max_payload_size);
+  }
+  if (const uint32_t checksum = compute_checksum(unit.payload); checksum != unit.checksum) {
+    return make_unit_error(unit, ErrorCode::bad_checksum,
+                           "checksum={:#010x}, but the payload has CRC-32C {:#010x}", unit.checksum,
+                           checksum);
+  }
+  return std::nullopt;
+}
+
+std::optional<Error> UnitValidator::append(const Unit& unit) {
+  if (unit.sequence != next_sequence_[unit.source]) {
+    return make_unit_error(unit, ErrorCode::sequence_gap, "expected sequence={}",
+                           next_sequence_[unit.source]);
+  }
+  std::optional<SourceTime>& last_timestamp = last_timestamp_[unit.source];
+  // The merger rejects a single timestamp far in the future, and the stream continues from before it.
+  const bool follows_outlier = last_timestamp && *last_timestamp - unit.timestamp >= min_outlier_distance &&
+                               unit.timestamp > second_last_timestamp_[unit.source];
+  if (last_timestamp && unit.timestamp <= *last_timestamp && !follows_outlier) {
+    return make_unit_error(
+        unit, ErrorCode::timestamp_regression, "timestamp={} us is not after the previous timestamp={} us",
+        unit.timestamp.time_since_epoch().count(), last_timestamp->time_since_epoch().count());
+  }
+  second_last_timestamp_[unit.source] = std::exchange(last_timestamp, unit.timestamp);
+  ++next_sequence_[unit.source];
+  return std::nullopt;
+}
+
+}  // namespace tracksplit

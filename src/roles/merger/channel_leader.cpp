@@ -1,0 +1,86 @@
+#include "roles/merger/channel_leader.h"
+
+namespace tracksplit {
+
+ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, PlayoutClock& clock,
+                             MergeState state, std::function<void()> request_flush)
+    : runtime_(context.runtime),
+      replica_(driver.get_replica()),
+      clock_(clock),
+      state_(std::move(state)),
+      inherited_index_(driver.get_log().get_last_index()),
+      outputs_(runtime_, driver.get_log(), clock, state_.get_outputs().last_join_bundle,
+               std::move(request_flush)),
+      leases_(context, driver.get_log().get_channel(), replica_.get_term(), state_,
+              [this](Record record) { append(std::move(record)); }),
+      input_(runtime_, driver.get_log().get_channel(), state_,
+             [this](Record record) { append(std::move(record)); }) {
+  if (state_.get_outputs().is_finished) finish_index_ = inherited_index_;
+  leases_.tick(replica_.get_commit_index());
+}
+
+void ChannelLeader::prefetch(const ChannelAccess& access, size_t depth) const {
+  using Kind = ChannelAccess::Kind;
+  const LeaseTable& leases = leases_.get_table();
+  if (depth == 0) {
+    outputs_.prefetch_members();
+    if (access.kind != Kind::result) input_.prefetch_members();
+    if (access.kind != Kind::replication) state_.prefetch_members();
+  }
+  if (access.kind == Kind::unit) leases.prefetch_tracks(leases.get_source_readers(access.source), depth);
+  if (access.kind == Kind::tick) leases.prefetch_tracks(leases.get_all_tracks(), depth);
+  if (access.kind == Kind::result) {
+    leases.prefetch_tracks(leases.get_dependent_tracks(access.track), depth);
+    // Video is usually the slowest track, so its result releases a bundle.
+    if (access.track == video_track && depth == 1) state_.prefetch_next_bundle();
+  }
+}
+
+void ChannelLeader::append(Record record) {
+  clock_.observe_record(state_.get_config(), record, runtime_.now());
+  // Only the publisher waits for a unit, and nobody for a decision, unless it releases a bundle.
+  if (std::holds_alternative<UnitRecord>(record)) {
+    replica_.request_batched_commit();
+  } else if (!std::holds_alternative<DecisionRecord>(record)) {
+    replica_.request_commit();
+  }
+  apply_replica_entries();
+  const LogEntry entry{replica_.get_term(), std::move(record)};
+  replica_.append(entry);
+  apply_record(entry.record);
+}
+
+void ChannelLeader::apply_replica_entries() {
+  const ReplicaLog& log = replica_.get_log();
+  if (state_.get_next_index() > log.get_last_index()) return;
+  const LogSuffix suffix = log.get_cached_suffix(state_.get_next_index(), std::numeric_limits<size_t>::max());
+  for (const LogEntry& entry : decode_entries(suffix.entries)) apply_record(entry.record);
+}
+
+void ChannelLeader::apply_record(const Record& record) {
+  const LogIndex index = state_.get_next_index();
+  state_.apply(record, releases_);
+  for (Release& release : releases_) {
+    if (std::holds_alternative<EndRelease>(release)) finish_index_ = index;
+    outputs_.enqueue(index, std::move(release));
+    replica_.request_commit();
+  }
+  releases_.clear();
+}
+
+bool ChannelLeader::process_input(bool can_admit) {
+  apply_replica_entries();
+  if (can_admit) input_.admit_units();
+  const bool is_complete = leases_.scatter();
+  if (state_.is_checkpoint_due()) append(state_.create_checkpoint());
+  return is_complete;
+}
+
+void ChannelLeader::publish_committed() {
+  const LogIndex commit_index = replica_.get_commit_index();
+  if (commit_index < inherited_index_) return;
+  input_.acknowledge(commit_index);
+  outputs_.publish(commit_index);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "channel/lease/lease_driver.h"
+#include "channel/replication/replica_driver.h"
+#include "roles/merger/input_stream.h"
+#include "roles/merger/output_streams.h"
+
+namespace tracksplit {
+
+/// What the merger is about to do with a channel, which decides the state to prefetch.
+struct ChannelAccess {
+  enum class Kind : uint8_t { replication, unit, result, tick };
+
+  Kind kind = Kind::replication;
+  Source source = Source::video;
+  TrackIndex track = 0;
+};
+
+/// A channel's work during one term at its leader. The state runs ahead of the commit index, so that
+/// processing overlaps replication; acknowledgements and output wait for the commit.
+class ChannelLeader {
+ public:
+  /// `state` has applied the whole log of `driver`.
+  ChannelLeader(LeaseContext& context, ReplicaDriver& driver, PlayoutClock& clock, MergeState state,
+                std::function<void()> request_flush);
+
+  const MergeState& get_state() const { return state_; }
+  LeaseDriver& get_leases() { return leases_; }
+  const LeaseTable& get_lease_table() const { return leases_.get_table(); }
+  InputStream& get_input() { return input_; }
+  const InputStream& get_input() const { return input_; }
+  OutputStreams& get_outputs() { return outputs_; }
+  const OutputStreams& get_outputs() const { return outputs_; }
+  /// The last bundle of every output is committed.
+  bool is_finished() const { return finish_index_ && *finish_index_ <= replica_.get_commit_index(); }
+
+  /// Starts loading what `access` reads. Each depth, from 0 to 2, follows the pointers of the one before.
+  void prefetch(const ChannelAccess& access, size_t depth) const;
+
+  void follow_entry(const ChannelEntry& entry) {
+    input_.follow_entry(entry);
+    if (entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id)
+      leases_.mark_continuation();
+  }
+  /// Logs and scatters what has arrived. Returns false if a replay is waiting for its link.
+  bool process_input(bool can_admit);
+  /// Sends the acknowledgements and bundles that the commit index allows.
+  void publish_committed();
+
+ private:
+  void append(Record record);
+  /// Applies the membership changes that the replica has appended by itself.
+  void apply_replica_entries();
+  void apply_record(const Record& record);
+
+  Runtime& runtime_;
+  Replica& replica_;
+  PlayoutClock& clock_;
+  MergeState state_;
+  /// The last entry that was applied before this object existed.
+  LogIndex inherited_index_;
+  std::optional<LogIndex> finish_index_;
+  std::vector<Release> releases_;
+  OutputStreams outputs_;
+  LeaseDriver leases_;
+  InputStream input_;
+};
+
+}  // namespace tracksplit

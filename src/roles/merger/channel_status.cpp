@@ -1,0 +1,145 @@
+#include "roles/merger/channel_status.h"
+
+#include <nlohmann/json.hpp>
+
+namespace tracksplit {
+namespace {
+
+using nlohmann::json;
+
+json get_node_name(const Directory& directory, NodeId node) {
+  const NodeEntry* entry = directory.find_node(node);
+  return entry == nullptr ? json() : json(entry->name);
+}
+
+const char* get_role_name(const Replica& replica) {
+  if (replica.is_recovering()) return "recovering";
+  if (replica.get_role() == ReplicaRole::follower) return "follower";
+  return replica.is_leader() ? "leader" : "candidate";
+}
+
+json get_reason_name(FallbackReason reason) {
+  constexpr std::array names{"deadline", "no_processor", "stage_error"};
+  return reason == FallbackReason::none ? json() : json(names.at(to_integer(reason) - 1));
+}
+
+/// Returns the track's watermark and the end of its source, in source time.
+std::pair<SourceTime, SourceTime> get_track_times(const MergeState& state, TrackIndex track) {
+  const Source source = state.get_config().tracks[track].source;
+  const SourceState& input = state.get_input().sources[source];
+  const SourceTime end = input.last_timestamp.value_or(SourceTime()) + input.last_duration;
+  const auto& units = state.get_buffers().get_units()[source];
+  const Position watermark = state.get_buffers().get_watermark(track);
+  return {units.contains(watermark) ? units[watermark].unit.timestamp : end, end};
+}
+
+json get_processor_name(const Lease* lease) {
+  return lease == nullptr ? json() : json(lease->get_processor().entry.name);
+}
+
+json describe_track(const ChannelLeader& leader, TrackIndex index) {
+  const MergeState& state = leader.get_state();
+  const TrackConfig& config = state.get_config().tracks[index];
+  const Track& track = leader.get_lease_table().get_tracks()[index];
+  const Lease* lease = track.get_holder() != nullptr ? track.get_holder() : track.get_candidate();
+  const Epoch epoch = lease == nullptr ? Epoch{} : lease->get_epoch();
+  const auto [watermark, end] = get_track_times(state, index);
+  const Position source_end = state.get_buffers().get_units()[config.source].get_end();
+  return {{"name", config.name},
+          {"state", get_state_name(track.get_state())},
+          {"processor", get_processor_name(lease)},
+          {"successor", get_processor_name(track.get_successor() != lease ? track.get_successor() : nullptr)},
+          {"standby", get_processor_name(track.get_successor() == nullptr ? track.get_candidate() : nullptr)},
+          {"epoch", {epoch.term, epoch.counter}},
+          {"watermark_us", watermark.time_since_epoch().count()},
+          {"lag_us", (end - watermark).count()},
+          {"pending_count", source_end - std::min(source_end, state.get_buffers().get_watermark(index))},
+          {"is_in_fallback", track.get_fallback_reason() != FallbackReason::none},
+          {"fallback_count", track.get_fallback_count()},
+          {"last_fallback_reason", get_reason_name(track.get_last_fallback_reason())},
+          {"last_lease_end", track.get_last_lease_end()}};
+}
+
+json describe_move(const LeaseMove& move, const ChannelConfig& config, const Directory& directory,
+                   Instant now) {
+  return {{"track", config.tracks[move.track].name},
+          {"from", get_node_name(directory, move.from)},
+          {"to", get_node_name(directory, move.to)},
+          {"reason", move.reason},
+          {"age_ms", (now - move.time) / 1ms}};
+}
+
+}  // namespace
+
+json describe_disturbed_channels(const std::vector<const HostedChannel*>& led_channels,
+                                 const Directory& directory, Instant now) {
+  constexpr Duration max_normal_lag = 1s;
+  constexpr size_t max_move_group_count = 50;
+  struct MoveGroup {
+    const HostedChannel* channel = nullptr;
+    const LeaseMove* example = nullptr;
+    size_t track_count = 0;
+  };
+  // The key is the second, the previous holder and the reason.
+  std::map<std::tuple<int64_t, NodeId, std::string_view>, MoveGroup, std::greater<>> move_groups;
+  json summary{{"fallback", json::array()}, {"lagging", json::array()}, {"moves", json::array()}};
+  for (const HostedChannel* channel : led_channels) {
+    const ChannelLeader& leader = *channel->get_leader();
+    const std::string& name = leader.get_state().get_config().request.name;
+    if (count_fallback_tracks(leader) != 0) summary["fallback"].push_back(name);
+    if (compute_watermark_lag(leader) > max_normal_lag) summary["lagging"].push_back(name);
+    for (const LeaseMove& move : leader.get_lease_table().get_recent_moves()) {
+      const int64_t second = move.time.time_since_epoch() / 1s;
+      ++move_groups.try_emplace({second, move.from, move.reason}, channel, &move).first->second.track_count;
+    }
+  }
+  for (const auto& [key, group] : move_groups) {
+    if (summary["moves"].size() == max_move_group_count) break;
+    const ChannelConfig& config = group.channel->get_replica().get_log().get_config();
+    json& move = summary["moves"].emplace_back(describe_move(*group.example, config, directory, now));
+    move["channel"] = config.request.name;
+    move["track_count"] = group.track_count;
+  }
+  return summary;
+}
+
+size_t count_fallback_tracks(const ChannelLeader& leader) {
+  return std::ranges::count_if(leader.get_lease_table().get_tracks(), [](const Track& track) {
+    return track.get_fallback_reason() != FallbackReason::none;
+  });
+}
+
+Duration compute_watermark_lag(const ChannelLeader& leader) {
+  Duration lag{};
+  for (size_t track = 0; track < leader.get_state().get_config().tracks.size(); ++track) {
+    const auto [watermark, end] = get_track_times(leader.get_state(), track);
+    lag = std::max(lag, end - watermark);
+  }
+  return lag;
+}
+
+json describe_channel(const HostedChannel& channel, const Directory& directory, Instant now) {
+  const Replica& replica = channel.get_replica();
+  const ReplicaLog& log = replica.get_log();
+  json status{{"name", log.get_config().request.name}, {"incarnation", to_integer(channel.get_id())},
+              {"state", get_role_name(replica)},       {"term", replica.get_term()},
+              {"base_index", log.get_base_index()},    {"commit_index", replica.get_commit_index()},
+              {"last_index", log.get_last_index()},    {"voters", json::array()}};
+  for (const NodeId voter : log.get_membership().voters)
+    status["voters"].push_back(get_node_name(directory, voter));
+
+  const ChannelLeader* leader = channel.get_leader();
+  if (leader == nullptr) return status;
+  status["has_publisher"] = leader->get_input().has_publisher();
+  status["subscriber_count"] = leader->get_outputs().size();
+  for (size_t track = 0; track < log.get_config().tracks.size(); ++track) {
+    status["tracks"].push_back(describe_track(*leader, track));
+  }
+  status["recent_moves"] = json::array();
+  for (const LeaseMove& move : leader->get_lease_table().get_recent_moves()) {
+    status["recent_moves"].push_back(describe_move(move, log.get_config(), directory, now));
+  }
+  return status;
+}
+
+}  // namespace tracksplit

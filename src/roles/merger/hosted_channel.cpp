@@ -1,0 +1,149 @@
+#include "roles/merger/hosted_channel.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tracksplit {
+namespace {
+
+/// Most replicas are followers with nothing to do, and visiting one costs several cache misses.
+constexpr Duration follower_tick_interval = 100ms;
+constexpr Duration leader_tick_interval = 30ms;
+
+}  // namespace
+
+HostedChannel::HostedChannel(ReplicaContext& replica_context, LeaseContext& lease_context,
+                             Directory& directory, StoredReplica stored, Handlers handlers)
+    : replica_context_(replica_context),
+      lease_context_(lease_context),
+      directory_(directory),
+      handlers_(std::move(handlers)),
+      driver_(replica_context, std::move(stored)) {}
+
+HostedChannel::~HostedChannel() {
+  if (report_) directory_.withdraw_report(get_id());
+}
+
+void HostedChannel::prefetch(const ChannelAccess& access, size_t depth) const {
+  if (depth == 0) return prefetch_object(*this);
+  if (depth == 1) driver_.prefetch_members();
+  if (leader_ == nullptr) return;
+  depth == 1 ? prefetch_object(*leader_) : leader_->prefetch(access, depth - 2);
+}
+
+bool HostedChannel::needs_repair() const {
+  if (!replica_.is_leader()) return !replica_.is_complete() || !replica_.has_live_leader();
+  return replica_.count_complete_voters() < replication_factor ||
+         replica_.get_settled_placement_version() == 0;
+}
+
+void HostedChannel::update_entry(const ChannelEntry& entry) {
+  replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring});
+  if (entry.config) driver_.raise_reservation(*entry.config);
+  is_stopping_ = entry.state == ChannelState::stopping;
+  if (leader_ != nullptr) leader_->follow_entry(entry);
+}
+
+void HostedChannel::observe_arrivals(const Append& message) {
+  const ChannelConfig& config = replica_.get_log().get_config();
+  if (config.request.playout_delay == 0us) return;
+  for (const LogEntry& entry : decode_entries(message.suffix.entries)) {
+    clock_.observe_record(config, entry.record, replica_context_.runtime.now());
+  }
+}
+
+void HostedChannel::handle_peer_down(NodeId peer) {
+  driver_.run_step([&] { replica_.handle_link_down(peer); });
+}
+
+void HostedChannel::follow_role() {
+  if (led_term_ == 0 || (replica_.is_leader() && replica_.get_term() == led_term_)) return;
+  spdlog::debug("channel_id={} is no longer led here in term={}", to_integer(get_id()), led_term_);
+  led_term_ = 0;
+  rebuild_ = nullptr;
+  leader_ = nullptr;
+  if (std::exchange(report_, std::nullopt)) directory_.withdraw_report(get_id());
+}
+
+void HostedChannel::continue_rebuild() {
+  const StoredLog& log = driver_.get_log();
+  led_term_ = replica_.get_term();
+  if (rebuild_ == nullptr) {
+    rebuild_ = LogReplay::create(log, std::numeric_limits<BundleIndex>::max(), log.get_last_index(),
+                                 handlers_.request_flush);
+  }
+  // The last copy of a log lacks a checkpoint if its peers were lost while it received the head. It can
+  // output nothing then.
+  if (rebuild_ == nullptr && replica_.is_last_copy()) {
+    if (report_ || log.is_history_pending()) return;
+    report_ = {.channel = get_id(), .term = led_term_, .is_ended = true};
+    return directory_.report_channel(*report_);
+  }
+  auto status = LogReplay::Status::failed;
+  if (rebuild_ != nullptr) {
+    std::vector<Release> releases;
+    do {
+      status = rebuild_->advance(log.get_last_index(), releases);
+      releases.clear();
+    } while (status == LogReplay::Status::in_progress && !rebuild_->is_reading());
+  }
+
+  if (status == LogReplay::Status::failed) {
+    spdlog::error("cannot read the log of channel_id={}; resigning term={}", to_integer(get_id()), led_term_);
+    replica_.resign();
+    follow_role();
+  } else if (status == LogReplay::Status::complete) {
+    spdlog::debug("leading channel_id={} in term={}", to_integer(get_id()), led_term_);
+    leader_ = std::make_unique<ChannelLeader>(lease_context_, driver_, clock_,
+                                              std::move(rebuild_->get_state()), handlers_.request_flush);
+    rebuild_ = nullptr;
+    if (const ChannelEntry* entry = directory_.find_channel(get_id())) leader_->follow_entry(*entry);
+    handlers_.on_leadership();
+  }
+}
+
+void HostedChannel::tick() {
+  driver_.tick();
+  follow_role();
+  orphan_reporter_.tick(replica_, directory_, replica_context_.runtime.get_observed_time());
+  if (leader_ == nullptr) return;
+  leader_->get_leases().tick(replica_.get_commit_index());
+  leader_->get_input().tick();
+  if (is_stopping_) leader_->get_input().end_stream();
+  report_to_coordinator();
+}
+
+HostedChannel::FlushResult HostedChannel::flush() {
+  FlushResult result;
+  if (replica_.get_role() == ReplicaRole::candidate) driver_.run_step([this] { replica_.count_votes(); });
+  if (leader_ == nullptr && replica_.is_leader()) continue_rebuild();
+  if (leader_ != nullptr)
+    result.is_throttled = !leader_->process_input(!replica_context_.store.is_congested());
+  result.ticket = driver_.flush();
+  if (leader_ != nullptr) {
+    leader_->publish_committed();
+    if (!report_ || !report_->is_started) report_to_coordinator();
+  }
+  if (replica_.has_live_leader() && !replica_.is_recovering()) {
+    result.tick_interval = replica_.is_leader() ? leader_tick_interval : follower_tick_interval;
+  }
+  return result;
+}
+
+void HostedChannel::report_to_coordinator() {
+  // A leader that has committed nothing may already be deposed.
+  if (replica_.get_log().get_entry_term(replica_.get_commit_index()) != led_term_) return;
+  ChannelReport report{.channel = get_id(),
+                       .term = led_term_,
+                       .settled_placement_version = replica_.get_settled_placement_version(),
+                       .is_started = leader_->get_lease_table().is_started(),
+                       .exhausted_pool = leader_->get_lease_table().find_exhausted_pool(),
+                       .is_ended = leader_->is_finished(),
+                       .complete_voter_count = static_cast<uint8_t>(replica_.count_complete_voters()),
+                       .lagging_voter = replica_.find_lagging_voter()};
+  leader_->get_input().describe_timeline(report);
+  if (report == report_) return;
+  report_ = report;
+  directory_.report_channel(report);
+}
+
+}  // namespace tracksplit

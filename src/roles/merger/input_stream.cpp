@@ -1,0 +1,356 @@
+#include "roles/merger/input_stream.h"
+
+#include <fmt/format.h>
+
+#include "roles/merger/unit_rules.h"
+
+namespace tracksplit {
+namespace {
+
+/// For a timeline without a unit. The delayed request of a closed connection may have opened it, and
+/// viewers would wait on it for a publisher that never comes.
+constexpr Duration first_publisher_timeout = 5s;
+/// A publisher that sends only heartbeats for this long loses its channel, and with it the reservation.
+constexpr Duration idle_publisher_timeout = 5 * publisher_timeout;
+/// A source counts as silent after the other has run alone for this long; for longer if it has not started.
+constexpr Duration silence_timeout = 1s;
+constexpr Duration start_timeout = 3s;
+/// A backup takes over from a session that has sent no unit for this long.
+constexpr Duration takeover_timeout = silence_timeout * 6 / 10;
+/// A pause of both sources adds at most this much to the silence of one.
+constexpr Duration max_silence_step = 100ms;
+/// How far a gap stays behind the running source, so that the silent one can resume with a little lag.
+constexpr Duration gap_margin = 200ms;
+/// A source that keeps arriving may lag this far, which bounds the buffered units of the other.
+constexpr Duration max_source_lag = 10s;
+/// The references come from the session's previous ingest, which may have none.
+constexpr Duration reference_timeout = silence_timeout / 3;
+/// Covers a commit and the round trip to a distant publisher.
+constexpr Duration overlap_timeout = silence_timeout / 2;
+
+Source get_other_source(Source source) { return source == Source::video ? Source::audio : Source::video; }
+
+}  // namespace
+
+InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& state,
+                         std::function<void(Record)> append)
+    : runtime_(runtime),
+      channel_(channel),
+      state_(state),
+      input_(state.get_input()),
+      append_(std::move(append)),
+      last_unit_time_(runtime.now()),
+      last_publisher_time_(runtime.get_observed_time()),
+      last_activity_time_(last_publisher_time_) {
+  for (const Source source : all_sources) activity_[source].pacer = BacklogPacer(state.get_config(), source);
+}
+
+InputStream::~InputStream() { disconnect(ErrorCode::unavailable, "the channel leader has changed"); }
+
+void InputStream::close_previous_stream() {
+  if (!previous_) return;
+  previous_->link->send(
+      CloseStream{previous_->stream, {ErrorCode::replaced, "the session has a newer connection"}});
+  previous_.reset();
+}
+
+void InputStream::disconnect(ErrorCode code, std::string message) {
+  close_previous_stream();
+  if (!publisher_) return;
+  publisher_->link->send(CloseStream{publisher_->stream, {code, std::move(message)}});
+  publisher_.reset();
+}
+
+void InputStream::handle(Link& link, const OpenInput& message) {
+  const PublisherSession& session = message.session;
+  const auto refuse = [&](ErrorCode code, const char* text) {
+    link.send(CloseStream{message.stream, {code, text}});
+  };
+  const bool is_later_attempt = session.id == input_.session_id && session.attempt > highest_attempt_;
+  const bool is_same_attempt = session.id == input_.session_id && session.attempt == highest_attempt_;
+  if (timeline_.is_interrupted || input_.is_interrupted || is_last_copy_)
+    return refuse(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
+  if (input_.is_ended && !has_unit() && session.resumed_incarnation == channel_)
+    return refuse(ErrorCode::incarnation_lost, "the incarnation ended before its first unit");
+  if (session.id == input_.session_id) {
+    if (session.attempt < highest_attempt_)
+      return refuse(ErrorCode::replaced, "the session has a newer connection");
+    // A deposed leader would otherwise answer with less than a later leader has acknowledged.
+    append_(BarrierRecord{});
+  } else if (session.resumed_incarnation == channel_ && input_.is_session_unknown(session.id)) {
+    if (input_.is_ended) return refuse(ErrorCode::incarnation_lost, "the log has lost the session");
+    return refuse(ErrorCode::unavailable, "a later leader has accepted the session");
+  } else if (input_.is_ended) {
+    return refuse(ErrorCode::channel_ended, "the stream has ended");
+  } else if (session.resumed_incarnation == channel_ || input_.has_replaced_session(session.id) ||
+             (message.has_timestamp_offset && has_unit())) {
+    return refuse(ErrorCode::replaced, "another publisher has taken the channel over");
+  } else if (timeline_.is_continuation && !timeline_.floor && !message.has_timestamp_offset && !has_unit()) {
+    // The earlier incarnation failed before it reported a unit, so this session needs a new timeline.
+    disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
+    end_stream();
+    return refuse(ErrorCode::channel_ended, "the stream has ended");
+  } else if (message.is_backup && !message.has_timestamp_offset &&
+             (input_.session_id != 0 || timeline_.floor) &&
+             runtime_.get_observed_time() - last_activity_time_ < takeover_timeout) {
+    last_backup_request_time_ = runtime_.get_observed_time();
+    return link.send(InputOccupied{message.stream});
+  } else {
+    append_(SessionRecord{session.id, session.first_sequence});
+    for (const Source source : all_sources) activity_[source].silence = 0us;
+  }
+
+  std::optional<Publisher> previous =
+      is_later_attempt ? std::exchange(publisher_, std::nullopt) : std::nullopt;
+  // The request may be a delayed one from a closed link, so the stream that it displaces must open again.
+  if (is_same_attempt) disconnect(ErrorCode::unavailable, "the input was opened again");
+  disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
+  highest_attempt_ = session.attempt;
+  last_activity_time_ = runtime_.get_observed_time();
+  publisher_.emplace(Publisher{
+      .link = &link,
+      .stream = message.stream,
+      .is_backup = message.is_backup,
+      .requested_offset = find_requested_offset(message),
+      .reference_deadline = runtime_.now() + (message.has_timestamp_offset ? reference_timeout : 0us),
+      .next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence}});
+  if (previous) {
+    previous_ = {previous->link, previous->stream, runtime_.now() + overlap_timeout};
+    publisher_->next_sequence = previous->next_sequence;
+    publisher_->waiting_units = std::move(previous->waiting_units);
+  }
+  queue_progress();
+}
+
+std::optional<Duration> InputStream::find_requested_offset(const OpenInput& message) const {
+  // The offset of a session that was taken over is behind the timeline.
+  if (timeline_.floor) {
+    return message.session.id == timeline_.session_id ? std::optional(timeline_.timestamp_offset)
+                                                      : std::nullopt;
+  }
+  return std::clamp(message.session.timestamp_offset, -max_timestamp_magnitude, max_timestamp_magnitude);
+}
+
+void InputStream::handle(Link& /*link*/, const ReferenceFrame& message) {
+  if (has_video_started() || message.unit.source != Source::video) return;
+  if (message.session_id == timeline_.session_id) references_.add_frame(message.unit);
+}
+
+void InputStream::handle(Link& link, InputUnit message) {
+  const bool is_previous =
+      publisher_ && previous_ && previous_->link == &link && previous_->stream == message.stream;
+  if (!(is_previous || is_current(link, message.stream)) || publisher_->is_ending || input_.is_ended) return;
+  if (!is_previous) close_previous_stream();
+  const Unit& unit = message.unit;
+  if (unit.source > Source::audio || !state_.get_config().request.rates[unit.source].is_present()) {
+    return disconnect(ErrorCode::invalid_request,
+                      fmt::format("the channel has no source {}", to_integer(unit.source)));
+  }
+  uint64_t& next_sequence = publisher_->next_sequence[unit.source];
+  if (unit.sequence < next_sequence) return;
+  if (unit.sequence > next_sequence) {
+    return disconnect(ErrorCode::sequence_gap,
+                      fmt::format("sequence={} skips expected sequence={}", unit.sequence, next_sequence));
+  }
+  if (publisher_->waiting_units.size() > input_window_unit_count) {
+    return disconnect(ErrorCode::unavailable, "the ingest exceeded its input window");
+  }
+  ++next_sequence;
+  publisher_->waiting_units.push_back(std::move(message.unit));
+}
+
+void InputStream::handle(Link& link, const EndInput& message) {
+  if (is_current(link, message.stream)) publisher_->is_ending = true;
+}
+
+void InputStream::close(const Link& link, const StreamKey& stream) {
+  if (is_current(link, stream)) publisher_.reset();
+}
+
+void InputStream::close_all(const Link& link) {
+  if (previous_ && previous_->link == &link) previous_.reset();
+  if (publisher_ && publisher_->link == &link) publisher_.reset();
+}
+
+void InputStream::admit_units() {
+  if (!publisher_ || input_.is_ended) return;
+  const LogIndex next_index = state_.get_next_index();
+  auto& units = publisher_->waiting_units;
+  const auto is_due = [&](const Unit& unit) {
+    const TrackBuffers& buffers = state_.get_buffers();
+    return activity_[unit.source].pacer.try_admit(
+        runtime_.now(), unit.get_duration(),
+        buffers.get_units()[unit.source].get_end() - buffers.get_min_watermark(unit.source));
+  };
+  for (; !units.empty() && log_references(units.front()) && is_due(units.front()); units.pop_front()) {
+    last_activity_time_ = runtime_.get_observed_time();
+    if (!admit_unit(std::move(units.front()))) return;
+  }
+  if (units.empty() && publisher_->is_ending && !is_successor_waiting()) append_(EndRecord{});
+  if (state_.get_next_index() != next_index) queue_progress();
+}
+
+bool InputStream::is_successor_waiting() const {
+  return publisher_->is_backup && last_backup_request_time_ &&
+         runtime_.get_observed_time() - *last_backup_request_time_ < takeover_timeout;
+}
+
+void InputStream::log_timestamp_offset(const Unit& first_unit) {
+  if (input_.has_session_offset) return;
+  const Duration offset =
+      publisher_->requested_offset ? *publisher_->requested_offset : *timeline_.floor - first_unit.timestamp;
+  append_(TimestampOffsetRecord{choose_timestamp_offset(input_, first_unit, offset)});
+}
+
+bool InputStream::log_references(const Unit& unit) {
+  if (unit.source != Source::video || has_video_started()) return true;
+  if (!unit.has_flag(unit_flags::keyframe) && input_.gop_frame_count == 0) {
+    if (timeline_.session_id != input_.session_id || !references_.is_complete_before(unit.sequence))
+      return runtime_.now() >= publisher_->reference_deadline;
+    log_timestamp_offset(unit);
+    for (Unit frame : references_.get_frames()) {
+      frame.flags |= unit_flags::decode_only;
+      frame.timestamp += input_.timestamp_offset;
+      append_(UnitRecord{state_.get_buffers().get_units().video.get_end(), std::move(frame)});
+    }
+  }
+  references_ = {};
+  return true;
+}
+
+bool InputStream::admit_unit(Unit unit) {
+  log_timestamp_offset(unit);
+  unit.timestamp += input_.timestamp_offset;
+  const Source source = unit.source;
+  const SourceTime timestamp = unit.timestamp;
+  if (const SourceState& state = input_.sources[source];
+      state.has_session_unit && timestamp <= state.last_timestamp) {
+    const auto to_published = [&](SourceTime time) {
+      return (time - input_.timestamp_offset).time_since_epoch().count();
+    };
+    disconnect(ErrorCode::timestamp_regression,
+               fmt::format("timestamp_us={} of sequence={} is not after the previous timestamp_us={}",
+                           to_published(timestamp), unit.sequence, to_published(*state.last_timestamp)));
+    return false;
+  }
+
+  // A second unit that continues from a rejected jump shows that the source's timeline really has moved.
+  SourceActivity& activity = activity_[source];
+  const auto jump = std::exchange(activity.jump_timestamp, std::nullopt);
+  const bool confirms_jump = jump && timestamp > *jump && timestamp - *jump <= max_timestamp_step;
+  const Instant now = runtime_.now();
+  const Duration tolerated_step =
+      confirms_jump ? Duration::max() : max_timestamp_step + (now - last_unit_time_);
+  const Duration elapsed = now - std::exchange(activity.last_arrival_time, now);
+  activity.silence = 0us;
+
+  if (const auto reason = find_reject_reason(input_, unit, tolerated_step)) {
+    if (reason == RejectReason::timestamp_jump) activity.jump_timestamp = timestamp;
+    append_(RejectionRecord{source, *reason});
+    return true;
+  }
+  last_unit_time_ = now;
+  append_(UnitRecord{state_.get_buffers().get_units()[source].get_end(), std::move(unit)});
+  log_gap_of_other_source(source, timestamp, elapsed);
+  return true;
+}
+
+void InputStream::log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed) {
+  const Source other = get_other_source(source);
+  const SourceState& other_state = input_.sources[other];
+  Duration& silence = activity_[other].silence;
+  silence +=
+      std::min(elapsed, std::max(max_silence_step, state_.get_config().request.rates[source].unit_interval));
+  // A source with a low rate is not silent between two of its units.
+  const bool is_silent = silence > std::max(other_state.has_session_unit ? silence_timeout : start_timeout,
+                                            2 * state_.get_config().request.rates[other].unit_interval);
+  if (!is_silent && !other_state.last_timestamp) return;
+  const SourceTime until = timestamp - (is_silent ? gap_margin : max_source_lag);
+  if (until > other_state.get_end_time()) append_(GapRecord{other, until});
+}
+
+void InputStream::queue_progress() {
+  PublishProgress progress{
+      .next_sequence = {input_.sources.video.next_sequence, input_.sources.audio.next_sequence},
+      .timestamp_offset = input_.timestamp_offset,
+      .is_ended = input_.is_ended};
+  for (const RejectedRange& range : input_.rejected) {
+    if (range.end_sequence > publisher_->reported_sequence[range.source]) progress.rejected.push_back(range);
+  }
+  publisher_->reported_sequence = progress.next_sequence;
+  publisher_->uncommitted.push_back({state_.get_next_index() - 1, std::move(progress)});
+}
+
+void InputStream::acknowledge(LogIndex commit_index) {
+  if (!publisher_) return;
+  auto& uncommitted = publisher_->uncommitted;
+  while (!uncommitted.empty() && uncommitted.front().first <= commit_index) {
+    PublishProgress progress = std::move(uncommitted.front().second);
+    uncommitted.pop_front();
+    const bool is_superseded = !uncommitted.empty() && uncommitted.front().first <= commit_index;
+    if (!is_superseded || !progress.rejected.empty()) {
+      std::optional<Error> cause = progress.is_ended ? end_cause_ : std::nullopt;
+      publisher_->link->send(InputProgress{publisher_->stream, std::move(progress), std::move(cause)});
+    }
+  }
+}
+
+void InputStream::tick() {
+  if (previous_ && (!publisher_ || runtime_.now() >= previous_->deadline)) close_previous_stream();
+  const Instant now = runtime_.get_observed_time();
+  if (publisher_) last_publisher_time_ = now;
+  const Duration timeout =
+      has_unit() || timeline_.follows_interruption ? publisher_timeout : first_publisher_timeout;
+  if (is_last_copy_ || now - last_publisher_time_ > timeout) end_stream();
+  if (!input_.is_ended && runtime_.now() - last_unit_time_ > idle_publisher_timeout) {
+    end_cause_ = {
+        .code = ErrorCode::channel_ended,
+        .message = fmt::format("the channel has had no unit for {} s", idle_publisher_timeout / 1s)};
+    end_stream();
+  }
+  if (!input_.is_ended && runtime_.now() - last_unit_time_ > publisher_timeout) log_gaps_after_last_units();
+}
+
+void InputStream::log_gaps_after_last_units() {
+  for (const Source source : all_sources) {
+    const std::optional<SourceTime> last_timestamp = input_.sources[source].last_timestamp;
+    if (!last_timestamp) continue;
+    const Source other = get_other_source(source);
+    const SourceTime until = *last_timestamp + max_skew + 1us;
+    if (until > input_.sources[other].gap_until) append_(GapRecord{other, until});
+  }
+}
+
+void InputStream::end_stream() {
+  if (input_.is_ended) return;
+  append_(EndRecord{.is_interrupted = timeline_.is_interrupted});
+  if (publisher_) queue_progress();
+}
+
+void InputStream::follow_entry(const ChannelEntry& entry) {
+  if (entry.session_id != timeline_.session_id) references_ = {};
+  timeline_ = {.is_continuation = entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id,
+               .is_interrupted = entry.is_interrupted,
+               .follows_interruption = entry.follows_interruption,
+               .floor = entry.timeline_floor,
+               .session_id = entry.session_id,
+               .timestamp_offset = entry.timestamp_offset};
+  if (!entry.shed_reason.empty())
+    end_cause_ = {.code = ErrorCode::capacity_exhausted, .message = entry.shed_reason};
+  for (const Source source : all_sources) activity_[source].pacer.set_rate(state_.get_config(), source);
+  is_last_copy_ = entry.replicas.size() == 1;
+  if (entry.is_interrupted || is_last_copy_)
+    disconnect(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
+}
+
+void InputStream::describe_timeline(ChannelReport& report) const {
+  report.is_interrupted = input_.is_interrupted;
+  if (!input_.sources.video.has_session_unit && !input_.sources.audio.has_session_unit) return;
+  const SourceTime end = *std::max(input_.sources.video.last_timestamp, input_.sources.audio.last_timestamp);
+  report.timeline_limit =
+      SourceTime((end.time_since_epoch() / timeline_reservation + 2) * timeline_reservation);
+  report.session_id = input_.session_id;
+  report.timestamp_offset = input_.timestamp_offset;
+}
+
+}  // namespace tracksplit

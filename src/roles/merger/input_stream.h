@@ -1,0 +1,133 @@
+#pragma once
+
+#include "base/core/reference_frames.h"
+#include "base/net/link_pool.h"
+#include "channel/merge/merge_state.h"
+#include "protocol/directory_entries.h"
+#include "protocol/stream_messages.h"
+#include "roles/merger/backlog_pacer.h"
+
+namespace tracksplit {
+
+/// The publisher's stream at a channel's leader: fences publishers, drops duplicates, logs units and gaps,
+/// and acknowledges what is committed.
+class InputStream {
+ public:
+  /// `append` logs a record and applies it to `state` before it returns.
+  InputStream(Runtime& runtime, ChannelId channel, const MergeState& state,
+              std::function<void(Record)> append);
+  /// Tells the ingest to find the next leader.
+  ~InputStream();
+
+  void handle(Link& link, const OpenInput& message);
+  void handle(Link& link, InputUnit message);
+  void handle(Link& link, const ReferenceFrame& message);
+  void handle(Link& link, const EndInput& message);
+  void close(const Link& link, const StreamKey& stream);
+  void close_all(const Link& link);
+  void disconnect(ErrorCode code, std::string message);
+
+  /// Logs the waiting units that the pacers allow.
+  void admit_units();
+  void acknowledge(LogIndex commit_index);
+  /// Ends the stream if its publisher has been away or idle for too long, and outputs the last units of a
+  /// silent one.
+  void tick();
+  /// Ends the stream now. Units that are still waiting are not acknowledged.
+  void end_stream();
+  /// Call it before the first message, and at each change of the entry.
+  void follow_entry(const ChannelEntry& entry);
+  /// Fills in the fields about the timeline.
+  void describe_timeline(ChannelReport& report) const;
+  bool has_publisher() const { return publisher_.has_value(); }
+  void prefetch_members() const {
+    if (!publisher_) return;
+    publisher_->waiting_units.prefetch_front();
+    publisher_->uncommitted.prefetch_back();
+  }
+
+ private:
+  struct Publisher {
+    Link* link = nullptr;
+    StreamKey stream;
+    bool is_backup = false;
+    /// Empty if the session's first unit must start at the floor of the timeline.
+    std::optional<Duration> requested_offset;
+    /// Until then the session's first frame waits for its references.
+    Instant reference_deadline;
+    PerSource<uint64_t> next_sequence;
+    SlidingWindow<Unit> waiting_units;
+    bool is_ending = false;
+    /// Progress to report once its log index is committed, and how far that reaches.
+    SlidingWindow<std::pair<LogIndex, PublishProgress>> uncommitted;
+    PerSource<uint64_t> reported_sequence;
+  };
+  /// The fields of the same name in ChannelEntry.
+  struct Timeline {
+    bool is_continuation = false;
+    bool is_interrupted = false;
+    bool follows_interruption = false;
+    std::optional<SourceTime> floor;
+    uint64_t session_id = 0;
+    Duration timestamp_offset{};
+  };
+  /// An earlier connection of the current session.
+  struct PreviousStream {
+    Link* link = nullptr;
+    StreamKey stream;
+    Instant deadline;
+  };
+  struct SourceActivity {
+    BacklogPacer pacer;
+    /// How long the other source has been running without this one.
+    Duration silence{};
+    Instant last_arrival_time;
+    /// The timestamp of the previous unit, if that was rejected as a jump.
+    std::optional<SourceTime> jump_timestamp;
+  };
+
+  bool is_current(const Link& link, const StreamKey& stream) const {
+    return publisher_ && publisher_->link == &link && publisher_->stream == stream;
+  }
+  /// Among backups, the end of one session does not end the stream while another waits to continue it.
+  bool is_successor_waiting() const;
+  void close_previous_stream();
+  std::optional<Duration> find_requested_offset(const OpenInput& message) const;
+  /// Logs the references of an incarnation's first frame. Returns false if `unit` must wait for them.
+  bool log_references(const Unit& unit);
+  void log_timestamp_offset(const Unit& first_unit);
+  /// Returns false if the unit ends the connection.
+  bool admit_unit(Unit unit);
+  void log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed);
+  /// Lets the last unit of each source form a bundle without a later unit of the other.
+  void log_gaps_after_last_units();
+  bool has_unit() const { return input_.sources.video.last_timestamp || input_.sources.audio.last_timestamp; }
+  /// A gap counts, because no frame can precede the bundles without video that it allows.
+  bool has_video_started() const { return input_.sources.video.get_end_time() != SourceTime::min(); }
+  void queue_progress();
+
+  Runtime& runtime_;
+  ChannelId channel_;
+  const MergeState& state_;
+  const InputState& input_;
+  std::function<void(Record)> append_;
+  std::optional<Publisher> publisher_;
+  /// Its units count until `publisher_` sends one, so that a change of ingest interrupts nothing.
+  std::optional<PreviousStream> previous_;
+  uint32_t highest_attempt_ = 0;
+  Timeline timeline_;
+  /// The log commits on one disk, so nothing may be acknowledged.
+  bool is_last_copy_ = false;
+  /// Set if the cluster ends the stream for a cause that the publisher must learn.
+  std::optional<Error> end_cause_;
+  ReferenceFrames references_;
+  PerSource<SourceActivity> activity_;
+  Instant last_unit_time_;
+  // The rest in observed time.
+  Instant last_publisher_time_;
+  /// When the current session last opened its stream or had a unit admitted.
+  Instant last_activity_time_;
+  std::optional<Instant> last_backup_request_time_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,48 @@
+#include "roles/merger/log_replay.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t chunk_size = 512 * 1024;
+
+}  // namespace
+
+std::unique_ptr<LogReplay> LogReplay::create(const StoredLog& log, BundleIndex first_bundle,
+                                             LogIndex max_index, std::function<void()> on_readable) {
+  const std::optional<LogIndex> index = log.find_checkpoint(first_bundle, max_index);
+  if (!index) return nullptr;
+  const ChannelConfig& config = log.get_config();
+  return std::make_unique<LogReplay>(
+      log, *index == 0 ? MergeState(config) : MergeState(config, *index, log.get_checkpoint(*index)),
+      std::move(on_readable));
+}
+
+LogReplay::Status LogReplay::advance(LogIndex last_index, std::vector<Release>& releases) {
+  const LogIndex first_index = state_.get_next_index();
+  if (first_index > last_index) return Status::complete;
+  if (is_reading_) return Status::in_progress;
+  if (has_failed_ || (chunk_.count == 0 && first_index <= log_.get_base_index())) return Status::failed;
+
+  if (chunk_.count == 0 && !log_.is_cached(first_index)) {
+    is_reading_ = true;
+    log_.read(first_index, chunk_size, ReadPriority::urgent,
+              [this, lifetime = std::weak_ptr(lifetime_)](LogSuffix suffix) {
+                if (lifetime.expired()) return;
+                is_reading_ = false;
+                has_failed_ = suffix.entries.count == 0;
+                chunk_ = std::move(suffix.entries);
+                on_readable_();
+              });
+    return Status::in_progress;
+  }
+
+  // One block at a time, because decoding several together would copy them.
+  if (chunk_.count == 0) chunk_ = log_.get_cached_suffix(first_index, 1).entries;
+  for (const LogEntry& entry : decode_entries(std::exchange(chunk_, {}))) {
+    if (state_.get_next_index() > last_index) break;
+    state_.apply(entry.record, releases);
+  }
+  return state_.get_next_index() > last_index ? Status::complete : Status::in_progress;
+}
+
+}  // namespace tracksplit

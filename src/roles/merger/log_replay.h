@@ -1,0 +1,37 @@
+#pragma once
+
+#include "channel/merge/merge_state.h"
+#include "channel/replication/stored_log.h"
+
+namespace tracksplit {
+
+/// Rebuilds a MergeState from a log, from memory or disk. The entries must not be truncated meanwhile.
+class LogReplay {
+ public:
+  enum class Status : uint8_t { complete, in_progress, failed };
+
+  /// Starts early enough to release `first_bundle`, through a checkpoint at or before `max_index`.
+  /// `on_readable` runs when a disk read has finished. Returns null if retention has removed that bundle.
+  static std::unique_ptr<LogReplay> create(const StoredLog& log, BundleIndex first_bundle, LogIndex max_index,
+                                           std::function<void()> on_readable);
+
+  LogReplay(const StoredLog& log, MergeState state, std::function<void()> on_readable)
+      : log_(log), state_(std::move(state)), on_readable_(std::move(on_readable)) {}
+
+  /// Applies one chunk of the entries up to `last_index`, or starts reading it.
+  Status advance(LogIndex last_index, std::vector<Release>& releases);
+  bool is_reading() const { return is_reading_; }
+  MergeState& get_state() { return state_; }
+
+ private:
+  const StoredLog& log_;
+  MergeState state_;
+  std::function<void()> on_readable_;
+  bool is_reading_ = false;
+  bool has_failed_ = false;
+  /// Entries read from disk, from state_.get_next_index() on.
+  EncodedEntries chunk_;
+  std::shared_ptr<void> lifetime_ = std::make_shared<char>();
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,354 @@
+#include "roles/merger/merger.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "channel/replication/quorum.h"
+#include "roles/merger/channel_status.h"
+#include "roles/merger/drain_policy.h"
+#include "roles/merger/lag_announcer.h"
+#include "roles/merger/message_batch.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration tick_interval = 20ms;
+
+}  // namespace
+
+/// Routes messages and directory changes to the channels.
+class Merger::Impl {
+ public:
+  Impl(Runtime& runtime, Directory& directory, LogStore& store, const MergerOptions& options)
+      : runtime_(runtime),
+        directory_(directory),
+        store_(store),
+        name_(options.node.name),
+        get_store_metrics_(options.get_store_metrics),
+        links_(runtime, {directory.get_self_id(), Role::merger},
+               {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
+                .on_up = [this](Link& link) { handle_link_up(link); },
+                .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
+                .on_status = [this](const StatusRequest& request) { return get_status(request); },
+                .on_quiet_change = [this](Link& link) { handle_quiet_change(link); },
+                .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
+               options.links),
+        peers_(runtime, links_, directory),
+        video_pool_(runtime, links_, directory, Role::video_processor),
+        audio_pool_(runtime, links_, directory, Role::audio_processor),
+        replica_context_{runtime,
+                         store,
+                         peers_,
+                         {.self = directory.get_self_id(),
+                          .timing = {options.links},
+                          .get_peer_state = [this](NodeId node) { return peers_.get_state(node); },
+                          .generate_random = std::mt19937_64(runtime.generate_random())}},
+        lease_context_{runtime, {&video_pool_, &audio_pool_}, {options.links}, options.duplicates},
+        channels_(replica_context_, lease_context_, directory,
+                  {.before_flush = [this] { batch_.handle_messages(); },
+                   .on_leadership = [this](ChannelId id) { announce_leadership(id); }}),
+        batch_(channels_, peers_, lease_context_.counters),
+        tick_timer_(runtime, tick_interval, [this] { tick(); }) {
+    const std::string address = links_.listen(options.node.listen_address);
+    directory.start({.id = directory.get_self_id(),
+                     .role = Role::merger,
+                     .name = name_,
+                     .zone = options.node.zone,
+                     .peer_address = options.node.get_advertised_address(address),
+                     .max_item_count = options.max_replica_count,
+                     .max_kbps = options.max_kbps,
+                     .max_disk_bytes = options.max_disk_bytes,
+                     .machine = options.machine},
+                    {.on_node_change = [this](NodeId node) { handle_node_change(node); },
+                     .on_channel_change = [this](ChannelId channel) { follow_directory(channel); },
+                     .get_load = [this] { return measure_load(); }});
+  }
+
+  void drain(std::function<void()> on_drained) {
+    replica_context_.environment.is_draining = true;
+    drain_policy_.emplace(runtime_.now());
+    on_drained_ = std::move(on_drained);
+    directory_.announce_drain();
+  }
+
+ private:
+  void tick() {
+    batch_.handle_messages();
+    lag_announcer_.tick();
+    video_pool_.tick();
+    audio_pool_.tick();
+    peers_.hang_up_unused_links();
+    // A hedge should start at once, not at its channel's next regular tick.
+    channels_.tick_channels(video_pool_.has_quiet_processor() || audio_pool_.has_quiet_processor());
+    if (on_drained_ && drain_policy_->may_leave(describe_drain(channels_, directory_), runtime_.now())) {
+      std::exchange(on_drained_, nullptr)();
+    }
+  }
+
+  /// Creates, updates or deletes the replica of `id` to match the directory.
+  void follow_directory(ChannelId id) {
+    batch_.handle_messages();
+    const NodeId self = directory_.get_self_id();
+    const ChannelEntry* entry = directory_.find_channel(id);
+    HostedChannel* channel = channels_.touch_channel(id);
+    if (entry == nullptr) {
+      if (channel != nullptr && directory_.is_channel_removed(id)) channels_.remove_channel(id);
+      return;
+    }
+    const bool is_listed = contains_node(entry->replicas, self) || contains_node(entry->retiring, self);
+    if (channel == nullptr) {
+      if (!is_listed || !entry->config) return;
+      ReplicaState state{.created_placement_version = entry->placement_version};
+      // A replica that joins later, or that a rolled-back disk has forgotten, learns the members from its
+      // peers.
+      if (entry->state == ChannelState::starting) {
+        state.base.membership = {.voters = entry->replicas, .placement_version = entry->placement_version};
+      }
+      channel = &channels_.add_channel(StoredLog::create(store_, id, *entry->config, state));
+      channel->update_entry(*entry);
+      channel->tick();
+    } else if (is_listed) {
+      channel->update_entry(*entry);
+    } else if (channel->is_removed_by(*entry)) {
+      channels_.remove_channel(id);
+    }
+  }
+
+  void handle_node_change(NodeId node) {
+    video_pool_.handle_directory_change();
+    audio_pool_.handle_directory_change();
+    peers_.update_address(node);
+    // Stored replicas of channels that were removed while this node was down get no event of their own.
+    if (node != directory_.get_self_id()) return;
+    std::vector<ChannelId> ids;
+    ids.reserve(channels_.get_slots().size());
+    for (const auto& [id, slot] : channels_.get_slots()) ids.push_back(id);
+    for (const ChannelId id : ids) follow_directory(id);
+  }
+
+  ProcessorPool* find_pool(const Link& link) {
+    if (link.get_peer_role() == Role::video_processor) return &video_pool_;
+    return link.get_peer_role() == Role::audio_processor ? &audio_pool_ : nullptr;
+  }
+
+  void handle_link_up(Link& link) {
+    if (ProcessorPool* pool = find_pool(link)) pool->handle_link_up(link.get_peer());
+    if (link.get_peer_role() == Role::ingest || link.get_peer_role() == Role::edge)
+      lag_announcer_.add_link(link);
+    if (link.get_peer_role() != Role::merger) return;
+    if (!link.is_dialed()) return peers_.add_accepted_link(link);
+    for (auto& [id, slot] : channels_.get_slots()) slot.channel.handle_peer_up(link.get_peer());
+  }
+
+  void handle_quiet_change(const Link& link) {
+    if (link.get_peer_role() != Role::merger) return;
+    batch_.handle_messages();
+    for (auto& [id, slot] : channels_.get_slots()) {
+      if (slot.channel.handle_suspicion_change(link.get_peer())) channels_.schedule_flush(slot);
+    }
+  }
+
+  void handle_link_down(Link& link, LinkLoss loss) {
+    batch_.handle_messages();
+    ProcessorPool* pool = find_pool(link);
+    if (pool != nullptr) pool->handle_link_down(link.get_peer(), loss);
+    if (loss == LinkLoss::closed) {
+      std::erase_if(leader_watches_, [&](const auto& watch) { return watch.second == link.get_id(); });
+    }
+    for (auto& [id, slot] : channels_.get_slots()) {
+      channels_.schedule_flush(slot);
+      ChannelLeader* leader = slot.channel.get_leader();
+      if (link.get_peer_role() == Role::merger) {
+        slot.channel.handle_peer_down(link.get_peer());
+      } else if (leader != nullptr && pool != nullptr) {
+        if (loss == LinkLoss::closed) leader->get_leases().handle_disconnect(link.get_peer());
+      } else if (leader != nullptr && loss == LinkLoss::closed) {
+        leader->get_input().close_all(link);
+        leader->get_outputs().close_all(link);
+      }
+    }
+  }
+
+  void handle_frame(Link& link, const Frame& frame) {
+    if (batch_.add_frame(link, frame)) return;
+    batch_.handle_messages();
+    bool is_known = false;
+    if (link.get_peer_role() == Role::merger) {
+      is_known = dispatch_frame<VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
+                                RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply>(
+          frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); });
+    } else if (ProcessorPool* pool = find_pool(link)) {
+      is_known =
+          dispatch_frame<LeaseAccepted, LeaseRefused, LeaseWarm>(
+              frame, [&](auto message) { handle_lease(link.get_peer(), std::move(message)); }) ||
+          dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
+    } else {
+      is_known = dispatch_frame<OpenInput, ReferenceFrame, EndInput, Subscribe, ReportAudience, CloseStream,
+                                WatchLeader, UnwatchLeader, LagProbe>(
+          frame, [&](auto message) { handle_stream(link, std::move(message)); });
+    }
+    if (!is_known && !directory_.serve_cached_view(link, frame)) link.handle_unknown_frame(frame);
+  }
+
+  template <class Message>
+  void handle_replication(NodeId peer, Message message) {
+    if (HostedChannel* channel = channels_.touch_channel(message.channel)) {
+      channel->handle_replication(peer, std::move(message));
+    } else if constexpr (std::is_same_v<Message, HistoryRequest>) {
+      peers_.send(peer, HistoryReply{.channel = message.channel, .last_entry = message.last_entry});
+    }
+  }
+
+  template <class Message>
+  void handle_lease(NodeId processor, const Message& message) {
+    if (ChannelLeader* leader = channels_.touch_leader(message.lease.channel))
+      leader->get_leases().handle(processor, message);
+  }
+
+  template <class Message>
+  void handle_stream(Link& link, Message message) {
+    ChannelLeader* leader = channels_.touch_leader(message.stream.channel);
+    if (leader == nullptr) {
+      if constexpr (std::is_same_v<Message, OpenInput> || std::is_same_v<Message, Subscribe>) {
+        link.send(
+            CloseStream{message.stream, {ErrorCode::unavailable, "this merger does not lead the channel"}});
+      }
+      return;
+    }
+    if constexpr (std::is_same_v<Message, Subscribe>) {
+      leader->get_outputs().open(link, message);
+    } else if constexpr (std::is_same_v<Message, ReportAudience>) {
+      leader->get_outputs().handle_audience(link, message);
+    } else if constexpr (std::is_same_v<Message, CloseStream>) {
+      leader->get_input().close(link, message.stream);
+      leader->get_outputs().close(link, message.stream);
+    } else {
+      leader->get_input().handle(link, std::move(message));
+    }
+  }
+
+  void handle_stream(Link& link, WatchLeader message) {
+    leader_watches_.emplace(message.channel, link.get_id());
+    if (channels_.touch_leader(message.channel) != nullptr) send_leader_notice(link, message.channel);
+  }
+
+  void handle_stream(Link& link, UnwatchLeader message) {
+    leader_watches_.erase({message.channel, link.get_id()});
+  }
+
+  void handle_stream(Link& link, LagProbe /*message*/) { lag_announcer_.add_probe(link); }
+
+  void announce_leadership(ChannelId id) {
+    ++leadership_count_;
+    for (auto watch = leader_watches_.lower_bound({id, LinkId::none});
+         watch != leader_watches_.end() && watch->first == id; ++watch) {
+      send_leader_notice(*links_.find(watch->second), id);
+    }
+  }
+
+  void send_leader_notice(Link& link, ChannelId id) {
+    link.send(LeaderNotice{id, channels_.find_slot(id)->channel.get_replica().get_term(),
+                           directory_.get_self_id()});
+  }
+
+  uint32_t count_led_channels() const {
+    const auto is_led = [](const auto& item) { return item.second.channel.get_leader() != nullptr; };
+    return std::ranges::count_if(channels_.get_slots(), is_led);
+  }
+
+  NodeLoad measure_load() {
+    return {.item_count = count_led_channels(),
+            .pressure = store_.is_congested() ? 1.0F : runtime_.get_utilization(),
+            .queueing_delay = runtime_.get_lag(),
+            .disk = store_.measure_load()};
+  }
+
+  std::string get_status(const StatusRequest& request) const {
+    const LeaseTotals& counters = lease_context_.counters;
+    nlohmann::json channels = nlohmann::json::array();
+    size_t recovering_count = 0;
+    size_t fallback_track_count = 0;
+    Duration max_lag{};
+    std::vector<const HostedChannel*> led_channels;
+    for (const auto& [id, slot] : channels_.get_slots()) {
+      const HostedChannel& channel = slot.channel;
+      if (channel.needs_repair()) ++recovering_count;
+      if (const ChannelLeader* leader = channel.get_leader()) {
+        max_lag = std::max(max_lag, compute_watermark_lag(*leader));
+        fallback_track_count += count_fallback_tracks(*leader);
+        led_channels.push_back(&channel);
+      }
+      if (request.channel == "*" ||
+          request.channel == channel.get_replica().get_log().get_config().request.name) {
+        channels.push_back(describe_channel(channel, directory_, runtime_.get_observed_time()));
+      }
+    }
+    if (request.channel == "!") {
+      channels = describe_disturbed_channels(led_channels, directory_, runtime_.get_observed_time());
+    }
+    nlohmann::json status{{"name", name_},
+                          {"role", "merger"},
+                          {"node_id", to_integer(directory_.get_self_id())},
+                          {"is_ready", directory_.find_node(directory_.get_self_id()) != nullptr &&
+                                           !replica_context_.environment.is_draining},
+                          {"item_count", count_led_channels()},
+                          {"counters",
+                           {{"fenced_result_count", counters.fenced_result_count},
+                            {"fallback_count", counters.fallback_count},
+                            {"failover_count", counters.failover_count},
+                            {"stall_count", counters.stall_count},
+                            {"hedge_count", counters.hedge_count},
+                            {"cancelled_hedge_count", counters.cancelled_hedge_count},
+                            {"duplicate_failover_count", counters.duplicate_failover_count},
+                            {"planned_move_count", counters.planned_move_count},
+                            {"leadership_count", leadership_count_}}},
+                          {"gauges",
+                           {{"replica_count", channels_.get_slots().size()},
+                            {"recovering_replica_count", recovering_count},
+                            {"fallback_track_count", fallback_track_count},
+                            {"max_watermark_lag_us", max_lag.count()},
+                            {"is_store_congested", store_.is_congested() ? 1 : 0},
+                            {"is_store_low_on_space", store_.is_low_on_space() ? 1 : 0},
+                            {"loop_utilization", runtime_.get_utilization()}}},
+                          {"channels", std::move(channels)}};
+    if (get_store_metrics_) {
+      const StoreMetrics metrics = get_store_metrics_();
+      status["counters"].update(metrics.counters);
+      status["gauges"].update(metrics.gauges);
+    }
+    return status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  }
+
+  Runtime& runtime_;
+  Directory& directory_;
+  LogStore& store_;
+  std::string name_;
+  std::function<StoreMetrics()> get_store_metrics_;
+  LinkPool links_;
+  LagAnnouncer lag_announcer_{runtime_, links_};
+  PeerTable peers_;
+  ProcessorPool video_pool_;
+  ProcessorPool audio_pool_;
+  ReplicaContext replica_context_;
+  LeaseContext lease_context_;
+
+  ChannelScheduler channels_;
+  MessageBatch batch_;
+  std::set<std::pair<ChannelId, LinkId>> leader_watches_;
+  uint64_t leadership_count_ = 0;
+
+  std::function<void()> on_drained_;
+  std::optional<DrainPolicy> drain_policy_;
+  PeriodicTimer tick_timer_;
+};
+
+Merger::Merger(Runtime& runtime, Directory& directory, LogStore& store, const MergerOptions& options)
+    : impl_(std::make_unique<Impl>(runtime, directory, store, options)) {}
+
+Merger::~Merger() = default;
+
+void Merger::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+
+}  // namespace tracksplit

@@ -1,0 +1,157 @@
+#include "roles/merger/output_streams.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t max_queued_size_for_replay = 1024 * 1024;
+constexpr size_t max_queued_size = 32 * 1024 * 1024;
+
+}  // namespace
+
+OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, const PlayoutClock& clock,
+                             BundleIndex last_join_bundle, std::function<void()> request_flush)
+    : runtime_(runtime),
+      log_(log),
+      clock_(clock),
+      last_join_bundle_(last_join_bundle),
+      request_flush_(std::move(request_flush)) {}
+
+OutputStreams::~OutputStreams() {
+  for (const Subscription& subscription : subscriptions_) {
+    subscription.link->send(
+        CloseStream{subscription.stream, {ErrorCode::unavailable, "the channel leader has changed"}});
+  }
+}
+
+void OutputStreams::open(Link& link, const Subscribe& request) {
+  const BundleIndex first_bundle = request.first_bundle.value_or(last_join_bundle_);
+  subscriptions_.push_back(
+      {.link = &link,
+       .stream = request.stream,
+       .end_bundle = request.end_bundle.value_or(std::numeric_limits<BundleIndex>::max()),
+       .next_video = first_bundle,
+       .next_audio = std::vector(log_.get_config().outputs.size(), first_bundle),
+       .is_start_optional = !request.first_bundle});
+}
+
+void OutputStreams::close(const Link& link, const StreamKey& stream) {
+  std::erase_if(subscriptions_,
+                [&](const Subscription& item) { return item.link == &link && item.stream == stream; });
+}
+
+void OutputStreams::close_all(const Link& link) {
+  std::erase_if(subscriptions_, [&](const Subscription& item) { return item.link == &link; });
+}
+
+void OutputStreams::handle_audience(const Link& link, const ReportAudience& report) {
+  for (Subscription& item : subscriptions_) {
+    if (item.link == &link && item.stream == report.stream) item.viewer_count = report.viewer_count;
+  }
+}
+
+uint32_t OutputStreams::count_viewers() const {
+  uint32_t viewer_count = 0;
+  for (const Subscription& item : subscriptions_) viewer_count += item.viewer_count;
+  return viewer_count;
+}
+
+void OutputStreams::publish(LogIndex commit_index) {
+  for (Subscription& subscription : subscriptions_) {
+    if (subscription.link->get_queued_size() > max_queued_size) subscription.is_live = false;
+  }
+  for (; !uncommitted_.empty() && uncommitted_.front().first <= commit_index; uncommitted_.pop_front()) {
+    const auto* video = std::get_if<VideoRelease>(&uncommitted_.front().second);
+    if (video != nullptr && video->is_join_point) last_join_bundle_ = video->bundle;
+    for (Subscription& subscription : subscriptions_) {
+      if (subscription.is_live) send(subscription, uncommitted_.front().second);
+    }
+  }
+  for (Subscription& subscription : subscriptions_) {
+    if (!subscription.is_live) catch_up(subscription, commit_index);
+  }
+  std::erase_if(subscriptions_, [](const Subscription& item) { return item.is_closed; });
+}
+
+void OutputStreams::send(Subscription& subscription, const Release& release) {
+  const auto take_turn = [&](BundleIndex bundle, BundleIndex& next_bundle) {
+    if (bundle < next_bundle || bundle >= subscription.end_bundle) return false;
+    TRACKSPLIT_CHECK(bundle == next_bundle);
+    ++next_bundle;
+    return true;
+  };
+  Link& link = *subscription.link;
+  if (const auto* audio = std::get_if<AudioRelease>(&release)) {
+    if (!take_turn(audio->bundle, subscription.next_audio[audio->output_index])) return;
+    link.send(AudioPartOf<const BundleAudio*>{subscription.stream, audio->bundle, audio->output_index,
+                                              &audio->audio});
+  } else if (const auto* video = std::get_if<VideoRelease>(&release)) {
+    if (!take_turn(video->bundle, subscription.next_video)) return;
+    const Duration delay = log_.get_config().request.playout_delay;
+    link.send(VideoPartOf<const BundleVideo*>{
+        subscription.stream, video->bundle, video->is_join_point, video->is_private,
+        clock_.compute_hold_time(video->timestamp, delay, runtime_.now()), &video->video});
+  } else {
+    // A range that stops before the end of the stream is closed by its subscriber.
+    if (subscription.next_video < subscription.end_bundle)
+      link.send(OutputEnded{subscription.stream, std::get<EndRelease>(release).is_interrupted});
+    subscription.is_closed = true;
+  }
+}
+
+bool OutputStreams::start_replay(Subscription& subscription, LogIndex commit_index) {
+  subscription.replay =
+      LogReplay::create(log_, std::ranges::min(subscription.next_audio), commit_index, request_flush_);
+  if (subscription.replay == nullptr && subscription.is_start_optional && !subscription.is_accepted) {
+    const auto index = log_.find_checkpoint(std::numeric_limits<BundleIndex>::max(), commit_index);
+    if (!index) return false;
+    subscription.next_video = log_.get_checkpoint(*index).next_bundle;
+    std::ranges::fill(subscription.next_audio, subscription.next_video);
+    return start_replay(subscription, commit_index);
+  }
+  if (subscription.replay != nullptr && !std::exchange(subscription.is_accepted, true)) {
+    SubscribeAccepted accepted{subscription.stream, subscription.next_video,
+                               log_.get_config().request.format};
+    for (const OutputConfig& output : log_.get_config().outputs)
+      accepted.languages.push_back(output.language);
+    subscription.link->send(accepted);
+  }
+  return subscription.replay != nullptr;
+}
+
+void OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) {
+  std::vector<Release> releases;
+  while (!subscription.is_closed && subscription.link->get_queued_size() <= max_queued_size_for_replay) {
+    const bool has_replay = subscription.replay != nullptr || start_replay(subscription, commit_index);
+    if (!has_replay && log_.is_history_pending()) return;
+    const auto status =
+        has_replay ? subscription.replay->advance(commit_index, releases) : LogReplay::Status::failed;
+    for (const Release& release : releases) send(subscription, release);
+    releases.clear();
+
+    if (status == LogReplay::Status::failed) {
+      subscription.is_closed = true;
+      subscription.link->send(CloseStream{
+          subscription.stream,
+          {ErrorCode::cursor_expired,
+           fmt::format("bundle {} is no longer retained", std::ranges::min(subscription.next_audio))}});
+    } else if (std::ranges::min(subscription.next_audio) >= subscription.end_bundle) {
+      subscription.is_closed = true;
+    } else if (status == LogReplay::Status::complete) {
+      // The replay may have started from a checkpoint that follows the end.
+      if (subscription.replay->get_state().get_outputs().is_finished && !subscription.is_closed) {
+        send(subscription, EndRelease{subscription.replay->get_state().get_input().is_interrupted});
+      }
+      subscription.replay = nullptr;
+      subscription.is_live = true;
+      return;
+    } else if (subscription.replay->is_reading()) {
+      return;
+    }
+  }
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "base/net/link_pool.h"
+#include "protocol/stream_messages.h"
+#include "roles/merger/log_replay.h"
+#include "roles/merger/playout_clock.h"
+
+namespace tracksplit {
+
+/// The subscriptions to a channel at its leader. Only committed entries reach them, so a deposed leader
+/// cannot publish anything. A subscription replays the log by itself until it is level with the live output,
+/// and returns to that whenever its link falls behind, so nothing is buffered per subscriber.
+class OutputStreams {
+ public:
+  /// `last_join_bundle` is the latest join point among the entries whose releases are not enqueued.
+  OutputStreams(Runtime& runtime, const StoredLog& log, const PlayoutClock& clock,
+                BundleIndex last_join_bundle, std::function<void()> request_flush);
+  /// Tells the subscribers to find the next leader.
+  ~OutputStreams();
+
+  /// Holds `release` until the entry at `index` is committed.
+  void enqueue(LogIndex index, Release release) { uncommitted_.push_back({index, std::move(release)}); }
+  /// `commit_index` must have reached the entries whose releases were not enqueued.
+  void publish(LogIndex commit_index);
+
+  void open(Link& link, const Subscribe& request);
+  void close(const Link& link, const StreamKey& stream);
+  void close_all(const Link& link);
+  void handle_audience(const Link& link, const ReportAudience& report);
+  uint32_t count_viewers() const;
+  size_t size() const { return subscriptions_.size(); }
+  void prefetch_members() const { prefetch_elements(subscriptions_); }
+
+ private:
+  struct Subscription {
+    Link* link = nullptr;
+    StreamKey stream;
+    BundleIndex end_bundle = 0;
+    /// The next bundle to send: its video part, and its audio part for each output.
+    BundleIndex next_video = 0;
+    std::vector<BundleIndex> next_audio;
+    /// The subscriber asked for the latest join point, so it can do without it.
+    bool is_start_optional = false;
+    uint32_t viewer_count = 0;
+    bool is_accepted = false;
+    bool is_live = false;
+    bool is_closed = false;
+    std::unique_ptr<LogReplay> replay;
+  };
+
+  void send(Subscription& subscription, const Release& release);
+  void catch_up(Subscription& subscription, LogIndex commit_index);
+  bool start_replay(Subscription& subscription, LogIndex commit_index);
+
+  Runtime& runtime_;
+  const StoredLog& log_;
+  const PlayoutClock& clock_;
+  /// Only committed entries advance it: another leader may decide the same bundle as no join point.
+  BundleIndex last_join_bundle_;
+  std::function<void()> request_flush_;
+  SlidingWindow<std::pair<LogIndex, Release>> uncommitted_;
+  std::vector<Subscription> subscriptions_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,52 @@
+#include "roles/merger/unit_rules.h"
+
+namespace tracksplit {
+namespace {
+
+/// Leaves room for the new session's other source to start a little earlier than its first unit.
+constexpr Duration session_spacing = 100ms;
+
+std::optional<SourceTime> find_timeline_end(const InputState& input) {
+  std::optional<SourceTime> end;
+  for (const Source source : all_sources) {
+    if (input.sources[source].last_timestamp)
+      end = std::max(end, std::optional(input.sources[source].get_end_time()));
+  }
+  return end;
+}
+
+bool is_late(const SourceState& source, SourceTime timestamp) {
+  return timestamp < source.gap_until || timestamp <= source.last_timestamp;
+}
+
+}  // namespace
+
+Duration choose_timestamp_offset(const InputState& input, const Unit& first_unit, Duration requested_offset) {
+  const std::optional<SourceTime> end = find_timeline_end(input);
+  if (!end) return requested_offset;
+  const SourceTime continued = first_unit.timestamp + input.timestamp_offset;
+  if (!is_late(input.sources[first_unit.source], continued) && continued >= *end - session_spacing &&
+      continued <= *end + max_timestamp_step) {
+    return input.timestamp_offset;
+  }
+  return *end + session_spacing - first_unit.timestamp;
+}
+
+std::optional<RejectReason> find_reject_reason(const InputState& input, const Unit& unit,
+                                               Duration tolerated_step) {
+  if (is_late(input.sources[unit.source], unit.timestamp)) return RejectReason::late;
+  const std::optional<SourceTime> end = find_timeline_end(input);
+  if ((end && unit.timestamp - *end > tolerated_step) ||
+      std::chrono::abs(unit.timestamp.time_since_epoch()) > max_timestamp_magnitude) {
+    return RejectReason::timestamp_jump;
+  }
+  if (unit.source == Source::video && !unit.has_flag(unit_flags::keyframe)) {
+    if (input.gop_frame_count == 0) return RejectReason::missing_keyframe;
+    if (input.gop_frame_count >= max_gop_frame_count || input.gop_size + unit.payload.size() > max_gop_size) {
+      return RejectReason::keyframe_interval_too_long;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,125 @@
+#include "roles/processor/lease_runner.h"
+
+#include <fmt/format.h>
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration prompt_input_delay = 100ms;
+
+}  // namespace
+
+LeaseRunner::LeaseRunner(const StageEnvironment& environment, const OfferLease& offer, Link& link,
+                         LeaseStatistics& statistics, AbandonHandler on_abandon)
+    : key_(offer.lease),
+      lane_(offer.track.get_lane()),
+      runtime_(environment.runtime),
+      link_(&link),
+      statistics_(statistics),
+      stage_(create_stage(environment, offer, *this)),
+      start_time_(runtime_.get_observed_time()),
+      stage_key_(offer.track.stage.kind + offer.track.stage.parameters),
+      channel_name_(offer.channel_name),
+      track_name_(offer.track.name),
+      on_abandon_(std::move(on_abandon)) {
+  is_ready_ = stage_->is_ready();
+  if (is_ready_) statistics_.startup_times[stage_key_] = 0us;
+  send_acceptance();
+}
+
+void LeaseRunner::submit_work(Work work) {
+  history_.drop_committed(work.committed_end);
+  std::optional<std::string> error = history_.find_input_error(work);
+  if (is_flushed_ && history_.is_input_confirmed()) [[unlikely]] {
+    error = fmt::format("unit at position={} follows FlushLease", work.position);
+  }
+  if (error) [[unlikely]] {
+    return abandon({.lease = key_, .reason = std::move(*error)});
+  }
+  check_readiness();
+  if (history_.add_input(work)) {
+    if (!lane_.contains(work.position) && !work.unit.has_flag(unit_flags::decode_only))
+      history_.add_result({.position = work.position});
+    return stage_->submit_annotated(work.position, std::move(work.unit), work.annotation);
+  }
+  if (!history_.is_input_confirmed()) return;
+  for (const StageResult& result : history_.list_results()) send_result(result);
+}
+
+bool LeaseRunner::resume(Link& link, std::optional<Position> watermark) {
+  if (!history_.rewind(watermark)) return false;
+  link_ = &link;
+  send_acceptance();
+  return true;
+}
+
+void LeaseRunner::probe_warmth() {
+  probed_unit_count_ = history_.get_undecoded_count();
+  if (probed_unit_count_ == 0) link_->send(LeaseWarm{.lease = key_});
+}
+
+void LeaseRunner::flush() {
+  if (!std::exchange(is_flushed_, true)) stage_->flush();
+}
+
+void LeaseRunner::check_readiness() {
+  if (is_ready_) return;
+  const Instant now = runtime_.get_observed_time();
+  first_input_time_ = first_input_time_.value_or(now);
+  is_ready_ = stage_->is_ready();
+  if (!is_ready_) return;
+  // A program shows that it is ready only by answering, so input that came late hides its start-up time.
+  if (*first_input_time_ - start_time_ <= std::max(now - *first_input_time_, prompt_input_delay)) {
+    Duration& lowest = statistics_.startup_times.try_emplace(stage_key_, Duration::max()).first->second;
+    lowest = std::min(lowest, now - start_time_);
+  }
+  if (link_ != nullptr) send_acceptance();
+}
+
+void LeaseRunner::send_acceptance() {
+  const auto found = statistics_.startup_times.find(stage_key_);
+  link_->send(
+      LeaseAccepted{key_, is_ready_,
+                    found == statistics_.startup_times.end() ? std::nullopt : std::optional(found->second)});
+}
+
+void LeaseRunner::handle_result(StageResult result) {
+  if (link_ != nullptr && link_->get_queued_size() > max_unsent_byte_count) [[unlikely]] {
+    return abandon(
+        {.lease = key_,
+         .reason = fmt::format("merger does not read: unsent_byte_count={}", link_->get_queued_size())});
+  }
+  check_readiness();
+  ++statistics_.result_count;
+  if (link_ != nullptr && history_.is_input_confirmed()) send_result(result);
+  history_.add_result(std::move(result));
+}
+
+void LeaseRunner::send_result(const StageResult& result) {
+  if (!lane_.contains(result.position)) return;
+  link_->send(WorkResult{.lease = key_,
+                         .position = result.position,
+                         .flags = result.flags,
+                         .checksum = result.checksum,
+                         .payload = result.payload});
+}
+
+void LeaseRunner::handle_decoded(size_t unit_count) {
+  check_readiness();
+  history_.finish_decode_only_units(unit_count);
+  statistics_.decoded_unit_count += unit_count;
+  if (probed_unit_count_ == 0) return;
+  probed_unit_count_ -= std::min(probed_unit_count_, unit_count);
+  if (probed_unit_count_ == 0 && link_ != nullptr) link_->send(LeaseWarm{.lease = key_});
+}
+
+void LeaseRunner::handle_failure(const std::string& reason) {
+  abandon({.lease = key_, .is_stage_error = true, .reason = reason});
+}
+
+void LeaseRunner::abandon(const LeaseRefused& refusal) {
+  // The handler destroys this runner, so it must not run as one of its members.
+  std::exchange(on_abandon_, nullptr)(refusal);
+}
+
+}  // namespace tracksplit

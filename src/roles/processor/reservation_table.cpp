@@ -1,0 +1,94 @@
+#include "roles/processor/reservation_table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tracksplit {
+namespace {
+
+LeaseUsage get_usage(const ReserveLease& request) { return {request.cost_microcores, 1}; }
+
+}  // namespace
+
+ReservationTable::Outcome ReservationTable::reserve(const ReserveLease& request) {
+  const auto found = reservations_.find(request.lease);
+  // A track whose cost has risen does that work anyway. Mergers see the load, and move tracks away.
+  const bool is_irrevocable = found != reservations_.end() && !is_preemptible(found->second.reservation) &&
+                              !is_preemptible(request.reservation);
+  release(request.lease);
+  LeaseUsage& total = get_total(request.reservation);
+  Outcome outcome;
+  if (!is_irrevocable) outcome.refusal = check_capacity(request, total);
+  if (outcome.refusal) {
+    LeaseUsage remaining = total;
+    for (const ReserveLease* other : list_preemptible(request)) {
+      outcome.preempted.push_back(other->lease);
+      remaining = remaining - get_usage(*other);
+      outcome.refusal = check_capacity(request, remaining);
+      if (!outcome.refusal) break;
+    }
+    if (outcome.refusal) return {.refusal = std::move(outcome.refusal)};
+  }
+  for (const LeaseKey& key : outcome.preempted) release(key);
+  reservations_.emplace(request.lease, request);
+  total = total + get_usage(request);
+  return outcome;
+}
+
+void ReservationTable::release(const LeaseKey& key) {
+  const auto entry = reservations_.extract(key);
+  if (entry.empty()) return;
+  LeaseUsage& total = get_total(entry.mapped().reservation);
+  total = total - get_usage(entry.mapped());
+}
+
+std::optional<std::string> ReservationTable::check_capacity(const ReserveLease& request,
+                                                            LeaseUsage usage) const {
+  if (max_track_count_ != 0 && usage.track_count >= max_track_count_) {
+    return fmt::format("track_count has reached max_track_count={}", max_track_count_);
+  }
+  const uint64_t limit = get_limit_microcores(request.reservation, capacity_microcores_);
+  const uint64_t cost = request.cost_microcores;
+  if (request.reservation == Reservation::standby || (cost <= limit && usage.microcores <= limit - cost)) {
+    return std::nullopt;
+  }
+  return fmt::format("cost_microcores={} with reserved_microcores={} exceeds limit_microcores={}", cost,
+                     usage.microcores, limit);
+}
+
+std::vector<const ReserveLease*> ReservationTable::list_preemptible(const ReserveLease& request) const {
+  std::vector<const ReserveLease*> leases;
+  if (request.reservation == Reservation::standby) return leases;
+  for (const auto& [key, other] : reservations_) {
+    if (other.reservation == Reservation::duplicate &&
+        (request.reservation != Reservation::duplicate || other.viewer_count < request.viewer_count)) {
+      leases.push_back(&other);
+    }
+  }
+  std::ranges::stable_sort(leases, {}, &ReserveLease::viewer_count);
+  if (request.reservation != Reservation::failover) return leases;
+  // A failed merger's channels move to other leaders, whose tracks need its share of this node.
+  for (const auto& [key, other] : reservations_) {
+    if (!is_preemptible(other.reservation) && is_orphan_(key)) leases.push_back(&other);
+  }
+  return leases;
+}
+
+ProcessorLoad ReservationTable::compute_load() const {
+  ProcessorLoad load;
+  for (const auto& [key, lease] : reservations_) {
+    if (lease.reservation == Reservation::duplicate) {
+      if (load.duplicates.track_count == 0 || lease.viewer_count < load.min_duplicate_viewer_count) {
+        load.min_duplicate_viewer_count = lease.viewer_count;
+      }
+      load.duplicates = load.duplicates + get_usage(lease);
+    } else if (lease.reservation != Reservation::standby && is_orphan_(key)) {
+      load.reclaimable = load.reclaimable + get_usage(lease);
+    }
+  }
+  load.reserved = usage_ - load.duplicates;
+  return load;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/net/runtime.h"
+#include "roles/processor/task_queues.h"
+#include "roles/processor/utilization_meter.h"
+
+namespace tracksplit {
+
+/// A deterministic executor for simulated runtimes. It runs each task on the runtime's thread and counts one
+/// of `core_count` cores as busy for Task::cost.
+class SimulatedExecutor final : public WorkExecutor {
+ public:
+  SimulatedExecutor(Runtime& runtime, uint32_t core_count);
+
+  void submit(std::unique_ptr<Task> task) override;
+  uint32_t get_core_count() const override { return static_cast<uint32_t>(cores_.size()); }
+  bool is_simulated() const override { return true; }
+  float measure_utilization() override;
+
+ private:
+  struct Core {
+    Instant free_time = Instant::min();
+    /// Returns to the queue at `free_time`.
+    std::unique_ptr<Task> unfinished_task;
+  };
+
+  void run_due_tasks();
+
+  Runtime& runtime_;
+  std::vector<Core> cores_;
+  RunQueue run_queue_;
+  DelayQueue delay_queue_;
+  UtilizationMeter meter_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace tracksplit

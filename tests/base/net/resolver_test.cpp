@@ -1,0 +1,45 @@
+#include <dlfcn.h>
+#include <gmock/gmock.h>
+#include <netdb.h>
+
+#include "base/net/event_loop.h"
+
+/// Gives the name "edges.test" three loopback addresses.
+extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints, addrinfo** result) {
+  static const auto look_up = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (std::string_view(name) != "edges.test" || (hints->ai_flags & AI_NUMERICHOST) != 0)
+    return look_up(name, service, hints, result);
+  for (const char* host : {"127.0.0.11", "127.0.0.12", "127.0.0.13"}) {
+    if (const int error = look_up(host, service, hints, result)) return error;
+    result = &(*result)->ai_next;
+  }
+  return 0;
+}
+
+namespace tracksplit {
+namespace {
+
+TEST(Resolver, ConnectionsSkipADeadAddressAndSpreadOverTheOthers) {
+  EventLoop loop;
+  std::array<int, 2> accepted_counts{};
+  std::vector<std::unique_ptr<Connection>> connections;
+  const auto listen = [&](const std::string& address, int& count) {
+    return loop.listen(address, [&](std::unique_ptr<Connection> connection) {
+      connections.push_back(std::move(connection));
+      ++count;
+      loop.stop();
+    });
+  };
+  const auto second_listener = listen("127.0.0.12:0", accepted_counts[0]);
+  const std::string port = second_listener->get_address().substr(second_listener->get_address().find(':'));
+  const auto third_listener = listen("127.0.0.13" + port, accepted_counts[1]);
+  for (int count = 0; count < 6; ++count) {
+    connections.emplace_back(loop.connect("edges.test" + port))
+        ->set_handlers({.on_close = [&](const std::string&) { loop.stop(); }});
+    loop.run();
+  }
+  EXPECT_THAT(accepted_counts, testing::ElementsAre(4, 2));
+}
+
+}  // namespace
+}  // namespace tracksplit

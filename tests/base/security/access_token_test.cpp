@@ -1,0 +1,124 @@
+#include "base/security/access_token.h"
+
+#include <absl/strings/escaping.h>
+#include <gmock/gmock.h>
+#include <openssl/hmac.h>
+
+namespace tracksplit {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string secret = "0123456789abcdef0123456789abcdef";
+const std::string shop_secret(32, 's');
+const TokenSigner signer(TokenScope::publish, {{"token", secret}, {"token-shop", shop_secret}});
+const TokenSigner playback_signer(TokenScope::playback, {{"token", secret}});
+constexpr TokenSigner::Time now(1000s);
+
+/// As a backend would, without the signer's library.
+std::string sign_jwt(const std::string& header, const std::string& claims, const std::string& key = secret) {
+  const std::string content = absl::WebSafeBase64Escape(header) + '.' + absl::WebSafeBase64Escape(claims);
+  std::string digest(32, 0);
+  HMAC(EVP_sha256(), key.data(), key.size(), reinterpret_cast<const uint8_t*>(content.data()), content.size(),
+       reinterpret_cast<uint8_t*>(digest.data()), nullptr);
+  return content + '.' + absl::WebSafeBase64Escape(digest);
+}
+
+std::string get_refusal(const std::string& token, std::string_view channel = "news",
+                        TokenSigner::Time time = now) {
+  return signer.check_token(channel, token, time).refusal.value_or("");
+}
+
+TEST(AccessTokenTest, ShortFormFollowsTheDocumentedRecipeAndGrantsNothing) {
+  // printf publish:2000:news | openssl dgst -sha256 -hmac 0123456789abcdef0123456789abcdef
+  const std::string token = "2000.de91820e5c3a7aba68f8ac3df735c26a39849cf91e11901795a756cd9154d403";
+  EXPECT_EQ(get_refusal(token), "");
+  EXPECT_EQ(signer.check_token("news", token, now).grant, PublishGrant{});
+  EXPECT_THAT(get_refusal(token, "sport"), HasSubstr("not valid"));
+  EXPECT_THAT(get_refusal(token, "news", now + 1000s), HasSubstr("expired"));
+  for (const char* prefix : {"9", "0"}) EXPECT_THAT(get_refusal(prefix + token), HasSubstr("not valid"));
+  EXPECT_TRUE(playback_signer.check_token("news", token, now).refusal);
+  EXPECT_EQ(signer.compute_signature("news", "2000"), token.substr(5));
+}
+
+TEST(AccessTokenTest, IsValidOnlyForItsScopeChannelKeyAndLifetime) {
+  const std::string token = signer.issue_token("news", now + 1s);
+  EXPECT_EQ(get_refusal(token), "");
+  EXPECT_THAT(get_refusal(token, "news", now + 1s), HasSubstr("expired"));
+  EXPECT_THAT(get_refusal(""), HasSubstr("missing"));
+  for (const std::string& other :
+       {signer.issue_token("sport"), signer.issue_token(any_channel), playback_signer.issue_token("news"),
+        TokenSigner(TokenScope::publish, {{"token", std::string(32, 'x')}}).issue_token("news")})
+    EXPECT_THAT(get_refusal(other), HasSubstr("not valid"));
+  EXPECT_TRUE(
+      playback_signer.check_token("news", playback_signer.issue_token(any_channel), now).is_for_all_channels);
+}
+
+TEST(AccessTokenTest, HasOnlyOneSpelling) {
+  const std::string token = signer.issue_token("news");
+  for (size_t index = 0; index < token.size(); ++index) {
+    ASSERT_NE(get_refusal(token.substr(0, index)), "");
+    for (int difference = 1; difference < 256; ++difference) {
+      std::string damaged = token;
+      damaged[index] ^= difference;
+      ASSERT_NE(get_refusal(damaged), "");
+    }
+  }
+  EXPECT_NE(get_refusal(token + '='), "");
+}
+
+TEST(AccessTokenTest, BackendGrantsMoreWithItsOwnKey) {
+  const std::string token = sign_jwt(
+      R"({"alg":"HS256","kid":"token-shop"})",
+      R"({"scope":"publish","sub":"news","exp":1000.5,"pipeline":"studio","languages":["it"],"playout_delay_ms":700,"max_video_kbps":20000})",
+      shop_secret);
+  const TokenVerdict verdict = signer.check_token("news", token, now);
+  const PublishGrant expected{{"studio", {"it"}, 700ms}, {.video = 20'000}};
+  EXPECT_EQ(verdict.grant, expected);
+  EXPECT_EQ(verdict.key_id, "token-shop");
+  EXPECT_EQ(signer.check_token("news", signer.issue_token("news", {}, expected), now).grant, expected);
+  const size_t dot_index = token.rfind('.');
+  EXPECT_EQ(signer.compute_signature("news", token.substr(0, dot_index)), token.substr(dot_index + 1));
+}
+
+TEST(AccessTokenTest, DefectiveClaimsAreNamed) {
+  const std::pair<std::string, const char*> cases[] = {
+      {R"("max_video_kbps":-1)", "max_video_kbps"},
+      {R"("playout_delay_ms":5000000000)", "playout_delay_ms"},
+      {R"("languages":"es")", "languages"},
+      {R"("unrestricted":"no")", "unrestricted"},
+      {R"("exp":"2000")", "exp"},
+      {R"("nbf":1001)", "not valid yet"}};
+  for (const auto& [claim, expected] : cases)
+    EXPECT_THAT(get_refusal(sign_jwt("{}", R"({"scope":"publish","sub":"news",)" + claim + '}')),
+                HasSubstr(expected));
+  EXPECT_THAT(get_refusal(sign_jwt(R"({"kid":"token-shop"})", "{}")), HasSubstr("kid"));
+  EXPECT_THAT(get_refusal(sign_jwt(R"({"alg":"unknown"})", "[")), HasSubstr("not valid"));
+}
+
+TEST(AccessTokenTest, FitsAnSrtStreamIdOrIsRefused) {
+  EXPECT_NO_THROW(signer.issue_token(std::string(128, 'a'), now + 2'000'000'000s));
+  const PublishGrant grant{{"studio", {"es", "fr", "de", "ja"}, 30s}, {20'000, 1000}};
+  EXPECT_NO_THROW(signer.issue_token(std::string(48, 'a'), now + 2'000'000'000s, grant));
+  EXPECT_THROW(signer.issue_token(std::string(128, 'a'), {}, grant), std::invalid_argument);
+}
+
+TEST(AccessTokenTest, EachTokenHasItsOwnRevocationId) {
+  const std::string token = signer.issue_token("news");
+  const std::string id = signer.check_token("news", token, now).token_id;
+  EXPECT_EQ(get_revocation_id(token), id);
+  EXPECT_EQ(get_revocation_id(id), id);
+  EXPECT_NE(get_revocation_id(signer.issue_token("news")), id);
+  EXPECT_EQ(get_revocation_id("token-shop"), "token-shop");
+  for (const std::string& text :
+       {token.substr(0, token.size() - 1), std::string("news"), std::string("token-shop.key"),
+        TokenSigner(TokenScope::admin, {{"admin", secret}}).issue_token("")})
+    EXPECT_THROW(get_revocation_id(text), std::invalid_argument);
+}
+
+TEST(AccessTokenTest, RefusesAShortKey) {
+  EXPECT_THROW(TokenSigner(TokenScope::admin, {{"admin", "short"}}), std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace tracksplit

@@ -1,0 +1,95 @@
+#include "base/security/credentials.h"
+
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+
+#include <fstream>
+
+#include "app/launcher/temporary_directory.h"
+#include "base/net/socket.h"
+#include "base/security/sandbox.h"
+
+namespace tracksplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+class CredentialsTest : public testing::Test {
+ protected:
+  CredentialsTest() { create_credentials({root_ / "authority", output_}); }
+
+  static bool is_accepted(const fs::path& directory, TokenScope scope, const TokenSigner& issuer) {
+    return !Credentials(directory)
+                .load_token_signer(scope)
+                .check_token("", "0." + issuer.compute_signature("", "0").value(), {})
+                .refusal;
+  }
+  static TokenKey read_key(const fs::path& path) {
+    TokenKey key;
+    std::ifstream(path) >> key.secret;
+    return key;
+  }
+  bool run_sandboxed(const std::string& script) const {
+    const UniqueDescriptor input(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    int status = 0;
+    waitpid(spawn_sandboxed("/bin/sh", {"-c", "exec >/dev/null 2>&1; cd \"$0\" && " + script, root_},
+                            input.get()),
+            &status, 0);
+    return status == 0;
+  }
+
+  TemporaryDirectory directory_;
+  fs::path root_ = directory_.get_path();
+  fs::path output_ = root_ / "credentials";
+};
+
+TEST_F(CredentialsTest, KeysOfOneRoleIssueNoTokenThatAnotherAccepts) {
+  const std::map<std::string, TokenScope> scopes{
+      {"ingest", TokenScope::publish}, {"edge", TokenScope::playback}, {"coordinator", TokenScope::admin}};
+  for (const char* issuer : {"coordinator", "ingest", "merger", "video", "audio", "edge"}) {
+    for (const auto& [verifier, scope] : scopes) {
+      bool has_key = false;
+      for (const fs::directory_entry& file : fs::directory_iterator(output_ / issuer)) {
+        if (const TokenKey key = read_key(file); !key.secret.starts_with("-----"))
+          has_key |= is_accepted(output_ / verifier, scope, TokenSigner(scope, {key}));
+      }
+      EXPECT_EQ(has_key, issuer == verifier) << issuer << " " << verifier;
+    }
+  }
+}
+
+TEST_F(CredentialsTest, ReleasedAuthorityKeepsAllTokensButAdminTokens) {
+  for (const char* name : {"admin.key", "playback.key"}) fs::remove(root_ / "authority" / name);
+  create_credentials({root_ / "authority", root_ / "new"});
+  const TokenKey key = read_key(root_ / "authority/token.key");
+  EXPECT_TRUE(is_accepted(root_ / "new/ingest", TokenScope::publish, {TokenScope::publish, {key}}));
+  EXPECT_TRUE(is_accepted(root_ / "new/edge", TokenScope::playback, {TokenScope::playback, {key}}));
+  EXPECT_FALSE(is_accepted(root_ / "new/coordinator", TokenScope::admin, {TokenScope::admin, {key}}));
+}
+
+TEST_F(CredentialsTest, FurtherKeyIsTheSameAfterAnEditorHasSavedIt) {
+  const TokenKey key{.secret = std::string(40, 'k')};
+  std::ofstream(output_ / "ingest/token-shop.key") << "\xEF\xBB\xBF" << key.secret << "\r\n";
+  EXPECT_TRUE(is_accepted(output_ / "ingest", TokenScope::publish, {TokenScope::publish, {key}}));
+}
+
+TEST_F(CredentialsTest, SandboxedProgramReadsEverythingButHiddenPaths) {
+  if (!is_sandbox_supported()) GTEST_SKIP() << "the kernel has no Landlock";
+  fs::create_directories(root_ / "work/nested");
+  fs::create_directory_symlink(output_, root_ / "link");
+  // Secret stores mount their files as links.
+  fs::create_symlink(root_ / "authority/token.key", output_ / "token-linked.key");
+  ASSERT_TRUE(run_sandboxed("cat credentials/video/node.key"));
+  hide_from_sandboxes(root_ / "link/");
+  for (const char* script :
+       {"cat credentials/video/node.key", "cat link/token.key", "cat credentials/token-linked.key",
+        "ln credentials/node.key work/key && cat work/key",
+        "mv credentials work/ && cat work/credentials/node.key", ": </proc/$PPID/mem"})
+    EXPECT_FALSE(run_sandboxed(script)) << script;
+  EXPECT_TRUE(
+      run_sandboxed("cp authority/ca.crt work/file && mv work/file work/nested && cat work/nested/file"));
+  EXPECT_NE(read_key(output_ / "token.key").secret, "");
+}
+
+}  // namespace
+}  // namespace tracksplit

@@ -1,0 +1,187 @@
+#include "channel/lease/scripted_channel.h"
+
+#include <sstream>
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration frame_interval = 50ms;
+constexpr Position keyframe_interval = 20;
+constexpr Duration tick_interval = 10ms;
+
+std::string format_epoch(Epoch epoch) { return fmt::format("{}.{}", epoch.term, epoch.counter); }
+
+const char* get_reservation_name(Reservation reservation) {
+  return std::array{"planned", "failover", "duplicate", "standby"}.at(to_integer(reservation));
+}
+
+}  // namespace
+
+std::string ScriptedChannel::run_command(const std::string& command) {
+  std::string name;
+  std::array<int, 4> values{};
+  std::istringstream(command) >> name >> values[0] >> values[1] >> values[2] >> values[3];
+  if (name == "start") {
+    startup_time_ = values[3] * 1ms;
+    start_channel(values[0], values[1] * 1ms, values[2] * 1ms);
+  } else if (name == "run" || name == "idle") {
+    advance_time(values[0] * 1ms, name == "run");
+  } else if (name == "viewers") {
+    table_->set_viewer_count(values[0]);
+  } else if (name == "elect") {
+    elect_leader();
+  } else {
+    change_processor(name, static_cast<NodeId>(values[0]), values[1] * 1ms);
+  }
+  perform_effects();
+
+  std::string output;
+  for (const Line& line : std::exchange(lines_, {})) {
+    output += fmt::format("{} ms: {}", (line.first_time - start_time_) / 1ms, line.text);
+    if (line.first_position) output += fmt::format(" {}", *line.first_position);
+    if (line.first_position && line.last_position != line.first_position) {
+      output += fmt::format("..{} until {} ms", line.last_position, (line.last_time - start_time_) / 1ms);
+    }
+    output += '\n';
+  }
+  if (const uint64_t count = std::exchange(counters_.fenced_result_count, 0)) {
+    output += fmt::format("fenced_result_count={}\n", count);
+  }
+  return output.empty()
+             ? ""
+             : output + fmt::format("state={}\n", get_state_name(table_->get_tracks()[0].get_state()));
+}
+
+void ScriptedChannel::start_channel(int processor_count, Duration declared_latency, Duration latency) {
+  for (int index = 1; index <= processor_count; ++index) {
+    const auto node = static_cast<NodeId>(index);
+    const ProcessorView view{.health = ProcessorHealth::responsive,
+                             .load = ProcessorLoad{},
+                             .is_in_window = true,
+                             .entry = {.id = node, .capacity_microcores = 1'000'000}};
+    processors_[node] = {placement_.get_processors()[node] = std::make_shared<ProcessorView>(view), latency};
+  }
+  placement_.set_covers_pool(true);
+  log_.emplace(ChannelConfig{.request = {.rates = {{frame_interval}, {}}},
+                             .tracks = {{.name = "video", .stage = {.max_latency = declared_latency}},
+                                        {.name = "audio", .source = Source::audio}},
+                             .outputs = {{"es", 1}}});
+  elect_leader();
+}
+
+void ScriptedChannel::change_processor(const std::string& action, NodeId node, Duration duration) {
+  using enum ProcessorHealth;
+  const std::map<std::string, ProcessorHealth> healths{
+      {"suspect", suspected}, {"silence", silent}, {"wake", responsive}, {"disconnect", disconnected}};
+  Processor& processor = processors_.at(node);
+  if (action == "latency") {
+    processor.latency = duration;
+  } else if (action == "drain") {
+    processor.view->load->is_draining = true;
+  } else if (action == "fail") {
+    table_->handle(node, LeaseRefused{processor.last_lease, true, "crash"}, now_);
+  } else {
+    processor.view->health = healths.at(action);
+    if (action == "disconnect") table_->handle_disconnect(node, now_);
+  }
+}
+
+void ScriptedChannel::elect_leader() {
+  if (table_) table_->detach();
+  log_->append(TermStartRecord{});
+  table_.emplace(LeaseEnvironment{{&placement_, &placement_}, timing_, counters_, effects_}, ChannelId{1},
+                 ++term_, log_->state, now_);
+  table_->tick(0, now_);
+}
+
+void ScriptedChannel::advance_time(Duration duration, bool is_publishing) {
+  for (const Instant end = now_ + duration; now_ < end; now_ += tick_interval) {
+    if (is_publishing && (now_ - start_time_) % frame_interval == 0us) {
+      const Position position = log_->state.get_buffers().get_units().video.get_end();
+      log_->add_unit(Source::video, now_ - start_time_, frame_interval, position % keyframe_interval == 0);
+      perform_effects();
+    }
+    for (auto& item : processors_) {
+      auto& answers = item.second.answers;
+      while (item.second.view->is_responsive() && !answers.empty() && answers.begin()->first <= now_) {
+        std::visit([&](auto answer) { table_->handle(item.first, std::move(answer), now_); },
+                   answers.extract(answers.begin()).mapped());
+        perform_effects();
+      }
+    }
+    table_->tick(log_->records.size(), now_);
+    perform_effects();
+  }
+}
+
+void ScriptedChannel::perform_effects() {
+  for (Record& record : std::exchange(effects_.records, {})) {
+    if (const auto* grant = std::get_if<GrantRecord>(&record)) {
+      add_line(fmt::format("grant {} to node {} with {} reference frames at", format_epoch(grant->epoch),
+                           to_integer(grant->processor), grant->reference_frames.size()),
+               grant->first_position);
+    } else if (const auto* candidate = std::get_if<CandidateRecord>(&record)) {
+      add_line("log candidate " + format_epoch(candidate->epoch));
+    } else if (const auto& decision = std::get<DecisionRecord>(record); decision.epoch != Epoch{}) {
+      add_line(fmt::format("decide {}", format_epoch(decision.epoch)), decision.position);
+    } else {
+      constexpr std::array reasons{"none", "deadline", "no_processor", "stage_error"};
+      add_line(fmt::format("fallback ({})", reasons.at(to_integer(decision.fallback_reason))),
+               decision.position);
+    }
+    log_->append(std::move(record));
+  }
+  table_->scatter(now_);
+  for (const LeaseEffects::Message& message : std::exchange(effects_.messages, {})) {
+    std::visit([&](const auto& body) { handle_message(processors_.at(message.processor->entry.id), body); },
+               message.body);
+  }
+}
+
+void ScriptedChannel::handle_message(Processor& processor, const Work& work) {
+  const std::string epoch = format_epoch(work.lease.epoch);
+  if (work.unit.has_flag(unit_flags::decode_only))
+    return add_line("send " + epoch + " decode-only", work.position);
+  Stage& stage = stages_.at(work.lease.epoch);
+  const bool is_first = !std::exchange(stage.has_live_input, true);
+  if (is_first) add_line("send " + epoch + " units from", work.position);
+  processor.answers.emplace(
+      std::max(now_, stage.ready_time) + processor.latency,
+      WorkResult{work.lease, work.position, is_first ? unit_flags::keyframe : work.unit.flags});
+}
+
+template <class Message>
+void ScriptedChannel::handle_message(Processor& processor, const Message& message) {
+  const LeaseKey& lease = message.lease;
+  const std::string subject =
+      fmt::format("{} on node {}", format_epoch(lease.epoch), to_integer(processor.view->entry.id));
+  if constexpr (std::is_same_v<Message, OfferLease>) {
+    add_line(fmt::format("offer {} as {}", subject, get_reservation_name(message.reservation)));
+    processor.last_lease = lease;
+    stages_[lease.epoch].ready_time = now_ + startup_time_;
+    processor.answers.emplace(now_, LeaseAccepted{lease});
+    processor.answers.emplace(now_ + startup_time_, LeaseAccepted{lease, true, startup_time_});
+  } else if constexpr (std::is_same_v<Message, ResumeLease>) {
+    add_line(fmt::format("resume {} in term {} at", subject, message.term), message.watermark);
+    processor.answers.emplace(now_, LeaseAccepted{lease, true, startup_time_});
+  } else if constexpr (std::is_same_v<Message, ReserveLease>) {
+    add_line(fmt::format("reserve {} as {}", subject, get_reservation_name(message.reservation)));
+  } else if constexpr (std::is_same_v<Message, ProbeLease>) {
+    processor.answers.emplace(std::max(now_ + tick_interval, stages_.at(lease.epoch).ready_time),
+                              LeaseWarm{lease});
+  } else if constexpr (!std::is_same_v<Message, FlushLease>) {
+    add_line((std::is_same_v<Message, DetachLease> ? "detach " : "release ") + subject);
+  }
+}
+
+void ScriptedChannel::add_line(std::string text, std::optional<Position> position) {
+  for (Line& line : lines_) {
+    if (line.text != text || position != line.last_position + 1) continue;
+    line.last_position = *position;
+    line.last_time = now_;
+    return;
+  }
+  lines_.push_back({std::move(text), now_, now_, position, position.value_or(0)});
+}
+
+}  // namespace tracksplit

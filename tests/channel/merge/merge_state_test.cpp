@@ -1,0 +1,150 @@
+#include <gmock/gmock.h>
+
+#include "channel/merge/channel_log_builder.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Log = ChannelLogBuilder;
+
+std::vector<std::string> get_payloads(const std::vector<OutputUnit>& units) {
+  std::vector<std::string> payloads;
+  payloads.reserve(units.size());
+  for (const OutputUnit& unit : units) payloads.emplace_back(unit.unit.payload.as_text());
+  return payloads;
+}
+
+/// Adds frames every 40 ms, of which only the first is a keyframe, and packets every 20 ms.
+void add_media(Log& log, int frame_count) {
+  for (int index = 0; index < frame_count; ++index) {
+    log.add_unit(Source::video, index * 40ms, 40ms, index == 0);
+    log.add_unit(Source::audio, index * 40ms, 20ms);
+    log.add_unit(Source::audio, index * 40ms + 20ms, 20ms);
+  }
+}
+
+TEST(MergeState, PairsAudioUpToHalfAFrameAfterTheFrame) {
+  Log log;
+  add_media(log, 2);
+  log.process_all();
+  const auto bundles = log.get_bundles(0);
+  ASSERT_EQ(bundles.size(), 2);
+  EXPECT_THAT(get_payloads(bundles[0].audio.packets), ElementsAre("translate.es0"));
+  EXPECT_THAT(get_payloads(bundles[1].audio.packets), ElementsAre("translate.es1", "translate.es2"));
+  EXPECT_THAT(get_payloads(bundles[1].video.frames), ElementsAre("video1"));
+}
+
+TEST(MergeState, StalledTranslationHoldsOnlyItsOwnOutput) {
+  Log log;
+  add_media(log, 5);
+  log.process_all({video_track, Log::denoise, Log::french});
+  EXPECT_THAT(log.get_bundles(0), IsEmpty());
+  EXPECT_EQ(log.get_bundles(1).size(), 5);
+}
+
+TEST(MergeState, LateCaptionsTravelInALaterBundle) {
+  Log log;
+  add_media(log, 1);
+  log.process_all({video_track, Log::denoise, Log::spanish, Log::french});
+  log.append(EndRecord{});
+  EXPECT_FALSE(log.state.get_outputs().is_finished);
+  log.process_all();
+  const auto bundles = log.get_bundles(0);
+  EXPECT_THAT(bundles.front().audio.captions, IsEmpty());
+  EXPECT_THAT(get_payloads(bundles.back().audio.captions), ElementsAre("captions0", "captions1"));
+  EXPECT_TRUE(log.state.get_outputs().is_finished);
+}
+
+TEST(MergeState, VideoFallbackStartsWithItsRawReferences) {
+  Log log;
+  add_media(log, 4);
+  log.process(video_track);
+  log.process(video_track);
+  log.fall_back(video_track);
+  log.fall_back(video_track);
+  log.process_all();
+  const auto bundles = log.get_bundles(0);
+  EXPECT_THAT(get_payloads(bundles[2].video.frames), ElementsAre("raw0", "raw1", "raw2"));
+  EXPECT_TRUE(bundles[2].video.frames[1].unit.has_flag(unit_flags::decode_only));
+  EXPECT_EQ(bundles[2].video.frames[2].unit.flags, unit_flags::fallback);
+  EXPECT_THAT(get_payloads(bundles[3].video.frames), ElementsAre("raw3"));
+}
+
+TEST(MergeState, FallbackMarkTravelsDownstream) {
+  Log log;
+  add_media(log, 1);
+  log.fall_back(Log::denoise);
+  log.process_all();
+  const OutputUnit packet = log.get_bundles(0)[0].audio.packets[0];
+  EXPECT_TRUE(packet.unit.has_flag(unit_flags::fallback));
+  EXPECT_EQ(packet.epochs[0], Epoch{});
+  EXPECT_NE(packet.epochs[1], Epoch{});
+}
+
+TEST(MergeState, PrivacyStageFallbackIsNeverPublic) {
+  ChannelConfig config = Log::make_config();
+  config.tracks[video_track].stage.privacy = true;
+  config.tracks[Log::denoise].stage.privacy = true;
+  Log log(config);
+  add_media(log, 1);
+  log.fall_back(video_track);
+  log.fall_back(Log::denoise);
+  log.process_all();
+  EXPECT_TRUE(std::get<VideoRelease>(log.releases[0]).is_private);
+  const Unit packet = log.get_bundles(0)[0].audio.packets[0].unit;
+  EXPECT_TRUE(packet.has_flag(unit_flags::withheld));
+  EXPECT_TRUE(packet.payload.empty());
+}
+
+TEST(MergeState, RendererFollowsTheSlowestLaneAndMarksMissingAnalysis) {
+  constexpr TrackIndex even_lane = 5;
+  constexpr TrackIndex odd_lane = 6;
+  ChannelConfig config = Log::make_config();
+  config.tracks.push_back({.name = "even", .lane = Lane{0, 2}});
+  config.tracks.push_back({.name = "odd", .lane = Lane{1, 2}});
+  config.tracks[video_track].analyser = even_lane;
+  Log log(config);
+  add_media(log, 4);
+  const TrackBuffers& buffers = log.state.get_buffers();
+  log.process_all({even_lane});
+  EXPECT_EQ(buffers.get_input_end(video_track), 1);
+  log.fall_back(odd_lane);
+  EXPECT_EQ(buffers.get_input_end(video_track), 3);
+  EXPECT_EQ(buffers.get_analysis(video_track, 2).annotation.as_text(), "even2");
+
+  log.process_all();
+  const std::vector<Bundle> bundles = log.get_bundles(0);
+  ASSERT_EQ(bundles.size(), 3);
+  for (const Bundle& bundle : bundles) {
+    ASSERT_EQ(bundle.video.frames.size(), 1);
+    EXPECT_EQ(bundle.video.frames[0].unit.has_flag(unit_flags::fallback), bundle.index == 1);
+    EXPECT_EQ(bundle.video.frames[0].epochs, bundles[0].video.frames[0].epochs);
+  }
+}
+
+TEST(MergeState, LoggedGapReleasesAudioWithoutVideo) {
+  Log log;
+  log.add_unit(Source::audio, 0ms, 20ms);
+  log.process_all();
+  EXPECT_THAT(log.get_bundles(0), IsEmpty());
+  log.append(GapRecord{Source::video, SourceTime(41ms)});
+  ASSERT_EQ(log.get_bundles(0).size(), 1);
+  EXPECT_THAT(log.get_bundles(0)[0].video.frames, IsEmpty());
+}
+
+TEST(MergeState, LongVideoGapDoesNotHoldTheLogBack) {
+  Log log;
+  log.add_unit(Source::video, 0ms, 40ms, true);
+  for (int index = 0; index < 1000; ++index) {
+    log.add_unit(Source::audio, index * 20ms, 20ms);
+    log.append(GapRecord{Source::video, SourceTime(index * 20ms)});
+    log.process_all();
+  }
+  EXPECT_GT(log.state.create_checkpoint().replay_from + 100, log.records.size());
+  EXPECT_EQ(log.state.get_input().gop_frame_count, 0);
+}
+
+}  // namespace
+}  // namespace tracksplit

@@ -1,0 +1,68 @@
+#include "channel/replication/entry_cache.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace tracksplit {
+namespace {
+
+/// The term identifies the entry. Some payloads are large enough to be shared rather than copied.
+LogEntry make_entry(Term id) {
+  return {id, DecisionRecord{.payload = Bytes::copy_from(std::string(id % 7 * 400, 'x'))}};
+}
+
+std::vector<Term> list_ids(const EncodedEntries& entries) {
+  std::vector<Term> ids;
+  for (const LogEntry& entry : decode_entries(entries)) ids.push_back(entry.term);
+  return ids;
+}
+
+TEST(EntryCacheTest, AgreesWithAPlainListUnderRandomOperations) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c, cert-msc51-cpp)
+  EntryCache cache(0);
+  std::vector<Term> expected;
+  Term next_id = 1;
+  const auto draw_cached_index = [&] {
+    return cache.get_first_index() + random() % (expected.size() - cache.get_first_index() + 1);
+  };
+  for (int step = 0; step < 5000; ++step) {
+    const auto operation = random() % 20;
+    if (operation < 10) {
+      cache.append(make_entry(expected.emplace_back(next_id++)));
+    } else if (operation < 14) {
+      std::vector<LogEntry> entries(random() % 5);
+      for (LogEntry& entry : entries) entry = make_entry(expected.emplace_back(next_id++));
+      cache.append(encode_entries(entries));
+    } else if (operation == 14) {
+      expected.resize(draw_cached_index());
+      cache.truncate(expected.size());
+    } else if (operation == 15) {
+      const LogIndex index = draw_cached_index();
+      cache.drop_before(index);
+      ASSERT_LE(cache.get_first_index(), index);
+    } else {
+      const LogIndex index = draw_cached_index();
+      ASSERT_EQ(list_ids(cache.get_entries(index, SIZE_MAX)),
+                std::vector(expected.begin() + static_cast<ptrdiff_t>(index), expected.end()));
+    }
+    ASSERT_EQ(cache.get_end_index(), expected.size());
+  }
+}
+
+TEST(EntryCacheTest, StopsAtTheFirstBlockBoundaryBeyondMaxSize) {
+  EntryCache cache(1);
+  for (const Term id : {1, 8, 15}) cache.append(encode_entries(std::vector{make_entry(id)}));
+  EXPECT_EQ(list_ids(cache.get_entries(1, 600)), (std::vector<Term>{1, 8}));
+}
+
+TEST(EntryCacheTest, TruncationBeforeTheCacheMovesItsEnd) {
+  EntryCache cache(10);
+  cache.append(make_entry(1));
+  cache.truncate(4);
+  EXPECT_EQ(cache.get_first_index(), 4);
+  EXPECT_EQ(cache.get_end_index(), 4);
+}
+
+}  // namespace
+}  // namespace tracksplit

@@ -1,0 +1,261 @@
+#include "channel/replication/replica_group.h"
+
+#include <fmt/format.h>
+
+#include <iterator>
+#include <sstream>
+
+#include "channel/replication/quorum.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t history_chunk_entry_count = 100;
+
+ReplicaState make_founding_state() {
+  return {.base = {.membership = {.voters = {NodeId{1}, NodeId{2}, NodeId{3}}, .placement_version = 1}},
+          .created_placement_version = 1};
+}
+
+std::string format_nodes(const char* label, const std::vector<NodeId>& nodes) {
+  std::set<uint64_t> ids;
+  for (const NodeId node : nodes) ids.insert(to_integer(node));
+  return ids.empty() ? "" : fmt::format(" {}={}", label, fmt::join(ids, ","));
+}
+
+std::string format_range(const LogSuffix& suffix) {
+  const LogIndex index = suffix.previous.index;
+  if (suffix.entries.count == 0) return fmt::format("previous={}", index);
+  return fmt::format("entries={}..{}", index + 1, index + suffix.entries.count);
+}
+
+struct MessageFormatter {
+  std::string operator()(const Append& message) const {
+    return fmt::format("Append term={} {} commit={}", message.term, format_range(message.suffix),
+                       message.commit_index);
+  }
+  std::string operator()(const AppendReply& message) const {
+    constexpr std::array names{"synced", "mismatch", "not_ready"};
+    return fmt::format("AppendReply term={} {} index={}", message.term, names.at(to_integer(message.status)),
+                       message.position.index);
+  }
+  std::string operator()(const VoteRequest& message) const {
+    return fmt::format("{}VoteRequest term={}", message.is_pre_vote ? "Pre" : "", message.term);
+  }
+  std::string operator()(const VoteReply& message) const {
+    return fmt::format("{}VoteReply {}", message.is_pre_vote ? "Pre" : "",
+                       message.is_granted ? "granted" : "refused");
+  }
+  std::string operator()(const TakeLeadership&) const { return "TakeLeadership"; }
+  std::string operator()(const RecoveryQuery&) const { return "RecoveryQuery"; }
+  std::string operator()(const RecoveryAnswer& message) const {
+    return fmt::format("RecoveryAnswer term={} last={}", message.term, message.last_entry.index);
+  }
+  std::string operator()(const RecoveryFetch&) const { return "RecoveryFetch"; }
+  std::string operator()(const RecoveryEntries& message) const {
+    return "RecoveryEntries " + format_range(message.suffix);
+  }
+  std::string operator()(const HistoryRequest& message) const {
+    return fmt::format("HistoryRequest last={}", message.last_entry.index);
+  }
+};
+
+}  // namespace
+
+ReplicaGroup::ReplicaGroup() { publish_placement({1, 2, 3}); }
+
+std::string ReplicaGroup::run_command(const std::string& line) {
+  std::istringstream words(line);
+  std::string name;
+  words >> name;
+  const std::vector<uint64_t> arguments(std::istream_iterator<uint64_t>(words), {});
+  const auto get_node = [&]() -> Node& { return nodes_.at(NodeId{arguments.at(0)}); };
+  const auto append_records = [&](const Record& record, uint64_t count) {
+    Replica& replica = *get_node().replica;
+    for (; count > 0; --count) replica.append({replica.get_term(), record});
+    replica.request_commit();
+  };
+  const std::map<std::string, std::function<void()>> commands{
+      {"run", [&] { run_for(arguments.at(0) * 1ms); }},
+      {"tick",
+       [&] {
+         advance_time(arguments.at(1) * 1ms);
+         get_node().replica->tick();
+       }},
+      {"settle", [&] { settle(); }},
+      {"status", [&] { print_status(); }},
+      {"append", [&] { append_records(BarrierRecord{}, arguments.at(1)); }},
+      {"checkpoint",
+       [&] { append_records(CheckpointRecord{.replay_from = get_node().log->get_last_index() + 1}, 1); }},
+      {"place", [&] { publish_placement(arguments); }},
+      {"pause", [&] { get_node().health = Health::paused; }},
+      {"resume", [&] { get_node().health = Health::running; }},
+      {"kill",
+       [&] {
+         get_node().health = Health::killed;
+         for (auto& [id, node] : nodes_) node.replica->handle_link_down(get_node().environment.self);
+       }},
+      {"restart", [&] { start_replica(get_node()); }},
+      {"roll_back",
+       [&] {
+         get_node().synced_state = make_founding_state();
+         get_node().synced_entries.clear();
+       }},
+      {"suspect",
+       [&] {
+         get_node().suspected_peers.insert(NodeId{arguments.at(1)});
+         get_node().replica->handle_suspicion_change(NodeId{arguments.at(1)});
+       }},
+      {"hold_syncs", [&] { get_node().are_syncs_held = true; }},
+      {"release_syncs", [&] { get_node().are_syncs_held = false; }},
+      {"congest", [&] { get_node().environment.is_store_congested = true; }},
+      {"drain", [&] { get_node().environment.is_draining = true; }},
+  };
+  commands.at(name)();
+  return std::exchange(output_, {});
+}
+
+void ReplicaGroup::publish_placement(const std::vector<uint64_t>& replicas) {
+  placement_ = {.version = placement_.version + 1};
+  for (const uint64_t id : replicas) placement_.replicas.push_back(NodeId{id});
+  for (const auto& [id, node] : nodes_) {
+    if (!contains_node(placement_.replicas, id)) placement_.retiring.push_back(id);
+  }
+  for (const NodeId id : placement_.replicas) {
+    if (nodes_.contains(id)) continue;
+    Node& node = nodes_[id];
+    const auto get_peer_state = [this, &node](NodeId peer) {
+      return PeerState{.is_up = nodes_.at(peer).health != Health::killed,
+                       .is_suspected = node.suspected_peers.contains(peer)};
+    };
+    node.environment = {.self = id,
+                        .get_peer_state = get_peer_state,
+                        .now = now_,
+                        .generate_random = std::mt19937_64(to_integer(id))};
+    node.synced_state = placement_.version == 1
+                            ? make_founding_state()
+                            : ReplicaState{.created_placement_version = placement_.version};
+    start_replica(node);
+  }
+  for (auto& [id, node] : nodes_) node.replica->set_placement(placement_);
+}
+
+void ReplicaGroup::start_replica(Node& node) {
+  StoredReplica stored{.channel = ChannelId{1},
+                       .config = {.retention = 60s},
+                       .state = node.synced_state,
+                       .last_index = node.synced_state.base.last_removed.index};
+  for (const auto& [index, entry] : node.synced_entries) {
+    stored.last_index = std::max(stored.last_index, index);
+    if (entry.is_structural() && stored.state.is_retained(index))
+      stored.structural_entries.push_back({index, entry});
+  }
+  node.replica.reset();
+  node.health = Health::running;
+  node.synced_write_count = 0;
+  node.environment.effects = {};
+  node.replica.emplace(node.environment, node.log.emplace(std::move(stored))).set_placement(placement_);
+}
+
+void ReplicaGroup::advance_time(Duration duration) {
+  now_ += duration;
+  for (auto& [id, node] : nodes_) node.environment.now = now_;
+}
+
+void ReplicaGroup::run_for(Duration duration) {
+  for (; duration > 0us; duration -= 10ms) {
+    advance_time(10ms);
+    for (auto& [id, node] : nodes_) {
+      if (node.health == Health::running) node.replica->tick();
+    }
+    settle();
+  }
+  output_.clear();
+}
+
+void ReplicaGroup::settle() {
+  for (bool has_progress = true; std::exchange(has_progress, false);) {
+    for (auto& [id, node] : nodes_) {
+      if (node.health != Health::running) continue;
+      node.replica->count_votes();
+      node.replica->flush();
+      has_progress |= apply_effects(node);
+      has_progress |= sync_writes(node);
+    }
+  }
+}
+
+bool ReplicaGroup::sync_writes(Node& node) {
+  if (node.are_syncs_held) return false;
+  const uint64_t previous_count = node.synced_write_count;
+  auto& entries = node.synced_entries;
+  node.log->take_writes([&](const LogWrite& write) {
+    ++node.synced_write_count;
+    if (write.state == nullptr) {
+      entries.erase(entries.lower_bound(write.first_index), entries.end());
+    } else {
+      node.synced_state = *write.state;
+    }
+    for (LogIndex index = write.first_index; LogEntry & entry : decode_entries(write.entries))
+      entries[index++] = std::move(entry);
+  });
+  node.log->set_synced_write_count(node.synced_write_count);
+  return node.synced_write_count != previous_count;
+}
+
+bool ReplicaGroup::apply_effects(Node& node) {
+  ReplicaEffects effects = std::exchange(node.environment.effects, {});
+  for (auto& [peer, message] : effects.messages)
+    deliver_message(node.environment.self, peer, std::move(message));
+  for (const LogRead& read : effects.reads) {
+    LogSuffix suffix = node.log->get_empty_suffix(read.first_index);
+    for (LogIndex index = read.first_index; node.synced_entries.contains(index); ++index)
+      suffix.entries.append(encode_entries({&node.synced_entries.at(index), 1}));
+    node.replica->handle_read(read, std::move(suffix));
+  }
+  return !effects.messages.empty() || !effects.reads.empty();
+}
+
+void ReplicaGroup::deliver_message(NodeId sender, NodeId receiver, ReplicaMessage message) {
+  Node& node = nodes_.at(receiver);
+  if (node.health != Health::running) return;
+  output_ += fmt::format("{}->{} {}\n", to_integer(sender), to_integer(receiver),
+                         std::visit(MessageFormatter(), message));
+  node.suspected_peers.erase(sender);
+  const auto handle_message = [&]<class Message>(Message& value) {
+    if constexpr (std::is_same_v<Message, HistoryRequest>) {
+      std::vector<LogEntry> entries;
+      const LogOutline* outline = node.log->find_outline(value.last_entry);
+      for (LogIndex index = value.last_entry.index; outline != nullptr && index > outline->get_base_index() &&
+                                                    entries.size() < history_chunk_entry_count;
+           --index)
+        entries.insert(entries.begin(), node.synced_entries.at(index));
+      nodes_.at(sender).replica->handle(receiver,
+                                        node.log->make_history_reply(value.last_entry, entries, now_));
+    } else {
+      node.replica->handle(sender, std::move(value));
+    }
+  };
+  std::visit(handle_message, message);
+}
+
+void ReplicaGroup::print_status() {
+  constexpr std::array role_names{"follower", "pre_candidate", "candidate", "leader"};
+  for (const auto& [id, node] : nodes_) {
+    if (node.health == Health::killed) continue;
+    const Replica& replica = *node.replica;
+    const Membership& membership = node.log->get_membership();
+    output_ += fmt::format(
+        "{} {} term={} base={} commit={} last={}{}{}{}", to_integer(id),
+        replica.is_recovering() ? "recovering" : role_names.at(to_integer(replica.get_role())),
+        replica.get_term(), node.log->get_base_index(), replica.get_commit_index(),
+        node.log->get_last_index(), format_nodes("voters", membership.voters),
+        format_nodes("outgoing", membership.outgoing_voters), format_nodes("learners", membership.learners));
+    for (const LogFragment& fragment : node.log->get_state().fragments)
+      output_ += fmt::format(" fragment={}..{}", fragment.base.last_removed.index + 1, fragment.last_index);
+    if (replica.is_leader()) output_ += fmt::format(" complete_voters={}", replica.count_complete_voters());
+    output_ += '\n';
+  }
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <set>
+
+#include "channel/replication/replica.h"
+
+namespace tracksplit {
+
+/// The replicas of one channel, between which only commands move time, messages and syncs. Nodes 1 to 3 are
+/// the founding voters.
+///
+///   run MS              ticks the running nodes every 10 ms and settles, without printing messages
+///   tick NODE MS        advances the time, and ticks one node
+///   settle              syncs and delivers until nothing moves, and prints each message
+///   status              prints each replica
+///   append NODE COUNT   appends entries at the leader
+///   checkpoint NODE     appends a checkpoint that needs no earlier entry
+///   place NODE...       publishes the next placement, and creates its missing replicas
+///   pause|resume NODE   stops a node without a sign; its messages are lost
+///   kill|restart NODE   closes its links; starts it again from its disk
+///   roll_back NODE      empties the disk of a killed founder, which keeps its identity
+///   suspect NODE PEER   PEER has missed a heartbeat to NODE
+///   hold_syncs|release_syncs|congest|drain NODE
+class ReplicaGroup {
+ public:
+  ReplicaGroup();
+
+  /// Returns the output of `line`. Throws std::logic_error if it is not a command.
+  std::string run_command(const std::string& line);
+
+ private:
+  enum class Health : uint8_t { running, paused, killed };
+  struct Node {
+    ReplicaEnvironment environment;
+    Health health = Health::running;
+    bool are_syncs_held = false;
+    std::set<NodeId> suspected_peers;
+    ReplicaState synced_state;
+    std::map<LogIndex, LogEntry> synced_entries;
+    uint64_t synced_write_count = 0;
+    std::optional<ReplicaLog> log;
+    std::optional<Replica> replica;
+  };
+
+  void publish_placement(const std::vector<uint64_t>& replicas);
+  void start_replica(Node& node);
+  void run_for(Duration duration);
+  void advance_time(Duration duration);
+  void settle();
+  static bool sync_writes(Node& node);
+  bool apply_effects(Node& node);
+  void deliver_message(NodeId sender, NodeId receiver, ReplicaMessage message);
+  void print_status();
+
+  std::map<NodeId, Node> nodes_;
+  Placement placement_;
+  Instant now_;
+  std::string output_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,137 @@
+#include "channel/replication/stored_log.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/simulated_log_store.h"
+#include "simulation/simulation.h"
+
+namespace tracksplit {
+namespace {
+
+EncodedEntries encode_list(const std::vector<LogEntry>& entries) { return encode_entries(entries); }
+
+class ReplicaLogTest : public testing::Test {
+ protected:
+  void append_term(Term term, int further_entry_count) {
+    log.append({term, TermStartRecord{}});
+    for (int count = 0; count < further_entry_count; ++count) log.append({term, EndRecord{}});
+  }
+  void sync() {
+    log.write_new_entries();
+    log.submit_writes();
+    simulation.run_for(100ms);
+    log.observe_syncs();
+  }
+  void trim_log(LogIndex commit_index, Duration time) {
+    log.advance_commit_index(commit_index);
+    if (store.is_low_on_space()) log.expire_oldest_checkpoint(Instant(time));
+    log.trim(Instant(time));
+  }
+  /// The checkpoints have the indexes 2 to 11.
+  void write_ten_seconds() {
+    append_term(1, 0);
+    for (LogIndex second = 0; second < 10; ++second) {
+      log.append({1, CheckpointRecord{.replay_from = second + 2,
+                                      .next_bundle = 30 * second,
+                                      .output_time = SourceTime(second * 1s)}});
+    }
+    sync();
+  }
+
+  Simulation simulation;
+  SimulatedDisk disk;
+  SimulatedLogStore store{simulation.add_host("merger"), disk};
+  StoredLog log{store, StoredLog::create(store, ChannelId{1}, {.retention = 3s}, {})};
+};
+
+TEST_F(ReplicaLogTest, ConflictingSuffixReplacesEntriesAndIsNotSyncedUntilWritten) {
+  append_term(1, 4);
+  sync();
+  ASSERT_EQ(log.get_synced_index(), 5);
+  ASSERT_TRUE(log.merge_suffix(
+      {.previous = {1, 2}, .entries = encode_list({{2, TermStartRecord{}}, {2, EndRecord{}}})}));
+  EXPECT_EQ(log.get_last_entry(), (EntryId{2, 4}));
+  EXPECT_EQ(log.get_synced_index(), 2);
+  sync();
+  EXPECT_EQ(log.get_synced_index(), 4);
+}
+
+TEST_F(ReplicaLogTest, CommitIndexStaysWithinALogThatALastCopyHasShortened) {
+  append_term(1, 9);
+  log.advance_commit_index(10);
+  ASSERT_TRUE(log.merge_suffix({.previous = {1, 2}, .entries = encode_list({{2, TermStartRecord{}}})}));
+  EXPECT_EQ(log.get_commit_index(), 2);
+}
+
+TEST_F(ReplicaLogTest, RepeatedPrefixKeepsLaterEntries) {
+  append_term(1, 4);
+  ASSERT_TRUE(log.merge_suffix({.previous = {1, 1}, .entries = encode_list({{1, EndRecord{}}})}));
+  EXPECT_EQ(log.get_last_index(), 5);
+}
+
+TEST_F(ReplicaLogTest, MismatchPointsBeforeTheConflictingTerm) {
+  append_term(1, 2);
+  append_term(3, 2);
+  EXPECT_FALSE(log.merge_suffix({.previous = {2, 5}}));
+  EXPECT_EQ(log.find_possible_match({2, 5}), (EntryId{1, 3}));
+}
+
+TEST_F(ReplicaLogTest, StartsFromTheSendersBaseWhenItLacksThatEntry) {
+  append_term(1, 2);
+  ASSERT_TRUE(
+      log.merge_suffix({{4, 90}, Membership{.voters = {NodeId{7}}}, encode_list({{4, EndRecord{}}})}));
+  EXPECT_EQ(log.get_last_entry(), (EntryId{4, 91}));
+  EXPECT_EQ(log.get_membership().voters, std::vector{NodeId{7}});
+  EXPECT_EQ(log.get_synced_index(), 0);
+}
+
+TEST_F(ReplicaLogTest, RetentionCountsBackFromTheCommittedOutput) {
+  write_ten_seconds();
+  trim_log(4, 10s);
+  trim_log(9, 10s);
+  EXPECT_EQ(log.find_checkpoint(0, 11), 2) << "a burst of output must not expire before the retention time";
+  trim_log(11, 13s);
+  EXPECT_EQ(log.find_checkpoint(179, 11), std::nullopt);
+  EXPECT_EQ(log.find_checkpoint(180, 11), 8);
+}
+
+TEST_F(ReplicaLogTest, FullDiskExpiresTheOldestEntriesWithoutANewCheckpoint) {
+  write_ten_seconds();
+  trim_log(10, 10s);
+  store.get_options().capacity = 1;
+  trim_log(10, 10s);
+  EXPECT_EQ(log.get_base_index(), 1) << "space is freed in steps";
+  for (Duration time = 10s; time < 11s; time += 20ms) trim_log(10, time);
+  EXPECT_EQ(log.get_base_index(), 6) << "viewers may still need the last 3 s";
+  for (Duration time = 11s; time < 20s; time += 20ms) trim_log(10, time);
+  EXPECT_EQ(log.get_base_index(), 8) << "the last two committed checkpoints always stay";
+}
+
+TEST_F(ReplicaLogTest, CopiedHistoryExpiresWhenItsOriginalDoes) {
+  write_ten_seconds();
+  trim_log(4, 0s);
+  trim_log(10, 10s);
+  ASSERT_EQ(log.get_base_index(), 3);
+  log.advance_commit_index(11);
+  LogSuffix head = log.get_cached_suffix(log.find_head_base() + 1, 1000);
+  log.allow_skip(head);
+  ReplicaLog copy({.config = log.get_config()});
+  ASSERT_TRUE(copy.merge_suffix(head));
+  EXPECT_EQ(copy.find_checkpoint(60, 11), std::nullopt);
+  EXPECT_TRUE(copy.is_history_pending());
+
+  log.read_history(head.previous, Instant(13s),
+                   [&](const HistoryReply& reply) { copy.add_history(reply, Instant(500s)); });
+  sync();
+  EXPECT_EQ(copy.find_checkpoint(60, 11), std::nullopt) << "a replay reads only synced entries";
+  copy.write_new_entries();
+  copy.set_synced_write_count(UINT64_MAX);
+  EXPECT_EQ(copy.find_checkpoint(60, 11), 4);
+  copy.advance_commit_index(11);
+  copy.trim(Instant(500s));
+  EXPECT_EQ(copy.get_base_index(), 7);
+  EXPECT_FALSE(copy.is_history_pending());
+}
+
+}  // namespace
+}  // namespace tracksplit

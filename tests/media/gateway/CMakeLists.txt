@@ -1,0 +1,4 @@
+add_component_test(gateway tracksplit_launcher tracksplit_gateway tracksplit_test_clip)
+
+add_subdirectory(clip)
+add_subdirectory(end_to_end)

@@ -1,0 +1,270 @@
+// Streams that the gateway must convert, from ffmpeg through real converter processes.
+
+#include <sys/socket.h>
+
+#include "base/net/socket.h"
+#include "media/aac/adts.h"
+#include "media/gateway/gateway_fixture.h"
+#include "media/gateway/rtmp_samples.h"
+#include "media/gateway/transport_stream_parser.h"
+#include "media/h264/nal_units.h"
+#include "media/h264/sequence_parameters.h"
+
+namespace tracksplit {
+namespace {
+
+using namespace rtmp_samples;
+
+/// Returns the frames of the clip, moved by `offset`.
+std::vector<MediaFrame> encode_frames(ClipOptions clip, Duration offset = {}) {
+  clip.is_real_time = false;
+  clip.extra_arguments += " -pes_payload_size 0";
+  std::vector<MediaFrame> frames;
+  TransportStreamParser parser(
+      [&](MediaFrame frame) { frames.emplace_back(std::move(frame)).decode_time += offset; });
+  parser.feed(as_bytes(FfmpegProcess(format_clip_arguments(clip, "-")).get_output()));
+  parser.finish();
+  std::ranges::stable_sort(frames, {}, &MediaFrame::decode_time);
+  return frames;
+}
+
+/// Returns an Enhanced RTMP tag with the parameter sets in band, or a tag of raw AAC.
+std::string encode_tag(const MediaFrame& frame) {
+  if (frame.source == Source::audio)
+    return "\xaf\1"s.append(frame.payload.as_text().substr(AdtsHeader::min_size));
+  std::string tag = "\x91"s + (frame.codec == Codec::hevc ? "hvc1" : "avc1");
+  append_big_endian(tag, frame.get_presentation_time() / 1ms - frame.decode_time / 1ms, 3);
+  for (const ByteSpan nal_unit : h264::split_annex_b(frame.payload)) {
+    append_big_endian(tag, nal_unit.size(), 4);
+    tag += as_text(nal_unit);
+  }
+  return tag;
+}
+
+class ConversionTest : public MediaGatewayTest {
+ protected:
+  /// The default configuration is AAC-LC at 48 kHz in stereo.
+  void publish_frames(const std::vector<MediaFrame>& frames, const std::string& audio_config = "\x11\x90") {
+    std::string stream = handshake + encode_command("publish", amf::encode_string("news")) +
+                         encode_message(RtmpMessageType::audio, 0, "\xaf\0"s + audio_config);
+    for (const MediaFrame& frame : frames) {
+      stream +=
+          encode_message(frame.source == Source::video ? RtmpMessageType::video : RtmpMessageType::audio,
+                         frame.decode_time / 1ms, encode_tag(frame));
+    }
+    ByteQueue output;
+    output.append(Bytes::copy_from(stream + encode_command("deleteStream")));
+    const UniqueDescriptor socket = start_connect(resolve_address(get_gateway().get_rtmp_address()));
+    ASSERT_TRUE(run_until([&] {
+      send_queue(socket.get(), output);
+      return progress.is_ended;
+    }));
+  }
+
+  /// Decodes the output, which must have a flash with its beep in each second, and no gap.
+  void expect_synchronized_output(size_t flash_count, Duration tolerance = 20ms) const {
+    const ClipAnalysis analysis = analyze_clip(units);
+    EXPECT_EQ(analysis.errors, "");
+    EXPECT_EQ(analysis.flash_times.size(), flash_count);
+    EXPECT_LE(analysis.get_max_skew(), tolerance);
+    for (const Source source : all_sources) {
+      const Duration max_step = source == Source::video ? 110ms : 32ms;
+      for (size_t index = 1; index < units[source].size(); ++index) {
+        ASSERT_LE(units[source][index].timestamp - units[source][index - 1].timestamp, max_step) << index;
+      }
+    }
+  }
+
+  std::vector<std::string> list_keyframe_sizes() const {
+    std::vector<std::string> sizes;
+    for (const Unit& unit : units.video) {
+      if (unit.has_flag(unit_flags::keyframe))
+        sizes.push_back(h264::parse_sequence_parameters(unit.payload).value().picture_size.format());
+    }
+    return sizes;
+  }
+
+  const ChannelRequest small_reservation{.pipeline = "@320x180", .rates = {.video = {33333us}}};
+};
+
+struct CodecCase {
+  const char* name;
+  const char* arguments;
+  /// FLV cannot express the delay of some encoders.
+  Duration tolerance = 20ms;
+};
+
+void PrintTo(const CodecCase& codec_case, std::ostream* output) { *output << codec_case.name; }
+
+class CodecTest : public ConversionTest, public testing::WithParamInterface<CodecCase> {};
+
+TEST_P(CodecTest, BecomesH264AndAacInSync) {
+  const bool is_rtmp = std::string_view(GetParam().name).starts_with("rtmp");
+  // The last frames of a transport stream may be lost with the connection.
+  ASSERT_EQ(publish_clip({.duration_s = 3.3, .is_real_time = false, .extra_arguments = GetParam().arguments},
+                         is_rtmp ? get_rtmp_url() : get_srt_url()),
+            "");
+  ASSERT_TRUE(run_until(
+      [&] { return is_rtmp ? progress.is_ended : units.video.size() >= 90 && units.audio.size() >= 140; }));
+  expect_synchronized_output(3, GetParam().tolerance);
+  EXPECT_EQ(parse_adts_header(units.audio.back().payload).value().format, AacFormat());
+}
+
+const CodecCase codec_cases[] = {
+    {"rtmp_sorenson_mp3", "-c:v flv -c:a libmp3lame -ar 44100"},
+    {"rtmp_aac_5_1", "-ac 6 -b:a 384k"},
+    {"rtmp_aac_program_config", "-channel_layout 2.1 -ac 3"},
+    {"rtmp_aac_96_khz", "-ar 96000"},
+    {"rtmp_pcm", "-c:a pcm_s16le -ar 44100"},
+    {"rtmp_adpcm", "-c:a adpcm_swf -ar 44100"},
+    {"rtmp_nellymoser", "-c:a nellymoser -ar 44100 -ac 1"},
+    {"srt_mpeg2_mp2", "-c:v mpeg2video -bf 2 -c:a mp2"},
+    {"srt_mpeg4_latm", "-c:v mpeg4 -mpegts_flags latm"},
+    {"srt_hevc_10_bits", "-c:v libx265 -pix_fmt yuv420p10le -x265-params log-level=none:pools=none"},
+    {"srt_ac3_5_1", "-c:a ac3 -ac 6"},
+    {"srt_eac3_dvb", "-c:a eac3 -mpegts_flags system_b"},
+    {"srt_dts", "-c:a dca -strict -2"},
+    {"srt_opus_mono", "-c:a libopus -ac 1"},
+    {"srt_302m", "-c:a s302m -strict -2 -sample_fmt s16"}};
+
+INSTANTIATE_TEST_SUITE_P(Codecs, CodecTest, testing::ValuesIn(codec_cases),
+                         [](const auto& info) { return info.param.name; });
+
+// The beep is above their bandwidth, so only their duration is checked.
+TEST_F(ConversionTest, SpeechCodecsKeepTheirDuration) {
+  for (const char* arguments :
+       {"-c:a pcm_alaw -ar 8000", "-c:a pcm_mulaw -ar 8000", "-c:a libspeex -ar 16000", "-ar 8000"}) {
+    progress = {};
+    units = {};
+    ASSERT_EQ(publish_clip(
+                  {.duration_s = 2, .channel_count = 1, .is_real_time = false, .extra_arguments = arguments},
+                  get_rtmp_url()),
+              "");
+    ASSERT_TRUE(run_until([&] { return progress.is_ended; }));
+    EXPECT_THAT(units.audio.size(), testing::AllOf(testing::Ge(93), testing::Le(104))) << arguments;
+  }
+}
+
+// No HE-AAC encoder is available, so the frames are a core without the data of the upper band.
+TEST_F(ConversionTest, HighEfficiencyAacIsDecodedAtItsFullRate) {
+  const std::vector<MediaFrame> frames = encode_frames({.sample_rate = 24000});
+  publish_frames(frames, "\x2b\x11\x88\0"s);
+  EXPECT_EQ(units.audio.size(), 2 * std::ranges::count(frames, Source::audio, &MediaFrame::source));
+}
+
+TEST_F(ConversionTest, HevcWithBFramesPlaysOverEnhancedRtmp) {
+  publish_frames(encode_frames(
+      {.extra_arguments = "-c:v libx265 -tune psnr -x265-params log-level=none:bframes=3:pools=none"}));
+  EXPECT_EQ(units.video.size(), 120);
+  expect_synchronized_output(4);
+}
+
+TEST_F(ConversionTest, StreamWithoutIdrFramesStartsAtARecoveryPoint) {
+  for (const char* arguments : {"-bf 3 -x264-params open-gop=1", "-x264-params intra-refresh=1"}) {
+    SCOPED_TRACE(arguments);
+    progress = {};
+    units = {};
+    std::vector<MediaFrame> frames = encode_frames({.duration_s = 6, .extra_arguments = arguments});
+    frames.erase(frames.begin(), frames.begin() + 10);
+    publish_frames(frames);
+    // An intra refresh takes one more second.
+    expect_synchronized_output(units.video.size() / 30);
+    EXPECT_GE(units.video.size(), 120);
+    EXPECT_GE(list_keyframe_sizes().size(), 2);
+  }
+}
+
+TEST_F(ConversionTest, StreamWithOneKeyframeGetsMoreAndLosesNoFrame) {
+  publish_frames(
+      encode_frames({.duration_s = 42, .b_frame_count = 3, .extra_arguments = "-g 9000 -s 64x36"}));
+  EXPECT_EQ(units.video.size(), 1260);
+  EXPECT_GE(list_keyframe_sizes().size(), 5);
+  expect_synchronized_output(42);
+}
+
+TEST_F(ConversionTest, PauseRepeatsTheLastPictureAndLosesNoFrame) {
+  for (const int b_frame_count : {0, 3}) {
+    SCOPED_TRACE(b_frame_count);
+    progress = {};
+    units = {};
+    const std::vector<MediaFrame> frames =
+        encode_frames({.duration_s = 9,
+                       .b_frame_count = b_frame_count,
+                       .extra_arguments = "-vf select='not(between(t,1.7,6.8))' -fps_mode vfr"});
+    publish_frames(frames);
+    expect_synchronized_output(4);
+    for (const MediaFrame& frame : frames) {
+      if (frame.source != Source::video) continue;
+      const SourceTime time(floor<std::chrono::milliseconds>(frame.get_presentation_time()));
+      ASSERT_EQ(std::ranges::count(units.video, time, &Unit::timestamp), 1)
+          << time.time_since_epoch().count();
+    }
+  }
+}
+
+TEST_F(ConversionTest, OutlierInAPresentationTimeIsRemoved) {
+  std::vector<MediaFrame> frames = encode_frames({});
+  std::ranges::find(frames.begin() + 90, frames.end(), Source::video, &MediaFrame::source)
+      ->composition_offset += 5s;
+  publish_frames(frames);
+  EXPECT_EQ(units.video.size(), 120);
+  expect_synchronized_output(4);
+}
+
+TEST_F(ConversionTest, LargerAndFasterVideoIsReducedWithoutCapacity) {
+  reservation = small_reservation;
+  can_raise = false;
+  publish_frames(encode_frames({.duration_s = 20, .frame_rate = "60", .extra_arguments = "-s 640x360"}));
+  EXPECT_EQ(request.channel.pipeline, "@320x180");
+  EXPECT_THAT(list_keyframe_sizes(), testing::Each("320x180"));
+  // The first 30 frames measure the rate, and 10 more wait for the raise.
+  EXPECT_NEAR(units.video.size(), 40 + (1200 - 40) / 2.0, 2);
+  expect_synchronized_output(20, max_skew);
+}
+
+TEST_F(ConversionTest, LargerAndFasterVideoRaisesTheReservation) {
+  reservation = small_reservation;
+  const FfmpegProcess encoder(format_clip_arguments(
+      {.duration_s = 200, .frame_rate = "60", .extra_arguments = "-s 480x270"}, get_rtmp_url()));
+  EXPECT_TRUE(run_until([&] {
+    return reservation->pipeline == "@480x270" && reservation->rates.video.unit_interval == 16666us &&
+           !units.video.empty() && list_keyframe_sizes().back() == "480x270";
+  }));
+}
+
+/// Kills the converters among the children of this process, and returns their number.
+int kill_converters() {
+  int killed_count = 0;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::ifstream children(task.path() / "children");
+    for (pid_t process_id = 0; children >> process_id;) {
+      std::string name;
+      std::ifstream(fmt::format("/proc/{}/comm", process_id)) >> name;
+      if (name.starts_with("tracksplit-conv") && kill(process_id, SIGKILL) == 0) ++killed_count;
+    }
+  }
+  return killed_count;
+}
+
+TEST_F(ConversionTest, StreamContinuesAfterItsConvertersCrash) {
+  const FfmpegProcess encoder(format_clip_arguments(
+      {.duration_s = 200, .sample_rate = 44100, .extra_arguments = "-c:v flv -c:a libmp3lame"},
+      get_rtmp_url()));
+  ASSERT_TRUE(run_until([&] { return units.video.size() > 10 && !units.audio.empty(); }));
+  ASSERT_EQ(kill_converters(), 2);
+  const SourceTime expected_time = units.video.back().timestamp + 3s;
+  EXPECT_TRUE(run_until(
+      [&] { return std::min(units.video.back().timestamp, units.audio.back().timestamp) > expected_time; }));
+}
+
+TEST_F(ConversionTest, VideoThatStartsLateStaysWithinTheDeclaredSize) {
+  can_raise = false;
+  std::vector<MediaFrame> frames = encode_frames({.duration_s = 2.5, .extra_arguments = "-vn"});
+  std::ranges::copy(encode_frames({.duration_s = 0.3, .extra_arguments = "-s 2560x1440"}, 2530ms),
+                    std::back_inserter(frames));
+  publish_frames(frames);
+  EXPECT_THAT(list_keyframe_sizes(), testing::ElementsAre(request.channel.pipeline.substr(1)));
+}
+
+}  // namespace
+}  // namespace tracksplit

@@ -1,0 +1,248 @@
+#include "media/hls/hls_server.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <list>
+
+#include "base/net/socket.h"
+#include "media/hls/test_bundles.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+/// An HlsServer on a scripted edge with the one channel "news", which releases bundles on demand.
+class HlsServerTest : public testing::Test {
+ protected:
+  struct Viewer {
+    std::unique_ptr<Connection> connection;
+    std::optional<BundleIndex> next_index;
+    std::string language;
+  };
+
+  UniqueDescriptor send_request(const std::string& target, const std::string& header_lines = "") const {
+    const SocketAddress address = resolve_address(server.get_address());
+    UniqueDescriptor client(socket(address.storage.ss_family, SOCK_STREAM, 0));
+    check_system_call(connect(client.get(), address.get(), address.size), "connect");
+    const std::string request = "GET " + target + " HTTP/1.0\r\n" + header_lines + "\r\n";
+    send(client.get(), request.data(), request.size(), MSG_NOSIGNAL);
+    return client;
+  }
+
+  /// Returns what has arrived when the server closes the connection or `timeout` passes.
+  std::string receive_response(const UniqueDescriptor& client, Duration timeout = 60s) {
+    std::string response;
+    const Instant deadline = loop.now() + timeout;
+    const PeriodicTimer timer(loop, 1ms, [&] {
+      std::array<char, 65536> buffer{};
+      const ssize_t size = recv(client.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+      response.append(buffer.data(), std::max<ssize_t>(size, 0));
+      if (size == 0 || loop.now() > deadline) loop.stop();
+    });
+    loop.run();
+    return response;
+  }
+  std::string fetch_url(const std::string& target) { return receive_response(send_request(target)); }
+
+  void release_bundles(BundleIndex end) {
+    released_end = end;
+    for (Viewer& viewer : viewers) {
+      while (viewer.next_index && *viewer.next_index < end) {
+        Bundle bundle = bundles[(*viewer.next_index)++];
+        bundle.audio.captions.push_back(
+            {.unit = {.timestamp = bundle.video.frames[0].unit.timestamp,
+                      .payload = Bytes::copy_from("text in " + viewer.language)}});
+        viewer.connection->send(bundle);
+      }
+    }
+  }
+
+  void handle_request(Viewer& viewer, const WatchRequest& request) {
+    if (request.channel != "news")
+      return viewer.connection->send(Error{ErrorCode::unknown_channel, "no channel"});
+    const Cursor cursor = request.cursor.value_or(Cursor{incarnation, released_end / 60 * 60});
+    if (cursor.next_bundle < first_retained_index)
+      return viewer.connection->send(Error{ErrorCode::cursor_expired});
+    viewer.connection->send(WatchAccepted{cursor, format});
+    viewer.connection->send(
+        FeedDescription{42, {"original", "es", "fr"}, "en", has_per_language_captions, released_end});
+    viewer.next_index = cursor.next_bundle;
+    viewer.language = request.language;
+    release_bundles(released_end);
+  }
+
+  void accept_viewer(std::unique_ptr<Connection> connection) {
+    Viewer& viewer = viewers.emplace_back(Viewer{std::move(connection)});
+    viewer.connection->set_handlers({.on_frame = [this, &viewer](const Frame& frame) {
+      handle_request(viewer, decode<WatchRequest>(frame.body));
+    }});
+  }
+
+  const std::vector<Bundle> bundles = generate_bundles(ClipDirectory(), 20, "-bf 0 -g 60");
+  BundleIndex released_end = 500;
+  BundleIndex first_retained_index = 0;
+  ChannelId incarnation{7};
+  MediaFormat format = MediaFormat::h264_aac;
+  bool has_per_language_captions = false;
+  std::optional<WatchRequest> browser_request;
+  EventLoop loop;
+  std::list<Viewer> viewers;
+  HlsServer server{loop,
+                   {.on_internal_viewer = [this](auto connection) { accept_viewer(std::move(connection)); },
+                    .on_browser = [this](auto, const WatchRequest& request) { browser_request = request; }},
+                   {.check_token =
+                        [](std::string_view, std::string_view token) {
+                          return token == "bad" ? TokenVerdict{"invalid token"}
+                                                : TokenVerdict{.is_for_all_channels = token == "cdn-token"};
+                        },
+                    .max_stream_count = 3,
+                    .thread_count = 3}};
+};
+
+TEST_F(HlsServerTest, PlaylistsCarryTheTokenAsText) {
+  EXPECT_THAT(
+      fetch_url("/live/news/index.m3u8?token=a%22%0Ab"),
+      HasSubstr(R"(LANGUAGE="fr",AUTOSELECT=YES,DEFAULT=NO,URI="7/audio-fr/playlist.m3u8?token=a%22%0Ab")"));
+  EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8?token=first"),
+              HasSubstr("segment-6.m4s?cluster=42&token=first\n"));
+  EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8?token=second"), Not(HasSubstr("first")));
+  EXPECT_THAT(fetch_url("/live/news/7/video/segment-6.m4s?token=bad"), StartsWith("HTTP/1.1 403 "));
+}
+
+TEST_F(HlsServerTest, ProtectedResponsesArePrivateAndNeverHoldTheTokenOfACdn) {
+  for (const std::string path :
+       {"/live/news/index.m3u8", "/live/news/7/video/playlist.m3u8", "/live/news/7/video/segment-6.m4s"}) {
+    EXPECT_THAT(receive_response(send_request(path, "Authorization: bearer cdn-token\r\n")),
+                testing::AllOf(StartsWith("HTTP/1.1 200 "), HasSubstr("\nCache-Control: private"),
+                               HasSubstr("CDN-Cache-Control"), Not(HasSubstr("token"))));
+    EXPECT_THAT(fetch_url(path + "?token=viewer"),
+                testing::AllOf(HasSubstr("\nCache-Control: private"), Not(HasSubstr("CDN-Cache-Control"))));
+    EXPECT_THAT(fetch_url(path + "?token=cdn-token"), StartsWith("HTTP/1.1 403 "));
+  }
+}
+
+TEST_F(HlsServerTest, OnlyUrlsThatNameThisClusterAreImmutable) {
+  const std::string path = "/live/news/7/video/segment-6.m4s";
+  EXPECT_THAT(fetch_url(path + "?cluster=42"), HasSubstr("max-age=60, immutable\r"));
+  EXPECT_THAT(fetch_url(path), HasSubstr("private, max-age=1\r"));
+  EXPECT_THAT(fetch_url(path + "?cluster=41"), StartsWith("HTTP/1.1 404 "));
+}
+
+TEST_F(HlsServerTest, IndexDescribesTheStreamAndStartsInTheOriginalLanguage) {
+  const std::string response = fetch_url("/live/news/index.m3u8");
+  for (const char* expected :
+       {R"(NAME="original",LANGUAGE="en",AUTOSELECT=YES,DEFAULT=YES)", R"(NAME="Captions",LANGUAGE="en")",
+        R"(CHANNELS="1")", "AVERAGE-BANDWIDTH=[1-9][0-9]+,RESOLUTION=160x90,FRAME-RATE=30.000,",
+        "\r\nDate: [A-Z][a-z]{2}, [0-9]{2} [A-Z][a-z]{2} [0-9]{4} [0-9:]{8} GMT\r"})
+    EXPECT_THAT(response, testing::ContainsRegex(expected));
+}
+
+TEST_F(HlsServerTest, EachLanguageHasItsOwnCaptions) {
+  has_per_language_captions = true;
+  for (const std::string language : {"es", "fr"}) {
+    EXPECT_THAT(
+        fetch_url("/live/news/index.m3u8"),
+        HasSubstr(fmt::format(R"(LANGUAGE="{0}",AUTOSELECT=YES,DEFAULT=NO,URI="7/captions-{0}/)", language)));
+    EXPECT_THAT(fetch_url("/live/news/7/captions-" + language + "/segment-6.vtt"),
+                HasSubstr("text in " + language));
+  }
+}
+
+TEST_F(HlsServerTest, StopEndsThePlaylistsAndThenRemovesTheMedia) {
+  ASSERT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 200 "));
+  ASSERT_THAT(fetch_url("/live/news/access"), StartsWith("HTTP/1.1 200 "));
+  const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=12");
+  server.set_access_rules({{{BlockKind::channel, "news"}}, {incarnation}});
+  for (Viewer& viewer : viewers) viewer.connection->send(Error{ErrorCode::channel_ended});
+  EXPECT_THAT(receive_response(playlist), testing::EndsWith("#EXT-X-ENDLIST\n"));
+  EXPECT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 410 "));
+  EXPECT_THAT(fetch_url("/live/news/access"), StartsWith("HTTP/1.1 403 "));
+  const Instant deadline = loop.now() + 120s;
+  while (!fetch_url("/live/news/7/video/segment-6.m4s").starts_with("HTTP/1.1 410 "))
+    ASSERT_LT(loop.now(), deadline);
+}
+
+TEST_F(HlsServerTest, BlockingReloadAndHintedPartWaitForThePart) {
+  ASSERT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"),
+              HasSubstr(R"(TYPE=PART,URI="part-26533333.m4s)"));
+  const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=11&_HLS_part=2");
+  const UniqueDescriptor part = send_request("/live/news/7/video/part-26533333.m4s?cluster=42");
+  EXPECT_EQ(receive_response(playlist, 50ms) + receive_response(part, 50ms), "");
+  release_bundles(504);
+  EXPECT_THAT(receive_response(playlist), HasSubstr(R"(TYPE=PART,URI="part-26800000.m4s)"));
+  EXPECT_THAT(receive_response(part), testing::AllOf(HasSubstr("immutable"), HasSubstr("moof")));
+}
+
+TEST_F(HlsServerTest, BadRequestsAreRefusedAndNotCached) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"/live/%3Cb%3E/index.m3u8", "404"},
+      {"/live/news/8/video/playlist.m3u8", "404"},
+      {"/live/news/7/audio-xx/playlist.m3u8", "404"},
+      {"/live/news/7/video/part-1.m4s", "404"},
+      {"/live/news/7/video/segment-99.m4s", "404"},
+      {"/live/news/7/video/segment-1.vtt", "404"},
+      {"/live/news/7/video/segment-x.m4s", "400"},
+      {"/live/news/7/video/playlist.m3u8?_HLS_msn=99", "400"},
+      {"/live/news/7/video/playlist.m3u8?_HLS_msn=11&_HLS_part=13", "400"},
+      {"/live/news/7/video/playlist.m3u8?_HLS_part=1", "400"},
+      {"/../CMakeLists.txt", "404"}};
+  for (const auto& [target, status] : cases) {
+    EXPECT_THAT(fetch_url(target),
+                testing::AllOf(StartsWith(std::string("HTTP/1.1 ") + status), HasSubstr("no-store")))
+        << target;
+  }
+}
+
+TEST_F(HlsServerTest, WebSocketIsHandedToTheEdgeWithItsRequest) {
+  // The key and its answer are the example of RFC 6455.
+  const std::string upgrade =
+      "Upgrade: WebSocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n";
+  EXPECT_THAT(fetch_url("/live/news/stream"), StartsWith("HTTP/1.1 400 "));
+  for (const std::string query : {"incarnation=7", "incarnation=7&next_bundle=-1", "redirect_count=256"})
+    EXPECT_THAT(receive_response(send_request("/live/news/stream?" + query, upgrade)),
+                StartsWith("HTTP/1.1 400 "));
+  ASSERT_FALSE(browser_request);
+
+  EXPECT_THAT(
+      receive_response(send_request(
+          "/live/news/stream?language=fr&token=a%2Bb&incarnation=7&next_bundle=9&redirect_count=254",
+          upgrade)),
+      testing::AllOf(StartsWith("HTTP/1.1 101 "), HasSubstr("Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r")));
+  EXPECT_EQ(encode_to_bytes(browser_request.value()),
+            encode_to_bytes(WatchRequest{"news", "fr", "a+b", Cursor{ChannelId{7}, 9}, false, 254}));
+}
+
+TEST_F(HlsServerTest, UnknownChannelsDoNotUseUpTheStreamLimit) {
+  for (const std::string name : {"a", "b", "c", "d"}) {
+    EXPECT_THAT(fetch_url("/live/" + name + "/index.m3u8"), StartsWith("HTTP/1.1 404 "));
+  }
+  EXPECT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 200 "));
+}
+
+TEST_F(HlsServerTest, SyntheticChannelIsRefused) {
+  format = MediaFormat::synthetic;
+  EXPECT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 415 "));
+}
+
+TEST_F(HlsServerTest, ShortRetentionShortensThePlaylist) {
+  first_retained_index = 100;
+  EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"), HasSubstr("#EXT-X-MEDIA-SEQUENCE:9\n"));
+}
+
+TEST_F(HlsServerTest, NewIncarnationEndsThePlaylistsAndGetsItsOwn) {
+  ASSERT_THAT(fetch_url("/live/news/index.m3u8"), HasSubstr("\n7/video/"));
+  const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=12");
+  EXPECT_EQ(receive_response(playlist, 1100ms), "");
+  incarnation = ChannelId{9};
+  for (Viewer& viewer : viewers) viewer.connection->send(WatchAccepted{{incarnation, 0}, format});
+  EXPECT_THAT(receive_response(playlist), testing::EndsWith("#EXT-X-ENDLIST\n"));
+  EXPECT_THAT(fetch_url("/live/news/index.m3u8"), HasSubstr("\n9/video/"));
+  EXPECT_THAT(fetch_url("/live/news/7/video/segment-11.m4s"), StartsWith("HTTP/1.1 200 "));
+}
+
+}  // namespace
+}  // namespace tracksplit

@@ -1,0 +1,201 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <opencv2/imgproc.hpp>
+
+#include "media/stages/clip.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::HasSubstr;
+
+/// From Debian's forensics-samples-files: a screen recording with a small backlit webcam picture, and a dog.
+constexpr const char* webcam_clip = "/usr/share/forensics-samples/original-files/movie2/movie-hello.mp4";
+constexpr const char* dog_clip = "/usr/share/forensics-samples/original-files/movie1/VID_20191220_170832.mp4";
+/// The part of the recording with the head, twice the size of the face.
+constexpr const char* head_crop = "crop=120:120:172:112";
+
+/// The head over the footage of the dog. `position` has the overlay filter's options.
+std::vector<Unit> generate_scene(const ClipDirectory& clips, cv::Size size, int face_size, int frame_count,
+                                 const std::string& position) {
+  return clips.generate_units(fmt::format(
+      "-r 30 -i {} -r 30 -i {} -an -filter_complex "
+      "\"[0:v]scale={}:{},setsar=1[scene];[1:v]{},scale={}:-1[head];[scene][head]overlay={}\" "
+      "-frames:v {} -c:v libx264 -preset ultrafast -crf 18",
+      dog_clip, webcam_clip, size.width, size.height, head_crop, 2 * face_size, position, frame_count));
+}
+
+std::vector<cv::Mat> decode_images(const ClipDirectory& clips, const std::vector<Unit>& units,
+                                   cv::Size size) {
+  std::vector<cv::Mat> images;
+  for (std::string& picture : clips.decode_video(units, size.width, size.height))
+    images.push_back(cv::Mat(size, CV_8UC1, picture.data()).clone());
+  return images;
+}
+
+/// Returns the share of the facial features in `source` that `result` retains.
+double measure_retained_detail(const cv::Mat& source, const cv::Mat& result, cv::Point center,
+                               int face_size) {
+  const auto extract_detail = [&](const cv::Mat& image) {
+    const cv::Point radius(face_size * 2 / 5, face_size * 2 / 5);
+    cv::Mat detail;
+    cv::resize(image(cv::Rect(center - radius, center + radius)), detail, {20, 20}, 0, 0, cv::INTER_AREA);
+    cv::Mat edges;
+    cv::Laplacian(detail, edges, CV_32F);
+    return edges;
+  };
+  const cv::Mat source_detail = extract_detail(source);
+  return extract_detail(result).dot(source_detail) / source_detail.dot(source_detail);
+}
+
+class FaceBlur : public testing::Test {
+ protected:
+  // ThreadSanitizer cannot see the synchronization of OpenCV's thread pool.
+  FaceBlur() { cv::setNumThreads(0); }
+
+  const ClipDirectory clips;
+};
+
+/// The picture's width and height, and the face's size.
+class BacklitFace : public FaceBlur, public testing::WithParamInterface<std::tuple<int, int, int>> {};
+
+TEST_P(BacklitFace, IsBlurredFromItsFirstFrameAndLittleElseIs) {
+  const auto [width, height, face_size] = GetParam();
+  const cv::Size size(width, height);
+  const cv::Point center(std::max(width / 6, face_size / 2), height / 2);
+  const cv::Rect head(center.x - face_size, center.y - face_size, 2 * face_size, 2 * face_size);
+  // The face appears between two periodic scans.
+  constexpr int first_index = 4;
+  const std::vector<Unit> input = generate_scene(
+      clips, size, face_size, 10, fmt::format("{}:{}:enable='gte(n,{})'", head.x, head.y, first_index));
+  const auto sources = decode_images(clips, input, size);
+  const auto results =
+      decode_images(clips, process_units(make_stage_offer("face_blur", Source::video), input), size);
+  ASSERT_EQ(results.size(), 10);
+  for (size_t index = first_index; index < results.size(); ++index) {
+    EXPECT_LT(measure_retained_detail(sources[index], results[index], center, face_size), 0.25) << index;
+    cv::Mat difference;
+    cv::absdiff(sources[index], results[index], difference);
+    difference(head & cv::Rect({}, size)) = 0;
+    EXPECT_LT(cv::countNonZero(difference > 12), size.area() / 50) << index;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, BacklitFace,
+                         testing::Values(std::tuple{1920, 1080, 48}, std::tuple{1080, 1920, 48},
+                                         std::tuple{1280, 720, 160}, std::tuple{720, 1280, 600}));
+
+TEST_F(FaceBlur, BlursEveryFaceOfACrowdFromTimestampZero) {
+  const cv::Size size(480, 320);
+  constexpr int face_size = 48;
+  constexpr int spacing = 80;
+  std::vector<Unit> input = clips.generate_units(
+      fmt::format("-i {} -an -vf {},scale={}:-1,crop={}:ow,loop=-1:1,tile=6x4,setpts=N/30/TB -r "
+                  "30 -frames:v 4 -c:v libx264 -crf 18",
+                  webcam_clip, head_crop, 2 * face_size, spacing));
+  const Duration start_time = input.at(0).timestamp.time_since_epoch();
+  for (Unit& unit : input) unit.timestamp -= start_time;
+  const auto sources = decode_images(clips, input, size);
+  const auto results =
+      decode_images(clips, process_units(make_stage_offer("face_blur", Source::video), input), size);
+  for (size_t index = 0; index < 4; ++index) {
+    for (int y = spacing / 2; y < size.height; y += spacing) {
+      for (int x = spacing / 2; x < size.width; x += spacing)
+        EXPECT_LT(measure_retained_detail(sources.at(index), results.at(index), {x, y}, face_size), 0.25)
+            << index;
+    }
+  }
+}
+
+TEST_F(FaceBlur, KeepsALostFaceBlurredAcrossAFailover) {
+  const cv::Size size(320, 180);
+  constexpr size_t failover_position = 12;
+  // From frame 9 on, a grid takes the head's place.
+  const std::vector<Unit> input = generate_scene(
+      clips, size, 48, 36, "0:40:enable='lt(n,9)',drawgrid=w=12:h=12:t=4:c=white:enable='gte(n,9)'");
+  std::vector<Unit> output = input;
+  process_units(make_stage_offer("face_blur", Source::video), input, {0, failover_position, input.size()},
+                output);
+  const auto sources = decode_images(clips, input, size);
+  const auto results = decode_images(clips, {output.begin() + failover_position, output.end()}, size);
+  for (size_t index = 0; index < 14; ++index)
+    EXPECT_LT(measure_retained_detail(sources.at(failover_position + index), results.at(index), {48, 88}, 48),
+              0.25)
+        << index;
+  // The hold time has expired, which shows that the grid is not taken for a face.
+  EXPECT_GT(measure_retained_detail(sources.back(), results.back(), {48, 88}, 48), 0.75);
+}
+
+TEST_F(FaceBlur, RunsAsAnAnalyserInLanes) {
+  const cv::Size size(320, 180);
+  const std::vector<Unit> input = generate_scene(clips, size, 48, 6, "0:40");
+  const auto annotations =
+      analyse_units(STAGE_PROGRAM_DIRECTORY, make_stage_offer("detect_faces", Source::video), 2, input);
+  const auto sources = decode_images(clips, input, size);
+  const auto results = decode_images(clips, render_units(input, annotations), size);
+  for (size_t index = 0; index < input.size(); ++index)
+    EXPECT_LT(measure_retained_detail(sources.at(index), results.at(index), {48, 88}, 48), 0.25) << index;
+  EXPECT_GT(measure_retained_detail(sources.back(), results.back(), {200, 88}, 48), 0.5);
+}
+
+class Overlay : public FaceBlur {
+ protected:
+  static constexpr int background_luma = 90;
+
+  cv::Mat draw_overlay(const nlohmann::json& parameters) const {
+    return decode_images(clips,
+                         process_units(make_stage_offer("face_blur", Source::video, parameters), input),
+                         {1280, 720})
+        .at(0);
+  }
+
+  /// Returns the white pixels of `text`, cropped.
+  cv::Mat draw_glyphs(const std::string& text) const {
+    const cv::Mat glyphs = draw_overlay({{"overlay_text", text}}) > 150;
+    return glyphs(cv::boundingRect(glyphs));
+  }
+
+  const std::vector<Unit> input = clips.generate_units(
+      fmt::format("-f lavfi -i color=s=1280x720,lutyuv=y={} -frames:v 3 -c:v libx264", background_luma));
+};
+
+TEST_F(Overlay, BlendsAnImageAndWrapsLongText) {
+  clips.run_ffmpeg("-f lavfi -i 'color=white@0.5:s=41x21,format=rgba' -frames:v 1 logo.png");
+  const cv::Mat_<uint8_t> image =
+      draw_overlay({{"overlay_text", std::string(100, 'W')}, {"overlay_image", clips.get_path("logo.png")}});
+  EXPECT_NEAR(image(360, 640), background_luma, 3);
+  EXPECT_NEAR(image(46, 1224), (background_luma + 235) / 2.0, 6);
+  const cv::Rect box = cv::boundingRect(image < 40);
+  EXPECT_LT(box.br().x, 1250);
+  EXPECT_GT(box.height, 100);
+}
+
+TEST_F(Overlay, RendersAnyScriptAsPlainText) {
+  EXPECT_GT(draw_glyphs("39,99 €").cols, draw_glyphs("39,99").cols + 15);
+  EXPECT_GT(draw_glyphs("<b>a</b>").cols, 100);
+  // The Japanese numeral one is a horizontal stroke, unlike the box that stands for a missing glyph.
+  const cv::Mat stroke = draw_glyphs("一");
+  EXPECT_GT(stroke.cols, 6 * stroke.rows);
+  // Arabic letters join, and the tall first one is on the right.
+  const cv::Mat word = draw_glyphs("لسس");
+  cv::Mat labels;
+  EXPECT_EQ(cv::connectedComponents(word, labels), 2);
+  EXPECT_GT(cv::boundingRect(word.row(1)).x, word.cols * 3 / 4);
+}
+
+TEST_F(FaceBlur, FailsInsteadOfPassingPicturesOn) {
+  const auto get_reason = [&](const nlohmann::json& parameters) {
+    return get_failure_reason(make_stage_offer("face_blur", Source::video, parameters),
+                              std::vector<Unit>(30));
+  };
+  EXPECT_THAT(get_reason({{"preset", "quick"}}), HasSubstr("is not one of ultrafast"));
+  EXPECT_THAT(get_reason({{"overlay_image", "/absent"}}), HasSubstr("overlay_image=/absent"));
+  EXPECT_THAT(get_reason({{"overlay_image", dog_clip}}), HasSubstr("not a readable PNG"));
+  EXPECT_THAT(get_reason({{"overlay_text", std::string(201, 'a')}}), HasSubstr("character_count=201"));
+  EXPECT_THAT(get_reason({{"overlay_text", "\U00050000"}}), HasSubstr("no installed font"));
+  EXPECT_THAT(get_reason(nlohmann::json::object()), HasSubstr("no picture was decoded"));
+}
+
+}  // namespace
+}  // namespace tracksplit

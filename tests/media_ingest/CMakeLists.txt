@@ -1,4 +1,0 @@
-add_component_test(media_ingest tracksplit_launcher tracksplit_media_ingest tracksplit_test_clip)
-
-add_subdirectory(clip)
-add_subdirectory(end_to_end)

@@ -1,0 +1,213 @@
+#include "roles/coordinator/control_plane_fixture.h"
+
+#include <fmt/format.h>
+
+#include "base/net/status_query.h"
+#include "roles/coordinator/cluster_state.h"
+
+namespace tracksplit {
+
+ChannelRequest make_request(const std::string& name) {
+  return {.name = name, .rates = {.video = {33'333us, 2500}, .audio = {20ms, 64}}};
+}
+
+void ControlPlaneTest::start_cluster(int merger_count, bool has_processors) {
+  for (int index = 0; index < 3; ++index) {
+    coordinators_.push_back({simulation_.add_host(fmt::format("coordinator-{}", index))});
+    coordinator_addresses_.push_back(coordinators_.back().host.get_name() + ":1");
+    start_coordinator(coordinators_.back());
+  }
+  ingest_ = &add_node({.role = Role::ingest});
+  for (int index = 0; index < merger_count; ++index) add_merger(index % 3);
+  if (has_processors) {
+    add_processors(Role::video_processor, 2, 64);
+    add_processors(Role::audio_processor, 2, 64);
+  }
+  wait_for_nodes();
+}
+
+void ControlPlaneTest::start_coordinator(TestCoordinator& node) {
+  const std::string& name = node.host.get_name();
+  node.store = std::make_unique<MemoryStore>(node.host, store_state_, store_latency_);
+  node.coordinator = std::make_unique<Coordinator>(
+      node.host, *node.store, CoordinatorOptions{{.name = name, .listen_address = name + ":1"}, policy_});
+}
+
+void ControlPlaneTest::kill_coordinator(TestCoordinator& node) {
+  node.host.crash();
+  node.coordinator.reset();
+  node.store.reset();
+}
+
+TestCoordinator& ControlPlaneTest::get_leader() {
+  for (TestCoordinator& node : coordinators_) {
+    if (node.coordinator && !node.host.is_paused() && node.coordinator->is_leader()) return node;
+  }
+  throw std::runtime_error("no coordinator leads");
+}
+
+TestNode& ControlPlaneTest::add_node(NodeEntry entry) {
+  entry.id = NodeId{nodes_.size() + 1};
+  const std::string host_name = fmt::format("node-{}", nodes_.size() + 1);
+  if (entry.name.empty()) entry.name = host_name;
+  entry.peer_address = host_name + ":1";
+  nodes_.push_back({simulation_.add_host(host_name), std::move(entry)});
+  start_node(nodes_.back());
+  return nodes_.back();
+}
+
+TestNode& ControlPlaneTest::add_merger(int zone_index) {
+  return *mergers_.emplace_back(
+      &add_node({.role = Role::merger, .zone = fmt::format("zone-{}", zone_index)}));
+}
+
+void ControlPlaneTest::add_processors(Role role, int count, uint64_t core_count, uint32_t max_track_count) {
+  for (int index = 0; index < count; ++index) {
+    add_node(
+        {.role = role, .capacity_microcores = core_count * 1'000'000, .max_item_count = max_track_count});
+  }
+}
+
+void ControlPlaneTest::start_node(TestNode& node) {
+  node.links =
+      std::make_unique<LinkPool>(node.host, Hello{node.entry.id, node.entry.role},
+                                 LinkPool::Handlers{.on_frame = [&node](Link& link, const Frame& frame) {
+                                   node.directory->serve_cached_view(link, frame);
+                                 }});
+  node.links->listen(node.entry.peer_address);
+  node.directory = std::make_unique<DirectoryClient>(
+      node.host, DirectoryClientOptions{.self_id = node.entry.id,
+                                        .coordinator_addresses = coordinator_addresses_,
+                                        .cache = node.cache,
+                                        .store_cache = [&node](const Bytes& cache) { node.cache = cache; }});
+  node.directory->start(
+      node.entry,
+      {.on_channel_change = [this, &node](ChannelId id) { follow_channel(node, id); },
+       .get_load =
+           [&node] {
+             if (node.entry.role == Role::ingest)
+               node.load.item_count = node.directory->get_channels().size();
+             return node.load;
+           },
+       .on_publisher_move = [&node](ChannelId id,
+                                    const std::string& address) { node.moved_publishers[id] = address; }});
+}
+
+void ControlPlaneTest::kill_node(TestNode& node) {
+  node.host.crash();
+  node.directory.reset();
+  node.links.reset();
+  refresh_reports();
+}
+
+TestNode& ControlPlaneTest::get_node(NodeId id) {
+  return *std::next(nodes_.begin(), static_cast<ptrdiff_t>(to_integer(id) - 1));
+}
+
+void ControlPlaneTest::wait_for_nodes() {
+  const auto is_registered = [this](const TestNode& node) {
+    if (!node.directory) return true;
+    const NodeEntry* entry = get_view().find_node(node.entry.id);
+    return entry != nullptr && entry->state == NodeState::up && node.directory->is_coordinator_reachable();
+  };
+  for (int step = 0; step < 200 && !std::ranges::all_of(nodes_, is_registered); ++step)
+    simulation_.run_for(50ms);
+  ASSERT_TRUE(std::ranges::all_of(nodes_, is_registered));
+}
+
+void ControlPlaneTest::follow_channel(TestNode& merger, ChannelId id) {
+  if (merger.entry.role != Role::merger) return;
+  const ChannelEntry* entry = merger.directory->find_channel(id);
+  if (entry == nullptr || !contains_node(entry->replicas, merger.entry.id)) {
+    return merger.directory->withdraw_report(id);
+  }
+  const auto is_running = [this](NodeId node) {
+    return get_node(node).directory != nullptr && !get_node(node).host.is_paused();
+  };
+  const bool can_start =
+      entry->state != ChannelState::starting || std::ranges::all_of(entry->replicas, is_running);
+  const auto first_running = std::ranges::find_if(entry->replicas, is_running);
+  if (!can_start || first_running == entry->replicas.end() || *first_running != merger.entry.id) {
+    return merger.directory->withdraw_report(id);
+  }
+  auto& [term, leader] = leaders_[id];
+  if (std::exchange(leader, merger.entry.id) != merger.entry.id) ++term;
+  ChannelReport report{
+      .channel = id,
+      .term = term,
+      .settled_placement_version = entry->placement_version,
+      .is_started = true,
+      .complete_voter_count = static_cast<uint8_t>(std::ranges::count_if(entry->replicas, is_running))};
+  if (edit_report_) edit_report_(report);
+  merger.directory->report_channel(report);
+}
+
+void ControlPlaneTest::refresh_reports() {
+  for (TestNode* merger : mergers_) {
+    if (!merger->directory) continue;
+    merger->host.post([this, merger] {
+      for (const auto& [id, entry] : merger->directory->get_channels()) follow_channel(*merger, id);
+    });
+  }
+}
+
+ControlPlaneTest::OpenResult ControlPlaneTest::open_channel(const ChannelRequest& request,
+                                                            ChannelId lost_incarnation) {
+  std::optional<OpenResult> result;
+  ingest_->directory->open_channel(request, {lost_incarnation}, [&](const OpenResult& outcome) {
+    if (const ChannelId* id = std::get_if<ChannelId>(&outcome)) {
+      EXPECT_EQ(get_entry(*id).state, ChannelState::live);
+    }
+    result = outcome;
+  });
+  EXPECT_TRUE(simulation_.run_until([&] { return result.has_value(); }, 10s));
+  return result.value();
+}
+
+ChannelId ControlPlaneTest::start_channel(const std::string& name) {
+  const OpenResult result = open_channel(make_request(name));
+  if (const Error* error = std::get_if<Error>(&result)) throw std::runtime_error(error->message);
+  return std::get<ChannelId>(result);
+}
+
+std::vector<Error> ControlPlaneTest::open_channels(int count) {
+  std::vector<Error> errors;
+  int answer_count = 0;
+  const std::function<void(const std::string&, bool)> send_request = [&](const std::string& name,
+                                                                         bool may_retry) {
+    ingest_->directory->open_channel(make_request(name), {}, [&, name, may_retry](const OpenResult& result) {
+      const Error* error = std::get_if<Error>(&result);
+      // A paced burst may outlast one request. A publisher then asks again.
+      if (error != nullptr && error->message.starts_with("no coordinator admitted") && may_retry)
+        return send_request(name, false);
+      ++answer_count;
+      if (error != nullptr) errors.push_back(*error);
+    });
+  };
+  for (int index = 0; index < count; ++index) send_request(fmt::format("channel-{}", opened_count_++), true);
+  EXPECT_TRUE(simulation_.run_until([&] { return answer_count == count; }, 10s));
+  return errors;
+}
+
+nlohmann::json ControlPlaneTest::get_status(const std::string& channel_selector) {
+  std::optional<StatusResult> result;
+  const auto query = query_status(ingest_->host, get_leader().coordinator->get_address(), {channel_selector},
+                                  1s, [&](StatusResult outcome) { result = std::move(outcome); });
+  EXPECT_TRUE(simulation_.run_until([&] { return result.has_value(); }, 2s));
+  return nlohmann::json::parse(result.value().json.value());
+}
+
+size_t ControlPlaneTest::count_replicas(const TestNode& merger) const {
+  return std::ranges::count_if(get_view().get_channels(), [&](const auto& channel) {
+    return contains_node(channel.second.replicas, merger.entry.id) ||
+           contains_node(channel.second.retiring, merger.entry.id);
+  });
+}
+
+size_t ControlPlaneTest::count_leaders(const TestNode& merger) const {
+  return std::ranges::count_if(get_view().get_channels(), [&](const auto& channel) {
+    return channel.second.replicas.front() == merger.entry.id;
+  });
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,93 @@
+#pragma once
+
+// Real coordinators and directory clients in the simulator, around nodes that only follow the directory.
+
+#include <gtest/gtest.h>
+
+#include <list>
+#include <nlohmann/json.hpp>
+
+#include "adapters/directory/directory_client.h"
+#include "base/net/link_pool.h"
+#include "roles/coordinator/coordinator.h"
+#include "roles/coordinator/memory_store.h"
+#include "simulation/simulation.h"
+
+namespace tracksplit {
+
+ChannelRequest make_request(const std::string& name);
+
+/// As a merger, it leads the channels whose first running replica it is, and reports them as started and
+/// settled.
+struct TestNode {
+  SimulatedRuntime& host;
+  NodeEntry entry;
+  Bytes cache;
+  NodeLoad load;
+  /// The addresses to which the coordinator has sent publishers of this ingest.
+  std::map<ChannelId, std::string> moved_publishers;
+  std::unique_ptr<LinkPool> links;
+  /// Null while the node is stopped.
+  std::unique_ptr<DirectoryClient> directory;
+};
+
+struct TestCoordinator {
+  SimulatedRuntime& host;
+  std::unique_ptr<MemoryStore> store;
+  std::unique_ptr<Coordinator> coordinator;
+};
+
+class ControlPlaneTest : public testing::Test {
+ protected:
+  using OpenResult = std::variant<ChannelId, Error>;
+
+  /// Starts three coordinators, one ingest, the mergers in three zones, and two processors of 64 cores per
+  /// pool.
+  void start_cluster(int merger_count, bool has_processors = true);
+  void start_coordinator(TestCoordinator& node);
+  static void kill_coordinator(TestCoordinator& node);
+  TestCoordinator& get_leader();
+
+  /// Fills in the id, name and address of `entry`, and starts the node.
+  TestNode& add_node(NodeEntry entry);
+  TestNode& add_merger(int zone_index);
+  void add_processors(Role role, int count, uint64_t core_count, uint32_t max_track_count = 0);
+  void start_node(TestNode& node);
+  void kill_node(TestNode& node);
+  TestNode& get_node(NodeId id);
+  /// Runs until the ingest's view shows every running node as up.
+  void wait_for_nodes();
+
+  OpenResult open_channel(const ChannelRequest& request, ChannelId lost_incarnation = ChannelId::none);
+  ChannelId start_channel(const std::string& name);
+  /// Opens `count` channels at once, and returns the errors.
+  std::vector<Error> open_channels(int count);
+  nlohmann::json get_status(const std::string& channel_selector = "");
+
+  const Directory& get_view() const { return *ingest_->directory; }
+  ChannelEntry get_entry(ChannelId id) const { return get_view().get_channels().at(id); }
+  size_t count_replicas(const TestNode& merger) const;
+  size_t count_leaders(const TestNode& merger) const;
+  /// Repeats the reports of all mergers, after a change of the fields below.
+  void refresh_reports();
+
+  Simulation simulation_;
+  ClusterPolicy policy_;
+  MemoryStoreState store_state_;
+  Duration store_latency_ = 1ms;
+  std::list<TestCoordinator> coordinators_;
+  std::vector<std::string> coordinator_addresses_;
+  std::list<TestNode> nodes_;
+  std::vector<TestNode*> mergers_;
+  TestNode* ingest_ = nullptr;
+  /// Changes a report before it is sent.
+  std::function<void(ChannelReport&)> edit_report_;
+
+ private:
+  void follow_channel(TestNode& merger, ChannelId id);
+
+  std::map<ChannelId, std::pair<Term, NodeId>> leaders_;
+  int opened_count_ = 0;
+};
+
+}  // namespace tracksplit

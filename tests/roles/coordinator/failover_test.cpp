@@ -1,0 +1,150 @@
+#include "roles/coordinator/control_plane_fixture.h"
+
+namespace tracksplit {
+namespace {
+
+class FailoverTest : public ControlPlaneTest {
+ protected:
+  void SetUp() override {
+    start_cluster(4);
+    ASSERT_TRUE(open_channels(10).empty());
+    simulation_.run_for(4s);
+    channels_ = get_view().get_channels();
+  }
+
+  /// Fails if any view shows a node as down, or loses one of the initial channels, during `duration`.
+  void expect_undisturbed_views(Duration duration) {
+    for (Duration time{}; time < duration; time += 20ms) {
+      simulation_.run_for(20ms);
+      for (const auto& [id, node] : get_view().get_nodes()) ASSERT_EQ(node.state, NodeState::up) << node.name;
+      for (const auto& [id, channel] : channels_) {
+        ASSERT_EQ(get_entry(id), channel);
+        for (const TestNode* merger : mergers_) ASSERT_FALSE(merger->directory->is_channel_removed(id));
+      }
+    }
+  }
+
+  void restart_coordinators(const MemoryStoreState& store_state) {
+    for (TestCoordinator& node : coordinators_) kill_coordinator(node);
+    store_state_ = store_state;
+    for (TestCoordinator& node : coordinators_) start_coordinator(node);
+  }
+
+  std::map<ChannelId, ChannelEntry> channels_;
+};
+
+TEST_F(FailoverTest, StandbyTakesOverAndKeepsTheReservations) {
+  kill_coordinator(get_leader());
+  const Duration start_time = simulation_.get_time();
+  EXPECT_EQ(start_channel("next"), ChannelId{11});
+  EXPECT_LT(simulation_.get_time() - start_time, 2s);
+  EXPECT_EQ(get_status()["pools"]["video"]["reserved_track_count"], 11);
+  expect_undisturbed_views(10s);
+}
+
+TEST_F(FailoverTest, PausedLeaderIsFenced) {
+  TestCoordinator& old_leader = get_leader();
+  old_leader.host.pause();
+  // The request waits in the paused leader's socket, and is sent again to its successor.
+  const ChannelId id = start_channel("next");
+  old_leader.host.resume();
+  expect_undisturbed_views(10s);
+  EXPECT_FALSE(old_leader.coordinator->is_leader());
+  EXPECT_EQ(get_view().find_channel_by_name("next")->id, id);
+  EXPECT_EQ(get_view().get_channels().size(), 11);
+}
+
+TEST_F(FailoverTest, IsolatedLeaderDeclaresNoNodeDown) {
+  TestCoordinator& old_leader = get_leader();
+  simulation_.get_network().isolate(old_leader.host);
+  old_leader.store->set_reachable(false);
+  expect_undisturbed_views(8s);
+  simulation_.get_network().heal();
+  old_leader.store->set_reachable(true);
+  expect_undisturbed_views(5s);
+  EXPECT_NE(&get_leader(), &old_leader);
+}
+
+TEST_F(FailoverTest, NothingIsPublishedWhileTheStoreIsUnavailable) {
+  store_state_.is_available = false;
+  EXPECT_EQ(std::get<Error>(open_channel(make_request("next"))).code, ErrorCode::unavailable);
+  for (const TestNode* merger : mergers_) EXPECT_EQ(merger->directory->get_channels().size(), 10);
+  store_state_.is_available = true;
+  expect_undisturbed_views(5s);
+  start_channel("next");
+}
+
+TEST_F(FailoverTest, CommitWhoseReplyIsLostIsAppliedOnce) {
+  TestCoordinator& leader = get_leader();
+  const size_t entry_count = store_state_.entries.size();
+  std::optional<OpenResult> result;
+  ingest_->directory->open_channel(make_request("next"), {},
+                                   [&](const OpenResult& value) { result = value; });
+  ASSERT_TRUE(simulation_.run_until([&] { return store_state_.entries.size() > entry_count; }, 1s));
+  leader.store->set_reachable(false);
+  simulation_.run_for(100ms);
+  leader.store->set_reachable(true);
+  simulation_.run_for(1s);
+  EXPECT_EQ(std::get<ChannelId>(result.value()), ChannelId{11});
+  EXPECT_EQ(&get_leader(), &leader);
+}
+
+TEST_F(FailoverTest, DrainedLeaderHandsOverAtOnce) {
+  TestCoordinator& leader = get_leader();
+  bool is_drained = false;
+  leader.coordinator->drain([&] { is_drained = true; });
+  simulation_.run_for(200ms);
+  EXPECT_TRUE(is_drained);
+  EXPECT_NE(&get_leader(), &leader);
+}
+
+TEST_F(FailoverTest, RestartedNodeGetsTheViewFromAMerger) {
+  for (TestCoordinator& node : coordinators_) kill_coordinator(node);
+  kill_node(*mergers_[0]);
+  kill_node(*ingest_);
+  start_node(*ingest_);
+  EXPECT_FALSE(get_view().is_channel_removed(ChannelId{1}));
+  simulation_.run_for(500ms);
+  EXPECT_EQ(get_view().get_channels().size(), 10);
+  EXPECT_FALSE(get_view().is_coordinator_reachable());
+}
+
+TEST_F(FailoverTest, ErasedStoreIsRestoredFromTheNodes) {
+  restart_coordinators({});
+  expect_undisturbed_views(8s);
+  EXPECT_EQ(start_channel("next"), ChannelId{11});
+  EXPECT_EQ(get_status()["pools"]["video"]["reserved_track_count"], 11);
+}
+
+TEST_F(FailoverTest, RolledBackStoreReusesNoChannelId) {
+  const MemoryStoreState old_state = store_state_;
+  ASSERT_TRUE(open_channels(700).empty());
+  simulation_.run_for(1s);
+  channels_ = {*get_view().get_channels().rbegin()};
+  restart_coordinators(old_state);
+  expect_undisturbed_views(8s);
+  EXPECT_EQ(start_channel("next"), ChannelId{711});
+}
+
+TEST_F(FailoverTest, NodeIgnoresAnotherCluster) {
+  // Every node restarts, so none can restore the erased store.
+  for (TestNode& node : nodes_) kill_node(node);
+  restart_coordinators({});
+  const TestNode& newcomer = add_node({.role = Role::edge});
+  start_node(*mergers_[0]);
+  simulation_.run_for(10s);
+  EXPECT_EQ(newcomer.directory->get_nodes().size(), 1);
+  EXPECT_TRUE(mergers_[0]->directory->get_nodes().empty());
+  EXPECT_FALSE(mergers_[0]->directory->is_channel_removed(ChannelId{1}));
+}
+
+TEST_F(FailoverTest, DamagedCacheIsAnError) {
+  kill_node(*ingest_);
+  std::string cache(ingest_->cache.as_text());
+  cache.back() ^= 1;
+  ingest_->cache = Bytes::copy_from(cache);
+  EXPECT_THROW(start_node(*ingest_), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace tracksplit

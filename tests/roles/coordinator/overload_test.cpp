@@ -1,0 +1,180 @@
+#include <gmock/gmock.h>
+
+#include "roles/coordinator/control_plane_fixture.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::HasSubstr;
+using testing::Le;
+
+/// The nodes in `limited` carry `capacity` channels, and share their time equally among any more.
+class OverloadTest : public ControlPlaneTest {
+ protected:
+  void start_load_model() {
+    timer.emplace(ingest_->host, 50ms, [this] { advance_load_model(50ms); });
+  }
+
+  void advance_load_model(Duration step) {
+    source_time += step;
+    const std::vector<ChannelId> channels = list_live_channels();
+    const Duration max_progress = step * capacity / std::max<int64_t>(std::ssize(channels), 1);
+    ingest_->load.delayed_channels.clear();
+    lag = std::max(lag + step - max_progress, 0us);
+    for (const ChannelId channel : channels) {
+      if (lag > 0us) ingest_->load.delayed_channels.push_back({channel, source_time - lag});
+    }
+    // The delay reaches the limit of admission at 70% of the capacity.
+    const Duration delay = lag > 0us ? 40ms : 8000us * std::ssize(channels) * 10 / (7 * capacity);
+    for (TestNode* node : limited) node->load.queueing_delay = delay;
+  }
+
+  void start_loaded_cluster(int merger_count, int channel_count) {
+    start_cluster(merger_count);
+    limited = mergers_;
+    start_load_model();
+    ASSERT_TRUE(open_channels(channel_count).empty());
+  }
+
+  std::vector<ChannelId> list_live_channels() const {
+    std::vector<ChannelId> channels;
+    for (const auto& [id, channel] : get_view().get_channels()) {
+      if (channel.state == ChannelState::live) channels.push_back(id);
+    }
+    return channels;
+  }
+
+  std::vector<TestNode*> limited;
+  int64_t capacity = 100'000;
+  SourceTime source_time;
+  Duration lag{};
+  std::optional<PeriodicTimer> timer;
+};
+
+TEST_F(OverloadTest, BurstOnHealthyNodesIsAdmittedWithinTheOpenTimeout) { start_loaded_cluster(3, 500); }
+
+TEST_F(OverloadTest, BurstStopsBelowTheCapacityOfAnyRole) {
+  start_loaded_cluster(3, 0);
+  for (const Role role : {Role::merger, Role::ingest, Role::video_processor}) {
+    limited.clear();
+    for (TestNode& node : nodes_) {
+      node.load.queueing_delay = 0us;
+      if (node.entry.role == role) limited.push_back(&node);
+    }
+    capacity = 2 * std::ssize(list_live_channels()) + 40;
+    simulation_.run_for(3s);
+    open_channels(300);
+    simulation_.run_for(15s);
+    EXPECT_THAT(list_live_channels().size(), AllOf(Ge(capacity * 7 / 10), Le(capacity * 8 / 10)));
+    EXPECT_THAT(std::get<Error>(open_channel(make_request("late"))).message, HasSubstr("CPU"));
+    EXPECT_EQ(get_status()["counters"]["shed_channel_count"], 0);
+  }
+}
+
+TEST_F(OverloadTest, ShortDelayPostponesAStartWithoutRefusingIt) {
+  start_cluster(3);
+  mergers_[0]->load.queueing_delay = 40ms;
+  timer.emplace(ingest_->host, 2s, [this] { mergers_[0]->load.queueing_delay = 0ms; });
+  simulation_.run_for(1s);
+  start_channel("news");
+  EXPECT_EQ(mergers_[0]->load.queueing_delay, 0ms);
+}
+
+TEST_F(OverloadTest, LostCapacityEndsTheNewestChannelsUntilTheRestCatchUp) {
+  start_loaded_cluster(3, 100);
+  capacity = 50;
+  ASSERT_TRUE(simulation_.run_until([&] { return list_live_channels().size() < 100; }, 40s));
+  EXPECT_THAT(lag, AllOf(Ge(15s), Le(16s)));
+  simulation_.run_for(70s);
+  const std::vector<ChannelId> channels = list_live_channels();
+  EXPECT_THAT(channels.size(), AllOf(Ge(30), Le(45)));
+  EXPECT_EQ(channels.back(), ChannelId{channels.size()});
+  EXPECT_EQ(lag, 0us);
+  EXPECT_THAT(get_entry(ChannelId{100}).shed_reason, HasSubstr("lost capacity"));
+}
+
+TEST_F(OverloadTest, ShortPauseAndItsBacklogEndNoChannel) {
+  start_loaded_cluster(3, 100);
+  capacity = 0;
+  simulation_.run_for(1s);
+  capacity = 110;
+  simulation_.run_for(15s);
+  EXPECT_EQ(list_live_channels().size(), 100);
+}
+
+TEST_F(OverloadTest, RepeatedCpuStealOfTenSecondsEndsNoChannel) {
+  start_loaded_cluster(3, 100);
+  limited.push_back(ingest_);
+  for (const int64_t remaining_capacity : {0, 20, 50}) {
+    capacity = remaining_capacity;
+    simulation_.run_for(10s);
+    capacity = 200;
+    simulation_.run_for(15s);
+    EXPECT_EQ(list_live_channels().size(), 100) << "remaining_capacity=" << remaining_capacity;
+  }
+}
+
+TEST_F(OverloadTest, RecoveryOfAMergerEndsNoChannel) {
+  start_loaded_cluster(3, 100);
+  kill_node(*mergers_[0]);
+  simulation_.run_for(3s);
+  start_node(*mergers_[0]);
+  capacity = 0;
+  simulation_.run_for(10s);
+  capacity = 150;
+  simulation_.run_for(30s);
+  EXPECT_EQ(list_live_channels().size(), 100);
+}
+
+TEST_F(OverloadTest, DisksEndChannelsOnlyForLackOfBandwidth) {
+  start_loaded_cluster(3, 100);
+  limited.clear();
+  const auto run_with_disks = [this](Duration sync_delay, int64_t channel_capacity) {
+    for (TestNode* merger : mergers_) merger->load.disk = {.sync_delay = sync_delay, .is_congested = true};
+    capacity = channel_capacity;
+    simulation_.run_for(30s);
+    return list_live_channels().size();
+  };
+  EXPECT_EQ(run_with_disks(10s, 0), 100) << "stalled disks";
+  EXPECT_EQ(run_with_disks(1ms, 50), 100) << "full disks";
+  EXPECT_LT(run_with_disks(150ms, 50), 50);
+}
+
+TEST_F(OverloadTest, ChannelsMoveInsteadOfEndingWhileOtherMergersHaveRoom) {
+  start_loaded_cluster(3, 40);
+  for (int zone = 0; zone < 3; ++zone) add_merger(zone);
+  capacity = 10;
+  ASSERT_TRUE(simulation_.run_until([&] { return count_replicas(*mergers_[0]) <= 20; }, 10s));
+  EXPECT_EQ(list_live_channels().size(), 40);
+}
+
+TEST_F(OverloadTest, PublishersMoveToAnIngestWithRoom) {
+  start_loaded_cluster(3, 20);
+  add_node({.role = Role::ingest, .client_address = "spare:2"});
+  limited = {ingest_};
+  capacity = 10;
+  simulation_.run_for(5s);
+  EXPECT_THAT(ingest_->moved_publishers.size(), AllOf(Ge(10), Le(15)));
+  EXPECT_EQ(ingest_->moved_publishers[ChannelId{20}], "spare:2");
+  EXPECT_EQ(std::get<Error>(open_channel(make_request("late"))).redirect, "spare:2");
+  EXPECT_EQ(list_live_channels().size(), 20);
+}
+
+TEST_F(OverloadTest, ReplicasLeaveSlowAndFullDisksButNotAfterABurstOfWrites) {
+  start_loaded_cluster(6, 30);
+  mergers_[0]->load.disk.sync_delay = 800ms;
+  mergers_[1]->load.disk.sync_delay = 300ms;
+  mergers_[2]->load.disk.capacity = 0;
+  const size_t replica_count = count_replicas(*mergers_[1]);
+  simulation_.run_for(1500ms);
+  mergers_[1]->load.disk = {};
+  simulation_.run_for(4s);
+  EXPECT_EQ(count_replicas(*mergers_[0]), 0);
+  EXPECT_GE(count_replicas(*mergers_[1]), replica_count);
+  EXPECT_EQ(count_replicas(*mergers_[2]), 0);
+}
+
+}  // namespace
+}  // namespace tracksplit

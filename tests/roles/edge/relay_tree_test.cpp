@@ -1,0 +1,129 @@
+#include "roles/edge/edge_fixture.h"
+
+namespace tracksplit {
+namespace {
+
+class RelayTreeTest : public ProtocolFixture {
+ protected:
+  static constexpr size_t edge_count = 13;
+
+  RelayTreeTest() {
+    for (size_t count = 0; count < edge_count; ++count)
+      add_edge({.relay_fanout = 3, .spread_viewer_count = 4});
+  }
+
+  /// The viewers enter at the edges in turn, as behind a DNS rotation.
+  void add_viewers(size_t viewer_count) {
+    for (size_t index = 0; index < viewer_count; ++index) {
+      ViewerOptions options;
+      for (size_t offset = 0; offset < edge_count; ++offset) {
+        options.addresses.push_back(edges[(index + offset) % edge_count].address);
+      }
+      add_viewer(std::move(options));
+      simulation.run_for(10ms);
+    }
+    simulation.run_for(1s);
+  }
+  size_t count_edges_with(const std::string& metric) const {
+    return std::ranges::count_if(
+        edges, [&](const EdgeNode& node) { return node.edge && node.get_metric(metric) > 0; });
+  }
+  EdgeNode& find_root() {
+    return *std::ranges::find_if(edges, [](const EdgeNode& node) {
+      return node.get_metric("/gauges/live_feed_count") > node.get_metric("/gauges/relayed_feed_count");
+    });
+  }
+  void expect_all_live(Duration max_gap) {
+    for (const Recording& recording : recordings) {
+      expect_live(recording);
+      EXPECT_LT(recording.get_longest_gap(), max_gap);
+    }
+  }
+
+  ScriptedChannel& channel = add_channel(first_channel);
+};
+
+TEST_P(RelayTreeTest, SmallAudienceGathersOnOneEdge) {
+  add_viewers(4);
+  EXPECT_EQ(count_edges_with("/gauges/live_feed_count"), 1);
+  expect_all_live(50ms);
+}
+
+TEST_P(RelayTreeTest, LargeAudienceSpreadsWhileTheMergerKeepsOneSubscriber) {
+  add_viewers(100);
+  EXPECT_EQ(count_edges_with("/item_count"), edge_count);
+  EXPECT_EQ(count_merger_subscriptions(), 1);
+  for (const EdgeNode& node : edges) EXPECT_LE(node.get_metric("/gauges/relay_subscriber_count"), 3);
+  expect_all_live(50ms);
+}
+
+TEST_P(RelayTreeTest, ViewersOfASilentRootGatherOnOneEdgeAfterOneTimeout) {
+  add_viewers(4);
+  EdgeNode& root = find_root();
+  root.host->pause();
+  simulation.run_for(1500ms);
+  // The paused root still counts its viewers.
+  EXPECT_EQ(count_edges_with("/item_count"), 2);
+  expect_all_live(200ms);
+}
+
+TEST_P(RelayTreeTest, ViewersResumeAlthoughTheirNextEdgesAreSilentToo) {
+  add_viewers(4);
+  for (size_t index = 0; index < 4; ++index) edges[index].host->pause();
+  find_root().host->pause();
+  simulation.run_for(3s);
+  expect_all_live(1800ms);
+}
+
+TEST_P(RelayTreeTest, ChildrenBypassAPausedRootAndReturnToIt) {
+  add_viewers(100);
+  EdgeNode& root = find_root();
+  root.host->pause();
+  simulation.run_for(3s);
+  expect_all_live(200ms);
+  root.host->resume();
+  simulation.run_for(5s);
+  EXPECT_EQ(count_merger_subscriptions(), 1);
+  expect_all_live(200ms);
+}
+
+TEST_P(RelayTreeTest, TreeIsRebuiltWithoutADeadRoot) {
+  add_viewers(100);
+  EdgeNode& root = find_root();
+  const NodeId root_id = root.directory->get_self_id();
+  root.crash();
+  simulation.run_for(1s);
+  EXPECT_EQ(count_merger_subscriptions(), 3);
+  view.nodes[root_id].state = NodeState::down;
+  view.notify_node_change(root_id);
+  simulation.run_for(6s);
+  EXPECT_EQ(count_merger_subscriptions(), 1);
+  expect_all_live(200ms);
+}
+
+TEST_P(RelayTreeTest, ChildrenBypassARootThatIsCutOffFromTheMergers) {
+  add_viewers(100);
+  const EdgeNode& root = find_root();
+  for (SimulatedRuntime* host : merger_hosts) simulation.get_network().partition(*root.host, *host);
+  simulation.run_for(8s);
+  expect_all_live(1s);
+}
+
+TEST_P(RelayTreeTest, RelaysKeepHoldTimePrivacyAndTheEnd) {
+  channel.hold_time = 200ms;
+  channel.is_private = true;
+  add_viewers(100);
+  channel.is_ended = true;
+  simulation.run_for(1s);
+  for (const Recording& recording : recordings) {
+    EXPECT_TRUE(recording.is_finished);
+    EXPECT_EQ(recording.get_next_bundle(), channel.released_ends[0]);
+    EXPECT_EQ(recording.withheld_bundles.size(), recording.arrival_times.size());
+    EXPECT_NEAR((recording.arrival_times.back() - channel.released_ends[0] * bundle_interval) / 1ms, 200, 5);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, RelayTreeTest, ProtocolFixture::list_protocols(), ProtocolFixture::get_name);
+
+}  // namespace
+}  // namespace tracksplit

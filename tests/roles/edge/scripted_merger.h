@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+
+#include "base/net/link_pool.h"
+#include "protocol/stream_messages.h"
+
+namespace tracksplit {
+
+/// The committed output of one incarnation, which all scripted mergers share.
+struct ScriptedChannel {
+  static constexpr BundleIndex join_interval = 30;
+  static constexpr BundleIndex cached_bundle_count = 15;
+  static inline const std::vector<std::string> languages{"es", "fr"};
+
+  /// The content depends only on the arguments, so tests can recompute it.
+  static Bundle make_bundle(ChannelId channel, BundleIndex index, size_t output_index);
+
+  Term term = 1;
+  NodeId leader = NodeId::none;
+  BundleIndex first_retained_index = 0;
+  /// By output.
+  std::array<BundleIndex, 2> released_ends{};
+  std::array<bool, 2> is_stalled{};
+  /// Added to the start of a subscription without a cursor, as when the join point is no longer retained.
+  BundleIndex join_offset = 0;
+  bool is_ended = false;
+  bool is_private = false;
+  Duration hold_time{};
+  /// Delays the first part of a subscription that starts before the last cached_bundle_count bundles.
+  Duration disk_read_time{};
+};
+
+/// Speaks the merger's side of stream_messages.h.
+class ScriptedMerger {
+ public:
+  ScriptedMerger(Runtime& runtime, NodeId id, std::map<ChannelId, ScriptedChannel>& channels);
+
+  const std::string& get_address() const { return address_; }
+  size_t get_subscription_count() const { return subscriptions_.size(); }
+
+ private:
+  struct Subscription {
+    LinkId link = LinkId::none;
+    Subscribe request;
+    BundleIndex next_video = 0;
+    std::array<BundleIndex, 2> next_audio{};
+    Instant start_time;
+  };
+
+  void handle_message(Link& link, const WatchLeader& watch) {
+    notified_terms_[{link.get_id(), watch.channel}] = 0;
+  }
+  void handle_message(Link& link, const Subscribe& request);
+  void handle_message(Link& link, const CloseStream& close);
+  void send_updates();
+  /// Returns true if the subscription has ended.
+  bool send_parts(Subscription& subscription);
+
+  Runtime& runtime_;
+  NodeId id_;
+  std::map<ChannelId, ScriptedChannel>& channels_;
+  LinkPool links_;
+  std::string address_;
+  std::map<std::pair<LinkId, ChannelId>, Term> notified_terms_;
+  std::vector<Subscription> subscriptions_;
+  PeriodicTimer timer_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,344 @@
+#include <set>
+
+#include "client/publisher.h"
+#include "roles/ingest/fake_cluster.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::ElementsAre;
+
+/// Publishes a unit of each source every 20 ms through the client library.
+class IngestFailoverTest : public FakeClusterTest {
+ protected:
+  void start_publisher(const std::vector<std::string>& ingest_addresses) {
+    publisher.emplace(client_host, PublisherOptions{.addresses = ingest_addresses, .channel = make_request()},
+                      Publisher::Handlers{.on_accepted =
+                                              [this](ChannelId, const std::string& address) {
+                                                accepted_addresses.push_back(address);
+                                              },
+                                          .on_outcome = [this](const Unit& unit, UnitOutcome outcome,
+                                                               auto) { record_outcome(unit, outcome); },
+                                          .on_finished =
+                                              [this](std::optional<Error> error) {
+                                                source_timer.reset();
+                                                final_error = std::move(error);
+                                                is_finished = true;
+                                              }});
+    source_timer.emplace(client_host, 20ms, [this] {
+      const uint64_t sequence = published.size() / 2;
+      for (const Source source : all_sources) {
+        EXPECT_TRUE(publisher->publish(published.emplace_back(make_unit(source, sequence))));
+      }
+    });
+    simulation.run_for(3s);
+  }
+
+  void record_outcome(const Unit& unit, UnitOutcome outcome) {
+    outcomes[outcome].push_back(unit);
+    max_outcome_gap = std::max(max_outcome_gap, simulation.get_time() - last_outcome_time);
+    last_outcome_time = simulation.get_time();
+  }
+
+  void finish_stream() {
+    simulation.run_for(3s);
+    source_timer.reset();
+    publisher->finish();
+    ASSERT_TRUE(simulation.run_until([&] { return is_finished; }, 5s));
+    EXPECT_FALSE(final_error) << final_error->message;
+  }
+
+  /// Every unit is acknowledged and logged once, in its original order.
+  void expect_complete_stream(Duration max_gap) {
+    finish_stream();
+    EXPECT_EQ(state.logs.size(), 1);
+    EXPECT_TRUE(state.logs[ChannelId{1}].units == published);
+    EXPECT_EQ(outcomes[UnitOutcome::acknowledged].size(), published.size());
+    EXPECT_LE(max_outcome_gap, max_gap);
+  }
+
+  void lose_quorum() {
+    state.last_lost_channel = ChannelId{1};
+    crash_merger(2);
+    state.nodes[get_merger_id(2)].state = NodeState::down;
+  }
+
+  /// The units are acknowledged by the first incarnation, then unknown, then in the second and only there.
+  void expect_new_incarnation() {
+    finish_stream();
+    const std::vector<Unit>& resumed_units = state.logs[ChannelId{2}].units;
+    ASSERT_FALSE(resumed_units.empty());
+    ASSERT_FALSE(outcomes[UnitOutcome::unknown].empty());
+    for (const Unit& unit : outcomes[UnitOutcome::unknown]) {
+      EXPECT_LT(unit.sequence, resumed_units.front().sequence);
+    }
+    EXPECT_EQ(outcomes[UnitOutcome::acknowledged].size(),
+              state.logs[ChannelId{1}].units.size() + resumed_units.size());
+    EXPECT_EQ(outcomes[UnitOutcome::acknowledged].size() + outcomes[UnitOutcome::unknown].size(),
+              published.size());
+  }
+
+  std::optional<Publisher> publisher;
+  std::optional<PeriodicTimer> source_timer;
+  std::vector<Unit> published;
+  std::map<UnitOutcome, std::vector<Unit>> outcomes;
+  std::vector<std::string> accepted_addresses;
+  Duration last_outcome_time{};
+  Duration max_outcome_gap{};
+  std::optional<Error> final_error;
+  bool is_finished = false;
+};
+
+TEST_F(IngestFailoverTest, NewLeaderReceivesUnacknowledgedUnitsAtOnce) {
+  start_publisher(addresses);
+  crash_merger(0);
+  simulation.run_for(100ms);
+  elect_merger(1);
+  expect_complete_stream(125ms);
+  EXPECT_THAT(accepted_addresses, ElementsAre(addresses[0]));
+}
+
+TEST_F(IngestFailoverTest, PausedLeaderIsReplacedWithoutMovingThePublisher) {
+  start_publisher(addresses);
+  merger_hosts[0]->pause();
+  simulation.run_for(400ms);
+  elect_merger(2);
+  simulation.run_for(1s);
+  merger_hosts[0]->resume();
+  expect_complete_stream(425ms);
+  EXPECT_THAT(accepted_addresses, ElementsAre(addresses[0]));
+}
+
+TEST_F(IngestFailoverTest, CrashedIngestIsLeftAtOnceWithoutCoordinator) {
+  start_publisher(addresses);
+  state.is_coordinator_reachable = false;
+  crash_ingest(0);
+  expect_complete_stream(30ms);
+}
+
+TEST_F(IngestFailoverTest, PausedIngestIsLeftByAHedge) {
+  start_publisher(addresses);
+  ingest_hosts[0]->pause();
+  simulation.run_for(1s);
+  ingest_hosts[0]->resume();
+  expect_complete_stream(120ms);
+}
+
+TEST_F(IngestFailoverTest, PausedPublisherKeepsItsIngest) {
+  start_publisher(addresses);
+  client_host.pause();
+  simulation.run_for(2s);
+  client_host.resume();
+  expect_complete_stream(2100ms);
+  EXPECT_THAT(accepted_addresses, ElementsAre(addresses[0]));
+}
+
+TEST_F(IngestFailoverTest, IsolatedIngestRedirects) {
+  start_publisher({addresses[0]});
+  for (const auto* merger : merger_hosts) simulation.get_network().partition(*ingest_hosts[0], *merger);
+  expect_complete_stream(120ms);
+}
+
+TEST_F(IngestFailoverTest, IngestThatCannotSendRedirects) {
+  start_publisher({addresses[0]});
+  for (const auto* merger : merger_hosts) simulation.get_network().block(*ingest_hosts[0], *merger);
+  expect_complete_stream(700ms);
+}
+
+// The links stay up, but no WatchLeader arrives, so there is no stream to probe.
+TEST_F(IngestFailoverTest, IngestThatCannotSendRedirectsANewConnection) {
+  start_publisher({addresses[0]});
+  for (const auto* merger : merger_hosts) simulation.get_network().block(*ingest_hosts[0], *merger);
+  publisher->reconnect_after(100ms);
+  expect_complete_stream(700ms);
+}
+
+TEST_F(IngestFailoverTest, IngestThatCannotSendReleasesThePublisherWithoutKnowingAnotherIngest) {
+  start_publisher(addresses);
+  state.nodes[directories[1].get_self_id()].state = NodeState::down;
+  for (const auto* merger : merger_hosts) simulation.get_network().block(*ingest_hosts[0], *merger);
+  expect_complete_stream(700ms);
+}
+
+// A real leader also sends a CloseStream for each publisher that has already moved.
+TEST_F(IngestFailoverTest, UnsolicitedMessagesDoNotHideThatTheIngestCannotSend) {
+  start_publisher(addresses);
+  const PeriodicTimer notice_timer(*merger_hosts[0], 400ms, [this] { mergers[0]->announce_leadership(); });
+  for (const auto* merger : merger_hosts) simulation.get_network().block(*ingest_hosts[0], *merger);
+  expect_complete_stream(700ms);
+}
+
+TEST_F(IngestFailoverTest, RedirectedPublisherReturnsToARecentlyFailedIngest) {
+  start_publisher(addresses);
+  ingest_hosts[0]->pause();
+  simulation.run_for(1s);
+  ingest_hosts[0]->resume();
+  simulation.run_for(1s);
+  for (const auto* merger : merger_hosts) simulation.get_network().block(*ingest_hosts[1], *merger);
+  expect_complete_stream(700ms);
+  EXPECT_THAT(accepted_addresses, ElementsAre(addresses[0], addresses[1], addresses[0]));
+}
+
+TEST_F(IngestFailoverTest, IngestCutOffFromLeaderAloneRedirects) {
+  start_publisher({addresses[0]});
+  simulation.get_network().partition(*ingest_hosts[0], *merger_hosts[0]);
+  expect_complete_stream(1s);
+}
+
+TEST_F(IngestFailoverTest, StalledDiskDoesNotMoveThePublisher) {
+  start_publisher(addresses);
+  state.is_withholding_acks = true;
+  simulation.run_for(4s);
+  state.is_withholding_acks = false;
+  expect_complete_stream(4100ms);
+  EXPECT_THAT(accepted_addresses, ElementsAre(addresses[0]));
+}
+
+TEST_F(IngestFailoverTest, DrainRedirects) {
+  start_publisher({addresses[0]});
+  bool is_drained = false;
+  ingests[0]->drain([&] { is_drained = true; });
+  expect_complete_stream(30ms);
+  EXPECT_TRUE(is_drained);
+  EXPECT_EQ(accepted_addresses, addresses);
+}
+
+TEST_F(IngestFailoverTest, OutageOfAllMergersOnlyDelays) {
+  start_publisher(addresses);
+  state.can_place_channel = false;
+  for (size_t index = 0; index < merger_count; ++index) {
+    crash_merger(index);
+    state.nodes[get_merger_id(index)].state = NodeState::down;
+  }
+  state.leader = NodeId::none;
+  simulation.run_for(8s);
+  for (size_t index = 0; index < merger_count; ++index) {
+    mergers[index] = std::make_unique<FakeMerger>(*merger_hosts[index], state, get_merger_id(index));
+  }
+  simulation.run_for(500ms);
+  state.can_place_channel = true;
+  simulation.run_for(500ms);
+  elect_merger(1);
+  expect_complete_stream(10s);
+}
+
+TEST_F(IngestFailoverTest, QuorumLossWithoutCoordinatorOnlyDelays) {
+  start_publisher(addresses);
+  state.is_coordinator_reachable = false;
+  lose_quorum();
+  simulation.run_for(8s);
+  state.last_lost_channel = ChannelId::none;
+  elect_merger(1);
+  expect_complete_stream(8100ms);
+}
+
+TEST_F(IngestFailoverTest, QuorumLossMovesToNewIncarnation) {
+  start_publisher(addresses);
+  lose_quorum();
+  simulation.run_for(4900ms);
+  EXPECT_EQ(state.channels.size(), 1);
+  expect_new_incarnation();
+  EXPECT_LE(max_outcome_gap, 5200ms);
+}
+
+TEST_F(IngestFailoverTest, LaggingQuorumOnlyDelaysIfNoNewIncarnationCanBePlaced) {
+  start_publisher(addresses);
+  state.can_place_channel = false;
+  state.is_withholding_acks = state.is_leader_uncommitted = true;
+  crash_merger(0);
+  state.nodes[get_merger_id(0)].state = NodeState::down;
+  elect_merger(1);
+  simulation.run_for(8s);
+  state.is_withholding_acks = state.is_leader_uncommitted = false;
+  elect_merger(1);
+  expect_complete_stream(9s);
+}
+
+// Its offset 0 could precede the timeline of an earlier session.
+TEST_F(IngestFailoverTest, SessionWithoutAcknowledgementContinuesAsANewSession) {
+  state.is_withholding_acks = true;
+  start_publisher(addresses);
+  ASSERT_THAT(accepted_addresses, ElementsAre(addresses[0]));
+  ASSERT_TRUE(outcomes.empty());
+  lose_quorum();
+  simulation.run_for(1s);
+  state.is_withholding_acks = false;
+  simulation.run_for(5s);
+  finish_stream();
+
+  ASSERT_EQ(state.channels.size(), 2);
+  EXPECT_NE(state.logs[ChannelId{2}].session_id, state.logs[ChannelId{1}].session_id);
+  EXPECT_FALSE(outcomes[UnitOutcome::acknowledged].empty());
+  EXPECT_EQ(outcomes[UnitOutcome::acknowledged].size() + outcomes[UnitOutcome::unknown].size(),
+            published.size());
+  std::set<std::pair<Source, uint64_t>> logged_keys;
+  for (const auto& [channel, log] : state.logs) {
+    for (const Unit& unit : log.units)
+      EXPECT_TRUE(logged_keys.emplace(unit.source, unit.sequence).second) << "sequence=" << unit.sequence;
+  }
+}
+
+TEST_F(IngestFailoverTest, IngestCrashDuringQuorumLossResendsNothingToNewIncarnation) {
+  start_publisher(addresses);
+  lose_quorum();
+  simulation.run_for(4990ms);
+  crash_ingest(0);
+  simulation.run_for(5s);
+  expect_new_incarnation();
+}
+
+TEST_F(IngestFailoverTest, LiveChannelWaitsForCapacityOfNewIncarnation) {
+  start_publisher(addresses);
+  state.admission_refusal = Error{.code = ErrorCode::capacity_exhausted, .retry_after = 500ms};
+  lose_quorum();
+  simulation.run_for(7s);
+  state.admission_refusal.reset();
+  expect_new_incarnation();
+}
+
+TEST_F(IngestFailoverTest, AdmissionRefusalIsFinalForNewChannel) {
+  state.admission_refusal = Error{.code = ErrorCode::capacity_exhausted, .message = "video processors"};
+  start_publisher(addresses);
+  ASSERT_TRUE(final_error);
+  EXPECT_EQ(final_error->message, "video processors");
+}
+
+TEST_F(IngestFailoverTest, TakeoverWithoutCoordinatorReplacesPublisher) {
+  start_publisher(addresses);
+  state.is_coordinator_reachable = false;
+  std::vector<std::pair<UnitOutcome, std::optional<RejectReason>>> successor_outcomes;
+  Publisher successor(
+      client_host, {.addresses = {addresses[1]}, .channel = make_request()},
+      {.on_outcome = [&](const Unit&, UnitOutcome outcome, std::optional<RejectReason> reason) {
+        successor_outcomes.emplace_back(outcome, reason);
+      }});
+  // The fake merger rejects an empty payload as late.
+  for (const uint64_t index : {0, 1, 2}) {
+    ASSERT_TRUE(successor.publish(make_unit(Source::audio, index, index == 1 ? 0 : 10)));
+  }
+  simulation.run_for(1s);
+  ASSERT_TRUE(final_error);
+  EXPECT_EQ(final_error->code, ErrorCode::replaced);
+  EXPECT_THAT(successor_outcomes, ElementsAre(std::pair(UnitOutcome::acknowledged, std::nullopt),
+                                              std::pair(UnitOutcome::rejected, RejectReason::late),
+                                              std::pair(UnitOutcome::acknowledged, std::nullopt)));
+}
+
+TEST_F(IngestFailoverTest, RandomResetsAndElectionsLoseNothing) {
+  start_publisher(addresses);
+  Random& random = simulation.get_random();
+  for (int step = 0; step < 300; ++step) {
+    const uint64_t choice = random.generate();
+    if (choice % 3 == 0) {
+      elect_merger(choice / 3 % merger_count);
+    } else {
+      simulation.get_network().reset_connections(*ingest_hosts[choice / 3 % ingest_count],
+                                                 choice % 3 == 1 ? &client_host : nullptr);
+    }
+    simulation.run_for(Duration(random.generate() % 600'000));
+  }
+  expect_complete_stream(3s);
+}
+
+}  // namespace
+}  // namespace tracksplit

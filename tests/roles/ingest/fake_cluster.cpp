@@ -1,0 +1,180 @@
+#include "roles/ingest/fake_cluster.h"
+
+#include "base/core/checksum.h"
+
+namespace tracksplit {
+
+const ChannelEntry* FakeDirectory::find_channel_by_name(const std::string& name) const {
+  const ChannelEntry* latest = nullptr;
+  for (const auto& [id, entry] : state_.channels) {
+    if (entry.name == name) latest = &entry;
+  }
+  return latest;
+}
+
+void FakeDirectory::open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
+                                 OpenHandler on_open) {
+  runtime_.post([this, request, lost_incarnation, on_open = std::move(on_open)] {
+    if (!state_.is_coordinator_reachable) return on_open(Error{.code = ErrorCode::unavailable});
+    if (state_.admission_refusal) return on_open(*state_.admission_refusal);
+    const auto is_up = [this](NodeId node) { return state_.nodes[node].state == NodeState::up; };
+    if (std::ranges::any_of(lost_incarnation.unreachable_mergers, is_up) ||
+        lost_incarnation.is_only_stalled || !state_.can_place_channel)
+      return on_open(Error{.code = ErrorCode::unavailable});
+    if (const ChannelEntry* latest = find_channel_by_name(request.name);
+        latest != nullptr && latest->id == lost_incarnation.id)
+      state_.channels[latest->id].is_interrupted = true;
+    const ChannelId id{state_.channels.size() + 1};
+    state_.channels[id] = {.id = id,
+                           .name = request.name,
+                           .state = ChannelState::live,
+                           .replicas = state_.placement,
+                           .config = ChannelConfig{.request = request}};
+    on_open(id);
+  });
+}
+
+FakeMerger::FakeMerger(SimulatedRuntime& host, FakeClusterState& state, NodeId id)
+    : state_(state),
+      id_(id),
+      links_(host, {id, Role::merger},
+             {.on_frame =
+                  [this](Link& link, const Frame& frame) {
+                    dispatch_frame<WatchLeader, OpenInput, InputUnit, EndInput, LagProbe>(
+                        frame, [&](const auto& message) { handle(link, message); });
+                  },
+              .on_up = [](Link&) {},
+              .on_down = [](Link&, LinkLoss) {}}) {
+  state.nodes[id] = {.id = id, .role = Role::merger, .peer_address = links_.listen(host.get_name() + ":1")};
+}
+
+void FakeMerger::announce_leadership() {
+  for (const auto& [link_id, channel] : watches_) {
+    Link* link = links_.find(link_id);
+    if (link != nullptr && is_leading(channel)) link->send(LeaderNotice{channel, state_.term, id_});
+  }
+}
+
+void FakeMerger::announce_lag(bool is_lagging) {
+  is_lagging_ = is_lagging;
+  for (const auto& [link_id, channel] : watches_) {
+    if (Link* link = links_.find(link_id)) link->send(MergerLag{.is_lagging = is_lagging});
+  }
+}
+
+void FakeMerger::process_units(size_t unit_count) {
+  for (; !queue_.empty(); queue_.pop_front()) {
+    if (Link* link = links_.find(queue_.front())) {
+      link->send(MergerLag{.is_lagging = is_lagging_, .is_reply = true});
+    } else if (unit_count-- == 0) {
+      return;
+    }
+  }
+}
+
+void FakeMerger::handle(Link& link, const LagProbe& /*message*/) { queue_.push_back(link.get_id()); }
+
+void FakeMerger::handle(Link& link, const WatchLeader& message) {
+  watches_.emplace_back(link.get_id(), message.channel);
+  if (is_leading(message.channel)) link.send(LeaderNotice{message.channel, state_.term, id_});
+}
+
+void FakeMerger::handle(Link& link, const OpenInput& message) {
+  const PublisherSession& session = message.session;
+  sessions_[{link.get_id(), message.stream.serial}] = session;
+  FakeLog& log = state_.logs[message.stream.channel];
+  if (is_leading(message.stream.channel) && log.session_id != session.id &&
+      session.resumed_incarnation == ChannelId::none) {
+    log.session_id = session.id;
+    log.progress = {.next_sequence = session.first_sequence};
+    log.attempt = 0;
+  }
+  if (log.session_id == session.id) log.attempt = std::max(log.attempt, session.attempt);
+  if (find_log(link, message.stream) != nullptr && !state_.is_leader_uncommitted) {
+    link.send(InputProgress{message.stream, log.progress});
+  }
+}
+
+void FakeMerger::handle(Link& link, const InputUnit& message) {
+  if (is_lagging_) queue_.push_back(LinkId::none);
+  FakeLog* log = find_log(link, message.stream);
+  const Unit& unit = message.unit;
+  if (log == nullptr || unit.sequence < log->progress.next_sequence[unit.source]) return;
+  ASSERT_EQ(unit.sequence, log->progress.next_sequence[unit.source]++);
+  if (unit.payload.empty()) {
+    log->progress.rejected.push_back({unit.source, RejectReason::late, unit.sequence, unit.sequence + 1});
+  } else {
+    log->units.push_back(unit);
+  }
+  if (!state_.is_withholding_acks) link.send(InputProgress{message.stream, log->progress});
+}
+
+void FakeMerger::handle(Link& link, const EndInput& message) {
+  FakeLog* log = find_log(link, message.stream);
+  if (log == nullptr) return;
+  log->progress.is_ended = true;
+  link.send(InputProgress{message.stream, log->progress});
+}
+
+FakeLog* FakeMerger::find_log(Link& link, const StreamKey& stream) {
+  FakeLog& log = state_.logs[stream.channel];
+  const bool is_leader = is_leading(stream.channel);
+  const PublisherSession& session = sessions_.at({link.get_id(), stream.serial});
+  if (is_leader && session.id == log.session_id && session.attempt == log.attempt) return &log;
+  link.send(CloseStream{stream, {.code = is_leader ? ErrorCode::replaced : ErrorCode::unavailable}});
+  return nullptr;
+}
+
+FakeClusterTest::FakeClusterTest() {
+  const auto check_token = [](std::string_view channel, std::string_view token) {
+    return channel == "protected" && token != "secret" ? TokenVerdict{"wrong token"}
+                                                       : TokenVerdict{.grant = {.is_unrestricted = true}};
+  };
+  for (size_t index = 0; index < merger_count; ++index) {
+    merger_hosts.push_back(&simulation.add_host("merger" + std::to_string(index)));
+    mergers.push_back(std::make_unique<FakeMerger>(*merger_hosts.back(), state, get_merger_id(index)));
+    state.placement.push_back(get_merger_id(index));
+  }
+  state.leader = get_merger_id(0);
+  for (size_t index = 0; index < ingest_count; ++index) {
+    const std::string name = "ingest" + std::to_string(index);
+    SimulatedRuntime& host = *ingest_hosts.emplace_back(&simulation.add_host(name));
+    ingests.push_back(
+        std::make_unique<Ingest>(host, directories.emplace_back(host, state, NodeId{100 + index}),
+                                 IngestOptions{.node = {.name = name, .check_token = check_token},
+                                               .max_connection_count = max_connection_count}));
+    addresses.push_back(ingests.back()->get_client_address());
+  }
+}
+
+ChannelRequest FakeClusterTest::make_request(std::string name) {
+  return {.name = std::move(name), .rates = {.video = {20ms, 100}, .audio = {20ms, 64}}};
+}
+
+Unit FakeClusterTest::make_unit(Source source, uint64_t sequence, size_t size) {
+  Unit unit{.source = source,
+            .sequence = sequence,
+            .timestamp = SourceTime(20ms * sequence),
+            .duration_us = 20'000,
+            .payload = Bytes::copy_from(std::string(size, static_cast<char>(sequence)))};
+  unit.checksum = compute_checksum(unit.payload);
+  return unit;
+}
+
+void FakeClusterTest::elect_merger(size_t index) {
+  ++state.term;
+  state.leader = get_merger_id(index);
+  mergers[index]->announce_leadership();
+}
+
+void FakeClusterTest::crash_merger(size_t index) {
+  merger_hosts[index]->crash();
+  mergers[index].reset();
+}
+
+void FakeClusterTest::crash_ingest(size_t index) {
+  ingest_hosts[index]->crash();
+  ingests[index].reset();
+}
+
+}  // namespace tracksplit

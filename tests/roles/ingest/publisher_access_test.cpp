@@ -1,0 +1,121 @@
+#include "roles/ingest/publisher_access.h"
+
+#include <gmock/gmock.h>
+
+#include "app/config/config.h"
+#include "roles/ingest/fake_cluster.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::HasSubstr;
+using RequestEdit = void (*)(ChannelRequest&);
+
+/// The first pipeline, and so the default without tokens, does not blur.
+constexpr std::string_view config_text = R"(
+[[pipelines]]
+name = "studio"
+format = "h264_aac"
+audio_output = "audio"
+caption_output = ""
+stages = [{name = "video", source = "video", kind = "logo", cpu_us = 1, max_latency_ms = 1},
+          {name = "audio", kind = "denoise", cpu_us = 1, max_latency_ms = 1}]
+)";
+
+class PublisherAccessTest : public FakeClusterTest {
+ protected:
+  /// Returns the refusal, or the empty string.
+  std::string authorize_request(const std::optional<TokenVerdict>& verdict = TokenVerdict{}) {
+    return access.authorize_request(request, verdict).value_or(Error{}).message;
+  }
+  std::string check_settings(const ChannelConfig& live_config) const {
+    return access.check_settings(request.channel, live_config).value_or(Error{}).message;
+  }
+  ChannelConfig expand_channel() const {
+    return expand_request(request.channel, config.policy.pipelines, 60s);
+  }
+  void reset_request() {
+    request = {.channel = make_request()};
+    request.channel.format = MediaFormat::h264_aac;
+    request.channel.pipeline = "@640x360";
+  }
+  void SetUp() override { reset_request(); }
+
+  const Config config = read_config(ConfigTable::parse_text(config_text, "test"));
+  PublisherAccess access{directories[0], config.ingest.publish_policy};
+  PublishRequest request;
+};
+
+TEST_F(PublisherAccessTest, OrdinaryTokenGetsThePipelineWithBlur) {
+  ASSERT_EQ(authorize_request(), "");
+  EXPECT_EQ(request.channel.pipeline, "media@640x360");
+  EXPECT_EQ(expand_channel().tracks[video_track].stage.kind, "face_blur");
+  EXPECT_EQ(authorize_request(), "") << "the request may repeat the defaults";
+}
+
+TEST_F(PublisherAccessTest, OrdinaryTokenChoosesNothing) {
+  const std::pair<RequestEdit, const char*> cases[] = {
+      {[](ChannelRequest& channel) { channel.format = MediaFormat::synthetic; }, "only H.264"},
+      {[](ChannelRequest& channel) { channel.pipeline = "synthetic"; }, "pipeline=synthetic"},
+      {[](ChannelRequest& channel) { channel.pipeline = "studio@640x360"; }, "pipeline=studio"},
+      {[](ChannelRequest& channel) { channel.pipeline = "a?token=secret"; }, "pipeline=(invalid)"},
+      {[](ChannelRequest& channel) { channel.languages = {"it"}; }, "languages=it"},
+      {[](ChannelRequest& channel) { channel.playout_delay = 30s; }, "playout_delay_ms=30000"},
+      {[](ChannelRequest& channel) { channel.rates.video.kbps = 8001; }, "max_video_kbps=8000"},
+      {[](ChannelRequest& channel) { channel.rates.audio.kbps = 513; }, "max_audio_kbps=512"},
+      {[](ChannelRequest& channel) { channel.rates.audio.unit_interval = 2ms; }, "unit_interval_us=2000"}};
+  for (const auto& [edit, expected] : cases) {
+    reset_request();
+    edit(request.channel);
+    EXPECT_THAT(authorize_request(), HasSubstr(expected));
+    EXPECT_EQ(authorize_request({{.grant = {.is_unrestricted = true}}}), "");
+  }
+}
+
+TEST_F(PublisherAccessTest, GrantSetsTheChannelsSettings) {
+  request.channel.rates.video.kbps = 20'000;
+  ASSERT_EQ(authorize_request({{.grant = {{"studio", {"it"}, 2s}, {.video = 20'000}}}}), "");
+  const ChannelConfig channel = expand_channel();
+  EXPECT_EQ(channel.tracks[video_track].stage.kind, "logo");
+  EXPECT_EQ(channel.outputs.at(0).language, "it");
+  EXPECT_EQ(channel.request.playout_delay, 2s);
+
+  reset_request();
+  ASSERT_EQ(authorize_request(), "");
+  EXPECT_THAT(check_settings(channel), HasSubstr("pipeline=media cannot be applied"));
+}
+
+TEST_F(PublisherAccessTest, OrdinaryTokenGetsTheSettingsOfAnOperatorsChannel) {
+  state.channels[ChannelId{1}] = {
+      .id = ChannelId{1},
+      .name = "news",
+      .state = ChannelState::live,
+      .config = ChannelConfig{
+          .defaults = {"studio", {"it"}, 7s}, .is_created_by_operator = true, .operator_kbps = {9000}}};
+  request.channel.rates.video.kbps = 9000;
+  ASSERT_EQ(authorize_request(), "");
+  EXPECT_EQ(request.channel.pipeline, "studio@640x360");
+  EXPECT_EQ(request.channel.playout_delay, 7s);
+}
+
+TEST_F(PublisherAccessTest, ReconnectWithOtherSettingsIsRefused) {
+  const std::pair<RequestEdit, const char*> cases[] = {
+      {[](ChannelRequest& channel) { channel.pipeline = "media"; }, "pipeline=media"},
+      {[](ChannelRequest& channel) { channel.languages = {"it"}; }, "languages=it"},
+      {[](ChannelRequest& channel) { channel.playout_delay = 1s; }, "playout_delay_ms=1000"}};
+  const ChannelConfig default_channel = expand_channel();
+  for (const auto& [edit, expected] : cases) {
+    edit(request.channel);
+    EXPECT_THAT(check_settings(default_channel), HasSubstr(expected));
+    const ChannelConfig edited_channel = expand_channel();
+    EXPECT_EQ(check_settings(edited_channel), "");
+    reset_request();
+    EXPECT_THAT(check_settings(edited_channel), HasSubstr(expected));
+  }
+  request.channel.pipeline = "studio@320x180";
+  request.channel.languages = {"ja", "es", "fr", "de"};
+  EXPECT_EQ(check_settings(default_channel), "");
+}
+
+}  // namespace
+}  // namespace tracksplit

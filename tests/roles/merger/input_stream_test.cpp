@@ -1,0 +1,178 @@
+#include "roles/merger/input_stream.h"
+
+#include <gtest/gtest.h>
+
+#include "channel/merge/channel_log_builder.h"
+#include "simulation/simulation.h"
+
+namespace tracksplit {
+namespace {
+
+class InputStreamTest : public testing::Test {
+ protected:
+  void tick_for(Duration duration) {
+    const PeriodicTimer timer(host, 100ms, [this] { input.tick(); });
+    simulation.run_for(duration);
+  }
+
+  Simulation simulation;
+  SimulatedRuntime& host = simulation.add_host("merger");
+  Link link;
+  ChannelLogBuilder log;
+  InputStream input{host, ChannelId{2}, log.state, [this](Record record) { log.append(std::move(record)); }};
+};
+
+TEST_F(InputStreamTest, IncarnationWithoutAUnitEndsSoonAfterItsPublisherLeaves) {
+  input.handle(link, OpenInput{.session = {.id = 1}});
+  tick_for(20s);
+  input.close_all(link);
+  tick_for(4s);
+  EXPECT_FALSE(log.state.get_input().is_ended);
+  tick_for(2s);
+  EXPECT_TRUE(log.state.get_input().is_ended);
+}
+
+TEST_F(InputStreamTest, IncarnationWithAUnitWaitsAMinuteForItsPublisher) {
+  log.add_unit(Source::audio, 0s, 20ms);
+  tick_for(59s);
+  EXPECT_FALSE(log.state.get_input().is_ended);
+  tick_for(2s);
+  EXPECT_TRUE(log.state.get_input().is_ended);
+}
+
+TEST_F(InputStreamTest, PublisherWithoutUnitsLosesItsChannelAfterFiveMinutes) {
+  input.handle(link, OpenInput{.session = {.id = 1}});
+  tick_for(299s);
+  EXPECT_FALSE(log.state.get_input().is_ended);
+  tick_for(2s);
+  EXPECT_TRUE(log.state.get_input().is_ended);
+}
+
+TEST_F(InputStreamTest, LastUnitsOfASilentPublisherAreOutput) {
+  input.handle(link, OpenInput{.session = {.id = 1}});
+  log.add_unit(Source::video, 0s, 33ms, true);
+  log.add_unit(Source::video, 33ms, 33ms);
+  log.add_unit(Source::audio, 0s, 20ms);
+  log.process_all();
+  tick_for(59s);
+  EXPECT_EQ(log.get_bundles(0).size(), 1);
+  tick_for(2s);
+  EXPECT_EQ(log.get_bundles(0).size(), 2);
+  EXPECT_FALSE(log.state.get_input().is_ended);
+  const size_t record_count = log.records.size();
+  tick_for(2s);
+  EXPECT_EQ(log.records.size(), record_count);
+}
+
+TEST(InputStreamRateTest, SourceWithALowRateIsNotSilentBetweenItsUnits) {
+  Simulation simulation;
+  Link link;
+  ChannelConfig config = ChannelLogBuilder::make_config();
+  config.request.rates.video.unit_interval = 2s;
+  ChannelLogBuilder log(config);
+  InputStream input(simulation.add_host("merger"), ChannelId{2}, log.state,
+                    [&log](Record record) { log.append(std::move(record)); });
+  input.handle(link, OpenInput{.session = {.id = 1}});
+  const auto send_unit = [&](Source source, uint64_t sequence, Duration timestamp) {
+    input.handle(link, InputUnit{.unit = {.source = source,
+                                          .flags = unit_flags::keyframe,
+                                          .sequence = sequence,
+                                          .timestamp = SourceTime(timestamp)}});
+    input.admit_units();
+  };
+  // Audio runs 300 ms ahead of video.
+  for (uint64_t packet = 0; packet < 300; ++packet) {
+    send_unit(Source::audio, packet, 20ms * packet);
+    if (packet % 100 == 15) send_unit(Source::video, packet / 100, 2s * (packet / 100));
+    simulation.run_for(20ms);
+  }
+  EXPECT_EQ(log.state.get_input().sources.video.next_sequence, 3);
+  EXPECT_TRUE(log.state.get_input().rejected.empty());
+}
+
+/// An incarnation that continues a lost one, opened by the publisher of that one.
+class ContinuationTest : public InputStreamTest {
+ protected:
+  ContinuationTest() {
+    input.follow_entry({.id = ChannelId{2}, .timeline_start = ChannelId{1}});
+    input.handle(link,
+                 OpenInput{.session = {.id = 1, .first_sequence = {90, 150}}, .has_timestamp_offset = true});
+  }
+};
+
+TEST_F(ContinuationTest, RestartedEncoderEndsItWhileItHasNoUnit) {
+  ASSERT_EQ(log.state.get_input().session_id, 1);
+  input.handle(link, OpenInput{.session = {.id = 2}});
+  EXPECT_EQ(log.state.get_input().session_id, 1);
+  EXPECT_TRUE(log.state.get_input().is_ended);
+}
+
+TEST_F(ContinuationTest, RestartedEncoderTakesItOverOnceItHasAUnit) {
+  log.add_unit(Source::video, 3s, 40ms, true);
+  input.handle(link, OpenInput{.session = {.id = 2}});
+  EXPECT_EQ(log.state.get_input().session_id, 2);
+  EXPECT_FALSE(log.state.get_input().is_ended);
+}
+
+/// Session 1 has published to the lost incarnation, up to the delta frame with sequence 89.
+class SuccessorTest : public InputStreamTest {
+ protected:
+  SuccessorTest() {
+    input.follow_entry({.id = ChannelId{2},
+                        .timeline_start = ChannelId{1},
+                        .timeline_floor = SourceTime(1h),
+                        .session_id = 1,
+                        .timestamp_offset = 5s});
+  }
+
+  static Unit make_frame(uint64_t sequence, uint8_t flags = 0) {
+    return {.flags = flags,
+            .sequence = sequence,
+            .timestamp = SourceTime(40ms * sequence),
+            .duration_us = 40'000};
+  }
+  void send_first_frame(uint64_t session_id, uint8_t flags) {
+    input.handle(link, OpenInput{.session = {.id = session_id, .first_sequence = {90, 0}},
+                                 .has_timestamp_offset = true});
+    input.handle(link, InputUnit{.unit = make_frame(90, flags)});
+    input.admit_units();
+  }
+  std::optional<SourceTime> get_last_timestamp() const {
+    return log.state.get_input().sources.video.last_timestamp;
+  }
+};
+
+TEST_F(SuccessorTest, DeltaFrameWaitsForItsReferencesWhichAreNeverDecided) {
+  send_first_frame(1, 0);
+  EXPECT_FALSE(get_last_timestamp());
+  input.handle(link, ReferenceFrame{.session_id = 1, .unit = make_frame(88, unit_flags::keyframe)});
+  input.handle(link, ReferenceFrame{.session_id = 1, .unit = make_frame(89)});
+  input.admit_units();
+  EXPECT_EQ(get_last_timestamp(), SourceTime(8600ms));
+  EXPECT_EQ(log.state.get_buffers().get_watermark(video_track), 2);
+  EXPECT_EQ(log.state.get_outputs().slowest_positions.video, 2);
+}
+
+TEST_F(SuccessorTest, DeltaFrameIsRejectedIfAReferenceNeverArrives) {
+  input.handle(link, ReferenceFrame{.session_id = 1, .unit = make_frame(88, unit_flags::keyframe)});
+  send_first_frame(1, 0);
+  tick_for(400ms);
+  input.admit_units();
+  EXPECT_EQ(log.state.get_input().rejected,
+            (std::vector<RejectedRange>{{Source::video, RejectReason::missing_keyframe, 90, 91}}));
+}
+
+TEST_F(SuccessorTest, ReferencesOfAnotherSessionAreNotUsed) {
+  input.handle(link, ReferenceFrame{.session_id = 1, .unit = make_frame(89, unit_flags::keyframe)});
+  input.follow_entry({.id = ChannelId{2}, .timeline_start = ChannelId{1}, .session_id = 7});
+  send_first_frame(7, 0);
+  EXPECT_FALSE(get_last_timestamp());
+}
+
+TEST_F(SuccessorTest, SessionThatWasTakenOverStartsAtTheFloor) {
+  send_first_frame(7, unit_flags::keyframe);
+  EXPECT_EQ(get_last_timestamp(), SourceTime(1h));
+}
+
+}  // namespace
+}  // namespace tracksplit
