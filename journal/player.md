@@ -1,7 +1,7 @@
 # The player's buffer, rate and transport
 
 **Problem.** With hls.js the picture was 1.4 s behind, and a page depended on one edge. The targets were 500 ms, no freeze
-above 150 ms through a failure, and under 1% frozen at 1% loss. docs/player.md has the current figures. The others here are
+above 150 ms through a failure, and under 1% frozen at 1% loss. docs/integrating/player.md has the current figures. The others here are
 single runs on a busy machine, unless they say otherwise.
 
 ## Where the time goes

@@ -1,6 +1,6 @@
 # From 18 to 600 machines
 
-**Question.** What breaks on the way to 600 nodes, 2,000 channels and 3 million viewers? [Scaling](../docs/scaling.md) has
+**Question.** What breaks on the way to 600 nodes, 2,000 channels and 3 million viewers? [Scaling](../docs/operating/scaling.md) has
 the method and the current figures. There were two series of runs.
 
 ## First series

@@ -1,6 +1,6 @@
 #pragma once
 
-// What docs/browser-protocol.md adds to the client protocol.
+// What docs/integrating/browser-protocol.md adds to the client protocol.
 
 #include "protocol/client_messages.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The public protocol of publishers and viewers, specified in docs/protocol.md.
+// The public protocol of publishers and viewers, specified in docs/integrating/protocol.md.
 
 #include "base/core/bundle.h"
 #include "protocol/frame.h"

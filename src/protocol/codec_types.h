@@ -1,7 +1,7 @@
 #pragma once
 
 // The kinds of values that the codec distinguishes, and the two ways in which a released type may grow.
-// docs/formats.md has the layout and the rules.
+// docs/internals/formats.md has the layout and the rules.
 
 #include <bit>
 #include <boost/mp11/algorithm.hpp>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The three formats evolve separately; docs/formats.md says when each version changes.
+// The three formats evolve separately; docs/internals/formats.md says when each version changes.
 
 #include <cstdint>
 

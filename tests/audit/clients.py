@@ -1,4 +1,4 @@
-"""A publisher and a viewer that follow docs/protocol.md and record every message except heartbeats."""
+"""Clients that follow docs/integrating/protocol.md and record every message except heartbeats."""
 
 import asyncio
 import random

@@ -1,4 +1,4 @@
-"""ffmpeg as an RTMP or SRT encoder, and an HLS client that follows docs/hls.md."""
+"""ffmpeg as an RTMP or SRT encoder, and an HLS client that follows docs/integrating/hls.md."""
 
 import asyncio
 import http.client

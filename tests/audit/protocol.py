@@ -1,4 +1,4 @@
-"""The client protocol, implemented from docs/protocol.md alone."""
+"""The client protocol, implemented from docs/integrating/protocol.md alone."""
 
 import struct
 from dataclasses import dataclass

@@ -1,5 +1,5 @@
 // Released layouts never change: a field may only be added after `base_field_count`, and a log record only at
-// the end. docs/formats.md has the rules.
+// the end. docs/internals/formats.md has the rules.
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

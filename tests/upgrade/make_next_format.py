@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Turn a copy of the source tree into a later release, by every change that docs/formats.md allows.
+"""Turn a copy of the source tree into a later release, by every change that docs/internals/formats.md allows.
 
 Each peer message, directory entry and log record gains a field, every link carries a new message, and every
 checkpoint is followed by a new record.
@@ -44,7 +44,8 @@ def extend_struct(match: re.Match[str]) -> str:
 def main() -> None:
     source = Path(sys.argv[1]) / "src"
     protocol = source / "protocol"
-    for path in [*protocol.glob("*.h"), source / "base/core/channel_config.h", source / "channel/merge/merge_state.h"]:
+    for path in [*protocol.glob("*.h"), source / "base/core/channel_config.h",
+                 source / "channel/merge/merge_state.h"]:
         if path.name not in ("client_messages.h", "frame.h"):
             path.write_text(STRUCT_PATTERN.sub(extend_struct, path.read_text()))
     replace_pattern(source / "base/core/identifiers.h", r"namespace tracksplit \{",

@@ -14,8 +14,8 @@ struct RunRecord;
 inline double to_milliseconds(Duration duration) { return duration / 1.0ms; }
 inline double to_seconds(Duration duration) { return duration / 1.0s; }
 
-/// Returns the report of docs/benchmarking.md. Its `passed` is the verdict, which disregards the scenario's
-/// limits unless `applies_expectations`.
+/// Returns the report of docs/operating/benchmarking.md. Its `passed` is the verdict, which disregards the
+/// scenario's limits unless `applies_expectations`.
 nlohmann::ordered_json make_report(const RunPlan& plan, const RunRecord& record, bool applies_expectations);
 
 /// Prints the violations, failures and limits of `report`, and its headline figures as the last line.

@@ -1,7 +1,7 @@
 #pragma once
 
-// A benchmark scenario as specified in docs/benchmarking.md. Times count from the moment that the cluster is
-// ready; tools/bench calls that clock "scenario time" and represents it as a Duration.
+// A benchmark scenario as specified in docs/operating/benchmarking.md. Times count from the moment that the
+// cluster is ready; tools/bench calls that clock "scenario time" and represents it as a Duration.
 
 #include <optional>
 #include <string>

@@ -4,7 +4,7 @@
 
 namespace tracksplit {
 
-/// A Viewer on this runtime speaks docs/browser-protocol.md to edges' HTTP ports.
+/// A Viewer on this runtime speaks docs/integrating/browser-protocol.md to edges' HTTP ports.
 class BrowserRuntime final : public Runtime {
  public:
   explicit BrowserRuntime(Runtime& runtime) : runtime_(runtime) {}

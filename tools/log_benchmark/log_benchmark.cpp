@@ -1,5 +1,5 @@
 // Measures one write-ahead log under the traffic of a merger: commit latency, CPU time, restart time and the
-// speed of reading a replica back. See docs/storage.md.
+// speed of reading a replica back. See docs/internals/storage.md.
 
 #include <fmt/format.h>
 

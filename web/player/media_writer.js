@@ -1,4 +1,4 @@
-// Writes the bundles of one timeline into a MediaSource, as "Playing" in docs/browser-protocol.md specifies.
+// Writes the bundles of one timeline into a MediaSource, as "Playing" in docs/integrating/browser-protocol.md specifies.
 
 import { UnitFlag } from './messages.js';
 import { TrackBuffer } from './track_buffer.js';

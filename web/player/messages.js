@@ -1,4 +1,4 @@
-// Decodes the messages of docs/browser-protocol.md. Times become media time in seconds.
+// Decodes the messages of docs/integrating/browser-protocol.md. Times become media time in seconds.
 
 export const ErrorCode = Object.freeze({
   invalidRequest: 7, unauthorized: 8, unknownChannel: 11, unknownLanguage: 12, channelEnded: 14, cursorExpired: 16,

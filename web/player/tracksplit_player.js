@@ -1,4 +1,4 @@
-// Plays a channel in a <video> element. docs/player.md describes the interface.
+// Plays a channel in a <video> element. docs/integrating/player.md describes the interface.
 
 import { FrameSource } from './frame_source.js';
 import { HlsSource } from './hls_source.js';

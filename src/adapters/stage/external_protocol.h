@@ -1,7 +1,8 @@
 #pragma once
 
-// The protocol between a processor and a stage program, which docs/stages.md describes. The program reads one
-// line of JSON and then units from its standard input, and answers each unit in order on its standard output.
+// The protocol between a processor and a stage program, which docs/integrating/custom-stages.md describes.
+// The program reads one line of JSON and then units from its standard input, and answers each unit in order
+// on its standard output.
 
 #include <cstdint>
 #include <string_view>

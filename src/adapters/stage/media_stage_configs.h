@@ -1,7 +1,7 @@
 #pragma once
 
-// The stages of the default pipeline for MediaFormat::h264_aac. docs/stages.md gives the measured costs from
-// which the reservations here come.
+// The stages of the default pipeline for MediaFormat::h264_aac. docs/integrating/stages.md gives the measured
+// costs from which the reservations here come.
 
 #include "base/core/channel_config.h"
 

@@ -6,7 +6,8 @@
 namespace tracksplit {
 
 /// A program that serves every lease of one stage kind on a processor, so that its model is loaded once, and
-/// before the first lease. It is restarted whenever it fails. docs/stages.md describes the protocol.
+/// before the first lease. It is restarted whenever it fails. docs/integrating/custom-stages.md describes the
+/// protocol.
 class StageServer {
  public:
   enum class State : uint8_t { loading, ready, stopped };

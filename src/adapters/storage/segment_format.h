@@ -1,7 +1,7 @@
 #pragma once
 
-// The stored format, described in docs/storage.md. Any change to it, or to the encoding of the types in
-// protocol/log_records.h, needs a new format_version.
+// The stored format, described in docs/internals/storage.md. Any change to it, or to the encoding of the
+// types in protocol/log_records.h, needs a new format_version.
 
 #include <filesystem>
 #include <optional>

@@ -27,7 +27,7 @@ struct WriteAheadLogStatistics {
   uint64_t disk_size = 0;
 };
 
-/// The logs of all replicas of a node in one sequence of segment files; see docs/storage.md.
+/// The logs of all replicas of a node in one sequence of segment files; see docs/internals/storage.md.
 class WriteAheadLog : public LogStore {
  public:
   /// Blocks while it recovers the directory. Throws std::invalid_argument for bad options,

@@ -149,7 +149,8 @@ CLI::App& add_scenario_command(CLI::App& app, const std::string& name, const std
                                const std::shared_ptr<BenchFlags>& flags,
                                void (*run)(const BenchFlags&, const bench::RunPlan&)) {
   CLI::App& command = *app.add_subcommand(name, description);
-  command.add_option("scenario", flags->scenario_path, "Scenario file (docs/benchmarking.md)")->required();
+  command.add_option("scenario", flags->scenario_path, "Scenario file (docs/operating/benchmarking.md)")
+      ->required();
   command.add_option("--seed", flags->seed, "Replaces the scenario's seed")->check(CLI::NonNegativeNumber);
   command.callback([flags, run] {
     try {
@@ -172,12 +173,12 @@ void add_report_options(CLI::App& command, BenchFlags& flags) {
 
 void add_node_config_option(CLI::App& command, BenchFlags& flags) {
   command.add_option("--node-config", flags.node_config_path,
-                     "Further node settings (docs/configuration.md)");
+                     "Further node settings (docs/operating/configuration.md)");
 }
 
 void add_credentials_option(CLI::App& command, BenchFlags& flags) {
   command.add_option("--credentials", flags.credentials_directory,
-                     "Uses TLS on every connection, and publish tokens (docs/security.md)");
+                     "Uses TLS on every connection, and publish tokens (docs/operating/security.md)");
 }
 
 void add_timeline_option(CLI::App& command, BenchFlags& flags) {

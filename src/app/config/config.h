@@ -23,8 +23,8 @@ struct SecurityConfig {
   bool requires_sandbox = true;
 };
 
-/// The cluster configuration; docs/configuration.md describes its keys. All nodes can share one file, and
-/// each validates all of it. What differs between nodes of a role is on the command line.
+/// The cluster configuration; docs/operating/configuration.md describes its keys. All nodes can share one
+/// file, and each validates all of it. What differs between nodes of a role is on the command line.
 struct Config {
   ClusterPolicy policy;
   EdgeOptions edge;

@@ -42,7 +42,7 @@ struct ClusterOptions {
   /// Holds the data directories and logs; a cluster restarts from it. Empty selects a temporary directory
   /// that is deleted with the cluster.
   std::filesystem::path directory;
-  /// The TOML configuration of all nodes (docs/configuration.md).
+  /// The TOML configuration of all nodes (docs/operating/configuration.md).
   std::string config_text;
   std::map<Role, int> node_counts{{Role::coordinator, 3},     {Role::ingest, 2},          {Role::merger, 4},
                                   {Role::video_processor, 4}, {Role::audio_processor, 4}, {Role::edge, 2}};

@@ -17,8 +17,8 @@ struct TokenKey {
 };
 
 /// Issues and checks the tokens of one scope: JWTs, and on input also "<expiry>.<signature>".
-/// docs/security.md specifies both, so that other systems can issue them. Nothing is stored for a token.
-/// Thread-safe.
+/// docs/operating/security.md specifies both, so that other systems can issue them. Nothing is stored for a
+/// token. Thread-safe.
 class TokenSigner {
  public:
   using Time = std::chrono::sys_seconds;

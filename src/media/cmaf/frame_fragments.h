@@ -1,6 +1,7 @@
 #pragma once
 
-// One fragment per unit, as docs/browser-protocol.md specifies. Each result depends on the arguments alone.
+// One fragment per unit, as docs/integrating/browser-protocol.md specifies. Each result depends on the
+// arguments alone.
 
 #include "media/cmaf/samples.h"
 #include "protocol/browser_messages.h"

@@ -10,12 +10,13 @@ namespace tracksplit {
 struct ViewerHandlers {
   /// A viewer that needs no token, and expects a FeedDescription.
   std::function<void(std::unique_ptr<Connection>)> on_internal_viewer;
-  /// An open WebSocket (docs/browser-protocol.md).
+  /// An open WebSocket (docs/integrating/browser-protocol.md).
   std::function<void(std::unique_ptr<Connection>, WatchRequest)> on_browser;
 };
 
-/// An edge's HTTP port: low-latency HLS, the player page and WebSocket handshakes. docs/hls.md lists the
-/// URLs. It accepts, answers and packages on threads of its own, so none of that delays the edge's loop.
+/// An edge's HTTP port: low-latency HLS, the player page and WebSocket handshakes. docs/integrating/hls.md
+/// lists the URLs. It accepts, answers and packages on threads of its own, so none of that delays the edge's
+/// loop.
 class HlsServer {
  public:
   /// `edge_loop` must not run after the server's destruction. Throws if the address cannot be bound or the

@@ -91,7 +91,7 @@ int main(int argument_count, char** arguments) {
   if (argument_count < 2 || arguments[1][0] == '-') {
     fputs(
         "Usage: tracksplit-analyser COMMAND [ARGUMENT...]\nRuns a model as a video stage; see "
-        "docs/stages.md.\n",
+        "docs/integrating/custom-stages.md.\n",
         stderr);
     return EXIT_FAILURE;
   }

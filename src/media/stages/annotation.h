@@ -1,6 +1,7 @@
 #pragma once
 
-// The annotations that the bundled analysers write and the bundled renderer reads; see docs/stages.md.
+// The annotations that the bundled analysers write and the bundled renderer reads; see
+// docs/integrating/custom-stages.md.
 
 #include <nlohmann/json.hpp>
 #include <opencv2/core.hpp>

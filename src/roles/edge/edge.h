@@ -5,7 +5,7 @@
 
 namespace tracksplit {
 
-/// Serves viewers from one subscription per channel. docs/edge.md describes its behaviour.
+/// Serves viewers from one subscription per channel. docs/internals/edge.md describes its behaviour.
 class Edge final : public Service {
  public:
   /// Throws std::system_error if an address cannot be bound.

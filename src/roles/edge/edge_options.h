@@ -17,7 +17,7 @@ inline constexpr Duration viewer_heartbeat_interval = max_edge_silence - viewer_
 /// A viewer's connection is given no further bundle while this much is queued.
 inline constexpr size_t max_viewer_queue_size = 256 * 1024;
 
-/// docs/edge.md explains how these act together.
+/// docs/internals/edge.md explains how these act together.
 struct EdgeOptions {
   NodeOptions node;
   /// "host:port" for viewers; port 0 picks a free one.

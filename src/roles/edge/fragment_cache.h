@@ -9,8 +9,8 @@ namespace tracksplit {
 /// The format of the last audio header that a stream of messages has carried, if that is known.
 using AnnouncedFormat = std::optional<AacFormat>;
 
-/// The bundles of a BundleCache as messages of docs/browser-protocol.md. Each is converted when the first
-/// browser needs it, and its video once for all outputs.
+/// The bundles of a BundleCache as messages of docs/integrating/browser-protocol.md. Each is converted when
+/// the first browser needs it, and its video once for all outputs.
 class FragmentCache {
  public:
   FragmentCache(const BundleCache& bundles, MediaFormat format) : bundles_(bundles), format_(format) {}

@@ -12,7 +12,7 @@ struct PublishPolicy {
   PerSource<uint32_t> max_kbps{.video = 8000, .audio = 512};
 };
 
-/// What one publisher connection may do. docs/security.md has the rules.
+/// What one publisher connection may do. docs/operating/security.md has the rules.
 class PublisherAccess {
  public:
   PublisherAccess(const Directory& directory, const PublishPolicy& policy)

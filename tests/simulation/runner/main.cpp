@@ -1,4 +1,4 @@
-// Runs a range of simulation seeds in parallel, or replays one with logs. See docs/simulation.md.
+// Runs a range of simulation seeds in parallel, or replays one with logs. See tests/simulation/README.md.
 
 #include <fmt/ranges.h>
 #include <spdlog/sinks/stdout_sinks.h>

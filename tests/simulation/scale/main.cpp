@@ -1,5 +1,5 @@
 // Measures the control plane and the viewers' gaps of a large simulated cluster under churn. See
-// docs/simulation.md.
+// tests/simulation/README.md.
 
 #include <spdlog/spdlog.h>
 
