@@ -36,12 +36,16 @@ struct NodeOptions {
   }
 };
 
+struct StatusDocument;
+
 /// A running role. It serves from construction to destruction.
 class Service {
  public:
   virtual ~Service() = default;
   /// Moves this node's work elsewhere, then calls `on_drained` once.
   virtual void drain(std::function<void()> on_drained) = 0;
+  /// Returns the status without the details of any channel.
+  virtual StatusDocument get_status() const = 0;
 };
 
 }  // namespace tracksplit

@@ -1,34 +1,28 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
-
+#include "adapters/status/status_document.h"
 #include "base/http/http_server.h"
-#include "base/net/status_query.h"
 #include "base/net/tls.h"
 
 namespace tracksplit {
 
-/// Returns a node's status in the Prometheus text format: each of `counters` as tracksplit_<name>_total, and
-/// each of `gauges` as tracksplit_<name>. A trailing "_count" is dropped or made plural, and microseconds
-/// become seconds.
-std::string format_metrics(const nlohmann::json& status);
+/// Returns `status` in the Prometheus text format: each counter as tracksplit_<key>_total, each gauge as
+/// tracksplit_<key>, and each histogram as tracksplit_<key>_seconds. A trailing "_count" becomes a plural,
+/// and durations become seconds.
+std::string format_metrics(const StatusDocument& status);
 
-/// Serves /metrics, /healthz and /readyz from the status that the node gives on its own peer port.
+/// Serves /metrics, /healthz and /readyz on the role's own event loop, so that an answer proves that it runs.
 class MetricsServer {
  public:
   /// Uses HTTPS if `tls` is given. Throws std::system_error if `listen_address` cannot be bound.
-  MetricsServer(EventLoop& loop, const std::string& listen_address, std::string peer_address,
-                const std::optional<TlsFiles>& tls);
-
-  std::string get_address() const { return server_.get_address(); }
+  MetricsServer(EventLoop& loop, const std::string& listen_address, const std::optional<TlsFiles>& tls,
+                std::function<StatusDocument()> get_status);
 
  private:
-  void handle_request(HttpServer::RequestId id, const HttpRequest& request);
+  HttpResponse make_response(const HttpRequest& request) const;
 
-  EventLoop& loop_;
-  std::string peer_address_;
+  std::function<StatusDocument()> get_status_;
   HttpServer server_;
-  std::map<HttpServer::RequestId, std::unique_ptr<StatusQuery>> queries_;
 };
 
 }  // namespace tracksplit

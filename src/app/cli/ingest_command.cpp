@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "adapters/status/status_document.h"
 #include "app/cli/commands.h"
 #include "app/cli/node_runner.h"
 #include "app/cli/node_security.h"
@@ -111,6 +112,7 @@ class IngestNode final : public Service {
     if (gateway_) gateway_->drain();
     ingest_.drain(std::move(on_drained));
   }
+  StatusDocument get_status() const override { return ingest_.get_status(); }
 
  private:
   IngestOptions add_problem_lookup(IngestOptions options) {

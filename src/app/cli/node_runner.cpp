@@ -184,9 +184,8 @@ void NodeRunner::run(Service& service) {
   loop.on_signal(SIGTERM, [&] { is_draining ? loop.stop() : impl_->start_drain(); });
   std::optional<MetricsServer> metrics;
   if (const NodeFlags& flags = impl_->flags; !flags.metrics_listen_address.empty()) {
-    metrics.emplace(loop, flags.metrics_listen_address,
-                    impl_->directory ? impl_->directory->get_self().peer_address : flags.node.listen_address,
-                    get_tls_files());
+    metrics.emplace(loop, flags.metrics_listen_address, get_tls_files(),
+                    [&] { return service.get_status(); });
   }
   const JoinDiagnosis join_diagnosis(loop, impl_->directory ? &*impl_->directory : nullptr,
                                      impl_->flags.coordinators);

@@ -1,1 +1,1 @@
-add_component(coordinator tracksplit_directory tracksplit_stage nlohmann_json::nlohmann_json)
+add_component(coordinator tracksplit_directory tracksplit_stage tracksplit_status)

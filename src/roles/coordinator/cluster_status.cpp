@@ -9,8 +9,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::array role_names{"coordinator",     "ingest",          "merger",
-                                "video_processor", "audio_processor", "edge"};
 constexpr std::array node_state_names{"up", "draining", "down", "lost"};
 constexpr std::array channel_state_names{"starting", "live", "stopping", "ended"};
 
@@ -29,7 +27,7 @@ json describe_node(const ClusterState& state, const NodeEntry& node) {
   const NodeStatus& status = state.get_status(node.id);
   json description{{"name", node.name},
                    {"node_id", fmt::format("{:016x}", to_integer(node.id))},
-                   {"role", role_names.at(to_integer(node.role))},
+                   {"role", get_role_name(node.role)},
                    {"state", node_state_names.at(to_integer(node.state))},
                    {"is_connected", status.is_connected},
                    {"zone", node.zone},
@@ -62,7 +60,7 @@ json describe_channel(const ClusterState& state, const ChannelEntry& channel) {
           {"placement_version", channel.placement_version}};
 }
 
-void add_pool_status(json& status, const ClusterState& state, Source pool) {
+void add_pool_status(StatusDocument& status, const ClusterState& state, Source pool) {
   const ProcessorCapacity capacity = compute_pool_capacity(state, pool);
   const std::optional<int64_t> track_count = capacity.get_usable_track_count();
   const PoolUsage& usage = state.get_pool_usage(pool);
@@ -71,19 +69,20 @@ void add_pool_status(json& status, const ClusterState& state, Source pool) {
                          {"reserved_cores", static_cast<double>(usage.microcores) / 1e6},
                          {"usable_track_count", track_count ? json(*track_count) : json()},
                          {"reserved_track_count", usage.track_count}};
-  status["pools"][get_pool_name(pool)] = description;
+  status.details["pools"][get_pool_name(pool)] = description;
   for (const auto& [key, value] : description.items()) {
-    if (value.is_number()) status["gauges"][fmt::format("{}_pool_{}", get_pool_name(pool), key)] = value;
+    if (value.is_number()) status.gauges[fmt::format("{}_pool_{}", get_pool_name(pool), key)] = value;
   }
 }
 
 }  // namespace
 
-void add_cluster_status(json& status, const ClusterState& state, const std::string& channel_selector) {
+void add_cluster_status(StatusDocument& status, const ClusterState& state,
+                        const std::string& channel_selector) {
   for (const Source pool : all_sources) add_pool_status(status, state, pool);
 
   std::array<size_t, node_state_names.size()> node_counts{};
-  json& nodes = status["nodes"] = json::array();
+  json& nodes = status.details["nodes"] = json::array();
   for (const auto& [id, node] : state.get_view().get_nodes()) {
     ++node_counts.at(to_integer(node.state));
     nodes.push_back(describe_node(state, node));
@@ -105,20 +104,21 @@ void add_cluster_status(json& status, const ClusterState& state, const std::stri
       channels.push_back(describe_channel(state, channel));
     }
   }
-  if (!channel_selector.empty()) status["channels"] = std::move(channels);
+  if (!channel_selector.empty()) status.details["channels"] = std::move(channels);
   if (channel_selector == "*") {
-    status["stopped_channels"] = status["revoked_ids"] = json::array();
+    status.details["stopped_channels"] = status.details["revoked_ids"] = json::array();
     for (const AccessBlock& block : state.get_view().get_blocks())
-      status[block.kind == BlockKind::channel ? "stopped_channels" : "revoked_ids"].push_back(block.name);
+      status.details[block.kind == BlockKind::channel ? "stopped_channels" : "revoked_ids"].push_back(
+          block.name);
   }
 
-  json& events = status["events"] = json::array();
+  json& events = status.details["events"] = json::array();
   for (const ClusterEvent& event : state.get_events()) {
     events.push_back({{"age_ms", (state.now() - event.time) / 1ms}, {"text", event.text}});
   }
 
-  status["item_count"] = channel_counts.at(to_integer(ChannelState::live));
-  json& gauges = status["gauges"];
+  status.item_count = channel_counts.at(to_integer(ChannelState::live));
+  json& gauges = status.gauges;
   for (size_t index = 0; index < node_counts.size(); ++index) {
     gauges[fmt::format("{}_node_count", node_state_names.at(index))] = node_counts.at(index);
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "adapters/directory/control_link.h"
+#include "adapters/status/status_document.h"
 #include "roles/coordinator/active_coordinator.h"
 #include "roles/coordinator/cluster_status.h"
 #include "roles/coordinator/leader_election.h"
@@ -18,7 +19,8 @@ class Coordinator::Impl {
         links_(runtime, Hello{NodeId{generate_nonzero_random(runtime)}, Role::coordinator},
                {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
                 .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link.get_id(), loss); },
-                .on_status = [this](const StatusRequest& request) { return get_status(request); }},
+                .on_status =
+                    [this](const StatusRequest& request) { return format_status(get_status(request)); }},
                control_link_options),
         address_(options_.node.get_advertised_address(links_.listen(options_.node.listen_address))),
         election_(runtime, store, address_,
@@ -33,6 +35,39 @@ class Coordinator::Impl {
   void drain(std::function<void()> on_drained) { election_.resign(std::move(on_drained)); }
   const std::string& get_address() const { return address_; }
   bool is_leader() const { return active_ && active_->is_serving(); }
+
+  StatusDocument get_status(const StatusRequest& request) const {
+    const std::string leader_address = is_leader() ? address_ : election_.get_live_leader_address();
+    StatusDocument status{
+        .name = options_.node.name,
+        .role = Role::coordinator,
+        .node_id = options_.node_id,
+        .is_ready = election_.is_store_reachable() && !leader_address.empty(),
+        .counters = {{"election_count", counters_.election_count},
+                     {"commit_count", counters_.commit_count},
+                     {"restore_count", counters_.restore_count},
+                     {"rejected_registration_count", counters_.rejected_registration_count},
+                     {"admitted_channel_count", counters_.admitted_channel_count},
+                     {"refused_channel_count", counters_.refused_channel_count},
+                     {"shed_channel_count", counters_.shed_channel_count},
+                     {"withdrawn_start_count", counters_.withdrawn_start_count},
+                     {"superseded_channel_count", counters_.superseded_channel_count},
+                     {"replica_move_count", counters_.replica_move_count},
+                     {"leader_move_count", counters_.leader_move_count}},
+        .gauges = {{"active_coordinator", is_leader() ? 1 : 0},
+                   {"loop_utilization", runtime_.get_utilization()}},
+        .details = {
+            {"zone", options_.node.zone}, {"is_leader", is_leader()}, {"leader_address", leader_address}}};
+    if (options_.get_store_status)
+      status.details["store"] = nlohmann::json::parse(options_.get_store_status());
+    if (is_leader()) {
+      const ViewVersion version = active_->get_committed_view().get_version();
+      status.details["cluster_id"] = fmt::format("{:016x}", version.cluster_id);
+      status.gauges["directory_version"] = version.number;
+      add_cluster_status(status, active_->get_state(), request.channel);
+    }
+    return status;
+  }
 
  private:
   void activate(const std::vector<StoreWrite>& entries) {
@@ -87,41 +122,6 @@ class Coordinator::Impl {
     }
   }
 
-  std::string get_status(const StatusRequest& request) const {
-    const std::string leader_address = is_leader() ? address_ : election_.get_live_leader_address();
-    nlohmann::json status{
-        {"name", options_.node.name},
-        {"role", "coordinator"},
-        {"zone", options_.node.zone},
-        {"node_id", fmt::format("{:016x}", to_integer(options_.node_id))},
-        {"is_ready", election_.is_store_reachable() && !leader_address.empty()},
-        {"is_leader", is_leader()},
-        {"leader_address", leader_address},
-        {"item_count", 0},
-        {"counters",
-         {{"election_count", counters_.election_count},
-          {"commit_count", counters_.commit_count},
-          {"restore_count", counters_.restore_count},
-          {"rejected_registration_count", counters_.rejected_registration_count},
-          {"admitted_channel_count", counters_.admitted_channel_count},
-          {"refused_channel_count", counters_.refused_channel_count},
-          {"shed_channel_count", counters_.shed_channel_count},
-          {"withdrawn_start_count", counters_.withdrawn_start_count},
-          {"superseded_channel_count", counters_.superseded_channel_count},
-          {"replica_move_count", counters_.replica_move_count},
-          {"leader_move_count", counters_.leader_move_count}}},
-        {"gauges",
-         {{"active_coordinator", is_leader() ? 1 : 0}, {"loop_utilization", runtime_.get_utilization()}}}};
-    if (options_.get_store_status) status["store"] = nlohmann::json::parse(options_.get_store_status());
-    if (is_leader()) {
-      const ViewVersion version = active_->get_committed_view().get_version();
-      status["cluster_id"] = fmt::format("{:016x}", version.cluster_id);
-      status["gauges"]["directory_version"] = version.number;
-      add_cluster_status(status, active_->get_state(), request.channel);
-    }
-    return status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  }
-
   Runtime& runtime_;
   CoordinatorOptions options_;
   CoordinatorCounters counters_;
@@ -138,6 +138,8 @@ Coordinator::Coordinator(Runtime& runtime, MetadataStore& store, CoordinatorOpti
 Coordinator::~Coordinator() = default;
 
 void Coordinator::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+
+StatusDocument Coordinator::get_status() const { return impl_->get_status({}); }
 
 const std::string& Coordinator::get_address() const { return impl_->get_address(); }
 

@@ -28,6 +28,7 @@ class Coordinator final : public Service {
 
   /// Gives up the leader record, so that another coordinator takes over at once.
   void drain(std::function<void()> on_drained) override;
+  StatusDocument get_status() const override;
 
   /// The advertised "host:port" of the peer port.
   const std::string& get_address() const;

@@ -1,1 +1,1 @@
-add_component(edge tracksplit_cmaf tracksplit_directory tracksplit_http nlohmann_json::nlohmann_json)
+add_component(edge tracksplit_cmaf tracksplit_directory tracksplit_http tracksplit_status)

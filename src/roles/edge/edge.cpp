@@ -1,7 +1,6 @@
 #include "roles/edge/edge.h"
 
-#include <nlohmann/json.hpp>
-
+#include "adapters/status/status_document.h"
 #include "roles/edge/relay_server.h"
 #include "roles/edge/viewer_session.h"
 
@@ -86,38 +85,35 @@ class Edge::Impl {
 
   std::string get_client_address() const { return listener_->get_address(); }
 
-  std::string get_status() const {
+  StatusDocument get_status() const {
     const FeedPool::Statistics feeds = feeds_.get_statistics();
     const ViewerCounters& viewers = context_.counters;
     const bool is_registered = directory_.find_node(directory_.get_self_id()) != nullptr;
-    return nlohmann::json{
-        {"name", options_.node.name},
-        {"role", "edge"},
-        {"node_id", to_integer(directory_.get_self_id())},
-        {"is_ready", is_registered && !admission_.is_draining()},
-        {"item_count", admission_.get_viewer_count()},
-        {"client_address", options_.node.get_advertised_address(get_client_address())},
-        {"http_address", get_http_address()},
-        {"counters",
-         {{"admitted_viewer_count", viewers.admitted_viewer_count},
-          {"refused_viewer_count", viewers.refused_viewer_count},
-          {"slow_viewer_count", viewers.slow_viewer_count},
-          {"cut_off_viewer_count", viewers.cut_off_viewer_count},
-          {"switch_advice_count", viewers.switch_advice_count},
-          {"sent_bundle_count", viewers.sent_bundle_count + write_groups_.get_sent_bundle_count()},
-          {"group_write_count", write_groups_.get_write_count()},
-          {"subscription_count", feeds.subscription_count},
-          {"relay_failure_count", feeds.relay_failure_count}}},
-        {"gauges",
-         {{"connection_count", sessions_.size()},
-          {"live_feed_count", feeds.live_feed_count},
-          {"replay_feed_count", feeds.replay_feed_count},
-          {"relayed_feed_count", feeds.relayed_feed_count},
-          {"relay_subscriber_count", relay_.get_subscriber_count()},
-          {"cached_bytes", feeds.cached_byte_count},
-          {"write_interval_ms", write_groups_.get_write_interval() / 1ms},
-          {"utilization", runtime_.get_utilization()}}}}
-        .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    return {
+        .name = options_.node.name,
+        .role = Role::edge,
+        .node_id = directory_.get_self_id(),
+        .is_ready = is_registered && !admission_.is_draining(),
+        .item_count = admission_.get_viewer_count(),
+        .counters = {{"admitted_viewer_count", viewers.admitted_viewer_count},
+                     {"refused_viewer_count", viewers.refused_viewer_count},
+                     {"slow_viewer_count", viewers.slow_viewer_count},
+                     {"cut_off_viewer_count", viewers.cut_off_viewer_count},
+                     {"switch_advice_count", viewers.switch_advice_count},
+                     {"sent_bundle_count", viewers.sent_bundle_count + write_groups_.get_sent_bundle_count()},
+                     {"group_write_count", write_groups_.get_write_count()},
+                     {"subscription_count", feeds.subscription_count},
+                     {"relay_failure_count", feeds.relay_failure_count}},
+        .gauges = {{"connection_count", sessions_.size()},
+                   {"live_feed_count", feeds.live_feed_count},
+                   {"replay_feed_count", feeds.replay_feed_count},
+                   {"relayed_feed_count", feeds.relayed_feed_count},
+                   {"relay_subscriber_count", relay_.get_subscriber_count()},
+                   {"cached_bytes", feeds.cached_byte_count},
+                   {"write_interval_ms", write_groups_.get_write_interval() / 1ms},
+                   {"utilization", runtime_.get_utilization()}},
+        .details = {{"client_address", options_.node.get_advertised_address(get_client_address())},
+                    {"http_address", get_http_address()}}};
   }
 
  private:
@@ -137,7 +133,7 @@ class Edge::Impl {
                   if (link.is_dialed()) return feeds_.handle_link_down(link, loss);
                   if (loss == LinkLoss::closed) relay_.handle_link_close(link);
                 },
-            .on_status = [this](const StatusRequest&) { return get_status(); },
+            .on_status = [this](const StatusRequest&) { return format_status(get_status()); },
             .on_quiet_change =
                 [this](Link& link) {
                   if (link.is_dialed() && link.is_quiet()) feeds_.handle_link_quiet(link);
@@ -229,6 +225,6 @@ void Edge::accept_browser(std::unique_ptr<Connection> connection, WatchRequest r
 
 std::string Edge::get_client_address() const { return impl_->get_client_address(); }
 
-std::string Edge::get_status() const { return impl_->get_status(); }
+StatusDocument Edge::get_status() const { return impl_->get_status(); }
 
 }  // namespace tracksplit

@@ -20,7 +20,7 @@ class Edge final : public Service {
   void accept_browser(std::unique_ptr<Connection> connection, WatchRequest request);
   /// The bound address for viewers.
   std::string get_client_address() const;
-  std::string get_status() const;
+  StatusDocument get_status() const override;
 
  private:
   class Impl;

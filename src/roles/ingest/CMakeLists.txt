@@ -1,1 +1,1 @@
-add_component(ingest tracksplit_client tracksplit_directory absl::btree nlohmann_json::nlohmann_json)
+add_component(ingest tracksplit_client tracksplit_directory absl::btree tracksplit_status)

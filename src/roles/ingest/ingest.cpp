@@ -3,8 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
+#include "adapters/status/status_document.h"
 #include "roles/ingest/publisher_connection.h"
 
 namespace tracksplit {
@@ -22,13 +21,14 @@ class Ingest::Impl {
  public:
   Impl(Runtime& runtime, Directory& directory, IngestOptions options)
       : options_(std::move(options)),
-        links_(runtime, Hello{directory.get_self_id(), Role::ingest},
-               {.on_frame = [this](Link& link, const Frame& frame) { handle_link_frame(link, frame); },
-                .on_up = [this](Link& link) { leaders_.handle_link_up(link); },
-                .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
-                .on_status = [this](const StatusRequest& request) { return format_status(request.channel); },
-                .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
-               options_.links),
+        links_(
+            runtime, Hello{directory.get_self_id(), Role::ingest},
+            {.on_frame = [this](Link& link, const Frame& frame) { handle_link_frame(link, frame); },
+             .on_up = [this](Link& link) { leaders_.handle_link_up(link); },
+             .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
+             .on_status = [this](const StatusRequest& request) { return format_status(get_status(request)); },
+             .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
+            options_.links),
         leaders_(runtime, directory, links_,
                  {.on_leader =
                       [this](ChannelId channel, Link& link) {
@@ -68,6 +68,31 @@ class Ingest::Impl {
   }
 
   const std::string& get_client_address() const { return client_address_; }
+
+  StatusDocument get_status(const StatusRequest& request) const {
+    const IngestCounters& counters = context_.counters;
+    const NodeId id = context_.directory.get_self_id();
+    return {
+        .name = options_.node.name,
+        .role = Role::ingest,
+        .node_id = id,
+        .is_ready = context_.directory.find_node(id) != nullptr && !is_draining(),
+        .item_count = count_publishers(),
+        .counters = {{"connection_count", counters.connection_count},
+                     {"unit_count", counters.unit_count},
+                     {"payload_byte_count", counters.payload_byte_count},
+                     {"duplicate_unit_count", counters.duplicate_unit_count},
+                     {"stream_open_count", counters.stream_open_count},
+                     {"error_count", counters.error_count},
+                     {"switch_advice_count", counters.switch_advice_count},
+                     {"redirect_count", counters.redirect_count},
+                     {"lost_incarnation_count", counters.lost_incarnation_count}},
+        .gauges = {{"open_connection_count", publishers_.size()},
+                   {"utilization", context_.runtime.get_utilization()}},
+        .details = {{"client_address", client_address_},
+                    {"encoder_problem",
+                     options_.find_encoder_problem ? options_.find_encoder_problem(request.channel) : ""}}};
+  }
 
  private:
   void accept_connection(std::unique_ptr<Connection> connection) {
@@ -174,33 +199,6 @@ class Ingest::Impl {
       publishers_.at(item->second)->redirect("this ingest is overloaded", address);
   }
 
-  std::string format_status(const std::string& channel) const {
-    const IngestCounters& counters = context_.counters;
-    const NodeId id = context_.directory.get_self_id();
-    return nlohmann::json{
-        {"name", options_.node.name},
-        {"role", "ingest"},
-        {"node_id", to_integer(id)},
-        {"is_ready", context_.directory.find_node(id) != nullptr && !is_draining()},
-        {"item_count", count_publishers()},
-        {"client_address", client_address_},
-        {"encoder_problem", options_.find_encoder_problem ? options_.find_encoder_problem(channel) : ""},
-        {"counters",
-         {{"connection_count", counters.connection_count},
-          {"unit_count", counters.unit_count},
-          {"payload_byte_count", counters.payload_byte_count},
-          {"duplicate_unit_count", counters.duplicate_unit_count},
-          {"stream_open_count", counters.stream_open_count},
-          {"error_count", counters.error_count},
-          {"switch_advice_count", counters.switch_advice_count},
-          {"redirect_count", counters.redirect_count},
-          {"lost_incarnation_count", counters.lost_incarnation_count}}},
-        {"gauges",
-         {{"open_connection_count", publishers_.size()},
-          {"utilization", context_.runtime.get_utilization()}}}}
-        .dump();
-  }
-
   IngestOptions options_;
   LinkPool links_;
   LeaderTracker leaders_;
@@ -217,6 +215,8 @@ Ingest::Ingest(Runtime& runtime, Directory& directory, IngestOptions options)
 Ingest::~Ingest() = default;
 
 void Ingest::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+
+StatusDocument Ingest::get_status() const { return impl_->get_status({}); }
 const std::string& Ingest::get_client_address() const { return impl_->get_client_address(); }
 
 }  // namespace tracksplit

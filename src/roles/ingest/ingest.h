@@ -38,6 +38,7 @@ class Ingest final : public Service {
 
   /// Sends every publisher to another ingest.
   void drain(std::function<void()> on_drained) override;
+  StatusDocument get_status() const override;
 
   /// The advertised "host:port" for publishers.
   const std::string& get_client_address() const;

@@ -1,1 +1,1 @@
-add_component(merger tracksplit_replication tracksplit_lease nlohmann_json::nlohmann_json)
+add_component(merger tracksplit_replication tracksplit_lease tracksplit_status)

@@ -12,7 +12,7 @@ json get_node_name(const Directory& directory, NodeId node) {
   return entry == nullptr ? json() : json(entry->name);
 }
 
-const char* get_role_name(const Replica& replica) {
+const char* get_replica_state_name(const Replica& replica) {
   if (replica.is_recovering()) return "recovering";
   if (replica.get_role() == ReplicaRole::follower) return "follower";
   return replica.is_leader() ? "leader" : "candidate";
@@ -121,10 +121,10 @@ Duration compute_watermark_lag(const ChannelLeader& leader) {
 json describe_channel(const HostedChannel& channel, const Directory& directory, Instant now) {
   const Replica& replica = channel.get_replica();
   const ReplicaLog& log = replica.get_log();
-  json status{{"name", log.get_config().request.name}, {"incarnation", to_integer(channel.get_id())},
-              {"state", get_role_name(replica)},       {"term", replica.get_term()},
-              {"base_index", log.get_base_index()},    {"commit_index", replica.get_commit_index()},
-              {"last_index", log.get_last_index()},    {"voters", json::array()}};
+  json status{{"name", log.get_config().request.name},    {"incarnation", to_integer(channel.get_id())},
+              {"state", get_replica_state_name(replica)}, {"term", replica.get_term()},
+              {"base_index", log.get_base_index()},       {"commit_index", replica.get_commit_index()},
+              {"last_index", log.get_last_index()},       {"voters", json::array()}};
   for (const NodeId voter : log.get_membership().voters)
     status["voters"].push_back(get_node_name(directory, voter));
 

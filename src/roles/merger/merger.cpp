@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
 #include <set>
 
+#include "adapters/status/status_document.h"
 #include "channel/replication/quorum.h"
 #include "roles/merger/channel_status.h"
 #include "roles/merger/drain_policy.h"
@@ -27,14 +27,15 @@ class Merger::Impl {
         store_(store),
         name_(options.node.name),
         get_store_metrics_(options.get_store_metrics),
-        links_(runtime, {directory.get_self_id(), Role::merger},
-               {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
-                .on_up = [this](Link& link) { handle_link_up(link); },
-                .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
-                .on_status = [this](const StatusRequest& request) { return get_status(request); },
-                .on_quiet_change = [this](Link& link) { handle_quiet_change(link); },
-                .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
-               options.links),
+        links_(
+            runtime, {directory.get_self_id(), Role::merger},
+            {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
+             .on_up = [this](Link& link) { handle_link_up(link); },
+             .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
+             .on_status = [this](const StatusRequest& request) { return format_status(get_status(request)); },
+             .on_quiet_change = [this](Link& link) { handle_quiet_change(link); },
+             .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
+            options.links),
         peers_(runtime, links_, directory),
         video_pool_(runtime, links_, directory, Role::video_processor),
         audio_pool_(runtime, links_, directory, Role::audio_processor),
@@ -71,6 +72,60 @@ class Merger::Impl {
     drain_policy_.emplace(runtime_.now());
     on_drained_ = std::move(on_drained);
     directory_.announce_drain();
+  }
+
+  StatusDocument get_status(const StatusRequest& request) const {
+    const LeaseTotals& counters = lease_context_.counters;
+    nlohmann::json channels = nlohmann::json::array();
+    size_t recovering_count = 0;
+    size_t fallback_track_count = 0;
+    Duration max_lag{};
+    std::vector<const HostedChannel*> led_channels;
+    for (const auto& [id, slot] : channels_.get_slots()) {
+      const HostedChannel& channel = slot.channel;
+      if (channel.needs_repair()) ++recovering_count;
+      if (const ChannelLeader* leader = channel.get_leader()) {
+        max_lag = std::max(max_lag, compute_watermark_lag(*leader));
+        fallback_track_count += count_fallback_tracks(*leader);
+        led_channels.push_back(&channel);
+      }
+      if (request.channel == "*" ||
+          request.channel == channel.get_replica().get_log().get_config().request.name) {
+        channels.push_back(describe_channel(channel, directory_, runtime_.get_observed_time()));
+      }
+    }
+    if (request.channel == "!") {
+      channels = describe_disturbed_channels(led_channels, directory_, runtime_.get_observed_time());
+    }
+    StatusDocument status{.name = name_,
+                          .role = Role::merger,
+                          .node_id = directory_.get_self_id(),
+                          .is_ready = directory_.find_node(directory_.get_self_id()) != nullptr &&
+                                      !replica_context_.environment.is_draining,
+                          .item_count = count_led_channels(),
+                          .counters = {{"fenced_result_count", counters.fenced_result_count},
+                                       {"fallback_count", counters.fallback_count},
+                                       {"failover_count", counters.failover_count},
+                                       {"stall_count", counters.stall_count},
+                                       {"hedge_count", counters.hedge_count},
+                                       {"cancelled_hedge_count", counters.cancelled_hedge_count},
+                                       {"duplicate_failover_count", counters.duplicate_failover_count},
+                                       {"planned_move_count", counters.planned_move_count},
+                                       {"leadership_count", leadership_count_}},
+                          .gauges = {{"replica_count", channels_.get_slots().size()},
+                                     {"recovering_replica_count", recovering_count},
+                                     {"fallback_track_count", fallback_track_count},
+                                     {"max_watermark_lag_us", max_lag.count()},
+                                     {"is_store_congested", store_.is_congested() ? 1 : 0},
+                                     {"is_store_low_on_space", store_.is_low_on_space() ? 1 : 0},
+                                     {"loop_utilization", runtime_.get_utilization()}},
+                          .details = {{"channels", std::move(channels)}}};
+    if (get_store_metrics_) {
+      const StoreMetrics metrics = get_store_metrics_();
+      status.counters.update(metrics.counters);
+      status.gauges.update(metrics.gauges);
+    }
+    return status;
   }
 
  private:
@@ -265,62 +320,6 @@ class Merger::Impl {
             .disk = store_.measure_load()};
   }
 
-  std::string get_status(const StatusRequest& request) const {
-    const LeaseTotals& counters = lease_context_.counters;
-    nlohmann::json channels = nlohmann::json::array();
-    size_t recovering_count = 0;
-    size_t fallback_track_count = 0;
-    Duration max_lag{};
-    std::vector<const HostedChannel*> led_channels;
-    for (const auto& [id, slot] : channels_.get_slots()) {
-      const HostedChannel& channel = slot.channel;
-      if (channel.needs_repair()) ++recovering_count;
-      if (const ChannelLeader* leader = channel.get_leader()) {
-        max_lag = std::max(max_lag, compute_watermark_lag(*leader));
-        fallback_track_count += count_fallback_tracks(*leader);
-        led_channels.push_back(&channel);
-      }
-      if (request.channel == "*" ||
-          request.channel == channel.get_replica().get_log().get_config().request.name) {
-        channels.push_back(describe_channel(channel, directory_, runtime_.get_observed_time()));
-      }
-    }
-    if (request.channel == "!") {
-      channels = describe_disturbed_channels(led_channels, directory_, runtime_.get_observed_time());
-    }
-    nlohmann::json status{{"name", name_},
-                          {"role", "merger"},
-                          {"node_id", to_integer(directory_.get_self_id())},
-                          {"is_ready", directory_.find_node(directory_.get_self_id()) != nullptr &&
-                                           !replica_context_.environment.is_draining},
-                          {"item_count", count_led_channels()},
-                          {"counters",
-                           {{"fenced_result_count", counters.fenced_result_count},
-                            {"fallback_count", counters.fallback_count},
-                            {"failover_count", counters.failover_count},
-                            {"stall_count", counters.stall_count},
-                            {"hedge_count", counters.hedge_count},
-                            {"cancelled_hedge_count", counters.cancelled_hedge_count},
-                            {"duplicate_failover_count", counters.duplicate_failover_count},
-                            {"planned_move_count", counters.planned_move_count},
-                            {"leadership_count", leadership_count_}}},
-                          {"gauges",
-                           {{"replica_count", channels_.get_slots().size()},
-                            {"recovering_replica_count", recovering_count},
-                            {"fallback_track_count", fallback_track_count},
-                            {"max_watermark_lag_us", max_lag.count()},
-                            {"is_store_congested", store_.is_congested() ? 1 : 0},
-                            {"is_store_low_on_space", store_.is_low_on_space() ? 1 : 0},
-                            {"loop_utilization", runtime_.get_utilization()}}},
-                          {"channels", std::move(channels)}};
-    if (get_store_metrics_) {
-      const StoreMetrics metrics = get_store_metrics_();
-      status["counters"].update(metrics.counters);
-      status["gauges"].update(metrics.gauges);
-    }
-    return status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  }
-
   Runtime& runtime_;
   Directory& directory_;
   LogStore& store_;
@@ -350,5 +349,7 @@ Merger::Merger(Runtime& runtime, Directory& directory, LogStore& store, const Me
 Merger::~Merger() = default;
 
 void Merger::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+
+StatusDocument Merger::get_status() const { return impl_->get_status({}); }
 
 }  // namespace tracksplit

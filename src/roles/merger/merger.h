@@ -35,6 +35,7 @@ class Merger : public Service {
   ~Merger() override;
 
   void drain(std::function<void()> on_drained) override;
+  StatusDocument get_status() const override;
 
  private:
   class Impl;

@@ -3,9 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
-
 #include "adapters/stage/stage_server.h"
+#include "adapters/status/status_document.h"
 #include "protocol/shared_payloads.h"
 #include "roles/processor/lease_runner.h"
 #include "roles/processor/reservation_table.h"
@@ -31,10 +30,6 @@ struct LeaseKeyHash {
 
 Role get_role(Source pool) { return pool == Source::video ? Role::video_processor : Role::audio_processor; }
 
-const char* get_role_name(Source pool) {
-  return pool == Source::video ? "video_processor" : "audio_processor";
-}
-
 int64_t to_microseconds(std::chrono::nanoseconds time) {
   return std::chrono::duration_cast<Duration>(time).count();
 }
@@ -53,13 +48,14 @@ class Processor::Impl {
                      .launcher = options_.launcher,
                      .servers = start_servers()},
         program_meter_(runtime.now(), executor.get_core_count()),
-        links_(runtime, {.node = directory.get_self_id(), .role = get_role(options_.pool)},
-               {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
-                .on_up = [this](Link& link) { handle_link_up(link); },
-                .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
-                .on_status = [this](const StatusRequest& request) { return format_status(request); },
-                .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
-               options_.links),
+        links_(
+            runtime, {.node = directory.get_self_id(), .role = get_role(options_.pool)},
+            {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
+             .on_up = [this](Link& link) { handle_link_up(link); },
+             .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
+             .on_status = [this](const StatusRequest& request) { return format_status(get_status(request)); },
+             .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
+            options_.links),
         reservations_(capacity_microcores_, options_.max_track_count,
                       [this](const LeaseKey& key) { return is_orphan(key); }),
         resume_timer_(runtime.create_timer([this] { expire_detached_leases(); })),
@@ -89,6 +85,48 @@ class Processor::Impl {
     }
     report_load();
     drain_timer_->start_at(runtime_.now() + (leases_.empty() ? 0us : options_.drain_timeout));
+  }
+
+  StatusDocument get_status(const StatusRequest& request) {
+    size_t pending_unit_count = 0;
+    nlohmann::json leases = nlohmann::json::array();
+    for (const auto& [key, lease] : leases_) {
+      pending_unit_count += lease->get_pending_count();
+      if (request.channel != "*" && request.channel != lease->get_channel_name()) continue;
+      leases.push_back({{"channel", lease->get_channel_name()},
+                        {"incarnation", to_integer(key.channel)},
+                        {"track", lease->get_track_name()},
+                        {"epoch", {key.epoch.term, key.epoch.counter}},
+                        {"pending_count", lease->get_pending_count()}});
+    }
+    const ProcessorLoad load = reservations_.compute_load();
+    StatusDocument status{
+        .name = options_.node.name,
+        .role = get_role(options_.pool),
+        .node_id = directory_.get_self_id(),
+        .is_ready =
+            !is_draining_ && !is_loading() && directory_.find_node(directory_.get_self_id()) != nullptr,
+        .item_count = static_cast<uint64_t>(load.reserved.track_count),
+        .counters = {{"stage_cpu_us", to_microseconds(environment_.counters->cpu_time)},
+                     {"decode_cpu_us", to_microseconds(environment_.counters->decode_cpu_time)},
+                     {"result_count", lease_statistics_.result_count},
+                     {"decoded_unit_count", lease_statistics_.decoded_unit_count},
+                     {"accepted_offer_count", accepted_offer_count_},
+                     {"refused_offer_count", refused_offer_count_},
+                     {"resumed_lease_count", resumed_lease_count_},
+                     {"abandoned_lease_count", abandoned_lease_count_},
+                     {"stage_error_count", stage_error_count_}},
+        .gauges = {{"capacity_microcores", capacity_microcores_},
+                   {"reserved_microcores", load.reserved.microcores},
+                   {"duplicate_count", load.duplicates.track_count},
+                   {"standby_count", leases_.size() - (load.reserved + load.duplicates).track_count},
+                   {"pending_unit_count", pending_unit_count},
+                   {"merger_link_count", merger_links_.size()},
+                   {"loop_utilization", runtime_.get_utilization()},
+                   {"work_utilization", measure_work_utilization()}},
+        .details = {{"is_draining", is_draining_}}};
+    if (!request.channel.empty()) status.details["leases"] = std::move(leases);
+    return status;
   }
 
  private:
@@ -216,7 +254,8 @@ class Processor::Impl {
     remove_lease(offer.lease);
     if (is_draining_) return drain_reason;
     if (offer.track.source != options_.pool) {
-      return fmt::format("track {:?} does not run on a {}", offer.track.name, get_role_name(options_.pool));
+      return fmt::format("track {:?} does not run on a {}", offer.track.name,
+                         get_role_name(get_role(options_.pool)));
     }
     return reserve_capacity(
         {offer.lease, offer.reservation, offer.viewer_count, offer.track.cost_microcores});
@@ -365,49 +404,6 @@ class Processor::Impl {
     std::exchange(on_drained_, nullptr)();
   }
 
-  std::string format_status(const StatusRequest& request) {
-    size_t pending_unit_count = 0;
-    nlohmann::json leases = nlohmann::json::array();
-    for (const auto& [key, lease] : leases_) {
-      pending_unit_count += lease->get_pending_count();
-      if (request.channel != "*" && request.channel != lease->get_channel_name()) continue;
-      leases.push_back({{"channel", lease->get_channel_name()},
-                        {"incarnation", to_integer(key.channel)},
-                        {"track", lease->get_track_name()},
-                        {"epoch", {key.epoch.term, key.epoch.counter}},
-                        {"pending_count", lease->get_pending_count()}});
-    }
-    const ProcessorLoad load = reservations_.compute_load();
-    nlohmann::json status{{"name", options_.node.name},
-                          {"role", get_role_name(options_.pool)},
-                          {"node_id", to_integer(directory_.get_self_id())},
-                          {"is_ready", !is_draining_ && !is_loading() &&
-                                           directory_.find_node(directory_.get_self_id()) != nullptr},
-                          {"is_draining", is_draining_},
-                          {"item_count", load.reserved.track_count},
-                          {"counters",
-                           {{"stage_cpu_us", to_microseconds(environment_.counters->cpu_time)},
-                            {"decode_cpu_us", to_microseconds(environment_.counters->decode_cpu_time)},
-                            {"result_count", lease_statistics_.result_count},
-                            {"decoded_unit_count", lease_statistics_.decoded_unit_count},
-                            {"accepted_offer_count", accepted_offer_count_},
-                            {"refused_offer_count", refused_offer_count_},
-                            {"resumed_lease_count", resumed_lease_count_},
-                            {"abandoned_lease_count", abandoned_lease_count_},
-                            {"stage_error_count", stage_error_count_}}},
-                          {"gauges",
-                           {{"capacity_microcores", capacity_microcores_},
-                            {"reserved_microcores", load.reserved.microcores},
-                            {"duplicate_count", load.duplicates.track_count},
-                            {"standby_count", leases_.size() - (load.reserved + load.duplicates).track_count},
-                            {"pending_unit_count", pending_unit_count},
-                            {"merger_link_count", merger_links_.size()},
-                            {"loop_utilization", runtime_.get_utilization()},
-                            {"work_utilization", measure_work_utilization()}}}};
-    if (!request.channel.empty()) status["leases"] = std::move(leases);
-    return status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  }
-
   Runtime& runtime_;
   Directory& directory_;
   const ProcessorOptions options_;
@@ -444,5 +440,7 @@ Processor::Processor(Runtime& runtime, Directory& directory, WorkExecutor& execu
 Processor::~Processor() = default;
 
 void Processor::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+
+StatusDocument Processor::get_status() const { return impl_->get_status({}); }
 
 }  // namespace tracksplit

@@ -33,6 +33,7 @@ class Processor final : public Service {
   ~Processor() override;
 
   void drain(std::function<void()> on_drained) override;
+  StatusDocument get_status() const override;
 
  private:
   class Impl;

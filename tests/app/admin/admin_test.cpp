@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "adapters/etcd/child_process.h"
+#include "adapters/status/duration_histogram.h"
 #include "app/admin/merger_activity.h"
 #include "app/admin/metrics_server.h"
 #include "cluster/command.h"
@@ -288,15 +289,21 @@ TEST(MergerActivityTest, JoinsTheChannelsAndMovesOfAllMergers) {
 }
 
 TEST(MetricsFormatTest, UsesPrometheusNamesUnitsAndEscapes) {
+  DurationHistogram gaps;
+  gaps.add_sample(500ms);
+  gaps.add_sample(1500ms);
   const std::string text =
-      format_metrics({{"name", "a\"b"},
-                      {"role", "merger"},
-                      {"counters", {{"fenced_result_count", 3}, {"payload_byte_count", 7}}},
-                      {"gauges", {{"lag_us", 250'000}, {"label", "text"}}}});
+      format_metrics({.name = "a\"b",
+                      .role = Role::merger,
+                      .counters = {{"fenced_result_count", 3}, {"payload_byte_count", 7}},
+                      .gauges = {{"lag_us", 250'000}, {"label", "text"}},
+                      .histograms = {{"gap", gaps.collect_metric()}}});
   const std::string labels = R"({node="a\"b",role="merger"})";
   EXPECT_THAT(text, HasSubstr("counter\ntracksplit_fenced_results_total" + labels + " 3\n"));
   EXPECT_THAT(text, HasSubstr("tracksplit_payload_bytes_total" + labels + " 7\n"));
   EXPECT_THAT(text, HasSubstr("gauge\ntracksplit_lag_seconds" + labels + " 0.25\n"));
+  EXPECT_THAT(text, HasSubstr(R"(tracksplit_gap_seconds_bucket{node="a\"b",role="merger",le="0.5"} 1)"));
+  EXPECT_THAT(text, HasSubstr("tracksplit_gap_seconds_sum" + labels + " 2\n"));
   EXPECT_THAT(text, Not(HasSubstr("tracksplit_label")));
 }
 

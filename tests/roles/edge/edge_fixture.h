@@ -5,6 +5,7 @@
 #include <deque>
 #include <nlohmann/json.hpp>
 
+#include "adapters/status/status_document.h"
 #include "browser_client/browser_runtime.h"
 #include "client/viewer.h"
 #include "roles/edge/edge.h"
@@ -95,7 +96,7 @@ class EdgeFixture : public testing::Test {
     std::string address;
 
     uint64_t get_metric(const std::string& path) const {
-      return nlohmann::json::parse(edge->get_status()).at(nlohmann::json::json_pointer(path));
+      return nlohmann::json::parse(format_status(edge->get_status())).at(nlohmann::json::json_pointer(path));
     }
     void crash() {
       host->crash();

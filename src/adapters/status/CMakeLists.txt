@@ -1,0 +1,1 @@
+add_component(status tracksplit_protocol nlohmann_json::nlohmann_json PkgConfig::prometheus)
