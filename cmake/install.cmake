@@ -13,7 +13,7 @@ install(DIRECTORY deploy/examples deploy/monitoring deploy/nginx scenarios DESTI
 
 # The client library: find_package(tracksplit), then link tracksplit::client.
 # Programs may include the base layer's headers with or without "base/".
-foreach(directory IN ITEMS base/core base/net protocol client)
+foreach(directory IN ITEMS base/core base/wire base/net protocol client)
   cmake_path(GET directory FILENAME component)
   set_target_properties(tracksplit_${component} PROPERTIES EXPORT_NAME ${component})
   install(TARGETS tracksplit_${component} EXPORT tracksplit_targets

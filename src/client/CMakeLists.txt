@@ -1,1 +1,1 @@
-add_component(client tracksplit_net)
+add_component(client tracksplit_net tracksplit_protocol)

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "client/server_connection.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 

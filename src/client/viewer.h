@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/net/runtime.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 

@@ -5,7 +5,7 @@
 #include "adapters/stage/synthetic_payload.h"
 #include "base/core/checksum.h"
 #include "bench/channel_model.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit::bench {
 

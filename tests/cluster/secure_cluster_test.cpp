@@ -1,7 +1,7 @@
 #include <fstream>
 
+#include "adapters/links/status_query.h"
 #include "base/net/event_loop.h"
-#include "base/net/status_query.h"
 #include "base/security/credentials.h"
 #include "cluster/command.h"
 

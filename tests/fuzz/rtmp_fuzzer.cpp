@@ -1,6 +1,6 @@
 // The first byte selects how much of a valid session precedes the input, and the size of each read.
 
-#include "../media/gateway/rtmp_samples.h"
+#include "media/gateway/rtmp_samples.h"
 #include "media/gateway/rtmp_session.h"
 #include "media/gateway/stream_name.h"
 #include "media_checks.h"

@@ -1,10 +1,10 @@
 #include <gtest/gtest.h>
 
 #include "base/core/checksum.h"
-#include "protocol/directory_entries.h"
-#include "protocol/lease_messages.h"
-#include "protocol/log_records.h"
-#include "protocol/stream_messages.h"
+#include "protocol/peer/lease_messages.h"
+#include "protocol/peer/stream_messages.h"
+#include "protocol/stored/directory_entries.h"
+#include "protocol/stored/log_records.h"
 
 namespace tracksplit {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/codec.h"
+#include "base/wire/codec.h"
 
 namespace tracksplit {
 namespace {

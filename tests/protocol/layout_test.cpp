@@ -11,7 +11,7 @@
 #include "adapters/directory/directory_cache.h"
 #include "adapters/storage/segment_format.h"
 #include "channel/merge/merge_state.h"
-#include "protocol/directory_entries.h"
+#include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
 namespace {

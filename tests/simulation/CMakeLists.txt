@@ -1,7 +1,5 @@
-add_library(tracksplit_simulation STATIC simulated_log_store.cpp simulated_network.cpp simulated_runtime.cpp
-                                         simulation.cpp)
+add_component(simulation tracksplit_links)
 target_include_directories(tracksplit_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(tracksplit_simulation PUBLIC tracksplit_net)
 
 add_subdirectory(runtime)
 add_subdirectory(cluster)

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "adapters/storage/log_store.h"
 #include "base/net/runtime.h"
+#include "channel/replication/log_store.h"
 #include "simulation/random.h"
 #include "simulation/shared_bandwidth.h"
 

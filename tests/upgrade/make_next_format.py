@@ -44,23 +44,23 @@ def extend_struct(match: re.Match[str]) -> str:
 def main() -> None:
     source = Path(sys.argv[1]) / "src"
     protocol = source / "protocol"
-    for path in [*protocol.glob("*.h"), source / "base/core/channel_config.h",
+    for path in [*protocol.rglob("*.h"), source / "base/core/channel_config.h",
                  source / "channel/merge/merge_state.h"]:
-        if path.name not in ("client_messages.h", "frame.h"):
+        if path.name != "client_messages.h":
             path.write_text(STRUCT_PATTERN.sub(extend_struct, path.read_text()))
     replace_pattern(source / "base/core/identifiers.h", r"namespace tracksplit \{",
                     r"#include <atomic>\n\g<0>" + NEXT_FIELD)
-    for version in (" peer_protocol_version", " stored_format_version"):
-        replace_pattern(protocol / "versions.h", version + " = ", r"\g<0>1 + ")
-    replace_pattern(protocol / "log_records.h", r"(using Record = .*?)>;",
+    replace_pattern(source / "base/wire/frame_versions.h", " peer_protocol_version = ", r"\g<0>1 + ")
+    replace_pattern(protocol / "stored/format_version.h", " stored_format_version = ", r"\g<0>1 + ")
+    replace_pattern(protocol / "stored/log_records.h", r"(using Record = .*?)>;",
                     r"struct NextRecord { uint64_t value = 1; };\n\1, NextRecord>;")
     replace_pattern(source / "roles/merger/channel_leader.cpp", r"append\(state_.create_checkpoint\(\)\)",
                     r"\g<0>, append(NextRecord{})")
-    replace_pattern(protocol / "link_messages.h", r"namespace tracksplit \{",
+    replace_pattern(protocol / "peer/link_messages.h", r"namespace tracksplit \{",
                     r"\g<0>\nstruct NextMessage { static constexpr MessageType type = 199; };")
-    replace_pattern(source / "base/net/link_pool.cpp", r"link.send\(Echo\{.send_time",
+    replace_pattern(source / "adapters/links/link_pool.cpp", r"link.send\(Echo\{.send_time",
                     r"link.send(NextMessage{}); \g<0>")
-    replace_pattern(source / "base/net/link_pool.cpp", "frame.type == Heartbeat::type",
+    replace_pattern(source / "adapters/links/link_pool.cpp", "frame.type == Heartbeat::type",
                     r"\g<0> || frame.type == NextMessage::type")
 
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/log_records.h"
+#include "protocol/stored/log_records.h"
 
 namespace tracksplit::bench {
 

@@ -10,7 +10,7 @@
 
 #include "bench/channel_model.h"
 #include "bench/violations.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit::bench {
 

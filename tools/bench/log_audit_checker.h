@@ -8,7 +8,7 @@
 
 #include "bench/grant_history.h"
 #include "bench/violations.h"
-#include "protocol/log_records.h"
+#include "protocol/stored/log_records.h"
 
 namespace tracksplit::bench {
 

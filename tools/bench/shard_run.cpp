@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "adapters/links/status_query.h"
 #include "base/net/event_loop.h"
-#include "base/net/status_query.h"
 #include "bench/report.h"
 
 namespace tracksplit::bench {

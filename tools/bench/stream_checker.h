@@ -1,7 +1,7 @@
 #pragma once
 
 #include "bench/violations.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit::bench {
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/core/time.h"
-#include "protocol/link_messages.h"
+#include "protocol/peer/link_messages.h"
 
 namespace tracksplit {
 

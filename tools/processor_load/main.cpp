@@ -5,12 +5,12 @@
 
 #include <CLI/CLI.hpp>
 
+#include "adapters/links/link_pool.h"
 #include "adapters/stage/synthetic_payload.h"
 #include "adapters/stage/synthetic_work.h"
 #include "base/core/checksum.h"
 #include "base/net/event_loop.h"
-#include "base/net/link_pool.h"
-#include "protocol/lease_messages.h"
+#include "protocol/peer/lease_messages.h"
 #include "roles/processor/processor.h"
 #include "roles/processor/self_directory.h"
 #include "roles/processor/thread_pool.h"

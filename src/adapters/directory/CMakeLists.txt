@@ -1,1 +1,1 @@
-add_component(directory tracksplit_net)
+add_component(directory tracksplit_links)

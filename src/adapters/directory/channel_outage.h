@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/core/timing.h"
-#include "protocol/directory_entries.h"
+#include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/net/link_pool.h"
+#include "adapters/links/link_pool.h"
 
 namespace tracksplit {
 

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "base/core/token_verdict.h"
-#include "protocol/client_messages.h"
-#include "protocol/directory_entries.h"
+#include "protocol/client/client_messages.h"
+#include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/control_messages.h"
+#include "protocol/peer/control_messages.h"
 
 namespace tracksplit {
 

@@ -5,8 +5,8 @@
 
 #include "adapters/directory/channel_outage.h"
 #include "adapters/directory/directory.h"
-#include "base/net/link_pool.h"
-#include "protocol/stream_messages.h"
+#include "adapters/links/link_pool.h"
+#include "protocol/peer/stream_messages.h"
 
 namespace tracksplit {
 

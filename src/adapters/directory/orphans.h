@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/directory_entries.h"
+#include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
 

@@ -10,8 +10,8 @@
 #include "adapters/etcd/etcd_client.h"
 #include "adapters/etcd/member_disk.h"
 #include "adapters/etcd/start_rule.h"
+#include "adapters/links/status_query.h"
 #include "base/net/event_loop.h"
-#include "base/net/status_query.h"
 
 namespace tracksplit {
 

@@ -1,1 +1,1 @@
-add_component(stage tracksplit_security nlohmann_json::nlohmann_json)
+add_component(stage tracksplit_protocol tracksplit_security nlohmann_json::nlohmann_json)

@@ -5,7 +5,7 @@
 
 #include "adapters/stage/work_executor.h"
 #include "base/net/runtime.h"
-#include "protocol/lease_messages.h"
+#include "protocol/peer/lease_messages.h"
 
 namespace tracksplit {
 

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "protocol/link_messages.h"
+#include "protocol/peer/link_messages.h"
 
 namespace tracksplit {
 

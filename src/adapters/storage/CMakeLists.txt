@@ -1,1 +1,1 @@
-add_component(storage tracksplit_net)
+add_component(storage tracksplit_net tracksplit_replication)

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "adapters/storage/file.h"
-#include "adapters/storage/log_store.h"
 #include "adapters/storage/replica_index.h"
 #include "adapters/storage/segment_prefetcher.h"
+#include "channel/replication/log_store.h"
 
 namespace tracksplit::storage {
 

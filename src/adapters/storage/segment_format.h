@@ -7,7 +7,7 @@
 #include <optional>
 #include <stdexcept>
 
-#include "adapters/storage/log_store.h"
+#include "channel/replication/log_store.h"
 
 namespace tracksplit::storage {
 

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "protocol/control_messages.h"
+#include "protocol/peer/control_messages.h"
 
 namespace tracksplit {
 

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "adapters/directory/control_link.h"
+#include "adapters/links/status_query.h"
 #include "app/admin/channel_diagnosis.h"
 #include "app/admin/merger_activity.h"
-#include "base/net/status_query.h"
 
 namespace tracksplit {
 namespace {

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/net/runtime.h"
-#include "protocol/control_messages.h"
+#include "protocol/peer/control_messages.h"
 
 namespace tracksplit {
 

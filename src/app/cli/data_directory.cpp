@@ -10,6 +10,7 @@
 #include "app/config/config_table.h"
 #include "app/launcher/node_command.h"
 #include "app/launcher/open_file.h"
+#include "protocol/stored/format_version.h"
 
 namespace tracksplit {
 namespace {

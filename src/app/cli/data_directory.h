@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/net/socket.h"
-#include "protocol/link_messages.h"
+#include "protocol/peer/link_messages.h"
 
 namespace tracksplit {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "adapters/directory/directory.h"
-#include "base/net/status_query.h"
+#include "adapters/links/status_query.h"
 
 namespace tracksplit {
 

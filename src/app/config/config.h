@@ -2,10 +2,10 @@
 
 #include <map>
 
+#include "adapters/links/link_pool.h"
 #include "adapters/storage/write_ahead_log_options.h"
 #include "app/config/config_table.h"
 #include "base/net/event_loop.h"
-#include "base/net/link_pool.h"
 #include "channel/lease/duplicate_selection.h"
 #include "roles/coordinator/cluster_policy.h"
 #include "roles/edge/edge_options.h"

@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "base/core/time.h"
-#include "protocol/link_messages.h"
+#include "protocol/peer/link_messages.h"
 
 namespace tracksplit {
 

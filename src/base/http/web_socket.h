@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "base/http/http_message.h"
-#include "protocol/frame.h"
+#include "base/wire/frame.h"
 
 namespace tracksplit::web_socket {
 

@@ -1,1 +1,1 @@
-add_component(net tracksplit_protocol OpenSSL::SSL)
+add_component(net tracksplit_wire OpenSSL::SSL)

@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "protocol/client_messages.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 

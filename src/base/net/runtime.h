@@ -11,7 +11,7 @@
 
 #include "base/net/shared_frames.h"
 #include "base/net/transport_options.h"
-#include "protocol/frame.h"
+#include "base/wire/frame.h"
 
 namespace tracksplit {
 

@@ -1,1 +1,1 @@
-add_component(lease tracksplit_merge tracksplit_directory)
+add_component(lease tracksplit_merge)

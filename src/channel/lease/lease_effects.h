@@ -1,7 +1,7 @@
 #pragma once
 
 #include "channel/lease/processor_placement.h"
-#include "protocol/log_records.h"
+#include "protocol/stored/log_records.h"
 
 namespace tracksplit {
 

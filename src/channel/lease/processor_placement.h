@@ -4,8 +4,8 @@
 #include <memory>
 #include <span>
 
-#include "protocol/directory_entries.h"
-#include "protocol/lease_messages.h"
+#include "protocol/peer/lease_messages.h"
+#include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
 

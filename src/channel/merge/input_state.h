@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/log_records.h"
+#include "protocol/stored/log_records.h"
 
 namespace tracksplit {
 

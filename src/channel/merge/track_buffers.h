@@ -4,7 +4,7 @@
 
 #include "base/core/prefetch.h"
 #include "channel/merge/pairing.h"
-#include "protocol/log_records.h"
+#include "protocol/stored/log_records.h"
 
 namespace tracksplit {
 

@@ -1,1 +1,1 @@
-add_component(replication tracksplit_storage tracksplit_directory)
+add_component(replication tracksplit_protocol)

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/core/sliding_window.h"
-#include "protocol/encoded_entries.h"
+#include "protocol/stored/encoded_entries.h"
 
 namespace tracksplit {
 

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "base/core/prefetch.h"
-#include "protocol/log_records.h"
+#include "protocol/stored/log_records.h"
 
 namespace tracksplit {
 

@@ -3,10 +3,10 @@
 #include <functional>
 #include <random>
 
-#include "adapters/storage/log_store.h"
+#include "channel/replication/log_store.h"
 #include "channel/replication/replication_timing.h"
 #include "channel/replication/transfer_slots.h"
-#include "protocol/replication_messages.h"
+#include "protocol/peer/replication_messages.h"
 
 namespace tracksplit {
 

@@ -4,11 +4,11 @@
 #include <deque>
 #include <memory>
 
-#include "adapters/storage/log_store.h"
 #include "base/core/reservation.h"
 #include "channel/replication/entry_cache.h"
 #include "channel/replication/log_outline.h"
-#include "protocol/replication_messages.h"
+#include "channel/replication/log_store.h"
+#include "protocol/peer/replication_messages.h"
 
 namespace tracksplit {
 

@@ -4,7 +4,7 @@
 // arguments alone.
 
 #include "media/cmaf/samples.h"
-#include "protocol/browser_messages.h"
+#include "protocol/client/browser_messages.h"
 
 namespace tracksplit {
 

@@ -2,8 +2,8 @@
 
 // Between the gateway and the program tracksplit-converter, which answers each request with one result.
 
+#include "base/wire/frame.h"
 #include "media/gateway/media_frame.h"
-#include "protocol/frame.h"
 
 namespace tracksplit {
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/net/event_loop.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 

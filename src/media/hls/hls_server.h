@@ -1,8 +1,8 @@
 #pragma once
 
 #include "media/hls/hls_options.h"
-#include "protocol/client_messages.h"
-#include "protocol/packager_messages.h"
+#include "protocol/client/client_messages.h"
+#include "protocol/peer/packager_messages.h"
 
 namespace tracksplit {
 

@@ -5,7 +5,7 @@
 
 #include "base/net/runtime.h"
 #include "media/hls/playlist.h"
-#include "protocol/packager_messages.h"
+#include "protocol/peer/packager_messages.h"
 
 namespace tracksplit {
 

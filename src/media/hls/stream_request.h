@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/http/http_message.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "adapters/directory/directory_view.h"
-#include "base/net/link_pool.h"
+#include "adapters/links/link_pool.h"
 
 namespace tracksplit {
 

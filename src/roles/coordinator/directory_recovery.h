@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/control_messages.h"
+#include "protocol/peer/control_messages.h"
 
 namespace tracksplit {
 

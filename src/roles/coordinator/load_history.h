@@ -3,7 +3,7 @@
 #include <array>
 #include <bitset>
 
-#include "protocol/directory_entries.h"
+#include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
 

@@ -11,7 +11,7 @@
 #include "adapters/stage/media_stage_configs.h"
 #include "adapters/stage/synthetic_work.h"
 #include "base/core/pipeline_selector.h"
-#include "protocol/lease_messages.h"
+#include "protocol/peer/lease_messages.h"
 #include "roles/coordinator/lanes.h"
 
 namespace tracksplit {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/core/channel_config.h"
-#include "protocol/lease_messages.h"
+#include "protocol/peer/lease_messages.h"
 
 namespace tracksplit {
 

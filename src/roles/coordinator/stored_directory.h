@@ -2,7 +2,7 @@
 
 // The layout of the directory in the metadata store: "cluster", "node/<id>" and "channel/<id>".
 
-#include "protocol/control_messages.h"
+#include "protocol/peer/control_messages.h"
 #include "roles/coordinator/metadata_store.h"
 
 namespace tracksplit {

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "base/net/shared_frames.h"
-#include "protocol/stream_messages.h"
+#include "protocol/peer/stream_messages.h"
 
 namespace tracksplit {
 

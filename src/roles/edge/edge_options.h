@@ -1,9 +1,9 @@
 #pragma once
 
 #include "adapters/directory/service.h"
-#include "base/net/link_pool.h"
-#include "protocol/client_messages.h"
-#include "protocol/packager_messages.h"
+#include "adapters/links/link_pool.h"
+#include "protocol/client/client_messages.h"
+#include "protocol/peer/packager_messages.h"
 
 namespace tracksplit {
 

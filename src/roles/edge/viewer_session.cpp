@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "protocol/browser_messages.h"
-#include "protocol/packager_messages.h"
+#include "protocol/client/browser_messages.h"
+#include "protocol/peer/packager_messages.h"
 
 namespace tracksplit {
 namespace {

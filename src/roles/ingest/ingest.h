@@ -4,7 +4,7 @@
 
 #include "adapters/directory/directory.h"
 #include "adapters/directory/service.h"
-#include "base/net/link_pool.h"
+#include "adapters/links/link_pool.h"
 #include "roles/ingest/publisher_access.h"
 
 namespace tracksplit {

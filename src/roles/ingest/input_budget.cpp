@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/directory_entries.h"
+#include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
 namespace {

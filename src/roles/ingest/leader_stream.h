@@ -1,9 +1,9 @@
 #pragma once
 
-#include "base/net/link_pool.h"
+#include "adapters/links/link_pool.h"
 #include "client/unit_window.h"
-#include "protocol/directory_entries.h"
-#include "protocol/stream_messages.h"
+#include "protocol/peer/stream_messages.h"
+#include "protocol/stored/directory_entries.h"
 #include "roles/ingest/input_pacer.h"
 
 namespace tracksplit {

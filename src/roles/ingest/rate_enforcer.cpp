@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/directory_entries.h"
+#include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
 namespace {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "channel/lease/lease_driver.h"
-#include "channel/replication/replica_driver.h"
 #include "roles/merger/input_stream.h"
+#include "roles/merger/lease_driver.h"
 #include "roles/merger/output_streams.h"
+#include "roles/merger/replica_driver.h"
 
 namespace tracksplit {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "channel/replication/replica_driver.h"
 #include "roles/merger/channel_leader.h"
 #include "roles/merger/orphan_reporter.h"
+#include "roles/merger/replica_driver.h"
 
 namespace tracksplit {
 

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "adapters/links/link_pool.h"
 #include "base/core/reference_frames.h"
-#include "base/net/link_pool.h"
 #include "channel/merge/merge_state.h"
-#include "protocol/directory_entries.h"
-#include "protocol/stream_messages.h"
+#include "protocol/peer/stream_messages.h"
+#include "protocol/stored/directory_entries.h"
 #include "roles/merger/backlog_pacer.h"
 
 namespace tracksplit {

@@ -1,7 +1,7 @@
 #include "roles/merger/lag_announcer.h"
 
-#include "protocol/directory_entries.h"
-#include "protocol/stream_messages.h"
+#include "protocol/peer/stream_messages.h"
+#include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
 namespace {

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "base/net/link_pool.h"
+#include "adapters/links/link_pool.h"
 
 namespace tracksplit {
 

@@ -2,9 +2,9 @@
 
 #include "adapters/directory/directory.h"
 #include "adapters/directory/service.h"
-#include "adapters/storage/log_store.h"
-#include "base/net/link_pool.h"
+#include "adapters/links/link_pool.h"
 #include "channel/lease/duplicate_selection.h"
+#include "channel/replication/log_store.h"
 
 namespace tracksplit {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/net/link_pool.h"
-#include "protocol/stream_messages.h"
+#include "adapters/links/link_pool.h"
+#include "protocol/peer/stream_messages.h"
 #include "roles/merger/log_replay.h"
 #include "roles/merger/playout_clock.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "protocol/log_records.h"
+#include "protocol/stored/log_records.h"
 
 namespace tracksplit {
 

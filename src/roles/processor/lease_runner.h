@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "base/net/link_pool.h"
+#include "adapters/links/link_pool.h"
 #include "roles/processor/work_history.h"
 
 namespace tracksplit {

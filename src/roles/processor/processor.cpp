@@ -5,7 +5,7 @@
 
 #include "adapters/stage/stage_server.h"
 #include "adapters/status/status_document.h"
-#include "protocol/shared_payloads.h"
+#include "protocol/peer/shared_payloads.h"
 #include "roles/processor/lease_runner.h"
 #include "roles/processor/reservation_table.h"
 #include "roles/processor/unreserved_load.h"

@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "protocol/lease_messages.h"
+#include "protocol/peer/lease_messages.h"
 
 namespace tracksplit {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 
-#include "protocol/directory_entries.h"
-#include "protocol/lease_messages.h"
+#include "protocol/peer/lease_messages.h"
+#include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
 

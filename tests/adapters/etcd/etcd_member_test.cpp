@@ -9,11 +9,11 @@
 #include "adapters/etcd/etcd_client.h"
 #include "adapters/etcd/etcd_store.h"
 #include "adapters/etcd/log_position.h"
+#include "adapters/links/link_pool.h"
 #include "app/config/default_addresses.h"
 #include "app/launcher/port_allocator.h"
 #include "app/launcher/temporary_directory.h"
 #include "base/net/event_loop.h"
-#include "base/net/link_pool.h"
 #include "base/security/credentials.h"
 
 namespace tracksplit {

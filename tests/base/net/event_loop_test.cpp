@@ -9,9 +9,9 @@
 #include <csignal>
 #include <thread>
 
-#include "base/net/link_pool.h"
+#include "adapters/links/link_pool.h"
 #include "base/net/tcp_listener.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 namespace {

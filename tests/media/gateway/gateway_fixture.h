@@ -7,7 +7,7 @@
 #include "media/gateway/clip/ffmpeg_process.h"
 #include "media/gateway/clip/flash_and_beep.h"
 #include "media/gateway/media_gateway.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 

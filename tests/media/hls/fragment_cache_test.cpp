@@ -6,7 +6,7 @@
 
 #include "base/net/frame_splitter.h"
 #include "media/hls/test_bundles.h"
-#include "protocol/browser_messages.h"
+#include "protocol/client/browser_messages.h"
 
 namespace tracksplit {
 namespace {

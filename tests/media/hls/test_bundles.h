@@ -1,7 +1,7 @@
 #pragma once
 
 #include "media/stages/clip.h"
-#include "protocol/client_messages.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "base/net/status_query.h"
+#include "adapters/links/status_query.h"
 #include "roles/coordinator/cluster_state.h"
 
 namespace tracksplit {

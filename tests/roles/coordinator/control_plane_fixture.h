@@ -8,9 +8,9 @@
 #include <nlohmann/json.hpp>
 
 #include "adapters/directory/directory_client.h"
-#include "base/net/link_pool.h"
+#include "adapters/links/link_pool.h"
 #include "roles/coordinator/coordinator.h"
-#include "roles/coordinator/memory_store.h"
+#include "simulation/memory_store.h"
 #include "simulation/simulation.h"
 
 namespace tracksplit {

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "base/net/link_pool.h"
-#include "protocol/stream_messages.h"
+#include "adapters/links/link_pool.h"
+#include "protocol/peer/stream_messages.h"
 
 namespace tracksplit {
 

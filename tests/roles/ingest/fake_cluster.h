@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "protocol/stream_messages.h"
+#include "protocol/peer/stream_messages.h"
 #include "roles/ingest/ingest.h"
 #include "simulation/simulation.h"
 

@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "base/net/status_query.h"
+#include "adapters/links/status_query.h"
 #include "roles/processor/lease_runner.h"
 #include "roles/processor/processor_fixture.h"
 

@@ -2,14 +2,14 @@
 
 #include <gmock/gmock.h>
 
+#include "adapters/links/link_pool.h"
 #include "adapters/stage/synthetic_payload.h"
 #include "adapters/stage/synthetic_work.h"
 #include "base/core/checksum.h"
-#include "base/net/link_pool.h"
-#include "protocol/lease_messages.h"
+#include "protocol/peer/lease_messages.h"
 #include "roles/processor/processor.h"
 #include "roles/processor/self_directory.h"
-#include "roles/processor/simulated_executor.h"
+#include "simulation/simulated_executor.h"
 #include "simulation/simulation.h"
 
 namespace tracksplit {

@@ -4,11 +4,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "adapters/links/status_query.h"
 #include "adapters/stage/synthetic_work.h"
-#include "base/net/status_query.h"
-#include "protocol/client_messages.h"
-#include "protocol/lease_messages.h"
-#include "protocol/replication_messages.h"
+#include "protocol/client/client_messages.h"
+#include "protocol/peer/lease_messages.h"
+#include "protocol/peer/replication_messages.h"
 
 namespace tracksplit {
 namespace {

@@ -1,6 +1,6 @@
 #include <ranges>
 
-#include "protocol/client_messages.h"
+#include "protocol/client/client_messages.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {

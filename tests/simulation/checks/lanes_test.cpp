@@ -1,5 +1,5 @@
 #include "adapters/stage/synthetic_work.h"
-#include "protocol/lease_messages.h"
+#include "protocol/peer/lease_messages.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {

@@ -1,4 +1,4 @@
-#include "protocol/stream_messages.h"
+#include "protocol/peer/stream_messages.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {

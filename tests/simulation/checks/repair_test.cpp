@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "base/net/status_query.h"
+#include "adapters/links/status_query.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {

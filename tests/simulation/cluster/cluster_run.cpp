@@ -1,9 +1,9 @@
 #include "simulation/cluster/cluster_run.h"
 
 #include "adapters/stage/synthetic_work.h"
-#include "protocol/lease_messages.h"
+#include "protocol/peer/lease_messages.h"
 
-#include "protocol/control_messages.h"
+#include "protocol/peer/control_messages.h"
 
 namespace tracksplit {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "bench/grant_history.h"
 #include "channel/replication/replica.h"
-#include "protocol/log_records.h"
+#include "protocol/stored/log_records.h"
 #include "simulation/cluster/violations.h"
 
 namespace tracksplit {

@@ -4,9 +4,9 @@
 #include "adapters/directory/service.h"
 #include "channel/lease/duplicate_selection.h"
 #include "roles/coordinator/cluster_policy.h"
-#include "roles/coordinator/memory_store.h"
 #include "roles/edge/edge_options.h"
-#include "roles/processor/simulated_executor.h"
+#include "simulation/memory_store.h"
+#include "simulation/simulated_executor.h"
 #include "simulation/simulated_log_store.h"
 #include "simulation/simulation.h"
 

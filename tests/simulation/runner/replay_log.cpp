@@ -5,11 +5,11 @@
 
 #include <boost/core/demangle.hpp>
 
-#include "base/net/status_query.h"
-#include "protocol/control_messages.h"
-#include "protocol/lease_messages.h"
-#include "protocol/replication_messages.h"
-#include "protocol/stream_messages.h"
+#include "adapters/links/status_query.h"
+#include "protocol/peer/control_messages.h"
+#include "protocol/peer/lease_messages.h"
+#include "protocol/peer/replication_messages.h"
+#include "protocol/peer/stream_messages.h"
 
 namespace tracksplit {
 namespace {

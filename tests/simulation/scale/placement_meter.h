@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/log_records.h"
+#include "protocol/stored/log_records.h"
 
 namespace tracksplit {
 

@@ -16,7 +16,7 @@
 #include "base/core/process_usage.h"
 #include "base/net/event_loop.h"
 #include "base/net/socket.h"
-#include "protocol/link_messages.h"
+#include "protocol/peer/link_messages.h"
 
 namespace tracksplit {
 namespace {

@@ -1,0 +1,1 @@
+add_component(links tracksplit_net tracksplit_protocol)

@@ -1,0 +1,478 @@
+#include "adapters/links/link_pool.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "base/net/frame_splitter.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration min_reconnect_delay = 20ms;
+constexpr Duration max_reconnect_delay = 250ms;
+/// Deadlines that are closer together than this share one pass over the links.
+constexpr Duration min_check_interval = 5ms;
+constexpr Duration echo_interval = 2s;
+constexpr size_t max_handshake_body_size = 4096;
+constexpr size_t max_unidentified_connection_count = 4096;
+
+struct ManagedLink final : Link {
+  using Link::connection_;
+  using Link::id_;
+  using Link::is_dialed_;
+  using Link::is_quiet_;
+  using Link::is_silent_to_peer_;
+  using Link::is_up_;
+  using Link::is_urgent_connection_up_;
+  using Link::jitter_;
+  using Link::last_send_time_;
+  using Link::peer_;
+  using Link::round_trip_time_;
+  using Link::runtime_;
+  using Link::urgent_connection_;
+
+  NodeId dialed_peer = NodeId::none;
+  std::string address;
+  /// The current connection has delivered the peer's Hello.
+  bool is_identified = false;
+  /// The address changed, so the connection is gone, but on_down has not run yet.
+  bool has_unreported_close = false;
+  bool has_urgent_messages = false;
+  bool is_peer_lagging = false;
+  Instant next_echo_time;
+  Instant last_receive_time;
+  /// Observed times.
+  Instant connect_time;
+  Instant silence_start;
+  Instant reconnect_time;
+  Duration reconnect_delay = min_reconnect_delay;
+};
+
+}  // namespace
+
+void Link::handle_unknown_frame(const Frame& frame) const {
+  if (peer_.version <= peer_protocol_version)
+    throw ProtocolError(fmt::format("this node does not accept message type={} on this link", frame.type));
+}
+
+class LinkPool::Impl {
+ public:
+  Impl(Runtime& runtime, Hello self, Handlers handlers, Timing timing)
+      : runtime_(runtime),
+        self_{.node = self.node, .role = self.role, .version = peer_protocol_version},
+        handlers_(std::move(handlers)),
+        timing_(timing),
+        check_timer_(runtime.create_timer([this] { check_links(); })) {}
+
+  std::string listen(const std::string& address) {
+    listeners_.push_back(runtime_.listen(address, [this](std::unique_ptr<Connection> connection) {
+      if (unidentified_count_ >= max_unidentified_connection_count) return;
+      ++unidentified_count_;
+      attach_connection(create_link(), std::move(connection));
+    }));
+    return listeners_.back()->get_address();
+  }
+
+  Link& dial(NodeId peer, const std::string& address) {
+    ManagedLink*& link = dialed_links_[peer];
+    if (link == nullptr) {
+      link = &create_link();
+      link->is_dialed_ = true;
+      link->dialed_peer = link->peer_.node = peer;
+    } else if (link->address == address) {
+      return *link;
+    }
+    link->address = address;
+    link->reconnect_delay = min_reconnect_delay;
+    link->has_unreported_close |= link->is_identified;
+    detach_connection(*link);
+    if (link->has_unreported_close) {
+      schedule_check({});
+    } else {
+      connect(*link);
+    }
+    return *link;
+  }
+
+  void remove_link(LinkId id) {
+    auto entry = links_.extract(id);
+    if (entry.empty()) return;
+    ManagedLink& link = *entry.mapped();
+    if (link.is_dialed_) dialed_links_.erase(link.dialed_peer);
+    if (!link.is_dialed_ && !link.is_identified) --unidentified_count_;
+    links_by_id_.erase(id);
+    detach_connection(link);
+    // A handler on the stack may still refer to the link.
+    removed_links_.push_back(std::move(entry.mapped()));
+  }
+
+  const Timing& get_timing() const { return timing_; }
+
+  Link* find(LinkId id) const {
+    const auto found = links_by_id_.find(id);
+    return found == links_by_id_.end() ? nullptr : found->second;
+  }
+
+  Link* find_dialed(NodeId peer) const {
+    const auto found = dialed_links_.find(peer);
+    return found == dialed_links_.end() ? nullptr : found->second;
+  }
+
+  bool has_responsive_link() const {
+    return std::ranges::any_of(links_, [](const auto& item) {
+      const ManagedLink& link = *item.second;
+      return !link.peer_.is_urgent && link.is_up_both_ways() && !link.is_quiet();
+    });
+  }
+
+ private:
+  ManagedLink& create_link() {
+    const LinkId id{++link_count_};
+    ManagedLink& link = *(links_[id] = std::make_unique<ManagedLink>());
+    link.runtime_ = &runtime_;
+    link.id_ = id;
+    links_by_id_[id] = &link;
+    return link;
+  }
+
+  /// Returns the role's JSON object with the members "false_alarm_count" and "process" added.
+  std::string get_status(const StatusRequest& request) const {
+    std::string json = handlers_.on_status ? handlers_.on_status(request) : "{}";
+    const std::string process = runtime_.get_process_status();
+    if (process == "{}" || json == "{}" || !json.ends_with('}')) return json;
+    return json.insert(json.size() - 1,
+                       fmt::format(R"(,"false_alarm_count":{},"process":{})", false_alarm_count_, process));
+  }
+
+  void connect(ManagedLink& link) {
+    attach_connection(link, runtime_.connect(link.address));
+    Hello hello = self_;
+    hello.expected_peer = link.dialed_peer;
+    link.send(hello);
+  }
+
+  void open_urgent_connection(ManagedLink& link) {
+    link.is_urgent_connection_up_ = false;
+    link.urgent_connection_ = runtime_.connect(link.address);
+    link.urgent_connection_->set_handlers({
+        .on_frame =
+            [&link](const Frame& frame) { link.is_urgent_connection_up_ = frame.type == Hello::type; },
+        .on_close = [&link](const std::string&) { close_urgent_connection(link); },
+    });
+    Hello hello = self_;
+    hello.expected_peer = link.get_peer();
+    hello.is_urgent = true;
+    link.urgent_connection_->send(hello);
+  }
+
+  static void close_urgent_connection(ManagedLink& link) {
+    link.is_urgent_connection_up_ = false;
+    link.urgent_connection_.reset();
+  }
+
+  bool is_fenced(NodeId node) const { return handlers_.is_fenced && handlers_.is_fenced(node); }
+
+  void attach_connection(ManagedLink& link, std::unique_ptr<Connection> connection) {
+    connection->set_max_body_size(max_handshake_body_size);
+    connection->set_handlers({
+        .on_frame = [this, &link](const Frame& frame) { handle_frame(link, frame); },
+        .on_close = [this, &link](const std::string& reason) { close_link(link, reason); },
+    });
+    link.connection_ = std::move(connection);
+    link.connect_time = link.silence_start = runtime_.get_observed_time();
+    schedule_check(timing_.heartbeat_interval);
+  }
+
+  static void detach_connection(ManagedLink& link) {
+    link.connection_.reset();
+    close_urgent_connection(link);
+    link.is_identified = link.is_up_ = link.is_silent_to_peer_ = link.is_peer_lagging = false;
+  }
+
+  void handle_frame(ManagedLink& link, const Frame& frame) {
+    if (frame.type == Error::type) {
+      const auto error = decode<Error>(frame.body);
+      if (link.is_identified) {
+        spdlog::warn("peer reported an error: peer={:x} message={:?}", to_integer(link.get_peer()),
+                     error.message);
+      }
+      return close_link(link, error.message);
+    }
+    if (!link.is_identified) return handle_first_frame(link, frame);
+    if (!link.peer_.is_urgent) record_arrival(link, runtime_.get_observed_time());
+    // A handler may have hung up.
+    if (!link.is_up_ || frame.type == Heartbeat::type) return;
+    if (frame.type == SilenceReport::type) {
+      link.is_silent_to_peer_ = decode<SilenceReport>(frame.body).is_silent;
+    } else if (frame.type == Echo::type) {
+      handle_echo(link, decode<Echo>(frame.body));
+    } else if (handlers_.on_frame) {
+      handlers_.on_frame(link, frame);
+    }
+  }
+
+  void record_arrival(ManagedLink& link, Instant arrival_time) {
+    const Duration gap = arrival_time - std::exchange(link.silence_start, arrival_time);
+    if (gap > timing_.heartbeat_interval)
+      link.jitter_.add_sample(arrival_time,
+                              std::min(gap, timing_.silence_timeout) - timing_.heartbeat_interval);
+    if (!link.is_up_) {
+      end_silence(link);
+    } else if (link.is_quiet_) {
+      ++false_alarm_count_;
+      set_quiet(link, false);
+    }
+  }
+
+  void set_quiet(ManagedLink& link, bool is_quiet) const {
+    link.is_quiet_ = is_quiet;
+    if (handlers_.on_quiet_change) handlers_.on_quiet_change(link);
+  }
+
+  void handle_echo(ManagedLink& link, const Echo& echo) {
+    if (!echo.is_reply) return link.send(Echo{.is_reply = true, .send_time = echo.send_time});
+    const Duration sample = runtime_.now() - std::clamp(Instant(echo.send_time), Instant(), runtime_.now());
+    // Queueing only adds to a sample, so the estimate falls at once and rises gradually.
+    const Duration limit = link.round_trip_time_ == 0us ? timing_.silence_timeout : 2 * link.round_trip_time_;
+    link.round_trip_time_ = std::min(sample, limit);
+  }
+
+  void handle_first_frame(ManagedLink& link, const Frame& frame) {
+    if (frame.type == StatusRequest::type && !link.is_dialed_) {
+      const auto request = decode<StatusRequest>(frame.body);
+      link.send(StatusReply{get_status(request)});
+      return remove_link(link.id_);
+    }
+    if (frame.type != Hello::type) {
+      throw ProtocolError(fmt::format(
+          "this is a peer port: expected Hello or StatusRequest, received message type {}", frame.type));
+    }
+    const auto hello = decode<Hello>(frame.body);
+    if (hello.version < min_peer_protocol_version) {
+      throw CodedProtocolError(ErrorCode::unsupported_version,
+                               fmt::format("peer protocol version {} is below this node's minimum of {}",
+                                           hello.version, min_peer_protocol_version));
+    }
+    const NodeId expected = link.is_dialed_ ? link.dialed_peer : hello.expected_peer;
+    const NodeId actual = link.is_dialed_ ? hello.node : self_.node;
+    if (expected != NodeId::none && expected != actual) {
+      throw CodedProtocolError(ErrorCode::unavailable,
+                               fmt::format("expected node {:x} at this address, found node {:x}",
+                                           to_integer(expected), to_integer(actual)));
+    }
+    if (is_fenced(hello.node)) {
+      throw CodedProtocolError(ErrorCode::unauthorized,
+                               fmt::format("node {:x} was declared lost", to_integer(hello.node)));
+    }
+    if (!link.is_dialed_) {
+      --unidentified_count_;
+      link.send(self_);
+    }
+    link.peer_ = hello;
+    link.is_identified = true;
+    link.reconnect_delay = min_reconnect_delay;
+    link.connection_->set_max_body_size(max_frame_body_size);
+    if (hello.is_urgent) {
+      link.is_up_ = true;
+    } else {
+      link.next_echo_time = {};
+      mark_up(link);
+    }
+  }
+
+  void mark_up(ManagedLink& link) {
+    link.is_up_ = true;
+    link.is_quiet_ = false;
+    link.silence_start = runtime_.get_observed_time();
+    // After a silence, the old connection may wait seconds for TCP's next retransmission.
+    if (link.has_urgent_messages) open_urgent_connection(link);
+    if (handlers_.on_up) handlers_.on_up(link);
+  }
+
+  void end_silence(ManagedLink& link) {
+    link.send(SilenceReport{.is_silent = false});
+    mark_up(link);
+  }
+
+  void report_loss(ManagedLink& link, LinkLoss loss) const {
+    link.is_up_ = false;
+    if (handlers_.on_down) handlers_.on_down(link, loss);
+  }
+
+  void close_link(ManagedLink& link, std::string_view reason) {
+    spdlog::debug("link closed: peer={:x} address={} reason={:?}", to_integer(link.get_peer()), link.address,
+                  reason);
+    const bool was_reported_up = link.is_identified && !link.peer_.is_urgent;
+    if (link.is_dialed_) {
+      detach_connection(link);
+      // Jitter keeps the peers of a restarted node from reconnecting in step.
+      const Duration delay = link.reconnect_delay -
+                             link.reconnect_delay * static_cast<int>(runtime_.generate_random() % 25) / 100;
+      link.reconnect_time = runtime_.get_observed_time() + delay;
+      link.reconnect_delay = std::min(link.reconnect_delay * 2, max_reconnect_delay);
+      schedule_check(delay);
+    } else {
+      remove_link(link.id_);
+      if (was_reported_up) remove_urgent_links(link.get_peer());
+    }
+    if (was_reported_up) report_loss(link, LinkLoss::closed);
+  }
+
+  /// They carry no heartbeats, so they end with the link that they accompany.
+  void remove_urgent_links(NodeId peer) {
+    std::vector<LinkId> ids;
+    for (const auto& [id, link] : links_) {
+      if (link->peer_.is_urgent && link->get_peer() == peer) ids.push_back(id);
+    }
+    for (const LinkId id : ids) remove_link(id);
+  }
+
+  void schedule_check(Duration delay) {
+    const Instant deadline = runtime_.now() + delay;
+    if (check_timer_->is_running() && next_check_time_ <= deadline) return;
+    next_check_time_ = deadline;
+    check_timer_->start_at(deadline);
+  }
+
+  void check_links() {
+    removed_links_.clear();
+    const Instant now = runtime_.now();
+    const Instant observed_time = runtime_.get_observed_time();
+    const bool is_fence_check_due = now >= next_fence_check_time_;
+    if (is_fence_check_due) next_fence_check_time_ = now + timing_.silence_timeout;
+
+    // Handlers may add and remove links; removed ones stay allocated until the next check.
+    checked_links_.clear();
+    for (const auto& [id, link] : links_) checked_links_.push_back(link.get());
+    Duration delay = timing_.heartbeat_interval;
+    for (ManagedLink* link : checked_links_) {
+      if (is_fence_check_due && link->is_identified && is_fenced(link->get_peer())) {
+        close_link(*link, "the peer was declared lost");
+      } else if (link->connection_ != nullptr) {
+        if (link->peer_.is_urgent) continue;
+        if (link->is_identified) delay = std::min(delay, send_periodic_messages(*link, now));
+        delay = std::min(delay, check_connection(*link, now, observed_time));
+      } else if (find(link->id_) != nullptr) {
+        delay = std::min(delay, check_reconnect(*link, observed_time));
+      }
+    }
+    last_check_observed_time_ = observed_time;
+    if (!links_.empty()) schedule_check(std::max(delay, min_check_interval));
+  }
+
+  /// Returns the time until the next heartbeat is due.
+  Duration send_periodic_messages(ManagedLink& link, Instant now) {
+    if (now >= link.next_echo_time && link.is_up_) {
+      link.next_echo_time = now + echo_interval;
+      link.send(Echo{.send_time = now.time_since_epoch()});
+      if (link.has_urgent_messages && link.urgent_connection_ == nullptr) open_urgent_connection(link);
+    }
+    // Sending early lets idle links share one pass, and still leaves a link with 30 frames a second alone.
+    if (now - link.last_send_time_ >= timing_.heartbeat_interval * 4 / 5) {
+      if (link.get_queued_size() == 0) link.send(Heartbeat{});
+      link.last_send_time_ = now;
+    }
+    return link.last_send_time_ + timing_.heartbeat_interval - now;
+  }
+
+  /// Returns the time until the link needs another check.
+  Duration check_connection(ManagedLink& link, Instant now, Instant observed_time) {
+    if (!link.is_identified) {
+      const Duration timeout = link.is_dialed_ ? timing_.get_handshake_timeout() : timing_.close_timeout;
+      if (observed_time - link.connect_time >= timeout) close_link(link, "handshake timeout");
+      return Duration::max();
+    }
+    const Instant receive_time = link.connection_->get_last_receive_time();
+    if (std::exchange(link.last_receive_time, receive_time) != receive_time) {
+      // The bytes of an incomplete frame count too. They arrived after the previous check, even if a stall
+      // since then makes them look older.
+      record_arrival(link, std::max({link.silence_start, last_check_observed_time_,
+                                     observed_time - (now - receive_time)}));
+    }
+    const Duration silence =
+        observed_time - link.silence_start - (link.is_peer_lagging ? timing_.get_lag_allowance() : 0us);
+    if (silence < timing_.get_suspicion_timeout()) return timing_.get_suspicion_timeout() - silence;
+    // A false alarm is cheap only for a node with spare time. On a busy one it causes the next alarm.
+    const Duration jitter = std::max(link.jitter_.get_jitter(observed_time),
+                                     16 * runtime_.get_lag() - timing_.heartbeat_interval);
+    const Duration suspicion_timeout = timing_.get_suspicion_timeout(jitter);
+    if (silence < suspicion_timeout) return suspicion_timeout - silence;
+    if (link.is_up_ && !link.is_quiet_) set_quiet(link, true);
+    const Duration failure_timeout = timing_.get_failure_timeout(jitter);
+    if (silence < failure_timeout) return failure_timeout - silence;
+    if (link.is_up_) {
+      spdlog::info("peer is silent: peer={:x} timeout_ms={}", to_integer(link.get_peer()),
+                   failure_timeout / 1ms);
+      link.send(SilenceReport{.is_silent = true});
+      report_loss(link, LinkLoss::silent);
+    } else if (link.is_identified && silence >= timing_.close_timeout) {
+      close_link(link, "silence timeout");
+    }
+    return Duration::max();
+  }
+
+  /// Returns the time until the link needs another check.
+  Duration check_reconnect(ManagedLink& link, Instant observed_time) {
+    if (std::exchange(link.has_unreported_close, false)) {
+      link.reconnect_time = observed_time;
+      report_loss(link, LinkLoss::closed);
+      return {};
+    }
+    if (observed_time < link.reconnect_time) return link.reconnect_time - observed_time;
+    connect(link);
+    return Duration::max();
+  }
+
+  Runtime& runtime_;
+  const Hello self_;
+  const Handlers handlers_;
+  const Timing timing_;
+
+  uint64_t link_count_ = 0;
+  size_t unidentified_count_ = 0;
+  /// Suspicions that ended before the failure timeout.
+  uint64_t false_alarm_count_ = 0;
+  /// Ordered, so that a simulation replays exactly.
+  std::map<LinkId, std::unique_ptr<ManagedLink>> links_;
+  absl::flat_hash_map<LinkId, ManagedLink*> links_by_id_;
+  absl::flat_hash_map<NodeId, ManagedLink*> dialed_links_;
+  std::vector<std::unique_ptr<ManagedLink>> removed_links_;
+  std::vector<ManagedLink*> checked_links_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+
+  std::unique_ptr<Timer> check_timer_;
+  Instant next_check_time_;
+  Instant next_fence_check_time_;
+  Instant last_check_observed_time_;
+};
+
+LinkPool::LinkPool(Runtime& runtime, Hello self, Handlers handlers, Timing timing)
+    : impl_(std::make_unique<Impl>(runtime, self, std::move(handlers), timing)) {}
+
+LinkPool::~LinkPool() = default;
+
+std::string LinkPool::listen(const std::string& address) { return impl_->listen(address); }
+
+Link& LinkPool::dial(NodeId peer, const std::string& address) { return impl_->dial(peer, address); }
+
+void LinkPool::enable_urgent_messages(Link& link) {
+  static_cast<ManagedLink&>(link).has_urgent_messages = true;
+}
+
+void LinkPool::set_peer_lagging(Link& link, bool is_lagging) {
+  static_cast<ManagedLink&>(link).is_peer_lagging = is_lagging;
+}
+
+const Timing& LinkPool::get_timing() const { return impl_->get_timing(); }
+
+void LinkPool::hang_up(LinkId id) { impl_->remove_link(id); }
+
+bool LinkPool::has_responsive_link() const { return impl_->has_responsive_link(); }
+
+Link* LinkPool::find(LinkId id) { return impl_->find(id); }
+
+Link* LinkPool::find_dialed(NodeId peer) { return impl_->find_dialed(peer); }
+
+}  // namespace tracksplit

@@ -1,0 +1,1 @@
+add_component(wire tracksplit_core)

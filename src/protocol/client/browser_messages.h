@@ -1,0 +1,40 @@
+#pragma once
+
+// What docs/integrating/browser-protocol.md adds to the client protocol.
+
+#include "protocol/client/client_messages.h"
+
+namespace tracksplit {
+
+struct OutputDescription {
+  std::string name;
+  bool is_untranslated = false;
+};
+
+/// Follows each WatchAccepted.
+struct ChannelDescription {
+  static constexpr MessageType type = 30;
+  std::string language;
+  std::string source_language;
+  std::vector<OutputDescription> outputs;
+  /// The "host:port" of other edges' HTTP ports.
+  std::vector<std::string> edges;
+};
+
+struct TrackHeader {
+  static constexpr MessageType type = 31;
+  Source source = Source::video;
+  std::string codec;
+  Bytes header;
+  /// Audio: a fragment of one silent packet at media time zero, if the format has one.
+  Bytes silence;
+  uint32_t sample_rate = 0;
+};
+
+/// Covers a pause of the video, up to the start of the next bundle.
+struct VideoFiller {
+  static constexpr MessageType type = 32;
+  Bytes fragment;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,167 @@
+#pragma once
+
+// The public protocol of publishers and viewers, specified in docs/integrating/protocol.md.
+
+#include "base/core/bundle.h"
+#include "base/wire/error_message.h"
+
+namespace tracksplit {
+
+/// Sent on an otherwise idle connection, so that silence means failure. A client sends one before its request
+/// to say that it understands SwitchServer.
+struct Heartbeat {
+  static constexpr MessageType type = 2;
+};
+
+/// The longest silence of a healthy server, apart from WatchAccepted::write_interval. A viewer's exceeds the
+/// frame interval at 15 frames per second, because a heartbeat costs an edge as much as a bundle.
+inline constexpr Duration max_ingest_silence = 60ms;
+inline constexpr Duration max_edge_silence = 80ms;
+
+/// The server is draining, or suspects that it is cut off. It keeps serving while the client opens a
+/// connection to `redirect` or another address.
+struct SwitchServer {
+  static constexpr MessageType type = 3;
+  std::string redirect;
+};
+
+struct PublisherSession {
+  /// Random and nonzero; constant across reconnects. A different value takes the channel over.
+  uint64_t id = 0;
+  /// Increases with each connection of the session, which fences the earlier ones.
+  uint32_t attempt = 0;
+  /// The incarnation that accepted this session before, or none.
+  ChannelId resumed_incarnation = ChannelId::none;
+  /// The sequence numbers at which the session starts, if the incarnation does not know it yet.
+  PerSource<uint64_t> first_sequence;
+  /// The offset to continue with when a session moves to a new incarnation; otherwise zero.
+  Duration timestamp_offset{};
+};
+
+struct PublishRequest {
+  static constexpr MessageType type = 10;
+  ChannelRequest channel;
+  std::string token;
+  PublisherSession session;
+  /// The incarnation for which the publisher received incarnation_lost, or none.
+  ChannelId lost_incarnation = ChannelId::none;
+};
+
+enum class RejectReason : uint8_t {
+  /// The output has already passed the unit's timestamp.
+  late = 1,
+  /// A delta frame whose reference frames were never accepted.
+  missing_keyframe = 2,
+  /// An isolated timestamp far in the future.
+  timestamp_jump = 3,
+  /// The group of pictures exceeds its frame or byte limit.
+  keyframe_interval_too_long = 4,
+};
+
+/// Units in [first_sequence, end_sequence) that are not acknowledged and never appear in an output.
+struct RejectedRange {
+  Source source = Source::video;
+  RejectReason reason = RejectReason::late;
+  uint64_t first_sequence = 0;
+  uint64_t end_sequence = 0;
+
+  bool operator==(const RejectedRange&) const = default;
+};
+
+/// Every unit below `next_sequence` is synced on two nodes, unless this or an earlier message of the
+/// connection lists it as rejected. Ranges may be repeated.
+struct PublishProgress {
+  PerSource<uint64_t> next_sequence;
+  std::vector<RejectedRange> rejected;
+  /// What the cluster adds to this session's timestamps, so that the channel's timeline never goes back.
+  Duration timestamp_offset{};
+  /// The end of the stream is durable too.
+  bool is_ended = false;
+};
+
+/// The publisher sends or resends from `progress.next_sequence`.
+struct PublishAccepted {
+  static constexpr MessageType type = 11;
+  ChannelId incarnation = ChannelId::none;
+  PublishProgress progress;
+};
+
+struct PublishUnit {
+  static constexpr MessageType type = 12;
+  Unit unit;
+};
+
+struct PublishAck {
+  static constexpr MessageType type = 13;
+  PublishProgress progress;
+};
+
+/// Follows the last unit.
+struct PublishEnd {
+  static constexpr MessageType type = 14;
+};
+
+/// Precedes the PublishRequest of a session that waits for the channel instead of taking it over.
+struct PublishAsBackup {
+  static constexpr MessageType type = 15;
+};
+
+/// Another session is sending units. PublishAccepted follows once it has stopped.
+struct PublishWaiting {
+  static constexpr MessageType type = 16;
+};
+
+struct Cursor {
+  ChannelId incarnation = ChannelId::none;
+  BundleIndex next_bundle = 0;
+
+  bool operator==(const Cursor&) const = default;
+};
+
+/// Values of WatchRequest::redirect_count that are not counts.
+namespace redirect_counts {
+/// The viewer's edge has just failed. It was probably the channel's root, so the viewer asks for the next
+/// one.
+inline constexpr uint8_t after_failure = 254;
+/// Asks the edge to serve the viewer itself.
+inline constexpr uint8_t declined = 255;
+}  // namespace redirect_counts
+
+struct WatchRequest {
+  static constexpr MessageType type = 20;
+  std::string channel;
+  std::string language;
+  std::string token;
+  /// Empty starts at the latest keyframe. Incarnation none selects the current one.
+  std::optional<Cursor> cursor;
+  /// Reads the cursor's incarnation to its end, even if a newer one has replaced it.
+  bool pin_incarnation = false;
+  /// Redirects followed since the last accepted request; edges stop redirecting when it is high.
+  uint8_t redirect_count = 0;
+};
+
+/// Bundles follow from `cursor` on. A change of incarnation, here or in a later WatchAccepted on the same
+/// connection, is an explicit discontinuity.
+struct WatchAccepted {
+  static constexpr MessageType type = 21;
+  Cursor cursor;
+  MediaFormat format = MediaFormat::synthetic;
+  /// How long the edge may hold bundles to coalesce writes. The viewer adds it to its idle timeout.
+  Duration write_interval{};
+};
+
+struct Bundle {
+  static constexpr MessageType type = 22;
+  BundleIndex index = 0;
+  BundleAudio audio;
+  BundleVideo video;
+
+  bool operator==(const Bundle&) const = default;
+};
+
+/// The viewer has received the last bundle of the stream.
+struct WatchEnded {
+  static constexpr MessageType type = 23;
+};
+
+}  // namespace tracksplit

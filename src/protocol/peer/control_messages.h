@@ -1,0 +1,149 @@
+#pragma once
+
+// Messages between a node's DirectoryClient and a coordinator, or a merger that serves its cached view.
+
+#include "protocol/client/client_messages.h"
+#include "protocol/stored/directory_entries.h"
+
+namespace tracksplit {
+
+/// Identifies one committed state of the directory.
+struct ViewVersion {
+  /// Random and nonzero; zero for a node that has never joined a cluster.
+  uint64_t cluster_id = 0;
+  uint64_t number = 0;
+
+  bool operator==(const ViewVersion&) const = default;
+};
+
+/// The first message to a coordinator. It is repeated when the node starts to drain.
+struct RegisterNode {
+  static constexpr MessageType type = 200;
+  NodeEntry node;
+  /// The latest version that the node has seen, in this or an earlier process.
+  ViewVersion version;
+  /// The node holds the whole directory of `version`.
+  bool has_view = false;
+};
+
+/// The coordinator does not serve this node. The node continues at `leader_address`, or at the next
+/// coordinator if that is empty.
+struct RedirectNode {
+  static constexpr MessageType type = 201;
+  std::string leader_address;
+  /// Set if the active coordinator rejects the registration.
+  std::string rejection;
+  /// The node was declared lost, and must stop.
+  bool is_lost = false;
+};
+
+struct DirectoryUpdate {
+  static constexpr MessageType type = 202;
+  ViewVersion version;
+  /// Every lower id that is not in the directory has been removed.
+  ChannelId next_channel_id{1};
+  /// Replaces the whole view. Otherwise it applies to the view of the previous update on this link.
+  bool is_snapshot = false;
+  std::vector<NodeEntry> nodes;
+  std::vector<NodeId> removed_nodes;
+  std::vector<ChannelEntry> channels;
+  std::vector<ChannelId> removed_channels;
+  std::vector<AccessBlock> blocks;
+  std::vector<AccessBlock> removed_blocks;
+};
+
+/// A DirectoryUpdate without channel configurations, encoded once for all of its recipients.
+struct EncodedDirectoryUpdate {
+  static constexpr MessageType type = DirectoryUpdate::type;
+  EncodedTail update;
+};
+
+/// Precedes a DirectoryUpdate, for each of its channels: to ingests, and to the mergers that hold a replica.
+struct ChannelConfigNotice {
+  static constexpr MessageType type = 203;
+  ChannelId channel = ChannelId::none;
+  ChannelConfig config;
+};
+
+/// Asks a merger for a snapshot of its cached view, with the configurations that it has. A merger whose view
+/// is older than `min_version`, or of another cluster, does not answer.
+struct FetchView {
+  static constexpr MessageType type = 204;
+  ViewVersion min_version;
+};
+
+struct OpenChannel {
+  static constexpr MessageType type = 210;
+  uint64_t serial = 0;
+  ChannelRequest request;
+  LostIncarnation lost_incarnation;
+  /// If set, the request raises the reservation of this incarnation and starts none.
+  ChannelId raised_incarnation = ChannelId::none;
+};
+
+struct OpenChannelReply {
+  static constexpr MessageType type = 211;
+  uint64_t serial = 0;
+  std::variant<ChannelId, Error> result;
+};
+
+struct ReportChannel {
+  static constexpr MessageType type = 212;
+  ChannelReport report;
+};
+
+struct ReportLoad {
+  static constexpr MessageType type = 213;
+  NodeLoad load;
+};
+
+/// Asks a node to drain and exit, as SIGTERM does.
+struct DrainNode {
+  static constexpr MessageType type = 214;
+};
+
+/// Asks an overloaded ingest to send the publisher of `channel` to the ingest at `address`.
+struct MovePublisher {
+  static constexpr MessageType type = 217;
+  ChannelId channel = ChannelId::none;
+  std::string address;
+};
+
+enum class AdminAction : uint8_t {
+  create_channel,
+  stop_channel,
+  drain_node,
+  remove_node,
+  end_channel,
+  allow_channel,
+  revoke_credential,
+  allow_credential
+};
+
+/// An operator's request to the active coordinator, on a link of its own.
+struct AdminRequest {
+  static constexpr MessageType type = 220;
+  AdminAction action = AdminAction::create_channel;
+  /// Of the channel or node, or the id of a token or key.
+  std::string name;
+  /// Only for create_channel.
+  ChannelRequest channel;
+};
+
+enum class AdminOutcome : uint8_t {
+  ok,
+  invalid_request,
+  not_found,
+  conflict,
+  capacity_exhausted,
+  unavailable
+};
+
+/// Sent once the request's effect is committed.
+struct AdminReply {
+  static constexpr MessageType type = 221;
+  AdminOutcome outcome = AdminOutcome::ok;
+  std::string message;
+};
+
+}  // namespace tracksplit

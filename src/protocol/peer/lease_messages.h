@@ -1,0 +1,204 @@
+#pragma once
+
+// Messages between a channel leader and the processors that it dials. A lease ends with ReleaseLease or
+// LeaseRefused. One whose leader is gone is detached: its stage keeps working, and it ends unless the next
+// leader resumes it within lease_resume_timeout.
+
+#include "base/core/channel_config.h"
+#include "base/wire/frame.h"
+
+namespace tracksplit {
+
+struct LeaseKey {
+  ChannelId channel = ChannelId::none;
+  TrackIndex track = 0;
+  Epoch epoch;
+
+  auto operator<=>(const LeaseKey&) const = default;
+};
+
+/// Share of a processor's cores up to which it runs duplicates, which then hardly delay other tracks.
+inline constexpr double duplicate_utilization_limit = 0.75;
+/// Share that new channels and planned moves may reserve.
+inline constexpr double planned_utilization_limit = 0.95;
+/// Share that a failover may reserve.
+inline constexpr double failover_utilization_limit = 0.99;
+
+inline constexpr Duration lease_resume_timeout = 2s;
+
+/// A lease's claim to its processor's capacity.
+enum class Reservation : uint8_t {
+  /// Up to planned_utilization_limit.
+  planned,
+  /// The track is live and has no working processor, so it may use the headroom.
+  failover,
+  /// A second copy of a track, on idle capacity. Any other lease preempts it, as does one with more viewers.
+  duplicate,
+  /// The stage is started, but it receives no input and reserves no processor time.
+  standby,
+};
+
+/// Work may follow without waiting for the answer. The processor refuses a term below the highest that it
+/// has seen for the channel, and detaches the channel's leases when it sees a higher one.
+struct OfferLease {
+  static constexpr MessageType type = 400;
+  LeaseKey lease;
+  Reservation reservation = Reservation::planned;
+  uint32_t viewer_count = 0;
+  std::string channel_name;
+  MediaFormat format = MediaFormat::synthetic;
+  TrackConfig track;
+};
+
+/// Answers OfferLease and ResumeLease. If the stage is still starting, it is sent again when that has ended.
+struct LeaseAccepted {
+  static constexpr MessageType type = 401;
+  LeaseKey lease;
+  bool is_ready = false;
+  /// How long such a stage takes to start. Unknown if each one on this processor was ready before its input.
+  std::optional<Duration> startup_time;
+};
+
+/// Refuses an offer, or gives up a lease whose stage has failed.
+struct LeaseRefused {
+  static constexpr MessageType type = 402;
+  LeaseKey lease;
+  bool is_stage_error = false;
+  std::string reason;
+};
+
+struct ReleaseLease {
+  static constexpr MessageType type = 403;
+  LeaseKey lease;
+};
+
+/// The lanes of a channel on one processor get the same frames, and so do their replays. The link carries
+/// each frame once.
+enum class PayloadSharing : uint8_t {
+  none,
+  /// The receiver forgets the channel's earlier payloads, and keeps this one.
+  first,
+  kept,
+  /// The payload is left out. It is the kept one of the same position.
+  repeated,
+};
+
+/// Positions are consecutive within a lease. Decode-only units come first (for video, from a keyframe) and
+/// have no result. Nor have the units outside a lane. A renderer's first result must be a keyframe.
+struct Work {
+  static constexpr MessageType type = 404;
+  LeaseKey lease;
+  Position position = 0;
+  /// The decisions below this position are committed, so no later leader needs their results.
+  Position committed_end = 0;
+  /// With TrackConfig::analyser, the flag `fallback` means that the analysis is missing, and `withheld` that
+  /// the result must therefore be a `repeated` picture.
+  Unit unit;
+  Bytes annotation;
+};
+
+/// Replaces Work for the video of a channel with lanes.
+struct SharedWork {
+  static constexpr MessageType type = 413;
+  PayloadSharing sharing = PayloadSharing::none;
+  /// The receiver forgets the payloads below it.
+  Position first_needed_position = 0;
+  Work work;
+};
+
+/// Results of a lease may arrive in any order.
+struct WorkResult {
+  static constexpr MessageType type = 405;
+  LeaseKey lease;
+  Position position = 0;
+  /// Any of unit_flags::stage_result.
+  uint8_t flags = 0;
+  uint32_t checksum = 0;
+  Bytes payload;
+};
+
+/// Asks for LeaseWarm once all earlier decode-only units have been consumed.
+struct ProbeLease {
+  static constexpr MessageType type = 406;
+  LeaseKey lease;
+};
+
+struct LeaseWarm {
+  static constexpr MessageType type = 407;
+  LeaseKey lease;
+};
+
+/// No more work follows, so a stage that looks ahead must emit its remaining results.
+struct FlushLease {
+  static constexpr MessageType type = 408;
+  LeaseKey lease;
+};
+
+/// What a set of leases reserves.
+struct LeaseUsage {
+  uint64_t microcores = 0;
+  uint32_t track_count = 0;
+
+  LeaseUsage operator+(const LeaseUsage& other) const {
+    return {microcores + other.microcores, track_count + other.track_count};
+  }
+  LeaseUsage operator-(const LeaseUsage& other) const {
+    return {microcores - other.microcores, track_count - other.track_count};
+  }
+};
+
+/// Sent to each merger when its link comes up, and within 50 ms of any change.
+struct ProcessorLoad {
+  static constexpr MessageType type = 409;
+  /// The planned and failover reservations.
+  LeaseUsage reserved;
+  /// The part of `reserved` whose leader is silent or gone, which a failover may take.
+  LeaseUsage reclaimable;
+  LeaseUsage duplicates;
+  /// Of the duplicate that is preempted first.
+  uint32_t min_duplicate_viewer_count = 0;
+  /// The processor accepts no lease and exits once it has none.
+  bool is_draining = false;
+  /// A stage server is not ready yet, so the processor is the last resort.
+  bool is_loading = false;
+  /// NodeLoad::unreserved_microcores.
+  uint64_t unreserved_microcores = 0;
+};
+
+/// Takes over the lease of an earlier leader, whose decisions reach `watermark` in the new leader's log. Work
+/// then restarts at `watermark`. The processor compares it with what the stage has already consumed: it
+/// sends the results from `watermark` on once all of that has matched, and refuses the lease at a mismatch.
+struct ResumeLease {
+  static constexpr MessageType type = 410;
+  LeaseKey lease;
+  Term term = 0;
+  /// Empty for a standby, which must have received no input.
+  std::optional<Position> watermark;
+};
+
+/// The sender no longer leads the channel.
+struct DetachLease {
+  static constexpr MessageType type = 411;
+  LeaseKey lease;
+};
+
+/// Changes what a lease reserves. The processor refuses the lease if a new kind of reservation does not fit.
+struct ReserveLease {
+  static constexpr MessageType type = 412;
+  LeaseKey lease;
+  Reservation reservation = Reservation::planned;
+  uint32_t viewer_count = 0;
+  uint64_t cost_microcores = 0;
+
+  bool operator==(const ReserveLease&) const = default;
+};
+
+inline bool is_preemptible(Reservation reservation) { return reservation >= Reservation::duplicate; }
+
+inline uint64_t get_limit_microcores(Reservation reservation, uint64_t capacity_microcores) {
+  double share = is_preemptible(reservation) ? duplicate_utilization_limit : planned_utilization_limit;
+  if (reservation == Reservation::failover) share = failover_utilization_limit;
+  return static_cast<uint64_t>(share * static_cast<double>(capacity_microcores));
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,54 @@
+#pragma once
+
+// Messages that every node's peer port understands.
+
+#include "base/core/identifiers.h"
+#include "base/wire/frame.h"
+
+namespace tracksplit {
+
+enum class Role : uint8_t { coordinator, ingest, merger, video_processor, audio_processor, edge };
+
+/// The first message in each direction of a link between nodes.
+struct Hello {
+  static constexpr MessageType type = 100;
+  static constexpr size_t base_field_count = 3;
+  NodeId node = NodeId::none;
+  Role role = Role::coordinator;
+  /// Set by the dialing node unless any node will do. Another node reads nothing that follows.
+  NodeId expected_peer = NodeId::none;
+  /// The sender's peer_protocol_version, which LinkPool sets. Version 1 did not send it.
+  uint16_t version = 1;
+  /// The connection accompanies the sender's link, and carries only its urgent messages.
+  bool is_urgent = false;
+};
+
+/// Sent instead of Hello by a tool that wants one StatusReply.
+struct StatusRequest {
+  static constexpr MessageType type = 101;
+  /// Adds per-channel detail: for the channel of this name, or for all if it is "*". "!" makes a merger
+  /// summarize its disturbed channels instead.
+  std::string channel;
+};
+
+struct StatusReply {
+  static constexpr MessageType type = 102;
+  std::string json;
+};
+
+/// Sent when the peer falls silent and when that silence ends. A node that can receive but not send learns of
+/// its fault only from this.
+struct SilenceReport {
+  static constexpr MessageType type = 103;
+  bool is_silent = false;
+};
+
+/// Measures the round trip: the receiver returns it at once with `is_reply` set.
+struct Echo {
+  static constexpr MessageType type = 104;
+  bool is_reply = false;
+  /// On the clock of the node that measures.
+  Duration send_time{};
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,29 @@
+#pragma once
+
+// What an edge tells its own HTTP threads, which cannot read its feeds or its directory view.
+
+#include <set>
+
+#include "base/wire/frame.h"
+#include "protocol/stored/directory_entries.h"
+
+namespace tracksplit {
+
+/// Precedes the first bundle of each incarnation on an internal viewer connection.
+struct FeedDescription {
+  static constexpr MessageType type = 99;
+  uint64_t cluster_id = 0;
+  std::vector<std::string> languages;
+  std::string source_language;
+  bool has_per_language_captions = false;
+  /// The first bundle of the output that the edge has not released.
+  BundleIndex released_end = 0;
+};
+
+/// What operators have stopped or revoked.
+struct AccessRules {
+  std::set<AccessBlock> blocks;
+  std::set<ChannelId> stopped_incarnations;
+};
+
+}  // namespace tracksplit

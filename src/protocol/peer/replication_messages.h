@@ -1,0 +1,139 @@
+#pragma once
+
+// Messages between the replicas of a channel log. Each merger sends on the link that it dialed.
+
+#include "protocol/stored/encoded_entries.h"
+
+namespace tracksplit {
+
+/// Entries that follow `previous` in the sender's log.
+struct LogSuffix {
+  EntryId previous;
+  /// Set if `previous` is committed and a committed checkpoint needs no entry up to it, so that a replica
+  /// without that entry can start from it.
+  std::optional<Membership> base_membership;
+  EncodedEntries entries;
+};
+
+struct Append {
+  static constexpr MessageType type = 500;
+  ChannelId channel = ChannelId::none;
+  Term term = 0;
+  /// Increases whenever the leader rewinds, so that it can ignore the replies to earlier appends.
+  uint32_t round = 0;
+  LogIndex commit_index = 0;
+  /// The other voters that are caught up form no quorum, so the receiver must not finish a drain.
+  bool is_receiver_needed = true;
+  LogSuffix suffix;
+  /// The sender hears no quorum. If this arrives nevertheless, it may be able to send but not to receive.
+  bool is_sender_isolated = false;
+};
+
+enum class AppendStatus : uint8_t {
+  /// The log equals the leader's, and is synced, up to `position.index`.
+  synced,
+  /// `position` is the last entry that may match.
+  mismatch,
+  /// The node has no replica yet, is recovering, or cannot write.
+  not_ready,
+};
+
+struct AppendReply {
+  static constexpr MessageType type = 501;
+  ChannelId channel = ChannelId::none;
+  Term term = 0;
+  uint32_t round = 0;
+  AppendStatus status = AppendStatus::not_ready;
+  bool can_lead = false;
+  EntryId position;
+  /// The replica may vote, and has synced all retained history that still exists.
+  bool is_complete = false;
+};
+
+struct VoteRequest {
+  static constexpr MessageType type = 502;
+  ChannelId channel = ChannelId::none;
+  Term term = 0;
+  /// A pre-vote changes no state, so a replica that cannot win does not disturb a working leader.
+  bool is_pre_vote = false;
+  EntryId last_entry;
+};
+
+struct VoteReply {
+  static constexpr MessageType type = 503;
+  ChannelId channel = ChannelId::none;
+  /// The requested term if granted, otherwise the voter's term.
+  Term term = 0;
+  bool is_pre_vote = false;
+  bool is_granted = false;
+};
+
+/// The leader of `term` has resigned in favor of the receiver, which already has all its entries.
+struct TakeLeadership {
+  static constexpr MessageType type = 504;
+  ChannelId channel = ChannelId::none;
+  Term term = 0;
+};
+
+struct RecoveryQuery {
+  static constexpr MessageType type = 505;
+  ChannelId channel = ChannelId::none;
+  uint64_t nonce = 0;
+};
+
+struct RecoveryAnswer {
+  static constexpr MessageType type = 506;
+  ChannelId channel = ChannelId::none;
+  uint64_t nonce = 0;
+  Term term = 0;
+  /// False while the sender's own disk may still be out of date.
+  bool is_recovered = false;
+  EntryId last_entry;
+  Membership membership;
+  /// The sender's ReplicaState::created_placement_version.
+  uint32_t created_placement_version = 0;
+};
+
+/// Copies a more current log while there is no leader to send it.
+struct RecoveryFetch {
+  static constexpr MessageType type = 507;
+  ChannelId channel = ChannelId::none;
+  uint64_t nonce = 0;
+  /// The last entry of the requester that may match.
+  EntryId position;
+};
+
+struct RecoveryEntries {
+  static constexpr MessageType type = 508;
+  ChannelId channel = ChannelId::none;
+  uint64_t nonce = 0;
+  Term term = 0;
+  EntryId last_entry;
+  LogSuffix suffix;
+};
+
+/// Asks any replica for the entries that end with `last_entry`, which is committed.
+struct HistoryRequest {
+  static constexpr MessageType type = 509;
+  ChannelId channel = ChannelId::none;
+  EntryId last_entry;
+  /// The sender leads, so viewers may be waiting.
+  bool is_urgent = false;
+};
+
+struct HistoryReply {
+  static constexpr MessageType type = 510;
+  ChannelId channel = ChannelId::none;
+  EntryId last_entry;
+  /// The sender holds `last_entry`. If `entries` is empty nevertheless, it cannot send them now.
+  bool has_entry = false;
+  /// Retention has expired the entries up to this index.
+  LogIndex expired_index = 0;
+  /// How long the sender has known `last_entry` as committed, so that retention does not start over.
+  Duration commit_age{};
+  /// Precedes `entries`.
+  LogBase base;
+  EncodedEntries entries;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,175 @@
+#pragma once
+
+// Messages between a merger and the ingests and edges that dial it.
+
+#include "protocol/client/client_messages.h"
+
+namespace tracksplit {
+
+/// Asks for a LeaderNotice now, if a leader is known, and at every change until the link closes. The merger
+/// keeps the request even if it holds no replica of the channel yet.
+struct WatchLeader {
+  static constexpr MessageType type = 300;
+  ChannelId channel = ChannelId::none;
+};
+
+struct UnwatchLeader {
+  static constexpr MessageType type = 301;
+  ChannelId channel = ChannelId::none;
+};
+
+/// The notice with the highest term wins. A leader accepts requests as soon as any node announces it.
+struct LeaderNotice {
+  static constexpr MessageType type = 302;
+  ChannelId channel = ChannelId::none;
+  Term term = 0;
+  NodeId leader = NodeId::none;
+};
+
+/// Names one input stream or subscription. The dialing node picks a fresh `serial` for each, so that late
+/// messages of an earlier one are recognized. All streams of a link end when it closes.
+struct StreamKey {
+  ChannelId channel = ChannelId::none;
+  uint64_t serial = 0;
+
+  bool operator==(const StreamKey&) const = default;
+};
+
+/// Ends a stream, in either direction. Code `unavailable` from a merger means that it does not lead the
+/// channel: the stream is opened again after the next LeaderNotice or a short delay.
+struct CloseStream {
+  static constexpr MessageType type = 303;
+  StreamKey stream;
+  Error error;
+};
+
+/// An ingest keeps at most this many unacknowledged units, and bytes beyond one unit, on an input stream.
+inline constexpr size_t input_window_unit_count = 512;
+inline constexpr size_t input_window_size = 8 * 1024 * 1024;
+
+/// Answered by InputProgress once the session is committed. Units may follow without waiting for it;
+/// duplicates are dropped by sequence.
+struct OpenInput {
+  static constexpr MessageType type = 310;
+  StreamKey stream;
+  PublisherSession session;
+  /// The session comes from a lost incarnation, so its timestamp_offset continues that timeline.
+  bool has_timestamp_offset = false;
+  /// See PublishAsBackup.
+  bool is_backup = false;
+};
+
+/// Answers the OpenInput of a backup while another session is sending units. The ingest asks again.
+struct InputOccupied {
+  static constexpr MessageType type = 319;
+  StreamKey stream;
+};
+
+struct InputUnit {
+  static constexpr MessageType type = 311;
+  StreamKey stream;
+  Unit unit;
+};
+
+/// One frame of the group of pictures that a session last sent to a lost incarnation, in order. It lets the
+/// next incarnation accept the session's delta frames without waiting for a keyframe.
+struct ReferenceFrame {
+  static constexpr MessageType type = 314;
+  StreamKey stream;
+  uint64_t session_id = 0;
+  Unit unit;
+};
+
+struct EndInput {
+  static constexpr MessageType type = 312;
+  StreamKey stream;
+};
+
+struct InputProgress {
+  static constexpr MessageType type = 313;
+  StreamKey stream;
+  PublishProgress progress;
+  /// With progress.is_ended: what the publisher is told if the cluster has ended the stream for a cause.
+  std::optional<Error> end_cause;
+};
+
+/// Sent to ingests and edges when `is_lagging` changes. While it is set, they tolerate a longer silence, and
+/// ingests limit their units in flight.
+struct MergerLag {
+  static constexpr MessageType type = 317;
+  bool is_lagging = false;
+  /// Answers a LagProbe.
+  bool is_reply = false;
+};
+
+/// Its answer shows that the merger has read the link's earlier units; see LagAnnouncer::add_probe.
+struct LagProbe {
+  static constexpr MessageType type = 318;
+};
+
+/// Subscribes to all outputs of a channel. A link may hold several subscriptions to one channel.
+struct Subscribe {
+  static constexpr MessageType type = 320;
+  StreamKey stream;
+  /// Empty starts at the latest join point.
+  std::optional<BundleIndex> first_bundle;
+  /// The subscriber needs no bundle from this index on, and closes the stream when it has the earlier ones.
+  std::optional<BundleIndex> end_bundle;
+};
+
+/// The viewers that a live subscription serves, also through relays. Sent when that number has changed, at
+/// most once per audience_report_interval.
+struct ReportAudience {
+  static constexpr MessageType type = 329;
+  StreamKey stream;
+  uint32_t viewer_count = 0;
+};
+inline constexpr Duration audience_report_interval = 1s;
+
+struct SubscribeAccepted {
+  static constexpr MessageType type = 321;
+  StreamKey stream;
+  BundleIndex first_bundle = 0;
+  MediaFormat format = MediaFormat::synthetic;
+  /// In the order of AudioPart::output_index.
+  std::vector<std::string> languages;
+};
+
+/// Sent once per bundle, in order, before the bundle's first AudioPart.
+template <class Body>
+struct VideoPartOf {
+  static constexpr MessageType type = 322;
+  StreamKey stream;
+  BundleIndex index = 0;
+  /// A decoder can start here.
+  bool is_join_point = false;
+  /// The frames are the raw input of a privacy stage.
+  bool is_private = false;
+  /// How long the edge holds the bundle to reach the channel's playout delay.
+  Duration hold_time{};
+  Body body;
+};
+using VideoPart = VideoPartOf<BundleVideo>;
+using EncodedVideoPart = VideoPartOf<EncodedTail>;
+
+/// Releases one bundle of one output. In order per output; outputs advance independently.
+template <class Body>
+struct AudioPartOf {
+  static constexpr MessageType type = 323;
+  StreamKey stream;
+  BundleIndex index = 0;
+  uint8_t output_index = 0;
+  Body body;
+};
+using AudioPart = AudioPartOf<BundleAudio>;
+using EncodedAudioPart = AudioPartOf<EncodedTail>;
+
+/// Every output has released its last bundle. Ends the subscription.
+struct OutputEnded {
+  static constexpr MessageType type = 324;
+  StreamKey stream;
+  /// See ChannelEntry::is_interrupted.
+  bool is_interrupted = false;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,197 @@
+#pragma once
+
+// The cluster directory: the desired state that the coordinator publishes and the other roles act on.
+
+#include "base/core/channel_config.h"
+#include "protocol/peer/disk_load.h"
+#include "protocol/peer/link_messages.h"
+
+namespace tracksplit {
+
+inline constexpr size_t replication_factor = 3;
+/// A broadcast ends when it has had no publisher for this long.
+inline constexpr Duration publisher_timeout = 60s;
+/// The step of ChannelEntry::timeline_limit, which costs one directory update per channel.
+inline constexpr Duration timeline_reservation = 30min;
+
+enum class NodeState : uint8_t {
+  up,
+  /// Being removed on purpose: it keeps working until its work has moved.
+  draining,
+  /// Not heard from by the coordinator. A hint only: each node judges its own links.
+  down,
+  /// Its disk is gone for good: it was replaced by an empty one, or declared lost. Never reverts.
+  lost,
+};
+
+struct NodeEntry {
+  static constexpr size_t base_field_count = 11;
+  NodeId id = NodeId::none;
+  Role role = Role::coordinator;
+  NodeState state = NodeState::up;
+  std::string name;
+  std::string zone;
+  /// "host:port" for other nodes.
+  std::string peer_address;
+  /// "host:port" for publishers or viewers; empty for other roles.
+  std::string client_address;
+  /// Processors: work threads, in millionths of a core.
+  uint64_t capacity_microcores = 0;
+  /// Processors: tracks; mergers: replicas; edges: viewers. Zero is unlimited.
+  uint32_t max_item_count = 0;
+  /// Mergers: the bandwidth of units and results that the node can log. Zero is unlimited.
+  uint64_t max_kbps = 0;
+  /// Mergers: disk space for the log. Zero is unlimited.
+  uint64_t max_disk_bytes = 0;
+  /// Edges: "host:port" for browsers, or empty.
+  std::string http_address;
+  /// Mergers: equal for those that share a machine; empty if unknown.
+  std::string machine;
+
+  bool operator==(const NodeEntry&) const = default;
+};
+
+enum class ChannelState : uint8_t {
+  /// The listed mergers create the log. The placement does not change in this state.
+  starting,
+  live,
+  /// The leader must end the stream: an operator stopped it, or a newer incarnation replaced it.
+  stopping,
+  /// All output is in the log. The entry is removed after the retention time.
+  ended,
+};
+
+struct ChannelEntry {
+  static constexpr size_t base_field_count = 8;
+  ChannelId id = ChannelId::none;
+  std::string name;
+  ChannelState state = ChannelState::starting;
+  /// Increases with each change of `replicas` or `retiring`.
+  uint32_t placement_version = 0;
+  /// The desired voters. The first is the preferred leader. A single one is the last copy of a log that has
+  /// lost its majority for good, and finishes the output alone.
+  std::vector<NodeId> replicas;
+  /// Former members that keep their data until the leader reports `replicas` as the committed membership.
+  std::vector<NodeId> retiring;
+  /// Present at least for ingests and the mergers in `replicas` when the entry comes from a coordinator.
+  std::optional<ChannelConfig> config;
+  /// The first incarnation of the timeline that this one continues; its own id if it starts a timeline.
+  ChannelId timeline_start = ChannelId::none;
+  /// This incarnation ends because its log lost its quorum. The broadcast continues in the next one.
+  bool is_interrupted = false;
+  /// The previous incarnation was interrupted, so the broadcast is under way even before this one has a unit.
+  bool follows_interruption = false;
+  /// Above every timestamp of the earlier incarnations of the timeline; empty if none has reported a unit.
+  std::optional<SourceTime> timeline_floor;
+  /// The same including this incarnation. Its leader keeps it at least timeline_reservation ahead.
+  std::optional<SourceTime> timeline_limit;
+  /// The publisher session of the latest reported unit of the timeline, and its offset.
+  uint64_t session_id = 0;
+  Duration timestamp_offset{};
+
+  /// An operator has stopped the channel, so no viewer may receive any more of this incarnation.
+  bool is_stopped = false;
+  /// What edges, which get no `config`, need of it to label the outputs.
+  std::string source_language;
+  bool has_per_language_captions = false;
+  /// Why the cluster ends the channel for lack of capacity; otherwise empty.
+  std::string shed_reason;
+
+  /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
+  /// time.
+  bool is_continuation_of(ChannelId earlier) const { return timeline_start <= earlier && earlier < id; }
+
+  bool operator==(const ChannelEntry&) const = default;
+};
+
+/// An incarnation that a new one is to replace.
+struct LostIncarnation {
+  ChannelId id = ChannelId::none;
+  /// The mergers that the ingest cannot reach. The coordinator refuses if it hears from one of them.
+  std::vector<NodeId> unreachable_mergers;
+  /// The ingest knows only that the log commits nothing, so the coordinator refuses unless most of its
+  /// mergers are unfit.
+  bool is_only_stalled = false;
+};
+
+/// The state of a replica that has no leader, while a majority of the channel's mergers is lost.
+struct OrphanReport {
+  Term last_term = 0;
+  LogIndex last_index = 0;
+  /// The remaining mergers are a quorum of the membership in this replica's log.
+  bool has_quorum = false;
+
+  auto operator<=>(const OrphanReport&) const = default;
+};
+
+enum class BlockKind : uint8_t { channel, credential };
+
+/// A channel that an operator has stopped, or the id of a token or key that an operator has revoked.
+struct AccessBlock {
+  static constexpr size_t base_field_count = 2;
+  BlockKind kind = BlockKind::channel;
+  std::string name;
+
+  bool operator==(const AccessBlock&) const = default;
+  bool operator<(const AccessBlock& other) const {
+    return kind != other.kind ? kind < other.kind : name < other.name;
+  }
+};
+
+inline constexpr const char* stopped_channel_message = "an operator has stopped this channel";
+
+/// A channel leader's account of its channel, from which the coordinator advances the entry.
+struct ChannelReport {
+  ChannelId channel = ChannelId::none;
+  Term term = 0;
+  /// The placement version whose `replicas` are the committed membership.
+  uint32_t settled_placement_version = 0;
+  /// Every track has had a lease accepted, which completes admission.
+  bool is_started = false;
+  /// While starting: the pool in which no processor accepts a track.
+  std::optional<Source> exhausted_pool;
+  /// The end of the stream and all decisions are committed.
+  bool is_ended = false;
+  /// The voters that are reachable, caught up, may vote and hold the history.
+  uint8_t complete_voter_count = 0;
+  /// That end is an interruption. The publisher may have ended the stream first, whatever the entry says.
+  bool is_interrupted = false;
+  /// The values for the entry, once the current session has logged a unit.
+  std::optional<SourceTime> timeline_limit;
+  uint64_t session_id = 0;
+  Duration timestamp_offset{};
+  /// If set, the sender does not lead, and the fields after `channel` are unused.
+  std::optional<OrphanReport> orphan;
+  /// The voter that is unreachable or behind, if it is the only one.
+  NodeId lagging_voter = NodeId::none;
+
+  bool operator==(const ChannelReport&) const = default;
+};
+
+inline constexpr Duration load_report_interval = 250ms;
+/// A node whose events wait this long has nearly used up what batching can gain.
+inline constexpr Duration max_queueing_delay = 20ms;
+
+struct ChannelProgress {
+  ChannelId channel = ChannelId::none;
+  /// The publisher's timestamp of its latest acknowledged unit; empty before its connection has sent one.
+  std::optional<SourceTime> acknowledged_time;
+};
+
+/// Measured load, for admission and steering.
+struct NodeLoad {
+  /// Tracks, led channels or clients, by role.
+  uint32_t item_count = 0;
+  /// Utilization of the node's scarcest resource, from 0 to 1.
+  float pressure = 0;
+  /// Runtime::get_lag().
+  Duration queueing_delay{};
+  /// Mergers only.
+  DiskLoad disk;
+  /// Ingests only: the channels whose units queue, in the ingest or after it.
+  std::vector<ChannelProgress> delayed_channels;
+  /// Processors only: what their stages have lately used beyond their reservations.
+  uint64_t unreserved_microcores = 0;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,151 @@
+#pragma once
+
+// The records of a channel log. Every output is a deterministic function of them.
+
+#include <variant>
+
+#include "protocol/client/client_messages.h"
+
+namespace tracksplit {
+
+/// The first entry of every term.
+struct TermStartRecord {
+  static constexpr size_t base_field_count = 1;
+  NodeId leader = NodeId::none;
+};
+
+/// In force from the moment that it is appended.
+struct Membership {
+  static constexpr size_t base_field_count = 4;
+  std::vector<NodeId> voters;
+  /// The previous voters during a change; a quorum then needs a majority of both sets.
+  std::vector<NodeId> outgoing_voters;
+  std::vector<NodeId> learners;
+  /// The ChannelEntry::placement_version that this membership follows.
+  uint32_t placement_version = 0;
+
+  bool operator==(const Membership&) const = default;
+};
+
+/// Lets a reader rebuild the channel from the entries at and after `replay_from`.
+struct CheckpointRecord {
+  static constexpr size_t base_field_count = 4;
+  LogIndex replay_from = 0;
+  /// No output has released this bundle yet.
+  BundleIndex next_bundle = 0;
+  /// How far the slowest output has come; retention counts back from it.
+  SourceTime output_time;
+  /// An encoded ChannelSnapshot.
+  Bytes snapshot;
+};
+
+struct SessionRecord {
+  static constexpr size_t base_field_count = 2;
+  uint64_t session_id = 0;
+  PerSource<uint64_t> first_sequence;
+};
+
+/// Precedes the first unit of a session; that session's units are logged with the offset applied.
+struct TimestampOffsetRecord {
+  Duration offset{};
+};
+
+/// Frames with the flag decode_only precede the first frame of an incarnation as its references. They belong
+/// to an earlier incarnation, so they get no decision and no bundle.
+struct UnitRecord {
+  Position position = 0;
+  Unit unit;
+};
+
+/// Consumes the next sequence number of `source` without output.
+struct RejectionRecord {
+  Source source = Source::video;
+  RejectReason reason = RejectReason::late;
+};
+
+/// No further unit of `source` has a timestamp below `until`.
+struct GapRecord {
+  Source source = Source::video;
+  SourceTime until;
+};
+
+struct ReferenceResult {
+  uint8_t flags = 0;
+  uint32_t checksum = 0;
+  Bytes payload;
+};
+
+/// Valid until the track's next grant or fallback, in later terms too.
+struct GrantRecord {
+  static constexpr size_t base_field_count = 4;
+  TrackIndex track = 0;
+  Epoch epoch;
+  NodeId processor = NodeId::none;
+  Position first_position = 0;
+  /// If the lease's video result at `first_position` is no keyframe: its earlier results, from one on.
+  std::vector<ReferenceResult> reference_frames;
+};
+
+/// The one outcome of a unit on a track. A fallback has the zero epoch and no payload, and ends the lease.
+struct DecisionRecord {
+  TrackIndex track = 0;
+  FallbackReason fallback_reason = FallbackReason::none;
+  uint8_t flags = 0;
+  uint32_t checksum = 0;
+  Position position = 0;
+  Epoch epoch;
+  Bytes payload;
+};
+
+struct EndRecord {
+  static constexpr size_t base_field_count = 0;
+  /// See ChannelEntry::is_interrupted.
+  bool is_interrupted = false;
+};
+
+/// Has no effect. Its commit proves that its leader was still the leader when it appended it.
+struct BarrierRecord {};
+
+/// Tells the next leader about a track's lease that is not granted yet, and whose stage is slow to start. It
+/// holds until the track's next grant or CandidateRecord, and the zero epoch means that there is none.
+struct CandidateRecord {
+  static constexpr size_t base_field_count = 4;
+  TrackIndex track = 0;
+  Epoch epoch;
+  NodeId processor = NodeId::none;
+  /// Empty if the lease has received no input.
+  std::optional<Position> first_position;
+};
+
+/// The order of alternatives is part of the stored format: add new ones at the end. A record of a later
+/// release is stored and replicated, and has no effect.
+using Record = std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord,
+                            TimestampOffsetRecord, UnitRecord, RejectionRecord, GapRecord, GrantRecord,
+                            DecisionRecord, EndRecord, BarrierRecord, UnknownAlternative, CandidateRecord>;
+
+struct LogEntry {
+  Term term = 0;
+  Record record;
+
+  /// Structural entries are indexed in memory for the whole retained log.
+  bool is_structural() const {
+    return std::holds_alternative<TermStartRecord>(record) || std::holds_alternative<Membership>(record) ||
+           std::holds_alternative<CheckpointRecord>(record);
+  }
+};
+
+/// Identifies an entry. A greater value at the end of a log means a more current log.
+struct EntryId {
+  Term term = 0;
+  LogIndex index = 0;
+
+  auto operator<=>(const EntryId&) const = default;
+};
+
+/// What remains of the entries that retention has removed.
+struct LogBase {
+  EntryId last_removed;
+  Membership membership;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "channel/lease/duplicate_selection.h"
+#include "channel/lease/lease_table.h"
+#include "protocol/peer/shared_payloads.h"
+#include "roles/merger/processor_pool.h"
+
+namespace tracksplit {
+
+/// What the channels of one merger share.
+struct LeaseContext {
+  Runtime& runtime;
+  PerSource<ProcessorPool*> pools;
+  LeaseTiming timing;
+  DuplicateOptions duplicates;
+  LeaseTotals counters;
+  /// Empty between calls.
+  LeaseEffects effects;
+};
+
+/// Runs a LeaseTable on a merger: it supplies the time, and performs the effects of each call.
+class LeaseDriver {
+ public:
+  /// `append` logs a record and applies it to `state` before it returns.
+  LeaseDriver(LeaseContext& context, ChannelId channel, Term term, const MergeState& state,
+              std::function<void(Record)> append);
+  /// Leaves the leases to the next leader.
+  ~LeaseDriver();
+
+  template <class Message>
+  void handle(NodeId processor, Message message) {
+    table_.handle(processor, std::move(message), get_time());
+    perform_effects();
+  }
+  void handle_disconnect(NodeId processor);
+  bool scatter();
+  void mark_continuation() { table_.mark_continuation(); }
+  void set_viewer_count(uint32_t viewer_count) { table_.set_viewer_count(viewer_count); }
+  void tick(LogIndex commit_index);
+
+  const LeaseTable& get_table() const { return table_; }
+
+ private:
+  struct SentFrames {
+    Instant last_send_time;
+    SharedPayloads payloads;
+  };
+
+  void send_shared_work(const ProcessorView& processor, const Work& work);
+  Instant get_time() const { return context_.runtime.get_observed_time(); }
+  void perform_effects();
+
+  LeaseContext& context_;
+  std::function<void(Record)> append_;
+  bool is_throttled_ = false;
+  const SlidingWindow<LoggedUnit>& frames_;
+  bool has_lanes_;
+  std::map<NodeId, SentFrames> sent_frames_;
+  LeaseTable table_;
+};
+
+}  // namespace tracksplit

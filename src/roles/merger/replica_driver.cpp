@@ -1,0 +1,58 @@
+#include "roles/merger/replica_driver.h"
+
+namespace tracksplit {
+
+void ReplicaDriver::update_inputs() {
+  ReplicaEnvironment& environment = context_.environment;
+  environment.now = context_.runtime.get_observed_time();
+  environment.utilization = context_.runtime.get_utilization();
+  environment.is_store_congested = context_.store.is_congested();
+  environment.is_low_on_space = context_.store.is_low_on_space();
+  log_.observe_syncs();
+}
+
+void ReplicaDriver::apply_effects() {
+  ReplicaEffects& effects = context_.environment.effects;
+  for (const auto& [peer, message] : effects.messages) context_.peers.send_replica_message(peer, message);
+  effects.messages.clear();
+  if (std::exchange(effects.expects_reads, false)) context_.store.expect_reads();
+  log_.submit_writes();
+  if (effects.reads.empty()) return;
+  for (const LogRead& read : std::exchange(effects.reads, {})) {
+    log_.read(read.first_index, replication_chunk_size, read.priority, [this, read](LogSuffix suffix) {
+      run_step([&] { replica_.handle_read(read, std::move(suffix)); });
+    });
+  }
+}
+
+void ReplicaDriver::serve_history(NodeId peer, const HistoryRequest& request) {
+  update_inputs();
+  const Instant now = context_.environment.now;
+  const auto send_reply = [this, peer](const HistoryReply& reply) {
+    served_entry_count_ += reply.entries.count;
+    context_.peers.send(peer, reply);
+  };
+  if (!request.is_urgent &&
+      (context_.environment.is_copying_head() || !context_.peers.try_start_history_chunk()))
+    return send_reply(log_.make_history_reply(request.last_entry, {}, now));
+  log_.read_history(request.last_entry, now, send_reply);
+}
+
+void ReplicaDriver::tick() {
+  run_step([this] { replica_.tick(); });
+  const ReplicaEnvironment& environment = context_.environment;
+  if (environment.now < next_link_check_time_) return;
+  next_link_check_time_ = environment.now + environment.timing.get_reply_timeout();
+  // Keeps the links to the other voters open, so that an election does not wait for a connect.
+  for (const NodeId voter : log_.get_membership().voters) {
+    if (voter != environment.self) context_.peers.get_link(voter);
+  }
+}
+
+WriteTicket ReplicaDriver::flush() {
+  bool awaits_sync = false;
+  run_step([&] { awaits_sync = replica_.flush(); });
+  return awaits_sync ? log_.get_last_ticket() : 0;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "channel/replication/replica.h"
+#include "channel/replication/stored_log.h"
+#include "roles/merger/replica_context.h"
+
+namespace tracksplit {
+
+/// Connects a Replica to its node's clock, links and store.
+class ReplicaDriver {
+ public:
+  ReplicaDriver(ReplicaContext& context, StoredReplica stored)
+      : context_(context), log_(context.store, std::move(stored)), replica_(context.environment, log_) {}
+
+  const StoredLog& get_log() const { return log_; }
+  void raise_reservation(const ChannelConfig& config) { log_.raise_reservation(config); }
+  /// Any call that has effects must run inside run_step.
+  Replica& get_replica() { return replica_; }
+
+  /// Updates the replica's inputs, calls `step`, and carries out the effects.
+  template <class Step>
+  void run_step(Step step) {
+    update_inputs();
+    step();
+    apply_effects();
+  }
+  void serve_history(NodeId peer, const HistoryRequest& request);
+  uint64_t get_served_entry_count() const { return served_entry_count_; }
+  void tick();
+  /// Call it again when the store has synced the returned ticket.
+  WriteTicket flush();
+
+  void prefetch_members() const {
+    log_.prefetch_members();
+    replica_.prefetch_members();
+  }
+
+ private:
+  void update_inputs();
+  void apply_effects();
+
+  ReplicaContext& context_;
+  StoredLog log_;
+  Replica replica_;
+  uint64_t served_entry_count_ = 0;
+  Instant next_link_check_time_;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,1 @@
+add_component_test(links tracksplit_links tracksplit_simulation)

@@ -1,0 +1,224 @@
+#include "adapters/links/link_pool.h"
+
+#include <gmock/gmock.h>
+
+#include "adapters/links/status_query.h"
+#include "protocol/client/client_messages.h"
+#include "simulation/simulation.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// A node that records the events of its pool.
+struct Node {
+  Node(SimulatedRuntime& runtime, NodeId id)
+      : pool(runtime, {.node = id},
+             {.on_frame = [this](
+                              Link&,
+                              const Frame& frame) { events.push_back(decode<StatusReply>(frame.body).json); },
+              .on_up = [this](Link&) { events.emplace_back("up"); },
+              .on_down =
+                  [this](Link&, LinkLoss loss) {
+                    events.emplace_back(loss == LinkLoss::silent ? "silent" : "closed");
+                  },
+              .on_status = [](const StatusRequest& request) { return "status of " + request.channel; },
+              .on_quiet_change = [this](const Link& link) { suspicion_count += link.is_quiet() ? 1 : 0; },
+              .is_fenced = [this](NodeId node) { return node == fenced_node; }}) {
+    pool.listen(runtime.get_name() + ":1");
+  }
+  std::vector<std::string> take_events() { return std::exchange(events, {}); }
+
+  std::vector<std::string> events;
+  int suspicion_count = 0;
+  NodeId fenced_node = NodeId::none;
+  LinkPool pool;
+};
+
+class LinkPoolTest : public testing::Test {
+ protected:
+  Link& establish_link() {
+    Link& link = dialer.pool.dial(NodeId{2}, "acceptor:1");
+    simulation.run_for(1s);
+    EXPECT_THAT(dialer.take_events(), ElementsAre("up"));
+    EXPECT_THAT(acceptor->take_events(), ElementsAre("up"));
+    return link;
+  }
+
+  Simulation simulation;
+  SimulatedRuntime& dialer_host = simulation.add_host("dialer");
+  SimulatedRuntime& acceptor_host = simulation.add_host("acceptor");
+  Node dialer{dialer_host, NodeId{1}};
+  std::optional<Node> acceptor{std::in_place, acceptor_host, NodeId{2}};
+};
+
+TEST_F(LinkPoolTest, DetectsSilenceOnTimeAndLosesNothingWhenItEnds) {
+  Link& link = establish_link();
+  link.send(StatusReply{"before"});
+  simulation.run_for(1ms);
+  simulation.get_network().block(dialer_host, acceptor_host);
+  link.send(StatusReply{"during"});
+  simulation.run_for(245ms);
+  EXPECT_THAT(acceptor->take_events(), ElementsAre("before"));
+  simulation.run_for(10ms);
+  EXPECT_THAT(acceptor->take_events(), ElementsAre("silent"));
+  simulation.get_network().heal();
+  simulation.run_for(1s);
+  EXPECT_THAT(acceptor->take_events(), ElementsAre("up", "during"));
+  EXPECT_THAT(dialer.take_events(), IsEmpty());
+}
+
+TEST_F(LinkPoolTest, SuspectsASilentPeerEarlyAndAnIdleOneNever) {
+  Link& link = establish_link();
+  simulation.run_for(10s);
+  link.send(StatusReply{});
+  simulation.run_for(1ms);
+  dialer_host.pause();
+  simulation.run_for(65ms);
+  EXPECT_EQ(acceptor->suspicion_count, 0);
+  simulation.run_for(10ms);
+  EXPECT_EQ(acceptor->suspicion_count, 1);
+}
+
+TEST_F(LinkPoolTest, StopsSuspectingAPeerThatStallsRegularly) {
+  establish_link();
+  for (int count = 0; count < 50; ++count) {
+    dialer_host.pause();
+    simulation.run_for(100ms);
+    dialer_host.resume();
+    simulation.run_for(417ms);
+  }
+  EXPECT_THAT(acceptor->suspicion_count, testing::AllOf(testing::Ge(2), testing::Le(5)));
+}
+
+TEST_F(LinkPoolTest, MeasuresTheRoundTripWithoutAStall) {
+  const Link& link = establish_link();
+  const Duration round_trip_time = link.get_round_trip_time();
+  EXPECT_GT(round_trip_time, 0us);
+  simulation.run_for(1s);
+  acceptor_host.pause();
+  simulation.run_for(200ms);
+  acceptor_host.resume();
+  simulation.run_for(100ms);
+  EXPECT_EQ(link.get_round_trip_time(), 2 * round_trip_time);
+}
+
+TEST_F(LinkPoolTest, FencedPeerLosesItsLinkAndGetsNoNewOne) {
+  Link& link = establish_link();
+  acceptor->fenced_node = NodeId{1};
+  simulation.run_for(400ms);
+  const PeriodicTimer timer(dialer_host, 1ms, [&] { link.send(StatusReply{"stale"}); });
+  simulation.run_for(2s);
+  EXPECT_THAT(acceptor->take_events(), ElementsAre("closed"));
+  EXPECT_THAT(dialer.take_events(), ElementsAre("closed"));
+}
+
+TEST_F(LinkPoolTest, RefusesAPeerBelowTheMinimumVersion) {
+  std::string message;
+  const auto connection = dialer_host.connect("acceptor:1");
+  connection->set_handlers(
+      {.on_frame = [&](const Frame& frame) { message = decode<Error>(frame.body).message; }});
+  connection->send(Hello{.node = NodeId{1}, .version = 1});
+  simulation.run_for(1s);
+  EXPECT_THAT(message, testing::StartsWith("peer protocol version 1 is below"));
+  EXPECT_THAT(acceptor->take_events(), IsEmpty());
+}
+
+TEST_F(LinkPoolTest, PausedNodeDoesNotSuspectItsPeer) {
+  establish_link();
+  dialer_host.pause();
+  simulation.run_for(2s);
+  dialer_host.resume();
+  simulation.run_for(1s);
+  EXPECT_THAT(dialer.take_events(), IsEmpty());
+  EXPECT_THAT(acceptor->take_events(), ElementsAre("silent", "up"));
+}
+
+TEST_F(LinkPoolTest, ClosesAfterLongSilenceAndReconnects) {
+  establish_link();
+  simulation.get_network().partition(dialer_host, acceptor_host);
+  simulation.run_for(5100ms);
+  EXPECT_THAT(dialer.take_events(), ElementsAre("silent", "closed"));
+  simulation.get_network().heal();
+  simulation.run_for(400ms);
+  EXPECT_THAT(dialer.take_events(), ElementsAre("up"));
+}
+
+TEST_F(LinkPoolTest, ReconnectsToARestartedPeerWithinTheMaximumBackoff) {
+  const LinkId id = establish_link().get_id();
+  acceptor_host.crash();
+  acceptor.reset();
+  simulation.run_for(10s);
+  acceptor.emplace(acceptor_host, NodeId{2});
+  simulation.run_for(260ms);
+  EXPECT_THAT(dialer.take_events(), ElementsAre("closed", "up"));
+  EXPECT_TRUE(dialer.pool.find(id)->is_up());
+}
+
+TEST_F(LinkPoolTest, NodeWithAnotherIdReceivesNothing) {
+  dialer.pool.dial(NodeId{3}, "acceptor:1").send(StatusReply{"for node 3"});
+  simulation.run_for(2s);
+  EXPECT_THAT(dialer.take_events(), IsEmpty());
+  EXPECT_THAT(acceptor->take_events(), IsEmpty());
+}
+
+TEST_F(LinkPoolTest, NewAddressReportsTheCloseOutsideTheCall) {
+  Link& link = establish_link();
+  acceptor->pool.listen("acceptor:2");
+  EXPECT_EQ(&dialer.pool.dial(NodeId{2}, "acceptor:2"), &link);
+  EXPECT_THAT(dialer.take_events(), IsEmpty());
+  simulation.run_for(100ms);
+  EXPECT_THAT(dialer.take_events(), ElementsAre("closed", "up"));
+}
+
+TEST_F(LinkPoolTest, HangUpDeliversQueuedMessagesWithoutALocalCallback) {
+  Link& link = establish_link();
+  link.send(StatusReply{"last"});
+  dialer.pool.hang_up(link.get_id());
+  simulation.run_for(1s);
+  EXPECT_EQ(dialer.pool.find_dialed(NodeId{2}), nullptr);
+  EXPECT_THAT(dialer.take_events(), IsEmpty());
+  EXPECT_THAT(acceptor->take_events(), ElementsAre("last", "closed"));
+}
+
+TEST_F(LinkPoolTest, SendsHeartbeatsOnlyOnAnIdleLink) {
+  int heartbeat_count = 0;
+  simulation.get_network().add_frame_observer(
+      [&](const SimulatedRuntime& sender, const SimulatedRuntime&, const Frame& frame) {
+        if (&sender == &dialer_host && frame.type == Heartbeat::type) ++heartbeat_count;
+      });
+  Link& link = establish_link();
+  EXPECT_NEAR(heartbeat_count, 20, 2);
+  const PeriodicTimer timer(dialer_host, 33ms, [&] { link.send(StatusReply{}); });
+  simulation.run_for(100ms);
+  heartbeat_count = 0;
+  simulation.run_for(1s);
+  EXPECT_EQ(heartbeat_count, 0);
+}
+
+TEST_F(LinkPoolTest, ClosesAConnectionThatNeverIdentifiesItself) {
+  bool is_closed = false;
+  const auto connection = dialer_host.connect("acceptor:1");
+  connection->set_handlers({.on_close = [&](const std::string&) { is_closed = true; }});
+  simulation.run_for(6s);
+  EXPECT_TRUE(is_closed);
+  EXPECT_THAT(acceptor->take_events(), IsEmpty());
+}
+
+TEST_F(LinkPoolTest, StatusQueryReturnsTheReplyOrTimesOut) {
+  std::vector<std::string> results;
+  const auto record_result = [&](const StatusResult& result) {
+    results.push_back(result.json.value_or(result.error));
+  };
+  auto query = query_status(dialer_host, "acceptor:1", {"news"}, 1s, record_result);
+  simulation.run_for(2s);
+  acceptor_host.pause();
+  query = query_status(dialer_host, "acceptor:1", {}, 1s, record_result);
+  simulation.run_for(2s);
+  EXPECT_THAT(results, ElementsAre("status of news", "no status reply within 1000 ms"));
+}
+
+}  // namespace
+}  // namespace tracksplit

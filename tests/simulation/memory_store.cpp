@@ -1,0 +1,63 @@
+#include "simulation/memory_store.h"
+
+namespace tracksplit {
+
+MemoryStore::MemoryStore(Runtime& runtime, MemoryStoreState& state, Duration latency)
+    : runtime_(runtime),
+      state_(state),
+      latency_(latency),
+      timer_(runtime.create_timer([this] { run_next_step(); })) {}
+
+template <class Result, class Operation>
+void MemoryStore::submit(Operation operation, std::function<void(std::optional<Result>)> on_done) {
+  schedule([this, operation = std::move(operation), on_done = std::move(on_done)] {
+    std::optional<Result> result;
+    if (is_reachable_ && state_.is_available) result = operation();
+    schedule([this, result = std::move(result), on_done] { on_done(is_reachable_ ? result : std::nullopt); });
+  });
+}
+
+void MemoryStore::read_leader(LeaderHandler on_done) {
+  submit([this] { return state_.leader; }, std::move(on_done));
+}
+
+void MemoryStore::read_contents(ContentsHandler on_done) {
+  submit(
+      [this] {
+        StoreContents contents{.leader = state_.leader};
+        for (const auto& [key, value] : state_.entries) contents.entries.push_back({key, value});
+        return contents;
+      },
+      std::move(on_done));
+}
+
+void MemoryStore::commit(StoreTransaction transaction, LeaderHandler on_done) {
+  submit(
+      [this, transaction = std::move(transaction)] {
+        if (state_.leader.revision != transaction.expected_revision) return state_.leader;
+        for (const StoreWrite& write : transaction.writes) {
+          if (write.value.empty()) {
+            state_.entries.erase(write.key);
+          } else {
+            state_.entries[write.key] = write.value;
+          }
+        }
+        state_.leader = {state_.leader.revision + 1, transaction.leader_value};
+        return state_.leader;
+      },
+      std::move(on_done));
+}
+
+void MemoryStore::schedule(std::function<void()> step) {
+  steps_.emplace_back(runtime_.now() + latency_, std::move(step));
+  timer_->start_at(steps_.front().first);
+}
+
+void MemoryStore::run_next_step() {
+  const std::function<void()> step = std::move(steps_.front().second);
+  steps_.pop_front();
+  if (!steps_.empty()) timer_->start_at(steps_.front().first);
+  step();
+}
+
+}  // namespace tracksplit
