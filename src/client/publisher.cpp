@@ -84,7 +84,7 @@ class Publisher::Impl {
 
   void send_request(ServerConnection& server) {
     ++session_.attempt;
-    may_be_overtaken_ = is_streaming_;
+    is_request_hedged_ = is_streaming_;
     if (options_.is_backup) server.send(PublishAsBackup{});
     server.send(PublishRequest{.channel = options_.channel,
                                .token = options_.token,
@@ -99,18 +99,18 @@ class Publisher::Impl {
 
   void handle_frame(const Frame& frame) {
     dispatch_frame<PublishAck, PublishAccepted, PublishWaiting>(
-        frame, [this](const auto& message) { handle(message); });
-    notify();
+        frame, [this](const auto& message) { handle_message(message); });
+    notify_handler();
   }
 
-  void handle(const PublishAck& ack) {
+  void handle_message(const PublishAck& ack) {
     if (!is_streaming_) throw ProtocolError("received PublishAck before PublishAccepted");
     apply_progress(ack.progress);
   }
 
-  void handle(const PublishWaiting&) { notifications_.is_waiting = true; }
+  void handle_message(const PublishWaiting&) { notifications_.is_waiting = true; }
 
-  void handle(const PublishAccepted& accepted) {
+  void handle_message(const PublishAccepted& accepted) {
     // Resending to another incarnation could output a unit twice.
     const bool is_expected = session_.resumed_incarnation == ChannelId::none
                                  ? accepted.incarnation > lost_incarnation_
@@ -120,7 +120,7 @@ class Publisher::Impl {
           fmt::format("unexpected PublishAccepted for incarnation={}", to_integer(accepted.incarnation)));
     }
     // After a change of leader, the previous connection may have overtaken this hedge.
-    if (std::exchange(may_be_overtaken_, false) && is_behind(accepted.progress)) return reconnect_after(0us);
+    if (std::exchange(is_request_hedged_, false) && is_behind(accepted.progress)) return reconnect_after(0us);
     session_.resumed_incarnation = accepted.incarnation;
     lost_incarnation_ = ChannelId::none;
     has_been_accepted_ = true;
@@ -173,13 +173,13 @@ class Publisher::Impl {
         // This ingest knows the successor, whereas the next one may be cut off together with the old log.
         connection_.reconnect_after(0us);
       } else {
-        connection_.retry(cause);
+        connection_.retry_connection(cause);
       }
       notifications_.interruption = cause;
     } else {
       finish(cause);
     }
-    notify();
+    notify_handler();
   }
 
   bool is_retryable(const Error& error) const {
@@ -225,7 +225,7 @@ class Publisher::Impl {
     if (handlers_->on_outcome) notifications_.outcomes.push_back({std::move(unit), outcome, reason});
   }
 
-  void notify() {
+  void notify_handler() {
     const Notifications events = std::exchange(notifications_, {});
     const std::shared_ptr<Handlers> handlers = handlers_;
     const auto call = [&](const auto& handler, const auto&... arguments) {
@@ -261,7 +261,7 @@ class Publisher::Impl {
   /// The current connection is accepted and has carried every unit of the window.
   bool is_streaming_ = false;
   /// The latest request was a hedge.
-  bool may_be_overtaken_ = false;
+  bool is_request_hedged_ = false;
   bool is_end_requested_ = false;
   bool is_finished_ = false;
 

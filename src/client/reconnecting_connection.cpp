@@ -55,7 +55,7 @@ void ReconnectingConnection::mark_accepted(Duration extra_silence) {
   redirect_count_ = 0;
 }
 
-void ReconnectingConnection::retry(const Error& cause) {
+void ReconnectingConnection::retry_connection(const Error& cause) {
   if (!hedges_.empty()) return promote_hedge(*hedges_.back());
   close();
   if (follow_redirect(cause.redirect)) return backoff_timer_->start_at(runtime_.now());

@@ -50,7 +50,7 @@ class ReconnectingConnection {
   void mark_accepted(Duration extra_silence = {});
   /// Continues with a hedge, follows the redirect of `cause`, or moves to the next address: at once the first
   /// time, then with backoff.
-  void retry(const Error& cause);
+  void retry_connection(const Error& cause);
   /// Drops the connection and connects to the same address after `delay`.
   void reconnect_after(Duration delay);
   /// Drops the connection and its hedges without a callback.

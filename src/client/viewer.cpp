@@ -40,11 +40,11 @@ class Viewer::Impl {
 
   // Each path calls the application last, because a handler may destroy the viewer.
   void handle_frame(const Frame& frame) {
-    dispatch_frame<Bundle, WatchAccepted, WatchEnded>(frame,
-                                                      [this](const auto& message) { handle(message); });
+    dispatch_frame<Bundle, WatchAccepted, WatchEnded>(
+        frame, [this](const auto& message) { handle_message(message); });
   }
 
-  void handle(const Bundle& bundle) {
+  void handle_message(const Bundle& bundle) {
     if (!connection_.is_accepted()) return reject_server("received a bundle before WatchAccepted");
     if (bundle.index != next_index_) {
       return reject_server(fmt::format("received bundle index={}, expected {}", bundle.index, next_index_));
@@ -54,7 +54,7 @@ class Viewer::Impl {
     if (handlers_.on_bundle) handlers_.on_bundle(bundle);
   }
 
-  void handle(WatchAccepted accepted) {
+  void handle_message(WatchAccepted accepted) {
     next_index_ = accepted.cursor.next_bundle;
     // The previous connection has kept delivering since this hedge sent its request.
     if (options_.cursor && !connection_.is_accepted() &&
@@ -73,17 +73,17 @@ class Viewer::Impl {
     if (handlers_.on_accepted) handlers_.on_accepted(accepted, connection_.get_address());
   }
 
-  void handle(const WatchEnded&) { finish(std::nullopt); }
+  void handle_message(const WatchEnded&) { finish(std::nullopt); }
 
   void reject_server(const std::string& cause) {
-    interrupt({.code = ErrorCode::malformed_message,
-               .message = fmt::format("{}: {}", connection_.get_address(), cause)});
+    handle_interruption({.code = ErrorCode::malformed_message,
+                         .message = fmt::format("{}: {}", connection_.get_address(), cause)});
   }
 
   void handle_loss(const Error& cause, bool is_from_server) {
     if (!is_retryable(cause.code)) return finish(cause);
-    if (is_from_server || connection_.is_accepted()) return interrupt(cause);
-    connection_.retry(cause);
+    if (is_from_server || connection_.is_accepted()) return handle_interruption(cause);
+    connection_.retry_connection(cause);
     if (handlers_.on_unreachable) handlers_.on_unreachable(cause);
   }
 
@@ -96,8 +96,8 @@ class Viewer::Impl {
            code == ErrorCode::too_slow;
   }
 
-  void interrupt(const Error& cause) {
-    connection_.retry(cause);
+  void handle_interruption(const Error& cause) {
+    connection_.retry_connection(cause);
     if (handlers_.on_interrupted) handlers_.on_interrupted(cause);
   }
 

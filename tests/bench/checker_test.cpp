@@ -38,7 +38,7 @@ TEST(Checker, PassesCorrectHistories) {
         "audio_packet_ms = 2.5\nkeyframes_aligned = true\nstart_s = 0.7"}) {
     for (const auto get_epoch : {get_constant_epoch, get_failover_epoch, get_handover_epoch}) {
       VerifiedRun run(settings);
-      EXPECT_THAT(run.check(run.make_bundles(get_epoch)), IsEmpty()) << settings;
+      EXPECT_THAT(run.check_bundles(run.make_bundles(get_epoch)), IsEmpty()) << settings;
     }
   }
 }
@@ -49,7 +49,7 @@ TEST(Checker, ReportsSkew) {
   auto& packets = bundles[10].audio.packets;
   for (const size_t index : {11, 12})
     std::ranges::copy(std::exchange(bundles[index].audio.packets, {}), std::back_inserter(packets));
-  const Measurements measured = run.measure(bundles);
+  const Measurements measured = run.measure_bundles(bundles);
   EXPECT_THAT(count_violations(measured.violations), Contains(Pair("skew", 1)));
   EXPECT_EQ(measured.skew, 400ms - 333'333us);
 }
@@ -60,7 +60,7 @@ TEST(Checker, ReportsTimestampRegression) {
   ASSERT_EQ(bundles[3].audio.packets.size(), 1);
   ASSERT_EQ(bundles[4].audio.packets.size(), 2);
   std::swap(bundles[4].audio.packets[0], bundles[4].audio.packets[1]);
-  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("timestamp_regression", 1)));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("timestamp_regression", 1)));
 }
 
 TEST(Checker, ReportsEpochThatDecreases) {
@@ -68,14 +68,14 @@ TEST(Checker, ReportsEpochThatDecreases) {
   const auto get_epoch = [](Stage stage, uint64_t sequence) {
     return Epoch{1, stage == Stage::translate && sequence == 50 ? 1U : 2U};
   };
-  EXPECT_THAT(run.check(run.make_bundles(get_epoch)), ElementsAre(Pair("stale_epoch", 1)));
+  EXPECT_THAT(run.check_bundles(run.make_bundles(get_epoch)), ElementsAre(Pair("stale_epoch", 1)));
 }
 
 TEST(Checker, ReportsStaleContentUnderCurrentEpoch) {
   VerifiedRun run;
   auto bundles = run.make_bundles(get_handover_epoch);
   set_payload(bundles[80].video.frames[0].unit, run.make_bundles()[80].video.frames[0].unit.payload);
-  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("stale_epoch", 1)));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("stale_epoch", 1)));
 }
 
 TEST(Checker, ReportsTranslationOfStaleUpstreamResult) {
@@ -85,14 +85,14 @@ TEST(Checker, ReportsTranslationOfStaleUpstreamResult) {
     return Epoch{1, stage == Stage::denoise ? 1U : 2U};
   });
   set_payload(bundles[80].audio.packets[0].unit, stale_bundles[80].audio.packets[0].unit.payload);
-  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("stale_epoch", 1)));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("stale_epoch", 1)));
 }
 
 TEST(Checker, ReportsPacketPairedWithNextFrameWithinSkewLimit) {
   VerifiedRun run;
   auto bundles = run.make_bundles();
   move_last_packet(bundles[4], bundles[5]);
-  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("wrong_pairing", 1)));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("wrong_pairing", 1)));
 }
 
 TEST(Checker, ReportsPacketReleasedWithoutItsFrame) {
@@ -101,14 +101,14 @@ TEST(Checker, ReportsPacketReleasedWithoutItsFrame) {
   bundles.insert(bundles.begin() + 3, Bundle{});
   move_last_packet(bundles[4], bundles[3]);
   renumber_bundles(bundles);
-  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("wrong_pairing", 1)));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("wrong_pairing", 1)));
 }
 
 TEST(Checker, ReportsRewrittenTimestamp) {
   VerifiedRun run;
   auto bundles = run.make_bundles();
   bundles[3].audio.packets[0].unit.timestamp += 1ms;
-  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("wrong_pairing", 1)));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("wrong_pairing", 1)));
 }
 
 TEST(Checker, ReportsMissingPacketAndCaption) {
@@ -116,26 +116,26 @@ TEST(Checker, ReportsMissingPacketAndCaption) {
   auto bundles = run.make_bundles();
   bundles[3].audio.packets.clear();
   bundles[40].audio.captions.pop_back();
-  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("missing_unit", 2)));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("missing_unit", 2)));
 }
 
 TEST(Checker, ReportsTruncatedOutput) {
   VerifiedRun run;
   auto bundles = run.make_bundles();
   bundles.resize(150);
-  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("missing_unit", 30 + 50)));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("missing_unit", 30 + 50)));
 }
 
 TEST(Checker, ReportsDuplicateUnit) {
   VerifiedRun run;
   auto bundles = run.make_bundles();
   bundles[3].audio.packets.push_back(bundles[3].audio.packets.back());
-  EXPECT_THAT(run.check(bundles), ElementsAre(Key("duplicate_unit")));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Key("duplicate_unit")));
 }
 
 TEST(Checker, ReportsUnitsWithoutAnswer) {
   VerifiedRun run;
-  run.deliver(run.make_bundles());
+  run.deliver_bundles(run.make_bundles());
   EXPECT_THAT(count_violations(run.finish().violations), ElementsAre(Pair("unacked_unit", 180 + 300)));
 }
 
@@ -147,7 +147,7 @@ TEST(Checker, ExcusesRejectionOnlyForUnitsThatTheScenarioSendsLate) {
     });
     auto bundles = run.make_bundles();
     bundles[3].audio = {};
-    run.deliver(bundles);
+    run.deliver_bundles(bundles);
     EXPECT_EQ(count_violations(run.finish().violations),
               (is_sent_late ? ViolationCounts{} : ViolationCounts{{"unacked_unit", 1}}));
   }
@@ -156,19 +156,19 @@ TEST(Checker, ExcusesRejectionOnlyForUnitsThatTheScenarioSendsLate) {
 TEST(Checker, ReportsOutputsWithDifferentVersionsOfOneFrame) {
   VerifiedRun run("", "['es', 'fr']");
   run.answer_units();
-  run.deliver(run.make_bundles());
-  run.deliver(run.make_bundles(
-                  [](Stage stage, uint64_t sequence) {
-                    return Epoch{1, stage == Stage::video && sequence == 179 ? 2U : 1U};
-                  },
-                  1),
-              1);
+  run.deliver_bundles(run.make_bundles());
+  run.deliver_bundles(run.make_bundles(
+                          [](Stage stage, uint64_t sequence) {
+                            return Epoch{1, stage == Stage::video && sequence == 179 ? 2U : 1U};
+                          },
+                          1),
+                      1);
   EXPECT_THAT(count_violations(run.finish().violations), ElementsAre(Key("divergent_history")));
 }
 
 TEST(Checker, ReportsViewerWithAnotherHistory) {
   VerifiedRun run;
-  ASSERT_THAT(run.check(run.make_bundles()), IsEmpty());
+  ASSERT_THAT(run.check_bundles(run.make_bundles()), IsEmpty());
   ViolationLog violations;
   HistoryChecker viewer(run.histories, {0, 0, VerifiedRun::incarnation}, run.channel, "viewer", violations);
   const auto bundles = run.make_bundles(get_handover_epoch);
@@ -186,7 +186,7 @@ TEST(Checker, ReportsWrongChecksumAndWrongContent) {
   bundles[3].video.frames[0].unit.checksum ^= 1;
   Unit& packet = bundles[9].audio.packets[0].unit;
   set_payload(packet, generate_payload(1, packet.payload.size()));
-  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("bad_checksum", 2)));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("bad_checksum", 2)));
 }
 
 TEST(Checker, ReportsFramesWithoutReference) {
@@ -195,7 +195,7 @@ TEST(Checker, ReportsFramesWithoutReference) {
   auto& fallback_start = bundles[70].video.frames;
   fallback_start.erase(fallback_start.begin(), fallback_start.end() - 1);
   bundles[80].video.frames[0].unit.flags &= ~unit_flags::keyframe;
-  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("undecodable_frame", 2)));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("undecodable_frame", 2)));
 }
 
 TEST(Checker, ReportsResultOfDecoderThatSkippedTheReplay) {
@@ -205,7 +205,7 @@ TEST(Checker, ReportsResultOfDecoderThatSkippedTheReplay) {
   const uint64_t key = derive_result_key(run.channel.get_track_key(Stage::video, 0), {1, 2},
                                          advance_decoder_state(0, false, source.checksum));
   set_payload(bundles[70].video.frames[0].unit, generate_payload(key, source.payload.size()));
-  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("undecodable_frame", 1)));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("undecodable_frame", 1)));
 }
 
 TEST(Checker, ReportsUnmarkedFallback) {
@@ -213,7 +213,7 @@ TEST(Checker, ReportsUnmarkedFallback) {
   auto bundles = run.make_bundles(get_failover_epoch);
   bundles[72].video.frames[0].unit.flags &= ~unit_flags::fallback;
   set_payload(bundles[5].video.frames[0].unit, run.channel.make_unit(Source::video, 5).payload);
-  EXPECT_THAT(run.check(bundles), ElementsAre(Pair("unmarked_fallback", 2)));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("unmarked_fallback", 2)));
 }
 
 TEST(Checker, RequiresTheMarkExactlyWhereAnalysisIsMissing) {
@@ -229,7 +229,8 @@ TEST(Checker, RequiresTheMarkExactlyWhereAnalysisIsMissing) {
         frame.unit.flags |= unit_flags::fallback;
         frame.fallback_reason = FallbackReason::deadline;
       }
-      EXPECT_EQ(run.check(bundles).size(), is_missing == is_marked ? 0 : 1) << is_missing << is_marked;
+      EXPECT_EQ(run.check_bundles(bundles).size(), is_missing == is_marked ? 0 : 1)
+          << is_missing << is_marked;
     }
   }
 }
@@ -241,7 +242,7 @@ TEST(Checker, ReportsTrackThatStaysRawOnlyIfCapacityExists) {
     const auto bundles = run.make_bundles([](Stage stage, uint64_t sequence) {
       return stage == Stage::video && sequence >= 30 ? Epoch{} : Epoch{1, 1};
     });
-    EXPECT_EQ(run.check(bundles),
+    EXPECT_EQ(run.check_bundles(bundles),
               (processor_count == 1 ? ViolationCounts{} : ViolationCounts{{"late_resume", 1}}));
   }
 }
@@ -263,7 +264,7 @@ TEST(Checker, ExcusesOnlyTheLastCaptionsOfAStreamThatStaysOpen) {
     run.plan.channels.front().add_outage({.start = 6s, .end = unbounded_time});
     auto bundles = run.make_bundles();
     for (Bundle& bundle : std::span(bundles).last(bundle_count)) bundle.audio.captions.clear();
-    EXPECT_EQ(run.check(bundles).contains("missing_unit"), bundle_count == 90);
+    EXPECT_EQ(run.check_bundles(bundles).contains("missing_unit"), bundle_count == 90);
   }
 }
 

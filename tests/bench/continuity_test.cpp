@@ -22,14 +22,14 @@ TEST(Continuity, ReportsGapOfOverTwoSecondsWithoutAnyFault) {
   for (const Duration length : {1900ms, 2100ms}) {
     VerifiedRun run;
     run.stall = {1s, 1s + length};
-    EXPECT_EQ(run.check(run.make_bundles()).contains("stall"), length > 2s);
+    EXPECT_EQ(run.check_bundles(run.make_bundles()).contains("stall"), length > 2s);
   }
 }
 
 TEST(Continuity, ExcusesStallOnlyIfTooFewNodesAreLeft) {
   struct Case {
     std::map<Role, int> failed_counts;
-    bool is_excused;
+    bool is_allowed;
   };
   // The cluster has 3 coordinators, 2 ingests, 4 mergers, 4 video processors and 2 edges.
   const std::vector<Case> cases{{{{Role::video_processor, 1}}, false},
@@ -45,7 +45,7 @@ TEST(Continuity, ExcusesStallOnlyIfTooFewNodesAreLeft) {
     VerifiedRun run;
     for (const auto& [role, count] : test_case.failed_counts) fail_nodes(run, role, count);
     run.stall = {1s, 4600ms};
-    EXPECT_EQ(run.check(run.make_bundles()).empty(), test_case.is_excused)
+    EXPECT_EQ(run.check_bundles(run.make_bundles()).empty(), test_case.is_allowed)
         << "case " << &test_case - cases.data();
   }
 }
@@ -56,7 +56,7 @@ TEST(Continuity, ReportsStallThatOutlastsAShortage) {
     fail_nodes(run, Role::edge, 2);
     run.cluster.end_node_changes(0, 1500ms);
     run.stall = {1s, end};
-    EXPECT_EQ(run.check(run.make_bundles()).contains("stall"), end == 4600ms);
+    EXPECT_EQ(run.check_bundles(run.make_bundles()).contains("stall"), end == 4600ms);
   }
 }
 
@@ -111,7 +111,7 @@ TEST(Continuity, ExcusesTheGapsOfTheIdealSystem) {
        {"frame_rate = '1/3'", "[work.translate]\ndelay_ms = 2500",
         "[work.video]\nburst_delay_ms = 2500\nburst_duration_ms = 100\nburst_mean_interval_s = 2"}) {
     VerifiedRun run(settings);
-    EXPECT_THAT(run.check(run.make_bundles()), IsEmpty()) << settings;
+    EXPECT_THAT(run.check_bundles(run.make_bundles()), IsEmpty()) << settings;
   }
 }
 
@@ -154,9 +154,9 @@ TEST(Continuity, AllowsEndingAChannelOnlyForLostCapacityOrAnExceededReservation)
 }
 
 TEST(Continuity, ReportsEvictionWithoutGroundsOrWithoutAStatedReason) {
-  const auto check_eviction = [](const Error& cause, bool is_justified) {
+  const auto check_eviction = [](const Error& cause, bool is_expected) {
     VerifiedRun run;
-    run.ledger.record_eviction(cause, is_justified);
+    run.ledger.record_eviction(cause, is_expected);
     return count_violations(run.recorder.measurements.violations);
   };
   const Error overload{.code = ErrorCode::capacity_exhausted, .message = "the mergers are overloaded"};

@@ -30,7 +30,7 @@ Epoch get_epoch_after_kill(Stage stage, uint64_t sequence) {
 
 TEST(Figures, SeparateOverheadFromSeededWork) {
   VerifiedRun run("send_jitter_ms = 30\n[work.video]\njitter_ms = 40");
-  const Measurements measured = run.measure(run.make_bundles());
+  const Measurements measured = run.measure_bundles(run.make_bundles());
   EXPECT_EQ(get_percentile_ms(measured.added_delay, 1), 2);
   EXPECT_GE(get_percentile_ms(measured.delay, 0), 152);
   EXPECT_NEAR(get_percentile_ms(measured.delay, 1), 190, 2.1);
@@ -41,7 +41,7 @@ TEST(Figures, StallCountsAsGapDelayAndRecovery) {
   VerifiedRun run(kill_at_two_seconds);
   run.notice = make_notice("video");
   run.stall = {2s, 2400ms};
-  const Measurements measured = run.measure(run.make_bundles(get_epoch_after_kill));
+  const Measurements measured = run.measure_bundles(run.make_bundles(get_epoch_after_kill));
   // Frame 55 is sent at 1833.333 ms and arrives 152.05 ms later.
   EXPECT_EQ(measured.output_gap, 2400ms - 1'985'383us);
   EXPECT_EQ(measured.faults[0].output_gap, measured.output_gap);
@@ -52,13 +52,13 @@ TEST(Figures, StallCountsAsGapDelayAndRecovery) {
 TEST(Figures, RecoveryIsZeroForTrackThatWasNeverInterrupted) {
   VerifiedRun run(std::string("playout_delay_ms = 800\n") + kill_at_two_seconds);
   run.notice = make_notice("video");
-  EXPECT_EQ(run.measure(run.make_bundles(get_epoch_after_kill)).faults[0].recovery, 0us);
+  EXPECT_EQ(run.measure_bundles(run.make_bundles(get_epoch_after_kill)).faults[0].recovery, 0us);
 }
 
 TEST(Figures, RecoveryLastsUntilFallbackEnds) {
   VerifiedRun run(kill_at_two_seconds);
   run.notice = make_notice("video");
-  const Measurements measured = run.measure(run.make_bundles([](Stage stage, uint64_t sequence) {
+  const Measurements measured = run.measure_bundles(run.make_bundles([](Stage stage, uint64_t sequence) {
     return stage == Stage::video && sequence >= 56 && sequence < 90 ? Epoch{}
                                                                     : get_epoch_after_kill(stage, sequence);
   }));
@@ -70,7 +70,7 @@ TEST(Figures, RecoveryLastsUntilFallbackEnds) {
 TEST(Figures, PublisherDowntimeIsSubtracted) {
   VerifiedRun run("[[faults]]\nat_s = 2\naction = 'pause'\nrole = 'publisher'\nduration_s = 3");
   run.stall = {2150ms, 5152ms};
-  const Measurements measured = run.measure(run.make_bundles());
+  const Measurements measured = run.measure_bundles(run.make_bundles());
   EXPECT_LT(measured.output_gap, 40ms);
   EXPECT_LT(measured.delay.maximum, 153ms);
   EXPECT_EQ(measured.violations.get_total_count(), 0);
@@ -126,10 +126,10 @@ TEST(Figures, BystandersAreOutputsThatDoNotUseTheTarget) {
 TEST(Figures, MovedTracksFollowTheNewestLeader) {
   VerifiedRun run(kill_at_two_seconds);
   FaultObserver observer(run.plan, run.cluster, [](const auto&) {});
-  const json deposed_leader = make_merger_status("merger-0", 1, "video-0");
-  observer.handle_before_event({}, read_lease_snapshot({deposed_leader}), 2s);
+  const json former_leader = make_merger_status("merger-0", 1, "video-0");
+  observer.handle_before_event({}, read_lease_snapshot({former_leader}), 2s);
   observer.count_moved_tracks(
-      read_lease_snapshot({make_merger_status("merger-1", 2, "video-1"), deposed_leader, json()}), 5s);
+      read_lease_snapshot({make_merger_status("merger-1", 2, "video-1"), former_leader, json()}), 5s);
   EXPECT_EQ(observer.get_outcomes()[0].moved_track_count, 1);
 }
 

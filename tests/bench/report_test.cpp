@@ -15,7 +15,7 @@ using testing::HasSubstr;
 RunRecord make_shard_record(uint32_t shard_index, const EpochSchedule& get_epoch) {
   VerifiedRun run;
   RunRecord record{.scenario_name = "test", .seed = 1, .shard = {.index = shard_index, .count = 2}};
-  record.measurements = run.measure(run.make_bundles(get_epoch));
+  record.measurements = run.measure_bundles(run.make_bundles(get_epoch));
   store_histories(run.histories.get_summaries(), record);
   record.usage.cpu_cores["clients"] = 0.25;
   record.clock_error = (shard_index + 1) * 1ms;
@@ -29,7 +29,7 @@ TEST(Report, LimitFailsOnExcessAndOnMissingFigureUnlessIgnored) {
                                                         {"max_recovery_ms = 1e9", false}};
   for (const auto& [limit, is_met] : cases) {
     VerifiedRun run("[expect]\n" + limit);
-    const RunRecord record{.measurements = run.measure(run.make_bundles())};
+    const RunRecord record{.measurements = run.measure_bundles(run.make_bundles())};
     EXPECT_EQ(make_report(run.plan, record, true)["passed"], is_met) << limit;
     EXPECT_EQ(make_report(run.plan, record, false)["passed"], true) << limit;
   }

@@ -45,7 +45,7 @@ struct VerifiedRun {
   }
 
   /// Delivers each bundle `overhead` after its ideal time, but none during `stall`.
-  void deliver(const std::vector<Bundle>& bundles, size_t language_index = 0) {
+  void deliver_bundles(const std::vector<Bundle>& bundles, size_t language_index = 0) {
     OutputVerifier verifier(recorder, ledger, channel, language_index, 0us);
     const size_t index = verifier.add_incarnation(incarnation);
     verifier.handle_accepted(index, {incarnation, 0}, "edge");
@@ -71,13 +71,13 @@ struct VerifiedRun {
   }
 
   /// Acknowledges every unit and delivers `bundles`.
-  Measurements measure(const std::vector<Bundle>& bundles) {
+  Measurements measure_bundles(const std::vector<Bundle>& bundles) {
     answer_units();
-    deliver(bundles);
+    deliver_bundles(bundles);
     return finish();
   }
-  ViolationCounts check(const std::vector<Bundle>& bundles) {
-    return count_violations(measure(bundles).violations);
+  ViolationCounts check_bundles(const std::vector<Bundle>& bundles) {
+    return count_violations(measure_bundles(bundles).violations);
   }
 
   RunPlan plan;

@@ -30,7 +30,7 @@ TEST(ReconnectingConnectionTest, IdleTimeoutDoublesPerAddress) {
                      .on_loss =
                          [&](const Error& cause, bool) {
                            timeouts.push_back(simulation.get_time() - open_time);
-                           client->retry(cause);
+                           client->retry_connection(cause);
                          }},
                  ReconnectingConnection::ClientKind::publisher);
   ASSERT_TRUE(simulation.run_until([&] { return timeouts.size() == 5; }, 20s));

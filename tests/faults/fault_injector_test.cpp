@@ -74,7 +74,7 @@ TEST(FaultInjectorTest, RunsTheScheduleWithRepeatsAndEnds) {
        {.at = 30ms, .role = Role::ingest}},
       1);
   ClusterOptions options = make_probe_options();
-  injector.configure(options);
+  injector.configure_cluster(options);
   Cluster cluster(options);
   ASSERT_TRUE(cluster.wait_until_ready());
   std::map<size_t, std::vector<FaultEvent>> events;

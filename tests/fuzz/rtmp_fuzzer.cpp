@@ -20,12 +20,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                        .on_frame = builder.get_frame_handler(),
                        .on_end = [] {}});
   try {
-    session.feed(as_bytes(prefixes[data[0] % prefixes.size()]));
+    session.add_input(as_bytes(prefixes[data[0] % prefixes.size()]));
     for (size_t offset = 1; offset < size; offset += read_size) {
-      session.feed({data + offset, std::min(read_size, size - offset)});
+      session.add_input({data + offset, std::min(read_size, size - offset)});
     }
   } catch (const MediaError& error) {
-    session.refuse(error.what());
+    session.refuse_stream(error.what());
   }
   return 0;
 }

@@ -24,7 +24,7 @@ void feed_packet(TransportStreamParser& parser, uint8_t pid, uint8_t flags, bool
       section_size < TS_SIZE - TS_HEADER_SIZE) {
     psi_set_crc(section);
   }
-  parser.feed(packet);
+  parser.add_input(packet);
 }
 
 void parse_input(ByteSpan input) {
@@ -40,7 +40,7 @@ void parse_input(ByteSpan input) {
     const ByteSpan payload = reader.read_bytes(reader.read_integer(1) % (TS_SIZE - TS_HEADER_SIZE + 1));
     feed_packet(parser, selector & 3, flags, (selector & 4) != 0, payload);
   }
-  parser.finish();
+  parser.finish_stream();
 }
 
 }  // namespace

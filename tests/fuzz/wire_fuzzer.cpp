@@ -67,7 +67,7 @@ std::string split_stream(const Bytes& stream, size_t read_size) {
   std::string result;
   try {
     for (size_t offset = 0; offset < stream.size(); offset += read_size) {
-      splitter.feed(stream.slice(offset, std::min(read_size, stream.size() - offset)));
+      splitter.add_input(stream.slice(offset, std::min(read_size, stream.size() - offset)));
       while (const auto frame = splitter.take_frame(max_body_size)) {
         TRACKSPLIT_CHECK(frame->body.size() <= max_body_size);
         result += encode_to_bytes(*frame).as_text();

@@ -10,10 +10,11 @@ MemoryStore::MemoryStore(Runtime& runtime, MemoryStoreState& state, Duration lat
 
 template <class Result, class Operation>
 void MemoryStore::submit(Operation operation, std::function<void(std::optional<Result>)> on_done) {
-  schedule([this, operation = std::move(operation), on_done = std::move(on_done)] {
+  schedule_step([this, operation = std::move(operation), on_done = std::move(on_done)] {
     std::optional<Result> result;
     if (is_reachable_ && state_.is_available) result = operation();
-    schedule([this, result = std::move(result), on_done] { on_done(is_reachable_ ? result : std::nullopt); });
+    schedule_step(
+        [this, result = std::move(result), on_done] { on_done(is_reachable_ ? result : std::nullopt); });
   });
 }
 
@@ -48,7 +49,7 @@ void MemoryStore::commit(StoreTransaction transaction, LeaderHandler on_done) {
       std::move(on_done));
 }
 
-void MemoryStore::schedule(std::function<void()> step) {
+void MemoryStore::schedule_step(std::function<void()> step) {
   steps_.emplace_back(runtime_.now() + latency_, std::move(step));
   timer_->start_at(steps_.front().first);
 }

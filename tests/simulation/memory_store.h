@@ -32,7 +32,7 @@ class MemoryStore final : public MetadataStore {
  private:
   template <class Result, class Operation>
   void submit(Operation operation, std::function<void(std::optional<Result>)> on_done);
-  void schedule(std::function<void()> step);
+  void schedule_step(std::function<void()> step);
   void run_next_step();
 
   Runtime& runtime_;

@@ -77,7 +77,7 @@ class SimulatedNetwork::SimulatedConnection final : public FramedConnection {
       if (sender != nullptr && !sender->output_.empty()) sender->schedule_flush();
       last_receive_time_ = socket_->host->now();
       network_.observe_data(*socket_, segment.data);
-      splitter_.feed(std::move(segment.data));
+      splitter_.add_input(std::move(segment.data));
       if (!deliver_frames()) return;
     }
   }
@@ -159,13 +159,13 @@ void SimulatedNetwork::partition(const SimulatedRuntime& first, const SimulatedR
   block(second, first);
 }
 
-void SimulatedNetwork::isolate(const SimulatedRuntime& host) {
+void SimulatedNetwork::isolate_host(const SimulatedRuntime& host) {
   for (const auto& [name, other] : hosts_) {
     if (other != &host) partition(host, *other);
   }
 }
 
-void SimulatedNetwork::heal() {
+void SimulatedNetwork::heal_partitions() {
   blocks_.clear();
   retry_blocked_streams();
 }
@@ -355,7 +355,7 @@ void SimulatedNetwork::observe_data(Socket& receiver, const Bytes& data) {
           .generate() +
       compute_checksum(data);
   if (frame_observers_.empty() || !receiver.is_observable) return;
-  receiver.observer_splitter.feed(data);
+  receiver.observer_splitter.add_input(data);
   try {
     while (const auto frame = receiver.observer_splitter.take_frame(max_frame_body_size)) {
       for (const FrameObserver& observer : frame_observers_)

@@ -47,9 +47,9 @@ class SimulatedNetwork {
   /// Blocks both directions.
   void partition(const SimulatedRuntime& first, const SimulatedRuntime& second);
   /// Blocks both directions between `host` and every other existing host.
-  void isolate(const SimulatedRuntime& host);
+  void isolate_host(const SimulatedRuntime& host);
   /// Removes all blocks.
-  void heal();
+  void heal_partitions();
   /// Resets the connections between `host` and `peer`, or all of `host` if `peer` is null. Data in flight is
   /// partly lost.
   void reset_connections(const SimulatedRuntime& host, const SimulatedRuntime* peer = nullptr);

@@ -30,17 +30,17 @@ bool ChannelLedger::is_sent_late(Source source, uint64_t sequence) const {
 void ChannelLedger::record_outcome(Source source, uint64_t sequence, UnitOutcome outcome,
                                    std::optional<RejectReason> reason) {
   ++outcome_counts_[source];
-  bool& is_excused = is_loss_excused_[source];
+  bool& is_allowed = is_loss_allowed_[source];
   if (outcome == UnitOutcome::acknowledged) {
     acknowledged_[source].insert(sequence);
-    is_excused = false;
+    is_allowed = false;
     return;
   }
   if (outcome == UnitOutcome::rejected) rejected_[source].insert(sequence);
   // Without a reason, the unit belongs to the outage of an incarnation that lost its quorum.
-  is_excused = !reason || (reason == RejectReason::late && is_sent_late(source, sequence)) ||
-               (reason == RejectReason::missing_keyframe && is_excused);
-  if (!is_excused) {
+  is_allowed = !reason || (reason == RejectReason::late && is_sent_late(source, sequence)) ||
+               (reason == RejectReason::missing_keyframe && is_allowed);
+  if (!is_allowed) {
     violations_.add(Violation::unacked_unit, channel_.get_name(),
                     "{} sequence={} was rejected with reason={}", get_source_name(source), sequence,
                     to_integer(*reason));
@@ -69,8 +69,8 @@ void ChannelLedger::record_refusal(std::string_view cause) {
   violations_.add(Violation::unexpected_refusal, channel_.get_name(), "{}", cause);
 }
 
-void ChannelLedger::record_eviction(const Error& cause, bool is_justified) {
-  if (is_justified && cause.code == ErrorCode::capacity_exhausted && !cause.message.empty()) return;
+void ChannelLedger::record_eviction(const Error& cause, bool is_expected) {
+  if (is_expected && cause.code == ErrorCode::capacity_exhausted && !cause.message.empty()) return;
   violations_.add(Violation::unexpected_refusal, channel_.get_name(),
                   "refused after admission with code={}: {}", to_integer(cause.code), cause.message);
 }

@@ -16,14 +16,14 @@ class ChannelLedger {
                       std::optional<RejectReason> reason);
   void record_delivery(size_t language_index, const Bundle& bundle);
   /// The frames before the next keyframe belong to the outage, even if no earlier unit was lost in it.
-  void record_incarnation_change() { is_loss_excused_.video = true; }
+  void record_incarnation_change() { is_loss_allowed_.video = true; }
   /// The output's viewer got a final error, which the reports of its missing units then name.
   void record_viewer_error(size_t language_index, std::string_view cause);
   /// The cluster refused the channel or never answered.
   void record_refusal(std::string_view cause);
-  /// The cluster turned the publisher away after admitting it. `is_justified` is from
+  /// The cluster turned the publisher away after admitting it. `is_expected` is from
   /// ClusterState::may_end_channel.
-  void record_eviction(const Error& cause, bool is_justified);
+  void record_eviction(const Error& cause, bool is_expected);
 
   /// Whether every output has delivered every acknowledged unit.
   bool is_delivered() const;
@@ -51,7 +51,7 @@ class ChannelLedger {
   PerSource<uint64_t> outcome_counts_;
   /// Whether the last unit was lost through no fault of the cluster, and with it the frames that depend on
   /// it.
-  PerSource<bool> is_loss_excused_;
+  PerSource<bool> is_loss_allowed_;
   std::vector<Output> outputs_;
 };
 

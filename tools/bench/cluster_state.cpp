@@ -12,9 +12,9 @@ constexpr double usable_core_share = 0.8;
 
 }  // namespace
 
-ClusterState::ClusterState(const RunPlan& plan, bool knows_faults)
+ClusterState::ClusterState(const RunPlan& plan, bool has_fault_records)
     : plan_(plan),
-      knows_faults_(knows_faults),
+      has_fault_records_(has_fault_records),
       channels_(plan.channels.size()),
       ingest_addresses_(plan.channels.size()) {}
 
@@ -122,7 +122,7 @@ std::vector<TimeInterval> ClusterState::get_shortages() const {
 }
 
 bool ClusterState::has_capacity(Source pool, Duration start, Duration end) const {
-  if (!knows_faults_) return true;
+  if (!has_fault_records_) return true;
   const auto& [cluster, work] = std::tie(plan_.scenario.cluster, plan_.scenario.work);
   const int64_t node_count =
       count_nodes(pool == Source::video ? Role::video_processor : Role::audio_processor, {start, end},
@@ -152,7 +152,7 @@ bool ClusterState::may_end_channel(const ChannelModel& channel, Duration now) co
   // The cluster may have decided just before a fault ended.
   const Duration start = now - max_resume_time;
   if (!shortages_.empty() && shortages_.back().end >= start) return true;
-  if (!knows_faults_) return group.may_be_refused;
+  if (!has_fault_records_) return group.may_be_refused;
   return std::ranges::any_of(node_changes_, [&](const NodeChange& change) {
     if (change.effect == NodeEffect::added || change.role == Role::coordinator || change.role == Role::edge ||
         change.start < get_admission_time(channel.get_index()) || change.end < start) {

@@ -44,8 +44,8 @@ constexpr bool can_carry_channel(int64_t ingest_count, int64_t merger_count, int
 /// What the load threads know about the cluster as a whole. Thread-safe.
 class ClusterState {
  public:
-  /// Without `knows_faults`, faults come from outside, so none can excuse a raw track.
-  ClusterState(const RunPlan& plan, bool knows_faults);
+  /// Without `has_fault_records`, faults come from outside, so none can excuse a raw track.
+  ClusterState(const RunPlan& plan, bool has_fault_records);
 
   ChannelPhase get_phase(uint32_t channel_index) const;
   void record_admission(uint32_t channel_index, Duration now) {
@@ -89,7 +89,7 @@ class ClusterState {
   void update_shortage(Duration now);
 
   const RunPlan& plan_;
-  bool knows_faults_;
+  bool has_fault_records_;
   std::vector<ChannelTimes> channels_;
   mutable std::recursive_mutex mutex_;
   /// Empty for a channel that was never admitted.

@@ -27,7 +27,7 @@ ClusterOptions make_cluster_options(const Scenario& scenario, const LocalRunOpti
   for (auto& [role, count] : cluster.node_counts) count = static_cast<int>(spec.get_node_count(role));
   if (options.run.credentials) cluster.credentials_directory = options.run.credentials->get_directory();
   cluster.enable_gateways = scenario.has_browser_viewers();
-  injector.configure(cluster);
+  injector.configure_cluster(cluster);
   return cluster;
 }
 
@@ -122,7 +122,7 @@ class LocalRun {
     ClusterClient client(loop, cluster_.get_peer_addresses(Role::coordinator));
     for (const NodeInfo& merger : mergers) {
       // The coordinator refuses this for a merger that is not down.
-      client.execute({AdminAction::remove_node, merger.name}, [&](const AdminResult& result) {
+      client.execute_request({AdminAction::remove_node, merger.name}, [&](const AdminResult& result) {
         if (result.outcome == AdminOutcome::ok)
           options_.print_line(fmt::format("the drain has stalled; declared {} lost", merger.name));
         loop.stop();

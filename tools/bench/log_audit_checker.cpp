@@ -23,8 +23,8 @@ void LogAuditChecker::add_synced_entries(size_t node_index, ChannelId channel, L
     result_.checked_decision_count += history.grants.get_checked_decision_count();
     if (const auto* record = std::get_if<UnitRecord>(&entry.record)) {
       SourceHistory& source = history.sources[record->unit.source];
-      if (record->unit.sequence < source.judged_end_sequence) continue;
-      source.unjudged_units[record->unit.sequence].push_back({node_index, entry_id, sync_time});
+      if (record->unit.sequence < source.checked_end_sequence) continue;
+      source.unchecked_units[record->unit.sequence].push_back({node_index, entry_id, sync_time});
     }
   }
 }
@@ -45,7 +45,7 @@ bool LogAuditChecker::add_entry_term(NodeHistory& node, EntryId entry) {
 void LogAuditChecker::mark_truncated(ChannelHistory& history, size_t node_index, LogIndex first_index,
                                      Instant time) {
   for (const Source source : all_sources) {
-    for (auto& [sequence, copies] : history.sources[source].unjudged_units) {
+    for (auto& [sequence, copies] : history.sources[source].unchecked_units) {
       for (UnitCopy& copy : copies) {
         if (copy.node_index != node_index || copy.entry.index < first_index) continue;
         copy.truncation_time = std::min(copy.truncation_time, time);
@@ -68,8 +68,8 @@ bool LogAuditChecker::has_two_copies(const UnitCopies& copies, Instant time) {
 
 void LogAuditChecker::check_ack(const AckedRange& ack) {
   SourceHistory& source = channels_[ack.incarnation].sources[ack.source];
-  auto& units = source.unjudged_units;
-  for (uint64_t sequence = std::max(ack.first_sequence, source.judged_end_sequence);
+  auto& units = source.unchecked_units;
+  for (uint64_t sequence = std::max(ack.first_sequence, source.checked_end_sequence);
        sequence < ack.end_sequence; ++sequence) {
     ++result_.checked_unit_count;
     const auto found = units.find(sequence);
@@ -82,8 +82,8 @@ void LogAuditChecker::check_ack(const AckedRange& ack) {
                            "{} sequence={} was not synced on two disks when it was acknowledged",
                            ack.source == Source::video ? "video" : "audio", sequence);
   }
-  source.judged_end_sequence = std::max(source.judged_end_sequence, ack.end_sequence);
-  units.erase(units.begin(), units.lower_bound(source.judged_end_sequence));
+  source.checked_end_sequence = std::max(source.checked_end_sequence, ack.end_sequence);
+  units.erase(units.begin(), units.lower_bound(source.checked_end_sequence));
 }
 
 }  // namespace tracksplit::bench

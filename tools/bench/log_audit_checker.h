@@ -55,8 +55,8 @@ class LogAuditChecker {
   using UnitCopies = boost::container::small_vector<UnitCopy, 3>;
 
   struct SourceHistory {
-    uint64_t judged_end_sequence = 0;
-    std::map<uint64_t, UnitCopies> unjudged_units;
+    uint64_t checked_end_sequence = 0;
+    std::map<uint64_t, UnitCopies> unchecked_units;
   };
 
   /// The terms of the entries that one node has synced. A rollback or a wipe does not shorten it.

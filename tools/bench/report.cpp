@@ -11,19 +11,19 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json to_figure(Duration value) { return to_milliseconds(value); }
-Json to_figure(uint64_t value) { return value; }
-Json to_figure(double value) { return value; }
+Json to_metric(Duration value) { return to_milliseconds(value); }
+Json to_metric(uint64_t value) { return value; }
+Json to_metric(double value) { return value; }
 template <class Value>
-Json to_figure(const std::optional<Value>& value) {
-  return value ? to_figure(*value) : Json();
+Json to_metric(const std::optional<Value>& value) {
+  return value ? to_metric(*value) : Json();
 }
 
 Json get_percentile(const Histogram& histogram, double quantile) {
-  return to_figure(histogram.get_percentile(quantile));
+  return to_metric(histogram.get_percentile(quantile));
 }
-double round_figure(double value) { return std::round(value * 1000) / 1000; }
-double to_megabytes(uint64_t size) { return round_figure(static_cast<double>(size) / (1024 * 1024)); }
+double round_metric(double value) { return std::round(value * 1000) / 1000; }
+double to_megabytes(uint64_t size) { return round_metric(static_cast<double>(size) / (1024 * 1024)); }
 
 Json divide(double dividend, std::optional<double> divisor) {
   return divisor > 0 ? Json(dividend / *divisor) : Json();
@@ -39,7 +39,7 @@ void add_violations(Json& report, const ViolationLog& violations) {
   }
 }
 
-void add_client_figures(Json& report, const Measurements& measured) {
+void add_client_metrics(Json& report, const Measurements& measured) {
   const bool has_bystanders =
       measured.bystander_delay.get_sample_count() != 0 || measured.bystander_fallback_count != 0;
   const Histogram& joins =
@@ -50,7 +50,7 @@ void add_client_figures(Json& report, const Measurements& measured) {
       {"admitted_channel_count", measured.admitted_channel_count},
       {"refused_channel_count", measured.refused_channel_count},
       {"ended_channel_count", measured.ended_channel_count},
-      {"admission_max_ms", to_figure(measured.admission_delay)},
+      {"admission_max_ms", to_metric(measured.admission_delay)},
       {"peak_viewer_count", measured.viewer_counts.empty() ? 0 : std::ranges::max(measured.viewer_counts)},
       {"delay_p50_ms", get_percentile(measured.delay, 0.5)},
       {"delay_p99_ms", get_percentile(measured.delay, 0.99)},
@@ -59,11 +59,11 @@ void add_client_figures(Json& report, const Measurements& measured) {
       {"added_delay_p50_ms", get_percentile(measured.added_delay, 0.5)},
       {"added_delay_p99_ms", get_percentile(measured.added_delay, 0.99)},
       {"added_delay_p999_ms", get_percentile(measured.added_delay, 0.999)},
-      {"worst_channel_added_delay_p99_ms", to_figure(measured.worst_channel_added_delay)},
+      {"worst_channel_added_delay_p99_ms", to_metric(measured.worst_channel_added_delay)},
       {"ack_p50_ms", get_percentile(measured.ack_delay, 0.5)},
       {"ack_p99_ms", get_percentile(measured.ack_delay, 0.99)},
-      {"skew_ms", to_figure(measured.skew)},
-      {"output_gap_ms", to_figure(measured.output_gap)},
+      {"skew_ms", to_metric(measured.skew)},
+      {"output_gap_ms", to_metric(measured.output_gap)},
       {"viewer_disconnect_count", measured.viewer_disconnect_count},
       {"viewer_refusal_count", measured.viewer_refusal_count},
       {"bystander_delay_p99_ms", get_percentile(measured.bystander_delay, 0.99)},
@@ -71,7 +71,7 @@ void add_client_figures(Json& report, const Measurements& measured) {
       {"bystander_fallback_count", has_bystanders ? Json(measured.bystander_fallback_count) : Json()},
       {"bystander_sample_count", measured.bystander_delay.get_sample_count()},
       {"fallback_ratio", divide(measured.fallback_count, measured.verified_unit_count)},
-      {"worst_track_fallback_ratio", to_figure(measured.worst_track_fallback_ratio)},
+      {"worst_track_fallback_ratio", to_metric(measured.worst_track_fallback_ratio)},
       {"join_p99_ms", get_percentile(joins, 0.99)},
       {"generator_lag_p99_ms", get_percentile(measured.generator_lag, 0.99)},
   });
@@ -85,15 +85,15 @@ Json describe_fault(const ScenarioFault& spec, const FaultOutcome& outcome,
              {"nodes", outcome.targets},
              {"time_s", outcome.time ? Json(to_seconds(*outcome.time)) : Json()},
              {"duration_s", spec.duration ? Json(to_seconds(*spec.duration)) : Json()},
-             {"output_gap_ms", to_figure(measured.output_gap)},
-             {"recovery_ms", to_figure(measured.recovery)},
+             {"output_gap_ms", to_metric(measured.output_gap)},
+             {"recovery_ms", to_metric(measured.recovery)},
              {"fallback_count", measured.fallback_count},
-             {"moved_track_count", to_figure(outcome.moved_track_count)}};
+             {"moved_track_count", to_metric(outcome.moved_track_count)}};
   if (!outcome.error.empty()) fault["error"] = outcome.error;
   return fault;
 }
 
-void add_fault_figures(Json& report, const RunPlan& plan, const RunRecord& record) {
+void add_fault_metrics(Json& report, const RunPlan& plan, const RunRecord& record) {
   std::optional<Duration> recovery;
   std::optional<uint64_t> moved_track_count;
   Json faults = Json::array();
@@ -107,8 +107,8 @@ void add_fault_figures(Json& report, const RunPlan& plan, const RunRecord& recor
     raise_maximum(moved_track_count, outcome.moved_track_count);
     faults.push_back(describe_fault(spec, outcome, measured));
   }
-  report["recovery_ms"] = to_figure(recovery);
-  report["moved_track_count"] = to_figure(moved_track_count);
+  report["recovery_ms"] = to_metric(recovery);
+  report["moved_track_count"] = to_metric(moved_track_count);
   report["faults"] = std::move(faults);
 }
 
@@ -119,8 +119,8 @@ double compute_mean_viewer_count(const RunPlan& plan, const std::vector<uint64_t
   return std::accumulate(measured_counts.begin(), measured_counts.end(), 0.0) / measured_counts.size();
 }
 
-void add_usage_figures(Json& report, const RunPlan& plan, const RunRecord& record) {
-  const UsageFigures& usage = record.usage;
+void add_usage_metrics(Json& report, const RunPlan& plan, const RunRecord& record) {
+  const UsageMetrics& usage = record.usage;
   std::vector<std::string> roles(role_names.begin(), role_names.end());
   roles.emplace_back(clients_role_name);
   std::optional<double> edge_cores;
@@ -131,26 +131,26 @@ void add_usage_figures(Json& report, const RunPlan& plan, const RunRecord& recor
   }
   for (const auto& [role, size] : usage.peak_rss_bytes) report["peak_rss_mb"][role] = to_megabytes(size);
   for (const auto& [role, core_count] : usage.cpu_cores) {
-    report["cpu_cores"][role] = round_figure(core_count);
+    report["cpu_cores"][role] = round_metric(core_count);
     if (role == role_names[to_integer(Role::edge)]) {
       edge_cores = core_count;
     } else if (role != clients_role_name) {
       channel_cores += core_count;
     }
   }
-  report["stage_work_cores"] = to_figure(usage.stage_cores);
+  report["stage_work_cores"] = to_metric(usage.stage_cores);
   report["channels_per_core"] = usage.stage_cores ? divide(record.measurements.admitted_channel_count,
                                                            channel_cores - *usage.stage_cores)
                                                   : Json();
   report["viewers_per_core"] =
       divide(compute_mean_viewer_count(plan, record.measurements.viewer_counts), edge_cores);
-  report["fenced_result_count"] = to_figure(usage.fenced_result_count);
+  report["fenced_result_count"] = to_metric(usage.fenced_result_count);
 }
 
 Json describe_usage_samples(const std::vector<UsageSample>& samples) {
   Json rows = Json::array();
   for (const UsageSample& sample : samples) {
-    Json row{{"time_s", round_figure(to_seconds(sample.time))}};
+    Json row{{"time_s", round_metric(to_seconds(sample.time))}};
     for (const auto& [role, usage] : sample.roles) {
       row["rss_mb"][role] = to_megabytes(usage.rss_bytes);
       row["descriptor_count"][role] = usage.descriptor_count;
@@ -175,7 +175,7 @@ Json check_expectations(const Json& report, const std::vector<Expectation>& expe
   return results;
 }
 
-std::string format_figure(const Json& value) {
+std::string format_metric(const Json& value) {
   return value.is_number_float() ? fmt::format("{:.5g}", value.get<double>()) : value.dump();
 }
 
@@ -187,13 +187,13 @@ Json make_report(const RunPlan& plan, const RunRecord& record, bool applies_expe
               {"passed", false},
               {"failures", record.failures}};
   add_violations(report, record.measurements.violations);
-  add_client_figures(report, record.measurements);
-  add_usage_figures(report, plan, record);
-  report["audited_unit_count"] = to_figure(record.audited_unit_count);
+  add_client_metrics(report, record.measurements);
+  add_usage_metrics(report, plan, record);
+  report["audited_unit_count"] = to_metric(record.audited_unit_count);
   report["shard_count"] = record.shard.count;
-  report["clock_error_ms"] = to_figure(record.clock_error);
+  report["clock_error_ms"] = to_metric(record.clock_error);
   report["compared_block_count"] = record.compared_block_count;
-  add_fault_figures(report, plan, record);
+  add_fault_metrics(report, plan, record);
   const Json expectations = check_expectations(report, plan.scenario.expectations);
   const bool are_expectations_met = std::all_of(expectations.begin(), expectations.end(),
                                                 [](const Json& result) { return result["is_met"] == true; });
@@ -212,14 +212,14 @@ void print_report_summary(const Json& report, std::ostream& output) {
   for (const Json& failure : report["failures"]) output << "failure: " << failure.get<std::string>() << '\n';
   for (const Json& result : report["expectations"]) {
     output << fmt::format("limit {} {} = {}: measured {}\n", result["is_met"] == true ? "met   " : "MISSED",
-                          result["key"].get<std::string>(), format_figure(result["limit"]),
-                          format_figure(result["value"]));
+                          result["key"].get<std::string>(), format_metric(result["limit"]),
+                          format_metric(result["value"]));
   }
   output << (report["passed"] == true ? "PASS " : "FAIL ") << report["name"].dump();
   for (const char* key : {"violation_count", "admitted_channel_count", "peak_viewer_count",
                           "added_delay_p50_ms", "added_delay_p99_ms", "added_delay_p999_ms", "output_gap_ms",
                           "recovery_ms", "fallback_ratio", "channels_per_core", "viewers_per_core"}) {
-    output << ' ' << key << '=' << format_figure(report[key]);
+    output << ' ' << key << '=' << format_metric(report[key]);
   }
   output << std::endl;
 }

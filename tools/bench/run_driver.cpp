@@ -45,7 +45,7 @@ class Driver {
          const DriverHooks& hooks)
       : plan_(plan), load_(load), clock_(clock), options_(options), hooks_(hooks) {}
 
-  UsageFigures run() {
+  UsageMetrics run() {
     const Scenario& scenario = plan_.scenario;
     std::optional<UsageSample> first_sample;
     if (scenario.warmup < scenario.duration) {
@@ -60,9 +60,9 @@ class Driver {
     wait_until_drained();
 
     const UsageSample final_sample = take_sample();
-    for (const auto& [role, usage] : final_sample.roles) figures_.peak_rss_bytes[role] = usage.peak_rss_bytes;
-    figures_.fenced_result_count = final_sample.fenced_result_count;
-    return std::move(figures_);
+    for (const auto& [role, usage] : final_sample.roles) metrics_.peak_rss_bytes[role] = usage.peak_rss_bytes;
+    metrics_.fenced_result_count = final_sample.fenced_result_count;
+    return std::move(metrics_);
   }
 
  private:
@@ -73,7 +73,7 @@ class Driver {
       if (options_.is_cancelled()) throw RunCancelled();
       if (now >= next_report_time_) {
         next_report_time_ = (now / report_interval + 1) * report_interval;
-        if (now < plan_.scenario.duration) figures_.samples.push_back(take_sample());
+        if (now < plan_.scenario.duration) metrics_.samples.push_back(take_sample());
         print_progress(now);
       } else if (hooks_.poll_cluster && now >= next_poll_time_) {
         hooks_.poll_cluster();
@@ -126,10 +126,10 @@ class Driver {
   void compute_core_counts(UsageSample first, const UsageSample& last) {
     const double elapsed_s = to_seconds(last.time - first.time);
     for (const auto& [role, usage] : last.roles) {
-      figures_.cpu_cores[role] = to_seconds(usage.cpu_time - first.roles[role].cpu_time) / elapsed_s;
+      metrics_.cpu_cores[role] = to_seconds(usage.cpu_time - first.roles[role].cpu_time) / elapsed_s;
     }
     if (first.stage_cpu_time && last.stage_cpu_time) {
-      figures_.stage_cores = to_seconds(*last.stage_cpu_time - *first.stage_cpu_time) / elapsed_s;
+      metrics_.stage_cores = to_seconds(*last.stage_cpu_time - *first.stage_cpu_time) / elapsed_s;
     }
   }
 
@@ -149,7 +149,7 @@ class Driver {
   const DriverHooks& hooks_;
   Duration next_poll_time_{};
   Duration next_report_time_ = min_report_interval;
-  UsageFigures figures_;
+  UsageMetrics metrics_;
 };
 
 }  // namespace
@@ -177,7 +177,7 @@ void StatusCounters::fill_sample(UsageSample& sample) const {
   sample.fenced_result_count = fenced_result_count_.get_sum();
 }
 
-UsageFigures drive_load(const RunPlan& plan, const LoadGenerator& load, ScenarioClock clock,
+UsageMetrics drive_load(const RunPlan& plan, const LoadGenerator& load, ScenarioClock clock,
                         const RunOptions& options, const DriverHooks& hooks) {
   return Driver(plan, load, clock, options, hooks).run();
 }

@@ -64,7 +64,7 @@ struct DriverHooks {
 
 /// Blocks until the scenario's duration has passed and the load has drained or stalled. Each hook is
 /// optional.
-UsageFigures drive_load(const RunPlan& plan, const LoadGenerator& load, ScenarioClock clock,
+UsageMetrics drive_load(const RunPlan& plan, const LoadGenerator& load, ScenarioClock clock,
                         const RunOptions& options, const DriverHooks& hooks);
 
 }  // namespace tracksplit::bench

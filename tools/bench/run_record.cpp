@@ -61,7 +61,7 @@ void convert_from_json(const json& source, Value& value) {
   }
 }
 
-void merge_usage(UsageFigures& merged, const UsageFigures& other) {
+void merge_usage(UsageMetrics& merged, const UsageMetrics& other) {
   for (const auto& [role, core_count] : other.cpu_cores) merged.cpu_cores[role] += core_count;
   for (const auto& [role, size] : other.peak_rss_bytes)
     merged.peak_rss_bytes[role] = std::max(merged.peak_rss_bytes[role], size);

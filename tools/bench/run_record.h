@@ -28,7 +28,7 @@ struct UsageSample {
 };
 
 /// The processor time and memory of a run, by role name.
-struct UsageFigures {
+struct UsageMetrics {
   std::map<std::string, double, std::less<>> cpu_cores;
   std::map<std::string, uint64_t, std::less<>> peak_rss_bytes;
   std::optional<double> stage_cores;
@@ -54,7 +54,7 @@ struct RunRecord {
   /// Of the shard's own channels, and of the others that its audience watched.
   HistorySummaries verified_histories;
   std::map<HistoryKey, HistoryDigest> watched_histories;
-  UsageFigures usage;
+  UsageMetrics usage;
   /// Indexed like RunPlan::faults.
   std::vector<FaultOutcome> faults;
   /// Problems that fail the run although no promise is broken, such as a crashed node.

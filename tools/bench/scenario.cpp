@@ -31,7 +31,7 @@ std::optional<size_t> read_choice(const ConfigTable& table, std::string_view key
   if (!table.read(key, value)) return std::nullopt;
   const auto choice = std::ranges::find(choices, value);
   if (choice == choices.end())
-    table.reject(key, fmt::format("is {:?}; expected one of {}", value, fmt::join(choices, ", ")));
+    table.reject_key(key, fmt::format("is {:?}; expected one of {}", value, fmt::join(choices, ", ")));
   return choice - choices.begin();
 }
 
@@ -70,8 +70,9 @@ std::optional<FrameRate> read_frame_rate(const ConfigTable& table, std::string_v
                        separator == std::string::npos ? 1 : parse_term(text.substr(separator + 1))};
   if (rate.numerator <= 0 || rate.numerator > rate.denominator * max_frames_per_second ||
       rate.denominator * 1s > rate.numerator * max_unit_duration) {
-    table.reject(key, fmt::format(R"(is {:?}; expected a rational from 1/10 to {}/1, such as "30000/1001")",
-                                  text, max_frames_per_second));
+    table.reject_key(
+        key, fmt::format(R"(is {:?}; expected a rational from 1/10 to {}/1, such as "30000/1001")", text,
+                         max_frames_per_second));
   }
   return rate;
 }
@@ -82,7 +83,7 @@ void read_schedule(const ConfigTable& table, Group& group, int64_t max_count) {
   table.read("start_s", group.start);
   table.read("ramp_s", group.ramp);
   read_optional(table, "stop_s", group.stop);
-  if (group.stop && *group.stop <= group.start) table.reject("stop_s", "must be greater than start_s");
+  if (group.stop && *group.stop <= group.start) table.reject_key("stop_s", "must be greater than start_s");
 }
 
 ChannelGroup read_channel_group(const ConfigTable& table) {
@@ -93,14 +94,16 @@ ChannelGroup read_channel_group(const ConfigTable& table) {
   const std::set<std::string> distinct_languages(group.languages.begin(), group.languages.end());
   if (group.languages.empty() || group.languages.size() > max_output_count ||
       distinct_languages.size() != group.languages.size() || distinct_languages.contains("")) {
-    table.reject("languages", fmt::format("must have 1 to {} distinct, non-empty names", max_output_count));
+    table.reject_key("languages",
+                     fmt::format("must have 1 to {} distinct, non-empty names", max_output_count));
   }
   group.frame_rate = read_frame_rate(table, "frame_rate").value_or(group.frame_rate);
   group.declared_frame_rate = read_frame_rate(table, "declared_frame_rate");
   read_optional(table, "declared_video_kbps", group.declared_video_kbps, 0.001, 1e6);
   read_optional(table, "restart_s", group.restart, 1ms);
   group.restart_frame_rate = read_frame_rate(table, "restart_frame_rate");
-  if (group.restart_frame_rate && !group.restart) table.reject("restart_frame_rate", "requires restart_s");
+  if (group.restart_frame_rate && !group.restart)
+    table.reject_key("restart_frame_rate", "requires restart_s");
   table.read("video_kbps", group.kbps.video, 0.001, 1e6);
   table.read("audio_kbps", group.kbps.audio, 0.001, 1e5);
   table.read("keyframe_interval_ms", group.keyframe_interval, 1ms);
@@ -132,7 +135,7 @@ ViewerGroup read_viewer_group(const ConfigTable& table, const Scenario& scenario
   read_optional(table, "channel", group.channel, 0, scenario.get_channel_count() - 1);
   if (table.read("language_weights", group.language_weights, 0, 1e12) &&
       std::ranges::none_of(group.language_weights, [](double weight) { return weight > 0; })) {
-    table.reject("language_weights", "must have a positive weight");
+    table.reject_key("language_weights", "must have a positive weight");
   }
   read_optional(table, "mean_session_s", group.mean_session, 1ms);
   read_optional(table, "read_kbps", group.read_kbps, 0.0, 1e9);
@@ -143,7 +146,7 @@ ViewerGroup read_viewer_group(const ConfigTable& table, const Scenario& scenario
 HolderSelector read_holder(const ConfigTable& table, const Scenario& scenario) {
   uint32_t channel = 0;
   if (!table.read("channel", channel, 0, scenario.get_channel_count() - 1))
-    table.reject("channel", "is required");
+    table.reject_key("channel", "is required");
   auto group = scenario.channels.begin();
   for (uint32_t member = channel; member >= group->count; ++group) member -= group->count;
   std::vector<std::string> tracks{"video", "denoise", "captions"};
@@ -156,28 +159,28 @@ HolderSelector read_holder(const ConfigTable& table, const Scenario& scenario) {
 void validate_fault(const ConfigTable& table, ScenarioFault& fault) {
   if (fault.targets_publishers) {
     if (fault.action != FaultAction::kill && fault.action != FaultAction::pause) {
-      table.reject("action", "must be kill or pause for role publisher");
+      table.reject_key("action", "must be kill or pause for role publisher");
     }
-    if (fault.zone_index) table.reject("zone", "does not apply to role publisher");
+    if (fault.zone_index) table.reject_key("zone", "does not apply to role publisher");
   } else if (fault.holder_of) {
     const std::string& track = fault.holder_of->track;
     const Role role =
         track.empty() ? Role::merger : (track == "video" ? Role::video_processor : Role::audio_processor);
     if (fault.role && fault.role != role) {
-      table.reject("role", fmt::format("must be {} to match holder_of", role_names[to_integer(role)]));
+      table.reject_key("role", fmt::format("must be {} to match holder_of", role_names[to_integer(role)]));
     }
     fault.role = role;
   } else if (!fault.role && fault.selector == FaultSelector::leader) {
     fault.role = Role::coordinator;
   } else if (!fault.role && (!fault.zone_index || fault.action == FaultAction::add)) {
-    table.reject("role", "is required");
+    table.reject_key("role", "is required");
   }
   if (fault.selector == FaultSelector::leader && fault.role != Role::coordinator) {
-    table.reject("select", "can be leader only for role coordinator");
+    table.reject_key("select", "can be leader only for role coordinator");
   }
   if (fault.action == FaultAction::slow && fault.role && fault.role != Role::merger &&
       !get_processor_pool(fault.role)) {
-    table.reject("role", "must be a processor or merger for action slow");
+    table.reject_key("role", "must be a processor or merger for action slow");
   }
 }
 
@@ -204,8 +207,8 @@ ScenarioFault read_fault(const ConfigTable& table, const Scenario& scenario) {
   table.read("cores", fault.core_count, 0.001, 1024.0);
   // A misspelt key explains more than the required key that it leaves out.
   table.reject_unknown_keys();
-  if (!has_time) table.reject("at_s", "is required");
-  if (!action) table.reject("action", "is required");
+  if (!has_time) table.reject_key("at_s", "is required");
+  if (!action) table.reject_key("action", "is required");
   fault.action = static_cast<FaultAction>(*action);
   validate_fault(table, fault);
   return fault;
@@ -226,7 +229,7 @@ void read_expectations(const ConfigTable& table, const std::string& parent_key,
     } else if (entry == ReportEntry::container) {
       read_expectations(table.get_table(name), key + ".", expectations);
     } else {
-      table.reject(name, "unknown key; expected max_ or min_ and the name of a number in the report");
+      table.reject_key(name, "unknown key; expected max_ or min_ and the name of a number in the report");
     }
   }
 }
@@ -268,12 +271,12 @@ Scenario read_scenario(const ConfigTable& root) {
     for (const ConfigTable& table : root.get_tables("faults"))
       scenario.faults.push_back(read_fault(table, scenario));
   } else if (has_key(root, "viewers") || has_key(root, "faults")) {
-    root.reject("channels", "must define at least one channel");
+    root.reject_key("channels", "must define at least one channel");
   }
   read_expectations(root.get_table("expect"), "", scenario.expectations);
   root.reject_unknown_keys();
-  if (scenario.name.empty()) root.reject("name", "is required");
-  if (scenario.get_channel_count() == 0) root.reject("channels", "must define at least one channel");
+  if (scenario.name.empty()) root.reject_key("name", "is required");
+  if (scenario.get_channel_count() == 0) root.reject_key("channels", "must define at least one channel");
   scenario.set_seed(scenario.seed);
   return scenario;
 }

@@ -44,26 +44,26 @@ bool SourceChecker::check_identity(const Unit& unit, Source source) {
 // the whole source they also hold when the cluster has rejected some units.
 void SourceChecker::check_pairing(const Bundle& bundle) {
   const auto& packets = bundle.audio.packets;
-  const auto require = [&](bool condition, std::string_view problem) {
+  const auto require_condition = [&](bool condition, std::string_view problem) {
     if (!condition)
       violations_.add(Violation::wrong_pairing, subject_, "bundle={} {}", bundle.index, problem);
   };
   if (!packets.empty()) {
-    require(packets.front().unit.timestamp >= last_pairing_end_,
-            "has a packet that belongs to an earlier frame");
+    require_condition(packets.front().unit.timestamp >= last_pairing_end_,
+                      "has a packet that belongs to an earlier frame");
   }
   if (bundle.video.frames.empty()) {
-    require(packets.size() <= 1, "has several packets but no frame");
+    require_condition(packets.size() <= 1, "has several packets but no frame");
     if (!packets.empty()) last_unpaired_packet_ = packets.back().unit.timestamp;
     return;
   }
   const Unit& frame = bundle.video.frames.back().unit;
   const SourceTime begin = frame.timestamp - max_skew;
   const SourceTime end = get_pairing_end(frame.timestamp, frame.get_duration());
-  require(last_unpaired_packet_ < begin, "lacks a packet that was released without a frame");
+  require_condition(last_unpaired_packet_ < begin, "lacks a packet that was released without a frame");
   for (const OutputUnit& packet : packets) {
-    require(begin <= packet.unit.timestamp && packet.unit.timestamp < end,
-            "has a packet outside its frame's range");
+    require_condition(begin <= packet.unit.timestamp && packet.unit.timestamp < end,
+                      "has a packet outside its frame's range");
   }
   last_unpaired_packet_.reset();
   last_pairing_end_ = end;

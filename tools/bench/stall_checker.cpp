@@ -11,7 +11,7 @@ constexpr int max_catch_up_ratio = 5;
 
 }  // namespace
 
-Duration StallChecker::find_longest_unexcused_time(TimeInterval gap) const {
+Duration StallChecker::find_longest_disallowed_time(TimeInterval gap) const {
   Duration longest{};
   for (const TimeInterval& shortage : recorder_.cluster.get_shortages()) {
     if (shortage.end <= gap.start || shortage.start >= gap.end) continue;
@@ -31,7 +31,7 @@ void StallChecker::check_gap(Source source, TimeInterval gap) {
       channel_.compute_frame_times(last_frame_sequence_ + 1, language_index_).ideal_release -
       channel_.compute_frame_times(last_frame_sequence_, language_index_).ideal_release;
   const Duration limit = max_resume_time + (ideal_gap >= max_resume_time / 2 ? ideal_gap : 0us);
-  if (find_longest_unexcused_time(gap) <= limit) return;
+  if (find_longest_disallowed_time(gap) <= limit) return;
   recorder_.measurements.violations.add(Violation::stall, subject_, "no {} for {} ms from {} ms",
                                         get_source_name(source), (gap.end - gap.start) / 1ms,
                                         gap.start / 1ms);

@@ -49,7 +49,7 @@ class BrowserConnection final : public FramedConnection {
  private:
   void schedule_flush() override {
     FrameSplitter output;
-    output.feed(output_.take_all());
+    output.add_input(output_.take_all());
     dispatch_frame<WatchRequest>(
         output.take_frame(max_frame_body_size).value(), [this](const WatchRequest& request) {
           transport_->send_encoded(Bytes::copy_from(format_handshake(request, address_)));
@@ -72,7 +72,7 @@ class BrowserConnection final : public FramedConnection {
         continue;
       }
       const size_t size = std::min(payload_size_, input_.size());
-      splitter_.feed(input_.slice(0, size));
+      splitter_.add_input(input_.slice(0, size));
       input_.remove_prefix(size);
       payload_size_ -= size;
       if (!deliver_frames()) return;

@@ -30,8 +30,9 @@ void revert_recursively(const fs::path& path, const fs::path& undo_directory) {
       if (fs::exists(record.data)) fs::rename(record.data, record.path);
     } else {
       const UniqueDescriptor file = open_file(path, O_WRONLY);
-      UndoLog::require(pwrite(file.get(), record.data.data(), record.data.size(),
-                              static_cast<off_t>(record.offset)) == static_cast<ssize_t>(record.data.size()));
+      UndoLog::require_condition(
+          pwrite(file.get(), record.data.data(), record.data.size(), static_cast<off_t>(record.offset)) ==
+          static_cast<ssize_t>(record.data.size()));
       fs::resize_file(path, record.old_file_size);
     }
   }

@@ -15,15 +15,15 @@ void stop_etcd_member(const Cluster& cluster, const NodeInfo& node) {
 }  // namespace
 
 NodeControl& FaultActions::get_control(const NodeInfo& node) {
-  const auto can_suffer = [&](FaultAction action) {
+  const auto supports_action = [&](FaultAction action) {
     return std::ranges::any_of(specs_, [&](const FaultSpec& spec) {
       return spec.action == action && spec.role.value_or(node.role) == node.role;
     });
   };
-  const bool can_lose_power = can_suffer(FaultAction::power_loss);
+  const bool can_lose_power = supports_action(FaultAction::power_loss);
   const NodeControlOptions options{.use_shim = node.role == Role::merger || can_lose_power ||
-                                               can_suffer(FaultAction::partition) ||
-                                               can_suffer(FaultAction::fill_disk),
+                                               supports_action(FaultAction::partition) ||
+                                               supports_action(FaultAction::fill_disk),
                                    .simulate_power_loss = can_lose_power,
                                    .disk_size = node.role == Role::merger ? merger_disk_size_ : 0};
   const std::lock_guard lock(controls_mutex_);

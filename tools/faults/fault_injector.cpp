@@ -141,7 +141,7 @@ class FaultInjector::Impl {
   void perform(FaultEvent& event, const std::function<std::vector<NodeInfo>()>& action) {
     event.time = get_time();
     if (event.error.empty()) {
-      notify(handlers.on_before_event, event);
+      notify_handler(handlers.on_before_event, event);
       event.time = get_time();
       try {
         event.nodes = action();
@@ -149,10 +149,10 @@ class FaultInjector::Impl {
         event.error = error.what();
       }
     }
-    notify(handlers.on_event, event);
+    notify_handler(handlers.on_event, event);
   }
 
-  void notify(const std::function<void(const FaultEvent&)>& handler, const FaultEvent& event) {
+  void notify_handler(const std::function<void(const FaultEvent&)>& handler, const FaultEvent& event) {
     const std::lock_guard lock(handler_mutex_);
     if (handler) handler(event);
   }
@@ -173,7 +173,7 @@ FaultInjector::FaultInjector(std::vector<FaultSpec> specs, uint64_t seed, uint64
 
 FaultInjector::~FaultInjector() { stop(); }
 
-void FaultInjector::configure(ClusterOptions& options) {
+void FaultInjector::configure_cluster(ClusterOptions& options) {
   options.get_environment = [this](const NodeInfo& node) {
     return impl_->actions.get_control(node).get_environment();
   };

@@ -41,7 +41,7 @@ class FaultInjector {
   ~FaultInjector();
 
   /// Makes the nodes that need it load the shim. This object must outlive the cluster's last node start.
-  void configure(ClusterOptions& options);
+  void configure_cluster(ClusterOptions& options);
   /// No fault starts after `start_time + run_duration`; those in progress still end on schedule.
   void start(Cluster& cluster, Instant start_time, Duration run_duration, Handlers handlers);
   /// True once every fault has started and every fault with a duration has ended.

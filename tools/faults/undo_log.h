@@ -41,7 +41,7 @@ class UndoLog {
 
   UndoLog(const std::string& undo_directory, uint64_t inode)
       : descriptor_(open(get_path(undo_directory, inode).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {
-    require(pread(descriptor_, &range_, sizeof(range_), 0) >= 0);
+    require_condition(pread(descriptor_, &range_, sizeof(range_), 0) >= 0);
   }
   UndoLog(const UndoLog&) = delete;
   UndoLog& operator=(const UndoLog&) = delete;
@@ -65,7 +65,8 @@ class UndoLog {
     std::vector<UndoRecord> records;
     for (uint64_t position = range_.begin; position < end_position;) {
       const auto read_next = [&](void* destination, size_t size) {
-        require(pread(descriptor_, destination, size, get_offset(position)) == static_cast<ssize_t>(size));
+        require_condition(pread(descriptor_, destination, size, get_offset(position)) ==
+                          static_cast<ssize_t>(size));
         position += size;
       };
       Header header{};
@@ -86,7 +87,7 @@ class UndoLog {
     write_at(0, &range_, sizeof(range_));
   }
 
-  static void require(bool has_succeeded) {
+  static void require_condition(bool has_succeeded) {
     if (has_succeeded) return;
     std::perror("tracksplit fault injection: cannot maintain the undo log");
     std::abort();
@@ -111,7 +112,7 @@ class UndoLog {
     return static_cast<off_t>(sizeof(Range) + position - range_.base);
   }
   void write_at(off_t offset, const void* source, size_t size) const {
-    require(pwrite(descriptor_, source, size, offset) == static_cast<ssize_t>(size));
+    require_condition(pwrite(descriptor_, source, size, offset) == static_cast<ssize_t>(size));
   }
 
   int descriptor_;

@@ -55,7 +55,7 @@ class LoadGenerator {
           LinkPool::Handlers{.on_frame = [this](Link&, const Frame& frame) { handle_frame(frame); },
                              .on_up = [](Link&) {},
                              .on_down = [](Link&, LinkLoss) {}}));
-      links_.push_back(&pools_.back()->dial(processor_id, address));
+      links_.push_back(&pools_.back()->dial_peer(processor_id, address));
     }
     for (uint64_t track = 0; track < options.track_count; ++track) {
       links_[track % merger_count]->send(

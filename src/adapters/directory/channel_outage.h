@@ -18,7 +18,7 @@ struct ChannelOutage {
   size_t responsive_count = 0;
   std::vector<NodeId> unreachable_mergers;
   /// The coordinator has not confirmed the failure of one of `unreachable_mergers`.
-  bool is_disputed = false;
+  bool has_unconfirmed_failure = false;
   bool is_coordinator_responsive = true;
   /// See LinkPool::has_responsive_link.
   bool has_responsive_link = false;
@@ -30,13 +30,13 @@ struct ChannelOutage {
   }
 
   /// The signs of a partition, beyond which an idle leader may have been replaced.
-  bool is_partitioned() const { return is_disputed && !is_coordinator_responsive; }
+  bool is_partitioned() const { return has_unconfirmed_failure && !is_coordinator_responsive; }
 
   /// A node is cut off if it has no leader while a merger that it cannot reach may be leading. The mergers
   /// that it does reach get `resolution_time` to show otherwise; if there are none, only a reconnect is
   /// awaited.
   bool is_cut_off(const Timing& timing, Duration resolution_time) const {
-    return (is_disputed || (reachable_count == 0 && !is_coordinator_responsive)) &&
+    return (has_unconfirmed_failure || (reachable_count == 0 && !is_coordinator_responsive)) &&
            leaderless_time >= (reachable_count == 0 ? timing.silence_timeout * 3 / 2 : resolution_time);
   }
 

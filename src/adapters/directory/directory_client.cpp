@@ -55,7 +55,7 @@ class DirectoryClient::Impl {
   bool is_registered() const { return is_registered_; }
   bool is_coordinator_responsive() {
     const Link* link = links_.find(coordinator_link_);
-    return is_registered_ && link != nullptr && !link->is_quiet();
+    return is_registered_ && link != nullptr && !link->is_suspected();
   }
   const DirectoryView& get_view() const { return view_; }
 
@@ -107,8 +107,8 @@ class DirectoryClient::Impl {
     if (link != nullptr && link->is_up()) link->send(message);
   }
 
-  void hang_up(LinkId& link) {
-    if (link != LinkId::none) links_.hang_up(std::exchange(link, LinkId::none));
+  void close_link(LinkId& link) {
+    if (link != LinkId::none) links_.close_link(std::exchange(link, LinkId::none));
   }
 
   ViewVersion get_known_version() const {
@@ -118,16 +118,16 @@ class DirectoryClient::Impl {
   void dial_coordinator() {
     const auto& addresses = options_.coordinator_addresses;
     if (addresses.empty()) return;
-    hang_up(coordinator_link_);
+    close_link(coordinator_link_);
     std::string address = std::exchange(leader_address_, {});
     if (address.empty()) address = addresses[next_coordinator_index_++ % addresses.size()];
-    coordinator_link_ = links_.dial(NodeId::none, address).get_id();
+    coordinator_link_ = links_.dial_peer(NodeId::none, address).get_id();
     dial_timer_->start_at(runtime_.now() + connect_timeout_);
     connect_timeout_ = std::min(connect_timeout_ * 5 / 4, max_connect_timeout);
   }
 
   void redial_after(Duration delay) {
-    hang_up(coordinator_link_);
+    close_link(coordinator_link_);
     is_registered_ = false;
     pending_configs_.clear();
     dial_timer_->start_at(runtime_.now() + delay);
@@ -137,7 +137,7 @@ class DirectoryClient::Impl {
 
   /// Asks the next merger, and abandons the previous request.
   void fetch_view() {
-    hang_up(merger_link_);
+    close_link(merger_link_);
     fetch_timer_->start_at(runtime_.now() +
                            (view_.is_initialized() ? refresh_interval : first_fetch_interval));
     if (is_registered_ || cache_.mergers.empty()) return;
@@ -146,7 +146,7 @@ class DirectoryClient::Impl {
     };
     const DirectoryCache::Merger* merger = get_next_merger();
     if (merger->id == self_.id) merger = get_next_merger();
-    if (merger->id != self_.id) merger_link_ = links_.dial(merger->id, merger->peer_address).get_id();
+    if (merger->id != self_.id) merger_link_ = links_.dial_peer(merger->id, merger->peer_address).get_id();
   }
 
   void handle_link_up(Link& link) {
@@ -174,7 +174,7 @@ class DirectoryClient::Impl {
           frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
     } else if (frame.type == DirectoryUpdate::type) {
       auto update = decode<DirectoryUpdate>(frame.body);
-      hang_up(merger_link_);
+      close_link(merger_link_);
       // The channel may be live by now. Without its configuration, a merger cannot create a second, empty
       // log.
       for (ChannelEntry& channel : update.channels) {
@@ -234,7 +234,7 @@ class DirectoryClient::Impl {
     is_registered_ = true;
     last_rejection_.clear();
     dial_timer_->cancel();
-    hang_up(merger_link_);
+    close_link(merger_link_);
     for (const auto& [channel, report] : reports_) send(ReportChannel{report});
     for (const auto& [serial, open] : opens_) send(open.message);
   }

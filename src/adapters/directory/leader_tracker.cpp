@@ -17,9 +17,9 @@ LeaderTracker::LeaderTracker(Runtime& runtime, const Directory& directory, LinkP
       directory_(directory),
       links_(links),
       handlers_(std::move(handlers)),
-      hang_up_timer_(runtime, 1s, [this] { hang_up_unused_links(); }) {}
+      unused_link_timer_(runtime, 1s, [this] { close_unused_links(); }) {}
 
-void LeaderTracker::track(ChannelId channel) {
+void LeaderTracker::track_channel(ChannelId channel) {
   Channel& state = channels_[channel];
   if (state.user_count++ != 0) return;
   state.retry_timer = runtime_.create_timer([this, channel] { offer_leader(channel); });
@@ -28,7 +28,7 @@ void LeaderTracker::track(ChannelId channel) {
   update_members(channel, state);
 }
 
-void LeaderTracker::untrack(ChannelId channel) {
+void LeaderTracker::untrack_channel(ChannelId channel) {
   Channel* state = find_channel(channel);
   if (state == nullptr || --state->user_count != 0) return;
   for (const NodeId node : state->members) remove_member(channel, node);
@@ -71,14 +71,14 @@ ChannelOutage LeaderTracker::describe_outage(ChannelId id, Duration stall_time) 
     const Member& member = members_.at(node);
     if (member.link != nullptr && member.link->is_up_both_ways()) {
       ++outage.reachable_count;
-      if (!member.link->is_quiet()) ++outage.responsive_count;
+      if (!member.link->is_suspected()) ++outage.responsive_count;
       if (member.reconnect_time && now - *member.reconnect_time < links_.get_timing().close_timeout)
         ++outage.restarted_count;
       continue;
     }
     outage.unreachable_mergers.push_back(node);
     const NodeEntry* entry = directory_.find_node(node);
-    outage.is_disputed |=
+    outage.has_unconfirmed_failure |=
         entry != nullptr && entry->state != NodeState::down && entry->state != NodeState::lost;
   }
   return outage;
@@ -172,15 +172,15 @@ void LeaderTracker::remove_member(ChannelId id, NodeId node) {
 
 void LeaderTracker::dial_member(NodeId node, Member& member) {
   if (const NodeEntry* entry = directory_.find_node(node)) {
-    member.link = &links_.dial(node, entry->peer_address);
+    member.link = &links_.dial_peer(node, entry->peer_address);
   }
 }
 
-void LeaderTracker::hang_up_unused_links() {
+void LeaderTracker::close_unused_links() {
   std::erase_if(members_, [this](const auto& item) {
     const Member& member = item.second;
     if (!member.channels.empty() || runtime_.now() - member.unused_since < unused_link_timeout) return false;
-    if (member.link != nullptr) links_.hang_up(member.link->get_id());
+    if (member.link != nullptr) links_.close_link(member.link->get_id());
     return true;
   });
 }

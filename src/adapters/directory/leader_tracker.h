@@ -27,8 +27,8 @@ class LeaderTracker {
   LeaderTracker(Runtime& runtime, const Directory& directory, LinkPool& links, Handlers handlers);
 
   /// Reference-counted; neither runs a handler. A later user of a channel checks find_leader_link itself.
-  void track(ChannelId channel);
-  void untrack(ChannelId channel);
+  void track_channel(ChannelId channel);
+  void untrack_channel(ChannelId channel);
 
   /// The link of the last on_leader, or null after on_leader_lost. It may be silent.
   Link* find_leader_link(ChannelId channel) const;
@@ -80,7 +80,7 @@ class LeaderTracker {
   void add_member(ChannelId id, NodeId node);
   void remove_member(ChannelId id, NodeId node);
   void dial_member(NodeId node, Member& member);
-  void hang_up_unused_links();
+  void close_unused_links();
   void handle_notice(const LeaderNotice& notice);
   void offer_leader(ChannelId id);
   void withdraw_leader(ChannelId id, Link* open_link);
@@ -92,7 +92,7 @@ class LeaderTracker {
   Handlers handlers_;
   std::map<ChannelId, Channel> channels_;
   std::map<NodeId, Member> members_;
-  PeriodicTimer hang_up_timer_;
+  PeriodicTimer unused_link_timer_;
 };
 
 }  // namespace tracksplit

@@ -24,7 +24,7 @@ struct NodeOptions {
   TokenCheck check_token;
 
   /// Returns nothing if the node requires no tokens.
-  std::optional<TokenVerdict> judge_token(std::string_view channel, std::string_view token) const {
+  std::optional<TokenVerdict> evaluate_token(std::string_view channel, std::string_view token) const {
     return check_token ? std::optional(check_token(channel, token)) : std::nullopt;
   }
   std::optional<std::string> find_token_refusal(std::string_view channel, std::string_view token) const {
@@ -43,7 +43,7 @@ class Service {
  public:
   virtual ~Service() = default;
   /// Moves this node's work elsewhere, then calls `on_drained` once.
-  virtual void drain(std::function<void()> on_drained) = 0;
+  virtual void start_drain(std::function<void()> on_drained) = 0;
   /// Returns the status without the details of any channel.
   virtual StatusDocument get_status() const = 0;
 };

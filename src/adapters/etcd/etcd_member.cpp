@@ -18,7 +18,7 @@ namespace tracksplit {
 NLOHMANN_JSON_SERIALIZE_ENUM(MemberPhase, {{MemberPhase::waiting, "waiting"},
                                            {MemberPhase::joining, "joining"},
                                            {MemberPhase::voting, "voting"},
-                                           {MemberPhase::founding, "founding"}})
+                                           {MemberPhase::bootstrapping, "founding"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, name, phase, position, has_failed,
                                                 is_membership_unconfirmed, client_address)
@@ -137,7 +137,7 @@ class EtcdMember::Supervisor {
   /// Returns whether etcd now runs as a voter.
   bool start_member(const PeerSurvey& survey) {
     for (const MemberStatus& peer : survey.peers) {
-      if (peer.phase != MemberPhase::voting && peer.phase != MemberPhase::founding) continue;
+      if (peer.phase != MemberPhase::voting && peer.phase != MemberPhase::bootstrapping) continue;
       EtcdClient client(peer.client_address, options_.tls);
       if (!client.check_quorum(query_timeout)) continue;
       if (!blocked_since_) blocked_since_ = Clock::now();
@@ -160,7 +160,7 @@ class EtcdMember::Supervisor {
         erase_data();
         disk_.mark_membership_unconfirmed();
         disk_.mark_as_voter();
-        start_etcd(MemberPhase::founding, {own_cluster});
+        start_etcd(MemberPhase::bootstrapping, {own_cluster});
         return true;
       case StartAction::resume:
         spdlog::info("resuming the etcd member on its disk: term={} index={}", status_.position.term,
@@ -176,7 +176,7 @@ class EtcdMember::Supervisor {
         // include acknowledged writes.
         if (!write_commit_index(disk_.get_path(), status_.position.index))
           spdlog::warn("the etcd log in {} is damaged", disk_.get_path().string());
-        start_etcd(MemberPhase::founding, {own_cluster, "--force-new-cluster"});
+        start_etcd(MemberPhase::bootstrapping, {own_cluster, "--force-new-cluster"});
         return true;
     }
     return false;
@@ -263,7 +263,7 @@ class EtcdMember::Supervisor {
     auto quorum_time = Clock::now();
     auto stall_start_time = quorum_time;
     // A founder needs no peer for its first quorum, so stopping it would only repeat a slow start.
-    bool may_stop = status_.phase != MemberPhase::founding;
+    bool may_stop = status_.phase != MemberPhase::bootstrapping;
     while (sleep_for(supervision_interval)) {
       if (!process_->is_running()) {
         spdlog::error("etcd exited; see {}", log_path_.string());

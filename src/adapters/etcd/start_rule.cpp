@@ -38,7 +38,7 @@ bool needs_new_cluster(const MemberStatus& self, const std::vector<MemberStatus>
 }  // namespace
 
 StartAction choose_start_action(const MemberStatus& self, const std::vector<MemberStatus>& peers) {
-  if (count_in_phase(peers, MemberPhase::joining) + count_in_phase(peers, MemberPhase::founding) != 0)
+  if (count_in_phase(peers, MemberPhase::joining) + count_in_phase(peers, MemberPhase::bootstrapping) != 0)
     return StartAction::wait;
   if (is_empty(self)) {
     const bool is_first = std::ranges::all_of(

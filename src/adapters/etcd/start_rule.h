@@ -20,7 +20,7 @@ enum class MemberPhase : uint8_t {
   joining,
   voting,
   /// etcd runs as the only voter of a new cluster, which the others join as learners.
-  founding,
+  bootstrapping,
 };
 
 /// What each coordinator tells the others about its member.

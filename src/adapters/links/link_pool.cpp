@@ -22,8 +22,8 @@ struct ManagedLink final : Link {
   using Link::connection_;
   using Link::id_;
   using Link::is_dialed_;
-  using Link::is_quiet_;
   using Link::is_silent_to_peer_;
+  using Link::is_suspected_;
   using Link::is_up_;
   using Link::is_urgent_connection_up_;
   using Link::jitter_;
@@ -75,7 +75,7 @@ class LinkPool::Impl {
     return listeners_.back()->get_address();
   }
 
-  Link& dial(NodeId peer, const std::string& address) {
+  Link& dial_peer(NodeId peer, const std::string& address) {
     ManagedLink*& link = dialed_links_[peer];
     if (link == nullptr) {
       link = &create_link();
@@ -123,7 +123,7 @@ class LinkPool::Impl {
   bool has_responsive_link() const {
     return std::ranges::any_of(links_, [](const auto& item) {
       const ManagedLink& link = *item.second;
-      return !link.peer_.is_urgent && link.is_up_both_ways() && !link.is_quiet();
+      return !link.peer_.is_urgent && link.is_up_both_ways() && !link.is_suspected();
     });
   }
 
@@ -178,7 +178,7 @@ class LinkPool::Impl {
     connection->set_max_body_size(max_handshake_body_size);
     connection->set_handlers({
         .on_frame = [this, &link](const Frame& frame) { handle_frame(link, frame); },
-        .on_close = [this, &link](const std::string& reason) { close_link(link, reason); },
+        .on_close = [this, &link](const std::string& reason) { fail_link(link, reason); },
     });
     link.connection_ = std::move(connection);
     link.connect_time = link.silence_start = runtime_.get_observed_time();
@@ -198,7 +198,7 @@ class LinkPool::Impl {
         spdlog::warn("peer reported an error: peer={:x} message={:?}", to_integer(link.get_peer()),
                      error.message);
       }
-      return close_link(link, error.message);
+      return fail_link(link, error.message);
     }
     if (!link.is_identified) return handle_first_frame(link, frame);
     if (!link.peer_.is_urgent) record_arrival(link, runtime_.get_observed_time());
@@ -220,15 +220,15 @@ class LinkPool::Impl {
                               std::min(gap, timing_.silence_timeout) - timing_.heartbeat_interval);
     if (!link.is_up_) {
       end_silence(link);
-    } else if (link.is_quiet_) {
+    } else if (link.is_suspected_) {
       ++false_alarm_count_;
-      set_quiet(link, false);
+      set_suspected(link, false);
     }
   }
 
-  void set_quiet(ManagedLink& link, bool is_quiet) const {
-    link.is_quiet_ = is_quiet;
-    if (handlers_.on_quiet_change) handlers_.on_quiet_change(link);
+  void set_suspected(ManagedLink& link, bool is_suspected) const {
+    link.is_suspected_ = is_suspected;
+    if (handlers_.on_suspicion_change) handlers_.on_suspicion_change(link);
   }
 
   void handle_echo(ManagedLink& link, const Echo& echo) {
@@ -284,7 +284,7 @@ class LinkPool::Impl {
 
   void mark_up(ManagedLink& link) {
     link.is_up_ = true;
-    link.is_quiet_ = false;
+    link.is_suspected_ = false;
     link.silence_start = runtime_.get_observed_time();
     // After a silence, the old connection may wait seconds for TCP's next retransmission.
     if (link.has_urgent_messages) open_urgent_connection(link);
@@ -301,7 +301,7 @@ class LinkPool::Impl {
     if (handlers_.on_down) handlers_.on_down(link, loss);
   }
 
-  void close_link(ManagedLink& link, std::string_view reason) {
+  void fail_link(ManagedLink& link, std::string_view reason) {
     spdlog::debug("link closed: peer={:x} address={} reason={:?}", to_integer(link.get_peer()), link.address,
                   reason);
     const bool was_reported_up = link.is_identified && !link.peer_.is_urgent;
@@ -349,7 +349,7 @@ class LinkPool::Impl {
     Duration delay = timing_.heartbeat_interval;
     for (ManagedLink* link : checked_links_) {
       if (is_fence_check_due && link->is_identified && is_fenced(link->get_peer())) {
-        close_link(*link, "the peer was declared lost");
+        fail_link(*link, "the peer was declared lost");
       } else if (link->connection_ != nullptr) {
         if (link->peer_.is_urgent) continue;
         if (link->is_identified) delay = std::min(delay, send_periodic_messages(*link, now));
@@ -381,7 +381,7 @@ class LinkPool::Impl {
   Duration check_connection(ManagedLink& link, Instant now, Instant observed_time) {
     if (!link.is_identified) {
       const Duration timeout = link.is_dialed_ ? timing_.get_handshake_timeout() : timing_.close_timeout;
-      if (observed_time - link.connect_time >= timeout) close_link(link, "handshake timeout");
+      if (observed_time - link.connect_time >= timeout) fail_link(link, "handshake timeout");
       return Duration::max();
     }
     const Instant receive_time = link.connection_->get_last_receive_time();
@@ -399,7 +399,7 @@ class LinkPool::Impl {
                                      16 * runtime_.get_lag() - timing_.heartbeat_interval);
     const Duration suspicion_timeout = timing_.get_suspicion_timeout(jitter);
     if (silence < suspicion_timeout) return suspicion_timeout - silence;
-    if (link.is_up_ && !link.is_quiet_) set_quiet(link, true);
+    if (link.is_up_ && !link.is_suspected_) set_suspected(link, true);
     const Duration failure_timeout = timing_.get_failure_timeout(jitter);
     if (silence < failure_timeout) return failure_timeout - silence;
     if (link.is_up_) {
@@ -408,7 +408,7 @@ class LinkPool::Impl {
       link.send(SilenceReport{.is_silent = true});
       report_loss(link, LinkLoss::silent);
     } else if (link.is_identified && silence >= timing_.close_timeout) {
-      close_link(link, "silence timeout");
+      fail_link(link, "silence timeout");
     }
     return Duration::max();
   }
@@ -455,7 +455,7 @@ LinkPool::~LinkPool() = default;
 
 std::string LinkPool::listen(const std::string& address) { return impl_->listen(address); }
 
-Link& LinkPool::dial(NodeId peer, const std::string& address) { return impl_->dial(peer, address); }
+Link& LinkPool::dial_peer(NodeId peer, const std::string& address) { return impl_->dial_peer(peer, address); }
 
 void LinkPool::enable_urgent_messages(Link& link) {
   static_cast<ManagedLink&>(link).has_urgent_messages = true;
@@ -467,7 +467,7 @@ void LinkPool::set_peer_lagging(Link& link, bool is_lagging) {
 
 const Timing& LinkPool::get_timing() const { return impl_->get_timing(); }
 
-void LinkPool::hang_up(LinkId id) { impl_->remove_link(id); }
+void LinkPool::close_link(LinkId id) { impl_->remove_link(id); }
 
 bool LinkPool::has_responsive_link() const { return impl_->has_responsive_link(); }
 

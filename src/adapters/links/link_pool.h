@@ -20,7 +20,7 @@ class Link {
   bool is_up() const { return is_up_; }
   /// The peer has been silent for the suspicion timeout: it may be failing, even if the link still counts as
   /// up.
-  bool is_quiet() const { return is_quiet_; }
+  bool is_suspected() const { return is_suspected_; }
   /// The link is up, and the peer has not reported this node as silent.
   bool is_up_both_ways() const { return is_up_ && !is_silent_to_peer_; }
   /// The recent round trip without queueing; zero before the first measurement.
@@ -52,7 +52,7 @@ class Link {
   Hello peer_;
   bool is_dialed_ = false;
   bool is_up_ = false;
-  bool is_quiet_ = false;
+  bool is_suspected_ = false;
   bool is_silent_to_peer_ = false;
   bool is_urgent_connection_up_ = false;
   Instant last_send_time_;
@@ -86,7 +86,7 @@ class LinkPool {
     /// Returns the JSON for a StatusReply.
     std::function<std::string(const StatusRequest&)> on_status;
     /// A link that is up has become quiet, or has ceased to be.
-    std::function<void(Link&)> on_quiet_change;
+    std::function<void(Link&)> on_suspicion_change;
     /// Polled. The links of a fenced node are closed, and it cannot open new ones.
     std::function<bool(NodeId)> is_fenced;
   };
@@ -96,15 +96,15 @@ class LinkPool {
 
   /// Accepts links and status requests; returns the bound address.
   std::string listen(const std::string& address);
-  /// Keeps a link to `peer` until hang_up, reconnecting with backoff. Idempotent; a new `address` replaces
+  /// Keeps a link to `peer` until close_link, reconnecting with backoff. Idempotent; a new `address` replaces
   /// the old one. A node with another id at that address counts as unreachable, unless `peer` is none.
-  Link& dial(NodeId peer, const std::string& address);
+  Link& dial_peer(NodeId peer, const std::string& address);
   /// Keeps a second connection beside a dialed link, for Link::send_urgent.
   void enable_urgent_messages(Link& link);
   /// Extends the silence timeouts of `link` by Timing::get_lag_allowance(), until its connection closes.
   void set_peer_lagging(Link& link, bool is_lagging);
   /// Closes and destroys a link without a callback.
-  void hang_up(LinkId id);
+  void close_link(LinkId id);
 
   const Timing& get_timing() const;
   Link* find(LinkId id);

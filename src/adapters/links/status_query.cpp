@@ -10,23 +10,23 @@ StatusQuery::StatusQuery(Runtime& runtime, const std::string& address, const Sta
                          Duration timeout, Handler on_result)
     : connection_(runtime.connect(address)),
       timer_(runtime.create_timer([this, timeout] {
-        finish({.error = fmt::format("no status reply within {} ms", timeout / 1ms)});
+        finish_query({.error = fmt::format("no status reply within {} ms", timeout / 1ms)});
       })),
       on_result_(std::move(on_result)) {
   connection_->set_handlers({
       .on_frame =
           [this](const Frame& frame) {
             if (frame.type == StatusReply::type)
-              return finish({.json = decode<StatusReply>(frame.body).json});
-            if (frame.type == Error::type) finish({.error = decode<Error>(frame.body).message});
+              return finish_query({.json = decode<StatusReply>(frame.body).json});
+            if (frame.type == Error::type) finish_query({.error = decode<Error>(frame.body).message});
           },
-      .on_close = [this](const std::string& reason) { finish({.error = reason}); },
+      .on_close = [this](const std::string& reason) { finish_query({.error = reason}); },
   });
   connection_->send(request);
   timer_->start_at(runtime.now() + timeout);
 }
 
-void StatusQuery::finish(StatusResult result) {
+void StatusQuery::finish_query(StatusResult result) {
   connection_.reset();
   timer_.reset();
   std::exchange(on_result_, nullptr)(std::move(result));

@@ -24,7 +24,7 @@ class StatusQuery {
   StatusQuery& operator=(const StatusQuery&) = delete;
 
  private:
-  void finish(StatusResult result);
+  void finish_query(StatusResult result);
 
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Timer> timer_;

@@ -20,7 +20,7 @@ class Keystream {
         step_{combine_keys(key, 4) | 1, combine_keys(key, 5) | 1} {}
 
   /// Only the last call may have a size that is not a multiple of block_size.
-  void fill(std::span<uint8_t> output) {
+  void fill_bytes(std::span<uint8_t> output) {
     // A local copy stays in registers; the members could alias `output`.
     Keystream stream = *this;
     size_t offset = 0;
@@ -57,7 +57,7 @@ void visit_keystream(uint64_t key, size_t size, Visitor visit) {
   Keystream stream(key);
   for (size_t offset = 0; offset < size; offset += buffer.size()) {
     const std::span chunk(buffer.data(), std::min(buffer.size(), size - offset));
-    stream.fill(chunk);
+    stream.fill_bytes(chunk);
     visit(offset, chunk);
   }
 }
@@ -82,7 +82,7 @@ uint64_t derive_track_key(uint64_t seed, std::string_view channel_name, std::str
   return combine_key_with_text(combine_key_with_text(combine_keys(seed, 1), channel_name), track_name);
 }
 
-void fill_keystream(uint64_t key, std::span<uint8_t> output) { Keystream(key).fill(output); }
+void fill_keystream(uint64_t key, std::span<uint8_t> output) { Keystream(key).fill_bytes(output); }
 
 Bytes generate_payload(uint64_t key, size_t size) {
   Bytes payload = Bytes::allocate(size);

@@ -135,25 +135,25 @@ class AdminServer::Impl {
     } else if (route == "GET /v1/nodes") {
       cluster_.list_nodes(on_result);
     } else if (route == "POST /v1/nodes/{name}/drain") {
-      cluster_.execute({AdminAction::drain_node, name}, on_result);
+      cluster_.execute_request({AdminAction::drain_node, name}, on_result);
     } else if (route == "DELETE /v1/nodes/{name}") {
-      cluster_.execute({AdminAction::remove_node, name}, on_result);
+      cluster_.execute_request({AdminAction::remove_node, name}, on_result);
     } else if (route == "GET /v1/channels") {
       cluster_.list_channels(on_result);
     } else if (route == "POST /v1/channels") {
-      cluster_.execute(parse_channel_creation(json::parse(request.body, nullptr, false)), on_result);
+      cluster_.execute_request(parse_channel_creation(json::parse(request.body, nullptr, false)), on_result);
     } else if (route == "GET /v1/channels/{name}") {
       cluster_.inspect_channel(name, on_result);
     } else if (route == "DELETE /v1/channels/{name}") {
-      cluster_.execute({AdminAction::stop_channel, name}, on_result);
+      cluster_.execute_request({AdminAction::stop_channel, name}, on_result);
     } else if (route == "POST /v1/channels/{name}/end") {
-      cluster_.execute({AdminAction::end_channel, name}, on_result);
+      cluster_.execute_request({AdminAction::end_channel, name}, on_result);
     } else if (route == "POST /v1/channels/{name}/allow") {
-      cluster_.execute({AdminAction::allow_channel, name}, on_result);
+      cluster_.execute_request({AdminAction::allow_channel, name}, on_result);
     } else if (route == "POST /v1/revocations/{name}") {
-      cluster_.execute({AdminAction::revoke_credential, get_revocation_id(name)}, on_result);
+      cluster_.execute_request({AdminAction::revoke_credential, get_revocation_id(name)}, on_result);
     } else if (route == "DELETE /v1/revocations/{name}") {
-      cluster_.execute({AdminAction::allow_credential, get_revocation_id(name)}, on_result);
+      cluster_.execute_request({AdminAction::allow_credential, get_revocation_id(name)}, on_result);
     } else {
       on_result(
           make_admin_error(AdminOutcome::not_found, fmt::format("no route {:?}; see /openapi.json", route)));

@@ -126,7 +126,7 @@ void ClusterClient::inspect_replicas(const std::string& name, json status, std::
   });
 }
 
-void ClusterClient::execute(const AdminRequest& request, const Handler& on_result) {
+void ClusterClient::execute_request(const AdminRequest& request, const Handler& on_result) {
   query_leader("", on_result, [this, request, on_result](const json& status) {
     send_request(status.value("leader_address", ""), request, on_result);
   });
@@ -207,7 +207,7 @@ void ClusterClient::send_request(const std::string& address, const AdminRequest&
                                                 : make_admin_error(reply.outcome, reply.message));
   });
   const auto finish = [this, operation](const Link& link) {
-    operation->links->hang_up(link.get_id());
+    operation->links->close_link(link.get_id());
     operation->timer->start_at(runtime_.now());
   };
   operation->links = std::make_unique<LinkPool>(
@@ -221,7 +221,7 @@ void ClusterClient::send_request(const std::string& address, const AdminRequest&
                          .on_up = [request](Link& link) { link.send(request); },
                          .on_down = [=](Link& link, LinkLoss) { finish(link); }},
       control_link_options);
-  operation->links->dial(NodeId::none, address);
+  operation->links->dial_peer(NodeId::none, address);
 }
 
 }  // namespace tracksplit

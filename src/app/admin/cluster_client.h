@@ -34,7 +34,7 @@ class ClusterClient {
   /// The latest incarnation with its replicas' states, its tracks and recent moves, and `diagnosis`.
   void inspect_channel(const std::string& name, const Handler& on_result);
   /// `message`, once the effect is committed.
-  void execute(const AdminRequest& request, const Handler& on_result);
+  void execute_request(const AdminRequest& request, const Handler& on_result);
 
  private:
   class Operation;

@@ -66,13 +66,13 @@ Operation make_query(void (ClusterClient::*query)(const ClusterClient::Handler&)
 
 Operation make_action(AdminAction action) {
   return [action](ClusterClient& client, const std::string& name, const auto& on_result) {
-    client.execute({action, name}, on_result);
+    client.execute_request({action, name}, on_result);
   };
 }
 
 Operation make_revocation_action(AdminAction action) {
   return [action](ClusterClient& client, const std::string& text, const auto& on_result) {
-    client.execute({action, get_revocation_id(trim_line_ending(text))}, on_result);
+    client.execute_request({action, get_revocation_id(trim_line_ending(text))}, on_result);
   };
 }
 
@@ -94,7 +94,7 @@ void add_create_command(CLI::App& parent) {
       parent, "create", "Admit a channel ahead of its publisher", "Channel name",
       [body](ClusterClient& client, const std::string& name, const auto& on_result) {
         (*body)["name"] = name;
-        client.execute(parse_channel_creation(*body), on_result);
+        client.execute_request(parse_channel_creation(*body), on_result);
       },
       format_message);
   add_creation_option<std::string>(command, body, "--format", "synthetic (default) or h264_aac");

@@ -42,20 +42,20 @@ DataDirectory::DataDirectory(const std::filesystem::path& path, const std::strin
   int format_version = 0;
   identity.read("format_version", format_version);
   if (format_version < 1 || format_version > stored_format_version) {
-    identity.reject("format_version",
-                    fmt::format("this program reads versions 1 to {} only", stored_format_version));
+    identity.reject_key("format_version",
+                        fmt::format("this program reads versions 1 to {} only", stored_format_version));
   }
   const auto require_value = [&](const char* key, const std::string& expected) {
     std::string stored;
     identity.read(key, stored);
     if (stored != expected)
-      identity.reject(key,
-                      fmt::format("the data directory belongs to \"{}\", not to \"{}\"", stored, expected));
+      identity.reject_key(
+          key, fmt::format("the data directory belongs to \"{}\", not to \"{}\"", stored, expected));
   };
   require_value("name", node_name);
   require_value("role", role_name);
   uint64_t id = 0;
-  if (!identity.read("node_id", id, 1)) identity.reject("node_id", "is missing");
+  if (!identity.read("node_id", id, 1)) identity.reject_key("node_id", "is missing");
   node_id_ = NodeId{id};
   // An older program must refuse the directory before it meets data that it cannot read.
   if (format_version < stored_format_version) write_identity(id);

@@ -67,7 +67,8 @@ void configure_encryption(NodeRunner& runner, const IngestFlags& flags, MediaGat
 /// Implements ReservationUpdate on the loop of `directory`.
 void update_reservation(Directory& directory, const IngestOptions& options, PublishRequest request,
                         ChannelId incarnation, const ReservationHandler& on_result) {
-  const std::optional<TokenVerdict> verdict = options.node.judge_token(request.channel.name, request.token);
+  const std::optional<TokenVerdict> verdict =
+      options.node.evaluate_token(request.channel.name, request.token);
   if (const auto refusal =
           PublisherAccess(directory, options.publish_policy).authorize_request(request, verdict))
     return on_result({.refusal = refusal->message});
@@ -108,9 +109,9 @@ class IngestNode final : public Service {
     gateway_.emplace(std::move(gateway_options));
   }
 
-  void drain(std::function<void()> on_drained) override {
-    if (gateway_) gateway_->drain();
-    ingest_.drain(std::move(on_drained));
+  void start_drain(std::function<void()> on_drained) override {
+    if (gateway_) gateway_->start_drain();
+    ingest_.start_drain(std::move(on_drained));
   }
   StatusDocument get_status() const override { return ingest_.get_status(); }
 

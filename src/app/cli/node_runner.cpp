@@ -178,7 +178,7 @@ void NodeRunner::run(Service& service) {
   impl_->start_drain = [&] {
     if (std::exchange(is_draining, true)) return;
     spdlog::info("draining; SIGTERM now stops at once");
-    service.drain([&loop] { loop.stop(); });
+    service.start_drain([&loop] { loop.stop(); });
   };
   loop.on_signal(SIGINT, [&] { loop.stop(); });
   loop.on_signal(SIGTERM, [&] { is_draining ? loop.stop() : impl_->start_drain(); });

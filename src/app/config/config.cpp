@@ -26,7 +26,7 @@ void read_policy(const ConfigTable& table, ClusterPolicy& policy) {
   table.read("repair_delay_s", policy.repair_delay, 100ms);
   table.read("lost_timeout_s", policy.lost_timeout, 1s);
   if (policy.lost_timeout < policy.repair_delay)
-    table.reject("lost_timeout_s", "must be at least repair_delay_s");
+    table.reject_key("lost_timeout_s", "must be at least repair_delay_s");
 }
 
 void read_storage(const ConfigTable& table, WriteAheadLogOptions& options) {
@@ -76,7 +76,7 @@ void read_security(const ConfigTable& table, SecurityConfig& security) {
   table.read("client_tls", security.is_client_tls_enabled);
   if (table.read("client_certificate", security.client_certificate) !=
       table.read("client_key", security.client_key)) {
-    table.reject("", "client_certificate and client_key must be given together");
+    table.reject_key("", "client_certificate and client_key must be given together");
   }
   table.read("require_playback_tokens", security.requires_playback_tokens);
   table.read("require_sandbox", security.requires_sandbox);
@@ -93,7 +93,7 @@ void read_publish_policy(const ConfigTable& table, const std::vector<PipelineCon
   if (pipeline != pipelines.end()) {
     policy.settings = {pipeline->name, pipeline->languages};
   } else if (has_name) {
-    table.reject("publish_pipeline", "no pipeline of format h264_aac has this name");
+    table.reject_key("publish_pipeline", "no pipeline of format h264_aac has this name");
   }
   table.read("max_video_kbps", policy.max_kbps.video, 1);
   table.read("max_audio_kbps", policy.max_kbps.audio, 1);
@@ -121,10 +121,10 @@ void read_links(const ConfigTable& table, LinkOptions& options) {
   table.read("silence_timeout_ms", options.silence_timeout, 2ms, 60s);
   table.read("close_timeout_ms", options.close_timeout, 2ms, 600s);
   if (options.silence_timeout < 2 * options.heartbeat_interval) {
-    table.reject("silence_timeout_ms", "must be at least twice heartbeat_interval_ms");
+    table.reject_key("silence_timeout_ms", "must be at least twice heartbeat_interval_ms");
   }
   if (options.close_timeout < options.silence_timeout) {
-    table.reject("close_timeout_ms", "must be at least silence_timeout_ms");
+    table.reject_key("close_timeout_ms", "must be at least silence_timeout_ms");
   }
 }
 

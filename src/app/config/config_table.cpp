@@ -79,7 +79,7 @@ ConfigTable ConfigTable::parse_text(std::string_view text, const std::string& so
 bool ConfigTable::read(std::string_view key, bool& value) const {
   const toml::node* node = impl_->find_and_mark(key);
   if (node == nullptr) return false;
-  if (!node->is_boolean()) reject(key, "expected true or false");
+  if (!node->is_boolean()) reject_key(key, "expected true or false");
   value = node->as_boolean()->get();
   return true;
 }
@@ -87,7 +87,7 @@ bool ConfigTable::read(std::string_view key, bool& value) const {
 bool ConfigTable::read(std::string_view key, std::string& value) const {
   const toml::node* node = impl_->find_and_mark(key);
   if (node == nullptr) return false;
-  if (!node->is_string()) reject(key, "expected a string");
+  if (!node->is_string()) reject_key(key, "expected a string");
   value = node->as_string()->get();
   return true;
 }
@@ -95,10 +95,10 @@ bool ConfigTable::read(std::string_view key, std::string& value) const {
 bool ConfigTable::read(std::string_view key, std::vector<std::string>& value) const {
   const toml::node* node = impl_->find_and_mark(key);
   if (node == nullptr) return false;
-  if (!node->is_array()) reject(key, "expected an array of strings");
+  if (!node->is_array()) reject_key(key, "expected an array of strings");
   value.clear();
   for (const toml::node& element : *node->as_array()) {
-    if (!element.is_string()) reject(key, "expected an array of strings");
+    if (!element.is_string()) reject_key(key, "expected an array of strings");
     value.push_back(element.as_string()->get());
   }
   return true;
@@ -109,7 +109,7 @@ bool ConfigTable::read(std::string_view key, double& value, double min, double m
   if (node == nullptr) return false;
   const std::optional<double> number = node->value<double>();
   if (!number || !(*number >= min && *number <= max)) {
-    reject(key, fmt::format("expected a number from {} to {}", min, max));
+    reject_key(key, fmt::format("expected a number from {} to {}", min, max));
   }
   value = *number;
   return true;
@@ -119,11 +119,11 @@ bool ConfigTable::read(std::string_view key, std::vector<double>& value, double 
   const toml::node* node = impl_->find_and_mark(key);
   if (node == nullptr) return false;
   const std::string problem = fmt::format("expected an array of numbers from {} to {}", min, max);
-  if (!node->is_array()) reject(key, problem);
+  if (!node->is_array()) reject_key(key, problem);
   value.clear();
   for (const toml::node& element : *node->as_array()) {
     const std::optional<double> number = element.value<double>();
-    if (!number || !(*number >= min && *number <= max)) reject(key, problem);
+    if (!number || !(*number >= min && *number <= max)) reject_key(key, problem);
     value.push_back(*number);
   }
   return true;
@@ -142,7 +142,7 @@ std::optional<int64_t> ConfigTable::read_integer(std::string_view key, int64_t m
   if (node == nullptr) return std::nullopt;
   const std::optional<int64_t> integer = node->value_exact<int64_t>();
   if (!integer || *integer < min || *integer > max) {
-    reject(key, fmt::format("expected an integer from {} to {}", min, max));
+    reject_key(key, fmt::format("expected an integer from {} to {}", min, max));
   }
   return integer;
 }
@@ -159,7 +159,7 @@ bool ConfigTable::read_json(std::string_view key, std::string& value) const {
 
 ConfigTable ConfigTable::get_table(std::string_view key) const {
   const toml::node* node = impl_->find_and_mark(key);
-  if (node != nullptr && !node->is_table()) reject(key, "expected a table");
+  if (node != nullptr && !node->is_table()) reject_key(key, "expected a table");
   return ConfigTable(std::make_shared<Impl>(
       Impl{impl_->document, node == nullptr ? nullptr : node->as_table(), impl_->get_path(key)}));
 }
@@ -168,7 +168,7 @@ std::vector<ConfigTable> ConfigTable::get_tables(std::string_view key) const {
   std::vector<ConfigTable> tables;
   const toml::node* node = impl_->find_and_mark(key);
   if (node == nullptr) return tables;
-  if (!node->is_array_of_tables()) reject(key, "expected an array of tables");
+  if (!node->is_array_of_tables()) reject_key(key, "expected an array of tables");
   for (const toml::node& element : *node->as_array()) {
     const std::string path = fmt::format("{}[{}]", impl_->get_path(key), tables.size());
     tables.push_back(ConfigTable(std::make_shared<Impl>(Impl{impl_->document, element.as_table(), path})));
@@ -183,7 +183,7 @@ std::vector<std::string> ConfigTable::get_keys() const {
   return keys;
 }
 
-void ConfigTable::reject(std::string_view key, std::string_view problem) const {
+void ConfigTable::reject_key(std::string_view key, std::string_view problem) const {
   const toml::node* node = impl_->find(key);
   if (node == nullptr) node = impl_->table;
   throw ConfigError(fmt::format("{}:{}: {}: {}", impl_->document->source_name,
@@ -194,7 +194,7 @@ void ConfigTable::reject(std::string_view key, std::string_view problem) const {
 void ConfigTable::reject_unknown_keys() const {
   for (const std::string& key : get_keys()) {
     const toml::node* node = impl_->find(key);
-    if (!impl_->document->read_nodes.contains(node)) reject(key, "unknown key");
+    if (!impl_->document->read_nodes.contains(node)) reject_key(key, "unknown key");
     if (node->is_table()) get_table(key).reject_unknown_keys();
     if (!node->is_array_of_tables()) continue;
     for (const ConfigTable& element : get_tables(key)) element.reject_unknown_keys();

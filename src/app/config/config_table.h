@@ -52,7 +52,7 @@ class ConfigTable {
   std::vector<std::string> get_keys() const;
 
   /// Throws ConfigError with the position of `key`, or of this table if `key` is empty or absent.
-  [[noreturn]] void reject(std::string_view key, std::string_view problem) const;
+  [[noreturn]] void reject_key(std::string_view key, std::string_view problem) const;
   /// Throws ConfigError for the first key in or below this table that was never read.
   void reject_unknown_keys() const;
 

@@ -14,7 +14,7 @@ void read_enum(const ConfigTable& table, std::string_view key, Enum& value,
   std::string name;
   if (!table.read(key, name)) return;
   const auto found = std::ranges::find(names, name);
-  if (found == names.end()) table.reject(key, "expected \"" + names[0] + "\" or \"" + names[1] + '"');
+  if (found == names.end()) table.reject_key(key, "expected \"" + names[0] + "\" or \"" + names[1] + '"');
   value = static_cast<Enum>(found - names.begin());
 }
 
@@ -36,19 +36,19 @@ void read_analyser_costs(const ConfigTable& table, PipelineStage& stage) {
 
 PipelineStage read_stage(const ConfigTable& table) {
   PipelineStage stage;
-  if (!table.read("name", stage.name)) table.reject("name", "is required");
+  if (!table.read("name", stage.name)) table.reject_key("name", "is required");
   read_enum(table, "source", stage.source, {"video", "audio"});
   table.read("input", stage.input);
   table.read("per_language", stage.is_per_language);
   table.read("supported_languages", stage.supported_languages);
-  if (!table.read("kind", stage.config.kind)) table.reject("kind", "is required");
+  if (!table.read("kind", stage.config.kind)) table.reject_key("kind", "is required");
   if (stage.config.kind == synthetic_stage_kind) {
     stage.config = read_synthetic_stage(table.get_table("work"), stage.source);
   } else {
     if (!table.read("cpu_us", stage.config.cpu_per_unit, 0us, max_stage_time))
-      table.reject("cpu_us", "is required");
+      table.reject_key("cpu_us", "is required");
     if (!table.read("max_latency_ms", stage.config.max_latency, 1ms, max_stage_time))
-      table.reject("max_latency_ms", "is required");
+      table.reject_key("max_latency_ms", "is required");
     table.read("cpu_per_megapixel_us", stage.cpu_per_megapixel, 0us, max_stage_time);
     table.read("max_megapixels_per_second", stage.max_megapixels_per_second);
     if (stage.source == Source::video) read_analyser_costs(table, stage);
@@ -63,7 +63,7 @@ PipelineStage read_stage(const ConfigTable& table) {
 
 PipelineConfig read_pipeline(const ConfigTable& table) {
   PipelineConfig pipeline;
-  if (!table.read("name", pipeline.name)) table.reject("name", "is required");
+  if (!table.read("name", pipeline.name)) table.reject_key("name", "is required");
   read_enum(table, "format", pipeline.format, {"synthetic", "h264_aac"});
   table.read("languages", pipeline.languages);
   table.read("audio_output", pipeline.audio_output);
@@ -76,7 +76,7 @@ PipelineConfig read_pipeline(const ConfigTable& table) {
   try {
     validate_pipeline(pipeline);
   } catch (const std::invalid_argument& error) {
-    table.reject("", error.what());
+    table.reject_key("", error.what());
   }
   return pipeline;
 }
@@ -111,7 +111,7 @@ std::vector<PipelineConfig> read_pipelines(const ConfigTable& root) {
     return true;
   };
   for (const ConfigTable& table : root.get_tables("pipelines")) {
-    if (!add_pipeline(read_pipeline(table))) table.reject("name", "an earlier pipeline has this name");
+    if (!add_pipeline(read_pipeline(table))) table.reject_key("name", "an earlier pipeline has this name");
   }
   add_pipeline(read_synthetic_pipeline(root.get_table("work")));
   add_pipeline(make_media_pipeline());

@@ -44,7 +44,7 @@ class Cluster::Impl {
     NodeInfo info;
     std::unique_ptr<ProcessGroup> processes;
     /// It was drained, and has neither been restarted nor replaced.
-    bool is_vacant = false;
+    bool is_drained = false;
   };
 
   explicit Impl(ClusterOptions cluster_options) : options(std::move(cluster_options)) {
@@ -83,10 +83,10 @@ class Cluster::Impl {
     info.tls = tls;
     // Running nodes learn no new coordinator address, so a replacement takes over those of its predecessor.
     const auto predecessor = std::ranges::find_if(nodes, [&](const Node& node) {
-      return role == Role::coordinator && node.info.role == role && node.is_vacant;
+      return role == Role::coordinator && node.info.role == role && node.is_drained;
     });
     if (predecessor != nodes.end()) {
-      predecessor->is_vacant = false;
+      predecessor->is_drained = false;
       wait_for_exit(*predecessor);
       info.peer_address = predecessor->info.peer_address;
       info.other_addresses = predecessor->info.other_addresses;
@@ -126,7 +126,7 @@ class Cluster::Impl {
         .environment = std::move(environment),
         .log_path = node.info.log_path});
     node.info.state = ProcessState::running;
-    node.is_vacant = false;
+    node.is_drained = false;
   }
 
   /// Kills a draining node that has not exited within drain_exit_timeout.
@@ -286,7 +286,7 @@ void Cluster::drain_node(const std::string& name) {
   node.processes->sample_usage();
   node.processes->signal_leader(SIGTERM);
   node.info.state = ProcessState::draining;
-  node.is_vacant = true;
+  node.is_drained = true;
 }
 
 std::map<Role, ResourceUsage> Cluster::get_resource_usage() const {

@@ -34,7 +34,7 @@ class BlockingQuery {
     return {socket_.get(), static_cast<short>(get_output().empty() ? POLLIN : POLLOUT)};
   }
 
-  void advance(nlohmann::json& status) {
+  void advance_query(nlohmann::json& status) {
     if (!get_output().empty()) {
       if (send_queue(socket_.get(), get_output()) != 0) socket_ = {};
       return;
@@ -46,7 +46,7 @@ class BlockingQuery {
       return;
     }
     input = input.slice(0, size);
-    splitter_.feed(tls_ ? decrypt(input) : input);
+    splitter_.add_input(tls_ ? decrypt(input) : input);
     while (const std::optional<Frame> frame = splitter_.take_frame(max_frame_body_size)) {
       dispatch_frame<StatusReply>(*frame, [&](const StatusReply& reply) {
         status = nlohmann::json::parse(reply.json);
@@ -89,7 +89,7 @@ std::vector<nlohmann::json> query_statuses(const std::vector<NodeInfo>& nodes, c
       return statuses;
     if (poll(entries.data(), entries.size(), static_cast<int>(remaining.count())) <= 0) continue;
     for (size_t index = 0; index < entries.size(); ++index) {
-      if (entries[index].revents != 0) queries[index].advance(statuses[index]);
+      if (entries[index].revents != 0) queries[index].advance_query(statuses[index]);
     }
   }
 }

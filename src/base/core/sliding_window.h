@@ -41,7 +41,7 @@ class SlidingWindow {
   Value& front() { return (*this)[first_]; }
 
   void push_back(Value value) {
-    if (size() == capacity_) grow();
+    if (size() == capacity_) grow_capacity();
     std::construct_at(get_slot(end_++), std::move(value));
   }
   /// Removes the values below `ordinal`, which must not exceed get_end().
@@ -71,7 +71,7 @@ class SlidingWindow {
     std::swap(end_, other.end_);
   }
 
-  void grow() {
+  void grow_capacity() {
     SlidingWindow larger(first_);
     larger.capacity_ = capacity_ == 0 ? 4 : 2 * capacity_;
     larger.slots_ = std::allocator<Value>().allocate(larger.capacity_);

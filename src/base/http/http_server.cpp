@@ -40,7 +40,7 @@ class HttpServer::Session {
     if (server.options_.tls != nullptr) tls_ = std::make_unique<TlsSession>(*server.options_.tls, "");
     ++*server.options_.connection_count;
     server.loop_.get_poller().add(socket_.get(), EPOLLIN, [this](uint32_t events) {
-      (events & ~EPOLLOUT) == 0 || read_input() ? advance() : destroy();
+      (events & ~EPOLLOUT) == 0 || read_input() ? advance_state() : destroy_connection();
     });
     restart_timeout();
     timeout_timer_->start_at(deadline_);
@@ -82,13 +82,15 @@ class HttpServer::Session {
   /// May destroy this object.
   void write_response() {
     is_listed_ = false;
-    advance();
+    advance_state();
   }
 
  private:
-  void destroy() { server_.sessions_.erase(id_); }
+  void destroy_connection() { server_.sessions_.erase(id_); }
   void restart_timeout() { deadline_ = server_.loop_.now() + server_.options_.timeout; }
-  void check_timeout() { server_.loop_.now() >= deadline_ ? destroy() : timeout_timer_->start_at(deadline_); }
+  void check_timeout() {
+    server_.loop_.now() >= deadline_ ? destroy_connection() : timeout_timer_->start_at(deadline_);
+  }
 
   /// Returns false if the connection has ended.
   bool read_input() {
@@ -102,11 +104,11 @@ class HttpServer::Session {
   }
 
   /// May destroy this object.
-  void advance() {
+  void advance_state() {
     ByteQueue& wire_output = tls_ ? tls_->get_output() : output_;
     do {
       if (tls_) tls_->encrypt(output_, max_ciphertext_size);
-      if (send_queue(socket_.get(), wire_output) != 0) return destroy();
+      if (send_queue(socket_.get(), wire_output) != 0) return destroy_connection();
     } while (wire_output.empty() && !output_.empty());
     server_.loop_.get_poller().set_events(socket_.get(), EPOLLIN | (wire_output.empty() ? 0U : EPOLLOUT));
     if (is_awaiting_response_ || !wire_output.empty()) return;

@@ -65,7 +65,7 @@ struct EventLoop::Impl {
     advance_clocks(planned_wait + timeout);
 
     overrun_time = now + overrun_interval;
-    poller.dispatch([this] { check_overrun(); });
+    poller.dispatch_events([this] { check_overrun(); });
     timers.run_expired(now);
     check_overrun();
     tcp.flush_connections();

@@ -25,24 +25,24 @@ void ForkJoinPool::run_tasks(size_t count, const Task& task) {
   task_ = &task;
   task_count_ = count;
   next_index_ = 0;
-  vacancy_count_ = thread_count - 1;
+  free_slot_count_ = thread_count - 1;
   lock.unlock();
   for (size_t index = 1; index < thread_count; ++index) work_available_.notify_one();
   run_batches(0);
   lock.lock();
-  vacancy_count_ = 0;
+  free_slot_count_ = 0;
   workers_finished_.wait(lock, [this] { return active_worker_count_ == 0; });
 }
 
 void ForkJoinPool::run_worker(const std::stop_token& stop, size_t thread_index) {
   std::unique_lock lock(mutex_);
-  while (work_available_.wait(lock, stop, [this] { return vacancy_count_ != 0; })) {
-    --vacancy_count_;
+  while (work_available_.wait(lock, stop, [this] { return free_slot_count_ != 0; })) {
+    --free_slot_count_;
     ++active_worker_count_;
     lock.unlock();
     run_batches(thread_index);
     lock.lock();
-    vacancy_count_ = 0;
+    free_slot_count_ = 0;
     if (--active_worker_count_ == 0) workers_finished_.notify_one();
   }
 }

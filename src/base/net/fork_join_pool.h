@@ -36,7 +36,7 @@ class ForkJoinPool {
   std::condition_variable_any work_available_;
   std::condition_variable workers_finished_;
   /// How many more workers may join the current run.
-  size_t vacancy_count_ = 0;
+  size_t free_slot_count_ = 0;
   size_t active_worker_count_ = 0;
   std::vector<std::jthread> workers_;
 };

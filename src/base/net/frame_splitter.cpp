@@ -10,7 +10,7 @@ namespace tracksplit {
 
 static_assert(sizeof(FrameHeader) == frame_header_size, "the header is copied without decoding");
 
-void FrameSplitter::feed(Bytes input) {
+void FrameSplitter::add_input(Bytes input) {
   TRACKSPLIT_CHECK(input_.empty());
   input_ = std::move(input);
 }

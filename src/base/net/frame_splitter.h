@@ -23,7 +23,7 @@ class CodedProtocolError : public ProtocolError {
 class FrameSplitter {
  public:
   /// take_frame must have returned nothing since the previous call.
-  void feed(Bytes input);
+  void add_input(Bytes input);
   /// Throws CodedProtocolError for an unknown version or a body above `max_body_size`.
   std::optional<Frame> take_frame(size_t max_body_size);
   /// Returns all input as one frame of type zero.

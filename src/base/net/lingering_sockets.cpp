@@ -9,11 +9,12 @@ void LingeringSockets::add(UniqueDescriptor socket, ByteQueue output) {
   entry.output = std::move(output);
   entry.timer = runtime_.create_timer([this, descriptor] { close(descriptor); });
   entry.timer->start_at(runtime_.now() + timeout_);
-  poller_.add(descriptor, EPOLLIN, [this, descriptor](uint32_t events) { advance(descriptor, events); });
-  advance(descriptor, EPOLLIN);
+  poller_.add(descriptor, EPOLLIN,
+              [this, descriptor](uint32_t events) { advance_shutdown(descriptor, events); });
+  advance_shutdown(descriptor, EPOLLIN);
 }
 
-void LingeringSockets::advance(int descriptor, uint32_t events) {
+void LingeringSockets::advance_shutdown(int descriptor, uint32_t events) {
   Entry& entry = entries_.at(descriptor);
   if (send_queue(descriptor, entry.output) != 0) return close(descriptor);
   if (entry.output.empty() && !std::exchange(entry.is_output_ended, true)) shutdown(descriptor, SHUT_WR);

@@ -26,7 +26,7 @@ class LingeringSockets {
     bool is_output_ended = false;
   };
 
-  void advance(int descriptor, uint32_t events);
+  void advance_shutdown(int descriptor, uint32_t events);
   void close(int descriptor);
 
   Runtime& runtime_;

@@ -11,16 +11,17 @@ void Poller::add(int descriptor, uint32_t events, Handler handler) {
   if (static_cast<size_t>(descriptor) >= registrations_.size()) registrations_.resize(descriptor + 1);
   registrations_[descriptor].handler = std::move(handler);
   registrations_[descriptor].events = events;
-  control(EPOLL_CTL_ADD, descriptor);
+  control_epoll(EPOLL_CTL_ADD, descriptor);
 }
 
 void Poller::set_events(int descriptor, uint32_t events) {
-  if (std::exchange(registrations_[descriptor].events, events) != events) control(EPOLL_CTL_MOD, descriptor);
+  if (std::exchange(registrations_[descriptor].events, events) != events)
+    control_epoll(EPOLL_CTL_MOD, descriptor);
 }
 
 void Poller::remove(int descriptor) {
   // Closing is not enough: a forked child may still hold the descriptor.
-  control(EPOLL_CTL_DEL, descriptor);
+  control_epoll(EPOLL_CTL_DEL, descriptor);
   registrations_[descriptor].handler = nullptr;
   ++registrations_[descriptor].generation;
 }
@@ -34,7 +35,7 @@ bool Poller::wait(Duration timeout) {
   return ready_count_ == ready_events_.size();
 }
 
-void Poller::dispatch(const std::function<void()>& after_each) {
+void Poller::dispatch_events(const std::function<void()>& after_each) {
   for (const epoll_event& event : std::span(ready_events_).first(std::exchange(ready_count_, 0))) {
     const auto descriptor = static_cast<uint32_t>(event.data.u64);
     const auto generation = static_cast<uint32_t>(event.data.u64 >> 32);
@@ -48,7 +49,7 @@ void Poller::dispatch(const std::function<void()>& after_each) {
   }
 }
 
-void Poller::control(int operation, int descriptor) {
+void Poller::control_epoll(int operation, int descriptor) {
   const Registration& registration = registrations_[descriptor];
   epoll_event event{
       .events = registration.events,

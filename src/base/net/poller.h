@@ -28,7 +28,7 @@ class Poller {
 
   /// Returns true if more descriptors may be ready than one dispatch handles.
   bool wait(Duration timeout);
-  void dispatch(const std::function<void()>& after_each = [] {});
+  void dispatch_events(const std::function<void()>& after_each = [] {});
 
  private:
   struct Registration {
@@ -37,7 +37,7 @@ class Poller {
     uint32_t generation = 0;
   };
 
-  void control(int operation, int descriptor);
+  void control_epoll(int operation, int descriptor);
 
   UniqueDescriptor epoll_;
   std::vector<Registration> registrations_;  ///< By descriptor.

@@ -6,7 +6,7 @@
 
 namespace tracksplit {
 
-void Resolver::resolve(const std::string& address, std::weak_ptr<Handler> on_result) {
+void Resolver::resolve_address(const std::string& address, std::weak_ptr<Handler> on_result) {
   if (!handlers_by_address_.contains(address)) {
     // Detached, because getaddrinfo cannot be cancelled and must not delay shutdown.
     std::thread([this, tasks = tasks_, address] {
@@ -16,7 +16,7 @@ void Resolver::resolve(const std::string& address, std::weak_ptr<Handler> on_res
       } catch (const std::system_error& error) {
         result = error.what();
       }
-      tasks->post([this, address, result] { finish(address, result); });
+      tasks->post([this, address, result] { finish_lookup(address, result); });
     }).detach();
   }
   auto& handlers = handlers_by_address_[address];
@@ -38,7 +38,7 @@ void Resolver::rotate_addresses(const std::string& name, std::vector<SocketAddre
   std::rotate(addresses.begin(), addresses.begin() + entry->second++ % count, end);
 }
 
-void Resolver::finish(const std::string& address, Result result) {
+void Resolver::finish_lookup(const std::string& address, Result result) {
   const auto request = handlers_by_address_.extract(address);
   for (const auto& weak_handler : request.mapped()) {
     const auto handler = weak_handler.lock();

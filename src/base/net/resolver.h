@@ -20,11 +20,11 @@ class Resolver {
   explicit Resolver(std::shared_ptr<TaskQueue> tasks) : tasks_(std::move(tasks)) {}
 
   /// Calls `on_result` from the task queue, unless it has expired by then.
-  void resolve(const std::string& address, std::weak_ptr<Handler> on_result);
+  void resolve_address(const std::string& address, std::weak_ptr<Handler> on_result);
 
  private:
   void rotate_addresses(const std::string& name, std::vector<SocketAddress>& addresses);
-  void finish(const std::string& address, Result result);
+  void finish_lookup(const std::string& address, Result result);
 
   std::shared_ptr<TaskQueue> tasks_;
   std::map<std::string, std::vector<std::weak_ptr<Handler>>> handlers_by_address_;

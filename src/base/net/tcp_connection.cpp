@@ -46,8 +46,8 @@ TcpConnection::TcpConnection(TcpContext& context, AcceptedSocket accepted,
     incomplete_message_.emplace(std::move(budget), [this] { drop_incomplete_message(); });
   attach_socket(std::move(accepted.socket));
   if (accepted.input.empty()) return;
-  splitter_.feed(std::move(accepted.input));
-  defer([this] { deliver_frames(); });
+  splitter_.add_input(std::move(accepted.input));
+  defer_task([this] { deliver_frames(); });
 }
 
 TcpConnection::TcpConnection(TcpContext& context, const std::string& address, const TlsContext* tls)
@@ -63,9 +63,9 @@ TcpConnection::TcpConnection(TcpContext& context, const std::string& address, co
       untried_addresses_ = std::get<std::vector<SocketAddress>>(result);
       connect_to_next_address();
     });
-    context_.resolver.resolve(address, on_resolved_);
+    context_.resolver.resolve_address(address, on_resolved_);
   } catch (const std::system_error& error) {
-    defer([this, reason = std::string(error.what())] { close_and_notify(reason); });
+    defer_task([this, reason = std::string(error.what())] { close_and_notify(reason); });
   }
 }
 
@@ -80,7 +80,7 @@ void TcpConnection::send_shared(const SharedFramesPointer& frames) {
 void TcpConnection::set_reading_paused(bool is_paused) {
   if (std::exchange(is_paused_, is_paused) == is_paused || state_ != State::open) return;
   update_events();
-  if (!is_paused) defer([this] { deliver_frames(); });
+  if (!is_paused) defer_task([this] { deliver_frames(); });
 }
 
 void TcpConnection::delay_acknowledgements() { is_delaying_acknowledgements_ = true; }
@@ -148,7 +148,7 @@ void TcpConnection::drop_incomplete_message() {
   send(error);
   close_transport();
   // Another connection may be on the stack, which the handler could destroy.
-  defer([this, reason = error.message] { close_and_notify(reason); });
+  defer_task([this, reason = error.message] { close_and_notify(reason); });
 }
 
 void TcpConnection::attach_socket(UniqueDescriptor socket) {
@@ -157,7 +157,7 @@ void TcpConnection::attach_socket(UniqueDescriptor socket) {
   socket_ = std::move(socket);
 }
 
-void TcpConnection::defer(std::function<void()> task) {
+void TcpConnection::defer_task(std::function<void()> task) {
   deferred_task_ = context_.runtime.create_timer(std::move(task));
   deferred_task_->start_at(context_.runtime.now());
 }
@@ -174,7 +174,8 @@ void TcpConnection::handle_events(uint32_t events) {
     int error = 0;
     socklen_t size = sizeof error;
     getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
-    return fail(state_ == State::connecting ? "connect" : "connection", error != 0 ? error : ECONNRESET);
+    return fail_operation(state_ == State::connecting ? "connect" : "connection",
+                          error != 0 ? error : ECONNRESET);
   }
   if ((events & EPOLLOUT) != 0) {
     state_ = State::open;
@@ -210,7 +211,7 @@ void TcpConnection::read_input() {
     }
     if (size == 0) return close_and_notify("connection closed by the peer");
     if (size < 0) {
-      if (errno != EAGAIN && errno != EINTR) fail("receive", errno);
+      if (errno != EAGAIN && errno != EINTR) fail_operation("receive", errno);
       return;
     }
     total_size += size;
@@ -234,7 +235,7 @@ ssize_t TcpConnection::receive_into_splitter(bool& is_full) {
     size_t size = 0;
     const ssize_t result =
         receive_encrypted({block.get_writable_data() + used_size, block.size() - used_size}, size, is_full);
-    splitter_.feed(block.slice(used_size, size));
+    splitter_.add_input(block.slice(used_size, size));
     used_size += size;
     return result;
   }
@@ -251,7 +252,7 @@ ssize_t TcpConnection::receive_into_splitter(bool& is_full) {
   const size_t shared_size = result - body_size;
   is_full = shared_size == vectors[1].iov_len;
   splitter_.commit_body_bytes(body_size);
-  splitter_.feed(block.slice(used_size, shared_size));
+  splitter_.add_input(block.slice(used_size, shared_size));
   used_size += shared_size;
   return result;
 }
@@ -296,7 +297,7 @@ void TcpConnection::update_events() {
                              (is_paused_ ? 0U : EPOLLIN) | (is_write_blocked_ ? EPOLLOUT : 0U));
 }
 
-void TcpConnection::fail(const char* operation, int error) {
+void TcpConnection::fail_operation(const char* operation, int error) {
   output_.consume(output_.size());
   close_and_notify(std::string(operation) + " failed: " + std::generic_category().message(error));
 }

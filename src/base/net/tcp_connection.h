@@ -64,7 +64,7 @@ class TcpConnection final : public FramedConnection {
   void drop_incomplete_message();
   void attach_socket(UniqueDescriptor socket);
   /// Runs `task` from the loop unless the connection closes first; it replaces an earlier task.
-  void defer(std::function<void()> task);
+  void defer_task(std::function<void()> task);
   void handle_events(uint32_t events);
   void read_input();
   /// Returns like recv, and sets `is_full` if the socket may hold more.
@@ -75,7 +75,7 @@ class TcpConnection final : public FramedConnection {
   /// Returns like send_queue.
   int send_encrypted();
   void update_events();
-  void fail(const char* operation, int error);
+  void fail_operation(const char* operation, int error);
 
   TcpContext& context_;
   UniqueDescriptor socket_;

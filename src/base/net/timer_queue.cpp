@@ -17,7 +17,7 @@ class TimerQueue::QueuedTimer final : public Timer {
     if (queue_.expiring_timer_ == this) queue_.expiring_timer_ = nullptr;
   }
 
-  void start_at(Instant deadline) override { queue_.schedule(*this, deadline); }
+  void start_at(Instant deadline) override { queue_.schedule_timer(*this, deadline); }
   void cancel() override { queue_.remove(*this); }
   bool is_running() const override { return heap_index != not_queued; }
 
@@ -45,7 +45,7 @@ void TimerQueue::run_expired(Instant now) {
     QueuedTimer& timer = *heap_.front().timer;
     if (std::exchange(timer.last_run, run_count_) != run_count_) timer.expiry_count_in_run = 0;
     if (++timer.expiry_count_in_run > max_expiries_per_run) {
-      schedule(timer, now + 1us);
+      schedule_timer(timer, now + 1us);
       continue;
     }
     remove(timer);
@@ -58,14 +58,14 @@ void TimerQueue::run_expired(Instant now) {
   }
 }
 
-void TimerQueue::schedule(QueuedTimer& timer, Instant deadline) {
+void TimerQueue::schedule_timer(QueuedTimer& timer, Instant deadline) {
   if (!timer.is_running()) {
     timer.heap_index = heap_.size();
     heap_.emplace_back();
   } else if (heap_[timer.heap_index].deadline == deadline) {
     return;
   }
-  sift(timer.heap_index, {deadline, ++start_count_, &timer});
+  sift_entry(timer.heap_index, {deadline, ++start_count_, &timer});
 }
 
 void TimerQueue::remove(QueuedTimer& timer) {
@@ -73,10 +73,10 @@ void TimerQueue::remove(QueuedTimer& timer) {
   const size_t index = std::exchange(timer.heap_index, not_queued);
   const Entry last = heap_.back();
   heap_.pop_back();
-  if (index < heap_.size()) sift(index, last);
+  if (index < heap_.size()) sift_entry(index, last);
 }
 
-void TimerQueue::sift(size_t index, Entry entry) {
+void TimerQueue::sift_entry(size_t index, Entry entry) {
   const auto move_from = [&](size_t source) {
     heap_[index] = heap_[source];
     heap_[index].timer->heap_index = index;

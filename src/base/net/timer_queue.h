@@ -28,10 +28,10 @@ class TimerQueue {
     }
   };
 
-  void schedule(QueuedTimer& timer, Instant deadline);
+  void schedule_timer(QueuedTimer& timer, Instant deadline);
   void remove(QueuedTimer& timer);
   /// Stores `entry` in the heap, starting from the vacant `index`.
-  void sift(size_t index, Entry entry);
+  void sift_entry(size_t index, Entry entry);
 
   std::vector<Entry> heap_;
   uint64_t start_count_ = 0;

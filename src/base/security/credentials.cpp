@@ -39,7 +39,7 @@ struct Identity {
   Handle<X509> certificate{nullptr, X509_free};
 };
 
-void require(bool has_succeeded, const std::string& operation) {
+void require_condition(bool has_succeeded, const std::string& operation) {
   if (!has_succeeded) throw TlsError("cannot " + operation);
 }
 
@@ -61,7 +61,7 @@ void write_new_file(const fs::path& path, std::string_view content, mode_t mode)
 template <class Encoder>
 std::string encode_pem(Encoder encode) {
   const Handle<BIO> buffer(BIO_new(BIO_s_mem()), BIO_free_all);
-  require(encode(buffer.get()) == 1, "encode PEM");
+  require_condition(encode(buffer.get()) == 1, "encode PEM");
   char* data = nullptr;
   const long size = BIO_get_mem_data(buffer.get(), &data);
   return {data, static_cast<size_t>(size)};
@@ -81,14 +81,14 @@ void save_identity(const Identity& identity, const fs::path& certificate_path, c
 Identity load_identity(const fs::path& certificate_path, const fs::path& key_path) {
   const auto open_pem = [](const fs::path& path) {
     Handle<BIO> file(BIO_new_file(path.c_str(), "r"), BIO_free_all);
-    require(file != nullptr, "open " + path.string());
+    require_condition(file != nullptr, "open " + path.string());
     return file;
   };
   Identity identity;
   identity.key.reset(PEM_read_bio_PrivateKey(open_pem(key_path).get(), nullptr, nullptr, nullptr));
-  require(identity.key != nullptr, "read " + key_path.string());
+  require_condition(identity.key != nullptr, "read " + key_path.string());
   identity.certificate.reset(PEM_read_bio_X509(open_pem(certificate_path).get(), nullptr, nullptr, nullptr));
-  require(identity.certificate != nullptr, "read " + certificate_path.string());
+  require_condition(identity.certificate != nullptr, "read " + certificate_path.string());
   return identity;
 }
 
@@ -100,9 +100,9 @@ Identity issue_identity(const std::string& common_name, std::chrono::days validi
   identity.certificate.reset(X509_new());
   X509* certificate = identity.certificate.get();
   uint64_t serial_number = 0;
-  require(identity.key && certificate != nullptr &&
-              RAND_bytes(reinterpret_cast<uint8_t*>(&serial_number), sizeof(serial_number)) == 1,
-          "generate a key");
+  require_condition(identity.key && certificate != nullptr &&
+                        RAND_bytes(reinterpret_cast<uint8_t*>(&serial_number), sizeof(serial_number)) == 1,
+                    "generate a key");
   if (issuer == nullptr) issuer = &identity;
 
   X509_set_version(certificate, X509_VERSION_3);
@@ -118,9 +118,10 @@ Identity issue_identity(const std::string& common_name, std::chrono::days validi
   for (const auto& [id, value] : extensions) {
     const Handle<X509_EXTENSION> extension(X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()),
                                            X509_EXTENSION_free);
-    require(extension && X509_add_ext(certificate, extension.get(), -1) == 1, "add the extension " + value);
+    require_condition(extension && X509_add_ext(certificate, extension.get(), -1) == 1,
+                      "add the extension " + value);
   }
-  require(X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0, "sign the certificate");
+  require_condition(X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0, "sign the certificate");
   return identity;
 }
 
@@ -154,7 +155,7 @@ void create_missing_token_keys(const fs::path& directory) {
   for (const std::string_view key_id : main_key_ids) {
     if (fs::exists(get_key_path(directory, key_id))) continue;
     std::array<uint8_t, 32> key{};
-    require(RAND_priv_bytes(key.data(), key.size()) == 1, "generate a token key");
+    require_condition(RAND_priv_bytes(key.data(), key.size()) == 1, "generate a token key");
     write_new_file(get_key_path(directory, key_id), fmt::format("{:02x}\n", fmt::join(key, "")), 0600);
   }
 }

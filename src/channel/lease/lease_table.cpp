@@ -81,7 +81,7 @@ void LeaseTable::handle_disconnect(NodeId processor, Instant now) {
   pending_tracks_ = get_all_tracks();
 }
 
-bool LeaseTable::scatter(Instant now) {
+bool LeaseTable::scatter_units(Instant now) {
   for (const Source source : all_sources) {
     auto& times = context_.admission_times[source];
     while (times.get_end() < context_.state.get_buffers().get_units()[source].get_end()) {
@@ -97,7 +97,7 @@ bool LeaseTable::scatter(Instant now) {
   return pending_tracks_ == 0;
 }
 
-void LeaseTable::tick(LogIndex commit_index, Instant now) {
+void LeaseTable::handle_tick(LogIndex commit_index, Instant now) {
   if (commit_index >= awaited_commit_index_) {
     for (Track& track : tracks_) track.advance_committed_end();
     awaited_commit_index_ = context_.state.get_next_index() - 1;
@@ -105,15 +105,15 @@ void LeaseTable::tick(LogIndex commit_index, Instant now) {
   const std::vector<TrackConfig>& configs = context_.state.get_config().tracks;
   for (size_t index = configs.size() - 1; const std::optional<Lane> lane = configs[index].lane; --index)
     tracks_[index].adopt_first_delay(tracks_[index - lane->index + (lane->index + 1) % lane->count]);
-  for (Track& track : tracks_) track.tick(now);
+  for (Track& track : tracks_) track.handle_tick(now);
   pending_tracks_ = get_all_tracks();
   for (const Source source : all_sources) {
     context_.admission_times[source].drop_before(context_.state.get_buffers().get_min_watermark(source));
   }
 }
 
-void LeaseTable::detach() {
-  for (Track& track : tracks_) track.detach();
+void LeaseTable::detach_leases() {
+  for (Track& track : tracks_) track.detach_leases();
 }
 
 }  // namespace tracksplit

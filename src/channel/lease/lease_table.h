@@ -19,12 +19,12 @@ class LeaseTable {
 
   /// Takes a WorkResult, LeaseAccepted, LeaseRefused or LeaseWarm.
   template <class Message>
-  void handle(NodeId processor, Message message, Instant now) {
+  void handle_message(NodeId processor, Message message, Instant now) {
     const TrackIndex index = message.lease.track;
     if (index >= tracks_.size()) return;
     Track& track = tracks_[index];
     const bool was_serving = track.get_state() == TrackState::serving;
-    track.handle(processor, std::move(message), now);
+    track.handle_message(processor, std::move(message), now);
     pending_tracks_ |= downstream_tracks_[index];
     if (!was_serving || track.get_state() != TrackState::serving) pending_tracks_ |= TrackSet{1} << index;
     if (index == video_track) hedge_time_ = track.get_hedge_time();
@@ -32,10 +32,10 @@ class LeaseTable {
   void handle_disconnect(NodeId processor, Instant now);
   /// Starts the deadlines of newly logged units and sends all available input. It must follow the logging of
   /// units before any other call. Returns false if some input must wait for its link.
-  bool scatter(Instant now);
-  void tick(LogIndex commit_index, Instant now);
+  bool scatter_units(Instant now);
+  void handle_tick(LogIndex commit_index, Instant now);
   /// Leaves the leases to the next leader. No call may follow.
-  void detach();
+  void detach_leases();
 
   void mark_continuation() { std::ranges::for_each(tracks_, &Track::mark_continuation); }
   /// A channel with viewers runs a duplicate of its video track where capacity is idle.
@@ -63,7 +63,7 @@ class LeaseTable {
 
  private:
   std::vector<Track> tracks_;
-  /// The tracks that may have input to send; scatter() runs for every batch of messages and visits only
+  /// The tracks that may have input to send; scatter_units() runs for every batch of messages and visits only
   /// these.
   TrackSet pending_tracks_ = 0;
   PerSource<TrackSet> source_readers_;

@@ -28,7 +28,7 @@ double compute_utilization(const ProcessorView& processor, LeaseUsage added = {}
 
 /// Judges by the reported load alone; the processor itself has the last word. Only a duplicate yields to the
 /// measured load: any other track is better off on a busy processor than on none.
-bool has_room(const ProcessorView& processor, const PlacementRequest& request) {
+bool has_capacity(const ProcessorView& processor, const PlacementRequest& request) {
   const ProcessorLoad& load = *processor.load;
   // A standby is of use only where its failover would fit.
   const Reservation reservation =
@@ -48,8 +48,9 @@ bool has_room(const ProcessorView& processor, const PlacementRequest& request) {
 bool displaces_lane(const ProcessorView& processor, const PlacementRequest& request) {
   if (request.lane_microcores <= request.cost_microcores) return false;
   const uint64_t limit = get_limit_microcores(Reservation::planned, processor.entry.capacity_microcores);
-  const uint64_t room = limit - std::min(limit, (processor.load->reserved + processor.offered).microcores);
-  return room % request.lane_microcores < request.cost_microcores;
+  const uint64_t free_microcores =
+      limit - std::min(limit, (processor.load->reserved + processor.offered).microcores);
+  return free_microcores % request.lane_microcores < request.cost_microcores;
 }
 
 /// The processor with the lowest score is preferred.
@@ -66,11 +67,11 @@ bool is_usable(const ProcessorView& processor) {
   return processor.is_up() && processor.load && !processor.is_draining();
 }
 
-bool is_last_resort(const ProcessorView& processor, Instant now) {
+bool is_lowest_priority(const ProcessorView& processor, Instant now) {
   return now < processor.penalty_end || (processor.load && processor.load->is_loading);
 }
 
-bool must_vacate(const ProcessorView& processor, Instant now) {
+bool must_move_lease(const ProcessorView& processor, Instant now) {
   return processor.is_inherited && now - processor.dial_time > inherited_lease_move_delay;
 }
 
@@ -104,12 +105,12 @@ void ProcessorPlacement::update_move_budget(double sharing_merger_count, double 
   double highest = 0;
   size_t count = 0;
   for (const auto& [id, processor] : processors_) {
-    if (!is_usable(*processor) || is_last_resort(*processor, now) ||
+    if (!is_usable(*processor) || is_lowest_priority(*processor, now) ||
         now - processor->up_time < min_uptime_for_moves) {
       continue;
     }
     // Half of the calls, so that a lease that finds no room does not block the balancing.
-    if (must_vacate(*processor, now) && rounding < 0.5) {
+    if (must_move_lease(*processor, now) && rounding < 0.5) {
       shedding_processor_ = processor.get();
       move_budget_ = 1;
       return;
@@ -139,10 +140,10 @@ ProcessorHandle ProcessorPlacement::find_best(const PlacementRequest& request, I
   const ProcessorHandle* best = nullptr;
   std::tuple<bool, bool, bool, bool, double> best_rank;
   for (const auto& [id, processor] : processors_) {
-    const bool is_penalized = is_last_resort(*processor, now);
+    const bool is_penalized = is_lowest_priority(*processor, now);
     if (!is_usable(*processor) ||
         ((is_penalized || !processor->is_responsive()) && !request.allows_suspect) ||
-        contains(request.excluded, id) || !processor->is_in_window || !has_room(*processor, request)) {
+        contains(request.excluded, id) || !processor->is_in_window || !has_capacity(*processor, request)) {
       continue;
     }
     const std::tuple rank(!processor->is_responsive(), is_penalized, contains(request.avoided, id),
@@ -175,7 +176,7 @@ ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& hold
         holder.load &&
         compute_utilization(*target, {2 * request.cost_microcores, 2}) <= compute_utilization(holder);
     if (contains(request.avoided, target->entry.id) || displaces_lane(*target, request) ||
-        now - target->up_time < min_uptime_for_moves || !(improves_balance || must_vacate(holder, now))) {
+        now - target->up_time < min_uptime_for_moves || !(improves_balance || must_move_lease(holder, now))) {
       return nullptr;
     }
     --move_budget_;

@@ -61,7 +61,7 @@ bool Track::is_new() const {
          buffers_.get_units()[source_].get_end() == 0;
 }
 
-void Track::handle(NodeId processor, const LeaseAccepted& message, Instant now) {
+void Track::handle_message(NodeId processor, const LeaseAccepted& message, Instant now) {
   Lease* lease = find_lease(processor, message.lease);
   if (lease == nullptr) return;
   if (!is_last_decision_fallback_) fallback_reason_ = FallbackReason::none;
@@ -75,7 +75,7 @@ void Track::handle(NodeId processor, const LeaseAccepted& message, Instant now) 
   is_slow_to_start_ = !startup_time_ || *startup_time_ > LeaseTiming::max_replay_time;
 }
 
-void Track::handle(NodeId processor, const LeaseRefused& message, Instant now) {
+void Track::handle_message(NodeId processor, const LeaseRefused& message, Instant now) {
   const Lease* lease = find_lease(processor, message.lease);
   if (lease == nullptr) return;
   const bool is_holder = lease == holder_.get();
@@ -99,7 +99,7 @@ void Track::handle(NodeId processor, const LeaseRefused& message, Instant now) {
   find_processor(now);
 }
 
-void Track::handle(NodeId processor, const LeaseWarm& message, Instant now) {
+void Track::handle_message(NodeId processor, const LeaseWarm& message, Instant now) {
   Lease* lease = find_lease(processor, message.lease);
   if (lease == nullptr || !lease->finish_probe(context_.timing.links.get_suspicion_timeout(), now)) return;
   const Position input_end = buffers_.get_input_end(index_);
@@ -115,7 +115,7 @@ void Track::handle_disconnect(NodeId processor, Instant now) {
   if (holder_ && holder_->get_node() == processor) end_holder("connection closed", now);
 }
 
-void Track::detach() {
+void Track::detach_leases() {
   if (candidate_) std::exchange(candidate_, nullptr)->send_end<DetachLease>();
   if (holder_) std::exchange(holder_, nullptr)->send_end<DetachLease>();
   state_ = TrackState::finished;
@@ -139,7 +139,7 @@ bool Track::send_input(Instant now) {
   return (!candidate_ || candidate_->send_input(input, now)) && is_holder_complete;
 }
 
-void Track::tick(Instant now) {
+void Track::handle_tick(Instant now) {
   const MergeState& state = context_.state;
   if (!state.get_config().request.rates[source_].is_present() ||
       (state.get_input().is_ended && get_watermark() >= buffers_.get_units()[source_].get_end())) {

@@ -71,16 +71,16 @@ class Track {
   /// Resumes the leases that the log names. `pending_span` is the source time of the undecided units.
   Track(TrackContext& context, TrackIndex index, Duration pending_span, Instant now);
 
-  void handle(NodeId processor, WorkResult message, Instant now);
-  void handle(NodeId processor, const LeaseAccepted& message, Instant now);
-  void handle(NodeId processor, const LeaseRefused& message, Instant now);
-  void handle(NodeId processor, const LeaseWarm& message, Instant now);
+  void handle_message(NodeId processor, WorkResult message, Instant now);
+  void handle_message(NodeId processor, const LeaseAccepted& message, Instant now);
+  void handle_message(NodeId processor, const LeaseRefused& message, Instant now);
+  void handle_message(NodeId processor, const LeaseWarm& message, Instant now);
   void handle_disconnect(NodeId processor, Instant now);
-  void tick(Instant now);
+  void handle_tick(Instant now);
   /// Sends the available input. Returns false if some must wait for its link.
   bool send_input(Instant now);
   /// Leaves the holder to the next leader. No call may follow.
-  void detach();
+  void detach_leases();
 
   /// Viewers of an earlier incarnation are waiting, so the first units cannot take a slow stage's whole
   /// latency.

@@ -19,7 +19,7 @@ Lease* Track::find_lease(NodeId processor, const LeaseKey& key) const {
   return nullptr;
 }
 
-void Track::handle(NodeId processor, WorkResult message, Instant now) {
+void Track::handle_message(NodeId processor, WorkResult message, Instant now) {
   Lease* lease = find_lease(processor, message.lease);
   if (lease == nullptr) {
     ++context_.counters.fenced_result_count;
@@ -33,7 +33,8 @@ void Track::handle(NodeId processor, WorkResult message, Instant now) {
   if (lacks_keyframe || shows_withheld_picture ||
       message.payload.size() > (config_.lane ? max_annotation_size : max_payload_size) ||
       compute_checksum(message.payload) != message.checksum) {
-    return handle(processor, LeaseRefused{message.lease, true, "the stage returned an invalid result"}, now);
+    return handle_message(processor,
+                          LeaseRefused{message.lease, true, "the stage returned an invalid result"}, now);
   }
   const std::optional<Duration> latency = lease->store_result(std::move(message), now);
   // The outliers of a failing holder must not become its norm.
@@ -56,9 +57,9 @@ void Track::decide_results(Instant now) {
     }
     DecisionRecord* result = holder_ ? holder_->find_result(watermark) : nullptr;
     if (result == nullptr) {
-      const bool is_vacant =
+      const bool needs_holder =
           state_ == TrackState::starting || (state_ == TrackState::hedging && !is_holder_on_time(now));
-      const std::optional<Position> start = is_vacant ? find_candidate_start() : std::nullopt;
+      const std::optional<Position> start = needs_holder ? find_candidate_start() : std::nullopt;
       if (!start) return;
       grant_candidate(*start, now);
       continue;

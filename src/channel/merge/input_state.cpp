@@ -13,7 +13,7 @@ constexpr Duration max_bridged_gap = 10s;
 
 }  // namespace
 
-void InputState::apply(const SessionRecord& record) {
+void InputState::apply_record(const SessionRecord& record) {
   if (replaced_session_ids.size() == max_replaced_session_count)
     replaced_session_ids.erase(replaced_session_ids.begin());
   if (session_id != 0) replaced_session_ids.push_back(session_id);
@@ -28,12 +28,12 @@ void InputState::apply(const SessionRecord& record) {
   }
 }
 
-void InputState::apply(const TimestampOffsetRecord& record) {
+void InputState::apply_record(const TimestampOffsetRecord& record) {
   has_session_offset = true;
   timestamp_offset = record.offset;
 }
 
-void InputState::apply(const UnitRecord& record) {
+void InputState::apply_record(const UnitRecord& record) {
   const Unit& unit = record.unit;
   SourceState& source = sources[unit.source];
   if (unit.has_flag(unit_flags::decode_only)) {
@@ -55,7 +55,7 @@ void InputState::apply(const UnitRecord& record) {
   gop_size += unit.payload.size();
 }
 
-void InputState::apply(const RejectionRecord& record) {
+void InputState::apply_record(const RejectionRecord& record) {
   const uint64_t sequence = sources[record.source].next_sequence++;
   if (record.source == Source::video) gop_frame_count = 0;
   for (RejectedRange& range : rejected | std::views::reverse) {
@@ -68,12 +68,12 @@ void InputState::apply(const RejectionRecord& record) {
   rejected.push_back({record.source, record.reason, sequence, sequence + 1});
 }
 
-void InputState::apply(const GapRecord& record) {
+void InputState::apply_record(const GapRecord& record) {
   sources[record.source].gap_until = record.until;
   if (is_history_obsolete(Source::video)) gop_frame_count = 0;
 }
 
-void InputState::apply(const EndRecord& record) {
+void InputState::apply_record(const EndRecord& record) {
   is_ended = true;
   is_interrupted = record.is_interrupted;
   for (const Source source : all_sources) sources[source].gap_until = SourceTime::max();

@@ -38,12 +38,12 @@ struct InputState {
   /// See ChannelEntry::is_interrupted.
   bool is_interrupted = false;
 
-  void apply(const SessionRecord& record);
-  void apply(const TimestampOffsetRecord& record);
-  void apply(const UnitRecord& record);
-  void apply(const RejectionRecord& record);
-  void apply(const GapRecord& record);
-  void apply(const EndRecord& record);
+  void apply_record(const SessionRecord& record);
+  void apply_record(const TimestampOffsetRecord& record);
+  void apply_record(const UnitRecord& record);
+  void apply_record(const RejectionRecord& record);
+  void apply_record(const GapRecord& record);
+  void apply_record(const EndRecord& record);
 
   bool has_replaced_session(uint64_t id) const;
   /// True if this log has certainly never held the session.

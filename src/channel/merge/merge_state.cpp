@@ -39,7 +39,7 @@ MergeState::MergeState(const ChannelConfig& config, LogIndex first_index, LogInd
       checkpoint_index_(checkpoint_index),
       checkpoint_bundle_(outputs_.get_slowest_bundle()) {}
 
-void MergeState::apply(const Record& record, std::vector<Release>& releases) {
+void MergeState::apply_record(const Record& record, std::vector<Release>& releases) {
   const LogIndex index = next_index_++;
   const auto* decision = std::get_if<DecisionRecord>(&record);
   if (decision != nullptr) buffers_.add_decision(*decision);
@@ -53,8 +53,8 @@ void MergeState::apply(const Record& record, std::vector<Release>& releases) {
   } else {
     std::visit(
         [&]<class Type>(const Type& value) {
-          if constexpr (requires { input_.apply(value); }) {
-            input_.apply(value);
+          if constexpr (requires { input_.apply_record(value); }) {
+            input_.apply_record(value);
           } else if constexpr (std::is_same_v<Type, GrantRecord>) {
             leases_[value.track] = {value.epoch, value.processor};
           } else if constexpr (std::is_same_v<Type, CandidateRecord>) {

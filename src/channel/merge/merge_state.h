@@ -35,7 +35,7 @@ class MergeState {
   MergeState(const ChannelConfig& config, LogIndex checkpoint_index, const CheckpointRecord& checkpoint);
 
   /// Applies the entry at get_next_index() and appends what it releases to `releases`.
-  void apply(const Record& record, std::vector<Release>& releases);
+  void apply_record(const Record& record, std::vector<Release>& releases);
 
   LogIndex get_next_index() const { return next_index_; }
   const ChannelConfig& get_config() const { return config_; }

@@ -6,7 +6,7 @@ namespace tracksplit {
 namespace {
 
 /// Gives the coordinator time to adopt a newly elected leader as the preferred one, which saves a transfer.
-constexpr Duration min_tenure = 2s;
+constexpr Duration min_leadership_duration = 2s;
 /// The least time between batched commits grows from zero to the maximum over this range of loop utilization.
 constexpr float min_batching_utilization = 0.65F;
 constexpr float batching_utilization_range = 0.2F;
@@ -71,7 +71,7 @@ LogIndex Leadership::compute_commit_index(LogIndex own_synced_index) const {
   return is_committed ? index : log_.get_commit_index();
 }
 
-bool Leadership::tick() {
+bool Leadership::handle_tick() {
   if (!std::exchange(has_written_since_tick_, false)) request_commit();
   if (quorum_ == Quorum::self) return true;
   const Instant now = environment_.now;
@@ -82,7 +82,7 @@ bool Leadership::tick() {
   if (!environment_.is_store_congested) last_uncongested_time_ = now;
   if (now - last_quorum_time_ > environment_.timing.get_stall_timeout()) return false;
 
-  replicator_.tick();
+  replicator_.handle_tick();
   // One membership change at a time, and none before this term has committed an entry.
   const LogIndex commit_index = log_.get_commit_index();
   const bool is_settled = log_.get_entry_term(commit_index) == log_.get_state().term &&
@@ -116,17 +116,17 @@ NodeId Leadership::choose_successor() const {
     return is_quorum(membership, [&](NodeId node) { return replicator_.is_caught_up(node); });
   };
   // A leader whose store stays congested admits nothing.
-  const bool is_obstructing =
+  const bool is_blocking_input =
       environment_.now - last_uncongested_time_ > environment_.timing.get_slow_retry_delay() &&
       has_quorum_without_self();
   const bool must_leave =
-      environment_.is_draining || is_obstructing || !contains_node(membership.voters, environment_.self);
+      environment_.is_draining || is_blocking_input || !contains_node(membership.voters, environment_.self);
   if (must_leave || (is_placement_current && !contains_node(placement_.replicas, environment_.self))) {
     for (const NodeId node :
          must_leave ? merge_nodes(placement_.replicas, membership.voters) : placement_.replicas) {
       if (replicator_.can_take_leadership(node)) return node;
     }
-  } else if (is_placement_current && environment_.now - start_time_ >= min_tenure &&
+  } else if (is_placement_current && environment_.now - start_time_ >= min_leadership_duration &&
              replicator_.can_take_leadership(placement_.replicas.front()) && has_quorum_without_self()) {
     return placement_.replicas.front();
   }

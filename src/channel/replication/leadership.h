@@ -34,7 +34,7 @@ class Leadership {
     return compute_commit_index(log_.get_last_index()) != log_.get_commit_index();
   }
   /// Returns false if the leadership ends.
-  [[nodiscard]] bool tick();
+  [[nodiscard]] bool handle_tick();
 
   void prefetch_members() const { replicator_.prefetch_members(); }
 

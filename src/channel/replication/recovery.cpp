@@ -6,7 +6,7 @@ namespace tracksplit {
 namespace {
 
 /// Steps over the terms that a voter has forgotten and that only a lost member knew besides.
-constexpr Term forgotten_term_step = 256;
+constexpr Term recovery_term_step = 256;
 
 }  // namespace
 
@@ -22,7 +22,7 @@ void Recovery::start_round() {
   next_query_time_ = {};
 }
 
-void Recovery::tick(bool has_leader) {
+void Recovery::handle_tick(bool has_leader) {
   const Instant now = environment_.now;
   if (has_leader) last_progress_time_ = now;
   // The required entry may be unreachable, because the peer that reported it has crashed before syncing it.
@@ -140,7 +140,7 @@ std::optional<Term> Recovery::evaluate_answers() {
     term = std::max(term, answer.term);
     if (answer.is_recovered && is_voter(membership, peer)) other_sources_.push_back(peer);
   }
-  return has_lost_member && is_voter(membership, environment_.self) ? term + forgotten_term_step : term;
+  return has_lost_member && is_voter(membership, environment_.self) ? term + recovery_term_step : term;
 }
 
 void Recovery::send_fetch(EntryId position) {

@@ -22,7 +22,7 @@ class Recovery {
   bool has_adopted_term() const { return required_entry_.has_value(); }
   bool is_complete() const { return required_entry_ && log_.get_last_entry() >= *required_entry_; }
 
-  void tick(bool has_leader);
+  void handle_tick(bool has_leader);
   /// `peer` evidently has a replica now, so an unanswered query is worth repeating at once.
   void repeat_query(NodeId peer);
   /// Returns the term to adopt once the answers suffice.

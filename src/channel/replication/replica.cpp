@@ -79,7 +79,7 @@ void Replica::send_append_reply(NodeId peer, AppendReply reply) {
   environment_.send(peer, reply);
 }
 
-void Replica::handle(NodeId peer, Append message) {
+void Replica::handle_message(NodeId peer, Append message) {
   if (message.term < get_term() || (is_recovering() && !recovery_->has_adopted_term()))
     return send_append_reply(peer, {.round = message.round, .status = AppendStatus::not_ready});
   observe_term(message.term);
@@ -92,7 +92,7 @@ void Replica::handle(NodeId peer, Append message) {
   finish_recovery_if_complete();
 }
 
-void Replica::handle(NodeId peer, const AppendReply& message) {
+void Replica::handle_message(NodeId peer, const AppendReply& message) {
   if (is_recovering()) return;
   observe_term(message.term);
   // A node that is not ready may not know the term yet.
@@ -100,7 +100,7 @@ void Replica::handle(NodeId peer, const AppendReply& message) {
     std::get<Leadership>(state_).get_replicator().handle_reply(peer, message);
 }
 
-void Replica::handle(NodeId peer, const HistoryReply& message) {
+void Replica::handle_message(NodeId peer, const HistoryReply& message) {
   if (backfill_ != nullptr) backfill_->handle_reply(peer, message);
 }
 
@@ -129,26 +129,26 @@ bool Replica::handle_suspicion_change(NodeId peer) {
   return following != nullptr;
 }
 
-void Replica::tick() {
+void Replica::handle_tick() {
   if (environment_.is_low_on_space) log_.expire_oldest_checkpoint(environment_.now);
-  log_.trim(environment_.now);
+  log_.trim_entries(environment_.now);
   auto* leadership = std::get_if<Leadership>(&state_);
   if (is_last_copy() && (leadership == nullptr || leadership->get_quorum() != Leadership::Quorum::self)) {
     if (environment_.now < campaign_time_) return;
     recovery_.reset();
     // The placement version keeps two successive last copies out of the same term.
-    log_.set_term(
-        (get_term() / survivor_term_step + 2) * survivor_term_step + placement_.version % survivor_term_step,
-        environment_.self);
+    log_.set_term((get_term() / last_copy_term_step + 2) * last_copy_term_step +
+                      placement_.version % last_copy_term_step,
+                  environment_.self);
     return become_leader(Leadership::Quorum::self);
   }
   if (leadership != nullptr) {
-    if (!leadership->tick()) become_leaderless(environment_.timing.get_election_timeout());
+    if (!leadership->handle_tick()) become_leaderless(environment_.timing.get_election_timeout());
     return;
   }
   if (environment_.now >= campaign_time_) abandon_leader();
   if (is_recovering()) {
-    recovery_->tick(has_live_leader());
+    recovery_->handle_tick(has_live_leader());
     adopt_recovered_term(recovery_->evaluate_answers());
   }
 }
@@ -225,7 +225,7 @@ bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) con
                         compute_candidate_rank(log_.get_channel(), environment_.self);
 }
 
-void Replica::handle(NodeId peer, const VoteRequest& message) {
+void Replica::handle_message(NodeId peer, const VoteRequest& message) {
   if (is_recovering()) return;
   const auto yield_to_peer = [&] {
     become_leaderless(environment_.timing.get_election_timeout(get_leaderless_time()));
@@ -253,14 +253,14 @@ void Replica::handle(NodeId peer, const VoteRequest& message) {
   environment_.send(peer, VoteReply{log_.get_channel(), get_term(), message.is_pre_vote, false});
 }
 
-void Replica::handle(NodeId peer, const VoteReply& message) {
+void Replica::handle_message(NodeId peer, const VoteReply& message) {
   if (is_recovering()) return;
   if (!message.is_granted) return observe_term(message.term);
   if (auto* campaign = std::get_if<Campaign>(&state_)) campaign->handle_grant(peer, message);
   count_votes();
 }
 
-void Replica::handle(NodeId, const TakeLeadership& message) {
+void Replica::handle_message(NodeId, const TakeLeadership& message) {
   if (message.term != get_term() || !can_campaign()) return;
   become_leaderless(0us);
   start_campaign(Campaign::Kind::election);
@@ -268,7 +268,7 @@ void Replica::handle(NodeId, const TakeLeadership& message) {
 
 // The restart rule
 
-void Replica::handle(NodeId peer, const RecoveryQuery& message) {
+void Replica::handle_message(NodeId peer, const RecoveryQuery& message) {
   environment_.send(peer, RecoveryAnswer{log_.get_channel(), message.nonce, get_term(), !is_recovering(),
                                          log_.get_last_entry(), log_.get_membership(),
                                          log_.get_state().created_placement_version});
@@ -276,17 +276,17 @@ void Replica::handle(NodeId peer, const RecoveryQuery& message) {
   if (is_leader()) std::get<Leadership>(state_).get_replicator().restart_follower(peer);
 }
 
-void Replica::handle(NodeId peer, const RecoveryAnswer& message) {
+void Replica::handle_message(NodeId peer, const RecoveryAnswer& message) {
   if (is_recovering()) adopt_recovered_term(recovery_->handle_answer(peer, message));
 }
 
-void Replica::handle(NodeId peer, const RecoveryFetch& message) {
+void Replica::handle_message(NodeId peer, const RecoveryFetch& message) {
   const LogIndex first_index =
       std::max(log_.find_possible_match(message.position).index, log_.find_head_base()) + 1;
   environment_.effects.reads.push_back({LogRead::Purpose::recovery, peer, message.nonce, first_index});
 }
 
-void Replica::handle(NodeId, RecoveryEntries message) {
+void Replica::handle_message(NodeId, RecoveryEntries message) {
   // While a leader is known, only it may change the log, or an acknowledgement could become untrue.
   if (!is_recovering() || !recovery_->has_adopted_term() || has_live_leader()) return;
   observe_term(message.term);

@@ -10,7 +10,7 @@ namespace tracksplit {
 
 /// The last copy skips the terms that only the lost replicas knew, which edges and processors may have seen.
 /// The step is far larger than that of a recovery, which those replicas may have taken several times.
-inline constexpr Term survivor_term_step = 65536;
+inline constexpr Term last_copy_term_step = 65536;
 
 enum class ReplicaRole : uint8_t { follower, pre_candidate, candidate, leader };
 
@@ -56,19 +56,19 @@ class Replica {
   /// most of a merger's work, so it then delays acknowledgements rather than viewers (journal/merger-cpu.md).
   void request_batched_commit() { std::get<Leadership>(state_).request_batched_commit(); }
   /// Gives up the leadership and lets the other replicas campaign first.
-  void resign() { become_leaderless(3 * environment_.timing.get_stall_timeout()); }
+  void resign_leadership() { become_leaderless(3 * environment_.timing.get_stall_timeout()); }
 
   void set_placement(Placement placement);
-  void handle(NodeId peer, Append message);
-  void handle(NodeId peer, const AppendReply& message);
-  void handle(NodeId peer, const VoteRequest& message);
-  void handle(NodeId peer, const VoteReply& message);
-  void handle(NodeId peer, const TakeLeadership& message);
-  void handle(NodeId peer, const RecoveryQuery& message);
-  void handle(NodeId peer, const RecoveryAnswer& message);
-  void handle(NodeId peer, const RecoveryFetch& message);
-  void handle(NodeId peer, RecoveryEntries message);
-  void handle(NodeId peer, const HistoryReply& message);
+  void handle_message(NodeId peer, Append message);
+  void handle_message(NodeId peer, const AppendReply& message);
+  void handle_message(NodeId peer, const VoteRequest& message);
+  void handle_message(NodeId peer, const VoteReply& message);
+  void handle_message(NodeId peer, const TakeLeadership& message);
+  void handle_message(NodeId peer, const RecoveryQuery& message);
+  void handle_message(NodeId peer, const RecoveryAnswer& message);
+  void handle_message(NodeId peer, const RecoveryFetch& message);
+  void handle_message(NodeId peer, RecoveryEntries message);
+  void handle_message(NodeId peer, const HistoryReply& message);
   /// `suffix` has no entry if the read failed.
   void handle_read(const LogRead& read, LogSuffix suffix);
   void handle_link_up(NodeId peer);
@@ -76,7 +76,7 @@ class Replica {
   /// Returns true if `peer` is the leader. The next flush() campaigns if it is suspected, and wins only if
   /// another voter has lost it too.
   bool handle_suspicion_change(NodeId peer);
-  void tick();
+  void handle_tick();
 
   /// A candidate's own vote counts once it is synced, so call this before flush().
   void count_votes();

@@ -160,7 +160,7 @@ void ReplicaLog::truncate_from(LogIndex index) {
   ++truncation_count_;
 }
 
-void ReplicaLog::trim(Instant now) {
+void ReplicaLog::trim_entries(Instant now) {
   const auto& checkpoints = outline_.get_checkpoints();
   const size_t committed_count = count_checkpoints(commit_index_);
   if (committed_count < 2 || checkpoints[committed_count - 1].index == trimmed_checkpoint_index_) return;

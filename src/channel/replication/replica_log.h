@@ -85,7 +85,7 @@ class ReplicaLog {
   bool merge_suffix(LogSuffix suffix);
   void advance_commit_index(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
   /// Drops entries from memory, and those older than the retention time from the log.
-  void trim(Instant now);
+  void trim_entries(Instant now);
   /// Shortens the retention, step by step. Call it while the disk is low on space.
   void expire_oldest_checkpoint(Instant now);
 

@@ -55,7 +55,7 @@ bool Replicator::is_complete(NodeId peer) const {
   return is_caught_up(peer) && find_follower(peer)->is_complete;
 }
 
-void Replicator::rewind(Follower& follower, Mode mode, LogIndex next_index) {
+void Replicator::rewind_follower(Follower& follower, Mode mode, LogIndex next_index) {
   follower.mode = mode;
   follower.round = ++last_round_;
   follower.next_index = std::max(next_index, log_.get_base_index() + 1);
@@ -68,7 +68,7 @@ void Replicator::restart_follower(NodeId peer) {
   Follower* follower = find_follower(peer);
   if (follower == nullptr) return;
   follower->synced_index = 0;
-  rewind(*follower, Mode::probing, log_.get_last_index() + 1);
+  rewind_follower(*follower, Mode::probing, log_.get_last_index() + 1);
 }
 
 void Replicator::send_suffix(Follower& follower, LogSuffix suffix) {
@@ -93,7 +93,7 @@ void Replicator::stream_entries(Follower& follower) {
         follower.synced_index > 0 && follower.next_index > follower.synced_index + max_unacknowledged_count;
     if (!peer.is_up || peer.queued_size > max_queued_size || is_stalled ||
         !log_.is_cached(follower.next_index)) {
-      return rewind(follower, Mode::probing, follower.next_index);
+      return rewind_follower(follower, Mode::probing, follower.next_index);
     }
     send_suffix(follower, log_.get_cached_suffix(follower.next_index, replication_chunk_size));
   }
@@ -138,14 +138,14 @@ uint64_t Replicator::make_read_token(const Follower& follower) const {
 void Replicator::handle_read(const LogRead& read, LogSuffix suffix) {
   Follower* follower = find_follower(read.peer);
   if (follower == nullptr || make_read_token(*follower) != read.token) return;
-  if (suffix.entries.count == 0) return rewind(*follower, Mode::probing, follower->next_index);
+  if (suffix.entries.count == 0) return rewind_follower(*follower, Mode::probing, follower->next_index);
   follower->is_reading = false;
   follower->awaited_index =
       std::exchange(follower->last_chunk_index, suffix.previous.index + suffix.entries.count);
   send_suffix(*follower, std::move(suffix));
 }
 
-void Replicator::tick() {
+void Replicator::handle_tick() {
   const bool was_isolated =
       std::exchange(is_isolated_, !is_quorum(log_.get_membership(), [&](NodeId node) {
                       return node == environment_.self || environment_.is_responsive(node);
@@ -155,7 +155,7 @@ void Replicator::tick() {
     if (follower.mode != Mode::streaming || !environment_.is_up(follower.node))
       environment_.effects.expects_reads = true;
     if (follower.mode == Mode::catching_up) {
-      if (!environment_.is_up(follower.node)) rewind(follower, Mode::probing, follower.next_index);
+      if (!environment_.is_up(follower.node)) rewind_follower(follower, Mode::probing, follower.next_index);
       if (follower.mode == Mode::catching_up) continue_catch_up(follower);
     }
     const Duration interval = follower.mode == Mode::probing ? environment_.timing.get_probe_interval()
@@ -172,12 +172,12 @@ void Replicator::handle_reply(NodeId peer, const AppendReply& reply) {
   follower->can_lead = reply.can_lead;
   follower->is_complete = reply.is_complete;
   if (reply.status == AppendStatus::not_ready) {
-    if (follower->mode != Mode::probing) rewind(*follower, Mode::probing, follower->next_index);
+    if (follower->mode != Mode::probing) rewind_follower(*follower, Mode::probing, follower->next_index);
     return;
   }
   if (reply.status == AppendStatus::mismatch) {
     follower->synced_index = std::min(follower->synced_index, reply.position.index);
-    rewind(*follower, Mode::catching_up, log_.find_possible_match(reply.position).index + 1);
+    rewind_follower(*follower, Mode::catching_up, log_.find_possible_match(reply.position).index + 1);
   } else {
     follower->synced_index = std::max(follower->synced_index, reply.position.index);
     if (follower->synced_index + 1 >= follower->next_index && !follower->is_reading) {

@@ -16,7 +16,7 @@ class Replicator {
   /// Follows the log's current membership.
   void update_followers();
   void send_new_entries();
-  void tick();
+  void handle_tick();
   void handle_reply(NodeId peer, const AppendReply& reply);
   void handle_read(const LogRead& read, LogSuffix suffix);
   /// `peer` may have lost messages or entries, so its position must be found again.
@@ -60,7 +60,7 @@ class Replicator {
 
   const Follower* find_follower(NodeId node) const;
   Follower* find_follower(NodeId node);
-  void rewind(Follower& follower, Mode mode, LogIndex next_index);
+  void rewind_follower(Follower& follower, Mode mode, LogIndex next_index);
   void send_suffix(Follower& follower, LogSuffix suffix);
   void stream_entries(Follower& follower);
   uint64_t make_read_token(const Follower& follower) const;

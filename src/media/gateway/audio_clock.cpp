@@ -29,13 +29,13 @@ void AudioClock::add_packet(Duration encoder_time, int sample_count, int sample_
   if (!previous_time) next_time_ = encoder_time;
   const bool is_repeated = previous_time && abs(encoder_time - *previous_time) <= max_repeated_step;
   packets_.push_back({is_repeated ? std::nullopt : std::optional(encoder_time),
-                      FineDuration(1s) * sample_count / sample_rate});
+                      FractionalDuration(1s) * sample_count / sample_rate});
   emit_packets(false);
 }
 
 void AudioClock::emit_packets(bool is_final) {
   while (!packets_.empty()) {
-    const std::optional<FineDuration> correction = choose_correction(is_final);
+    const std::optional<FractionalDuration> correction = choose_correction(is_final);
     if (!correction) return;
     next_time_ += *correction;
     if (*correction != 0us) mean_deviation_ = {};
@@ -50,29 +50,30 @@ void AudioClock::emit_packets(bool is_final) {
   }
 }
 
-std::optional<AudioClock::FineDuration> AudioClock::choose_correction(bool is_final) const {
+std::optional<AudioClock::FractionalDuration> AudioClock::choose_correction(bool is_final) const {
   if (!packets_.front().encoder_time) return 0us;
-  std::vector<FineDuration> deviations;
-  FineDuration time = next_time_;
+  std::vector<FractionalDuration> deviations;
+  FractionalDuration time = next_time_;
   for (const Packet& packet : packets_) {
     if (packet.encoder_time) deviations.push_back(*packet.encoder_time - time);
     time += packet.duration;
   }
   std::ranges::sort(deviations);
-  const FineDuration spread = deviations.back() - deviations.front();
+  const FractionalDuration spread = deviations.back() - deviations.front();
   // The part of the deviation that all waiting packets share. The rest is jitter, or a later loss.
-  const FineDuration lasting = std::clamp(FineDuration{}, deviations.front(), deviations.back());
-  const FineDuration drift = abs(mean_deviation_) > max_mean_deviation ? mean_deviation_ : FineDuration{};
+  const FractionalDuration lasting = std::clamp(FractionalDuration{}, deviations.front(), deviations.back());
+  const FractionalDuration drift =
+      abs(mean_deviation_) > max_mean_deviation ? mean_deviation_ : FractionalDuration{};
   if (last_time_ && abs(lasting) <= max_steady_deviation) return drift;
   if (!is_final && time - next_time_ < lookahead && abs(lasting) <= min_confirmed_step) return std::nullopt;
-  if (!last_time_) return spread <= max_jitter / 2 ? deviations.front() + spread / 2 : FineDuration{};
+  if (!last_time_) return spread <= max_jitter / 2 ? deviations.front() + spread / 2 : FractionalDuration{};
   const bool is_steady = deviations.size() >= min_steady_packet_count && spread <= max_steady_spread;
-  const FineDuration tolerance = std::max<FineDuration>(max_unsteady_deviation, 3 * jitter_);
+  const FractionalDuration tolerance = std::max<FractionalDuration>(max_unsteady_deviation, 3 * jitter_);
   return is_steady || abs(lasting) > tolerance ? lasting : drift;
 }
 
-void AudioClock::record_deviation(FineDuration deviation) {
-  deviation = std::clamp<FineDuration>(deviation, -max_jitter, max_jitter);
+void AudioClock::record_deviation(FractionalDuration deviation) {
+  deviation = std::clamp<FractionalDuration>(deviation, -max_jitter, max_jitter);
   mean_deviation_ += (deviation - mean_deviation_) / averaged_packet_count;
   jitter_ += (abs(deviation - std::exchange(last_deviation_, deviation)) - jitter_) / averaged_packet_count;
 }

@@ -26,26 +26,26 @@ class AudioClock {
 
  private:
   /// Exact enough to be summed for years.
-  using FineDuration = std::chrono::duration<long double, std::micro>;
+  using FractionalDuration = std::chrono::duration<long double, std::micro>;
   struct Packet {
     /// Empty if it only repeats the previous one.
     std::optional<Duration> encoder_time;
-    FineDuration duration;
+    FractionalDuration duration;
   };
 
   void emit_packets(bool is_final);
-  void record_deviation(FineDuration deviation);
+  void record_deviation(FractionalDuration deviation);
   /// Returns how far to move the clock before the first waiting packet, or nothing if that is uncertain.
-  std::optional<FineDuration> choose_correction(bool is_final) const;
+  std::optional<FractionalDuration> choose_correction(bool is_final) const;
 
   TimeHandler on_time_;
   std::deque<Packet> packets_;
   std::optional<Duration> last_encoder_time_;
-  FineDuration next_time_{};
+  FractionalDuration next_time_{};
   /// Running means of a timestamp's deviation from the clock, and of its change from one packet to the next.
-  FineDuration mean_deviation_{};
-  FineDuration jitter_{};
-  FineDuration last_deviation_{};
+  FractionalDuration mean_deviation_{};
+  FractionalDuration jitter_{};
+  FractionalDuration last_deviation_{};
   /// Of the last packet that got a time.
   std::optional<Duration> last_time_;
 };

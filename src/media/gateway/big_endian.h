@@ -24,7 +24,7 @@ class BigEndianReader {
     for (const uint8_t byte : read_bytes(size)) value = value << 8 | byte;
     return value;
   }
-  ByteSpan get_rest() const { return input_; }
+  ByteSpan get_remaining_bytes() const { return input_; }
   bool empty() const { return input_.empty(); }
 
  private:

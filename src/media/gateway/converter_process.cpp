@@ -22,7 +22,7 @@ ConverterProcess::~ConverterProcess() {
 }
 
 bool ConverterProcess::reserve_cores(double cores) {
-  if (cores > cores_ && !pool_.has_room(cores - cores_)) return false;
+  if (cores > cores_ && !pool_.has_capacity(cores - cores_)) return false;
   pool_.reserved_cores += cores - std::exchange(cores_, cores);
   return true;
 }
@@ -66,7 +66,7 @@ void ConverterProcess::read_results() {
   const ssize_t size = recv(program_->get_socket(), buffer.data(), buffer.size(), 0);
   if (size < 0 && (errno == EAGAIN || errno == EINTR)) return;
   if (size <= 0) throw ProtocolError(program_->describe_exit());
-  splitter_.feed(Bytes::copy_from(ByteSpan(buffer).first(size)));
+  splitter_.add_input(Bytes::copy_from(ByteSpan(buffer).first(size)));
   while (const std::optional<Frame> frame = splitter_.take_frame(max_queued_media_size)) {
     if (unanswered_count_ == 0) throw ProtocolError("sent a result without a request");
     --unanswered_count_;

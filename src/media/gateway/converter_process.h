@@ -13,7 +13,7 @@ struct ConverterPool {
   double max_cores = 0;
   double reserved_cores = 0;
 
-  bool has_room(double cores) const { return reserved_cores + cores <= max_cores; }
+  bool has_capacity(double cores) const { return reserved_cores + cores <= max_cores; }
 };
 
 /// A running tracksplit-converter and its reservation. Codecs run there, so they can neither block nor crash

@@ -22,9 +22,9 @@ void EncoderConnection::handle_tick() {
   if (is_stream_closed_) return;
   const Duration timeout = publisher_ && publisher_->is_silent_still() ? silent_still_timeout : frame_timeout;
   if (publisher_ && publisher_->get_refusal()) {
-    refuse(*publisher_->get_refusal());
+    refuse_stream(*publisher_->get_refusal());
   } else if (context_.loop.get_observed_time() - last_frame_time_ >= timeout) {
-    refuse(fmt::format("received no video or audio frame for {} s", timeout / 1s));
+    refuse_stream(fmt::format("received no video or audio frame for {} s", timeout / 1s));
   } else if (publisher_) {
     update_warning();
   }
@@ -41,13 +41,13 @@ void EncoderConnection::update_warning() {
   send_warning(warning_);
 }
 
-void EncoderConnection::refuse(const std::string& reason) {
+void EncoderConnection::refuse_stream(const std::string& reason) {
   if (is_stream_closed_) return;
   const std::string channel = publisher_ ? publisher_->get_channel_name() : "";
   spdlog::warn("refused encoder: channel={:?} cause={:?}", channel, reason);
   if (publisher_) context_.problems.set_problem(channel, "was refused: " + reason, context_.loop.now());
   interrupt_stream();
-  disconnect(reason);
+  disconnect_encoder(reason);
 }
 
 bool EncoderConnection::is_finished() const {

@@ -12,7 +12,7 @@ class EncoderConnection {
   /// Applies the timeouts, and passes refusals and warnings on to the encoder.
   virtual void handle_tick();
   /// Closes the connection, with `reason` where the protocol can carry it. The encoder may reconnect.
-  void refuse(const std::string& reason);
+  void refuse_stream(const std::string& reason);
   /// Nothing is left to receive or to deliver.
   virtual bool is_finished() const;
 
@@ -28,7 +28,7 @@ class EncoderConnection {
   void interrupt_stream();
   bool is_stream_closed() const { return is_stream_closed_; }
 
-  virtual void disconnect(const std::string& reason) = 0;
+  virtual void disconnect_encoder(const std::string& reason) = 0;
   virtual void announce_start() {}
   virtual void send_warning(const std::string& /*text*/) {}
 

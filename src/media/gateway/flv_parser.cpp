@@ -72,7 +72,7 @@ std::optional<MediaFrame> FlvParser::parse_video_tag(ByteSpan body) {
   if (codec_id == sorenson_codec_id) {
     return MediaFrame{.codec = Codec::sorenson_h263,
                       .is_recovery_point = header >> 4 == 1,
-                      .payload = Bytes::copy_from(reader.get_rest())};
+                      .payload = Bytes::copy_from(reader.get_remaining_bytes())};
   }
   if (codec_id != h264_codec_id && codec_id != hevc_codec_id) {
     throw MediaError(fmt::format("unsupported FLV video codec id {}: expected H.264 or HEVC", codec_id));
@@ -87,8 +87,8 @@ std::optional<MediaFrame> FlvParser::parse_nal_packet(Codec codec, uint8_t packe
       has_composition_offset ? TimestampUnwrapper::extend_sign(reader.read_integer(3), 24) : 0);
   std::vector<ByteSpan> nal_units;
   if (packet_type == sequence_header_packet_type && !reader.empty()) {
-    nal_units = codec == Codec::h264 ? parse_h264_configuration(reader.get_rest())
-                                     : parse_hevc_configuration(reader.get_rest());
+    nal_units = codec == Codec::h264 ? parse_h264_configuration(reader.get_remaining_bytes())
+                                     : parse_hevc_configuration(reader.get_remaining_bytes());
   } else if (packet_type == media_packet_type || packet_type == media_without_offset_packet_type) {
     while (!reader.empty()) read_nal_unit(reader, nal_length_size_, nal_units);
   }
@@ -130,11 +130,12 @@ std::optional<MediaFrame> FlvParser::parse_audio_tag(ByteSpan body) {
     const uint8_t packet_type = header & 0xf;
     if (packet_type > media_packet_type) return std::nullopt;
     const Codec codec = read_fourcc(reader, Source::audio);
-    return parse_audio_packet({.source = Source::audio, .codec = codec}, packet_type, reader.get_rest());
+    return parse_audio_packet({.source = Source::audio, .codec = codec}, packet_type,
+                              reader.get_remaining_bytes());
   }
   const MediaFrame frame = parse_audio_header(header);
   const uint8_t packet_type = frame.codec == Codec::aac ? reader.read_integer(1) : media_packet_type;
-  return parse_audio_packet(frame, packet_type, reader.get_rest());
+  return parse_audio_packet(frame, packet_type, reader.get_remaining_bytes());
 }
 
 std::optional<MediaFrame> FlvParser::parse_audio_packet(MediaFrame frame, uint8_t packet_type,

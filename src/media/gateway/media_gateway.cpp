@@ -51,10 +51,11 @@ class MediaGateway::Impl {
   }
   ~Impl() { loop_.stop(); }
 
-  void drain() {
+  void start_drain() {
     loop_.post([this] {
       is_draining_ = true;
-      visit_connections([](EncoderConnection& connection) { connection.refuse("this ingest is draining"); });
+      visit_connections(
+          [](EncoderConnection& connection) { connection.refuse_stream("this ingest is draining"); });
     });
   }
 
@@ -159,7 +160,7 @@ class MediaGateway::Impl {
 MediaGateway::MediaGateway(MediaGatewayOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}
 MediaGateway::~MediaGateway() = default;
 
-void MediaGateway::drain() { impl_->drain(); }
+void MediaGateway::start_drain() { impl_->start_drain(); }
 std::string MediaGateway::find_encoder_problem(const std::string& channel) const {
   return impl_->get_problems().find_problem(channel);
 }

@@ -57,7 +57,7 @@ class MediaGateway {
   ~MediaGateway();
 
   /// Disconnects the encoders and refuses new ones. Their channels stay open for a reconnect elsewhere.
-  void drain();
+  void start_drain();
   /// Returns a phrase such as "was refused: ..." about a recent encoder of `channel`, or an empty string.
   std::string find_encoder_problem(const std::string& channel) const;
 

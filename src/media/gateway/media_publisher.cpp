@@ -90,7 +90,7 @@ void MediaPublisher::process_frames() {
   if (on_authorized_) std::exchange(on_authorized_, nullptr)();
   for (MediaFrame& frame : std::exchange(input_, {}).frames)
     normalizer_.add_frame(std::move(frame), context_.loop.now());
-  if (end_time_ && !std::exchange(is_normalizer_finished_, true)) normalizer_.finish();
+  if (end_time_ && !std::exchange(is_normalizer_finished_, true)) normalizer_.finish_stream();
   normalizer_.emit_frames();
   if (state_ != State::publishing) return;
   reservation_.raise_limit(incarnation_);

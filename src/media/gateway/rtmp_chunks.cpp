@@ -65,7 +65,7 @@ bool RtmpChunkReader::read_chunk_header(ByteSpan& input) {
   }
   if (format == 0) stream.message.stream_id = __builtin_bswap32(reader.read_integer(4));
   if (stream.is_timestamp_extended) {
-    if (reader.get_rest().size() < extended_timestamp_size) return false;
+    if (reader.get_remaining_bytes().size() < extended_timestamp_size) return false;
     // Encoders disagree on whether the later chunks of a message repeat the extended timestamp.
     const uint32_t value = BigEndianReader(reader).read_integer(extended_timestamp_size);
     if (is_message_start || value == stream.timestamp_field) {
@@ -77,7 +77,7 @@ bool RtmpChunkReader::read_chunk_header(ByteSpan& input) {
         fmt::format("RTMP message of {} bytes exceeds {}", stream.message_size, max_buffered_size_));
   }
 
-  input = reader.get_rest();
+  input = reader.get_remaining_bytes();
   if (is_message_start) {
     stream.message.timestamp_ms = stream.timestamp_field + (format == 0 ? 0 : stream.message.timestamp_ms);
   }

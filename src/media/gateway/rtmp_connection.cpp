@@ -46,8 +46,8 @@ void RtmpConnection::handle_tick() {
   if (context_.loop.now() >= *linger_deadline_) close_socket();
 }
 
-void RtmpConnection::disconnect(const std::string& reason) {
-  session_.refuse(reason);
+void RtmpConnection::disconnect_encoder(const std::string& reason) {
+  session_.refuse_stream(reason);
   flush_output();
 }
 
@@ -64,11 +64,11 @@ void RtmpConnection::read_input() {
   try {
     const ByteSpan input = ByteSpan(buffer).first(size);
     std::array<uint8_t, read_size + TlsSession::max_record_size> plaintext;
-    session_.feed(tls_ ? ByteSpan(plaintext.data(), tls_->decrypt(input, plaintext)) : input);
+    session_.add_input(tls_ ? ByteSpan(plaintext.data(), tls_->decrypt(input, plaintext)) : input);
   } catch (const MediaError& error) {
-    refuse(error.what());
+    refuse_stream(error.what());
   } catch (const TlsError& error) {
-    refuse(error.what());
+    refuse_stream(error.what());
     flush_output();
     close_socket();
   }

@@ -21,7 +21,7 @@ class RtmpConnection final : public EncoderConnection {
   bool is_finished() const override { return !socket_.is_open() && EncoderConnection::is_finished(); }
 
  private:
-  void disconnect(const std::string& reason) override;
+  void disconnect_encoder(const std::string& reason) override;
   void announce_start() override;
   void send_warning(const std::string& text) override { session_.send_warning(text); }
   void read_input();

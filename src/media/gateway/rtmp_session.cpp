@@ -31,7 +31,7 @@ std::string encode_status(std::string_view level, std::string_view code, std::st
 
 }  // namespace
 
-void RtmpSession::feed(ByteSpan input) {
+void RtmpSession::add_input(ByteSpan input) {
   if (state_ == State::ended) return;
   received_size_ += input.size();
   if (!pending_input_.empty()) input = as_bytes(pending_input_.append(as_text(input)));
@@ -53,7 +53,7 @@ void RtmpSession::announce_start() {
   send_status("status", "NetStream.Publish.Start", "Publishing.");
 }
 
-void RtmpSession::refuse(std::string_view reason) {
+void RtmpSession::refuse_stream(std::string_view reason) {
   if (std::exchange(state_, State::ended) >= State::connected) {
     send_status("error", "NetStream.Publish.Rejected", reason);
   }
@@ -84,12 +84,12 @@ void RtmpSession::handle_message(const RtmpMessage& message) {
   switch (message.type) {
     case RtmpMessageType::audio:
     case RtmpMessageType::video:
-      return handle_media(message.type, message.timestamp_ms, reader.get_rest());
+      return handle_media(message.type, message.timestamp_ms, reader.get_remaining_bytes());
     case RtmpMessageType::amf3_command:
       reader.read_bytes(1);  // A format selector; AMF0 values follow.
       [[fallthrough]];
     case RtmpMessageType::amf0_command:
-      return handle_command(reader.get_rest());
+      return handle_command(reader.get_remaining_bytes());
     case RtmpMessageType::user_control:
       if (reader.read_integer(2) == ping_request_event) {
         send_user_control(ping_response_event, reader.read_integer(4));

@@ -19,11 +19,11 @@ class RtmpSession {
   explicit RtmpSession(Handlers handlers) : handlers_(std::move(handlers)) {}
 
   /// Throws MediaError; the caller then calls refuse.
-  void feed(ByteSpan input);
+  void add_input(ByteSpan input);
   /// Answers the publish command, once the stream is known to be authorized.
   void announce_start();
   /// Tells the encoder why its stream is refused, and ignores all further input.
-  void refuse(std::string_view reason);
+  void refuse_stream(std::string_view reason);
   void send_warning(std::string_view text) { send_status("warning", "NetStream.Publish.Warning", text); }
   /// Returns and clears the bytes to send.
   std::string take_output() { return std::exchange(output_, {}); }

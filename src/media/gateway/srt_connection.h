@@ -22,22 +22,22 @@ class SrtConnection final : public EncoderConnection {
     run_or_refuse([&] { start_stream(resolve_srt_access(context_.options, stream_id).options); });
   }
   void handle_data(const std::string& data) {
-    run_or_refuse([&] { parser_.feed(as_bytes(data)); });
+    run_or_refuse([&] { parser_.add_input(as_bytes(data)); });
   }
   void handle_close() {
-    run_or_refuse([&] { parser_.finish(); });
+    run_or_refuse([&] { parser_.finish_stream(); });
     interrupt_stream();
   }
 
  private:
-  void disconnect(const std::string&) override { server_.close_socket(socket_); }
+  void disconnect_encoder(const std::string&) override { server_.close_socket(socket_); }
 
   template <class Action>
   void run_or_refuse(Action action) {
     try {
       if (!is_stream_closed()) action();
     } catch (const MediaError& error) {
-      refuse(error.what());
+      refuse_stream(error.what());
     }
   }
 

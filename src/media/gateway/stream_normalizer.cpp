@@ -62,7 +62,7 @@ void StreamNormalizer::handle_tick(Instant now) {
   if (is_silent_still()) video_.advance_time(last_video_time_ + (now - *last_arrival_times_.video));
 }
 
-void StreamNormalizer::finish() {
+void StreamNormalizer::finish_stream() {
   timeline_.flush();
   video_.reset_decoder();
   if (converters_.audio) send_request({.source = Source::audio, .is_last = true});
@@ -97,7 +97,7 @@ void StreamNormalizer::push_entry(Entry entry) {
 
 bool StreamNormalizer::start_converter(Source source) {
   std::erase_if(running_converters_, [](const auto& converter) { return converter.expired(); });
-  if (running_converters_.size() == max_converter_count || !pool_.has_room(estimate_cores(source)))
+  if (running_converters_.size() == max_converter_count || !pool_.has_capacity(estimate_cores(source)))
     return false;
   converters_[source] = std::make_shared<ConverterProcess>(pool_, handlers_.on_ready);
   running_converters_.push_back(converters_[source]);

@@ -24,7 +24,7 @@ class StreamNormalizer {
   /// Passes on the frames that are ready.
   void emit_frames();
   /// No frame follows.
-  void finish();
+  void finish_stream();
 
   VideoRouter& get_video() { return video_; }
   bool is_idle() const { return entries_.empty(); }

@@ -75,13 +75,13 @@ bool has_stuffing(const uint8_t* header) {
 
 }  // namespace
 
-void TransportStreamParser::feed(ByteSpan input) {
+void TransportStreamParser::add_input(ByteSpan input) {
   if (!partial_packet_.empty()) input = as_bytes(partial_packet_.append(as_text(input)));
   for (; input.size() >= TS_SIZE; input = input.subspan(TS_SIZE)) parse_packet(input.first(TS_SIZE));
   partial_packet_ = std::string(as_text(input));
 }
 
-void TransportStreamParser::finish() {
+void TransportStreamParser::finish_stream() {
   if (streams_.video.is_last_packet_padded) parse_pes_packet(Source::video);
 }
 

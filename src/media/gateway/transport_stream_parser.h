@@ -11,9 +11,9 @@ class TransportStreamParser {
   explicit TransportStreamParser(MediaFrameHandler on_frame) : on_frame_(std::move(on_frame)) {}
 
   /// Throws MediaError for an unsupported codec, or input that is no transport stream.
-  void feed(ByteSpan input);
+  void add_input(ByteSpan input);
   /// Emits the last video frame, if it looks complete.
-  void finish();
+  void finish_stream();
 
  private:
   struct Table {

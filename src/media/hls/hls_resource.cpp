@@ -116,12 +116,12 @@ std::optional<HttpResponse> get_media_file(const NamedRendition& named, const Hl
   }
   // The file may be hinted, or listed by an edge that is ahead of this one.
   const uint64_t last_number = rendition.get_segments().back().number;
-  const bool is_coming =
+  const bool is_pending =
       resource.type == Type::part
           ? number >= rendition.get_next_part_id() &&
                 number / Rendition::window_duration.count() <= last_number + max_segment_advance
           : resource.type == Type::segment && number - last_number <= max_segment_advance;
-  if (is_coming && !rendition.is_finished()) return std::nullopt;
+  if (is_pending && !rendition.is_finished()) return std::nullopt;
   return make_text_response(404, "no such file");
 }
 

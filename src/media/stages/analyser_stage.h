@@ -15,9 +15,9 @@ namespace tracksplit {
 class AnalyserStage : public MediaStage {
  public:
   void add_annotation(std::string_view text) override { input_annotation_ = text; }
-  void process(const Unit& unit) override;
+  void process_unit(const Unit& unit) override;
   void handle_idle() override { answer_pending_units(); }
-  void finish() override { answer_pending_units(); }
+  void finish_stream() override { answer_pending_units(); }
 
  protected:
   AnalyserStage(StageStart& start, ResultWriter write_result);

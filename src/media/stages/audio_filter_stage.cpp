@@ -9,7 +9,7 @@ AudioFilterStage::AudioFilterStage(StageStart& start, ResultWriter write_result,
       delay_block_count_(delay_block_count),
       kbps_per_channel_(start.parameters.take_integer("kbps_per_channel", 64, 8, 256)) {}
 
-void AudioFilterStage::process(const Unit& unit) {
+void AudioFilterStage::process_unit(const Unit& unit) {
   AudioBlock block = decoder_.decode_block(unit.payload);
   if (!encoder_ || !encoder_->accepts_block(block)) {
     write_outstanding_results();

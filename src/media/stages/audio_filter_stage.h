@@ -13,9 +13,9 @@ namespace tracksplit {
 /// filter's delay.
 class AudioFilterStage : public MediaStage {
  public:
-  void process(const Unit& unit) override;
+  void process_unit(const Unit& unit) override;
   void handle_idle() override { write_outstanding_results(); }
-  void finish() override { write_outstanding_results(); }
+  void finish_stream() override { write_outstanding_results(); }
 
  protected:
   /// filter_block returns the audio of `delay_block_count` calls earlier.

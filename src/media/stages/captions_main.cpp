@@ -12,7 +12,7 @@ class CaptionsStage final : public MediaStage {
  public:
   CaptionsStage(StageStart&, ResultWriter write_result) : write_result_(std::move(write_result)) {}
 
-  void process(const Unit& unit) override {
+  void process_unit(const Unit& unit) override {
     if (unit.has_flag(unit_flags::decode_only)) return;
     const Transcript transcript = extract_transcript(unit.payload).value_or(Transcript{});
     write_result_(Bytes::copy_from(get_last_words(transcript.text, max_line_size)), 0);

@@ -8,8 +8,8 @@ namespace tracksplit {
 namespace {
 
 // journal/face-detector.md has the measurements behind these values.
-constexpr float clear_sighting_score = 0.6F;
-constexpr float min_sighting_score = 0.3F;
+constexpr float confident_detection_score = 0.6F;
+constexpr float min_detection_score = 0.3F;
 constexpr float min_refinable_score = 0.08F;
 constexpr float min_refinement_gain = 0.05F;
 /// A scan ends when it has rejected this many more proposals than it has confirmed.
@@ -53,7 +53,7 @@ std::vector<cv::RotatedRect> FaceTracker::locate_faces(const AVFrame& picture, S
   for (const Track& track : tracks_) {
     if (!track.is_confirmed) continue;
     const Face& face = track.face;
-    const float age = 1.0F * (timestamp - track.sighting_time) / hold_time;
+    const float age = 1.0F * (timestamp - track.last_detection_time) / hold_time;
     const float padding = 2 * region_margin + face.size * max_region_growth * std::sqrt(std::abs(age));
     const cv::Point2f up(std::sin(face.angle), -std::cos(face.angle));
     regions.emplace_back(face.center + up * face.size * region_rise,
@@ -78,12 +78,12 @@ void FaceTracker::follow_tracks(const AVFrame& picture) {
       tracks_, {}, [](const Track& track) { return std::pair(!track.is_confirmed, track.examination_time); });
   for (Track& track : std::span(tracks_).first(std::min(tracks_.size(), max_examination_count))) {
     Face expected = track.face;
-    if (track.sighting_time == previous_timestamp_) expected.center += track.step;
+    if (track.last_detection_time == previous_timestamp_) expected.center += track.step;
     Face face = detector_.examine_face(picture, expected);
     // A face that has left the middle of the crop gets a low score and an inexact position.
     if (cv::norm(face.center - expected.center) > expected.size / 4) face = refine_face(picture, face);
     track.examination_time = timestamp_;
-    if (face.score >= min_sighting_score) record_sighting(picture, face, track);
+    if (face.score >= min_detection_score) record_detection(picture, face, track);
   }
 }
 
@@ -130,7 +130,7 @@ void FaceTracker::examine_proposals(const AVFrame& picture, const std::vector<Fa
   int rejection_count = 0;
   for (const Face& proposal : proposals) {
     const auto contains_proposal = [&](const Track& track) {
-      if (track.sighting_time != timestamp_) return false;
+      if (track.last_detection_time != timestamp_) return false;
       return track.face.overlaps(proposal) ||
              (track.is_confirmed && proposal.size < track.face.size &&
               cv::norm(track.face.center - proposal.center) < track.face.size / 3);
@@ -138,7 +138,7 @@ void FaceTracker::examine_proposals(const AVFrame& picture, const std::vector<Fa
     if (std::ranges::any_of(tracks_, contains_proposal)) continue;
     const Face face = refine_face(picture, detector_.examine_face(picture, proposal));
     const bool is_confirmed =
-        face.score >= min_sighting_score && record_sighting(picture, face, select_track(face));
+        face.score >= min_detection_score && record_detection(picture, face, select_track(face));
     rejection_count += is_confirmed ? -1 : 1;
     if (rejection_count == max_rejection_count) return;
   }
@@ -155,7 +155,7 @@ Face FaceTracker::refine_face(const AVFrame& picture, Face face) {
 
 FaceTracker::Track& FaceTracker::select_track(const Face& face) {
   auto match = std::ranges::find_if(tracks_, [&](const Track& track) { return track.face.overlaps(face); });
-  if (match == tracks_.end() && face.score >= clear_sighting_score) {
+  if (match == tracks_.end() && face.score >= confident_detection_score) {
     match = std::ranges::find_if(tracks_, [&](const Track& track) {
       return is_newly_lost(track) &&
              cv::norm(track.face.center - face.center) < max_step * std::min(track.face.size, face.size);
@@ -164,27 +164,27 @@ FaceTracker::Track& FaceTracker::select_track(const Face& face) {
   return match != tracks_.end() ? *match : tracks_.emplace_back(Track{.face = face});
 }
 
-bool FaceTracker::record_sighting(const AVFrame& picture, const Face& face, Track& track) {
+bool FaceTracker::record_detection(const AVFrame& picture, const Face& face, Track& track) {
   track.step = face.center - track.face.center;
   track.face = face;
-  track.sighting_time = timestamp_;
+  track.last_detection_time = timestamp_;
   track.is_confirmed = track.is_confirmed || detector_.confirm_face(picture, face);
   return track.is_confirmed;
 }
 
 bool FaceTracker::is_newly_lost(const Track& track) const {
-  return track.is_confirmed && track.sighting_time == previous_timestamp_ &&
+  return track.is_confirmed && track.last_detection_time == previous_timestamp_ &&
          track.examination_time == timestamp_;
 }
 
 void FaceTracker::erase_ended_tracks() {
   std::ranges::stable_sort(tracks_, std::greater(), [](const Track& track) {
-    return std::tuple(track.is_confirmed, track.sighting_time, track.face.score);
+    return std::tuple(track.is_confirmed, track.last_detection_time, track.face.score);
   });
   for (const Track& track : std::exchange(tracks_, {})) {
     const bool is_duplicate =
         std::ranges::any_of(tracks_, [&](const Track& other) { return other.face.overlaps(track.face); });
-    if (!is_duplicate && timestamp_ - track.sighting_time <= (track.is_confirmed ? hold_time : 0us))
+    if (!is_duplicate && timestamp_ - track.last_detection_time <= (track.is_confirmed ? hold_time : 0us))
       tracks_.push_back(track);
   }
 }

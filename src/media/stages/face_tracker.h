@@ -21,9 +21,9 @@ class FaceTracker {
 
  private:
   struct Track {
-    /// As last seen, at `sighting_time`.
+    /// As last seen, at `last_detection_time`.
     Face face;
-    SourceTime sighting_time;
+    SourceTime last_detection_time;
     SourceTime examination_time = SourceTime::min();
     /// The movement between the last two sightings.
     cv::Point2f step;
@@ -43,7 +43,7 @@ class FaceTracker {
   /// Returns the track that `face` continues, or a new one.
   Track& select_track(const Face& face);
   /// Returns whether `track` is confirmed.
-  bool record_sighting(const AVFrame& picture, const Face& face, Track& track);
+  bool record_detection(const AVFrame& picture, const Face& face, Track& track);
   /// The track's face was in the previous picture and has not been found in this one.
   bool is_newly_lost(const Track& track) const;
   void erase_ended_tracks();

@@ -142,16 +142,16 @@ void serve_lease(Source source, const MediaStageFactory& create_stage, AnswerStr
   while (const std::optional<Unit> unit = read_unit(source)) {
     const std::string annotation = has_annotations ? read_annotation() : "";
     if (unit->has_flag(unit_flags::decode_only)) {
-      stage->process(*unit);
+      stage->process_unit(*unit);
       sequencer.add_decode_only_unit();
     } else {
       sequencer.add_live_unit();
       if (has_annotations) stage->add_annotation(annotation);
-      stage->process(*unit);
+      stage->process_unit(*unit);
     }
     if (!wait_for_input(media_stage_idle_timeout)) stage->handle_idle();
   }
-  stage->finish();
+  stage->finish_stream();
 }
 
 }  // namespace

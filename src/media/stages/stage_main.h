@@ -31,7 +31,7 @@ class MediaStage {
   virtual ~MediaStage() = default;
 
   /// Writes the results that `unit` completes. A decode-only unit has none.
-  virtual void process(const Unit& unit) = 0;
+  virtual void process_unit(const Unit& unit) = 0;
   /// Precedes `process` for each live unit of a video stage that has an input stage.
   virtual void add_annotation(std::string_view /*text*/) {
     throw std::invalid_argument("this stage reads no annotations, so it cannot have an input");
@@ -39,7 +39,7 @@ class MediaStage {
   /// No unit has arrived for media_stage_idle_timeout; more may follow.
   virtual void handle_idle() {}
   /// No unit follows, so every outstanding result must be written.
-  virtual void finish() {}
+  virtual void finish_stream() {}
 };
 
 using MediaStageFactory = std::function<std::unique_ptr<MediaStage>(StageStart&, ResultWriter)>;

@@ -13,7 +13,7 @@ class TranscribeStage final : public MediaStage {
   TranscribeStage(StageStart& start, ResultWriter write_result)
       : write_result_(std::move(write_result)), recognizer_(start.parameters) {}
 
-  void process(const Unit& unit) override {
+  void process_unit(const Unit& unit) override {
     recognizer_.add_audio(decoder_.decode_block(unit.payload));
     if (unit.has_flag(unit_flags::decode_only)) return;
     const std::optional<Transcript> transcript = recognizer_.take_transcript();
@@ -21,7 +21,7 @@ class TranscribeStage final : public MediaStage {
         transcript ? embed_transcript(unit.payload, *transcript).value_or(unit.payload) : unit.payload, 0);
   }
 
-  void finish() override { recognizer_.stop_recognition(); }
+  void finish_stream() override { recognizer_.stop_recognition(); }
 
  private:
   const ResultWriter write_result_;

@@ -17,14 +17,14 @@ class TranslateStage final : public AudioFilterStage {
     if (suppression_db != 0) suppressor_.emplace(suppression_db);
   }
 
-  void process(const Unit& unit) override {
+  void process_unit(const Unit& unit) override {
     std::optional<Transcript> transcript = extract_transcript(unit.payload);
     if (transcript && transcript->is_final) voice_over_.add_utterance(std::move(transcript->text));
-    AudioFilterStage::process(unit);
+    AudioFilterStage::process_unit(unit);
   }
 
-  void finish() override {
-    AudioFilterStage::finish();
+  void finish_stream() override {
+    AudioFilterStage::finish_stream();
     voice_over_.finish_translation();
   }
 

@@ -30,14 +30,14 @@ VideoFilterStage::VideoFilterStage(StageStart& start, ResultWriter write_result,
     throw std::invalid_argument("this stage returns no annotations, so it cannot be the input of another");
 }
 
-void VideoFilterStage::process(const Unit& unit) {
+void VideoFilterStage::process_unit(const Unit& unit) {
   // No picture is reordered across a keyframe.
   if (unit.has_flag(unit_flags::keyframe)) answer_pending_units();
   queue_.add_unit(unit, decoder_.decode_picture(unit));
   answer_ready_units();
 }
 
-void VideoFilterStage::finish() {
+void VideoFilterStage::finish_stream() {
   answer_pending_units();
   wait_for_encoder();
 }

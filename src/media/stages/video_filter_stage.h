@@ -17,9 +17,9 @@ namespace tracksplit {
 /// IDR frame with parameter sets at its start, at each source keyframe, and about every 2 s.
 class VideoFilterStage : public MediaStage {
  public:
-  void process(const Unit& unit) override;
+  void process_unit(const Unit& unit) override;
   void handle_idle() override { answer_pending_units(); }
-  void finish() override;
+  void finish_stream() override;
 
  protected:
   /// The filter's state depends on the pictures of the last `history_duration`. A few of the decode-only

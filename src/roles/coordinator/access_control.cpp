@@ -57,7 +57,7 @@ AdminReply revoke_credential(ClusterState& state, const std::string& id) {
   return add_block(state, {BlockKind::credential, id});
 }
 
-AdminReply lift_block(ClusterState& state, const AccessBlock& block) {
+AdminReply remove_block(ClusterState& state, const AccessBlock& block) {
   if (!state.get_view().get_blocks().contains(block))
     return {AdminOutcome::not_found, describe_block(block) + " is not blocked"};
   state.set_blocked(block, false);

@@ -9,7 +9,7 @@ namespace tracksplit {
 /// Blocks `name`, and ends and hides each of its incarnations.
 AdminReply stop_channel(ClusterState& state, const std::string& name);
 AdminReply revoke_credential(ClusterState& state, const std::string& id);
-AdminReply lift_block(ClusterState& state, const AccessBlock& block);
+AdminReply remove_block(ClusterState& state, const AccessBlock& block);
 /// Makes the settings of an operator's `request` binding for the publishers of the channel that it opened.
 AdminReply adopt_channel(ClusterState& state, ChannelId id, const ChannelRequest& request);
 /// Keeps them binding in the incarnation that continues `previous` with `config`.

@@ -58,22 +58,23 @@ void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& regi
     throw ProtocolError("a link cannot register a second node id");
   }
   if (!check_version(link, registration)) return;
-  if (!is_serving_ || recovery_) return reject(link, "");
+  if (!is_serving_ || recovery_) return reject_link(link, "");
 
   if (const NodeEntry* known = get_committed_view().find_node(registration.node.id);
       known != nullptr && known->state == NodeState::lost) {
     ++counters_.rejected_registration_count;
     link.send(RedirectNode{.rejection = "it was declared lost", .is_lost = true});
-    return disconnect(link.get_id());
+    return disconnect_link(link.get_id());
   }
 
   // The node has restarted or reconnected before its old link timed out.
   const auto old_link = node_links_.find(registration.node.id);
-  if (!is_subscribed && old_link != node_links_.end()) disconnect(old_link->second);
-  if (auto rejection = registry_.register_node(registration.node)) return reject(link, std::move(*rejection));
+  if (!is_subscribed && old_link != node_links_.end()) disconnect_link(old_link->second);
+  if (auto rejection = registry_.register_node(registration.node))
+    return reject_link(link, std::move(*rejection));
   if (is_subscribed) return;
   node_links_[registration.node.id] = link.get_id();
-  publisher_.subscribe(link, registration);
+  publisher_.add_subscriber(link, registration);
 }
 
 bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registration) {
@@ -91,29 +92,30 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
   }
   if (recovery_ && recovery_->get_cluster_id() == seen.cluster_id) {
     if (!can_contribute || recovery_->has_view_from(registration.node.id)) {
-      reject(link, "");
+      reject_link(link, "");
     } else {
       view_requests_[link.get_id()] = registration.node.id;
       link.send(FetchView{seen});
     }
   } else if (!is_serving_) {
-    reject(link, "");
+    reject_link(link, "");
   } else if (is_same_cluster) {
-    reject(link, fmt::format("the node has seen directory version={}, but the metadata store has version={}",
-                             seen.number, committed.number));
+    reject_link(link,
+                fmt::format("the node has seen directory version={}, but the metadata store has version={}",
+                            seen.number, committed.number));
   } else {
-    reject(link,
-           fmt::format("the node belongs to cluster_id={:x}, but the metadata store has cluster_id={:x}; "
-                       "to join this cluster, restart the node with an empty data directory",
-                       seen.cluster_id, committed.cluster_id));
+    reject_link(
+        link, fmt::format("the node belongs to cluster_id={:x}, but the metadata store has cluster_id={:x}; "
+                          "to join this cluster, restart the node with an empty data directory",
+                          seen.cluster_id, committed.cluster_id));
   }
   return false;
 }
 
-void ActiveCoordinator::reject(Link& link, std::string rejection) {
+void ActiveCoordinator::reject_link(Link& link, std::string rejection) {
   if (!rejection.empty()) ++counters_.rejected_registration_count;
   link.send(RedirectNode{.rejection = std::move(rejection)});
-  disconnect(link.get_id());
+  disconnect_link(link.get_id());
 }
 
 void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
@@ -124,7 +126,7 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
     if (recovery_ && frame.type == DirectoryUpdate::type) {
       recovery_->add_view(request.mapped(), decode<DirectoryUpdate>(frame.body));
     }
-    return reject(link, "");
+    return reject_link(link, "");
   }
   const auto subscriber = publisher_.get_subscribers().find(link_id);
   if (subscriber == publisher_.get_subscribers().end()) return;
@@ -140,17 +142,17 @@ void ActiveCoordinator::handle_link_down(LinkId link, LinkLoss loss) {
   registry_.handle_disconnect(subscriber->second.node,
                               loss == LinkLoss::silent ? control_link_options.silence_timeout : 0us);
   node_links_.erase(subscriber->second.node);
-  publisher_.unsubscribe(link);
+  publisher_.remove_subscriber(link);
 }
 
-void ActiveCoordinator::disconnect(LinkId link) {
+void ActiveCoordinator::disconnect_link(LinkId link) {
   handle_link_down(link, LinkLoss::closed);
-  links_.hang_up(link);
+  links_.close_link(link);
 }
 
 void ActiveCoordinator::disconnect_all() {
-  while (!node_links_.empty()) disconnect(node_links_.begin()->second);
-  while (!view_requests_.empty()) disconnect(view_requests_.begin()->first);
+  while (!node_links_.empty()) disconnect_link(node_links_.begin()->second);
+  while (!view_requests_.empty()) disconnect_link(view_requests_.begin()->first);
 }
 
 void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChannel& message) {
@@ -172,7 +174,7 @@ void ActiveCoordinator::update_suspicions() {
   for (const auto& [node, link_id] : node_links_) {
     const Link* link = links_.find(link_id);
     if (state_.get_view().find_node(node) != nullptr)
-      state_.get_status(node).is_suspected = link != nullptr && link->is_quiet();
+      state_.get_status(node).is_suspected = link != nullptr && link->is_suspected();
   }
 }
 
@@ -228,11 +230,11 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
     case AdminAction::end_channel:
       return send_reply(end_channel(request.name));
     case AdminAction::allow_channel:
-      return send_reply(lift_block(state_, {BlockKind::channel, request.name}));
+      return send_reply(remove_block(state_, {BlockKind::channel, request.name}));
     case AdminAction::revoke_credential:
       return send_reply(revoke_credential(state_, request.name));
     case AdminAction::allow_credential:
-      return send_reply(lift_block(state_, {BlockKind::credential, request.name}));
+      return send_reply(remove_block(state_, {BlockKind::credential, request.name}));
     case AdminAction::drain_node:
     case AdminAction::remove_node:
       return send_reply(change_node(request.action, request.name));
@@ -314,7 +316,7 @@ void ActiveCoordinator::advance_time() {
     const Link* link = links_.find(link_id);
     if (link == nullptr || link->get_queued_size() > max_queued_size) dropped_links.push_back(link_id);
   }
-  for (const LinkId link : dropped_links) disconnect(link);
+  for (const LinkId link : dropped_links) disconnect_link(link);
   update_suspicions();
   registry_.check_timeouts();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());
@@ -338,7 +340,7 @@ void ActiveCoordinator::complete_recovery() {
   if (!snapshot) return;
   disconnect_all();
   waiting_replies_.clear();
-  state_.restore(*snapshot);
+  state_.restore_snapshot(*snapshot);
   lifecycle_.emplace(state_, counters_);
   base_version_ = snapshot->version;
   is_serving_ = false;

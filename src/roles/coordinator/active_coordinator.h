@@ -38,8 +38,8 @@ class ActiveCoordinator {
  private:
   /// Returns false if the node has seen a directory that this coordinator's store does not hold.
   bool check_version(Link& link, const RegisterNode& registration);
-  void reject(Link& link, std::string rejection);
-  void disconnect(LinkId link);
+  void reject_link(Link& link, std::string rejection);
+  void disconnect_link(LinkId link);
   void disconnect_all();
   void handle_message(LinkId link, NodeId node, const OpenChannel& message);
   void handle_message(LinkId link, NodeId node, const ReportChannel& message);

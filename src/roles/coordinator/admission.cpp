@@ -100,7 +100,7 @@ const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& 
   if (exceeds(disk_size, merger.max_disk_bytes) ||
       std::cmp_greater(disk_size, status.load.disk.capacity.value_or(UINT64_MAX)))
     return "merger disk";
-  return state.is_overloaded(merger.id) ? overloaded_merger_resource : status.unfit_reason;
+  return state.is_overloaded(merger.id) ? overloaded_merger_resource : status.ineligibility_reason;
 }
 
 Error make_capacity_refusal(std::string_view resource, std::string_view detail) {

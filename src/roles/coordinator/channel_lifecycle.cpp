@@ -100,7 +100,7 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
     if (channel.is_stopped) stop_channel(channel.id, stopped_channel_message);
     finish_start(name, report.channel);
   } else if (report.exhausted_pool) {
-    withdraw(report.channel, "no processor accepts one of its tracks");
+    withdraw_start(report.channel, "no processor accepts one of its tracks");
     finish_start(
         name, make_capacity_refusal(fmt::format("{} processor pool", get_pool_name(*report.exhausted_pool)),
                                     "no processor accepts a track of the channel"));
@@ -122,7 +122,7 @@ void ChannelLifecycle::cancel_successor(const ChannelEntry& channel) {
   if (start == starts_.end() || start->second.lost_incarnation != channel.id) return;
   constexpr const char* reason = "the previous incarnation has a quorum again";
   const ChannelEntry& latest = *state_.get_view().find_channel_by_name(channel.name);
-  if (latest.state == ChannelState::starting) withdraw(latest.id, reason);
+  if (latest.state == ChannelState::starting) withdraw_start(latest.id, reason);
   std::erase(queued_names_, channel.name);
   finish_start(channel.name, make_unavailable_error(reason));
 }
@@ -163,7 +163,7 @@ void ChannelLifecycle::shed_channel(ChannelId id, const std::string& reason) {
   stop_channel(id, reason);
 }
 
-void ChannelLifecycle::check_timeouts(bool may_judge_links) {
+void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
   const auto is_lost = [&](NodeId merger) { return state_.get_node_state(merger) == NodeState::lost; };
   const auto is_disconnected = [&](NodeId merger) {
     return is_lost(merger) || !state_.get_status(merger).is_connected;
@@ -173,7 +173,7 @@ void ChannelLifecycle::check_timeouts(bool may_judge_links) {
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
     const Duration age = state_.now() - state_.get_status(id).state_time;
     if (channel.state == ChannelState::starting) {
-      if (may_judge_links && std::ranges::any_of(channel.replicas, is_disconnected)) {
+      if (is_link_state_known && std::ranges::any_of(channel.replicas, is_disconnected)) {
         failed_starts.emplace_back(id, "one of its mergers is unreachable");
       } else if (age >= start_timeout) {
         failed_starts.emplace_back(id, "its leader reported no start in time");
@@ -210,7 +210,7 @@ void ChannelLifecycle::admit_queued_starts() {
       ++index;
       continue;
     }
-    const auto refusal = admit(start);
+    const auto refusal = admit_start(start);
     // The capacity may only be on its way to this coordinator.
     if (refusal && state_.is_awaiting_nodes) return;
     queued_names_.erase(queued_names_.begin() + static_cast<ptrdiff_t>(index));
@@ -218,7 +218,7 @@ void ChannelLifecycle::admit_queued_starts() {
   }
 }
 
-std::optional<Error> ChannelLifecycle::admit(Start& start) {
+std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
   if (state_.get_view().get_channels().size() >= max_channel_count) {
     return make_capacity_refusal("directory", fmt::format("max_channel_count={}", max_channel_count));
   }
@@ -263,7 +263,7 @@ const ChannelEntry* ChannelLifecycle::find_predecessor(const Start& start) const
   return is_named || latest->state == ChannelState::live || latest->is_interrupted ? latest : nullptr;
 }
 
-void ChannelLifecycle::withdraw(ChannelId id, std::string_view reason) {
+void ChannelLifecycle::withdraw_start(ChannelId id, std::string_view reason) {
   spdlog::warn("withdrew the start of channel {:?} incarnation={}: {}",
                state_.get_view().find_channel(id)->name, to_integer(id), reason);
   ++counters_.withdrawn_start_count;
@@ -272,7 +272,7 @@ void ChannelLifecycle::withdraw(ChannelId id, std::string_view reason) {
 
 void ChannelLifecycle::retry_start(ChannelId id, std::string_view reason) {
   const std::string name = state_.get_view().find_channel(id)->name;
-  withdraw(id, reason);
+  withdraw_start(id, reason);
   const auto start = starts_.find(name);
   if (start == starts_.end()) return;
   if (start->second.handlers.empty() || start->second.attempt_count >= max_attempt_count) {

@@ -29,9 +29,9 @@ class ChannelLifecycle {
   void stop_channel(ChannelId id, std::string_view reason);
   /// Like stop_channel, but the publisher gets `reason` with capacity_exhausted.
   void shed_channel(ChannelId id, const std::string& reason);
-  /// Withdraws overdue starts and removes expired channels. `may_judge_links` is false while nodes are still
-  /// reconnecting to this coordinator.
-  void check_timeouts(bool may_judge_links);
+  /// Withdraws overdue starts and removes expired channels. `is_link_state_known` is false while nodes are
+  /// still reconnecting to this coordinator.
+  void check_timeouts(bool is_link_state_known);
 
  private:
   struct Start {
@@ -45,7 +45,7 @@ class ChannelLifecycle {
   };
 
   void admit_queued_starts();
-  std::optional<Error> admit(Start& start);
+  std::optional<Error> admit_start(Start& start);
   /// Returns the latest incarnation of the name, if `start` continues its timeline.
   const ChannelEntry* find_predecessor(const Start& start) const;
   void interrupt_predecessors(const ChannelEntry& successor);
@@ -54,7 +54,7 @@ class ChannelLifecycle {
   void end_broadcast(const ChannelEntry& channel);
   void extend_timeline(ChannelEntry channel, const ChannelReport& report);
   /// Removes a starting channel. Nothing has been published to it, because no ingest has received its id.
-  void withdraw(ChannelId id, std::string_view reason);
+  void withdraw_start(ChannelId id, std::string_view reason);
   void retry_start(ChannelId id, std::string_view reason);
   void finish_start(const std::string& name, OpenResult result);
 

@@ -145,7 +145,7 @@ void ClusterState::set_blocked(const AccessBlock& block, bool is_blocked) {
   if (view_.set_blocked(block, is_blocked)) changed_blocks_.insert(block);
 }
 
-void ClusterState::restore(const DirectoryUpdate& snapshot) {
+void ClusterState::restore_snapshot(const DirectoryUpdate& snapshot) {
   for (const AccessBlock& block : std::set(view_.get_blocks())) set_blocked(block, false);
   for (const AccessBlock& block : snapshot.blocks) set_blocked(block, true);
   while (!view_.get_channels().empty()) remove_channel(view_.get_channels().begin()->first);
@@ -217,8 +217,8 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
       usage.leader_count += sign;
       usage.leader_weight += sign * demand.weight;
     }
-    for (const NodeId partner : channel.replicas) {
-      if (partner != merger) add_count(usage.partners, partner, sign);
+    for (const NodeId peer : channel.replicas) {
+      if (peer != merger) add_count(usage.replica_peers, peer, sign);
     }
   }
   if (!is_running || !channel.config) return;

@@ -27,7 +27,7 @@ struct MergerUsage {
   int64_t leader_count = 0;
   int64_t leader_weight = 0;
   /// The number of channels that it shares with each other merger.
-  std::map<NodeId, int64_t> partners;
+  std::map<NodeId, int64_t> replica_peers;
 };
 
 /// What the active coordinator knows of a node beyond its entry. It is not stored.
@@ -39,7 +39,7 @@ struct NodeStatus {
   /// While it is disconnected, its replicas move from this time on.
   Instant repair_time;
   /// Mergers: why leaderships and replicas must move elsewhere although it runs, or null.
-  const char* unfit_reason = nullptr;
+  const char* ineligibility_reason = nullptr;
   /// When it last registered after it had been down.
   std::optional<Instant> return_time;
   NodeLoad load;
@@ -89,9 +89,9 @@ class ClusterState {
 
   /// The node is connected, and neither draining nor lost.
   bool is_available(NodeId node) const;
-  /// The merger is available, and has no unfit_reason.
+  /// The merger is available, and has no ineligibility_reason.
   bool is_fit(NodeId merger) const {
-    return is_available(merger) && get_status(merger).unfit_reason == nullptr;
+    return is_available(merger) && get_status(merger).ineligibility_reason == nullptr;
   }
   /// The channels that cause the load of `node`; for a processor, those of its whole pool.
   int64_t count_channels(const NodeEntry& node) const;
@@ -116,7 +116,7 @@ class ClusterState {
   void set_blocked(const AccessBlock& block, bool is_blocked);
 
   /// Replaces the whole directory by `snapshot`, as uncommitted changes.
-  void restore(const DirectoryUpdate& snapshot);
+  void restore_snapshot(const DirectoryUpdate& snapshot);
 
   bool has_changes() const {
     return !changed_nodes_.empty() || !changed_channels_.empty() || !changed_blocks_.empty();

@@ -23,16 +23,17 @@ class Coordinator::Impl {
                     [this](const StatusRequest& request) { return format_status(get_status(request)); }},
                control_link_options),
         address_(options_.node.get_advertised_address(links_.listen(options_.node.listen_address))),
-        election_(runtime, store, address_,
-                  {.on_elected = [this](const std::vector<StoreWrite>& entries) { activate(entries); },
-                   .take_writes = [this] { return active_->take_writes(); },
-                   .on_committed = [this] { handle_commit(); },
-                   .on_deposed = [this] { active_.reset(); },
-                   .on_observed = [this] { answer_registrations(); }}) {
+        election_(
+            runtime, store, address_,
+            {.on_elected = [this](const std::vector<StoreWrite>& entries) { activate_coordinator(entries); },
+             .take_writes = [this] { return active_->take_writes(); },
+             .on_committed = [this] { handle_commit(); },
+             .on_leadership_lost = [this] { active_.reset(); },
+             .on_observed = [this] { answer_registrations(); }}) {
     for (const PipelineConfig& pipeline : options_.policy.pipelines) validate_pipeline(pipeline);
   }
 
-  void drain(std::function<void()> on_drained) { election_.resign(std::move(on_drained)); }
+  void start_drain(std::function<void()> on_drained) { election_.resign_leadership(std::move(on_drained)); }
   const std::string& get_address() const { return address_; }
   bool is_leader() const { return active_ && active_->is_serving(); }
 
@@ -70,7 +71,7 @@ class Coordinator::Impl {
   }
 
  private:
-  void activate(const std::vector<StoreWrite>& entries) {
+  void activate_coordinator(const std::vector<StoreWrite>& entries) {
     ++counters_.election_count;
     active_.emplace(runtime_, links_, options_.policy, counters_, decode_store_entries(entries));
     answer_registrations();
@@ -102,7 +103,7 @@ class Coordinator::Impl {
   void handle_link_down(LinkId link, LinkLoss loss) {
     registrations_.erase(link);
     if (active_) active_->handle_link_down(link, loss);
-    links_.hang_up(link);
+    links_.close_link(link);
   }
 
   /// While an election is under way, registrations wait here, so that nodes find the winner without polling.
@@ -117,7 +118,7 @@ class Coordinator::Impl {
         active_->handle_registration(*link, registration.mapped());
       } else {
         link->send(RedirectNode{.leader_address = leader_address});
-        links_.hang_up(link->get_id());
+        links_.close_link(link->get_id());
       }
     }
   }
@@ -137,7 +138,7 @@ Coordinator::Coordinator(Runtime& runtime, MetadataStore& store, CoordinatorOpti
 
 Coordinator::~Coordinator() = default;
 
-void Coordinator::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+void Coordinator::start_drain(std::function<void()> on_drained) { impl_->start_drain(std::move(on_drained)); }
 
 StatusDocument Coordinator::get_status() const { return impl_->get_status({}); }
 

@@ -27,7 +27,7 @@ class Coordinator final : public Service {
   ~Coordinator() override;
 
   /// Gives up the leader record, so that another coordinator takes over at once.
-  void drain(std::function<void()> on_drained) override;
+  void start_drain(std::function<void()> on_drained) override;
   StatusDocument get_status() const override;
 
   /// The advertised "host:port" of the peer port.

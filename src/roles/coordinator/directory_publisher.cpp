@@ -30,7 +30,7 @@ DirectoryPublisher::DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot
   view_.apply_update(std::move(snapshot));
 }
 
-void DirectoryPublisher::subscribe(Link& link, const RegisterNode& registration) {
+void DirectoryPublisher::add_subscriber(Link& link, const RegisterNode& registration) {
   const Subscriber subscriber{registration.node.id, registration.node.role};
   subscribers_[link.get_id()] = subscriber;
   if (is_processor(subscriber.role)) {

@@ -19,8 +19,8 @@ class DirectoryPublisher {
   const std::map<LinkId, Subscriber>& get_subscribers() const { return subscribers_; }
 
   /// Sends the current view, and every later update.
-  void subscribe(Link& link, const RegisterNode& registration);
-  void unsubscribe(LinkId link) { subscribers_.erase(link); }
+  void add_subscriber(Link& link, const RegisterNode& registration);
+  void remove_subscriber(LinkId link) { subscribers_.erase(link); }
   /// Applies a committed delta and sends it to the subscribers.
   void publish(const DirectoryUpdate& update);
 

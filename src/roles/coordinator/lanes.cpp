@@ -56,9 +56,9 @@ std::vector<LaneCounts> list_lane_counts(const ChannelConfig& config) {
   if (analysers.empty()) {
     const TrackConfig& video = config.tracks[video_track];
     if (video.stage.min_lane_count == 1) splits.emplace_back();
-    const bool is_worthwhile = video.stage.kind == synthetic_stage_kind &&
-                               video.stage.cpu_per_unit > video.stage.decode_cpu_per_unit;
-    if (!splits.empty() && !is_worthwhile) return splits;
+    const bool should_split = video.stage.kind == synthetic_stage_kind &&
+                              video.stage.cpu_per_unit > video.stage.decode_cpu_per_unit;
+    if (!splits.empty() && !should_split) return splits;
     analysers.push_back(&video);
     count = 2;
   }

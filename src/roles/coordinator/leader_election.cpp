@@ -50,7 +50,7 @@ void LeaderElection::request_commit() {
   if (!is_request_in_flight_) timer_->start_at(runtime_.now());
 }
 
-void LeaderElection::resign(std::function<void()> on_resigned) {
+void LeaderElection::resign_leadership(std::function<void()> on_resigned) {
   is_resigning_ = true;
   on_resigned_ = std::move(on_resigned);
   if (!is_request_in_flight_) timer_->start_at(runtime_.now());
@@ -92,13 +92,13 @@ void LeaderElection::handle_observation(const std::optional<LeaderRecord>& recor
   }
   handlers_.on_observed();
   if (!record || is_resigning_) return finish_request(poll_interval);
-  const bool is_vacant = record_.value.empty() || get_holder_address(record_) == address_;
+  const bool is_unowned = record_.value.empty() || get_holder_address(record_) == address_;
   const bool is_expired =
       now - record_change_time_ >= takeover_timeout && now - *reachable_since_ >= min_reachable_time;
-  is_vacant || is_expired ? acquire() : finish_request(poll_interval);
+  is_unowned || is_expired ? acquire_leadership() : finish_request(poll_interval);
 }
 
-void LeaderElection::acquire() {
+void LeaderElection::acquire_leadership() {
   transaction_ = {record_.revision, make_leader_value(), {}};
   store_.commit(transaction_, guard_handler([this](const std::optional<LeaderRecord>& record) {
                   if (!record || record->value != transaction_.leader_value) return finish_request(0us);
@@ -139,7 +139,7 @@ void LeaderElection::handle_commit(const std::optional<LeaderRecord>& record) {
 void LeaderElection::step_down(std::string_view reason) {
   spdlog::warn("no longer the active coordinator: {}", reason);
   is_leader_ = is_commit_requested_ = false;
-  handlers_.on_deposed();
+  handlers_.on_leadership_lost();
 }
 
 void LeaderElection::complete_resignation() {

@@ -18,7 +18,7 @@ class LeaderElection {
     /// The writes that take_writes returned last are committed.
     std::function<void()> on_committed;
     /// This coordinator no longer leads. The outcome of its last transaction is unknown.
-    std::function<void()> on_deposed;
+    std::function<void()> on_leadership_lost;
     /// A standby has read the leader record, or failed to.
     std::function<void()> on_observed;
   };
@@ -29,7 +29,7 @@ class LeaderElection {
   /// Starts a transaction in this loop iteration, or after the one in flight.
   void request_commit();
   /// Stops competing and clears the record if this coordinator holds it; then calls `on_resigned`.
-  void resign(std::function<void()> on_resigned);
+  void resign_leadership(std::function<void()> on_resigned);
 
   /// The address of another coordinator that has renewed the record recently, or empty.
   std::string get_live_leader_address() const;
@@ -42,7 +42,7 @@ class LeaderElection {
   void start_request();
   void finish_request(Duration next_delay);
   void handle_observation(const std::optional<LeaderRecord>& record);
-  void acquire();
+  void acquire_leadership();
   void load_contents();
   void send_transaction();
   void handle_commit(const std::optional<LeaderRecord>& record);

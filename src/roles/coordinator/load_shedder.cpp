@@ -67,7 +67,7 @@ LoadShedder::Actions LoadShedder::plan_actions() {
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
     const bool carries_channels = node.role == Role::merger || node.role == Role::ingest;
     if (carries_channels && is_saturated(id, speed_window) && !next_action_times_.contains(id))
-      relieve_node(node, actions);
+      reduce_node_load(node, actions);
   }
   return actions;
 }
@@ -151,7 +151,7 @@ std::optional<double> LoadShedder::confirm_shortage(NodeId node, double speed) {
   return shortage.progress / duration;
 }
 
-void LoadShedder::relieve_node(const NodeEntry& node, Actions& actions) {
+void LoadShedder::reduce_node_load(const NodeEntry& node, Actions& actions) {
   std::vector<const ChannelEntry*> channels = list_limited_channels(node);
   if (channels.empty()) return;
   const Progress progress = measure_progress(channels);
@@ -179,9 +179,9 @@ void LoadShedder::relieve_node(const NodeEntry& node, Actions& actions) {
   const auto can_move = [&](const ChannelEntry* channel) { return can_move_replica(*channel, node.id); };
   if (node.role == Role::merger && std::ranges::any_of(channels, can_move)) return;
   // Mergers that lack CPU time can be too slow for any commit. An ingest cannot.
-  const bool may_stand_still = node.role == Role::merger &&
-                               state_.get_status(node.id).history.get_saturation().has_lasted(speed_window);
-  if (std::ranges::min(progress.half_speeds) < min_speed && !may_stand_still) return;
+  const bool may_stall = node.role == Role::merger &&
+                         state_.get_status(node.id).history.get_saturation().has_lasted(speed_window);
+  if (std::ranges::min(progress.half_speeds) < min_speed && !may_stall) return;
   const std::optional<double> speed = confirm_shortage(node.id, progress.speed);
   if (!speed || progress.max_lag < max_channel_lag) return;
   next_action_times_[node.id] = state_.now() + 2 * speed_window;

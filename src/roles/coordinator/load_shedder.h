@@ -61,7 +61,7 @@ class LoadShedder {
   bool can_move_replica(const ChannelEntry& channel, NodeId source) const;
   /// Records that `node` is too slow now. Returns its mean speed once that has lasted long enough.
   std::optional<double> confirm_shortage(NodeId node, double speed);
-  void relieve_node(const NodeEntry& node, Actions& actions);
+  void reduce_node_load(const NodeEntry& node, Actions& actions);
 
   ClusterState& state_;
   std::map<ChannelId, DelayedChannel> delayed_channels_;

@@ -18,15 +18,15 @@ void MergerFitness::update_mergers() {
   });
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
     if (node.role != Role::merger) continue;
-    const char* reason = find_unfit_reason(id);
-    if (std::exchange(state_.get_status(id).unfit_reason, reason) == nullptr && reason != nullptr) {
+    const char* reason = find_ineligibility_reason(id);
+    if (std::exchange(state_.get_status(id).ineligibility_reason, reason) == nullptr && reason != nullptr) {
       state_.record_event(
           fmt::format("channels leave merger {:?} if others have room: {} exhausted", node.name, reason));
     }
   }
 }
 
-const char* MergerFitness::find_unfit_reason(NodeId merger) {
+const char* MergerFitness::find_ineligibility_reason(NodeId merger) {
   const NodeStatus& status = state_.get_status(merger);
   // A small loss of space shortens nothing, because reservations include a margin.
   const int64_t needed_size = status.usage.demand.disk_bytes - status.usage.demand.disk_bytes / 8;
@@ -39,13 +39,13 @@ const char* MergerFitness::find_unfit_reason(NodeId merger) {
 
 // If all work left, the merger would look idle and get it back.
 bool MergerFitness::exceeds_load_limit(NodeId merger) {
-  const auto has_spare_time = [this](const auto& item) {
+  const auto has_idle_time = [this](const auto& item) {
     const auto& [id, node] = item;
     return node.role == Role::merger && state_.is_available(id) && !state_.is_overloaded(id) &&
            state_.get_status(id).load.queueing_delay < max_queueing_delay / 3;
   };
   // A move costs both mergers time, so none starts among busy ones.
-  if (!state_.is_overloaded(merger) || std::ranges::none_of(state_.get_view().get_nodes(), has_spare_time))
+  if (!state_.is_overloaded(merger) || std::ranges::none_of(state_.get_view().get_nodes(), has_idle_time))
     return false;
   const NodeStatus& status = state_.get_status(merger);
   // Leading a channel costs about three times as much as following it.

@@ -9,7 +9,7 @@ class MergerFitness {
  public:
   explicit MergerFitness(ClusterState& state) : state_(state) {}
 
-  /// Sets NodeStatus::unfit_reason of every merger. Call it before each pass of the mover.
+  /// Sets NodeStatus::ineligibility_reason of every merger. Call it before each pass of the mover.
   void update_mergers();
 
  private:
@@ -19,7 +19,7 @@ class MergerFitness {
     Instant next_decrease_time;
   };
 
-  const char* find_unfit_reason(NodeId merger);
+  const char* find_ineligibility_reason(NodeId merger);
   bool exceeds_load_limit(NodeId merger);
 
   ClusterState& state_;

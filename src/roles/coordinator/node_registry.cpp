@@ -54,13 +54,14 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node) {
     return fmt::format("merger {:?} was declared lost; restart it with an empty data directory", node.name);
   }
 
-  const NodeEntry* namesake = find_node_by_name(node.name);
-  if (namesake != nullptr && namesake->id != node.id) {
-    const NodeEntry& other = *namesake;
+  const NodeEntry* same_name_node = find_node_by_name(node.name);
+  if (same_name_node != nullptr && same_name_node->id != node.id) {
+    const NodeEntry& other = *same_name_node;
     // Only a node that is known to be gone is replaced; a duplicate name must not evict a running one.
-    const bool is_gone = !state_.get_status(other.id).is_connected &&
-                         (other.state == NodeState::down || other.peer_address == node.peer_address);
-    if (!is_gone) return fmt::format("name {:?} is in use by the node at {}", node.name, other.peer_address);
+    const bool is_disconnected = !state_.get_status(other.id).is_connected &&
+                                 (other.state == NodeState::down || other.peer_address == node.peer_address);
+    if (!is_disconnected)
+      return fmt::format("name {:?} is in use by the node at {}", node.name, other.peer_address);
     retire_node(other.id, "a node with its name and a new data directory has registered");
   }
 

@@ -24,51 +24,53 @@ constexpr Duration max_playout_delay = 30s;
 constexpr Duration max_stage_latency = 60s;
 
 template <class... Arguments>
-void require(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+void require_condition(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   if (!condition) throw std::invalid_argument(fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
 /// Names become parts of URLs, file names and metric labels, so they are limited to a portable character set.
 void validate_name(std::string_view field, std::string_view name, size_t max_size, std::string_view symbols) {
-  require(!name.empty() && name.size() <= max_size, "{} has {} bytes; expected 1 to {}", field, name.size(),
-          max_size);
+  require_condition(!name.empty() && name.size() <= max_size, "{} has {} bytes; expected 1 to {}", field,
+                    name.size(), max_size);
   for (size_t index = 0; index < name.size(); ++index) {
     const char character = name[index];
     const bool is_alphanumeric = (character >= '0' && character <= '9') ||
                                  (character >= 'a' && character <= 'z') ||
                                  (character >= 'A' && character <= 'Z');
-    require(is_alphanumeric || (index > 0 && symbols.find(character) != std::string_view::npos),
-            "{} has byte {:#04x} at index {}; expected an ASCII letter or digit, or after the first one of "
-            "\"{}\"",
-            field, static_cast<uint8_t>(character), index, symbols);
+    require_condition(
+        is_alphanumeric || (index > 0 && symbols.find(character) != std::string_view::npos),
+        "{} has byte {:#04x} at index {}; expected an ASCII letter or digit, or after the first one of "
+        "\"{}\"",
+        field, static_cast<uint8_t>(character), index, symbols);
   }
 }
 
 void validate_languages(const std::vector<std::string>& languages) {
-  require(!languages.empty() && languages.size() <= max_language_count,
-          "language_count={} is not within 1 to {}", languages.size(), max_language_count);
+  require_condition(!languages.empty() && languages.size() <= max_language_count,
+                    "language_count={} is not within 1 to {}", languages.size(), max_language_count);
   std::set<std::string_view> seen;
   for (const std::string& language : languages) {
     validate_name("language", language, max_identifier_size, "-_");
-    require(seen.insert(language).second, "language \"{}\" is listed twice", language);
+    require_condition(seen.insert(language).second, "language \"{}\" is listed twice", language);
   }
 }
 
 void validate_rates(const ChannelRequest& request) {
-  require(request.rates.video.is_present() || request.rates.audio.is_present(),
-          "the channel declares neither a video nor an audio rate");
+  require_condition(request.rates.video.is_present() || request.rates.audio.is_present(),
+                    "the channel declares neither a video nor an audio rate");
   for (const Source source : all_sources) {
     const SourceRate& rate = request.rates[source];
     const std::string_view name = source == Source::video ? "video" : "audio";
-    require(rate.unit_interval == 0us ||
-                (rate.unit_interval >= min_unit_interval && rate.unit_interval <= max_unit_duration),
-            "{} unit_interval_us={} is neither 0 nor within {} to {}", name, rate.unit_interval.count(),
-            min_unit_interval.count(), max_unit_duration.count());
-    require(rate.kbps <= max_source_kbps[source], "{} kbps={} exceeds max_kbps={}", name, rate.kbps,
-            max_source_kbps[source]);
+    require_condition(rate.unit_interval == 0us || (rate.unit_interval >= min_unit_interval &&
+                                                    rate.unit_interval <= max_unit_duration),
+                      "{} unit_interval_us={} is neither 0 nor within {} to {}", name,
+                      rate.unit_interval.count(), min_unit_interval.count(), max_unit_duration.count());
+    require_condition(rate.kbps <= max_source_kbps[source], "{} kbps={} exceeds max_kbps={}", name, rate.kbps,
+                      max_source_kbps[source]);
   }
-  require(request.playout_delay >= 0us && request.playout_delay <= max_playout_delay,
-          "playout_delay_ms={} is not within 0 to {}", request.playout_delay / 1ms, max_playout_delay / 1ms);
+  require_condition(request.playout_delay >= 0us && request.playout_delay <= max_playout_delay,
+                    "playout_delay_ms={} is not within 0 to {}", request.playout_delay / 1ms,
+                    max_playout_delay / 1ms);
 }
 
 const PipelineStage* find_stage(const PipelineConfig& pipeline, const std::string& name) {
@@ -104,77 +106,81 @@ size_t count_tracks(const PipelineConfig& pipeline, size_t language_count) {
 
 void validate_track_count(const PipelineConfig& pipeline, size_t language_count) {
   const size_t track_count = count_tracks(pipeline, language_count);
-  require(track_count <= max_track_count, "language_count={} gives track_count={}, above max_track_count={}",
-          language_count, track_count, max_track_count);
+  require_condition(track_count <= max_track_count,
+                    "language_count={} gives track_count={}, above max_track_count={}", language_count,
+                    track_count, max_track_count);
 }
 
 void validate_stages(const PipelineConfig& pipeline) {
   std::map<std::string, size_t> depths;
   for (const PipelineStage& stage : pipeline.stages) {
     validate_name("stage name", stage.name, max_identifier_size, "-_");
-    require(!stage.config.kind.empty(), "stage \"{}\" has no kind", stage.name);
-    require(stage.config.cpu_per_unit >= 0us && stage.config.cpu_per_unit <= max_stage_latency &&
-                stage.config.max_latency >= 0us && stage.config.max_latency <= max_stage_latency,
-            "stage \"{}\": cpu_us={} and max_latency_us={} must be within 0 to {}", stage.name,
-            stage.config.cpu_per_unit.count(), stage.config.max_latency.count(), max_stage_latency.count());
-    require(stage.source == Source::audio || !stage.is_per_language,
-            "video stage \"{}\" cannot run per language", stage.name);
-    require(stage.is_per_language || stage.supported_languages.empty(),
-            "stage \"{}\" has supported_languages but does not run per language", stage.name);
-    require(stage.source == Source::video ||
-                (stage.cpu_per_megapixel == 0us && stage.max_megapixels_per_second == 0),
-            "audio stage \"{}\" can have neither cpu_per_megapixel_us nor max_megapixels_per_second",
-            stage.name);
-    require(!reads_transcripts(stage.config) || reads_transcribe_stage(pipeline, stage),
-            "stage \"{}\" of kind \"{}\" needs an input of kind \"{}\"", stage.name, stage.config.kind,
-            transcribe_stage_kind);
-    require(stage.config.min_lane_count == 1 || is_analyser(pipeline, stage) ||
-                (stage.source == Source::video && stage.input.empty() &&
-                 stage.config.kind == synthetic_stage_kind),
-            "stage \"{}\" has min_lanes={}, but no video stage has it as its input", stage.name,
-            stage.config.min_lane_count);
+    require_condition(!stage.config.kind.empty(), "stage \"{}\" has no kind", stage.name);
+    require_condition(stage.config.cpu_per_unit >= 0us && stage.config.cpu_per_unit <= max_stage_latency &&
+                          stage.config.max_latency >= 0us && stage.config.max_latency <= max_stage_latency,
+                      "stage \"{}\": cpu_us={} and max_latency_us={} must be within 0 to {}", stage.name,
+                      stage.config.cpu_per_unit.count(), stage.config.max_latency.count(),
+                      max_stage_latency.count());
+    require_condition(stage.source == Source::audio || !stage.is_per_language,
+                      "video stage \"{}\" cannot run per language", stage.name);
+    require_condition(stage.is_per_language || stage.supported_languages.empty(),
+                      "stage \"{}\" has supported_languages but does not run per language", stage.name);
+    require_condition(
+        stage.source == Source::video ||
+            (stage.cpu_per_megapixel == 0us && stage.max_megapixels_per_second == 0),
+        "audio stage \"{}\" can have neither cpu_per_megapixel_us nor max_megapixels_per_second", stage.name);
+    require_condition(!reads_transcripts(stage.config) || reads_transcribe_stage(pipeline, stage),
+                      "stage \"{}\" of kind \"{}\" needs an input of kind \"{}\"", stage.name,
+                      stage.config.kind, transcribe_stage_kind);
+    require_condition(stage.config.min_lane_count == 1 || is_analyser(pipeline, stage) ||
+                          (stage.source == Source::video && stage.input.empty() &&
+                           stage.config.kind == synthetic_stage_kind),
+                      "stage \"{}\" has min_lanes={}, but no video stage has it as its input", stage.name,
+                      stage.config.min_lane_count);
     size_t depth = 1;
     if (!stage.input.empty()) {
       const PipelineStage* input = find_stage(pipeline, stage.input);
-      require(depths.contains(stage.input) && input->source == stage.source,
-              "stage \"{}\": input \"{}\" is not an earlier {} stage", stage.name, stage.input,
-              stage.source == Source::video ? "video" : "audio");
-      require(stage.is_per_language || !input->is_per_language,
-              "stage \"{}\" must run per language, because its input \"{}\" does", stage.name, stage.input);
-      require(stage.input != pipeline.caption_output,
-              "stage \"{}\" reads the captions of stage \"{}\" as audio", stage.name, stage.input);
+      require_condition(depths.contains(stage.input) && input->source == stage.source,
+                        "stage \"{}\": input \"{}\" is not an earlier {} stage", stage.name, stage.input,
+                        stage.source == Source::video ? "video" : "audio");
+      require_condition(stage.is_per_language || !input->is_per_language,
+                        "stage \"{}\" must run per language, because its input \"{}\" does", stage.name,
+                        stage.input);
+      require_condition(stage.input != pipeline.caption_output,
+                        "stage \"{}\" reads the captions of stage \"{}\" as audio", stage.name, stage.input);
       depth += depths[stage.input];
     }
-    require(depth <= max_stage_depth, "stage \"{}\" has depth={}, above max_stage_depth={}", stage.name,
-            depth, max_stage_depth);
-    require(depths.emplace(stage.name, depth).second, "stage \"{}\" is defined twice", stage.name);
+    require_condition(depth <= max_stage_depth, "stage \"{}\" has depth={}, above max_stage_depth={}",
+                      stage.name, depth, max_stage_depth);
+    require_condition(depths.emplace(stage.name, depth).second, "stage \"{}\" is defined twice", stage.name);
   }
   const auto video_stage_count = std::ranges::count(pipeline.stages, Source::video, &PipelineStage::source);
   const auto analyser_count = std::ranges::count_if(
       pipeline.stages, [&](const PipelineStage& stage) { return is_analyser(pipeline, stage); });
-  require(video_stage_count == analyser_count + 1,
-          "video_stage_count={}; expected 1, or a chain in which each is the input of the next",
-          video_stage_count);
+  require_condition(video_stage_count == analyser_count + 1,
+                    "video_stage_count={}; expected 1, or a chain in which each is the input of the next",
+                    video_stage_count);
 }
 
 void validate_output(const PipelineConfig& pipeline, std::string_view field, const std::string& stage_name) {
   const PipelineStage* stage = find_stage(pipeline, stage_name);
-  require(stage != nullptr && stage->source == Source::audio, "{} \"{}\" is not an audio stage", field,
-          stage_name);
+  require_condition(stage != nullptr && stage->source == Source::audio, "{} \"{}\" is not an audio stage",
+                    field, stage_name);
 }
 
 const PipelineConfig& select_pipeline(const std::string& name, MediaFormat format,
                                       const std::vector<PipelineConfig>& pipelines) {
   if (name.empty()) {
     const auto found = std::ranges::find(pipelines, format, &PipelineConfig::format);
-    require(found != pipelines.end(), "no pipeline is configured for format={}", to_integer(format));
+    require_condition(found != pipelines.end(), "no pipeline is configured for format={}",
+                      to_integer(format));
     return *found;
   }
   validate_name("pipeline name", name, max_identifier_size, "-_");
   const auto found = std::ranges::find(pipelines, name, &PipelineConfig::name);
-  require(found != pipelines.end(), "pipeline \"{}\" is not configured", name);
-  require(found->format == format, "pipeline \"{}\" takes format={}, not format={}", name,
-          to_integer(found->format), to_integer(format));
+  require_condition(found != pipelines.end(), "pipeline \"{}\" is not configured", name);
+  require_condition(found->format == format, "pipeline \"{}\" takes format={}, not format={}", name,
+                    to_integer(found->format), to_integer(format));
   return *found;
 }
 
@@ -183,10 +189,11 @@ const PipelineConfig& select_pipeline(const std::string& name, MediaFormat forma
 StageConfig scale_to_picture(const PipelineStage& stage, PictureSize size, const SourceRate& rate) {
   const double megapixels = static_cast<double>(size.get_pixel_count()) / 1e6;
   const double frame_rate = rate.is_present() ? 1.0s / rate.unit_interval : 0;
-  require(stage.max_megapixels_per_second == 0 || megapixels * frame_rate <= stage.max_megapixels_per_second,
-          "picture_size={} at frame_rate={:.0f} is {:.0f} megapixels per second, above "
-          "max_megapixels_per_second={} of stage \"{}\": lower the resolution or the frame rate",
-          size.format(), frame_rate, megapixels * frame_rate, stage.max_megapixels_per_second, stage.name);
+  require_condition(
+      stage.max_megapixels_per_second == 0 || megapixels * frame_rate <= stage.max_megapixels_per_second,
+      "picture_size={} at frame_rate={:.0f} is {:.0f} megapixels per second, above "
+      "max_megapixels_per_second={} of stage \"{}\": lower the resolution or the frame rate",
+      size.format(), frame_rate, megapixels * frame_rate, stage.max_megapixels_per_second, stage.name);
   StageConfig config = stage.config;
   config.cpu_per_unit += duration_cast<Duration>(stage.cpu_per_megapixel * megapixels);
   config.decode_cpu_per_unit += duration_cast<Duration>(stage.decode_cpu_per_megapixel * megapixels);
@@ -214,11 +221,12 @@ void add_video_tracks(ChannelConfig& config, const PipelineConfig& pipeline, Pic
            compute_cost_microcores(track.stage, rate, min_count) > max_cost)
       ++min_count;
     lane_count += min_count;
-    require(lane_count <= max_lane_count,
-            "stage \"{}\" with cpu_us={} thread_count={} at frame_interval_us={} exceeds the channel's "
-            "max_lane_count={}: lower the resolution or the frame rate",
-            stage.name, track.stage.cpu_per_unit.count(), stage.thread_count, rate.unit_interval.count(),
-            max_lane_count);
+    require_condition(
+        lane_count <= max_lane_count,
+        "stage \"{}\" with cpu_us={} thread_count={} at frame_interval_us={} exceeds the channel's "
+        "max_lane_count={}: lower the resolution or the frame rate",
+        stage.name, track.stage.cpu_per_unit.count(), stage.thread_count, rate.unit_interval.count(),
+        max_lane_count);
     track.lane = Lane{};
     analyser = config.tracks.size();
     config.tracks.push_back(std::move(track));
@@ -296,11 +304,12 @@ void validate_pipeline(const PipelineConfig& pipeline) {
       validate_name("source_language", pipeline.source_language, max_identifier_size, "-_");
     if (const std::string& original = pipeline.original_output; !original.empty()) {
       validate_output(pipeline, "original_output", original);
-      require(!find_stage(pipeline, original)->is_per_language && original != pipeline.caption_output,
-              "original_output \"{}\" can neither run per language nor be the caption_output", original);
+      require_condition(
+          !find_stage(pipeline, original)->is_per_language && original != pipeline.caption_output,
+          "original_output \"{}\" can neither run per language nor be the caption_output", original);
     }
-    require(pipeline.audio_output != pipeline.caption_output,
-            "stage \"{}\" is both audio_output and caption_output", pipeline.audio_output);
+    require_condition(pipeline.audio_output != pipeline.caption_output,
+                      "stage \"{}\" is both audio_output and caption_output", pipeline.audio_output);
   } catch (const std::invalid_argument& error) {
     throw std::invalid_argument(fmt::format("pipeline \"{}\": {}", pipeline.name, error.what()));
   }

@@ -13,7 +13,7 @@ constexpr size_t min_replica_count = replication_factor - 1;
 
 /// A merger shares its channels with about this many others: enough to spread its leaderships when it fails,
 /// and few enough for replication messages to batch.
-constexpr size_t preferred_partner_count = 6;
+constexpr size_t preferred_peer_count = 6;
 /// Locality wins over balance until a merger exceeds the lightest by this share plus this many channels.
 constexpr int64_t balance_slack_percent = 15;
 constexpr int64_t balance_slack_channel_count = 4;
@@ -40,14 +40,14 @@ void keep_minimal(std::vector<Candidate>& candidates, GetKey get_key) {
 
 /// Returns the price of the partnerships that `candidate` would form with `members`: negative while the
 /// mergers have too few partners, positive once they have enough.
-int compute_partnership_cost(const ClusterState& state, const Candidate& candidate,
-                             const std::vector<NodeId>& members) {
+int compute_peer_set_cost(const ClusterState& state, const Candidate& candidate,
+                          const std::vector<NodeId>& members) {
   int cost = 0;
   for (const NodeId member : members) {
-    if (candidate.usage->partners.contains(member)) continue;
-    const size_t partner_count =
-        std::max(candidate.usage->partners.size(), state.get_status(member).usage.partners.size());
-    cost += partner_count < preferred_partner_count ? -1 : 2;
+    if (candidate.usage->replica_peers.contains(member)) continue;
+    const size_t peer_count =
+        std::max(candidate.usage->replica_peers.size(), state.get_status(member).usage.replica_peers.size());
+    cost += peer_count < preferred_peer_count ? -1 : 2;
   }
   return cost;
 }
@@ -69,7 +69,7 @@ const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>
       min_weight + min_weight * balance_slack_percent / 100 + weight * balance_slack_channel_count;
   keep_minimal(candidates, [&](const Candidate& candidate) {
     return std::tuple(candidate.usage->demand.weight > max_weight,
-                      compute_partnership_cost(state, candidate, members), candidate.usage->demand.weight);
+                      compute_peer_set_cost(state, candidate, members), candidate.usage->demand.weight);
   });
   return candidates.front();
 }

@@ -25,7 +25,7 @@ int64_t scale_amount(int64_t amount, double factor) {
 
 double to_cores(int64_t microcores) { return static_cast<double>(microcores) / 1e6; }
 
-int64_t get_room(const PoolNode& node, double utilization) {
+int64_t get_free_microcores(const PoolNode& node, double utilization) {
   return std::max<int64_t>(scale_amount(node.capacity_microcores, utilization) - node.unreserved_microcores,
                            0);
 }
@@ -64,18 +64,19 @@ ProcessorCapacity::Sum ProcessorCapacity::sum_nodes(GetAmount get_amount) const 
 
 ProcessorCapacity::ProcessorCapacity(std::vector<PoolNode> nodes, const HeadroomPolicy& policy)
     : nodes_(std::move(nodes)), policy_(policy) {
-  const auto sum_room = [&](double utilization) {
+  const auto sum_free_microcores = [&](double utilization) {
     return sum_nodes([&](const PoolNode& node) {
-      return get_room(node, std::min(utilization, policy.max_node_utilization));
+      return get_free_microcores(node, std::min(utilization, policy.max_node_utilization));
     });
   };
   for (const PoolNode& node : nodes_) total_microcores_ += node.capacity_microcores;
-  const Sum room = sum_room(failover_utilization_limit);
-  placeable_microcores_ = std::min(sum_room(planned_utilization_limit).total, room.total - room.lost);
-  const Sum cores = sum_nodes([](const PoolNode& node) { return get_room(node, 1); });
+  const Sum free_microcores = sum_free_microcores(failover_utilization_limit);
+  placeable_microcores_ = std::min(sum_free_microcores(planned_utilization_limit).total,
+                                   free_microcores.total - free_microcores.lost);
+  const Sum cores = sum_nodes([](const PoolNode& node) { return get_free_microcores(node, 1); });
   usable_microcores_ =
       std::clamp<int64_t>(cores.total - scale_amount(cores.lost, 1 + catch_up_share), 0,
-                          std::min(placeable_microcores_, sum_room(max_pool_utilization).total));
+                          std::min(placeable_microcores_, sum_free_microcores(max_pool_utilization).total));
   if (std::ranges::count(nodes_, 0, &PoolNode::max_track_count) == 0) {
     const Sum tracks = sum_nodes([](const PoolNode& node) { return node.max_track_count; });
     usable_track_count_ = tracks.total - tracks.lost;
@@ -88,7 +89,8 @@ int64_t ProcessorCapacity::count_slots(int64_t cost, int64_t smaller_microcores)
   const auto sum_slots = [&](double utilization) {
     return sum_nodes([&](const PoolNode& node) {
       const int64_t count =
-          get_room(node, std::min(utilization, policy_.max_node_utilization) - smaller_share) / cost;
+          get_free_microcores(node, std::min(utilization, policy_.max_node_utilization) - smaller_share) /
+          cost;
       return node.max_track_count == 0 ? count : std::min(count, node.max_track_count);
     });
   };
@@ -130,7 +132,7 @@ std::optional<ProcessorCapacity::Shortage> ProcessorCapacity::find_shortage(cons
 }
 
 int64_t ProcessorCapacity::count_channels(const ChannelConfig& config, int64_t min_count) const {
-  const auto has_room = [&](int64_t channel_count) {
+  const auto has_capacity = [&](int64_t channel_count) {
     PoolUsage usage;
     for (const TrackConfig& track : config.tracks) {
       if (track.source == Source::video) usage.count_track(track, channel_count);
@@ -139,10 +141,10 @@ int64_t ProcessorCapacity::count_channels(const ChannelConfig& config, int64_t m
   };
   // Far more than any directory holds, so a channel that fits this often is not split.
   constexpr int64_t max_count = 1 << 16;
-  if (min_count > max_count || !has_room(min_count)) return 0;
+  if (min_count > max_count || !has_capacity(min_count)) return 0;
   const auto counts = std::views::iota(min_count, max_count + 1);
   return min_count - 1 +
-         static_cast<int64_t>(std::ranges::partition_point(counts, has_room) - counts.begin());
+         static_cast<int64_t>(std::ranges::partition_point(counts, has_capacity) - counts.begin());
 }
 
 ChannelConfig choose_lanes(const ChannelConfig& config, const ProcessorCapacity& video_pool) {

@@ -5,19 +5,19 @@
 namespace tracksplit {
 
 std::optional<Error> check_quorum_loss(const ClusterState& state, const LostIncarnation& lost,
-                                       bool may_judge_links) {
+                                       bool is_link_state_known) {
   const auto may_be_running = [&](NodeId merger) {
     if (state.get_node_state(merger) == NodeState::lost) return false;
     const NodeStatus& status = state.get_status(merger);
     if (status.is_connected) return !status.is_suspected;
-    return !may_judge_links && state.get_node_state(merger) != NodeState::down;
+    return !is_link_state_known && state.get_node_state(merger) != NodeState::down;
   };
   if (std::ranges::any_of(lost.unreachable_mergers, may_be_running))
     return make_unavailable_error("a merger that the ingest cannot reach may be running");
 
   if (!lost.is_only_stalled) return std::nullopt;
   const auto is_failing = [&](NodeId merger) {
-    return !may_be_running(merger) || state.get_status(merger).unfit_reason != nullptr;
+    return !may_be_running(merger) || state.get_status(merger).ineligibility_reason != nullptr;
   };
   // A retiring merger votes until the log commits its replacement.
   const ChannelEntry* channel = state.get_view().find_channel(lost.id);

@@ -4,9 +4,9 @@
 
 namespace tracksplit {
 
-/// Returns a refusal unless the coordinator's own view confirms what an ingest reports. `may_judge_links` is
-/// false while nodes are still reconnecting to this coordinator.
+/// Returns a refusal unless the coordinator's own view confirms what an ingest reports. `is_link_state_known`
+/// is false while nodes are still reconnecting to this coordinator.
 std::optional<Error> check_quorum_loss(const ClusterState& state, const LostIncarnation& lost,
-                                       bool may_judge_links);
+                                       bool is_link_state_known);
 
 }  // namespace tracksplit

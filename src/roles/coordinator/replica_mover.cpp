@@ -59,10 +59,10 @@ void ReplicaMover::handle_report(NodeId leader, const ChannelReport& report) {
   adopt_leader(channel);
 }
 
-void ReplicaMover::plan_moves(bool may_judge_links) {
+void ReplicaMover::plan_moves(bool is_link_state_known) {
   if (state_.now() < next_evacuation_time_) return;
   next_evacuation_time_ = state_.now() + evacuation_interval;
-  may_judge_links_ = may_judge_links;
+  is_link_state_known_ = is_link_state_known;
   incoming_counts_.clear();
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
     // A channel without a running leader copies nothing.
@@ -87,7 +87,7 @@ bool ReplicaMover::has_failed(NodeId merger) const {
   const NodeState node_state = state_.get_node_state(merger);
   if (node_state == NodeState::lost) return true;
   const NodeStatus& status = state_.get_status(merger);
-  if (status.is_connected || (node_state == NodeState::up && !may_judge_links_)) return false;
+  if (status.is_connected || (node_state == NodeState::up && !is_link_state_known_)) return false;
   return state_.now() >= status.repair_time;
 }
 
@@ -228,12 +228,12 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
     for (const auto& [id, channel] : state_.get_view().get_channels()) {
       if (contains_node(channel.replicas, target->id) || !is_balanceable(channel)) continue;
       for (const NodeId source : std::span(channel.replicas).subspan(1)) {
-        const int64_t partner_count = std::ranges::count_if(channel.replicas, [&](NodeId member) {
-          return member != source && target_usage.partners.contains(member);
+        const int64_t peer_count = std::ranges::count_if(channel.replicas, [&](NodeId member) {
+          return member != source && target_usage.replica_peers.contains(member);
         });
         const std::tuple rank(count_conflicts(state_, channel, source, *state_.get_view().find_node(source)),
-                              partner_count, state_.get_status(source).usage.demand.weight);
-        if ((best_channel == nullptr || rank > best_rank) && is_worth_moving(channel, source, *target)) {
+                              peer_count, state_.get_status(source).usage.demand.weight);
+        if ((best_channel == nullptr || rank > best_rank) && should_move(channel, source, *target)) {
           std::tie(best_channel, best_source, best_rank) = std::tuple(&channel, source, rank);
         }
       }
@@ -242,8 +242,7 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
   }
 }
 
-bool ReplicaMover::is_worth_moving(const ChannelEntry& channel, NodeId source,
-                                   const NodeEntry& target) const {
+bool ReplicaMover::should_move(const ChannelEntry& channel, NodeId source, const NodeEntry& target) const {
   if (shares_machine(state_, channel.replicas, source, target) &&
       target.machine != state_.get_view().find_node(source)->machine)
     return false;

@@ -13,9 +13,9 @@ class ReplicaMover {
 
   /// `report` must name a channel of the view, and come from its latest known leader.
   void handle_report(NodeId leader, const ChannelReport& report);
-  /// Starts the moves that are due. Call it a few times per second. Without `may_judge_links`, a merger that
-  /// is not connected may still be looking for this coordinator.
-  void plan_moves(bool may_judge_links);
+  /// Starts the moves that are due. Call it a few times per second. Without `is_link_state_known`, a merger
+  /// that is not connected may still be looking for this coordinator.
+  void plan_moves(bool is_link_state_known);
 
  private:
   using MoveCounts = std::map<NodeId, int>;
@@ -36,7 +36,7 @@ class ReplicaMover {
   bool is_balanceable(const ChannelEntry& channel) const;
   void rebalance_leaders(const std::vector<NodeId>& mergers);
   void rebalance_replicas(const std::vector<NodeId>& mergers);
-  bool is_worth_moving(const ChannelEntry& channel, NodeId source, const NodeEntry& target) const;
+  bool should_move(const ChannelEntry& channel, NodeId source, const NodeEntry& target) const;
   NodeId find_least_leading_follower(const ChannelEntry& channel) const;
   void set_preferred_leader(const ChannelEntry& channel, NodeId leader);
   void move_leader(const ChannelEntry& channel, NodeId leader);
@@ -49,7 +49,7 @@ class ReplicaMover {
   std::map<NodeId, Instant> fit_since_;
   /// As of the current pass.
   IncomingCounts incoming_counts_;
-  bool may_judge_links_ = false;
+  bool is_link_state_known_ = false;
 };
 
 }  // namespace tracksplit

@@ -57,11 +57,11 @@ class Edge::Impl {
     publish_access_rules();
   }
 
-  void drain(std::function<void()> on_drained) {
+  void start_drain(std::function<void()> on_drained) {
     on_drained_ = std::move(on_drained);
     directory_.announce_drain();
     admission_.start_draining();
-    relay_.drain();
+    relay_.start_drain();
     drain_step_size_ = min_drain_step_size +
                        sessions_.size() / std::max<size_t>(options_.drain_duration / drain_step_interval, 1);
     drain_end_id_ = next_session_id_;
@@ -134,9 +134,9 @@ class Edge::Impl {
                   if (loss == LinkLoss::closed) relay_.handle_link_close(link);
                 },
             .on_status = [this](const StatusRequest&) { return format_status(get_status()); },
-            .on_quiet_change =
+            .on_suspicion_change =
                 [this](Link& link) {
-                  if (link.is_dialed() && link.is_quiet()) feeds_.handle_link_quiet(link);
+                  if (link.is_dialed() && link.is_suspected()) feeds_.handle_link_suspected(link);
                 },
             .is_fenced = [this](NodeId node) { return directory_.is_node_lost(node); }};
   }
@@ -212,7 +212,7 @@ Edge::Edge(Runtime& runtime, Directory& directory, EdgeOptions options)
 
 Edge::~Edge() = default;
 
-void Edge::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+void Edge::start_drain(std::function<void()> on_drained) { impl_->start_drain(std::move(on_drained)); }
 
 void Edge::accept_internal_viewer(std::unique_ptr<Connection> connection) {
   impl_->add_session(std::move(connection), ViewerOrigin::internal);

@@ -13,7 +13,7 @@ class Edge final : public Service {
   ~Edge() override;
 
   /// Redirects the viewers to other edges, spread over drain_duration.
-  void drain(std::function<void()> on_drained) override;
+  void start_drain(std::function<void()> on_drained) override;
   /// Serves a viewer in this process. It needs no token, and is never redirected or coalesced.
   void accept_internal_viewer(std::unique_ptr<Connection> connection);
   /// `connection` is an open WebSocket.

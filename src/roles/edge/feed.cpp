@@ -72,7 +72,7 @@ void Feed::handle_message(const OutputEnded& ended) {
   notify_all_readers();
 }
 
-void Feed::fail(Error error) {
+void Feed::fail_readers(Error error) {
   error_ = std::move(error);
   notify_all_readers();
 }
@@ -98,7 +98,7 @@ void Feed::attach_to_output(FeedReader& reader, size_t output_index) {
   output_readers_[output_index].push_back(reader);
 }
 
-void Feed::attach(FeedReader& reader) {
+void Feed::attach_reader(FeedReader& reader) {
   reader.unlink();
   part_readers_.push_back(reader);
 }

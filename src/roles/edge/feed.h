@@ -48,14 +48,14 @@ class Feed {
   void handle_message(const EncodedAudioPart& part);
   void handle_message(const OutputEnded& ended);
   /// Readers detach when they see the error.
-  void fail(Error error);
+  void fail_readers(Error error);
   void set_status(const FeedStatus& status);
   void evict_bundles(Duration cache_duration);
 
   /// Notifies `reader` of the output's releases and of state changes, instead of those of its previous feed.
   void attach_to_output(FeedReader& reader, size_t output_index);
   /// Notifies `reader` of every part that arrives and of state changes.
-  void attach(FeedReader& reader);
+  void attach_reader(FeedReader& reader);
   bool has_readers() const;
   uint32_t count_viewers() const;
 

@@ -125,10 +125,10 @@ void FeedPool::handle_link_up(Link& link) {
 
 void FeedPool::handle_link_down(Link& link, LinkLoss loss) {
   if (link.get_peer_role() != Role::edge) return leaders_.handle_link_down(link, loss);
-  handle_link_quiet(link);
+  handle_link_suspected(link);
 }
 
-void FeedPool::handle_link_quiet(const Link& link) {
+void FeedPool::handle_link_suspected(const Link& link) {
   for (const auto& [key, route] : routes_) {
     if (route->relay == link.get_peer()) bypass_relay(*route);
     if (route->is_tracking_leader) route->feed->set_status(compute_status(*route));
@@ -144,7 +144,7 @@ Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange>
                                         .last_use_time = now});
   const NodeEntry* parent = range ? nullptr : topology_.find_parent(channel.name);
   Link* parent_link = parent != nullptr ? &dial_relay(*parent) : nullptr;
-  if (parent_link != nullptr && parent_link->is_up() && !parent_link->is_quiet()) {
+  if (parent_link != nullptr && parent_link->is_up() && !parent_link->is_suspected()) {
     follow_relay(*route, *parent_link);
   } else {
     // A live parent answers one round trip before the leader does, and a dead one costs no timeout.
@@ -172,7 +172,7 @@ void FeedPool::follow_leader(Route& route) {
   stop_following(route);
   const ChannelId channel = route.feed->get_channel();
   route.is_tracking_leader = true;
-  leaders_.track(channel);
+  leaders_.track_channel(channel);
   if (Link* link = leaders_.find_leader_link(channel)) open_subscription(route, *link);
 }
 
@@ -192,14 +192,14 @@ void FeedPool::bypass_relay(Route& route) {
 
 void FeedPool::stop_following(Route& route) {
   close_subscription(route);
-  if (std::exchange(route.is_tracking_leader, false)) leaders_.untrack(route.feed->get_channel());
+  if (std::exchange(route.is_tracking_leader, false)) leaders_.untrack_channel(route.feed->get_channel());
   route.relay = route.awaited_relay = NodeId::none;
   route.relay_accept_deadline.reset();
 }
 
 Link& FeedPool::dial_relay(const NodeEntry& relay) {
   relay_use_times_[relay.id] = runtime_.get_observed_time();
-  return links_.dial(relay.id, relay.peer_address);
+  return links_.dial_peer(relay.id, relay.peer_address);
 }
 
 void FeedPool::open_subscription(Route& route, Link& link) {
@@ -222,7 +222,7 @@ void FeedPool::close_subscription(Route& route) {
 void FeedPool::handle_close(Route& route, const Error& error) {
   route.link = LinkId::none;
   if (route.relay != NodeId::none) return bypass_relay(route);
-  if (error.code == ErrorCode::cursor_expired) return route.feed->fail(error);
+  if (error.code == ErrorCode::cursor_expired) return route.feed->fail_readers(error);
   leaders_.report_unavailable(route.feed->get_channel());
 }
 
@@ -249,8 +249,9 @@ void FeedPool::maintain_feeds() {
     Route& route = *item->second;
     Feed& feed = *route.feed;
     if (!feed.get_error() && directory_.is_channel_removed(feed.get_channel()) && feed.is_incomplete()) {
-      feed.fail({.code = ErrorCode::cursor_expired,
-                 .message = fmt::format("incarnation={} has expired", to_integer(feed.get_channel()))});
+      feed.fail_readers(
+          {.code = ErrorCode::cursor_expired,
+           .message = fmt::format("incarnation={} has expired", to_integer(feed.get_channel()))});
     }
     feed.is_incomplete() ? maintain_relay(route) : stop_following(route);
     report_audience(route);
@@ -273,7 +274,7 @@ void FeedPool::maintain_feeds() {
   }
   std::erase_if(relay_use_times_, [&](const auto& item) {
     if (now - item.second < unused_relay_timeout) return false;
-    if (const Link* link = links_.find_dialed(item.first)) links_.hang_up(link->get_id());
+    if (const Link* link = links_.find_dialed(item.first)) links_.close_link(link->get_id());
     return true;
   });
 }
@@ -285,7 +286,8 @@ void FeedPool::discard_feed_if_stale(Route& route) {
   if (runtime_.get_observed_time() >= route.stale_end_time || !feed.is_incomplete() ||
       feed.get_cache() == nullptr || feed.has_readers() || runtime_.now() < route.cursor_demand_end_time)
     return;
-  feed.fail({.code = ErrorCode::unavailable, .message = "the feed is behind after an outage of this edge"});
+  feed.fail_readers(
+      {.code = ErrorCode::unavailable, .message = "the feed is behind after an outage of this edge"});
 }
 
 void FeedPool::report_audience(Route& route) {
@@ -310,7 +312,7 @@ void FeedPool::maintain_relay(Route& route) {
     if (route.relay != NodeId::none) follow_leader(route);
   } else if (parent->id != route.relay) {
     // The current source is kept until the parent is known to be reachable.
-    if (Link& link = dial_relay(*parent); link.is_up() && !link.is_quiet()) follow_relay(route, link);
+    if (Link& link = dial_relay(*parent); link.is_up() && !link.is_suspected()) follow_relay(route, link);
   }
 }
 
@@ -329,11 +331,11 @@ FeedStatus FeedPool::compute_status(Route& route) {
     status.is_lost = find_orphans(*channel, directory_.get_nodes()) == std::vector<NodeId>{};
   if (!status.is_lost && route.is_tracking_leader && channel != nullptr &&
       feed.get_idle_time() >= links_.get_timing().heartbeat_interval)
-    judge_outage(feed, status);
+    evaluate_outage(feed, status);
   return status;
 }
 
-void FeedPool::judge_outage(const Feed& feed, FeedStatus& status) const {
+void FeedPool::evaluate_outage(const Feed& feed, FeedStatus& status) const {
   ChannelOutage outage = leaders_.describe_outage(feed.get_channel(), feed.get_idle_time());
   const Timing& timing = links_.get_timing();
   // A wrong verdict disconnects a whole audience, so it waits for a slow election, or else for the

@@ -43,7 +43,7 @@ class FeedPool {
   bool handle_frame(Link& link, const Frame& frame);
   void handle_link_up(Link& link);
   void handle_link_down(Link& link, LinkLoss loss);
-  void handle_link_quiet(const Link& link);
+  void handle_link_suspected(const Link& link);
   void handle_channel_change(ChannelId channel) { leaders_.handle_channel_change(channel); }
   void handle_node_change(NodeId node) { leaders_.handle_node_change(node); }
 
@@ -101,7 +101,7 @@ class FeedPool {
   void report_audience(Route& route);
   void maintain_relay(Route& route);
   FeedStatus compute_status(Route& route);
-  void judge_outage(const Feed& feed, FeedStatus& status) const;
+  void evaluate_outage(const Feed& feed, FeedStatus& status) const;
 
   Runtime& runtime_;
   const Directory& directory_;

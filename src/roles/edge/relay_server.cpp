@@ -21,7 +21,7 @@ class RelayServer::Subscriber final : public FeedReader {
         subscription_(subscription),
         feed_(feed),
         retry_timer_(server.runtime_.create_timer([this] { handle_feed_change(); })) {
-    feed.attach(*this);
+    feed.attach_reader(*this);
   }
 
   /// May destroy this object.
@@ -38,7 +38,7 @@ class RelayServer::Subscriber final : public FeedReader {
     }
     if (std::ranges::min(next_audio_) < cache->get_first_index()) return close("the subscriber is too slow");
 
-    for (; next_video_ < cache->get_video_end() && has_room(); ++next_video_) {
+    for (; next_video_ < cache->get_video_end() && has_queue_space(); ++next_video_) {
       // Audio goes out as soon as it can, so that a backlog does not put all video first.
       send_audio(*cache);
       const BundleCache::Entry& entry = cache->get_entry(next_video_);
@@ -53,7 +53,7 @@ class RelayServer::Subscriber final : public FeedReader {
       retry_timer_->start_at(server_.runtime_.now() + blocked_retry_interval);
     } else if (feed_.is_ended()) {
       link_.send(OutputEnded{subscription_.stream, feed_.is_interrupted()});
-      destroy();
+      destroy_stream();
     }
   }
 
@@ -63,7 +63,7 @@ class RelayServer::Subscriber final : public FeedReader {
   /// Destroys this object.
   void close(const char* reason) {
     refuse_stream(link_, subscription_.stream, reason);
-    destroy();
+    destroy_stream();
   }
 
  private:
@@ -95,8 +95,8 @@ class RelayServer::Subscriber final : public FeedReader {
     }
   }
 
-  bool has_room() const { return link_.get_queued_size() < max_link_queue_size; }
-  void destroy() { server_.subscribers_.erase({link_.get_id(), subscription_.stream.serial}); }
+  bool has_queue_space() const { return link_.get_queued_size() < max_link_queue_size; }
+  void destroy_stream() { server_.subscribers_.erase({link_.get_id(), subscription_.stream.serial}); }
 
   RelayServer& server_;
   Link& link_;
@@ -124,7 +124,7 @@ void RelayServer::handle_link_close(const Link& link) {
                      subscribers_.upper_bound({link.get_id(), UINT64_MAX}));
 }
 
-void RelayServer::drain() {
+void RelayServer::start_drain() {
   is_draining_ = true;
   while (!subscribers_.empty()) subscribers_.begin()->second->close("the relay is draining");
 }

@@ -16,7 +16,7 @@ class RelayServer {
   /// Call it before `link` is destroyed.
   void handle_link_close(const Link& link);
   /// Closes all subscriptions and refuses new ones.
-  void drain();
+  void start_drain();
   size_t get_subscriber_count() const { return subscribers_.size(); }
 
  private:

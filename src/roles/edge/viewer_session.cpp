@@ -50,7 +50,7 @@ ViewerSession::~ViewerSession() {
 
 void ViewerSession::handle_feed_change() {
   const bool was_blocked = is_blocked_;
-  advance();
+  advance_state();
   if (was_blocked != is_blocked_) schedule_timer();
 }
 
@@ -59,7 +59,7 @@ void ViewerSession::handle_group_exit(BundleIndex next_bundle, Instant last_send
   next_bundle_ = next_bundle;
   last_send_time_ = last_send_time;
   feed_->attach_to_output(*this, output_index_);
-  advance();
+  advance_state();
   schedule_timer();
 }
 
@@ -117,7 +117,7 @@ void ViewerSession::handle_request(WatchRequest request) {
   request_ = std::move(request);
   if (is_internal_) {
     request_.redirect_count = UINT8_MAX;
-  } else if (const auto verdict = context_.options.node.judge_token(request_.channel, request_.token)) {
+  } else if (const auto verdict = context_.options.node.evaluate_token(request_.channel, request_.token)) {
     if (const auto refusal = context_.directory.find_token_refusal(*verdict))
       return close({.code = ErrorCode::unauthorized, .message = *refusal});
   }
@@ -140,7 +140,7 @@ void ViewerSession::handle_timer() {
       resolve_channel();
       break;
     case State::watching:
-      advance();
+      advance_state();
       if (state_ == State::watching && is_blocked_ && now - last_send_time_ >= stall_timeout)
         close_as_too_slow();
       break;
@@ -220,7 +220,7 @@ void ViewerSession::resolve_channel() {
   ++context_.counters.admitted_viewer_count;
   state_ = State::watching;
   start_incarnation(channel->id, first_bundle);
-  advance();
+  advance_state();
 }
 
 void ViewerSession::start_incarnation(ChannelId channel, std::optional<BundleIndex> first_bundle) {
@@ -231,7 +231,7 @@ void ViewerSession::start_incarnation(ChannelId channel, std::optional<BundleInd
       context_.feeds.get_live_feed(*context_.directory.find_channel(channel), first_bundle.has_value()));
 }
 
-void ViewerSession::advance() {
+void ViewerSession::advance_state() {
   while (read_feed()) {
   }
 }
@@ -438,7 +438,7 @@ void ViewerSession::attach_to(Feed& feed) {
   feed_ = &feed;
   is_blocked_ = false;
   transition_time_ = context_.runtime.get_observed_time();
-  is_accepted_ ? feed.attach_to_output(*this, output_index_) : feed.attach(*this);
+  is_accepted_ ? feed.attach_to_output(*this, output_index_) : feed.attach_reader(*this);
 }
 
 void ViewerSession::start_closing() {

@@ -71,7 +71,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   void resolve_channel();
   void start_incarnation(ChannelId channel, std::optional<BundleIndex> first_bundle);
 
-  void advance();
+  void advance_state();
   /// These return true if the session has moved to another feed, which is then read at once.
   bool read_feed();
   bool select_feed();

@@ -60,7 +60,7 @@ class Ingest::Impl {
                          [this](ChannelId id, const std::string& address) { move_publisher(id, address); }});
   }
 
-  void drain(std::function<void()> on_drained) {
+  void start_drain(std::function<void()> on_drained) {
     context_.directory.announce_drain();
     drain_publishers();
     drain_timer_ = context_.runtime.create_timer(std::move(on_drained));
@@ -98,9 +98,9 @@ class Ingest::Impl {
   void accept_connection(std::unique_ptr<Connection> connection) {
     const ConnectionId id{++context_.counters.connection_count};
     auto publisher = std::make_shared<PublisherConnection>(context_, id, std::move(connection));
-    if (is_draining()) return publisher->redirect("this ingest is draining");
+    if (is_draining()) return publisher->redirect_publisher("this ingest is draining");
     if (publishers_.size() >= options_.max_connection_count) {
-      return publisher->redirect(
+      return publisher->redirect_publisher(
           fmt::format("this ingest is at max_connection_count={}", options_.max_connection_count));
     }
     publishers_.emplace(id, std::move(publisher));
@@ -112,7 +112,7 @@ class Ingest::Impl {
   }
 
   void drain_publishers() {
-    for (const auto& [id, publisher] : publishers_) publisher->drain();
+    for (const auto& [id, publisher] : publishers_) publisher->start_drain();
   }
 
   void handle_node_change(NodeId id) {
@@ -175,7 +175,7 @@ class Ingest::Impl {
   void handle_tick() {
     for (const auto& [id, publisher] : publishers_) publisher->handle_tick();
     absl::erase_if(publishers_, [](const auto& item) { return item.second->is_closed(); });
-    context_.references.tick();
+    context_.references.handle_tick();
   }
 
   uint32_t count_publishers() const { return context_.connections_by_channel.size(); }
@@ -196,7 +196,7 @@ class Ingest::Impl {
   void move_publisher(ChannelId channel, const std::string& address) {
     const auto item = context_.connections_by_channel.lower_bound({channel, {}});
     if (item != context_.connections_by_channel.end() && item->first == channel)
-      publishers_.at(item->second)->redirect("this ingest is overloaded", address);
+      publishers_.at(item->second)->redirect_publisher("this ingest is overloaded", address);
   }
 
   IngestOptions options_;
@@ -214,7 +214,7 @@ Ingest::Ingest(Runtime& runtime, Directory& directory, IngestOptions options)
     : impl_(std::make_unique<Impl>(runtime, directory, std::move(options))) {}
 Ingest::~Ingest() = default;
 
-void Ingest::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+void Ingest::start_drain(std::function<void()> on_drained) { impl_->start_drain(std::move(on_drained)); }
 
 StatusDocument Ingest::get_status() const { return impl_->get_status({}); }
 const std::string& Ingest::get_client_address() const { return impl_->get_client_address(); }

@@ -37,7 +37,7 @@ class Ingest final : public Service {
   ~Ingest() override;
 
   /// Sends every publisher to another ingest.
-  void drain(std::function<void()> on_drained) override;
+  void start_drain(std::function<void()> on_drained) override;
   StatusDocument get_status() const override;
 
   /// The advertised "host:port" for publishers.

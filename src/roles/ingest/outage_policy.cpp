@@ -8,15 +8,16 @@ OutageAction OutagePolicy::decide_action(const ChannelOutage& outage, Instant no
   // The detection of a failure, an election and the first commit.
   const Duration failover_time = 3 * timing_.silence_timeout;
   if (!outage.is_coordinator_responsive) recovery_end_time_ = now + quorum_loss_timeout_;
-  const bool has_evidence = outage.has_failed_majority() ||
-                            (outage.leaderless_time >= quorum_loss_timeout_ && now >= recovery_end_time_);
-  const bool is_request_due = now >= next_request_time_ || (has_evidence && !has_evidence_);
+  const bool is_loss_confirmed =
+      outage.has_failed_majority() ||
+      (outage.leaderless_time >= quorum_loss_timeout_ && now >= recovery_end_time_);
+  const bool is_request_due = now >= next_request_time_ || (is_loss_confirmed && !is_loss_confirmed_);
   if (outage.stall_time >= failover_time && outage.is_coordinator_responsive && is_request_due &&
       !is_request_pending_) {
     is_request_pending_ = true;
     next_request_time_ = now + std::min(outage.stall_time / 4, failover_time);
-    has_evidence_ = has_evidence;
-    return has_evidence_ ? OutageAction::request_successor : OutageAction::report_stall;
+    is_loss_confirmed_ = is_loss_confirmed;
+    return is_loss_confirmed_ ? OutageAction::request_successor : OutageAction::report_stall;
   }
   // Another ingest would measure the stall from its start again.
   if (is_request_pending_ && outage.is_coordinator_responsive) return OutageAction::wait;
@@ -27,7 +28,7 @@ OutageAction OutagePolicy::decide_action(const ChannelOutage& outage, Instant no
 
 void OutagePolicy::handle_answer(bool is_cluster_available, Instant now) {
   is_request_pending_ = false;
-  if (has_evidence_ && !is_cluster_available) recovery_end_time_ = now + quorum_loss_timeout_;
+  if (is_loss_confirmed_ && !is_cluster_available) recovery_end_time_ = now + quorum_loss_timeout_;
 }
 
 }  // namespace tracksplit

@@ -32,7 +32,7 @@ class OutagePolicy {
   Duration quorum_loss_timeout_;
   bool is_request_pending_ = false;
   /// The latest request was request_successor.
-  bool has_evidence_ = false;
+  bool is_loss_confirmed_ = false;
   Instant next_request_time_ = Instant::min();
   /// Mergers that return from an outage of the whole cluster may be recovering until then.
   Instant recovery_end_time_ = Instant::min();

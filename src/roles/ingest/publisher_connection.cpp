@@ -67,7 +67,7 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
   if (state_ != State::awaiting_request) throw ProtocolError("a connection carries only one PublishRequest");
   if (const auto error = validate_request(request)) return close_with_error(*error);
   if (const auto error = access_.authorize_request(
-          request, context_.options.node.judge_token(request.channel.name, request.token)))
+          request, context_.options.node.evaluate_token(request.channel.name, request.token)))
     return close_with_error(*error);
   request_ = std::move(request);
   lost_incarnation_ = request_.lost_incarnation;
@@ -156,7 +156,7 @@ void PublisherConnection::attach_channel(ChannelId channel) {
   stream_.emplace(context_.pacer, channel, request_, is_backup_);
   last_progress_time_ = context_.runtime.get_observed_time();
   context_.connections_by_channel.emplace(channel, id_);
-  context_.leaders.track(channel);
+  context_.leaders.track_channel(channel);
   if (Link* link = context_.leaders.find_leader_link(channel)) handle_leader(*link);
 }
 
@@ -164,7 +164,7 @@ void PublisherConnection::detach_channel() {
   if (!stream_) return;
   stream_->close(true);
   context_.connections_by_channel.erase({stream_->get_key().channel, id_});
-  context_.leaders.untrack(stream_->get_key().channel);
+  context_.leaders.untrack_channel(stream_->get_key().channel);
   stream_.reset();
 }
 
@@ -256,7 +256,7 @@ void PublisherConnection::handle_tick() {
   if (const auto error = access_.check_blocks(request_.channel.name); error && !is_closed())
     return close_with_error(*error);
   if (drain_deadline_ && context_.runtime.get_observed_time() >= *drain_deadline_)
-    redirect("this ingest is draining");
+    redirect_publisher("this ingest is draining");
   if (state_ == State::awaiting_directory && !is_closed()) resume_channel();
   if (state_ == State::awaiting_takeover && stream_ && stream_->get_link() == nullptr) {
     if (Link* link = context_.leaders.find_leader_link(stream_->get_key().channel)) handle_leader(*link);
@@ -285,12 +285,12 @@ void PublisherConnection::check_state_timeout() {
     close_with_error({.code = ErrorCode::unavailable,
                       .message = fmt::format("no PublishRequest within {} s", request_timeout / 1s)});
   } else if (state_ == State::awaiting_directory && state_age >= directory_timeout) {
-    redirect(fmt::format("this ingest does not know incarnation={}",
-                         to_integer(request_.session.resumed_incarnation)));
+    redirect_publisher(fmt::format("this ingest does not know incarnation={}",
+                                   to_integer(request_.session.resumed_incarnation)));
   } else if (state_ == State::awaiting_admission && lost_incarnation_ != ChannelId::none &&
              state_age >= context_.options.links.heartbeat_interval &&
              !context_.directory.is_coordinator_responsive()) {
-    redirect("this ingest cannot ask a coordinator for the channel's next incarnation");
+    redirect_publisher("this ingest cannot ask a coordinator for the channel's next incarnation");
   } else if (state_ != State::accepted || is_reading_paused_) {
     last_frame_time_ = now;
   } else if (now - last_frame_time_ >= idle_timeout) {
@@ -353,7 +353,7 @@ void PublisherConnection::check_leader() {
       if (!std::exchange(is_switch_advised_, true)) advise_switch();
       return;
     case OutageAction::redirect_publisher:
-      return redirect("this ingest cannot reach the channel's leader");
+      return redirect_publisher("this ingest cannot reach the channel's leader");
     case OutageAction::request_successor:
       // The last acknowledgement of an ended stream waits for the quorum.
       if (entry != nullptr && entry->state == ChannelState::ended)
@@ -405,7 +405,7 @@ void PublisherConnection::leave_incarnation(ChannelId channel) {
   connection_->set_reading_paused(false);
 }
 
-void PublisherConnection::redirect(std::string reason, const std::string& address) {
+void PublisherConnection::redirect_publisher(std::string reason, const std::string& address) {
   if (is_closed()) return;
   ++context_.counters.redirect_count;
   close_with_error({.code = ErrorCode::unavailable,
@@ -413,9 +413,9 @@ void PublisherConnection::redirect(std::string reason, const std::string& addres
                     .redirect = address.empty() ? context_.choose_other_ingest() : address});
 }
 
-void PublisherConnection::drain() {
+void PublisherConnection::start_drain() {
   if (is_closed() || drain_deadline_) return;
-  if (!advise_switch()) return redirect("this ingest is draining");
+  if (!advise_switch()) return redirect_publisher("this ingest is draining");
   drain_deadline_ = context_.runtime.get_observed_time() + get_switch_timeout(context_.options.links);
 }
 

@@ -25,7 +25,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   /// Sends heartbeats and applies the timeouts.
   void handle_tick();
   /// Closes the connection with `unavailable` and `address`, by default that of any other ingest.
-  void redirect(std::string reason, const std::string& address = "");
+  void redirect_publisher(std::string reason, const std::string& address = "");
   std::optional<ChannelProgress> find_delayed_progress(Duration min_backlog) const {
     return stream_ ? stream_->find_delayed_progress(min_backlog) : std::nullopt;
   }
@@ -34,7 +34,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
     return stream_ && stream_->get_link() == &link ? &*stream_ : nullptr;
   }
   /// Like redirect, but a publisher that can hedge first gets time to be accepted elsewhere.
-  void drain();
+  void start_drain();
 
   bool is_closed() const { return connection_ == nullptr; }
 

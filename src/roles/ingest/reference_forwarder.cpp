@@ -12,7 +12,7 @@ std::shared_ptr<ReferenceFrames> ReferenceForwarder::get_references(const std::s
   return session.references;
 }
 
-void ReferenceForwarder::tick() {
+void ReferenceForwarder::handle_tick() {
   for (auto item = sessions_.begin(); item != sessions_.end();) {
     auto& [channel, session] = *item;
     const bool is_connected = session.references.use_count() > 1;
@@ -41,8 +41,8 @@ void ReferenceForwarder::forward_frames(Session& session) {
 
 void ReferenceForwarder::set_successor(Session& session, ChannelId successor) {
   if (session.successor == successor) return;
-  if (session.successor != ChannelId::none) leaders_.untrack(session.successor);
-  if (successor != ChannelId::none) leaders_.track(successor);
+  if (session.successor != ChannelId::none) leaders_.untrack_channel(session.successor);
+  if (successor != ChannelId::none) leaders_.track_channel(successor);
   session.successor = successor;
   session.is_forwarded = false;
 }

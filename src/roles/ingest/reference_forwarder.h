@@ -17,7 +17,7 @@ class ReferenceForwarder {
   /// The connection adds its frames to the result, and holds it while it is open.
   std::shared_ptr<ReferenceFrames> get_references(const std::string& name, ChannelId channel,
                                                   uint64_t session_id);
-  void tick();
+  void handle_tick();
 
  private:
   struct Session {

@@ -16,7 +16,7 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, Playo
       input_(runtime_, driver.get_log().get_channel(), state_,
              [this](Record record) { append(std::move(record)); }) {
   if (state_.get_outputs().is_finished) finish_index_ = inherited_index_;
-  leases_.tick(replica_.get_commit_index());
+  leases_.handle_tick(replica_.get_commit_index());
 }
 
 void ChannelLeader::prefetch(const ChannelAccess& access, size_t depth) const {
@@ -59,10 +59,10 @@ void ChannelLeader::apply_replica_entries() {
 
 void ChannelLeader::apply_record(const Record& record) {
   const LogIndex index = state_.get_next_index();
-  state_.apply(record, releases_);
+  state_.apply_record(record, releases_);
   for (Release& release : releases_) {
     if (std::holds_alternative<EndRelease>(release)) finish_index_ = index;
-    outputs_.enqueue(index, std::move(release));
+    outputs_.enqueue_releases(index, std::move(release));
     replica_.request_commit();
   }
   releases_.clear();
@@ -71,7 +71,7 @@ void ChannelLeader::apply_record(const Record& record) {
 bool ChannelLeader::process_input(bool can_admit) {
   apply_replica_entries();
   if (can_admit) input_.admit_units();
-  const bool is_complete = leases_.scatter();
+  const bool is_complete = leases_.scatter_units();
   if (state_.is_checkpoint_due()) append(state_.create_checkpoint());
   return is_complete;
 }
@@ -79,7 +79,7 @@ bool ChannelLeader::process_input(bool can_admit) {
 void ChannelLeader::publish_committed() {
   const LogIndex commit_index = replica_.get_commit_index();
   if (commit_index < inherited_index_) return;
-  input_.acknowledge(commit_index);
+  input_.acknowledge_units(commit_index);
   outputs_.publish(commit_index);
 }
 

@@ -153,7 +153,7 @@ void ChannelScheduler::update_duplicates() {
 
 void ChannelScheduler::tick_channel(Slot& slot) {
   slot.last_tick_time = runtime_.now();
-  slot.channel.tick();
+  slot.channel.handle_tick();
   schedule_flush(slot);
 }
 

@@ -71,7 +71,7 @@ json describe_move(const LeaseMove& move, const ChannelConfig& config, const Dir
 
 }  // namespace
 
-json describe_disturbed_channels(const std::vector<const HostedChannel*>& led_channels,
+json describe_unhealthy_channels(const std::vector<const HostedChannel*>& led_channels,
                                  const Directory& directory, Instant now) {
   constexpr Duration max_normal_lag = 1s;
   constexpr size_t max_move_group_count = 50;

@@ -11,7 +11,7 @@ nlohmann::json describe_channel(const HostedChannel& channel, const Directory& d
 
 /// Returns the names of the channels in `fallback` and `lagging`, and the latest lease `moves`, grouped by
 /// cause.
-nlohmann::json describe_disturbed_channels(const std::vector<const HostedChannel*>& led_channels,
+nlohmann::json describe_unhealthy_channels(const std::vector<const HostedChannel*>& led_channels,
                                            const Directory& directory, Instant now);
 
 size_t count_fallback_tracks(const ChannelLeader& leader);

@@ -82,14 +82,14 @@ void HostedChannel::continue_rebuild() {
   if (rebuild_ != nullptr) {
     std::vector<Release> releases;
     do {
-      status = rebuild_->advance(log.get_last_index(), releases);
+      status = rebuild_->replay_through(log.get_last_index(), releases);
       releases.clear();
     } while (status == LogReplay::Status::in_progress && !rebuild_->is_reading());
   }
 
   if (status == LogReplay::Status::failed) {
     spdlog::error("cannot read the log of channel_id={}; resigning term={}", to_integer(get_id()), led_term_);
-    replica_.resign();
+    replica_.resign_leadership();
     follow_role();
   } else if (status == LogReplay::Status::complete) {
     spdlog::debug("leading channel_id={} in term={}", to_integer(get_id()), led_term_);
@@ -101,13 +101,13 @@ void HostedChannel::continue_rebuild() {
   }
 }
 
-void HostedChannel::tick() {
-  driver_.tick();
+void HostedChannel::handle_tick() {
+  driver_.handle_tick();
   follow_role();
-  orphan_reporter_.tick(replica_, directory_, replica_context_.runtime.get_observed_time());
+  orphan_reporter_.handle_tick(replica_, directory_, replica_context_.runtime.get_observed_time());
   if (leader_ == nullptr) return;
-  leader_->get_leases().tick(replica_.get_commit_index());
-  leader_->get_input().tick();
+  leader_->get_leases().handle_tick(replica_.get_commit_index());
+  leader_->get_input().handle_tick();
   if (is_stopping_) leader_->get_input().end_stream();
   report_to_coordinator();
 }

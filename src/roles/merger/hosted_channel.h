@@ -42,7 +42,7 @@ class HostedChannel {
     if constexpr (std::is_same_v<Message, HistoryRequest>) {
       driver_.serve_history(peer, message);
     } else {
-      driver_.run_step([&] { replica_.handle(peer, std::forward<Message>(message)); });
+      driver_.run_step([&] { replica_.handle_message(peer, std::forward<Message>(message)); });
     }
     follow_role();
   }
@@ -52,7 +52,7 @@ class HostedChannel {
   /// Returns true if the channel needs a flush.
   bool handle_suspicion_change(NodeId peer) { return replica_.handle_suspicion_change(peer); }
   void handle_peer_down(NodeId peer);
-  void tick();
+  void handle_tick();
 
   /// Starts loading what `access` reads. Each depth follows the pointers of the one before.
   void prefetch(const ChannelAccess& access, size_t depth) const;

@@ -45,7 +45,7 @@ InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& 
   for (const Source source : all_sources) activity_[source].pacer = BacklogPacer(state.get_config(), source);
 }
 
-InputStream::~InputStream() { disconnect(ErrorCode::unavailable, "the channel leader has changed"); }
+InputStream::~InputStream() { disconnect_ingest(ErrorCode::unavailable, "the channel leader has changed"); }
 
 void InputStream::close_previous_stream() {
   if (!previous_) return;
@@ -54,14 +54,14 @@ void InputStream::close_previous_stream() {
   previous_.reset();
 }
 
-void InputStream::disconnect(ErrorCode code, std::string message) {
+void InputStream::disconnect_ingest(ErrorCode code, std::string message) {
   close_previous_stream();
   if (!publisher_) return;
   publisher_->link->send(CloseStream{publisher_->stream, {code, std::move(message)}});
   publisher_.reset();
 }
 
-void InputStream::handle(Link& link, const OpenInput& message) {
+void InputStream::handle_message(Link& link, const OpenInput& message) {
   const PublisherSession& session = message.session;
   const auto refuse = [&](ErrorCode code, const char* text) {
     link.send(CloseStream{message.stream, {code, text}});
@@ -87,7 +87,7 @@ void InputStream::handle(Link& link, const OpenInput& message) {
     return refuse(ErrorCode::replaced, "another publisher has taken the channel over");
   } else if (timeline_.is_continuation && !timeline_.floor && !message.has_timestamp_offset && !has_unit()) {
     // The earlier incarnation failed before it reported a unit, so this session needs a new timeline.
-    disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
+    disconnect_ingest(ErrorCode::replaced, "a newer connection publishes this channel");
     end_stream();
     return refuse(ErrorCode::channel_ended, "the stream has ended");
   } else if (message.is_backup && !message.has_timestamp_offset &&
@@ -103,8 +103,8 @@ void InputStream::handle(Link& link, const OpenInput& message) {
   std::optional<Publisher> previous =
       is_later_attempt ? std::exchange(publisher_, std::nullopt) : std::nullopt;
   // The request may be a delayed one from a closed link, so the stream that it displaces must open again.
-  if (is_same_attempt) disconnect(ErrorCode::unavailable, "the input was opened again");
-  disconnect(ErrorCode::replaced, "a newer connection publishes this channel");
+  if (is_same_attempt) disconnect_ingest(ErrorCode::unavailable, "the input was opened again");
+  disconnect_ingest(ErrorCode::replaced, "a newer connection publishes this channel");
   highest_attempt_ = session.attempt;
   last_activity_time_ = runtime_.get_observed_time();
   publisher_.emplace(Publisher{
@@ -131,35 +131,35 @@ std::optional<Duration> InputStream::find_requested_offset(const OpenInput& mess
   return std::clamp(message.session.timestamp_offset, -max_timestamp_magnitude, max_timestamp_magnitude);
 }
 
-void InputStream::handle(Link& /*link*/, const ReferenceFrame& message) {
+void InputStream::handle_message(Link& /*link*/, const ReferenceFrame& message) {
   if (has_video_started() || message.unit.source != Source::video) return;
   if (message.session_id == timeline_.session_id) references_.add_frame(message.unit);
 }
 
-void InputStream::handle(Link& link, InputUnit message) {
+void InputStream::handle_message(Link& link, InputUnit message) {
   const bool is_previous =
       publisher_ && previous_ && previous_->link == &link && previous_->stream == message.stream;
   if (!(is_previous || is_current(link, message.stream)) || publisher_->is_ending || input_.is_ended) return;
   if (!is_previous) close_previous_stream();
   const Unit& unit = message.unit;
   if (unit.source > Source::audio || !state_.get_config().request.rates[unit.source].is_present()) {
-    return disconnect(ErrorCode::invalid_request,
-                      fmt::format("the channel has no source {}", to_integer(unit.source)));
+    return disconnect_ingest(ErrorCode::invalid_request,
+                             fmt::format("the channel has no source {}", to_integer(unit.source)));
   }
   uint64_t& next_sequence = publisher_->next_sequence[unit.source];
   if (unit.sequence < next_sequence) return;
   if (unit.sequence > next_sequence) {
-    return disconnect(ErrorCode::sequence_gap,
-                      fmt::format("sequence={} skips expected sequence={}", unit.sequence, next_sequence));
+    return disconnect_ingest(ErrorCode::sequence_gap, fmt::format("sequence={} skips expected sequence={}",
+                                                                  unit.sequence, next_sequence));
   }
   if (publisher_->waiting_units.size() > input_window_unit_count) {
-    return disconnect(ErrorCode::unavailable, "the ingest exceeded its input window");
+    return disconnect_ingest(ErrorCode::unavailable, "the ingest exceeded its input window");
   }
   ++next_sequence;
   publisher_->waiting_units.push_back(std::move(message.unit));
 }
 
-void InputStream::handle(Link& link, const EndInput& message) {
+void InputStream::handle_message(Link& link, const EndInput& message) {
   if (is_current(link, message.stream)) publisher_->is_ending = true;
 }
 
@@ -228,9 +228,10 @@ bool InputStream::admit_unit(Unit unit) {
     const auto to_published = [&](SourceTime time) {
       return (time - input_.timestamp_offset).time_since_epoch().count();
     };
-    disconnect(ErrorCode::timestamp_regression,
-               fmt::format("timestamp_us={} of sequence={} is not after the previous timestamp_us={}",
-                           to_published(timestamp), unit.sequence, to_published(*state.last_timestamp)));
+    disconnect_ingest(
+        ErrorCode::timestamp_regression,
+        fmt::format("timestamp_us={} of sequence={} is not after the previous timestamp_us={}",
+                    to_published(timestamp), unit.sequence, to_published(*state.last_timestamp)));
     return false;
   }
 
@@ -281,7 +282,7 @@ void InputStream::queue_progress() {
   publisher_->uncommitted.push_back({state_.get_next_index() - 1, std::move(progress)});
 }
 
-void InputStream::acknowledge(LogIndex commit_index) {
+void InputStream::acknowledge_units(LogIndex commit_index) {
   if (!publisher_) return;
   auto& uncommitted = publisher_->uncommitted;
   while (!uncommitted.empty() && uncommitted.front().first <= commit_index) {
@@ -295,7 +296,7 @@ void InputStream::acknowledge(LogIndex commit_index) {
   }
 }
 
-void InputStream::tick() {
+void InputStream::handle_tick() {
   if (previous_ && (!publisher_ || runtime_.now() >= previous_->deadline)) close_previous_stream();
   const Instant now = runtime_.get_observed_time();
   if (publisher_) last_publisher_time_ = now;
@@ -340,7 +341,7 @@ void InputStream::follow_entry(const ChannelEntry& entry) {
   for (const Source source : all_sources) activity_[source].pacer.set_rate(state_.get_config(), source);
   is_last_copy_ = entry.replicas.size() == 1;
   if (entry.is_interrupted || is_last_copy_)
-    disconnect(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
+    disconnect_ingest(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
 }
 
 void InputStream::describe_timeline(ChannelReport& report) const {

@@ -19,20 +19,20 @@ class InputStream {
   /// Tells the ingest to find the next leader.
   ~InputStream();
 
-  void handle(Link& link, const OpenInput& message);
-  void handle(Link& link, InputUnit message);
-  void handle(Link& link, const ReferenceFrame& message);
-  void handle(Link& link, const EndInput& message);
+  void handle_message(Link& link, const OpenInput& message);
+  void handle_message(Link& link, InputUnit message);
+  void handle_message(Link& link, const ReferenceFrame& message);
+  void handle_message(Link& link, const EndInput& message);
   void close(const Link& link, const StreamKey& stream);
   void close_all(const Link& link);
-  void disconnect(ErrorCode code, std::string message);
+  void disconnect_ingest(ErrorCode code, std::string message);
 
   /// Logs the waiting units that the pacers allow.
   void admit_units();
-  void acknowledge(LogIndex commit_index);
+  void acknowledge_units(LogIndex commit_index);
   /// Ends the stream if its publisher has been away or idle for too long, and outputs the last units of a
   /// silent one.
-  void tick();
+  void handle_tick();
   /// Ends the stream now. Units that are still waiting are not acknowledged.
   void end_stream();
   /// Call it before the first message, and at each change of the entry.

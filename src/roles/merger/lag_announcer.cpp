@@ -46,7 +46,7 @@ void LagAnnouncer::answer_probes() {
   if (!probe_deadlines_.empty()) answer_timer_->start_at(runtime_.now());
 }
 
-void LagAnnouncer::tick() {
+void LagAnnouncer::handle_tick() {
   if (runtime_.get_lag() >= min_announced_lag) lag_end_time_ = runtime_.now() + min_announcement_time;
   const bool is_lagging = runtime_.now() < lag_end_time_;
   if (is_lagging != is_lagging_) announce_lag(is_lagging);

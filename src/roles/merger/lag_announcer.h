@@ -18,7 +18,7 @@ class LagAnnouncer {
   void add_link(Link& link);
   /// Answers once all links are read, because entries and results can queue while units do not.
   void add_probe(const Link& link);
-  void tick();
+  void handle_tick();
 
  private:
   void announce_lag(bool is_lagging);

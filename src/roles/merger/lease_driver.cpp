@@ -29,7 +29,7 @@ LeaseDriver::LeaseDriver(LeaseContext& context, ChannelId channel, Term term, co
       table_(prepare_environment(context, state), channel, term, state, get_time()) {}
 
 LeaseDriver::~LeaseDriver() {
-  table_.detach();
+  table_.detach_leases();
   perform_effects();
 }
 
@@ -38,17 +38,17 @@ void LeaseDriver::handle_disconnect(NodeId processor) {
   perform_effects();
 }
 
-bool LeaseDriver::scatter() {
+bool LeaseDriver::scatter_units() {
   if (is_throttled_) {
     for (const Source source : all_sources) context_.pools[source]->refresh_links();
   }
-  is_throttled_ = !table_.scatter(get_time());
+  is_throttled_ = !table_.scatter_units(get_time());
   perform_effects();
   return !is_throttled_;
 }
 
-void LeaseDriver::tick(LogIndex commit_index) {
-  table_.tick(commit_index, get_time());
+void LeaseDriver::handle_tick(LogIndex commit_index) {
+  table_.handle_tick(commit_index, get_time());
   perform_effects();
 }
 

@@ -28,15 +28,15 @@ class LeaseDriver {
   ~LeaseDriver();
 
   template <class Message>
-  void handle(NodeId processor, Message message) {
-    table_.handle(processor, std::move(message), get_time());
+  void handle_message(NodeId processor, Message message) {
+    table_.handle_message(processor, std::move(message), get_time());
     perform_effects();
   }
   void handle_disconnect(NodeId processor);
-  bool scatter();
+  bool scatter_units();
   void mark_continuation() { table_.mark_continuation(); }
   void set_viewer_count(uint32_t viewer_count) { table_.set_viewer_count(viewer_count); }
-  void tick(LogIndex commit_index);
+  void handle_tick(LogIndex commit_index);
 
   const LeaseTable& get_table() const { return table_; }
 

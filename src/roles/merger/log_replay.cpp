@@ -17,7 +17,7 @@ std::unique_ptr<LogReplay> LogReplay::create(const StoredLog& log, BundleIndex f
       std::move(on_readable));
 }
 
-LogReplay::Status LogReplay::advance(LogIndex last_index, std::vector<Release>& releases) {
+LogReplay::Status LogReplay::replay_through(LogIndex last_index, std::vector<Release>& releases) {
   const LogIndex first_index = state_.get_next_index();
   if (first_index > last_index) return Status::complete;
   if (is_reading_) return Status::in_progress;
@@ -40,7 +40,7 @@ LogReplay::Status LogReplay::advance(LogIndex last_index, std::vector<Release>& 
   if (chunk_.count == 0) chunk_ = log_.get_cached_suffix(first_index, 1).entries;
   for (const LogEntry& entry : decode_entries(std::exchange(chunk_, {}))) {
     if (state_.get_next_index() > last_index) break;
-    state_.apply(entry.record, releases);
+    state_.apply_record(entry.record, releases);
   }
   return state_.get_next_index() > last_index ? Status::complete : Status::in_progress;
 }

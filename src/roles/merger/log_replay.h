@@ -19,7 +19,7 @@ class LogReplay {
       : log_(log), state_(std::move(state)), on_readable_(std::move(on_readable)) {}
 
   /// Applies one chunk of the entries up to `last_index`, or starts reading it.
-  Status advance(LogIndex last_index, std::vector<Release>& releases);
+  Status replay_through(LogIndex last_index, std::vector<Release>& releases);
   bool is_reading() const { return is_reading_; }
   MergeState& get_state() { return state_; }
 

@@ -33,7 +33,7 @@ class Merger::Impl {
              .on_up = [this](Link& link) { handle_link_up(link); },
              .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
              .on_status = [this](const StatusRequest& request) { return format_status(get_status(request)); },
-             .on_quiet_change = [this](Link& link) { handle_quiet_change(link); },
+             .on_suspicion_change = [this](Link& link) { handle_suspicion_change(link); },
              .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
             options.links),
         peers_(runtime, links_, directory),
@@ -51,7 +51,7 @@ class Merger::Impl {
                   {.before_flush = [this] { batch_.handle_messages(); },
                    .on_leadership = [this](ChannelId id) { announce_leadership(id); }}),
         batch_(channels_, peers_, lease_context_.counters),
-        tick_timer_(runtime, tick_interval, [this] { tick(); }) {
+        tick_timer_(runtime, tick_interval, [this] { handle_tick(); }) {
     const std::string address = links_.listen(options.node.listen_address);
     directory.start({.id = directory.get_self_id(),
                      .role = Role::merger,
@@ -67,7 +67,7 @@ class Merger::Impl {
                      .get_load = [this] { return measure_load(); }});
   }
 
-  void drain(std::function<void()> on_drained) {
+  void start_drain(std::function<void()> on_drained) {
     replica_context_.environment.is_draining = true;
     drain_policy_.emplace(runtime_.now());
     on_drained_ = std::move(on_drained);
@@ -95,7 +95,7 @@ class Merger::Impl {
       }
     }
     if (request.channel == "!") {
-      channels = describe_disturbed_channels(led_channels, directory_, runtime_.get_observed_time());
+      channels = describe_unhealthy_channels(led_channels, directory_, runtime_.get_observed_time());
     }
     StatusDocument status{.name = name_,
                           .role = Role::merger,
@@ -129,14 +129,14 @@ class Merger::Impl {
   }
 
  private:
-  void tick() {
+  void handle_tick() {
     batch_.handle_messages();
-    lag_announcer_.tick();
-    video_pool_.tick();
-    audio_pool_.tick();
-    peers_.hang_up_unused_links();
+    lag_announcer_.handle_tick();
+    video_pool_.handle_tick();
+    audio_pool_.handle_tick();
+    peers_.close_unused_links();
     // A hedge should start at once, not at its channel's next regular tick.
-    channels_.tick_channels(video_pool_.has_quiet_processor() || audio_pool_.has_quiet_processor());
+    channels_.tick_channels(video_pool_.has_suspected_processor() || audio_pool_.has_suspected_processor());
     if (on_drained_ && drain_policy_->may_leave(describe_drain(channels_, directory_), runtime_.now())) {
       std::exchange(on_drained_, nullptr)();
     }
@@ -163,7 +163,7 @@ class Merger::Impl {
       }
       channel = &channels_.add_channel(StoredLog::create(store_, id, *entry->config, state));
       channel->update_entry(*entry);
-      channel->tick();
+      channel->handle_tick();
     } else if (is_listed) {
       channel->update_entry(*entry);
     } else if (channel->is_removed_by(*entry)) {
@@ -197,7 +197,7 @@ class Merger::Impl {
     for (auto& [id, slot] : channels_.get_slots()) slot.channel.handle_peer_up(link.get_peer());
   }
 
-  void handle_quiet_change(const Link& link) {
+  void handle_suspicion_change(const Link& link) {
     if (link.get_peer_role() != Role::merger) return;
     batch_.handle_messages();
     for (auto& [id, slot] : channels_.get_slots()) {
@@ -259,7 +259,7 @@ class Merger::Impl {
   template <class Message>
   void handle_lease(NodeId processor, const Message& message) {
     if (ChannelLeader* leader = channels_.touch_leader(message.lease.channel))
-      leader->get_leases().handle(processor, message);
+      leader->get_leases().handle_message(processor, message);
   }
 
   template <class Message>
@@ -280,7 +280,7 @@ class Merger::Impl {
       leader->get_input().close(link, message.stream);
       leader->get_outputs().close(link, message.stream);
     } else {
-      leader->get_input().handle(link, std::move(message));
+      leader->get_input().handle_message(link, std::move(message));
     }
   }
 
@@ -348,7 +348,7 @@ Merger::Merger(Runtime& runtime, Directory& directory, LogStore& store, const Me
 
 Merger::~Merger() = default;
 
-void Merger::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+void Merger::start_drain(std::function<void()> on_drained) { impl_->start_drain(std::move(on_drained)); }
 
 StatusDocument Merger::get_status() const { return impl_->get_status({}); }
 

@@ -34,7 +34,7 @@ class Merger : public Service {
   Merger(Runtime& runtime, Directory& directory, LogStore& store, const MergerOptions& options);
   ~Merger() override;
 
-  void drain(std::function<void()> on_drained) override;
+  void start_drain(std::function<void()> on_drained) override;
   StatusDocument get_status() const override;
 
  private:

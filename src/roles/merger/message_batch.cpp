@@ -57,10 +57,10 @@ template <class Message>
 void MessageBatch::handle_message(const Item& item, Message message) {
   ChannelLeader* leader = item.slot == nullptr ? nullptr : item.slot->channel.get_leader();
   if constexpr (std::is_same_v<Message, WorkResult>) {
-    if (leader != nullptr) return leader->get_leases().handle(item.peer, std::move(message));
+    if (leader != nullptr) return leader->get_leases().handle_message(item.peer, std::move(message));
     ++counters_.fenced_result_count;
   } else if constexpr (std::is_same_v<Message, InputUnit>) {
-    if (leader != nullptr) leader->get_input().handle(*item.link, std::move(message));
+    if (leader != nullptr) leader->get_input().handle_message(*item.link, std::move(message));
   } else if (item.slot != nullptr) {
     item.slot->channel.handle_replication(item.peer, std::move(message));
   } else if constexpr (std::is_same_v<Message, Append>) {

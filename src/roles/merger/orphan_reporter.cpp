@@ -5,7 +5,7 @@
 
 namespace tracksplit {
 
-void OrphanReporter::tick(const Replica& replica, Directory& directory, Instant now) {
+void OrphanReporter::handle_tick(const Replica& replica, Directory& directory, Instant now) {
   if (replica.has_live_leader() || now < next_report_time_) return;
   next_report_time_ = now + orphan_report_interval;
 

@@ -9,7 +9,7 @@ namespace tracksplit {
 /// The coordinator lets the most current copy finish the output.
 class OrphanReporter {
  public:
-  void tick(const Replica& replica, Directory& directory, Instant now);
+  void handle_tick(const Replica& replica, Directory& directory, Instant now);
 
  private:
   Instant next_report_time_;

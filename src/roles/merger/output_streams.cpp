@@ -128,7 +128,7 @@ void OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) 
     const bool has_replay = subscription.replay != nullptr || start_replay(subscription, commit_index);
     if (!has_replay && log_.is_history_pending()) return;
     const auto status =
-        has_replay ? subscription.replay->advance(commit_index, releases) : LogReplay::Status::failed;
+        has_replay ? subscription.replay->replay_through(commit_index, releases) : LogReplay::Status::failed;
     for (const Release& release : releases) send(subscription, release);
     releases.clear();
 

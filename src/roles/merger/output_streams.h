@@ -19,7 +19,9 @@ class OutputStreams {
   ~OutputStreams();
 
   /// Holds `release` until the entry at `index` is committed.
-  void enqueue(LogIndex index, Release release) { uncommitted_.push_back({index, std::move(release)}); }
+  void enqueue_releases(LogIndex index, Release release) {
+    uncommitted_.push_back({index, std::move(release)});
+  }
   /// `commit_index` must have reached the entries whose releases were not enqueued.
   void publish(LogIndex commit_index);
 

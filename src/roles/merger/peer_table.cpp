@@ -14,7 +14,7 @@ Link* PeerTable::get_link(NodeId node) {
   if (found == peers_.end()) {
     const NodeEntry* entry = directory_.find_node(node);
     if (entry == nullptr || entry->state == NodeState::lost) return nullptr;
-    found = peers_.emplace(node, Peer{.link = &links_.dial(node, entry->peer_address)}).first;
+    found = peers_.emplace(node, Peer{.link = &links_.dial_peer(node, entry->peer_address)}).first;
     links_.enable_urgent_messages(*found->second.link);
   }
   found->second.last_use_time = runtime_.get_observed_time();
@@ -27,10 +27,10 @@ PeerState PeerTable::get_state(NodeId node) {
   PeerState state{
       .is_up = true, .is_suspected = !link->is_up_both_ways(), .queued_size = link->get_queued_size()};
   // The dialed link carries only the peer's heartbeats, so a much shorter stall can make it quiet.
-  if (link->is_quiet()) {
+  if (link->is_suspected()) {
     const auto found = accepted_links_.find(node);
     const Link* accepted = found == accepted_links_.end() ? nullptr : links_.find(found->second);
-    state.is_suspected |= accepted == nullptr || accepted->is_quiet();
+    state.is_suspected |= accepted == nullptr || accepted->is_suspected();
   }
   return state;
 }
@@ -59,14 +59,14 @@ bool PeerTable::try_start_history_chunk() {
 
 void PeerTable::update_address(NodeId node) {
   const NodeEntry* entry = directory_.find_node(node);
-  if (entry != nullptr && peers_.contains(node)) links_.dial(node, entry->peer_address);
+  if (entry != nullptr && peers_.contains(node)) links_.dial_peer(node, entry->peer_address);
 }
 
-void PeerTable::hang_up_unused_links() {
+void PeerTable::close_unused_links() {
   std::erase_if(accepted_links_, [&](const auto& item) { return links_.find(item.second) == nullptr; });
   std::erase_if(peers_, [&](const auto& item) {
     if (runtime_.get_observed_time() - item.second.last_use_time < unused_link_timeout) return false;
-    links_.hang_up(item.second.link->get_id());
+    links_.close_link(item.second.link->get_id());
     return true;
   });
 }

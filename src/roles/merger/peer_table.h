@@ -32,7 +32,7 @@ class PeerTable {
   bool try_start_history_chunk();
 
   void update_address(NodeId node);
-  void hang_up_unused_links();
+  void close_unused_links();
 
  private:
   struct Peer {

@@ -65,7 +65,7 @@ ProcessorView& ProcessorPool::dial_processor(const NodeEntry& entry) {
     processor = std::make_shared<ProcessorView>(
         ProcessorView{.dial_time = runtime_.get_observed_time(), .entry = entry});
   }
-  processor->link = &links_.dial(entry.id, entry.peer_address);
+  processor->link = &links_.dial_peer(entry.id, entry.peer_address);
   return *processor;
 }
 
@@ -75,17 +75,17 @@ void ProcessorPool::refresh_links() {
     processor->jitter = processor->link->get_jitter();
     if (!processor->is_up()) continue;
     processor->health =
-        processor->link->is_quiet() ? ProcessorHealth::suspected : ProcessorHealth::responsive;
+        processor->link->is_suspected() ? ProcessorHealth::suspected : ProcessorHealth::responsive;
   }
 }
 
-bool ProcessorPool::has_quiet_processor() const {
+bool ProcessorPool::has_suspected_processor() const {
   return std::ranges::any_of(placement_.get_processors(), [](const auto& item) {
     return item.second->health == ProcessorHealth::suspected;
   });
 }
 
-void ProcessorPool::tick() {
+void ProcessorPool::handle_tick() {
   const Instant now = runtime_.get_observed_time();
   refresh_links();
   if (placement_.take_shortage()) {
@@ -106,7 +106,7 @@ void ProcessorPool::tick() {
   std::erase_if(placement_.get_processors(), [&](const auto& item) {
     ProcessorView& processor = *item.second;
     if (processor.is_in_window || item.second.use_count() > 1) return false;
-    links_.hang_up(std::exchange(processor.link, nullptr)->get_id());
+    links_.close_link(std::exchange(processor.link, nullptr)->get_id());
     return true;
   });
   placement_.update_move_budget(sharing_merger_count_,

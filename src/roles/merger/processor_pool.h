@@ -20,13 +20,13 @@ class ProcessorPool {
   void handle_link_up(NodeId node);
   void handle_link_down(NodeId node, LinkLoss loss);
   void handle_load(NodeId node, const ProcessorLoad& load);
-  void tick();
+  void handle_tick();
 
   /// Dials the holder of an earlier leader's lease, even if it is outside the window.
   void add_inherited_processor(NodeId node);
   /// Copies the state that changes without an event.
   void refresh_links();
-  bool has_quiet_processor() const;
+  bool has_suspected_processor() const;
   ProcessorPlacement& get_placement() { return placement_; }
 
  private:

@@ -38,8 +38,8 @@ void ReplicaDriver::serve_history(NodeId peer, const HistoryRequest& request) {
   log_.read_history(request.last_entry, now, send_reply);
 }
 
-void ReplicaDriver::tick() {
-  run_step([this] { replica_.tick(); });
+void ReplicaDriver::handle_tick() {
+  run_step([this] { replica_.handle_tick(); });
   const ReplicaEnvironment& environment = context_.environment;
   if (environment.now < next_link_check_time_) return;
   next_link_check_time_ = environment.now + environment.timing.get_reply_timeout();

@@ -26,7 +26,7 @@ class ReplicaDriver {
   }
   void serve_history(NodeId peer, const HistoryRequest& request);
   uint64_t get_served_entry_count() const { return served_entry_count_; }
-  void tick();
+  void handle_tick();
   /// Call it again when the store has synced the returned ticket.
   WriteTicket flush();
 

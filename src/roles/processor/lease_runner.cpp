@@ -34,7 +34,7 @@ void LeaseRunner::submit_work(Work work) {
     error = fmt::format("unit at position={} follows FlushLease", work.position);
   }
   if (error) [[unlikely]] {
-    return abandon({.lease = key_, .reason = std::move(*error)});
+    return abandon_lease({.lease = key_, .reason = std::move(*error)});
   }
   check_readiness();
   if (history_.add_input(work)) {
@@ -47,13 +47,13 @@ void LeaseRunner::submit_work(Work work) {
 }
 
 bool LeaseRunner::resume(Link& link, std::optional<Position> watermark) {
-  if (!history_.rewind(watermark)) return false;
+  if (!history_.rewind_to_watermark(watermark)) return false;
   link_ = &link;
   send_acceptance();
   return true;
 }
 
-void LeaseRunner::probe_warmth() {
+void LeaseRunner::probe_warmup() {
   probed_unit_count_ = history_.get_undecoded_count();
   if (probed_unit_count_ == 0) link_->send(LeaseWarm{.lease = key_});
 }
@@ -85,7 +85,7 @@ void LeaseRunner::send_acceptance() {
 
 void LeaseRunner::handle_result(StageResult result) {
   if (link_ != nullptr && link_->get_queued_size() > max_unsent_byte_count) [[unlikely]] {
-    return abandon(
+    return abandon_lease(
         {.lease = key_,
          .reason = fmt::format("merger does not read: unsent_byte_count={}", link_->get_queued_size())});
   }
@@ -114,10 +114,10 @@ void LeaseRunner::handle_decoded(size_t unit_count) {
 }
 
 void LeaseRunner::handle_failure(const std::string& reason) {
-  abandon({.lease = key_, .is_stage_error = true, .reason = reason});
+  abandon_lease({.lease = key_, .is_stage_error = true, .reason = reason});
 }
 
-void LeaseRunner::abandon(const LeaseRefused& refusal) {
+void LeaseRunner::abandon_lease(const LeaseRefused& refusal) {
   // The handler destroys this runner, so it must not run as one of its members.
   std::exchange(on_abandon_, nullptr)(refusal);
 }

@@ -25,17 +25,17 @@ class LeaseRunner final : private Stage::Listener {
   using AbandonHandler = std::function<void(const LeaseRefused&)>;
 
   /// Sends LeaseAccepted, or throws like create_stage. `environment` and `statistics` must outlive the
-  /// runner, and `link` its next detach().
+  /// runner, and `link` its next detach_link().
   LeaseRunner(const StageEnvironment& environment, const OfferLease& offer, Link& link,
               LeaseStatistics& statistics, AbandonHandler on_abandon);
 
   /// May abandon the lease.
   void submit_work(Work work);
   /// Sends LeaseWarm once the decode-only units submitted so far are consumed.
-  void probe_warmth();
+  void probe_warmup();
   void flush();
   /// Results are kept until resume().
-  void detach() { link_ = nullptr; }
+  void detach_link() { link_ = nullptr; }
   /// See ResumeLease. Returns false if the lease cannot continue from `watermark`.
   bool resume(Link& link, std::optional<Position> watermark);
 
@@ -54,7 +54,7 @@ class LeaseRunner final : private Stage::Listener {
   void check_readiness();
   void send_acceptance();
   void send_result(const StageResult& result);
-  void abandon(const LeaseRefused& refusal);
+  void abandon_lease(const LeaseRefused& refusal);
 
   const LeaseKey key_;
   const Lane lane_;

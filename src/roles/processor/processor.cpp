@@ -75,7 +75,7 @@ class Processor::Impl {
                      .get_load = [this] { return measure_load(); }});
   }
 
-  void drain(std::function<void()> on_drained) {
+  void start_drain(std::function<void()> on_drained) {
     on_drained_ = std::move(on_drained);
     is_draining_ = true;
     directory_.announce_drain();
@@ -175,7 +175,7 @@ class Processor::Impl {
     }
   }
   void handle_message(Link& link, const ProbeLease& probe) {
-    if (auto* lease = find_lease(link, probe.lease)) lease->probe_warmth();
+    if (auto* lease = find_lease(link, probe.lease)) lease->probe_warmup();
   }
   void handle_message(Link& link, const FlushLease& flush) {
     if (auto* lease = find_lease(link, flush.lease)) lease->flush();
@@ -306,7 +306,7 @@ class Processor::Impl {
   }
 
   void detach_lease(const LeaseKey& key) {
-    leases_.at(key)->detach();
+    leases_.at(key)->detach_link();
     resume_deadlines_[key] = runtime_.now() + lease_resume_timeout;
     if (!resume_timer_->is_running()) resume_timer_->start_at(resume_deadlines_[key]);
     schedule_load_report();
@@ -439,7 +439,7 @@ Processor::Processor(Runtime& runtime, Directory& directory, WorkExecutor& execu
 
 Processor::~Processor() = default;
 
-void Processor::drain(std::function<void()> on_drained) { impl_->drain(std::move(on_drained)); }
+void Processor::start_drain(std::function<void()> on_drained) { impl_->start_drain(std::move(on_drained)); }
 
 StatusDocument Processor::get_status() const { return impl_->get_status({}); }
 

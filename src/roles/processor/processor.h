@@ -32,7 +32,7 @@ class Processor final : public Service {
   Processor(Runtime& runtime, Directory& directory, WorkExecutor& executor, ProcessorOptions options);
   ~Processor() override;
 
-  void drain(std::function<void()> on_drained) override;
+  void start_drain(std::function<void()> on_drained) override;
   StatusDocument get_status() const override;
 
  private:

@@ -89,7 +89,7 @@ void WorkHistory::drop_committed(Position position) {
   }
 }
 
-bool WorkHistory::rewind(std::optional<Position> watermark) {
+bool WorkHistory::rewind_to_watermark(std::optional<Position> watermark) {
   if (!watermark) return !has_input_;
   if (*watermark < entries_.get_first() + undecoded_count_ || *watermark > next_position_) return false;
   next_position_ = *watermark;

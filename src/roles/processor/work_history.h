@@ -18,7 +18,8 @@ inline constexpr size_t max_pending_byte_count = 128 * 1024 * 1024;
 ///   1. Leader A sends the units at positions 7 and 8, and fails when only 7 is replicated.
 ///   2. The stage, which may look ahead, computes the result for 7 from both.
 ///   3. A new publisher sends another unit, which leader B logs at position 8.
-/// Neither result may be used. So after rewind(), all are withheld until every consumed unit has matched.
+/// Neither result may be used. So after rewind_to_watermark(), all are withheld until every consumed unit has
+/// matched.
 class WorkHistory {
  public:
   /// Returns why the unit violates the lease protocol or a limit, or differs from the one that it repeats.
@@ -32,7 +33,7 @@ class WorkHistory {
 
   /// Expects the input again from `watermark`. Returns false if the history does not reach that position.
   /// Without a watermark, it returns whether the history is empty.
-  bool rewind(std::optional<Position> watermark);
+  bool rewind_to_watermark(std::optional<Position> watermark);
   /// The current leader has sent everything that the stage has consumed.
   bool is_input_confirmed() const { return next_position_ == entries_.get_end(); }
   /// The results that are not committed, in order.

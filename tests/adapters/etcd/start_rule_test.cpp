@@ -61,7 +61,7 @@ TEST(StartRuleTest, ChoosesAtMostOneMemberAtATime) {
        {wait, wait, wait}},
       {{make_unconfirmed(make_waiting("a", 2, 8)), make_waiting("b", 2, 9), make_waiting("c", 2, 7)},
        {wait, force_new_cluster, wait}},
-      {{make_waiting("a", 2, 8), make_waiting("b", 2, 9), {.name = "c", .phase = MemberPhase::founding}},
+      {{make_waiting("a", 2, 8), make_waiting("b", 2, 9), {.name = "c", .phase = MemberPhase::bootstrapping}},
        {wait, wait, wait}},
       {{make_waiting("a", 0, 0), {.name = "b", .phase = MemberPhase::joining}, make_voting("c")},
        {wait, wait, wait}},

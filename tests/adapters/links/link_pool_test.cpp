@@ -25,7 +25,8 @@ struct Node {
                     events.emplace_back(loss == LinkLoss::silent ? "silent" : "closed");
                   },
               .on_status = [](const StatusRequest& request) { return "status of " + request.channel; },
-              .on_quiet_change = [this](const Link& link) { suspicion_count += link.is_quiet() ? 1 : 0; },
+              .on_suspicion_change =
+                  [this](const Link& link) { suspicion_count += link.is_suspected() ? 1 : 0; },
               .is_fenced = [this](NodeId node) { return node == fenced_node; }}) {
     pool.listen(runtime.get_name() + ":1");
   }
@@ -40,7 +41,7 @@ struct Node {
 class LinkPoolTest : public testing::Test {
  protected:
   Link& establish_link() {
-    Link& link = dialer.pool.dial(NodeId{2}, "acceptor:1");
+    Link& link = dialer.pool.dial_peer(NodeId{2}, "acceptor:1");
     simulation.run_for(1s);
     EXPECT_THAT(dialer.take_events(), ElementsAre("up"));
     EXPECT_THAT(acceptor->take_events(), ElementsAre("up"));
@@ -64,7 +65,7 @@ TEST_F(LinkPoolTest, DetectsSilenceOnTimeAndLosesNothingWhenItEnds) {
   EXPECT_THAT(acceptor->take_events(), ElementsAre("before"));
   simulation.run_for(10ms);
   EXPECT_THAT(acceptor->take_events(), ElementsAre("silent"));
-  simulation.get_network().heal();
+  simulation.get_network().heal_partitions();
   simulation.run_for(1s);
   EXPECT_THAT(acceptor->take_events(), ElementsAre("up", "during"));
   EXPECT_THAT(dialer.take_events(), IsEmpty());
@@ -141,7 +142,7 @@ TEST_F(LinkPoolTest, ClosesAfterLongSilenceAndReconnects) {
   simulation.get_network().partition(dialer_host, acceptor_host);
   simulation.run_for(5100ms);
   EXPECT_THAT(dialer.take_events(), ElementsAre("silent", "closed"));
-  simulation.get_network().heal();
+  simulation.get_network().heal_partitions();
   simulation.run_for(400ms);
   EXPECT_THAT(dialer.take_events(), ElementsAre("up"));
 }
@@ -158,7 +159,7 @@ TEST_F(LinkPoolTest, ReconnectsToARestartedPeerWithinTheMaximumBackoff) {
 }
 
 TEST_F(LinkPoolTest, NodeWithAnotherIdReceivesNothing) {
-  dialer.pool.dial(NodeId{3}, "acceptor:1").send(StatusReply{"for node 3"});
+  dialer.pool.dial_peer(NodeId{3}, "acceptor:1").send(StatusReply{"for node 3"});
   simulation.run_for(2s);
   EXPECT_THAT(dialer.take_events(), IsEmpty());
   EXPECT_THAT(acceptor->take_events(), IsEmpty());
@@ -167,7 +168,7 @@ TEST_F(LinkPoolTest, NodeWithAnotherIdReceivesNothing) {
 TEST_F(LinkPoolTest, NewAddressReportsTheCloseOutsideTheCall) {
   Link& link = establish_link();
   acceptor->pool.listen("acceptor:2");
-  EXPECT_EQ(&dialer.pool.dial(NodeId{2}, "acceptor:2"), &link);
+  EXPECT_EQ(&dialer.pool.dial_peer(NodeId{2}, "acceptor:2"), &link);
   EXPECT_THAT(dialer.take_events(), IsEmpty());
   simulation.run_for(100ms);
   EXPECT_THAT(dialer.take_events(), ElementsAre("closed", "up"));
@@ -176,7 +177,7 @@ TEST_F(LinkPoolTest, NewAddressReportsTheCloseOutsideTheCall) {
 TEST_F(LinkPoolTest, HangUpDeliversQueuedMessagesWithoutALocalCallback) {
   Link& link = establish_link();
   link.send(StatusReply{"last"});
-  dialer.pool.hang_up(link.get_id());
+  dialer.pool.close_link(link.get_id());
   simulation.run_for(1s);
   EXPECT_EQ(dialer.pool.find_dialed(NodeId{2}), nullptr);
   EXPECT_THAT(dialer.take_events(), IsEmpty());

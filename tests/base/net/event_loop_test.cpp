@@ -146,7 +146,7 @@ TEST_F(EventLoopTest, UrgentMessageOvertakesQueuedPayloads) {
                       received.emplace_back(link.get_id(), frame.type);
                     }});
   LinkPool dialer(loop, {.node = NodeId{1}}, {});
-  Link& link = dialer.dial(NodeId{2}, acceptor.listen("127.0.0.1:0"));
+  Link& link = dialer.dial_peer(NodeId{2}, acceptor.listen("127.0.0.1:0"));
   dialer.enable_urgent_messages(link);
   ASSERT_TRUE(run_until([&] {
     link.send_urgent(WatchEnded{});

@@ -18,7 +18,7 @@ TEST(FrameSplitterTest, YieldsTheSameFramesForEveryInputSize) {
     std::vector<std::string> actual;
     size_t heartbeat_count = 0;
     for (size_t offset = 0; offset < stream.size(); offset += input_size) {
-      splitter.feed(stream.slice(offset, std::min(input_size, stream.size() - offset)));
+      splitter.add_input(stream.slice(offset, std::min(input_size, stream.size() - offset)));
       while (const auto frame = splitter.take_frame(1000)) {
         heartbeat_count += frame->type == Heartbeat::type ? 1 : 0;
         dispatch_frame<Error>(*frame, [&](const Error& error) { actual.push_back(error.message); });
@@ -34,7 +34,7 @@ TEST(FrameSplitterTest, SharesCompleteFramesAndThenReleasesTheInput) {
   write_frame(queue, Error{.message = "text"});
   const Bytes input = Bytes::copy_from(queue.take_all().as_text());
   FrameSplitter splitter;
-  splitter.feed(input);
+  splitter.add_input(input);
   EXPECT_EQ(splitter.take_frame(1000)->body.data(), input.data() + frame_header_size);
   EXPECT_FALSE(splitter.take_frame(1000));
   EXPECT_TRUE(input.is_unique());

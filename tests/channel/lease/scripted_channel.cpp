@@ -79,7 +79,7 @@ void ScriptedChannel::change_processor(const std::string& action, NodeId node, D
   } else if (action == "drain") {
     processor.view->load->is_draining = true;
   } else if (action == "fail") {
-    table_->handle(node, LeaseRefused{processor.last_lease, true, "crash"}, now_);
+    table_->handle_message(node, LeaseRefused{processor.last_lease, true, "crash"}, now_);
   } else {
     processor.view->health = healths.at(action);
     if (action == "disconnect") table_->handle_disconnect(node, now_);
@@ -87,11 +87,11 @@ void ScriptedChannel::change_processor(const std::string& action, NodeId node, D
 }
 
 void ScriptedChannel::elect_leader() {
-  if (table_) table_->detach();
+  if (table_) table_->detach_leases();
   log_->append(TermStartRecord{});
   table_.emplace(LeaseEnvironment{{&placement_, &placement_}, timing_, counters_, effects_}, ChannelId{1},
                  ++term_, log_->state, now_);
-  table_->tick(0, now_);
+  table_->handle_tick(0, now_);
 }
 
 void ScriptedChannel::advance_time(Duration duration, bool is_publishing) {
@@ -104,12 +104,12 @@ void ScriptedChannel::advance_time(Duration duration, bool is_publishing) {
     for (auto& item : processors_) {
       auto& answers = item.second.answers;
       while (item.second.view->is_responsive() && !answers.empty() && answers.begin()->first <= now_) {
-        std::visit([&](auto answer) { table_->handle(item.first, std::move(answer), now_); },
+        std::visit([&](auto answer) { table_->handle_message(item.first, std::move(answer), now_); },
                    answers.extract(answers.begin()).mapped());
         perform_effects();
       }
     }
-    table_->tick(log_->records.size(), now_);
+    table_->handle_tick(log_->records.size(), now_);
     perform_effects();
   }
 }
@@ -131,7 +131,7 @@ void ScriptedChannel::perform_effects() {
     }
     log_->append(std::move(record));
   }
-  table_->scatter(now_);
+  table_->scatter_units(now_);
   for (const LeaseEffects::Message& message : std::exchange(effects_.messages, {})) {
     std::visit([&](const auto& body) { handle_message(processors_.at(message.processor->entry.id), body); },
                message.body);

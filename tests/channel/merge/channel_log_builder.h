@@ -28,7 +28,7 @@ class ChannelLogBuilder {
       : config(std::move(channel_config)), state(config) {}
 
   void append(Record record) {
-    state.apply(records.emplace_back(std::move(record)), releases);
+    state.apply_record(records.emplace_back(std::move(record)), releases);
     release_counts.push_back(releases.size());
   }
 

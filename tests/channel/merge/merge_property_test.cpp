@@ -114,7 +114,7 @@ TEST(MergeProperty, ReplayFromAnyCheckpointReleasesTheSameBytes) {
       MergeState state(log.config, index, *checkpoint);
       std::vector<Release> releases;
       while (state.get_next_index() <= log.records.size())
-        state.apply(log.records[state.get_next_index() - 1], releases);
+        state.apply_record(log.records[state.get_next_index() - 1], releases);
       const auto expected = std::span(std::as_const(log.releases)).subspan(log.release_counts[index - 1]);
       ASSERT_TRUE(encode_to_bytes(releases) == encode_to_bytes(expected))
           << "seed=" << seed << " index=" << index;

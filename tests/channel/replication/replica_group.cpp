@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t history_chunk_entry_count = 100;
 
-ReplicaState make_founding_state() {
+ReplicaState make_initial_state() {
   return {.base = {.membership = {.voters = {NodeId{1}, NodeId{2}, NodeId{3}}, .placement_version = 1}},
           .created_placement_version = 1};
 }
@@ -80,9 +80,9 @@ std::string ReplicaGroup::run_command(const std::string& line) {
       {"tick",
        [&] {
          advance_time(arguments.at(1) * 1ms);
-         get_node().replica->tick();
+         get_node().replica->handle_tick();
        }},
-      {"settle", [&] { settle(); }},
+      {"settle", [&] { run_until_idle(); }},
       {"status", [&] { print_status(); }},
       {"append", [&] { append_records(BarrierRecord{}, arguments.at(1)); }},
       {"checkpoint",
@@ -98,7 +98,7 @@ std::string ReplicaGroup::run_command(const std::string& line) {
       {"restart", [&] { start_replica(get_node()); }},
       {"roll_back",
        [&] {
-         get_node().synced_state = make_founding_state();
+         get_node().synced_state = make_initial_state();
          get_node().synced_entries.clear();
        }},
       {"suspect",
@@ -133,7 +133,7 @@ void ReplicaGroup::publish_placement(const std::vector<uint64_t>& replicas) {
                         .now = now_,
                         .generate_random = std::mt19937_64(to_integer(id))};
     node.synced_state = placement_.version == 1
-                            ? make_founding_state()
+                            ? make_initial_state()
                             : ReplicaState{.created_placement_version = placement_.version};
     start_replica(node);
   }
@@ -166,14 +166,14 @@ void ReplicaGroup::run_for(Duration duration) {
   for (; duration > 0us; duration -= 10ms) {
     advance_time(10ms);
     for (auto& [id, node] : nodes_) {
-      if (node.health == Health::running) node.replica->tick();
+      if (node.health == Health::running) node.replica->handle_tick();
     }
-    settle();
+    run_until_idle();
   }
   output_.clear();
 }
 
-void ReplicaGroup::settle() {
+void ReplicaGroup::run_until_idle() {
   for (bool has_progress = true; std::exchange(has_progress, false);) {
     for (auto& [id, node] : nodes_) {
       if (node.health != Health::running) continue;
@@ -230,10 +230,10 @@ void ReplicaGroup::deliver_message(NodeId sender, NodeId receiver, ReplicaMessag
                                                     entries.size() < history_chunk_entry_count;
            --index)
         entries.insert(entries.begin(), node.synced_entries.at(index));
-      nodes_.at(sender).replica->handle(receiver,
-                                        node.log->make_history_reply(value.last_entry, entries, now_));
+      nodes_.at(sender).replica->handle_message(
+          receiver, node.log->make_history_reply(value.last_entry, entries, now_));
     } else {
-      node.replica->handle(sender, std::move(value));
+      node.replica->handle_message(sender, std::move(value));
     }
   };
   std::visit(handle_message, message);

@@ -46,7 +46,7 @@ class ReplicaGroup {
   void start_replica(Node& node);
   void run_for(Duration duration);
   void advance_time(Duration duration);
-  void settle();
+  void run_until_idle();
   static bool sync_writes(Node& node);
   bool apply_effects(Node& node);
   void deliver_message(NodeId sender, NodeId receiver, ReplicaMessage message);

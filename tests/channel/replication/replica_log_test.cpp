@@ -25,7 +25,7 @@ class ReplicaLogTest : public testing::Test {
   void trim_log(LogIndex commit_index, Duration time) {
     log.advance_commit_index(commit_index);
     if (store.is_low_on_space()) log.expire_oldest_checkpoint(Instant(time));
-    log.trim(Instant(time));
+    log.trim_entries(Instant(time));
   }
   /// The checkpoints have the indexes 2 to 11.
   void write_ten_seconds() {
@@ -128,7 +128,7 @@ TEST_F(ReplicaLogTest, CopiedHistoryExpiresWhenItsOriginalDoes) {
   copy.set_synced_write_count(UINT64_MAX);
   EXPECT_EQ(copy.find_checkpoint(60, 11), 4);
   copy.advance_commit_index(11);
-  copy.trim(Instant(500s));
+  copy.trim_entries(Instant(500s));
   EXPECT_EQ(copy.get_base_index(), 7);
   EXPECT_FALSE(copy.is_history_pending());
 }

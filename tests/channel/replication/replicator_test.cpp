@@ -45,7 +45,7 @@ class ReplicatorTest : public testing::Test {
   }
 
   void tick_replicators() {
-    for (Replicator& replicator : replicators) replicator.tick();
+    for (Replicator& replicator : replicators) replicator.handle_tick();
     for (const LogRead& read : environment.effects.reads) ++followers[read.peer].chunk_count;
     for (const auto& [peer, message] : environment.effects.messages)
       followers[peer].is_needed = std::get<Append>(message).is_receiver_needed;

@@ -22,8 +22,8 @@ std::vector<MediaFrame> encode_frames(ClipOptions clip, Duration offset = {}) {
   std::vector<MediaFrame> frames;
   TransportStreamParser parser(
       [&](MediaFrame frame) { frames.emplace_back(std::move(frame)).decode_time += offset; });
-  parser.feed(as_bytes(FfmpegProcess(format_clip_arguments(clip, "-")).get_output()));
-  parser.finish();
+  parser.add_input(as_bytes(FfmpegProcess(format_clip_arguments(clip, "-")).get_output()));
+  parser.finish_stream();
   std::ranges::stable_sort(frames, {}, &MediaFrame::decode_time);
   return frames;
 }

@@ -14,19 +14,19 @@ namespace tracksplit {
 /// ffmpeg publishes through a real gateway to an ingest that records and acknowledges everything.
 class MediaGatewayTest : public testing::Test {
  protected:
-  void handle(Connection& connection, const PublishRequest& message) {
+  void handle_message(Connection& connection, const PublishRequest& message) {
     request = message;
     if (!reservation) reservation = message.channel;
     if (is_occupied) return connection.send(PublishWaiting{});
     refusal ? connection.send(*refusal) : connection.send(PublishAccepted{ChannelId{1}, progress});
   }
-  void handle(Connection& connection, const PublishUnit& message) {
+  void handle_message(Connection& connection, const PublishUnit& message) {
     const Unit& unit = message.unit;
     if (unit.sequence == progress.next_sequence[unit.source]) units[unit.source].push_back(unit);
     progress.next_sequence[unit.source] = units[unit.source].size();
     connection.send(PublishAck{progress});
   }
-  void handle(Connection& connection, const PublishEnd&) {
+  void handle_message(Connection& connection, const PublishEnd&) {
     progress.is_ended = true;
     connection.send(PublishAck{progress});
   }
@@ -35,7 +35,7 @@ class MediaGatewayTest : public testing::Test {
     Connection& connection = *connections.emplace_back(std::move(accepted));
     connection.set_handlers({.on_frame = [this, &connection](const Frame& frame) {
       dispatch_frame<PublishRequest, PublishUnit, PublishEnd>(
-          frame, [&](const auto& message) { handle(connection, message); });
+          frame, [&](const auto& message) { handle_message(connection, message); });
     }});
   }
 

@@ -117,7 +117,7 @@ TEST_F(MediaGatewayTest, BackupStartsWithAKeyframeInTheMiddleOfItsGroup) {
   const Instant takeover_time = loop.now() + 3s;
   run_until([&] { return loop.now() >= takeover_time; });
   is_occupied = false;
-  handle(*connections.back(), request);
+  handle_message(*connections.back(), request);
   ASSERT_TRUE(run_until([&] { return units.video.size() >= 70; }));
   units.video.resize(60);
   EXPECT_TRUE(units.video[0].has_flag(unit_flags::keyframe));

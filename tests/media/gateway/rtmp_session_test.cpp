@@ -15,13 +15,13 @@ using testing::ThrowsMessage;
 
 struct RecordingSession {
   explicit RecordingSession(const std::string& input = handshake + encode_preamble()) {
-    feed(input);
+    add_input(input);
     session.announce_start();
   }
 
   /// One byte at a time, so that every field is split.
-  void feed(const std::string& input) {
-    for (const char& byte : input) session.feed(as_bytes({&byte, 1}));
+  void add_input(const std::string& input) {
+    for (const char& byte : input) session.add_input(as_bytes({&byte, 1}));
   }
   std::vector<int64_t> get_times_ms() const {
     std::vector<int64_t> times;
@@ -40,8 +40,9 @@ struct RecordingSession {
 
 TEST(RtmpSessionTest, ConvertsTagsToAnnexBAndAdts) {
   RecordingSession recording;
-  recording.feed(encode_message(RtmpMessageType::video, 40, encode_keyframe_tag(2, -33)) +
-                 encode_message(RtmpMessageType::audio, 46, "\xaf\1xyz") + encode_command("deleteStream"));
+  recording.add_input(encode_message(RtmpMessageType::video, 40, encode_keyframe_tag(2, -33)) +
+                      encode_message(RtmpMessageType::audio, 46, "\xaf\1xyz") +
+                      encode_command("deleteStream"));
   EXPECT_EQ(parse_stream_name(recording.stream_name).channel.name, "news");
   EXPECT_THAT(recording.session.take_output(), HasSubstr("NetStream.Publish.Start"));
   ASSERT_THAT(recording.get_times_ms(), ElementsAre(40, 46));
@@ -58,16 +59,16 @@ TEST(RtmpSessionTest, AnnouncesTheStreamAndAcknowledgesTheEncodersWindow) {
   // User Control on message stream 0, with the event Stream Begin for stream 1.
   EXPECT_THAT(recording.session.take_output(), HasSubstr("\4\0\0\0\0\0\0\0\0\0\1"s));
   const std::string frame = encode_message(RtmpMessageType::video, 0, encode_keyframe_tag(0x4000));
-  recording.feed(encode_message(RtmpMessageType::window_size, 0, "\0\0\x80\0"s) + frame);
+  recording.add_input(encode_message(RtmpMessageType::window_size, 0, "\0\0\x80\0"s) + frame);
   EXPECT_EQ(recording.session.take_output(), "");
-  recording.feed(frame);
+  recording.add_input(frame);
   EXPECT_EQ(recording.session.take_output(), "\2\0\0\0\0\0\4\3\0\0\0\0\0\0\x80\0"s);
 }
 
 TEST(RtmpSessionTest, TimestampsPass24And32Bits) {
   RecordingSession recording;
   for (const uint32_t time : {0xfffffeU, 0xffffffU, 0x1000020U, 0x80000000U, 0xfffffff0U, 0x10U}) {
-    recording.feed(encode_message(RtmpMessageType::video, time, encode_keyframe_tag(300)));
+    recording.add_input(encode_message(RtmpMessageType::video, time, encode_keyframe_tag(300)));
   }
   EXPECT_THAT(recording.get_times_ms(),
               ElementsAre(0xfffffe, 0xffffff, 0x1000020, 0x80000000, 0xfffffff0, 0x100000010));
@@ -76,8 +77,8 @@ TEST(RtmpSessionTest, TimestampsPass24And32Bits) {
 TEST(RtmpSessionTest, ContinuationChunkMayOmitExtendedTimestamp) {
   RecordingSession recording;
   const std::string tag = encode_keyframe_tag(200);
-  recording.feed("\x04\xff\xff\xff\0\0\xd1\x09\1\0\0\0\2\0\0\0"s + tag.substr(0, 128) + "\xc4" +
-                 tag.substr(128));
+  recording.add_input("\x04\xff\xff\xff\0\0\xd1\x09\1\0\0\0\2\0\0\0"s + tag.substr(0, 128) + "\xc4" +
+                      tag.substr(128));
   EXPECT_THAT(recording.get_times_ms(), ElementsAre(0x2000000));
 }
 
@@ -85,8 +86,8 @@ TEST(RtmpSessionTest, CompressedHeadersAddDeltas) {
   RecordingSession recording;
   const std::string tag = "\xaf\1x";
   // Formats 0, 1, 2 and 3 on chunk stream 320, whose id takes three bytes.
-  recording.feed("\x01\0\1\0\0\x64\0\0\3\x08\1\0\0\0"s + tag + "\x41\0\1\0\0\x17\0\0\3\x08"s + tag +
-                 "\x81\0\1\0\0\x18"s + tag + "\xc1\0\1"s + tag);
+  recording.add_input("\x01\0\1\0\0\x64\0\0\3\x08\1\0\0\0"s + tag + "\x41\0\1\0\0\x17\0\0\3\x08"s + tag +
+                      "\x81\0\1\0\0\x18"s + tag + "\xc1\0\1"s + tag);
   EXPECT_THAT(recording.get_times_ms(), ElementsAre(100, 123, 147, 171));
 }
 
@@ -102,24 +103,24 @@ TEST(RtmpSessionTest, RefusalNamesItsCause) {
       {encode_command("play"), "only publishers"}};
   for (const auto& item : cases) {
     RecordingSession recording;
-    EXPECT_THAT([&] { recording.feed(item.first); }, ThrowsMessage<MediaError>(HasSubstr(item.second)));
+    EXPECT_THAT([&] { recording.add_input(item.first); }, ThrowsMessage<MediaError>(HasSubstr(item.second)));
   }
   EXPECT_THAT([] { RecordingSession("GET /"); }, ThrowsMessage<MediaError>(HasSubstr("RTMP version 71")));
 }
 
 TEST(RtmpSessionTest, AudioBeforeItsHeaderIsDropped) {
   RecordingSession recording(handshake + encode_command("publish", amf::encode_string("news")));
-  recording.feed(encode_message(RtmpMessageType::audio, 0, "\xaf\1xyz") +
-                 encode_message(RtmpMessageType::audio, 10, audio_configuration) +
-                 encode_message(RtmpMessageType::audio, 23, "\xaf\1xyz"));
+  recording.add_input(encode_message(RtmpMessageType::audio, 0, "\xaf\1xyz") +
+                      encode_message(RtmpMessageType::audio, 10, audio_configuration) +
+                      encode_message(RtmpMessageType::audio, 23, "\xaf\1xyz"));
   EXPECT_THAT(recording.get_times_ms(), ElementsAre(23));
 }
 
 TEST(RtmpSessionTest, AggregateMessageYieldsItsTags) {
   RecordingSession recording;
-  recording.feed(encode_message(RtmpMessageType::aggregate, 1000,
-                                "\x08\0\0\3\0\0\x10\0\0\0\0\xaf\1x\0\0\0\x0e"
-                                "\x08\0\0\3\0\0\x27\0\0\0\0\xaf\1y\0\0\0\x0e"s));
+  recording.add_input(encode_message(RtmpMessageType::aggregate, 1000,
+                                     "\x08\0\0\3\0\0\x10\0\0\0\0\xaf\1x\0\0\0\x0e"
+                                     "\x08\0\0\3\0\0\x27\0\0\0\0\xaf\1y\0\0\0\x0e"s));
   EXPECT_THAT(recording.get_times_ms(), ElementsAre(1000, 1023));
 }
 

@@ -25,8 +25,8 @@ PerSource<std::vector<MediaFrame>> parse_stream(std::string_view stream) {
   TransportStreamParser parser([&](MediaFrame frame) { frames[frame.source].push_back(std::move(frame)); });
   // Not a multiple of the packet size.
   for (size_t offset = 0; offset < stream.size(); offset += 1000)
-    parser.feed(as_bytes(stream.substr(offset, 1000)));
-  parser.finish();
+    parser.add_input(as_bytes(stream.substr(offset, 1000)));
+  parser.finish_stream();
   return frames;
 }
 
@@ -53,7 +53,7 @@ TEST(TransportStreamParserTest, LastFrameBeforeAPauseDoesNotWaitForTheNext) {
   size_t frame_count = 0;
   TransportStreamParser parser(
       [&](const MediaFrame& frame) { frame_count += frame.source == Source::video ? 1 : 0; });
-  parser.feed(as_bytes(encode_clip("-vf trim=end_frame=10")));
+  parser.add_input(as_bytes(encode_clip("-vf trim=end_frame=10")));
   EXPECT_EQ(frame_count, 10);
 }
 

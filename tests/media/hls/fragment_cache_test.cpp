@@ -67,7 +67,7 @@ class FragmentCacheTest : public testing::Test {
       const uint8_t short_size = input.data()[1];
       input.remove_prefix(short_size == 127 ? 10 : short_size == 126 ? 4 : 2);
       FrameSplitter splitter;
-      splitter.feed(input);
+      splitter.add_input(input);
       const Frame frame = splitter.take_frame(max_frame_body_size).value();
       input.remove_prefix(frame_header_size + frame.body.size());
       dispatch_frame<TrackHeader, VideoFiller, Bundle>(

@@ -11,7 +11,7 @@ class AccessControlTest : public ControlPlaneTest {
   AdminOutcome execute_request(const AdminRequest& request) {
     ClusterClient client(operator_host_, coordinator_addresses_);
     std::optional<AdminOutcome> outcome;
-    client.execute(request, [&](const AdminResult& result) { outcome = result.outcome; });
+    client.execute_request(request, [&](const AdminResult& result) { outcome = result.outcome; });
     EXPECT_TRUE(simulation_.run_until([&] { return outcome.has_value(); }, 60s));
     simulation_.run_for(10ms);
     return outcome.value();

@@ -13,7 +13,7 @@ class FailoverTest : public ControlPlaneTest {
   }
 
   /// Fails if any view shows a node as down, or loses one of the initial channels, during `duration`.
-  void expect_undisturbed_views(Duration duration) {
+  void expect_unchanged_views(Duration duration) {
     for (Duration time{}; time < duration; time += 20ms) {
       simulation_.run_for(20ms);
       for (const auto& [id, node] : get_view().get_nodes()) ASSERT_EQ(node.state, NodeState::up) << node.name;
@@ -39,7 +39,7 @@ TEST_F(FailoverTest, StandbyTakesOverAndKeepsTheReservations) {
   EXPECT_EQ(start_channel("next"), ChannelId{11});
   EXPECT_LT(simulation_.get_time() - start_time, 2s);
   EXPECT_EQ(get_status()["pools"]["video"]["reserved_track_count"], 11);
-  expect_undisturbed_views(10s);
+  expect_unchanged_views(10s);
 }
 
 TEST_F(FailoverTest, PausedLeaderIsFenced) {
@@ -48,7 +48,7 @@ TEST_F(FailoverTest, PausedLeaderIsFenced) {
   // The request waits in the paused leader's socket, and is sent again to its successor.
   const ChannelId id = start_channel("next");
   old_leader.host.resume();
-  expect_undisturbed_views(10s);
+  expect_unchanged_views(10s);
   EXPECT_FALSE(old_leader.coordinator->is_leader());
   EXPECT_EQ(get_view().find_channel_by_name("next")->id, id);
   EXPECT_EQ(get_view().get_channels().size(), 11);
@@ -56,12 +56,12 @@ TEST_F(FailoverTest, PausedLeaderIsFenced) {
 
 TEST_F(FailoverTest, IsolatedLeaderDeclaresNoNodeDown) {
   TestCoordinator& old_leader = get_leader();
-  simulation_.get_network().isolate(old_leader.host);
+  simulation_.get_network().isolate_host(old_leader.host);
   old_leader.store->set_reachable(false);
-  expect_undisturbed_views(8s);
-  simulation_.get_network().heal();
+  expect_unchanged_views(8s);
+  simulation_.get_network().heal_partitions();
   old_leader.store->set_reachable(true);
-  expect_undisturbed_views(5s);
+  expect_unchanged_views(5s);
   EXPECT_NE(&get_leader(), &old_leader);
 }
 
@@ -70,7 +70,7 @@ TEST_F(FailoverTest, NothingIsPublishedWhileTheStoreIsUnavailable) {
   EXPECT_EQ(std::get<Error>(open_channel(make_request("next"))).code, ErrorCode::unavailable);
   for (const TestNode* merger : mergers_) EXPECT_EQ(merger->directory->get_channels().size(), 10);
   store_state_.is_available = true;
-  expect_undisturbed_views(5s);
+  expect_unchanged_views(5s);
   start_channel("next");
 }
 
@@ -92,7 +92,7 @@ TEST_F(FailoverTest, CommitWhoseReplyIsLostIsAppliedOnce) {
 TEST_F(FailoverTest, DrainedLeaderHandsOverAtOnce) {
   TestCoordinator& leader = get_leader();
   bool is_drained = false;
-  leader.coordinator->drain([&] { is_drained = true; });
+  leader.coordinator->start_drain([&] { is_drained = true; });
   simulation_.run_for(200ms);
   EXPECT_TRUE(is_drained);
   EXPECT_NE(&get_leader(), &leader);
@@ -111,7 +111,7 @@ TEST_F(FailoverTest, RestartedNodeGetsTheViewFromAMerger) {
 
 TEST_F(FailoverTest, ErasedStoreIsRestoredFromTheNodes) {
   restart_coordinators({});
-  expect_undisturbed_views(8s);
+  expect_unchanged_views(8s);
   EXPECT_EQ(start_channel("next"), ChannelId{11});
   EXPECT_EQ(get_status()["pools"]["video"]["reserved_track_count"], 11);
 }
@@ -122,7 +122,7 @@ TEST_F(FailoverTest, RolledBackStoreReusesNoChannelId) {
   simulation_.run_for(1s);
   channels_ = {*get_view().get_channels().rbegin()};
   restart_coordinators(old_state);
-  expect_undisturbed_views(8s);
+  expect_unchanged_views(8s);
   EXPECT_EQ(start_channel("next"), ChannelId{711});
 }
 
@@ -130,10 +130,10 @@ TEST_F(FailoverTest, NodeIgnoresAnotherCluster) {
   // Every node restarts, so none can restore the erased store.
   for (TestNode& node : nodes_) kill_node(node);
   restart_coordinators({});
-  const TestNode& newcomer = add_node({.role = Role::edge});
+  const TestNode& new_node = add_node({.role = Role::edge});
   start_node(*mergers_[0]);
   simulation_.run_for(10s);
-  EXPECT_EQ(newcomer.directory->get_nodes().size(), 1);
+  EXPECT_EQ(new_node.directory->get_nodes().size(), 1);
   EXPECT_TRUE(mergers_[0]->directory->get_nodes().empty());
   EXPECT_FALSE(mergers_[0]->directory->is_channel_removed(ChannelId{1}));
 }

@@ -159,18 +159,18 @@ TEST_F(PlacementTest, FormerMemberKeepsItsCopyUntilTwoVotersHoldTheHistory) {
 
 TEST_F(PlacementTest, UnfitMergerLosesItsLeadershipsAndWithASpareItsReplicas) {
   start_with_channels(3, 30);
-  const TestNode& unfit = *mergers_[0];
+  const TestNode& ineligible = *mergers_[0];
   DirectoryUpdate snapshot;
   for (const auto& [id, node] : get_view().get_nodes()) snapshot.nodes.push_back(node);
   for (const auto& [id, channel] : get_view().get_channels()) snapshot.channels.push_back(channel);
   snapshot.nodes.push_back({.id = NodeId{99}, .role = Role::merger});
   ClusterState state(policy_, snapshot);
   for (const TestNode* merger : mergers_) state.get_status(merger->entry.id).is_connected = true;
-  state.get_status(unfit.entry.id).unfit_reason = "slow disk";
+  state.get_status(ineligible.entry.id).ineligibility_reason = "slow disk";
   CoordinatorCounters counters;
   ReplicaMover mover(state, counters);
   mover.plan_moves(true);
-  EXPECT_EQ(state.get_status(unfit.entry.id).usage.leader_count, 0);
+  EXPECT_EQ(state.get_status(ineligible.entry.id).usage.leader_count, 0);
   EXPECT_EQ(counters.replica_move_count, 0);
 
   state.get_status(NodeId{99}).is_connected = true;
@@ -216,13 +216,13 @@ TEST_F(PlacementTest, ChannelWithoutQuorumKeepsItsMembers) {
 TEST_F(PlacementTest, NewIdUnderTheSameNameMakesTheOldMergerLost) {
   start_with_channels(3, 6);
   TestNode& old_merger = *mergers_[0];
-  TestNode& namesake = *mergers_.emplace_back(&add_node(old_merger.entry));
+  TestNode& same_name_node = *mergers_.emplace_back(&add_node(old_merger.entry));
   simulation_.run_for(5s);
-  EXPECT_EQ(get_view().find_node(namesake.entry.id), nullptr) << "a running node keeps its name";
+  EXPECT_EQ(get_view().find_node(same_name_node.entry.id), nullptr) << "a running node keeps its name";
   kill_node(old_merger);
   simulation_.run_for(5s);
   EXPECT_EQ(get_view().find_node(old_merger.entry.id)->state, NodeState::lost);
-  EXPECT_EQ(count_replicas(namesake), 6);
+  EXPECT_EQ(count_replicas(same_name_node), 6);
   start_node(old_merger);
   simulation_.run_for(5s);
   EXPECT_EQ(get_view().find_node(old_merger.entry.id)->state, NodeState::lost);

@@ -353,7 +353,7 @@ TEST_P(StaleFeedTest, NewViewerJoinsLiveAfterAPause) {
 TEST_P(StaleFeedTest, NewViewerJoinsLiveAfterAPartition) {
   for (SimulatedRuntime* host : merger_hosts) simulation.get_network().partition(*edge.host, *host);
   simulation.run_for(4s);
-  simulation.get_network().heal();
+  simulation.get_network().heal_partitions();
   simulation.get_network().reset_connections(*edge.host);
   simulation.run_for(200ms);
   expect_live_join();
@@ -367,7 +367,7 @@ TEST_P(ViewerSessionTest, FeedSurvivesAnOutageOfAllEdges) {
     for (SimulatedRuntime* host : merger_hosts) simulation.get_network().partition(*node.host, *host);
   }
   simulation.run_for(4s);
-  simulation.get_network().heal();
+  simulation.get_network().heal_partitions();
   simulation.run_for(2s);
   expect_live(recording);
   EXPECT_EQ(edge.get_metric("/counters/subscription_count"), 1);
@@ -450,7 +450,7 @@ TEST_P(ViewerSessionTest, DrainMovesViewersGraduallyWithoutAGap) {
   for (int count = 0; count < 100; ++count) add_viewer();
   simulation.run_for(1s);
   bool is_drained = false;
-  edge.edge->drain([&] { is_drained = true; });
+  edge.edge->start_drain([&] { is_drained = true; });
   simulation.run_for(100ms);
   EXPECT_THAT(edge.get_metric("/item_count"), testing::AllOf(testing::Gt(20), testing::Lt(80)));
   ASSERT_TRUE(simulation.run_until([&] { return is_drained; }, 3s));

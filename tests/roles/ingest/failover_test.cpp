@@ -197,7 +197,7 @@ TEST_F(IngestFailoverTest, StalledDiskDoesNotMoveThePublisher) {
 TEST_F(IngestFailoverTest, DrainRedirects) {
   start_publisher({addresses[0]});
   bool is_drained = false;
-  ingests[0]->drain([&] { is_drained = true; });
+  ingests[0]->start_drain([&] { is_drained = true; });
   expect_complete_stream(30ms);
   EXPECT_TRUE(is_drained);
   EXPECT_EQ(accepted_addresses, addresses);

@@ -41,7 +41,7 @@ FakeMerger::FakeMerger(SimulatedRuntime& host, FakeClusterState& state, NodeId i
              {.on_frame =
                   [this](Link& link, const Frame& frame) {
                     dispatch_frame<WatchLeader, OpenInput, InputUnit, EndInput, LagProbe>(
-                        frame, [&](const auto& message) { handle(link, message); });
+                        frame, [&](const auto& message) { handle_message(link, message); });
                   },
               .on_up = [](Link&) {},
               .on_down = [](Link&, LinkLoss) {}}) {
@@ -72,14 +72,14 @@ void FakeMerger::process_units(size_t unit_count) {
   }
 }
 
-void FakeMerger::handle(Link& link, const LagProbe& /*message*/) { queue_.push_back(link.get_id()); }
+void FakeMerger::handle_message(Link& link, const LagProbe& /*message*/) { queue_.push_back(link.get_id()); }
 
-void FakeMerger::handle(Link& link, const WatchLeader& message) {
+void FakeMerger::handle_message(Link& link, const WatchLeader& message) {
   watches_.emplace_back(link.get_id(), message.channel);
   if (is_leading(message.channel)) link.send(LeaderNotice{message.channel, state_.term, id_});
 }
 
-void FakeMerger::handle(Link& link, const OpenInput& message) {
+void FakeMerger::handle_message(Link& link, const OpenInput& message) {
   const PublisherSession& session = message.session;
   sessions_[{link.get_id(), message.stream.serial}] = session;
   FakeLog& log = state_.logs[message.stream.channel];
@@ -95,7 +95,7 @@ void FakeMerger::handle(Link& link, const OpenInput& message) {
   }
 }
 
-void FakeMerger::handle(Link& link, const InputUnit& message) {
+void FakeMerger::handle_message(Link& link, const InputUnit& message) {
   if (is_lagging_) queue_.push_back(LinkId::none);
   FakeLog* log = find_log(link, message.stream);
   const Unit& unit = message.unit;
@@ -109,7 +109,7 @@ void FakeMerger::handle(Link& link, const InputUnit& message) {
   if (!state_.is_withholding_acks) link.send(InputProgress{message.stream, log->progress});
 }
 
-void FakeMerger::handle(Link& link, const EndInput& message) {
+void FakeMerger::handle_message(Link& link, const EndInput& message) {
   FakeLog* log = find_log(link, message.stream);
   if (log == nullptr) return;
   log->progress.is_ended = true;

@@ -76,11 +76,11 @@ class FakeMerger {
   bool is_leading(ChannelId channel) const {
     return state_.leader == id_ && channel > state_.last_lost_channel;
   }
-  void handle(Link& link, const WatchLeader& message);
-  void handle(Link& link, const OpenInput& message);
-  void handle(Link& link, const InputUnit& message);
-  void handle(Link& link, const EndInput& message);
-  void handle(Link& link, const LagProbe& message);
+  void handle_message(Link& link, const WatchLeader& message);
+  void handle_message(Link& link, const OpenInput& message);
+  void handle_message(Link& link, const InputUnit& message);
+  void handle_message(Link& link, const EndInput& message);
+  void handle_message(Link& link, const LagProbe& message);
   FakeLog* find_log(Link& link, const StreamKey& stream);
 
   FakeClusterState& state_;

@@ -11,7 +11,7 @@ namespace {
 class InputStreamTest : public testing::Test {
  protected:
   void tick_for(Duration duration) {
-    const PeriodicTimer timer(host, 100ms, [this] { input.tick(); });
+    const PeriodicTimer timer(host, 100ms, [this] { input.handle_tick(); });
     simulation.run_for(duration);
   }
 
@@ -23,7 +23,7 @@ class InputStreamTest : public testing::Test {
 };
 
 TEST_F(InputStreamTest, IncarnationWithoutAUnitEndsSoonAfterItsPublisherLeaves) {
-  input.handle(link, OpenInput{.session = {.id = 1}});
+  input.handle_message(link, OpenInput{.session = {.id = 1}});
   tick_for(20s);
   input.close_all(link);
   tick_for(4s);
@@ -41,7 +41,7 @@ TEST_F(InputStreamTest, IncarnationWithAUnitWaitsAMinuteForItsPublisher) {
 }
 
 TEST_F(InputStreamTest, PublisherWithoutUnitsLosesItsChannelAfterFiveMinutes) {
-  input.handle(link, OpenInput{.session = {.id = 1}});
+  input.handle_message(link, OpenInput{.session = {.id = 1}});
   tick_for(299s);
   EXPECT_FALSE(log.state.get_input().is_ended);
   tick_for(2s);
@@ -49,7 +49,7 @@ TEST_F(InputStreamTest, PublisherWithoutUnitsLosesItsChannelAfterFiveMinutes) {
 }
 
 TEST_F(InputStreamTest, LastUnitsOfASilentPublisherAreOutput) {
-  input.handle(link, OpenInput{.session = {.id = 1}});
+  input.handle_message(link, OpenInput{.session = {.id = 1}});
   log.add_unit(Source::video, 0s, 33ms, true);
   log.add_unit(Source::video, 33ms, 33ms);
   log.add_unit(Source::audio, 0s, 20ms);
@@ -72,12 +72,12 @@ TEST(InputStreamRateTest, SourceWithALowRateIsNotSilentBetweenItsUnits) {
   ChannelLogBuilder log(config);
   InputStream input(simulation.add_host("merger"), ChannelId{2}, log.state,
                     [&log](Record record) { log.append(std::move(record)); });
-  input.handle(link, OpenInput{.session = {.id = 1}});
+  input.handle_message(link, OpenInput{.session = {.id = 1}});
   const auto send_unit = [&](Source source, uint64_t sequence, Duration timestamp) {
-    input.handle(link, InputUnit{.unit = {.source = source,
-                                          .flags = unit_flags::keyframe,
-                                          .sequence = sequence,
-                                          .timestamp = SourceTime(timestamp)}});
+    input.handle_message(link, InputUnit{.unit = {.source = source,
+                                                  .flags = unit_flags::keyframe,
+                                                  .sequence = sequence,
+                                                  .timestamp = SourceTime(timestamp)}});
     input.admit_units();
   };
   // Audio runs 300 ms ahead of video.
@@ -95,21 +95,21 @@ class ContinuationTest : public InputStreamTest {
  protected:
   ContinuationTest() {
     input.follow_entry({.id = ChannelId{2}, .timeline_start = ChannelId{1}});
-    input.handle(link,
-                 OpenInput{.session = {.id = 1, .first_sequence = {90, 150}}, .has_timestamp_offset = true});
+    input.handle_message(
+        link, OpenInput{.session = {.id = 1, .first_sequence = {90, 150}}, .has_timestamp_offset = true});
   }
 };
 
 TEST_F(ContinuationTest, RestartedEncoderEndsItWhileItHasNoUnit) {
   ASSERT_EQ(log.state.get_input().session_id, 1);
-  input.handle(link, OpenInput{.session = {.id = 2}});
+  input.handle_message(link, OpenInput{.session = {.id = 2}});
   EXPECT_EQ(log.state.get_input().session_id, 1);
   EXPECT_TRUE(log.state.get_input().is_ended);
 }
 
 TEST_F(ContinuationTest, RestartedEncoderTakesItOverOnceItHasAUnit) {
   log.add_unit(Source::video, 3s, 40ms, true);
-  input.handle(link, OpenInput{.session = {.id = 2}});
+  input.handle_message(link, OpenInput{.session = {.id = 2}});
   EXPECT_EQ(log.state.get_input().session_id, 2);
   EXPECT_FALSE(log.state.get_input().is_ended);
 }
@@ -132,9 +132,9 @@ class SuccessorTest : public InputStreamTest {
             .duration_us = 40'000};
   }
   void send_first_frame(uint64_t session_id, uint8_t flags) {
-    input.handle(link, OpenInput{.session = {.id = session_id, .first_sequence = {90, 0}},
-                                 .has_timestamp_offset = true});
-    input.handle(link, InputUnit{.unit = make_frame(90, flags)});
+    input.handle_message(link, OpenInput{.session = {.id = session_id, .first_sequence = {90, 0}},
+                                         .has_timestamp_offset = true});
+    input.handle_message(link, InputUnit{.unit = make_frame(90, flags)});
     input.admit_units();
   }
   std::optional<SourceTime> get_last_timestamp() const {
@@ -145,8 +145,8 @@ class SuccessorTest : public InputStreamTest {
 TEST_F(SuccessorTest, DeltaFrameWaitsForItsReferencesWhichAreNeverDecided) {
   send_first_frame(1, 0);
   EXPECT_FALSE(get_last_timestamp());
-  input.handle(link, ReferenceFrame{.session_id = 1, .unit = make_frame(88, unit_flags::keyframe)});
-  input.handle(link, ReferenceFrame{.session_id = 1, .unit = make_frame(89)});
+  input.handle_message(link, ReferenceFrame{.session_id = 1, .unit = make_frame(88, unit_flags::keyframe)});
+  input.handle_message(link, ReferenceFrame{.session_id = 1, .unit = make_frame(89)});
   input.admit_units();
   EXPECT_EQ(get_last_timestamp(), SourceTime(8600ms));
   EXPECT_EQ(log.state.get_buffers().get_watermark(video_track), 2);
@@ -154,7 +154,7 @@ TEST_F(SuccessorTest, DeltaFrameWaitsForItsReferencesWhichAreNeverDecided) {
 }
 
 TEST_F(SuccessorTest, DeltaFrameIsRejectedIfAReferenceNeverArrives) {
-  input.handle(link, ReferenceFrame{.session_id = 1, .unit = make_frame(88, unit_flags::keyframe)});
+  input.handle_message(link, ReferenceFrame{.session_id = 1, .unit = make_frame(88, unit_flags::keyframe)});
   send_first_frame(1, 0);
   tick_for(400ms);
   input.admit_units();
@@ -163,7 +163,7 @@ TEST_F(SuccessorTest, DeltaFrameIsRejectedIfAReferenceNeverArrives) {
 }
 
 TEST_F(SuccessorTest, ReferencesOfAnotherSessionAreNotUsed) {
-  input.handle(link, ReferenceFrame{.session_id = 1, .unit = make_frame(89, unit_flags::keyframe)});
+  input.handle_message(link, ReferenceFrame{.session_id = 1, .unit = make_frame(89, unit_flags::keyframe)});
   input.follow_entry({.id = ChannelId{2}, .timeline_start = ChannelId{1}, .session_id = 7});
   send_first_frame(7, 0);
   EXPECT_FALSE(get_last_timestamp());

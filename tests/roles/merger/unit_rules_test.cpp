@@ -14,7 +14,7 @@ Unit make_frame(Duration timestamp, uint8_t flags = 0) {
 
 InputState make_running_input() {
   InputState input;
-  input.apply(UnitRecord{0, make_frame(100s, unit_flags::keyframe)});
+  input.apply_record(UnitRecord{0, make_frame(100s, unit_flags::keyframe)});
   return input;
 }
 
@@ -22,9 +22,9 @@ TEST(UnitRules, RejectsWhatCannotBeOutput) {
   InputState input = make_running_input();
   EXPECT_EQ(find_reject_reason(input, make_frame(101s), max_timestamp_step), std::nullopt);
   EXPECT_EQ(find_reject_reason(input, make_frame(200s), max_timestamp_step), RejectReason::timestamp_jump);
-  input.apply(GapRecord{Source::video, SourceTime(102s)});
+  input.apply_record(GapRecord{Source::video, SourceTime(102s)});
   EXPECT_EQ(find_reject_reason(input, make_frame(101s), max_timestamp_step), RejectReason::late);
-  input.apply(RejectionRecord{Source::video, RejectReason::late});
+  input.apply_record(RejectionRecord{Source::video, RejectReason::late});
   EXPECT_EQ(find_reject_reason(input, make_frame(103s), max_timestamp_step), RejectReason::missing_keyframe);
   EXPECT_EQ(find_reject_reason(input, make_frame(103s, unit_flags::keyframe), max_timestamp_step),
             std::nullopt);

@@ -216,7 +216,7 @@ TEST(ProcessorDrain, RefusesOffersAndEndsWithTheLastLease) {
   const OfferLease offer = make_offer(1);
   ASSERT_EQ(cluster.merger.offer_lease(offer), "accepted");
   int drained_count = 0;
-  cluster.processor.drain([&] { ++drained_count; });
+  cluster.processor.start_drain([&] { ++drained_count; });
   EXPECT_EQ(cluster.directory.find_node(processor_id)->state, NodeState::draining);
   EXPECT_THAT(cluster.merger.offer_lease(as_failover(make_offer(2))), HasSubstr("draining"));
   cluster.merger.send(make_work(offer, 0, unit_flags::keyframe));
@@ -233,7 +233,7 @@ TEST(ProcessorDrain, EndsAtItsTimeout) {
   ProcessorCluster cluster;
   ASSERT_EQ(cluster.merger.offer_lease(make_offer(1)), "accepted");
   int drained_count = 0;
-  cluster.processor.drain([&] { ++drained_count; });
+  cluster.processor.start_drain([&] { ++drained_count; });
   cluster.simulation.run_for(ProcessorOptions().drain_timeout + 1ms);
   EXPECT_EQ(drained_count, 1);
   cluster.merger.send(ReleaseLease{make_offer(1).lease});

@@ -36,7 +36,7 @@ class RecordingMerger {
                     },
                 .on_up = [](Link&) {},
                 .on_down = [](Link&, LinkLoss) {}}),
-        link_(links_.dial(processor_id, processor_address)) {
+        link_(links_.dial_peer(processor_id, processor_address)) {
     EXPECT_TRUE(simulation.run_until([this] { return load.has_value(); }, 1s));
   }
 

@@ -39,12 +39,12 @@ class CheckerTest : public testing::Test {
     if (source == Source::video && sequence == 0) unit.flags = unit_flags::keyframe;
     unit.checksum = compute_checksum(unit.payload);
     checker.record_published_unit(unit);
-    replicate(UnitRecord{sequence, unit});
+    replicate_record(UnitRecord{sequence, unit});
     for (size_t track = 0; track < config.tracks.size(); ++track) {
       if (config.tracks[track].source != source) continue;
-      replicate(DecisionRecord{.track = static_cast<TrackIndex>(track),
-                               .fallback_reason = FallbackReason::deadline,
-                               .position = sequence});
+      replicate_record(DecisionRecord{.track = static_cast<TrackIndex>(track),
+                                      .fallback_reason = FallbackReason::deadline,
+                                      .position = sequence});
     }
     checker.record_outcome(channel, unit, UnitOutcome::acknowledged);
     unit.flags |= unit_flags::fallback;
@@ -52,7 +52,7 @@ class CheckerTest : public testing::Test {
     output.epochs.resize(source == Source::video ? 1 : 2);
     return output;
   }
-  void replicate(const Record& record) {
+  void replicate_record(const Record& record) {
     ++last_index;
     for (const NodeId node : {first_node, second_node})
       log.record_synced_entry(node, channel, last_index, {1, record});
@@ -159,11 +159,11 @@ TEST_F(CheckerTest, ReportsAnAcknowledgementFromOneDisk) {
 
 TEST_F(CheckerTest, OneDiskIsDurableOnlyInARunThatAllowsSurvivors) {
   const Unit unit{.sequence = 3};
-  log.record_synced_entry(first_node, channel, ++last_index, {survivor_term_step, UnitRecord{3, unit}});
+  log.record_synced_entry(first_node, channel, ++last_index, {last_copy_term_step, UnitRecord{3, unit}});
   log.record_synced_entry(first_node, channel, ++last_index,
-                          {survivor_term_step, DecisionRecord{.position = 3}});
+                          {last_copy_term_step, DecisionRecord{.position = 3}});
   EXPECT_FALSE(log.is_decision_durable(channel, video_track, unit, {}));
-  log.allow_survivor_terms();
+  log.allow_last_copy_terms();
   EXPECT_TRUE(log.is_decision_durable(channel, video_track, unit, {}));
 }
 
@@ -173,9 +173,9 @@ TEST_F(CheckerTest, ReportsTwoLogsInOneTerm) {
 }
 
 TEST_F(CheckerTest, ReportsADecisionUnderAReplacedEpoch) {
-  replicate(GrantRecord{.epoch = {1, 1}});
-  replicate(GrantRecord{.epoch = {1, 2}});
-  replicate(DecisionRecord{.position = 3, .epoch = {1, 1}});
+  replicate_record(GrantRecord{.epoch = {1, 1}});
+  replicate_record(GrantRecord{.epoch = {1, 2}});
+  replicate_record(DecisionRecord{.position = 3, .epoch = {1, 1}});
   EXPECT_THAT(watch(), ElementsAre("stale_epoch"));
 }
 

@@ -82,7 +82,7 @@ TEST_F(ClusterRunTest, StaleResultReachesTheMergerAndIsRejected) {
   simulation.run_for(1s);
   ASSERT_GT(video_grant.epoch, old_grant.epoch);
   ASSERT_EQ(stale_result_count, 0);
-  simulation.get_network().heal();
+  simulation.get_network().heal_partitions();
   simulation.run_for(1s);
 
   EXPECT_GT(stale_result_count, 0);
@@ -108,7 +108,7 @@ TEST_F(ClusterRunTest, FollowerDropsAnAppendWhoseEntriesAreMalformed) {
   simulation.run_for(2s);
 
   LinkPool peer(simulation.add_host("peer"), {NodeId{1}, Role::merger}, {});
-  Link& link = peer.dial(NodeId::none, follower_address);
+  Link& link = peer.dial_peer(NodeId::none, follower_address);
   simulation.run_for(100ms);
   ASSERT_TRUE(link.is_up());
   append.suffix.entries = {.count = 1, .has_structural_entry = true};
@@ -127,7 +127,7 @@ TEST_F(ClusterRunTest, TwoOfThreeMergersThatDrainTogetherKeepTheQuorum) {
   const std::vector<SimulatedNode*> mergers = run.get_cluster().list_nodes(Role::merger);
   for (SimulatedNode* node : {mergers[0], mergers[1]}) {
     node->host.post([&simulation, node] {
-      node->process->service->drain(
+      node->process->service->start_drain(
           [&simulation, node] { simulation.schedule({}, [node] { SimulatedCluster::stop_node(*node); }); });
     });
   }
@@ -161,7 +161,7 @@ TEST_F(ClusterRunTest, PublisherContinuesAfterItsEmptyIncarnationHasEnded) {
       });
   run.start_channels();
   simulation.run_for(8s);
-  simulation.get_network().heal();
+  simulation.get_network().heal_partitions();
   simulation.run_for(5s);
   run.finish_channels();
   EXPECT_TRUE(run.get_violations().empty()) << run.get_violations().front().detail;
@@ -254,7 +254,7 @@ TEST_F(ClusterRunTest, ElectsALeaderIfOnlyTheDemotedVoterHasTheFinalMembership) 
   simulation.run_for(2s);
   cluster.add_node(Role::merger);
   simulation.run_for(1s);
-  leaving->host.post([leaving] { leaving->process->service->drain([] {}); });
+  leaving->host.post([leaving] { leaving->process->service->start_drain([] {}); });
   simulation.run_for(10s);
 
   ASSERT_TRUE(is_leader_killed);

@@ -25,7 +25,7 @@ class HedgingTest : public ScriptedRunTest {
 
   void drain_node(SimulatedNode& node) {
     node.host.post([this, &node] {
-      node.process->service->drain([this, &node] {
+      node.process->service->start_drain([this, &node] {
         run->get_simulation().schedule({}, [&node] { SimulatedCluster::stop_node(node); });
       });
     });
@@ -97,7 +97,7 @@ TEST_F(HedgingTest, LateSegmentsCauseFewRequests) {
     for (const SimulatedNode* edge : get_cluster().list_nodes(Role::edge))
       get_network().block(edge->host, viewer_host);
     run_for(100ms);
-    get_network().heal();
+    get_network().heal_partitions();
     run_for(407ms);
   }
   EXPECT_LE(request_count, 3 * get_workload().get_viewers().size());

@@ -70,7 +70,7 @@ TEST_F(LanesTest, KilledRendererRepeatsNoAnalysis) {
 }
 
 TEST_F(LanesTest, DrainMovesALaneWithoutAGap) {
-  get_holder(first_lane + 4).process->service->drain([] {});
+  get_holder(first_lane + 4).process->service->start_drain([] {});
   expect_recovery({first_lane + 4}, 60ms);
 }
 

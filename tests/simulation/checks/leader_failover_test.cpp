@@ -37,7 +37,7 @@ TEST_F(LeaderFailoverTest, LeaderThatCanOnlySendIsReplacedBeforeItsLinksFail) {
 TEST_F(LeaderFailoverTest, PlannedMoveCostsLessThanOneFrame) {
   const Duration normal_gap = get_live_viewer().longest_gap;
   SimulatedNode& leader = *list_replicas().front();
-  leader.host.post([&] { leader.process->service->drain([] {}); });
+  leader.host.post([&] { leader.process->service->start_drain([] {}); });
   expect_failover(normal_gap + 33ms);
 }
 

@@ -73,7 +73,7 @@ TEST_P(DoubleFailureTest, PartitionedMajorityCommitsForItsEdgeAndReturns) {
     EXPECT_EQ(viewer.history.incarnation, ChannelId{2});
     EXPECT_LT(viewer.longest_gap / 1ms, 2000);
   }
-  get_network().heal();
+  get_network().heal_partitions();
   run_for(3s);
   finish_run();
 }

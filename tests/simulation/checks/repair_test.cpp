@@ -44,8 +44,8 @@ class RepairTest : public ScriptedRunTest {
 };
 
 TEST_F(RepairTest, SurvivesASilentMergerEveryThreeSecondsAndACursorWaitsForTheHistory) {
-  const std::vector<SimulatedNode*> founders = list_replicas();
-  for (SimulatedNode* merger : founders) {
+  const std::vector<SimulatedNode*> initial_members = list_replicas();
+  for (SimulatedNode* merger : initial_members) {
     merger->host.pause();
     run_for(3s);
   }
@@ -67,7 +67,7 @@ TEST_F(RepairTest, SurvivesASilentMergerEveryThreeSecondsAndACursorWaitsForTheHi
   EXPECT_GT(count_recovering_replicas(), 0);
 
   // It has been replaced, yet keeps its copy.
-  founders.back()->host.resume();
+  initial_members.back()->host.resume();
   const auto& first_viewer = get_workload().get_viewers().front();
   ASSERT_TRUE(first_viewer.is_pinned);
   EXPECT_TRUE(
@@ -88,20 +88,20 @@ TEST_F(RepairTest, StatusShowsRecoveryFromTheFailureUntilThreeVotersHoldTheHisto
 }
 
 TEST_F(RepairTest, HistoryKeepsTwoCopiesWhileAllItsMergersDrain) {
-  const std::vector<SimulatedNode*> founders = list_replicas();
+  const std::vector<SimulatedNode*> initial_members = list_replicas();
   // The copy then outlasts the timeout of a drain.
   run_for(3min);
   size_t drained_count = 0;
-  for (SimulatedNode* merger : founders) {
+  for (SimulatedNode* merger : initial_members) {
     const auto exit = [&, merger] {
       ++drained_count;
       merger->host.pause();
     };
     merger->host.post([=, this] {
-      merger->process->service->drain([=, this] { run->get_simulation().schedule({}, exit); });
+      merger->process->service->start_drain([=, this] { run->get_simulation().schedule({}, exit); });
     });
   }
-  for (int poll_count = 0; drained_count < founders.size(); run_for(50ms)) {
+  for (int poll_count = 0; drained_count < initial_members.size(); run_for(50ms)) {
     ASSERT_LT(++poll_count, 2000);
     ASSERT_GE(count_copies_of_first_entry(), 2);
   }

@@ -35,7 +35,7 @@ ClusterRun::ClusterRun(RunPlan plan)
         });
       });
   if (plan_.faults.exceeds_durability_promise) {
-    log_checker_.allow_survivor_terms();
+    log_checker_.allow_last_copy_terms();
     cluster_.set_disk_loss_observer([this](const SimulatedNode& node) { record_lost_entries(node); });
   }
   if (plan_.profile != FaultProfile::processors) return;

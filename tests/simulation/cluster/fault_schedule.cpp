@@ -298,7 +298,7 @@ void FaultSchedule::drain_node(SimulatedNode& node) {
   };
   simulation_.schedule(drain_timeout, [exit_once] { exit_once(false); });
   node.host.post([this, &node, exit_once] {
-    node.process->service->drain(
+    node.process->service->start_drain(
         [this, exit_once] { simulation_.schedule({}, [exit_once] { exit_once(true); }); });
   });
 }

@@ -26,7 +26,7 @@ void LogChecker::record_synced_entry(NodeId node, ChannelId channel, LogIndex in
   TermRecord& term = record.terms[entry.term];
   const auto [found, is_new] = term.entries.try_emplace(index, EntryRecord{sink.checksum, node});
   // A survivor that is rolled back to before its own term leads that term again.
-  if (record.has_lost_entries && entry.term >= survivor_term_step) {
+  if (record.has_lost_entries && entry.term >= last_copy_term_step) {
     const bool is_second_start =
         is_new && term.entries.size() > 1 && std::holds_alternative<TermStartRecord>(entry.record);
     term.is_led_twice |= is_second_start || found->second.checksum != sink.checksum;
@@ -37,7 +37,7 @@ void LogChecker::record_synced_entry(NodeId node, ChannelId channel, LogIndex in
       found->second.first_node != node) {
     two_replica_channels_.erase(channel);
   }
-  if (entry.term >= survivor_term_step || found->second.first_node != node)
+  if (entry.term >= last_copy_term_step || found->second.first_node != node)
     record.last_durable_entry = std::max(record.last_durable_entry, id);
   if (is_new) {
     if (const auto* unit = std::get_if<UnitRecord>(&entry.record)) {
@@ -96,8 +96,8 @@ bool LogChecker::is_decision_durable(ChannelId channel, TrackIndex track, const 
   const ChannelRecord& record = channels_.at(channel);
   const auto is_durable = [&](EntryId entry) {
     return record.is_replicated(entry) ||
-           ((are_survivor_terms_allowed_ || two_replica_channels_.contains(channel)) &&
-            record.has_survivor_term());
+           ((are_last_copy_terms_allowed_ || two_replica_channels_.contains(channel)) &&
+            record.has_last_copy_term());
   };
   const auto [first, end] = record.units.equal_range(UnitKey(unit));
   return std::any_of(first, end, [&](const auto& item) {

@@ -29,7 +29,7 @@ class LogChecker {
   explicit LogChecker(Violations& violations) : violations_(violations) {}
 
   /// For a run that may lose a majority of a channel's disks. In any other, one disk is never enough.
-  void allow_survivor_terms() { are_survivor_terms_allowed_ = true; }
+  void allow_last_copy_terms() { are_last_copy_terms_allowed_ = true; }
   void record_synced_entry(NodeId node, ChannelId channel, LogIndex index, const LogEntry& entry);
   /// One of several disks of `channel` is lost, and no other has a log that ends after `surviving_end`.
   void record_disk_loss(ChannelId channel, EntryId surviving_end);
@@ -73,14 +73,14 @@ class LogChecker {
     bool is_replicated(EntryId entry) const {
       return terms.at(entry.term).entries.at(entry.index).is_replicated;
     }
-    bool has_survivor_term() const { return terms.rbegin()->first >= survivor_term_step; }
+    bool has_last_copy_term() const { return terms.rbegin()->first >= last_copy_term_step; }
   };
 
   void check_epochs(ChannelId channel, LogIndex index, const LogEntry& entry);
 
   Violations& violations_;
   std::set<ChannelId> two_replica_channels_;
-  bool are_survivor_terms_allowed_ = false;
+  bool are_last_copy_terms_allowed_ = false;
   std::map<ChannelId, ChannelRecord> channels_;
 };
 

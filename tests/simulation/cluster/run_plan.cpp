@@ -59,7 +59,7 @@ void draw_lanes(RunPlan& plan) {
       {.name = "video", .source = Source::video, .input = "classify", .config = std::move(stage)});
 }
 
-WorkloadOptions draw_workload(Random& random, size_t index, bool is_calm) {
+WorkloadOptions draw_workload(Random& random, size_t index, bool is_fault_free) {
   WorkloadOptions workload;
   workload.request.name = fmt::format("channel{}", index);
   workload.request.languages = {"es", "fr", "de", "ja"};
@@ -69,7 +69,7 @@ WorkloadOptions draw_workload(Random& random, size_t index, bool is_calm) {
   workload.source.keyframe_interval = draw_one_of(random, {300ms, 1000ms, 2000ms});
   workload.source.first_timestamp =
       SourceTime(random.draw_boolean(0.5) ? 0us : random.draw_duration(0h, 1000h));
-  if (is_calm) return workload;
+  if (is_fault_free) return workload;
   if (random.draw_boolean(0.15)) workload.request.playout_delay = 1s;
   if (random.draw_boolean(0.2)) workload.source.dropout_probability = 0.01;
   if (random.draw_boolean(0.2))
@@ -225,26 +225,26 @@ RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
     draw_lanes(plan);
     return plan;
   }
-  const bool is_calm = plan.profile == processors;
+  const bool is_fault_free = plan.profile == processors;
   plan.cluster.node_counts = {
       {Role::coordinator, plan.profile == mixed ? draw_one_of<size_t>(random, {1, 3}) : 1},
       {Role::ingest, plan.profile == mixed ? 2 : 1},
-      {Role::merger, is_calm ? 3 : random.draw_integer<size_t>(3, 5)},
-      {Role::video_processor, is_calm ? random.draw_integer<size_t>(2, 3) : 2},
-      {Role::audio_processor, is_calm ? random.draw_integer<size_t>(2, 6) : 2},
+      {Role::merger, is_fault_free ? 3 : random.draw_integer<size_t>(3, 5)},
+      {Role::video_processor, is_fault_free ? random.draw_integer<size_t>(2, 3) : 2},
+      {Role::audio_processor, is_fault_free ? random.draw_integer<size_t>(2, 6) : 2},
       {Role::edge, plan.profile == mixed ? random.draw_integer<size_t>(2, 5) : 1}};
   plan.cluster.host.max_wake_delay = draw_one_of(random, {0us, 500us, 2000us});
   plan.cluster.policy.pipelines = {draw_pipeline(random, random.draw_boolean(0.5))};
   if (seed > 1000 && seed % 3 == 0) plan.cluster.duplicates.min_viewer_count = 1;
   if (seed > 1000 && seed % 5 == 0) plan.cluster.policy.pipelines = {draw_extreme_pipeline(Random(seed))};
   draw_lanes(plan);
-  if (!is_calm) draw_environment(random, plan);
+  if (!is_fault_free) draw_environment(random, plan);
   const size_t channel_count = draw_one_of(random, {1, 1, 2, 3});
   for (size_t index = 0; index < channel_count; ++index)
-    plan.workloads.push_back(draw_workload(random, index, is_calm));
+    plan.workloads.push_back(draw_workload(random, index, is_fault_free));
   if (random.draw_boolean(0.3)) limit_processor_capacity(plan);
   plan.faults = draw_faults(random, plan.profile);
-  plan.fault_start_time = !is_calm && random.draw_boolean(0.3) ? 0ms : 500ms;
+  plan.fault_start_time = !is_fault_free && random.draw_boolean(0.3) ? 0ms : 500ms;
   // A few long runs reach the slow timers: rebalancing, link expiry and the end of a suspicion.
   plan.fault_end_time =
       random.draw_boolean(0.04) ? random.draw_duration(15s, 40s) : random.draw_duration(2s, 8s);

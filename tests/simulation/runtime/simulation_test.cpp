@@ -35,7 +35,7 @@ TEST(SimulationTest, PartitionDelaysDataWithoutLoss) {
   hosts.simulation.get_network().block(hosts.client, hosts.server);
   hosts.send_and_run(1s);
   EXPECT_EQ(hosts.frame_count, 0);
-  hosts.simulation.get_network().heal();
+  hosts.simulation.get_network().heal_partitions();
   hosts.send_and_run(1s);
   EXPECT_EQ(hosts.frame_count, 2);
 }

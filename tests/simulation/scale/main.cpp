@@ -222,10 +222,10 @@ class ScaleRun {
     return nodes;
   }
 
-  PlacementMeter::Counts count_holdings(const std::vector<SimulatedNode*>& nodes) const {
+  PlacementMeter::Counts count_assignments(const std::vector<SimulatedNode*>& nodes) const {
     PlacementMeter::Counts total;
     for (const SimulatedNode* node : nodes) {
-      const PlacementMeter::Counts counts = meter_.count_holdings(node->data.id);
+      const PlacementMeter::Counts counts = meter_.count_assignments(node->data.id);
       total.track_count += counts.track_count;
       total.leader_count += counts.leader_count;
       total.replica_count += node->data.disk.replicas.size();
@@ -235,17 +235,17 @@ class ScaleRun {
 
   void measure_failure(const std::string& name, const std::vector<SimulatedNode*>& nodes) {
     for (SimulatedNode* node : nodes) SimulatedCluster::kill_node(*node);
-    measure_step(name, count_holdings(nodes));
+    measure_step(name, count_assignments(nodes));
   }
 
   void measure_power_loss(const std::string& name, const std::vector<SimulatedNode*>& nodes) {
     for (SimulatedNode* node : nodes) SimulatedCluster::cut_power(*node);
-    measure_step(name, count_holdings(nodes));
+    measure_step(name, count_assignments(nodes));
   }
 
   void measure_drain(const std::string& name, SimulatedNode& node) {
-    const PlacementMeter::Counts held = count_holdings({&node});
-    node.process->service->drain(
+    const PlacementMeter::Counts held = count_assignments({&node});
+    node.process->service->start_drain(
         [this, &node] { simulation_.schedule({}, [&node] { SimulatedCluster::stop_node(node); }); });
     measure_step(name, held, [&node] { return node.process == nullptr; });
   }
@@ -254,7 +254,7 @@ class ScaleRun {
   void measure_join(const std::string& name, Role role, Duration extra_time) {
     cluster_.add_node(role);
     const std::vector<SimulatedNode*> nodes = list_running_nodes(role);
-    const PlacementMeter::Counts total = count_holdings(nodes);
+    const PlacementMeter::Counts total = count_assignments(nodes);
     const Duration end_time =
         simulation_.get_time() + std::chrono::seconds(arguments_.step_duration_s) + extra_time;
     measure_step(name,

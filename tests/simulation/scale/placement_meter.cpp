@@ -28,7 +28,7 @@ void PlacementMeter::record_synced_entry(ChannelId channel, LogIndex index, cons
   }
 }
 
-PlacementMeter::Counts PlacementMeter::count_holdings(NodeId node) const {
+PlacementMeter::Counts PlacementMeter::count_assignments(NodeId node) const {
   Counts counts;
   for (const auto& [channel, placement] : placements_) {
     counts.leader_count += placement.leader == node ? 1 : 0;

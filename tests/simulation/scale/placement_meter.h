@@ -20,7 +20,7 @@ class PlacementMeter {
   /// Returns the moves and fallbacks since the previous call.
   Counts take_moves() { return std::exchange(moves_, {}); }
   /// What `node` holds now.
-  Counts count_holdings(NodeId node) const;
+  Counts count_assignments(NodeId node) const;
 
  private:
   struct Placement {

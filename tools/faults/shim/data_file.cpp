@@ -65,7 +65,8 @@ void DataFile::save_content(uint64_t offset, uint64_t size) const {
     if (reader < 0 && errno == ENOENT) return;
     posix_fadvise(reader, 0, 0, POSIX_FADV_RANDOM);
     record.data.resize(std::min(size, file_size - offset));
-    UndoLog::require(pread(reader, record.data.data(), record.data.size(), static_cast<off_t>(offset)) >= 0);
+    UndoLog::require_condition(
+        pread(reader, record.data.data(), record.data.size(), static_cast<off_t>(offset)) >= 0);
     close(reader);
   }
   for_each_undo_directory([&](const std::string& directory) { UndoLog(directory, inode).append(record); });
@@ -96,7 +97,7 @@ void DataEntry::save_state() const {
       log.append({.kind = UndoKind::remove_entry, .path = path});
     } else {
       // Directories cannot be linked; changes to their names count as durable at once.
-      UndoLog::require(errno == EPERM);
+      UndoLog::require_condition(errno == EPERM);
     }
   });
 }

@@ -15,7 +15,7 @@ constexpr Duration max_contiguous_step = 1ms;
 
 }  // namespace
 
-ConversionResult AudioConverter::convert(const ConversionRequest& request) {
+ConversionResult AudioConverter::convert_frame(const ConversionRequest& request) {
   if (request.frame) decoder_.decode_frame(*request.frame);
   if (request.is_last) {
     decoder_.flush();

@@ -10,7 +10,7 @@ namespace tracksplit {
 /// Converts any audio to AAC-LC in stereo at 48 kHz. Each sample keeps its time.
 class AudioConverter {
  public:
-  ConversionResult convert(const ConversionRequest& request);
+  ConversionResult convert_frame(const ConversionRequest& request);
 
  private:
   void handle_decoded_frame(FfmpegPointer<AVFrame> frame);

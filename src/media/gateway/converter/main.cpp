@@ -17,11 +17,12 @@ void serve_requests() {
   FrameSplitter splitter;
   std::array<uint8_t, 64 * 1024> buffer;
   for (ssize_t size = 0; (size = read(STDIN_FILENO, buffer.data(), buffer.size())) > 0;) {
-    splitter.feed(Bytes::copy_from(ByteSpan(buffer).first(size)));
+    splitter.add_input(Bytes::copy_from(ByteSpan(buffer).first(size)));
     while (const std::optional<Frame> frame = splitter.take_frame(max_queued_media_size)) {
       const auto request = decode<ConversionRequest>(frame->body);
       ByteQueue output;
-      write_frame(output, request.source == Source::video ? video.convert(request) : audio.convert(request));
+      write_frame(output, request.source == Source::video ? video.convert_frame(request)
+                                                          : audio.convert_frame(request));
       while (!output.empty()) {
         if (send_queue(STDOUT_FILENO, output) != 0) return;
       }

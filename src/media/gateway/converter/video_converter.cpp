@@ -13,7 +13,7 @@ constexpr uint32_t max_kbps = 100'000;
 
 }  // namespace
 
-ConversionResult VideoConverter::convert(const ConversionRequest& request) {
+ConversionResult VideoConverter::convert_frame(const ConversionRequest& request) {
   if (!picture_converter_ || request.video.max_pixel_count != settings_.max_pixel_count) {
     picture_converter_.emplace(request.video.max_pixel_count);
     converted_picture_.reset();

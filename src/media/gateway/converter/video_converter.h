@@ -11,7 +11,7 @@ namespace tracksplit {
 /// picture keeps its presentation time.
 class VideoConverter {
  public:
-  ConversionResult convert(const ConversionRequest& request);
+  ConversionResult convert_frame(const ConversionRequest& request);
 
  private:
   void handle_decoded_picture(FfmpegPointer<AVFrame> picture);

@@ -66,7 +66,7 @@ class Probe {
       ++received_count_;
       return;
     }
-    execute(decode<StatusRequest>(frame.body).channel);
+    execute_command(decode<StatusRequest>(frame.body).channel);
     const nlohmann::json status{{"is_ready", true},
                                 {"is_leader", flags_["--name"] == "coordinator-0"},
                                 {"flags", flags_},
@@ -79,7 +79,7 @@ class Probe {
     peer.connection->send(StatusReply{status.dump()});
   }
 
-  void execute(const std::string& command) {
+  void execute_command(const std::string& command) {
     std::string verb;
     std::string first;
     std::string second;
