@@ -1,1 +1,1 @@
-add_component(launcher tracksplit_protocol tracksplit_security nlohmann_json::nlohmann_json)
+add_component(launcher tracksplit_links tracksplit_security nlohmann_json::nlohmann_json)
