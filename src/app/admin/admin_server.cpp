@@ -126,9 +126,10 @@ class AdminServer::Impl {
   }
 
   void route_request(const HttpRequest& request, const ClusterClient::Handler& on_result) {
-    // The third segment is a name.
+    // The third and fifth segments are names.
     std::vector<std::string> segments = request.path;
     const std::string name = segments.size() > 2 ? std::exchange(segments[2], "{name}") : "";
+    const std::string stage = segments.size() > 4 ? std::exchange(segments[4], "{stage}") : "";
     const std::string route = fmt::format("{} /{}", request.method, fmt::join(segments, "/"));
     if (route == "GET /v1/cluster") {
       cluster_.get_cluster(on_result);
@@ -146,6 +147,10 @@ class AdminServer::Impl {
       cluster_.inspect_channel(name, on_result);
     } else if (route == "DELETE /v1/channels/{name}") {
       cluster_.execute_request({AdminAction::stop_channel, name}, on_result);
+    } else if (route == "PATCH /v1/channels/{name}/stages/{stage}/parameters") {
+      cluster_.execute_request(
+          {.action = AdminAction::set_parameters, .name = name, .stage = stage, .parameters = request.body},
+          on_result);
     } else if (route == "POST /v1/channels/{name}/end") {
       cluster_.execute_request({AdminAction::end_channel, name}, on_result);
     } else if (route == "POST /v1/channels/{name}/allow") {

@@ -200,7 +200,9 @@ void ClusterClient::query_leader(const std::string& channel, const Handler& on_r
 
 void ClusterClient::send_request(const std::string& address, const AdminRequest& request,
                                  const Handler& on_result) {
-  const auto operation = start_operation(request_timeout, [on_result](Operation& finished) {
+  const Duration timeout =
+      request_timeout + (request.action == AdminAction::set_parameters ? parameter_change_timeout : 0us);
+  const auto operation = start_operation(timeout, [on_result](Operation& finished) {
     const AdminReply reply = finished.reply.value_or(AdminReply{
         AdminOutcome::unavailable, "the coordinator did not answer; the request may have taken effect"});
     on_result(reply.outcome == AdminOutcome::ok ? AdminResult{.body = {{"message", reply.message}}}

@@ -109,6 +109,21 @@ void add_create_command(CLI::App& parent) {
   add_creation_option<double>(command, body, "--playout-delay-ms", "Default 0");
 }
 
+void add_set_command(CLI::App& parent) {
+  const auto request = std::make_shared<AdminRequest>(AdminRequest{AdminAction::set_parameters});
+  CLI::App& command = add_operation(
+      parent, "set", "Change the parameters of a live channel's stage, without a gap", "Channel name",
+      [request](ClusterClient& client, const std::string& name, const auto& on_result) {
+        request->name = name;
+        client.execute_request(*request, on_result);
+      },
+      format_message);
+  command.add_option("stage", request->stage, "Stage name, such as video")->required();
+  command
+      .add_option("parameters", request->parameters, "JSON object of the keys to change; null removes one")
+      ->required();
+}
+
 void add_status_command(CLI::App& app) {
   add_operation(app, "status", "Show the disturbed channels, capacity and nodes of a cluster", nullptr,
                 make_query(&ClusterClient::get_cluster), format_cluster);
@@ -122,6 +137,7 @@ void add_channel_command(CLI::App& app) {
   add_operation(channel, "inspect", "Show what is wrong with a channel, its leases and its recent moves",
                 "Channel name", &ClusterClient::inspect_channel, format_channel_detail);
   add_create_command(channel);
+  add_set_command(channel);
   add_operation(channel, "end", "End a channel's stream; viewers watch it to its end, and it may start again",
                 "Channel name", make_action(AdminAction::end_channel), format_message);
   add_operation(channel, "stop",

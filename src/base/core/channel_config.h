@@ -71,6 +71,8 @@ struct StageConfig {
   Duration decode_cpu_per_unit{};
   /// Video: fewer lanes cannot keep up, however large their processors are.
   uint8_t min_lane_count = 1;
+  /// That of the ParameterChange that set `parameters`; zero for the pipeline's own.
+  uint32_t parameters_version = 0;
 
   bool operator==(const StageConfig&) const = default;
 };
@@ -134,7 +136,23 @@ struct OutputConfig {
 /// The track that renders the video of all outputs. Lanes follow the audio tracks.
 inline constexpr TrackIndex video_track = 0;
 
-/// Immutable for the life of an incarnation.
+/// New parameters for one stage of a live channel, until its leader has tried them.
+struct ParameterChange {
+  static constexpr size_t base_field_count = 3;
+  /// Counts the channel's changes, withdrawn ones too.
+  uint32_t version = 0;
+  std::vector<TrackIndex> tracks;
+  std::string parameters;
+
+  bool is_pending() const { return !tracks.empty(); }
+  void apply_to(StageConfig& stage) const {
+    stage.parameters = parameters;
+    stage.parameters_version = version;
+  }
+  bool operator==(const ParameterChange&) const = default;
+};
+
+/// Only the reservation and the stage parameters change during an incarnation.
 struct ChannelConfig {
   static constexpr size_t base_field_count = 4;
   ChannelRequest request;
@@ -149,6 +167,7 @@ struct ChannelConfig {
   /// An operator has chosen `defaults`, and allows these bit rates.
   bool is_created_by_operator = false;
   PerSource<uint32_t> operator_kbps;
+  ParameterChange parameter_change;
 
   bool operator==(const ChannelConfig&) const = default;
 };

@@ -20,6 +20,7 @@ Lease::Lease(ProcessorHandle processor, const OfferLease& offer, LeaseEffects& e
       node_(processor_->entry.id),
       key_(offer.lease),
       lane_(offer.track.get_lane()),
+      parameters_version_(offer.track.stage.parameters_version),
       start_time_(now),
       reservation_{key_, offer.reservation, offer.viewer_count, offer.track.cost_microcores} {
   send(offer);

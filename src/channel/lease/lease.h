@@ -36,6 +36,7 @@ class Lease {
   Position get_first_position() const {
     return phase_ == Phase::processing ? first_position_ : next_position_;
   }
+  uint32_t get_parameters_version() const { return parameters_version_; }
   bool is_accepted() const { return is_accepted_; }
   /// The stage has finished its start-up.
   bool is_ready() const { return is_ready_; }
@@ -44,7 +45,11 @@ class Lease {
     slots_.prefetch_back();
   }
 
-  void mark_accepted() { is_accepted_ = true; }
+  /// A resumed lease learns its `parameters_version` only here.
+  void mark_accepted(uint32_t parameters_version) {
+    is_accepted_ = true;
+    parameters_version_ = parameters_version;
+  }
   void mark_ready(Instant now);
   /// Tells the processor, if anything differs from the current reservation.
   void reserve_capacity(Reservation reservation, uint32_t viewer_count, uint64_t cost_microcores);
@@ -125,6 +130,7 @@ class Lease {
   bool is_ready_ = false;
   bool has_input_ = false;
   bool is_flushed_ = false;
+  uint32_t parameters_version_ = 0;
   Position next_position_ = 0;
   Position first_position_ = 0;
   /// The first position of `lane_` without a result.

@@ -76,6 +76,17 @@ std::optional<Source> LeaseTable::find_exhausted_pool() const {
   return std::nullopt;
 }
 
+std::optional<ParameterResult> LeaseTable::find_parameter_result() const {
+  const ParameterChange& change = context_.state.get_config().parameter_change;
+  bool is_applied = change.is_pending();
+  for (const TrackIndex index : change.tracks) {
+    std::optional<ParameterResult> result = tracks_.at(index).find_parameter_result();
+    if (result && result->error) return result;
+    is_applied = is_applied && result;
+  }
+  return is_applied ? std::optional(ParameterResult{change.version}) : std::nullopt;
+}
+
 void LeaseTable::handle_disconnect(NodeId processor, Instant now) {
   for (Track& track : tracks_) track.handle_disconnect(processor, now);
   pending_tracks_ = get_all_tracks();

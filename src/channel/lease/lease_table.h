@@ -49,6 +49,8 @@ class LeaseTable {
   bool is_started() const { return std::ranges::none_of(tracks_, &Track::is_new); }
   /// The pool in which a track that has never had a lease finds no processor.
   std::optional<Source> find_exhausted_pool() const;
+  /// Empty unless the pending ParameterChange has succeeded on all of its tracks, or failed on one.
+  std::optional<ParameterResult> find_parameter_result() const;
 
   /// Starts loading the state of `tracks`. Each depth, from 0 to 2, follows the pointers of the one before.
   void prefetch_tracks(TrackSet tracks, size_t depth) const;

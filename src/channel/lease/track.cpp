@@ -66,7 +66,7 @@ void Track::handle_message(NodeId processor, const LeaseAccepted& message, Insta
   if (lease == nullptr) return;
   if (!is_last_decision_fallback_) fallback_reason_ = FallbackReason::none;
   has_accepted_lease_ = true;
-  lease->mark_accepted();
+  lease->mark_accepted(message.parameters_version);
   if (last_node_ == NodeId::none) last_node_ = processor;
   excluded_.clear();
   if (!message.is_ready) return;
@@ -79,6 +79,7 @@ void Track::handle_message(NodeId processor, const LeaseRefused& message, Instan
   const Lease* lease = find_lease(processor, message.lease);
   if (lease == nullptr) return;
   const bool is_holder = lease == holder_.get();
+  if (message.is_stage_error) reject_parameters(lease->get_parameters_version(), message.reason);
   // A processor that cannot resume a lease can still take a new one.
   if (!is_holder || message.is_stage_error) excluded_.push_back(processor);
   if (!is_holder && holder_) {
@@ -166,10 +167,12 @@ void Track::supervise_candidate(Instant now) {
                            now - processor.down_time < context_.timing.get_lag_timeout();
   if (may_recover || is_connecting(processor, now)) return;
   if (processor.is_up() && is_lagging(*candidate_, now)) {
+    reject_parameters(candidate_->get_parameters_version(), "the stage did not keep up with its input");
     ProcessorPlacement::penalize_processor(processor, now);
     delay_next_offer(now);
     end_candidate();
-  } else if (holder_ && !processor.is_up()) {
+  } else if (holder_ && (!processor.is_up() ||
+                         (state_ != TrackState::hedging && has_outdated_parameters(*candidate_)))) {
     end_candidate();
   } else if (!holder_ &&
              (!processor.is_up() || (processor.is_draining() && !candidate_->find_oldest_send_time()))) {
@@ -197,6 +200,8 @@ void Track::supervise_holder(Instant now) {
         now - holder_->get_last_send_time() > context_.timing.get_failover_budget()) {
       grant_candidate(watermark, now);
     }
+  } else if (has_outdated_parameters(*holder_)) {
+    start_parameter_move(now);
   } else if (get_placement().should_shed(holder_->get_processor())) {
     start_move(now);
   } else {
@@ -278,7 +283,8 @@ bool Track::start_successor(Instant now) {
 bool Track::offer_candidate(Reservation reservation, bool is_move, Instant now) {
   const ChannelConfig& channel = context_.state.get_config();
   std::vector<NodeId> excluded = excluded_;
-  if (holder_ && !is_move) excluded.push_back(holder_->get_node());
+  // New parameters may also run on the holder's processor.
+  if (holder_ && !is_move && state_ != TrackState::moving) excluded.push_back(holder_->get_node());
   // The channel's languages go to different processors, so that one failure touches one output.
   std::vector<NodeId> siblings;
   if (std::ranges::count(channel.outputs, index_, &OutputConfig::audio_track) != 0) {
@@ -305,7 +311,9 @@ bool Track::offer_candidate(Reservation reservation, bool is_move, Instant now) 
     excluded_.clear();
     return false;
   }
-  if (is_slow_to_start_ && candidate_ && candidate_->get_node() == processor->entry.id) {
+  TrackConfig offered = get_offered_config();
+  if (is_slow_to_start_ && candidate_ && candidate_->get_node() == processor->entry.id &&
+      candidate_->get_parameters_version() == offered.stage.parameters_version) {
     candidate_->reserve_capacity(reservation, request.viewer_count, config_.cost_microcores);
     return true;
   }
@@ -316,7 +324,7 @@ bool Track::offer_candidate(Reservation reservation, bool is_move, Instant now) 
                          .viewer_count = request.viewer_count,
                          .channel_name = channel.request.name,
                          .format = channel.request.format,
-                         .track = config_};
+                         .track = std::move(offered)};
   candidate_ = std::make_unique<Lease>(std::move(processor), offer, context_.effects, now);
   return true;
 }

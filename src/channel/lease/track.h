@@ -109,6 +109,8 @@ class Track {
   FallbackReason get_last_fallback_reason() const { return last_fallback_reason_; }
   uint64_t get_fallback_count() const { return fallback_count_; }
   const std::string& get_last_lease_end() const { return last_lease_end_; }
+  /// For a track of the pending ParameterChange; empty while it is still trying.
+  std::optional<ParameterResult> find_parameter_result() const;
 
  private:
   /// What is wrong with the holder, from weak evidence to strong.
@@ -152,6 +154,15 @@ class Track {
   std::optional<Position> find_candidate_start();
   void grant_candidate(Position start, Instant now);
   void log_candidate();
+
+  // Changing parameters: track_parameters.cpp
+  /// Null unless a change is pending for this track, and its stage has not rejected it.
+  const ParameterChange* find_parameter_change() const;
+  bool has_outdated_parameters(const Lease& lease) const;
+  TrackConfig get_offered_config() const;
+  void start_parameter_move(Instant now);
+  /// Does nothing unless `version` is that of the pending change.
+  void reject_parameters(uint32_t version, std::string reason);
 
   // Changing state: track.cpp
   std::unique_ptr<Lease> resume_lease(Epoch epoch, NodeId node, std::optional<Position> watermark,
@@ -206,6 +217,8 @@ class Track {
   /// The processor of the latest grant, or else the first one that accepted the track.
   NodeId last_node_ = NodeId::none;
   std::string last_lease_end_ = "start of term";
+  uint32_t granted_parameters_version_ = 0;
+  ParameterResult rejected_parameters_;
 };
 
 }  // namespace tracksplit

@@ -187,6 +187,7 @@ void Track::grant_candidate(Position start, Instant now) {
   // The results that the old epoch still holds go with it.
   if (holder_) holder_->send_end<ReleaseLease>();
   holder_ = std::move(candidate_);
+  granted_parameters_version_ = holder_->get_parameters_version();
   deficit_ = {};
   state_ = TrackState::serving;
   next_hedge_time_ = now;

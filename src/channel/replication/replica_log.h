@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "base/core/parameter_change.h"
 #include "base/core/reservation.h"
 #include "channel/replication/entry_cache.h"
 #include "channel/replication/log_outline.h"
@@ -28,7 +29,10 @@ class ReplicaLog {
 
   ChannelId get_channel() const { return channel_; }
   const ChannelConfig& get_config() const { return config_; }
-  void raise_reservation(const ChannelConfig& config) { adopt_reservation(config_, config); }
+  void update_config(const ChannelConfig& config) {
+    adopt_reservation(config_, config);
+    adopt_parameters(config_, config);
+  }
   const ReplicaState& get_state() const { return state_; }
   LogIndex get_base_index() const { return outline_.get_base_index(); }
   LogIndex get_last_index() const { return cache_.get_end_index() - 1; }

@@ -117,7 +117,8 @@ enum class AdminAction : uint8_t {
   end_channel,
   allow_channel,
   revoke_credential,
-  allow_credential
+  allow_credential,
+  set_parameters
 };
 
 /// An operator's request to the active coordinator, on a link of its own.
@@ -128,6 +129,9 @@ struct AdminRequest {
   std::string name;
   /// Only for create_channel.
   ChannelRequest channel;
+  /// Only for set_parameters: the stage's name, and a JSON merge patch.
+  std::string stage;
+  std::string parameters;
 };
 
 enum class AdminOutcome : uint8_t {

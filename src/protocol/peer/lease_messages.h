@@ -57,6 +57,7 @@ struct LeaseAccepted {
   bool is_ready = false;
   /// How long such a stage takes to start. Unknown if each one on this processor was ready before its input.
   std::optional<Duration> startup_time;
+  uint32_t parameters_version = 0;
 };
 
 /// Refuses an offer, or gives up a lease whose stage has failed.

@@ -3,6 +3,7 @@
 // The cluster directory: the desired state that the coordinator publishes and the other roles act on.
 
 #include "base/core/channel_config.h"
+#include "base/core/parameter_change.h"
 #include "protocol/peer/disk_load.h"
 #include "protocol/peer/link_messages.h"
 
@@ -164,6 +165,8 @@ struct ChannelReport {
   std::optional<OrphanReport> orphan;
   /// The voter that is unreachable or behind, if it is the only one.
   NodeId lagging_voter = NodeId::none;
+  /// Set once the pending ParameterChange has succeeded or failed.
+  std::optional<ParameterResult> parameter_result;
 
   bool operator==(const ChannelReport&) const = default;
 };

@@ -191,6 +191,7 @@ void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel&
   status.term = report.term;
   status.leader = node;
   lifecycle_->handle_report(report);
+  parameter_changes_.handle_report(report);
   if (state_.get_view().find_channel(report.channel) != nullptr) mover_.handle_report(node, report);
 }
 
@@ -235,6 +236,8 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
       return send_reply(revoke_credential(state_, request.name));
     case AdminAction::allow_credential:
       return send_reply(remove_block(state_, {BlockKind::credential, request.name}));
+    case AdminAction::set_parameters:
+      return parameter_changes_.start_change(request, send_reply);
     case AdminAction::drain_node:
     case AdminAction::remove_node:
       return send_reply(change_node(request.action, request.name));
@@ -320,6 +323,7 @@ void ActiveCoordinator::advance_time() {
   update_suspicions();
   registry_.check_timeouts();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());
+  parameter_changes_.check_timeouts();
   fitness_.update_mergers();
   mover_.plan_moves(!registry_.is_in_grace_period());
   shed_load();

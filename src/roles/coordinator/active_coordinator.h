@@ -7,6 +7,7 @@
 #include "roles/coordinator/merger_fitness.h"
 #include "roles/coordinator/metadata_store.h"
 #include "roles/coordinator/node_registry.h"
+#include "roles/coordinator/parameter_changes.h"
 #include "roles/coordinator/replica_mover.h"
 
 namespace tracksplit {
@@ -62,6 +63,7 @@ class ActiveCoordinator {
   NodeRegistry registry_;
   std::optional<ChannelLifecycle> lifecycle_;
   MergerFitness fitness_{state_};
+  ParameterChanges parameter_changes_{state_};
   ReplicaMover mover_;
   LoadShedder shedder_{state_};
   DirectoryPublisher publisher_;

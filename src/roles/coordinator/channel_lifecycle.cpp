@@ -6,6 +6,7 @@
 #include "roles/coordinator/access_control.h"
 #include "roles/coordinator/admission.h"
 #include "roles/coordinator/lanes.h"
+#include "roles/coordinator/parameter_changes.h"
 #include "roles/coordinator/placement.h"
 #include "roles/coordinator/reservation_change.h"
 #include "roles/coordinator/start_pacing.h"
@@ -67,6 +68,7 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
     start.config = keeps_reservation
                        ? split_into_lanes(start.config, get_lane_counts(*latest->config))
                        : choose_lanes(start.config, compute_pool_capacity(state_, Source::video));
+    if (keeps_reservation) inherit_parameters(start.config, *latest->config);
     if (start.is_continuation && latest != nullptr) inherit_operator_settings(start.config, *latest);
   } catch (const std::invalid_argument& error) {
     return on_open(Error{.code = ErrorCode::invalid_request, .message = error.what()});

@@ -38,7 +38,7 @@ bool HostedChannel::needs_repair() const {
 
 void HostedChannel::update_entry(const ChannelEntry& entry) {
   replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring});
-  if (entry.config) driver_.raise_reservation(*entry.config);
+  if (entry.config) driver_.update_config(*entry.config);
   is_stopping_ = entry.state == ChannelState::stopping;
   if (leader_ != nullptr) leader_->follow_entry(entry);
 }
@@ -139,7 +139,8 @@ void HostedChannel::report_to_coordinator() {
                        .exhausted_pool = leader_->get_lease_table().find_exhausted_pool(),
                        .is_ended = leader_->is_finished(),
                        .complete_voter_count = static_cast<uint8_t>(replica_.count_complete_voters()),
-                       .lagging_voter = replica_.find_lagging_voter()};
+                       .lagging_voter = replica_.find_lagging_voter(),
+                       .parameter_result = leader_->get_lease_table().find_parameter_result()};
   leader_->get_input().describe_timeline(report);
   if (report == report_) return;
   report_ = report;

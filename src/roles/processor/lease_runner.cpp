@@ -18,7 +18,9 @@ LeaseRunner::LeaseRunner(const StageEnvironment& environment, const OfferLease& 
       statistics_(statistics),
       stage_(create_stage(environment, offer, *this)),
       start_time_(runtime_.get_observed_time()),
-      stage_key_(offer.track.stage.kind + offer.track.stage.parameters),
+      parameters_version_(offer.track.stage.parameters_version),
+      // Changed parameters share one key, since their number is unbounded.
+      stage_key_(offer.track.stage.kind + (parameters_version_ == 0 ? offer.track.stage.parameters : "*")),
       channel_name_(offer.channel_name),
       track_name_(offer.track.name),
       on_abandon_(std::move(on_abandon)) {
@@ -78,9 +80,9 @@ void LeaseRunner::check_readiness() {
 
 void LeaseRunner::send_acceptance() {
   const auto found = statistics_.startup_times.find(stage_key_);
-  link_->send(
-      LeaseAccepted{key_, is_ready_,
-                    found == statistics_.startup_times.end() ? std::nullopt : std::optional(found->second)});
+  link_->send(LeaseAccepted{
+      key_, is_ready_, found == statistics_.startup_times.end() ? std::nullopt : std::optional(found->second),
+      parameters_version_});
 }
 
 void LeaseRunner::handle_result(StageResult result) {

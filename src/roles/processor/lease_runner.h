@@ -69,6 +69,7 @@ class LeaseRunner final : private Stage::Listener {
   size_t probed_unit_count_ = 0;
   const Instant start_time_;
   std::optional<Instant> first_input_time_;
+  const uint32_t parameters_version_;
   const std::string stage_key_;
   const std::string channel_name_;
   const std::string track_name_;

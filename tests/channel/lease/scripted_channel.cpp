@@ -28,6 +28,11 @@ std::string ScriptedChannel::run_command(const std::string& command) {
     advance_time(values[0] * 1ms, name == "run");
   } else if (name == "viewers") {
     table_->set_viewer_count(values[0]);
+  } else if (name == "change") {
+    log_->config.parameter_change = {static_cast<uint32_t>(values[0]), {video_track}};
+  } else if (name == "confirm" || name == "withdraw") {
+    if (name == "confirm") log_->config.parameter_change.apply_to(log_->config.tracks[video_track].stage);
+    log_->config.parameter_change.tracks.clear();
   } else if (name == "elect") {
     elect_leader();
   } else {
@@ -47,6 +52,8 @@ std::string ScriptedChannel::run_command(const std::string& command) {
   if (const uint64_t count = std::exchange(counters_.fenced_result_count, 0)) {
     output += fmt::format("fenced_result_count={}\n", count);
   }
+  if (const auto result = table_->find_parameter_result())
+    output += fmt::format("parameters {}: {}\n", result->version, result->error.value_or("applied"));
   return output.empty()
              ? ""
              : output + fmt::format("state={}\n", get_state_name(table_->get_tracks()[0].get_state()));
@@ -156,14 +163,17 @@ void ScriptedChannel::handle_message(Processor& processor, const Message& messag
   const std::string subject =
       fmt::format("{} on node {}", format_epoch(lease.epoch), to_integer(processor.view->entry.id));
   if constexpr (std::is_same_v<Message, OfferLease>) {
-    add_line(fmt::format("offer {} as {}", subject, get_reservation_name(message.reservation)));
+    const uint32_t version = stages_[lease.epoch].parameters_version = message.track.stage.parameters_version;
+    add_line(fmt::format("offer {} as {}{}", subject, get_reservation_name(message.reservation),
+                         version == 0 ? "" : fmt::format(" with parameters {}", version)));
     processor.last_lease = lease;
     stages_[lease.epoch].ready_time = now_ + startup_time_;
-    processor.answers.emplace(now_, LeaseAccepted{lease});
-    processor.answers.emplace(now_ + startup_time_, LeaseAccepted{lease, true, startup_time_});
+    processor.answers.emplace(now_, LeaseAccepted{.lease = lease, .parameters_version = version});
+    processor.answers.emplace(now_ + startup_time_, LeaseAccepted{lease, true, startup_time_, version});
   } else if constexpr (std::is_same_v<Message, ResumeLease>) {
     add_line(fmt::format("resume {} in term {} at", subject, message.term), message.watermark);
-    processor.answers.emplace(now_, LeaseAccepted{lease, true, startup_time_});
+    processor.answers.emplace(
+        now_, LeaseAccepted{lease, true, startup_time_, stages_.at(lease.epoch).parameters_version});
   } else if constexpr (std::is_same_v<Message, ReserveLease>) {
     add_line(fmt::format("reserve {} as {}", subject, get_reservation_name(message.reservation)));
   } else if constexpr (std::is_same_v<Message, ProbeLease>) {

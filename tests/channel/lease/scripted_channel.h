@@ -15,6 +15,7 @@ namespace tracksplit {
 ///   suspect NODE, silence NODE, wake NODE           a node answers nothing until it wakes
 ///   disconnect NODE, drain NODE, fail NODE          `fail` reports a stage error for the node's latest lease
 ///   viewers COUNT
+///   change VERSION, confirm, withdraw               the coordinator's steps of a ParameterChange
 ///   elect                                           replaces the leader
 class ScriptedChannel {
  public:
@@ -31,6 +32,7 @@ class ScriptedChannel {
   struct Stage {
     Instant ready_time;
     bool has_live_input = false;
+    uint32_t parameters_version = 0;
   };
   /// Equal effects at consecutive positions share a line.
   struct Line {

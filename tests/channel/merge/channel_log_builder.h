@@ -89,7 +89,7 @@ class ChannelLogBuilder {
     return bundles;
   }
 
-  const ChannelConfig config;
+  ChannelConfig config;
   MergeState state;
   std::vector<Record> records;
   std::vector<Release> releases;

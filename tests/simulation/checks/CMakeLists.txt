@@ -1,1 +1,1 @@
-add_component_test(simulation tracksplit_simulated_cluster)
+add_component_test(simulation tracksplit_admin tracksplit_simulated_cluster)

@@ -1,0 +1,52 @@
+// How a Track follows a change of its stage's parameters: by a planned move to a lease that has the new ones.
+
+#include "channel/lease/track.h"
+
+namespace tracksplit {
+
+const ParameterChange* Track::find_parameter_change() const {
+  const ParameterChange& change = context_.state.get_config().parameter_change;
+  const bool is_affected = std::ranges::find(change.tracks, index_) != change.tracks.end();
+  return is_affected && change.version != rejected_parameters_.version ? &change : nullptr;
+}
+
+bool Track::has_outdated_parameters(const Lease& lease) const {
+  const ParameterChange* change = find_parameter_change();
+  return lease.is_accepted() && lease.get_parameters_version() !=
+                                    (change != nullptr ? change->version : config_.stage.parameters_version);
+}
+
+TrackConfig Track::get_offered_config() const {
+  TrackConfig config = config_;
+  // A failover must not depend on parameters that no lease has run with yet.
+  const ParameterChange* change = find_parameter_change();
+  if (change != nullptr && (state_ == TrackState::moving || granted_parameters_version_ == change->version))
+    change->apply_to(config.stage);
+  return config;
+}
+
+void Track::start_parameter_move(Instant now) {
+  if (now < next_offer_time_) return;
+  next_offer_time_ = now + LeaseTiming::offer_interval;
+  state_ = TrackState::moving;
+  if (offer_candidate(Reservation::failover, false, now)) return candidate_->start_warming();
+  state_ = TrackState::serving;
+}
+
+void Track::reject_parameters(uint32_t version, std::string reason) {
+  const ParameterChange* change = find_parameter_change();
+  if (change != nullptr && change->version == version) rejected_parameters_ = {version, std::move(reason)};
+}
+
+std::optional<ParameterResult> Track::find_parameter_result() const {
+  const ParameterChange* change = find_parameter_change();
+  if (change == nullptr) return rejected_parameters_;
+  // A program shows that it accepts its parameters only by answering a unit.
+  if (buffers_.get_input_end(index_) == 0)
+    return ParameterResult{change->version, "the stage has had no input yet"};
+  if (!holder_ || !holder_->is_ready() || holder_->get_parameters_version() != change->version)
+    return std::nullopt;
+  return ParameterResult{change->version};
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "roles/coordinator/cluster_state.h"
+
+namespace tracksplit {
+
+/// Changes the stage parameters of live channels in three steps, so that a bad value cannot take one off air:
+/// 1. The directory announces the change beside the current parameters, which failovers keep using.
+/// 2. The channel's leader moves each track of the stage to a lease with the new ones, and reports the
+/// result.
+/// 3. They become the current parameters, or the change is withdrawn and the tracks move back.
+class ParameterChanges {
+ public:
+  using ReplyHandler = std::function<void(AdminReply)>;
+
+  explicit ParameterChanges(ClusterState& state) : state_(state) {}
+
+  void start_change(const AdminRequest& request, ReplyHandler on_reply);
+  void handle_report(const ChannelReport& report);
+  /// Also adopts the changes that an earlier coordinator started.
+  void check_timeouts();
+
+ private:
+  struct PendingChange {
+    Instant start_time;
+    ReplyHandler on_reply;
+  };
+
+  void finish_change(ChannelId id, AdminOutcome outcome, std::string_view reason);
+
+  ClusterState& state_;
+  std::map<ChannelId, PendingChange> pending_changes_;
+};
+
+/// Gives a broadcast's next incarnation the parameters that were changed during the previous one.
+void inherit_parameters(ChannelConfig& config, const ChannelConfig& previous);
+
+}  // namespace tracksplit

@@ -1,0 +1,75 @@
+#include <gmock/gmock.h>
+
+#include "app/admin/cluster_client.h"
+#include "simulation/checks/scripted_run.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::HasSubstr;
+
+class ParameterChangeTest : public ScriptedRunTest {
+ protected:
+  void SetUp() override {
+    plan.cluster.node_counts[Role::merger] = 5;
+    start_run([this](const SimulatedRuntime&, const SimulatedRuntime&, const Frame& frame) {
+      if (frame.type != OfferLease::type) return;
+      const TrackConfig track = decode<OfferLease>(frame.body).track;
+      offered_parameters[track.name] = track.stage.parameters;
+    });
+    client.emplace(run->get_simulation().add_host("operator"),
+                   std::vector{get_cluster().list_nodes(Role::coordinator).front()->get_peer_address()});
+  }
+
+  AdminResult set_parameters(const std::string& stage, const std::string& patch) {
+    std::optional<AdminResult> result;
+    client->execute_request(
+        {.action = AdminAction::set_parameters, .name = "news", .stage = stage, .parameters = patch},
+        [&](AdminResult answer) { result = std::move(answer); });
+    EXPECT_TRUE(run->get_simulation().run_until([&] { return result.has_value(); }, 3s));
+    return result.value();
+  }
+
+  std::optional<ClusterClient> client;
+  std::map<std::string, std::string> offered_parameters;
+};
+
+TEST_F(ParameterChangeTest, ReachesEveryTrackOfTheStageWithoutAGap) {
+  ASSERT_EQ(set_parameters("video", R"({"jitter_us": 77})").outcome, AdminOutcome::ok);
+  ASSERT_EQ(set_parameters("translate", R"({"jitter_us": 88})").outcome, AdminOutcome::ok);
+  EXPECT_THAT(offered_parameters["video"], HasSubstr(R"("jitter_us":77,"seed":)"));
+  EXPECT_THAT(offered_parameters["translate.es"], HasSubstr(R"("jitter_us":88)"));
+  EXPECT_THAT(offered_parameters["translate.ja"], HasSubstr(R"("jitter_us":88)"));
+  run_for(1s);
+  expect_live_viewer(100ms);
+  EXPECT_EQ(get_live_viewer().raw_bundle_count, 0);
+  finish_run();
+}
+
+TEST_F(ParameterChangeTest, RejectedParametersChangeNothing) {
+  const AdminResult result = set_parameters("video", R"({"colour": "red"})");
+  EXPECT_EQ(result.outcome, AdminOutcome::invalid_request);
+  EXPECT_THAT(result.body.dump(), HasSubstr("colour"));
+  EXPECT_EQ(set_parameters("video", "[1]").outcome, AdminOutcome::invalid_request);
+  EXPECT_THAT(set_parameters("video", std::string(5000, '[')).body.dump(), HasSubstr("max_size=4096"));
+  EXPECT_EQ(set_parameters("vide", "{}").outcome, AdminOutcome::not_found);
+  EXPECT_EQ(set_parameters("video", R"({"jitter_us": 77})").outcome, AdminOutcome::ok);
+  expect_live_viewer(100ms);
+  EXPECT_EQ(get_live_viewer().raw_bundle_count, 0);
+  finish_run();
+}
+
+TEST_F(ParameterChangeTest, SurvivesALostQuorum) {
+  ASSERT_EQ(set_parameters("video", R"({"jitter_us": 77})").outcome, AdminOutcome::ok);
+  offered_parameters.clear();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (SimulatedNode* merger : {replicas[0], replicas[1]}) merger->host.pause();
+  run_for(3s);
+  EXPECT_EQ(get_workload().get_incarnation_count(), 2);
+  EXPECT_THAT(offered_parameters["video"], HasSubstr(R"("jitter_us":77)"));
+  for (SimulatedNode* merger : {replicas[0], replicas[1]}) merger->host.resume();
+  finish_run();
+}
+
+}  // namespace
+}  // namespace tracksplit
