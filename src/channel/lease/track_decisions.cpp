@@ -159,6 +159,7 @@ void Track::grant_candidate(Position start, Instant now) {
   if (state_ == TrackState::moving) {
     ++counters.planned_move_count;
     last_lease_end_ = holder_->get_processor().is_draining() ? "drain" : "imbalance";
+    if (has_outdated_parameters(*holder_)) last_lease_end_ = "new parameters";
   } else if (previous_node != NodeId::none) {
     ++counters.failover_count;
     if (has_duplicate()) ++counters.duplicate_failover_count;
