@@ -6,6 +6,7 @@ cd "$(dirname "$0")/.."
 list_files() { git ls-files -z --cached --others --exclude-standard -- "$@"; }
 
 status=0
+scripts/check_layers.py || status=1
 list_files '*.cpp' '*.h' | xargs -0 clang-format-16 --dry-run --Werror || status=1
 list_files '*.sh' .ci/run deploy/debian | xargs -0 shellcheck --external-sources || status=1
 list_files '*.py' | xargs -0 --no-run-if-empty flake8 || status=1

@@ -10,9 +10,9 @@
 #include "adapters/stage/synthetic_work.h"
 #include "base/core/checksum.h"
 #include "base/net/event_loop.h"
+#include "processor_load/self_directory.h"
 #include "protocol/peer/lease_messages.h"
 #include "roles/processor/processor.h"
-#include "roles/processor/self_directory.h"
 #include "roles/processor/thread_pool.h"
 
 namespace tracksplit {

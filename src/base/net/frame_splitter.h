@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "protocol/client/client_messages.h"
+#include "base/wire/error_message.h"
 
 namespace tracksplit {
 

@@ -1,1 +1,2 @@
 add_component_test(processor tracksplit_processor tracksplit_simulation)
+target_include_directories(processor_test PRIVATE ${PROJECT_SOURCE_DIR}/tools)

@@ -6,9 +6,9 @@
 #include "adapters/stage/synthetic_payload.h"
 #include "adapters/stage/synthetic_work.h"
 #include "base/core/checksum.h"
+#include "processor_load/self_directory.h"
 #include "protocol/peer/lease_messages.h"
 #include "roles/processor/processor.h"
-#include "roles/processor/self_directory.h"
 #include "simulation/simulated_executor.h"
 #include "simulation/simulation.h"
 
