@@ -2,10 +2,13 @@
 # Installs those Debian packages in the given list files that are missing.
 set -euo pipefail
 
+release=$(sed --quiet 's/^VERSION_CODENAME=//p' /etc/os-release)
 missing=()
 while read -r package; do
   # Node.js from another source includes npm, and conflicts with Debian's package.
   if [[ $package == npm ]] && command -v npm >/dev/null; then continue; fi
+  # Debian 12's default Boost is 1.74, and the build needs 1.81 or later.
+  if [[ $package == libboost-dev && $release == bookworm ]]; then package=libboost1.81-dev; fi
   status=$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null || true)
   [[ $status == installed ]] || missing+=("$package")
 done < <(grep --no-filename --invert-match --extended-regexp '^(#|$)' "$@" | sort --unique)
