@@ -1,18 +1,18 @@
 #!/usr/bin/env bash
 # Usage: make_bundle.sh [--synthetic] [OUTPUT_DIRECTORY]
 # Makes a relocatable directory (default: dist/bundle) with the release build, etcd and their shared libraries,
-# for Debian 12 machines without the packages. Run OUTPUT_DIRECTORY/bin/tracksplit.
+# for machines with the same Debian release but without the packages. Run OUTPUT_DIRECTORY/bin/tracksplit.
 # --synthetic leaves out real media (stages, SRT and HLS), which is most of the size; nodes and the benchmark
 # then run, but `tracksplit local` does not. Speech models and fonts are never included.
 set -euo pipefail
 repository=$(realpath "$(dirname "$0")/..")
 build=$repository/build/release
 
-programs=("$build/tracksplit" "$build/libtracksplit_fault_shim.so" "$(command -v etcd)")
+programs=("$build"/tracksplit{,-bench} "$build/libtracksplit_fault_shim.so" "$(command -v etcd)")
 if [[ ${1:-} == --synthetic ]]; then
   shift
 else
-  programs=("$build"/tracksplit{,-analyser,-converter,-stage-*} "$build"/libtracksplit_*.so "$(command -v etcd)")
+  programs=("$build"/tracksplit{,-analyser,-bench,-converter,-stage-*} "$build"/libtracksplit_*.so "$(command -v etcd)")
 fi
 output=${1:-$repository/dist/bundle}
 mkdir -p "$output"/{bin,libexec,lib}

@@ -54,7 +54,7 @@ TEST_F(BenchCommand, InvalidInputIsRefusedBeforeTheClusterStarts) {
 TEST_F(BenchCommand, LoadsTheShimFromAPathWithSpaces) {
   const std::filesystem::path directory = get_path("my programs");
   std::filesystem::create_directory(directory);
-  for (const char* name : {"tracksplit", "libtracksplit_fault_shim.so"})
+  for (const char* name : {"tracksplit", "tracksplit-bench", "libtracksplit_fault_shim.so"})
     std::filesystem::copy(get_built_program(name), directory);
   // Without the shim, the log audit sees no sync and reports every acknowledgement.
   Command bench({"bench", write_scenario("")}, {}, directory / "tracksplit");

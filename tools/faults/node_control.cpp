@@ -4,26 +4,16 @@
 #include <fmt/format.h>
 
 #include "app/launcher/open_file.h"
+#include "base/core/program_paths.h"
 #include "faults/disk_faults.h"
 #include "faults/disk_usage.h"
 
 namespace tracksplit {
 namespace {
 
-std::filesystem::path find_shim() {
-  constexpr const char* file_name = "libtracksplit_fault_shim.so";
-  const std::filesystem::path directory = std::filesystem::canonical("/proc/self/exe").parent_path();
-  for (const std::filesystem::path& path :
-       {directory / file_name, directory / "../lib/tracksplit" / file_name}) {
-    if (std::filesystem::exists(path)) return path;
-  }
-  throw std::runtime_error(
-      fmt::format("{} is neither in {} nor in its ../lib/tracksplit", file_name, directory.string()));
-}
-
 /// The dynamic loader splits LD_PRELOAD at spaces and colons, and ignores what it cannot open.
 std::string get_preload_path() {
-  static const UniqueDescriptor shim = open_file(find_shim(), O_RDONLY);
+  static const UniqueDescriptor shim = open_file(get_library_path("libtracksplit_fault_shim.so"), O_RDONLY);
   return get_shared_path(shim);
 }
 

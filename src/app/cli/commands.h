@@ -23,6 +23,4 @@ void add_merger_command(CLI::App& app);
 void add_processor_command(CLI::App& app);
 void add_edge_command(CLI::App& app);
 
-void add_bench_command(CLI::App& app);
-
 }  // namespace tracksplit

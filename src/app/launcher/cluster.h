@@ -7,6 +7,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
+#include "base/core/program_paths.h"
 #include "base/core/time.h"
 #include "protocol/peer/link_messages.h"
 
@@ -38,7 +39,7 @@ struct NodeInfo {
 };
 
 struct ClusterOptions {
-  std::filesystem::path executable = "/proc/self/exe";
+  std::filesystem::path executable = get_program_directory() / "tracksplit";
   /// Holds the data directories and logs; a cluster restarts from it. Empty selects a temporary directory
   /// that is deleted with the cluster.
   std::filesystem::path directory;

@@ -7,7 +7,8 @@
 #include <syncstream>
 
 #include "app/cli/address_flags.h"
-#include "app/cli/commands.h"
+#include "app/cli/bench_commands.h"
+#include "app/cli/run_command_line.h"
 #include "app/cli/standard_output.h"
 #include "bench/local_run.h"
 #include "bench/node_config.h"
@@ -145,10 +146,10 @@ void run_bench_config(const BenchFlags& flags, const bench::RunPlan& plan) {
   print_output(bench::make_node_config(plan.scenario, flags.node_config_path));
 }
 
-CLI::App& add_scenario_command(CLI::App& app, const std::string& name, const std::string& description,
+CLI::App& add_scenario_command(CLI::App& app, const CommandSummary& summary,
                                const std::shared_ptr<BenchFlags>& flags,
                                void (*run)(const BenchFlags&, const bench::RunPlan&)) {
-  CLI::App& command = *app.add_subcommand(name, description);
+  CLI::App& command = *app.add_subcommand(summary.name, summary.description);
   command.add_option("scenario", flags->scenario_path, "Scenario file (docs/operating/benchmarking.md)")
       ->required();
   command.add_option("--seed", flags->seed, "Replaces the scenario's seed")->check(CLI::NonNegativeNumber);
@@ -212,34 +213,34 @@ void add_shard_options(CLI::App& command, BenchFlags& flags) {
                           "Client addresses to use instead of all edges");
 }
 
-}  // namespace
-
-void add_bench_command(CLI::App& app) {
+void add_commands(CLI::App& app) {
   const auto flags = std::make_shared<BenchFlags>();
-  CLI::App& local = add_scenario_command(
-      app, "bench", "Run a scenario on a new local cluster and check every promise", flags, run_bench);
+  CLI::App& local = add_scenario_command(app, bench_command, flags, run_bench);
   add_report_options(local, *flags);
   add_node_config_option(local, *flags);
   add_credentials_option(local, *flags);
   add_timeline_option(local, *flags);
   local.add_flag("--keep-data", flags->keeps_data, "Keeps the nodes' data directories and logs");
 
-  CLI::App& config = add_scenario_command(
-      app, "bench-config", "Print the node configuration that a scenario needs", flags, run_bench_config);
+  CLI::App& config = add_scenario_command(app, bench_config_command, flags, run_bench_config);
   add_node_config_option(config, *flags);
 
-  CLI::App& shard = add_scenario_command(
-      app, "bench-shard", "Run a part of a scenario's load on a running cluster", flags, run_bench_shard);
+  CLI::App& shard = add_scenario_command(app, bench_shard_command, flags, run_bench_shard);
   add_shard_options(shard, *flags);
   add_credentials_option(shard, *flags);
   add_timeline_option(shard, *flags);
 
-  CLI::App& merge = add_scenario_command(app, "bench-merge", "Merge the records of all shards into a report",
-                                         flags, run_bench_merge);
+  CLI::App& merge = add_scenario_command(app, bench_merge_command, flags, run_bench_merge);
   merge.add_option("records", flags->record_paths, "One record per shard")
       ->check(CLI::ExistingFile)
       ->required();
   add_report_options(merge, *flags);
 }
 
+}  // namespace
 }  // namespace tracksplit
+
+int main(int argc, char** argv) {
+  return tracksplit::run_command_line(argc, argv, "Measures a cluster under load and faults.",
+                                      tracksplit::add_commands);
+}
