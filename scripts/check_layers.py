@@ -10,10 +10,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 LAYERS = ("base", "protocol", "channel", "adapters", "client", "media", "roles", "app", "tools", "tests")
+INCLUDE_ROOTS = ("src", "tools", "tests")
 INCLUDE_PATTERN = re.compile(r'\s*#\s*include\s*(["<])(.+?)[">]')
 # Headers with sockets, files, threads or processes. channel/ holds state machines, and uses none of them.
 IO_HEADER_PATTERN = re.compile(
-    r"base/(?!core/|wire/).*|(sys|netinet|arpa|boost/(asio|beast|process))\b.*|(unistd|fcntl|netdb|pthread)\.h"
+    r"base/(?!core/|wire/).*|(sys|netinet|arpa|boost/(asio|beast|process))\b.*"
+    r"|(unistd|fcntl|netdb|pthread)\.h"
     r"|filesystem|fstream|iostream|cstdio|thread|future|mutex|condition_variable")
 
 
@@ -27,7 +29,7 @@ def check_include(repository: Path, source: Path, header: str, is_quoted: bool) 
     layer, directory = get_component(source)
     if layer == "channel" and IO_HEADER_PATTERN.fullmatch(header):
         return "channel must do no I/O"
-    paths = [Path(root, header) for root in ("src", "tools", "tests") if (repository / root / header).is_file()]
+    paths = [Path(root, header) for root in INCLUDE_ROOTS if (repository / root / header).is_file()]
     if not paths or ".." in header:
         is_external = not is_quoted or header.startswith("embedded/")
         return None if is_external else "the path must be relative to src or tools"

@@ -6,12 +6,13 @@ import unittest
 from pathlib import Path
 
 REPOSITORY = Path(__file__).parents[2]
-HEADERS = ("src/base/core/a.h", "src/base/net/a.h", "src/protocol/peer/a.h", "src/roles/edge/a.h", "tools/bench/a.h",
-           "tests/simulation/a.h")
+HEADERS = ("src/base/core/a.h", "src/base/net/a.h", "src/protocol/peer/a.h", "src/roles/edge/a.h",
+           "tools/bench/a.h", "tests/simulation/a.h")
 
 
 def run_check(repository: Path) -> tuple[int, str]:
-    result = subprocess.run([REPOSITORY / "scripts/check_layers.py", repository], capture_output=True, text=True)
+    command = [REPOSITORY / "scripts/check_layers.py", repository]
+    result = subprocess.run(command, capture_output=True, text=True)
     return result.returncode, result.stderr
 
 

@@ -3,8 +3,8 @@
 #include <deque>
 #include <map>
 
+#include "adapters/etcd/metadata_store.h"
 #include "base/net/runtime.h"
-#include "roles/coordinator/metadata_store.h"
 
 namespace tracksplit {
 

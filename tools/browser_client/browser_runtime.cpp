@@ -4,6 +4,7 @@
 
 #include "base/http/http_message.h"
 #include "base/net/framed_connection.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <memory>
 
+#include "adapters/etcd/metadata_store.h"
 #include "base/net/runtime.h"
 #include "base/net/tls.h"
-#include "roles/coordinator/metadata_store.h"
 
 namespace tracksplit {
 

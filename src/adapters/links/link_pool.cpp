@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/net/frame_splitter.h"
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 namespace {

@@ -1,11 +1,11 @@
 #pragma once
 
+#include "adapters/etcd/metadata_store.h"
 #include "roles/coordinator/channel_lifecycle.h"
 #include "roles/coordinator/directory_publisher.h"
 #include "roles/coordinator/directory_recovery.h"
 #include "roles/coordinator/load_shedder.h"
 #include "roles/coordinator/merger_fitness.h"
-#include "roles/coordinator/metadata_store.h"
 #include "roles/coordinator/node_registry.h"
 #include "roles/coordinator/parameter_changes.h"
 #include "roles/coordinator/replica_mover.h"

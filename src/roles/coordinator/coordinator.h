@@ -3,9 +3,9 @@
 #include <memory>
 
 #include "adapters/directory/service.h"
+#include "adapters/etcd/metadata_store.h"
 #include "base/net/runtime.h"
 #include "roles/coordinator/cluster_policy.h"
-#include "roles/coordinator/metadata_store.h"
 
 namespace tracksplit {
 

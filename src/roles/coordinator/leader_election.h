@@ -1,7 +1,7 @@
 #pragma once
 
+#include "adapters/etcd/metadata_store.h"
 #include "base/net/runtime.h"
-#include "roles/coordinator/metadata_store.h"
 
 namespace tracksplit {
 

@@ -2,8 +2,8 @@
 
 // The layout of the directory in the metadata store: "cluster", "node/<id>" and "channel/<id>".
 
+#include "adapters/etcd/metadata_store.h"
 #include "protocol/peer/control_messages.h"
-#include "roles/coordinator/metadata_store.h"
 
 namespace tracksplit {
 

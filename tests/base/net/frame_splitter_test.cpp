@@ -1,6 +1,7 @@
 #include "base/net/frame_splitter.h"
 
 #include <gtest/gtest.h>
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 namespace {

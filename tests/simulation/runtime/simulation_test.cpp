@@ -1,6 +1,7 @@
 #include "simulation/simulation.h"
 
 #include <gtest/gtest.h>
+#include "protocol/client/client_messages.h"
 
 namespace tracksplit {
 namespace {
