@@ -18,4 +18,4 @@ timeout 120 consumer/count_bundles "$(get_client_address edge-0)" news fr &
 viewer_id=$!
 root/usr/bin/tracksplit publish news --duration-s 4 --ingests "$(get_client_address ingest-0)"
 wait "$viewer_id"
-root/usr/bin/tracksplit bench-config root/usr/share/tracksplit/scenarios/smoke.toml | grep pipeline
+root/usr/bin/tracksplit bench-config root/usr/share/tracksplit/scenarios/smoke.toml | grep retention_s
