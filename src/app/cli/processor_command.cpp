@@ -1,13 +1,11 @@
 #include <fmt/format.h>
-#include <sched.h>
-
-#include <thread>
 
 #include "adapters/stage/media_stage_configs.h"
 #include "adapters/stage/program_launcher.h"
 #include "adapters/stage/stage_check.h"
 #include "app/cli/commands.h"
 #include "app/cli/node_runner.h"
+#include "base/core/process_usage.h"
 #include "base/net/event_loop.h"
 #include "roles/processor/processor.h"
 #include "roles/processor/thread_pool.h"
@@ -17,16 +15,10 @@ namespace {
 
 constexpr uint32_t max_core_count = 1024;
 
-uint32_t count_available_cores() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
-  return std::clamp(std::thread::hardware_concurrency(), 1U, max_core_count);
-}
-
 struct ProcessorFlags {
   NodeFlags node;
   std::string pool;
-  uint32_t core_count = count_available_cores();
+  uint32_t core_count = count_usable_cores();
   uint32_t max_track_count = 0;
   std::vector<std::string> stage_directories;
 };

@@ -1,9 +1,9 @@
 #include "app/config/config.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "app/config/pipeline_config.h"
+#include "base/core/process_usage.h"
 
 namespace tracksplit {
 namespace {
@@ -48,10 +48,11 @@ void read_event_loops(const ConfigTable& root, std::map<Role, EventLoopOptions>&
     root.get_table(name).read("batch_interval_ms", loops[role].batch_interval, 0us, 20ms);
   }
   EventLoopOptions& edge = loops[Role::edge];
+  edge.priority = CorePriority::foreground;
   // An edge reaches its default limits on viewers and connections with fewer cores than this.
   constexpr unsigned max_default_thread_count = 16;
   edge.write_thread_count = edge.handshake_thread_count =
-      std::clamp(std::thread::hardware_concurrency(), 1U, max_default_thread_count);
+      std::min(count_usable_cores(), max_default_thread_count);
   root.get_table("edge").read("write_thread_count", edge.write_thread_count, 1, 64);
   root.get_table("edge").read("request_thread_count", edge.handshake_thread_count, 1, 64);
 }
@@ -62,6 +63,7 @@ void read_edge(const ConfigTable& table, EdgeOptions& options) {
   table.read("max_adaptive_write_interval_ms", options.max_adaptive_write_interval, 0us,
              adaptive_write_interval_limit);
   table.read("congestion_control", options.transport.congestion_control);
+  table.read("http_congestion_control", options.http_transport.congestion_control);
   table.read("cache_duration_s", options.cache_duration, 1s, 60s);
   table.read("max_replay_count", options.max_replay_count, 1, 4096);
   table.read("max_direct_edge_count", options.max_direct_edge_count, 1);

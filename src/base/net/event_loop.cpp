@@ -42,7 +42,7 @@ struct EventLoop::Impl {
   Impl(EventLoop& loop, const EventLoopOptions& loop_options)
       : options(loop_options),
         tcp{loop, poller, Resolver(tasks), LingeringSockets(loop, poller, options.linger_timeout),
-            ForkJoinPool(options.write_thread_count)} {
+            ForkJoinPool(options.write_thread_count, options.priority)} {
     poller.add(tasks->get_descriptor(), EPOLLIN, [this](uint32_t) { tasks->run_tasks(); });
   }
 
@@ -62,10 +62,15 @@ struct EventLoop::Impl {
     }
     const Duration timeout = options.is_polling ? 0us : std::max(wake_time, idle_start) - idle_start;
     tcp.has_unread_input = poller.wait(timeout);
+    const CoreClaim core(options.priority);
+    core.yield_to_foreground();
     advance_clocks(planned_wait + timeout);
 
     overrun_time = now + overrun_interval;
-    poller.dispatch_events([this] { check_overrun(); });
+    poller.dispatch_events([&] {
+      check_overrun();
+      core.yield_to_foreground();
+    });
     timers.run_expired(now);
     check_overrun();
     tcp.flush_connections();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/net/core_claim.h"
 #include "base/net/runtime.h"
 
 namespace tracksplit {
@@ -21,6 +22,8 @@ struct EventLoopOptions {
   size_t write_thread_count = 1;
   /// The threads that perform the TLS handshakes of listen_for_clients. With zero, this loop does.
   size_t handshake_thread_count = 0;
+  /// Between two events, a background loop yields its core to the foreground loops of the process.
+  CorePriority priority = CorePriority::none;
   /// A pause inside a wait looks like idle time until the wait is overdue, so waits are kept short.
   Duration max_wait_time = 25ms;
   /// How long a closed connection may take to deliver its remaining output.

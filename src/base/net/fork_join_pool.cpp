@@ -21,6 +21,7 @@ void ForkJoinPool::run_tasks(size_t count, const Task& task) {
     workers_.emplace_back(
         [this, index = workers_.size() + 1](const std::stop_token& stop) { run_worker(stop, index); });
   }
+  const CoreClaim worker_cores(priority_, thread_count - 1);
   std::unique_lock lock(mutex_);
   task_ = &task;
   task_count_ = count;

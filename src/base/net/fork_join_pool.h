@@ -7,6 +7,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/net/core_claim.h"
+
 namespace tracksplit {
 
 /// Spreads the iterations of a loop over several threads, the caller included. Threads take small batches in
@@ -17,7 +19,8 @@ class ForkJoinPool {
   using Task = std::function<void(size_t index, size_t thread_index)>;
 
   /// `thread_count` includes the caller. The other threads start on first use.
-  explicit ForkJoinPool(size_t thread_count) : thread_count_(thread_count) {}
+  explicit ForkJoinPool(size_t thread_count, CorePriority priority = CorePriority::none)
+      : thread_count_(thread_count), priority_(priority) {}
 
   /// Calls `task` once for each index below `count`, and returns when all calls have. `task` must not throw.
   void run_tasks(size_t count, const Task& task);
@@ -28,6 +31,7 @@ class ForkJoinPool {
   void run_batches(size_t thread_index);
 
   const size_t thread_count_;
+  const CorePriority priority_;
   const Task* task_ = nullptr;
   size_t task_count_ = 0;
   std::atomic<size_t> next_index_ = 0;

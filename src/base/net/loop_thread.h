@@ -13,7 +13,9 @@ namespace tracksplit {
 class LoopThread {
  public:
   /// For a loop that judges no peer's silence, and so need not wake up while it is idle.
-  static EventLoopOptions get_loop_options() { return {.max_wait_time = 10s}; }
+  static EventLoopOptions get_loop_options() {
+    return {.priority = CorePriority::background, .max_wait_time = 10s};
+  }
 
   /// `name` is a literal of at most 15 characters.
   LoopThread(EventLoop& loop, const char* name)
@@ -26,7 +28,7 @@ class LoopThread {
         }) {}
 
  private:
-  /// Leaves three quarters of a contended core to a thread that writes to viewers (journal/edge-threads.md).
+  /// Lets a waking foreground thread run, and claim its core, sooner (journal/edge-threads.md).
   static constexpr int nice_increment = 5;
 
   std::jthread thread_;

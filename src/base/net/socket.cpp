@@ -4,6 +4,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -121,8 +122,12 @@ void apply_transport_options(int listening_socket, const TransportOptions& optio
   setsockopt(listening_socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &options.max_unsent_size,
              sizeof options.max_unsent_size);
   const std::string& algorithm = options.congestion_control;
-  if (!algorithm.empty())
-    setsockopt(listening_socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
+  if (algorithm.empty() ||
+      setsockopt(listening_socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size()) == 0)
+    return;
+  spdlog::warn("the kernel refuses congestion_control={}, so its default applies: {}", algorithm,
+               errno == EPERM ? "add it to the sysctl net.ipv4.tcp_allowed_congestion_control"
+                              : "load the module tcp_" + algorithm);
 }
 
 int send_queue(int socket, ByteQueue& output) {
