@@ -4,11 +4,13 @@
 // Playback never stalls if it stays further behind the clock than every lateness.
 
 // Browsers stall with this much left in their buffer, or more with a slow audio device.
-const MIN_STALL_LEVEL_S = 0.11;
+export const STALL_LEVELS_S = { default: 0.1, firefox: 0.17 };
 const MAX_STALL_LEVEL_S = 0.4;
 const STALL_LEVEL_STEP_S = 0.03;
-// Above the stall level. The default covers the failover of any one node.
-const MIN_RESERVES_S = { default: 0.25, lowest: 0.05 };
+// The default covers the failover of any one node.
+const MIN_BUFFERS_S = { default: 0.35, lowest: 0 };
+// Above the stall level. Bundles end at audio packets, so their lateness varies by this much on any network.
+const MIN_RESERVE_S = 0.05;
 const MAX_BUFFER_S = 4;
 const INTERVAL_S = 1;
 const INTERVAL_COUNT = 30;
@@ -23,7 +25,8 @@ const RATE_STEP = 0.03;
 const SMOOTHING_S = 0.4;
 
 export class DelayController {
-  stallLevel = MIN_STALL_LEVEL_S;
+  /** The buffer below which the browser stalls. */
+  stallLevel;
 
   #delay;
   #retransmissionTime = 0;
@@ -33,8 +36,9 @@ export class DelayController {
   #smoothedError = 0;
   #correctionTime = -Infinity;
 
-  /** @param {keyof typeof MIN_RESERVES_S} delay */
-  constructor(delay) {
+  /** @param {keyof typeof MIN_BUFFERS_S} delay @param {number} stallLevel */
+  constructor(delay, stallLevel = STALL_LEVELS_S.default) {
+    this.stallLevel = stallLevel;
     this.#delay = delay;
   }
 
@@ -73,8 +77,8 @@ export class DelayController {
     const peaks = this.#intervals.map(({ max }) => max - baseline);
     const outageIndex = peaks.indexOf(Math.max(...peaks));
     const jitter = Math.max(0, ...peaks.filter((_, index) => Math.abs(index - outageIndex) > 1));
-    const reserve = Math.max(JITTER_FACTOR * jitter, this.#retransmissionTime, MIN_RESERVES_S[this.#delay]);
-    return now - baseline - Math.min(this.stallLevel + reserve, MAX_BUFFER_S);
+    const reserve = Math.max(MIN_RESERVE_S + JITTER_FACTOR * Math.max(jitter - MIN_RESERVE_S, 0), this.#retransmissionTime);
+    return now - baseline - Math.max(Math.min(this.stallLevel + reserve, MAX_BUFFER_S), MIN_BUFFERS_S[this.#delay]);
   }
 
   /** @param {number} now @param {number} position @returns {{rate: number, seekPosition?: number}} */

@@ -1,11 +1,11 @@
 // Plays a channel frame by frame: connects the stream client to the element's media, captions and position.
 
 import { CaptionTrack } from './caption_track.js';
-import { DelayController } from './delay_controller.js';
+import { DelayController, STALL_LEVELS_S } from './delay_controller.js';
 import { MediaWriter } from './media_writer.js';
 import { UnitFlag } from './messages.js';
 import { PlaybackSteering } from './playback_steering.js';
-import { makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } from './source.js';
+import { IS_FIREFOX, makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } from './source.js';
 import { StreamClient } from './stream_client.js';
 
 /**
@@ -151,7 +151,7 @@ export class FrameSource {
     this.#video.src = URL.createObjectURL(mediaSource);
     this.#captions.removeCues();
     this.#timeline?.steering.destroy();
-    const controller = new DelayController(this.#settings.delay ?? 'default');
+    const controller = new DelayController(this.#settings.delay ?? 'default', STALL_LEVELS_S[IS_FIREFOX ? 'firefox' : 'default']);
     this.#timeline = {
       writer: new MediaWriter(mediaSource, (error) => this.#handleMediaError(error)),
       controller,

@@ -1,5 +1,7 @@
 // Keeps a video element at the position that a DelayController asks for, through seeks and its playback rate.
 
+import { IS_FIREFOX } from './source.js';
+
 /** @import { DelayController } from './delay_controller.js' */
 
 // Browsers stall up to this far from the end of a buffered range.
@@ -10,7 +12,7 @@ const POSITION_ROUNDING_S = 0.001;
 // More than a frame, so that playback lasts until the next arrival.
 const MIN_RESUME_TIME_S = 0.05;
 // Firefox drops 20 ms of sound, and so loses sync, each time that its rate returns to exactly 1.
-const NORMAL_RATE = navigator.userAgent.includes('Gecko/') ? 1.0001 : 1;
+const NORMAL_RATE = IS_FIREFOX ? 1.0001 : 1;
 // After this the element may run out of media, so that it shows its spinner or ends.
 const MAX_HOLD_MS = 1500;
 

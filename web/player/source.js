@@ -32,6 +32,7 @@
  */
 
 export const RETRY_DELAY_MS = 1000;
+export const IS_FIREFOX = /Gecko\//.test(globalThis.navigator?.userAgent);
 
 /** iPhones have only the managed one. @type {typeof MediaSource | undefined} */
 export const MediaSourceClass = globalThis.MediaSource ?? Reflect.get(globalThis, 'ManagedMediaSource');
