@@ -79,6 +79,15 @@ class BrowserTest(unittest.TestCase):
         self.session.start_encoder("ingest-1", height=144)
         wait_for_page(self.browser, "video.videoHeight == 144")
         self.expect_sync("new encoder")
+        self.session.start_encoder("ingest-2", height=216)
+        cluster.signal_node("ingest-1", signal.SIGSTOP)
+        wait_for_page(self.browser, "video.videoHeight == 216")
+        self.expect_sync("backup encoder for a paused ingest")
+        cluster.signal_node("ingest-1", signal.SIGCONT)
+        self.expect_sync("resumed ingest")
+        self.assertEqual(self.browser.evaluate_expression("video.videoHeight"), 216)
+        decode_times_s = [append.decode_time_s for append in self.recording.appends]
+        self.assertEqual(decode_times_s, sorted(set(decode_times_s)))
 
         def get_heading() -> str:
             return cluster.run_command("channel", "inspect", CHANNEL).partition(")")[0]
@@ -92,7 +101,8 @@ class BrowserTest(unittest.TestCase):
             cluster.signal_node(name, signal.SIGKILL)
         wait_for_page(self.browser, "fallback.textContent.includes('Picture withheld') && "
                                     "probe.records.pictures.at(-1)[2] === null")
-        self.assertEqual(self.browser.evaluate_expression("player.transport"), "frames")
+        self.assertEqual(self.browser.evaluate_expression("[location.protocol, player.transport]"),
+                         ["https:", "frames"])
 
 
 if __name__ == "__main__":

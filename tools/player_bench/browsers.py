@@ -88,7 +88,7 @@ class Firefox:
         with socket.create_connection(("127.0.0.1", int(port))) as connection:
             self._stream = connection.makefile("rwb")
         self._read_message()
-        self.call_method("WebDriver:NewSession", pageLoadStrategy="none")
+        self.call_method("WebDriver:NewSession", pageLoadStrategy="none", acceptInsecureCerts=True)
 
     def _read_message(self) -> Any:
         size_text = b""
@@ -128,10 +128,11 @@ BROWSER_NAMES = ("chromium", "firefox")
 
 
 def start_browser(name: str, profile_directory: Path) -> Browser:
-    """Its pages may play sound without a gesture."""
+    """Its pages may play sound without a gesture, and it accepts the certificates of a local cluster."""
     if name == "firefox":
         return Firefox(profile_directory)
-    return Chromium(profile_directory, "--autoplay-policy=no-user-gesture-required")
+    return Chromium(profile_directory, "--autoplay-policy=no-user-gesture-required",
+                    "--ignore-certificate-errors")
 
 
 def wait_for_page(browser: Browser, expression: str) -> Any:

@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 from typing import TypeVar
 
 Result = TypeVar("Result")
@@ -22,10 +23,11 @@ def wait_until(condition: Callable[[], Result | None], description: str) -> Resu
 
 
 class LocalCluster:
-    def __init__(self, program: str, *arguments: str) -> None:
+    def __init__(self, program: str, *arguments: str, credentials_directory: Path | None = None) -> None:
         self._program = program
+        self._credentials_flags = [f"--credentials={credentials_directory}"] if credentials_directory else []
         self._process = subprocess.Popen(
-            [program, "local", "--free-ports", "--processor-cores=2", *arguments],
+            [program, "local", "--free-ports", "--processor-cores=2", *self._credentials_flags, *arguments],
             stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True)
         self._table = ""
         assert self._process.stdout
@@ -42,8 +44,9 @@ class LocalCluster:
         return dict(re.findall(rf"^(\S+) .*\b{service}=(\S+)", self._table, re.MULTILINE))
 
     def run_command(self, *arguments: str) -> str:
-        return subprocess.check_output([self._program, *arguments, f"--coordinators={self._coordinators}"],
-                                       text=True)
+        return subprocess.check_output(
+            [self._program, *arguments, f"--coordinators={self._coordinators}", *self._credentials_flags],
+            text=True)
 
     def signal_node(self, name: str, signal_number: int) -> None:
         os.kill(self.process_ids[name], signal_number)

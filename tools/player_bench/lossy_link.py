@@ -1,16 +1,16 @@
 """Delays and drops the IP packets of chosen loopback ports, so that the kernel's TCP sees real loss.
 
-It needs no netem: policy routing sends the packets into a TUN device, and a thread writes them back later.
+It needs no netem: policy routing sends the packets into a TUN device, and a process writes them back later.
 """
 
 import fcntl
+import multiprocessing
 import os
 import random
 import select
 import socket
 import struct
 import subprocess
-import threading
 import time
 from collections import deque
 from collections.abc import Iterable
@@ -26,14 +26,14 @@ def run_ip_commands(*commands: str) -> None:
 
 
 class LossyLink:
-    """Lasts as long as the process, which must have a network namespace of its own."""
+    """The process must have a network namespace of its own."""
 
-    def __init__(self, ports: Iterable[int]) -> None:
+    def __init__(self, ports: Iterable[int], round_trip_s: float, loss_probability: float) -> None:
+        """`loss_probability` applies in each direction."""
         if socket.if_nameindex() != [(1, "lo")]:
             raise RuntimeError(f"expected a new network namespace, found interfaces={socket.if_nameindex()}")
-        self.round_trip_s = 0.0
-        # In each direction.
-        self.loss_probability = 0.0
+        self._round_trip_s = round_trip_s
+        self._loss_probability = loss_probability
         self._descriptor = os.open("/dev/net/tun", os.O_RDWR)
         fcntl.ioctl(self._descriptor, TUNSETIFF,
                     struct.pack("16sH", DEVICE.encode(), IFF_TUN_WITHOUT_PACKET_INFO))
@@ -45,7 +45,13 @@ class LossyLink:
             "rule add pref 100 lookup local", "rule del pref 0",
             *(f"rule add pref 10 iif lo ipproto {protocol} {side} {port} lookup 9"
               for port in ports for protocol in ("tcp", "udp") for side in ("sport", "dport")))
-        threading.Thread(target=self._relay_packets, daemon=True).start()
+        # A thread would share the interpreter's lock with the encoder's feeders, which adds jitter.
+        self._relay = multiprocessing.get_context("fork").Process(target=self._relay_packets)
+        self._relay.start()
+
+    def close(self) -> None:
+        self._relay.kill()
+        self._relay.join()
 
     def _relay_packets(self) -> None:
         packets: deque[tuple[float, bytes]] = deque()
@@ -53,7 +59,7 @@ class LossyLink:
             timeout_s = max(0, packets[0][0] - time.monotonic()) if packets else None
             if select.select([self._descriptor], [], [], timeout_s)[0]:
                 packet = os.read(self._descriptor, 2048)
-                if random.random() >= self.loss_probability:
-                    packets.append((time.monotonic() + self.round_trip_s / 2, packet))
+                if random.random() >= self._loss_probability:
+                    packets.append((time.monotonic() + self._round_trip_s / 2, packet))
             while packets and packets[0][0] <= time.monotonic():
                 os.write(self._descriptor, packets.popleft()[1])

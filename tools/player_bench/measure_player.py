@@ -11,8 +11,9 @@ import statistics
 import sys
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from functools import partial
+from itertools import pairwise
 
 from browsers import BROWSER_NAMES
 from lossy_link import LossyLink, run_ip_commands
@@ -53,6 +54,8 @@ def measure_step(session: ViewingSession, encoder: TimedEncoder, step: str, dura
                "freeze_ms": round(1000 * max(intervals_s))}
     if "frozen_percent" in targets:
         figures["frozen_percent"] = round(100 * frozen_s / (end_s - start_s), 1)
+        figures["freeze_count"] = sum(interval > FREEZE_THRESHOLD_S for interval in intervals_s)
+        figures["freeze_start_s"] = round(sum(intervals_s[:intervals_s.index(max(intervals_s))]))
     report_figures(step, figures, targets)
 
 
@@ -119,27 +122,44 @@ def measure_reconnect(session: ViewingSession, options: argparse.Namespace) -> N
                         "freeze_ms": round(1000 * freeze_s)}, {})
 
 
+def measure_backup(session: ViewingSession, options: argparse.Namespace) -> None:
+    """A second encoder is already waiting at the next ingest."""
+    session.start_encoder(protocol=options.protocol)
+    for index, fault in enumerate((signal.SIGSTOP, signal.SIGKILL)):
+        session.open_player(f"attempt={index}")
+        session.start_encoder(f"ingest-{index + 1}", protocol=options.protocol)
+        time.sleep(WARMUP_S)
+        take_recording(session.browser)
+        start_s = time.time()
+        session.cluster.signal_node(f"ingest-{index}", fault)
+        time.sleep(WARMUP_S)
+        # The two encoders' frame indexes overlap, so every picture that is not withheld counts as new.
+        times_s = [picture.display_time_s for picture in take_recording(session.browser).pictures
+                   if picture.frame_index is not None]
+        freeze_s = max(later - earlier for earlier, later in pairwise([start_s, *times_s, time.time()]))
+        report_figures(f"{options.protocol} backup {fault.name}", {"freeze_ms": round(1000 * freeze_s)}, {})
+
+
 def measure_network(session: ViewingSession, options: argparse.Namespace) -> None:
-    link = LossyLink(int(address.split(":")[1]) for address in session.cluster.get_addresses("http").values())
-    link.round_trip_s = options.round_trip_ms / 1000
-    link.loss_probability = options.loss_percent / 100
-    encoder = session.start_encoder()
-    # HLS starts up to 11 s behind the live edge.
-    time.sleep(3 * WARMUP_S)
-    session.open_player(f"transport={options.transport}")
-    time.sleep(WARMUP_S)
-    measure_step(session, encoder, f"{options.transport} at {options.round_trip_ms} ms", options.duration_s,
-                 {"frozen_percent": 1})
+    ports = [int(address.split(":")[1]) for address in session.cluster.get_addresses("http").values()]
+    with closing(LossyLink(ports, options.round_trip_ms / 1000, options.loss_percent / 100)):
+        encoder = session.start_encoder()
+        # HLS starts up to 11 s behind the live edge.
+        time.sleep(3 * WARMUP_S if options.transport == "hls" else WARMUP_S)
+        session.open_player(f"transport={options.transport}")
+        time.sleep(WARMUP_S)
+        measure_step(session, encoder, f"{options.transport} at {options.round_trip_ms} ms",
+                     options.duration_s, {"frozen_percent": 1})
 
 
 def main() -> None:
     measurements = {"steady": measure_steady, "faults": measure_faults, "network": measure_network,
-                    "reconnect": measure_reconnect}
+                    "reconnect": measure_reconnect, "backup": measure_backup}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurement", choices=measurements)
     parser.add_argument("--program", default="build/release/tracksplit")
     parser.add_argument("--browser", choices=BROWSER_NAMES, default="chromium")
-    parser.add_argument_group("reconnect").add_argument("--protocol", choices=("rtmp", "srt"), default="rtmp")
+    parser.add_argument("--protocol", choices=("rtmp", "srt"), default="rtmp", help="of the encoder")
     network = parser.add_argument_group("network")
     network.add_argument("--transport", choices=("frames", "hls"), default="frames")
     network.add_argument("--round-trip-ms", type=int, default=160)

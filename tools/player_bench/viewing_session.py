@@ -1,6 +1,7 @@
-"""A cluster with the bundled stages, a timed encoder and a browser that watches it."""
+"""A cluster with the bundled stages, a timed encoder and a browser that watches it over TLS."""
 
 import re
+import subprocess
 import tempfile
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -26,13 +27,22 @@ class ViewingSession:
         """`stack` ends its processes."""
         self._stack = stack
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
-        self.cluster = stack.enter_context(
-            closing(LocalCluster(program, "--edges=2", "--ingests=3", "--mergers=5")))
+        credentials_directory = directory / "credentials"
+        subprocess.run([program, "credentials", f"--authority={directory}/authority", "--hosts=127.0.0.1",
+                        f"--output={credentials_directory}"], stdout=subprocess.DEVNULL, check=True)
+        self._publish_token, self._playback_token = (
+            subprocess.check_output([program, "token", scope, CHANNEL, "--credentials",
+                                     credentials_directory], text=True).strip()
+            for scope in ("publish", "playback"))
+        self.cluster = stack.enter_context(closing(LocalCluster(
+            program, "--edges=2", "--ingests=4", "--mergers=5", credentials_directory=credentials_directory)))
         self.browser = stack.enter_context(closing(start_browser(browser_name, directory / "profile")))
 
     def start_encoder(self, ingest: str = "ingest-0", height: int = 720,
                       protocol: str = "rtmp") -> TimedEncoder:
-        path = f"/live/{CHANNEL}" if protocol == "rtmp" else f"?streamid={CHANNEL}"
+        claims, _, signature = self._publish_token.rpartition(".")
+        path = {"rtmp": f"/live/{CHANNEL}?token={self._publish_token}",
+                "srt": f"?streamid={CHANNEL}?token={claims}&passphrase={signature}"}[protocol]
         url = f"{protocol}://{self.cluster.get_addresses(protocol)[ingest]}{path}"
         return self._stack.enter_context(closing(TimedEncoder(url, height * 16 // 9, height)))
 
@@ -40,7 +50,7 @@ class ViewingSession:
         """Returns once the page has shown a picture that is not withheld."""
         edge = next(name for name in self.cluster.process_ids if name.startswith("edge"))
         address = self.cluster.get_addresses("http")[edge]
-        self.browser.open_page(f"http://{address}/?channel={CHANNEL}&{query}")
+        self.browser.open_page(f"https://{address}/?channel={CHANNEL}&token={self._playback_token}&{query}")
         install_probe(self.browser)
         wait_for_page(self.browser, "probe.records.pictures.some((picture) => picture[2] !== null)")
 
