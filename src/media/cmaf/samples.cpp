@@ -39,8 +39,10 @@ std::span<const uint8_t> get_black_frame(uint64_t index) {
 MediaSample make_video_sample(const Unit& frame, int64_t later_frame_count, MediaSpan decode_span,
                               Duration first_shown_time) {
   Duration presentation_time = to_media_time(get_presentation_time(frame));
-  if (presentation_time < first_shown_time)
-    presentation_time = first_shown_time - (first_shown_time - presentation_time) / hidden_frame_speedup;
+  if (presentation_time < first_shown_time) {
+    presentation_time =
+        first_shown_time - replay_margin - (first_shown_time - presentation_time) / hidden_frame_speedup;
+  }
   return {.data = frame.payload,
           .decode_time = decode_span.start - later_frame_count * hidden_frame_duration,
           .presentation_time = presentation_time,

@@ -10,8 +10,12 @@ namespace tracksplit {
 
 /// Decode times precede timestamps by this much, because a raw B-frame is presented before its timestamp.
 inline constexpr Duration reorder_delay = 150ms;
-/// At least one tick of the 90 kHz timescale.
-inline constexpr Duration hidden_frame_duration = 12us;
+/// Rounds to two ticks of the 90 kHz timescale. Such samples start one or two ticks apart, and a browser that
+/// sees a step of over twice a sample's duration discards the video up to the next keyframe.
+inline constexpr Duration hidden_frame_duration = 17us;
+/// From hidden frames to the next shown one. Chromium drops a frame that follows another within 1 ms, and
+/// keeps showing the first.
+inline constexpr Duration replay_margin = 1100us;
 
 /// Returns a black keyframe in Annex B. Consecutive ones need consecutive indexes.
 std::span<const uint8_t> get_black_frame(uint64_t index);

@@ -12,8 +12,6 @@ constexpr Duration min_filled_pause = 500ms;
 constexpr Duration max_bridged_pause = 2 * min_filled_pause;
 /// Until then, a new viewer can wait for the next keyframe.
 constexpr Duration min_replayed_pause = 4s;
-/// Chromium drops a frame that follows another within 1 ms, and keeps showing the first.
-constexpr Duration replay_margin = 1100us;
 
 class VideoPackager final : public Packager {
  public:

@@ -340,7 +340,9 @@ TEST_F(RenditionTest, FallbackSpanDecodesFromItsHiddenPrefix) {
   const std::vector<DecodedFrame> frames = decode_track(Kind::video);
   ASSERT_EQ(frames.size(), 140);
   EXPECT_TRUE(std::ranges::is_sorted(frames, {}, &DecodedFrame::time));
-  EXPECT_LT(frames[40].time - frames[20].time, 2ms);
+  EXPECT_LT(frames[39].time - frames[20].time, 1400us);
+  // Chromium would drop a closer frame, and show a hidden one instead.
+  EXPECT_THAT(frames[40].time - frames[39].time, testing::AllOf(testing::Gt(1ms), testing::Lt(1300us)));
   for (size_t index = 20; index < 60; ++index) {
     EXPECT_EQ(frames[index + 20].checksum, raw_frames[index].checksum);
     EXPECT_EQ(frames[index + 20].time, raw_frames[index].time);
