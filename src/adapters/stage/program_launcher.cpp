@@ -63,7 +63,7 @@ std::unique_ptr<StageProgram> ProgramLauncher::start_program(const std::string& 
 std::unique_ptr<StageProgram> ProgramLauncher::start_executable(const std::filesystem::path& program) {
   auto [own_end, program_end] = create_program_sockets();
   const pid_t process_id = spawn_sandboxed(program, {}, program_end.get());
-  cpu_times_.emplace(process_id, 0);
+  cpu_meter_.add_process(process_id);
   return std::make_unique<StageProgram>(*this, process_id, std::move(own_end));
 }
 
@@ -78,18 +78,6 @@ std::map<std::string, std::filesystem::path> ProgramLauncher::list_servers() con
     }
   }
   return servers;
-}
-
-std::chrono::nanoseconds ProgramLauncher::take_cpu_time() {
-  std::chrono::nanoseconds total{};
-  for (auto& [process_id, previous_time] : cpu_times_) {
-    clockid_t clock = 0;
-    timespec reading{};
-    if (clock_getcpuclockid(process_id, &clock) != 0 || clock_gettime(clock, &reading) != 0) continue;
-    const std::chrono::nanoseconds time = reading.tv_sec * 1s + reading.tv_nsec * 1ns;
-    total += time - std::exchange(previous_time, time);
-  }
-  return total;
 }
 
 std::filesystem::path ProgramLauncher::find_program(const std::string& kind) const {
@@ -110,7 +98,7 @@ std::filesystem::path ProgramLauncher::find_program(const std::string& kind) con
 
 void ProgramLauncher::kill_process(pid_t process_id) {
   kill(process_id, SIGKILL);
-  cpu_times_.erase(process_id);
+  cpu_meter_.remove_process(process_id);
   killed_process_ids_.push_back(process_id);
   if (!reap_timer_->is_running()) reap_timer_->start_at(runtime_.now() + reap_interval);
 }

@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "adapters/stage/process_tree_meter.h"
 #include "base/net/runtime.h"
 #include "base/net/socket.h"
 
@@ -51,8 +52,8 @@ class ProgramLauncher {
   std::unique_ptr<StageProgram> start_executable(const std::filesystem::path& program);
   /// The stage servers in the directories, by kind.
   std::map<std::string, std::filesystem::path> list_servers() const;
-  /// Returns the CPU time of the running programs since the previous call, without their child processes.
-  std::chrono::nanoseconds take_cpu_time();
+  /// Returns the CPU time of the running programs since the previous call, with their child processes.
+  std::chrono::nanoseconds take_cpu_time() { return cpu_meter_.take_cpu_time(); }
   Poller& get_poller() { return poller_; }
 
  private:
@@ -65,8 +66,7 @@ class ProgramLauncher {
   Runtime& runtime_;
   Poller& poller_;
   const std::vector<std::filesystem::path> directories_;
-  /// The running programs, with their CPU time at the last call of take_cpu_time.
-  std::map<pid_t, std::chrono::nanoseconds> cpu_times_;
+  ProcessTreeMeter cpu_meter_;
   std::vector<pid_t> killed_process_ids_;
   std::unique_ptr<Timer> reap_timer_;
 };

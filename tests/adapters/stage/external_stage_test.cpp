@@ -53,12 +53,14 @@ TEST(ExternalStage, LaneDecodesForeignFramesAndReadsAnnotations) {
   EXPECT_EQ(harness.results[1].payload.as_text(), "2: 0:face 2: 4:");
 }
 
-TEST(ExternalStage, ReportsTheProgramsCpuTimeOnce) {
-  StageHarness harness(TEST_PROGRAM_DIRECTORY, make_scripted_offer("compute"));
-  harness.stage->submit(0, make_unit("abc"));
-  ASSERT_TRUE(harness.wait_for_results(1));
-  EXPECT_GE(harness.take_program_cpu_time(), 200ms);
-  EXPECT_LT(harness.take_program_cpu_time(), 200ms);
+TEST(ExternalStage, ReportsTheCpuTimeOfTheProgramAndItsChildrenOnce) {
+  for (const char* behavior : {"compute", "compute_in_child"}) {
+    StageHarness harness(TEST_PROGRAM_DIRECTORY, make_scripted_offer(behavior));
+    harness.stage->submit(0, make_unit("abc"));
+    ASSERT_TRUE(harness.wait_for_results(1));
+    EXPECT_GE(harness.take_program_cpu_time(), 200ms);
+    EXPECT_LT(harness.take_program_cpu_time(), 200ms);
+  }
 }
 
 TEST(ExternalStage, CarriesPayloadsLargerThanTheSocketBuffer) {
