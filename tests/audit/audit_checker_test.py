@@ -83,6 +83,13 @@ def replace_payload(record: Record, index: int, payload: bytes) -> None:
     alter_packet(record, index, payload=payload, checksum=compute_crc32c(payload))
 
 
+def remove_analysis(record: Record, index: int, fallback_reason: int) -> None:
+    frame = process_unit(SOURCE_UNITS[VIDEO][index]._replace(flags=FALLBACK), "concealed")
+    for viewer in record.viewers:
+        alter_message(viewer, FIRST_BUNDLE_EVENT + index,
+                      video_frames=(frame._replace(fallback_reason=fallback_reason),))
+
+
 def reject_packet(record: Record, sequence: int) -> None:
     alter_last_ack(record, rejections=(Rejection(AUDIO, 1, sequence, sequence + 1),))
 
@@ -126,6 +133,8 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
         record, 3, flags=FALLBACK, epochs=(FALLBACK_EPOCH,) * 2, fallback_reason=1)),
     ("unmarked_fallback", lambda record: replace_payload(record, 3, SOURCE_UNITS[AUDIO][3].payload)),
     ("wrong_fallback_mark", lambda record: alter_packet(record, 3, epochs=(FALLBACK_EPOCH, EPOCH))),
+    ("wrong_fallback_mark", lambda record: alter_packet(record, 3, flags=FALLBACK, fallback_reason=1)),
+    ("wrong_fallback_mark", lambda record: remove_analysis(record, 3, fallback_reason=0)),
     ("missing_unit", lambda record: alter_bundle(record, 3, audio_packets=())),
     ("duplicate_unit", lambda record: alter_packet(record, 3, sequence=2)),
     ("unexpected_unit", lambda record: alter_packet(record, 3, sequence=99)),
@@ -176,6 +185,11 @@ class CheckerTest(unittest.TestCase):
         add_refusal(record, 1_000_000)
         extend_fault(record, 2.95, False)
         record.continuous_intervals.append(Interval(0.1, 2.95))
+        self.assertEqual(find_violation_kinds(record), set())
+
+    def test_accepts_frame_without_analysis(self) -> None:
+        record = make_record()
+        remove_analysis(record, 3, fallback_reason=1)
         self.assertEqual(find_violation_kinds(record), set())
 
     def test_excludes_client_stalls_from_resume_time(self) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
 from check_publishers import Violation
+from fallback_marks import has_consistent_marks, lacks_analysis
 from media_clients import BEEP_FRAME_PHASE, FRAME_RATE
 from media_decoder import BLACK_INDEX, MIN_BEEP_DURATION_S, Content
 from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, KEYFRAME, MAX_SKEW_US, REPEATED,
@@ -32,9 +33,10 @@ def check_marks(language: str, bundle: Bundle) -> Iterator[Violation]:
         unit = output.unit
         if unit.checksum != compute_crc32c(unit.payload):
             yield Violation("wrong_checksum", f"{unit[:7]}")
-        marks = {bool(unit.flags & FALLBACK), FALLBACK_EPOCH in output.epochs, bool(output.fallback_reason)}
-        if not unit.flags & DECODE_ONLY and len(marks) > 1:
+        if not unit.flags & DECODE_ONLY and not has_consistent_marks(output):
             yield Violation("wrong_fallback_mark", f"{unit[:4]} {output[1:]}")
+        if lacks_analysis(output) and not unit.flags & REPEATED:
+            yield Violation("exposed_picture", f"{unit[:4]} is shown without its analysis")
     for unit, epochs, _ in bundle.video_frames:
         is_raw = FALLBACK_EPOCH in epochs
         # The gateway keeps x264's version message, which names the encoder's settings.

@@ -10,7 +10,8 @@ from check_media import check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
 from check_stalls import MAX_RESUME_S, check_stalls
-from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, KEYFRAME, LANGUAGES, MAX_SKEW_US, VIDEO,
+from fallback_marks import has_consistent_marks, is_fallback, lacks_analysis
+from protocol import (AUDIO, DECODE_ONLY, FALLBACK_EPOCH, KEYFRAME, LANGUAGES, MAX_SKEW_US, VIDEO,
                       Bundle, Cursor, EndOfStream, Epoch, OutputUnit, Progress, Unit, WatchAccepted,
                       WatchRequest, compute_crc32c)
 from quorum_loss import find_lost_incarnation
@@ -25,10 +26,6 @@ def list_track_units(bundle: Bundle, language: str) -> list[tuple[str, OutputUni
     tracks = (("video", bundle.video_frames[-1:]), (language, bundle.audio_packets),
               ("captions", bundle.captions))
     return [(track, output) for track, outputs in tracks for output in outputs]
-
-
-def is_fallback(output: OutputUnit) -> bool:
-    return bool(output.unit.flags & FALLBACK)
 
 
 class Checker:
@@ -186,7 +183,7 @@ class Checker:
         if sent.outcome == ACKNOWLEDGED and unit.timestamp_us != (
                 sent.unit.timestamp_us + sent.timestamp_offset_us):
             yield Violation("wrong_timestamp", f"{track} {unit[:4]} offset_us={sent.timestamp_offset_us}")
-        if not is_fallback(output) == (FALLBACK_EPOCH in output.epochs) == (output.fallback_reason != 0):
+        if not has_consistent_marks(output):
             yield Violation("wrong_fallback_mark", f"{track} {unit[:4]} {output[1:]}")
         self.counts["fallback_units"] += is_fallback(output)
         if track == "captions":
@@ -198,7 +195,7 @@ class Checker:
             yield Violation("unmarked_fallback", f"{track} {unit[:4]} {output.epochs}")
         elif len(unit.payload) != len(sent.unit.payload):
             yield Violation("wrong_payload", f"{track} {unit[:4]} payload_size={len(unit.payload)}")
-        else:
+        elif not lacks_analysis(output):
             # A synthetic result is a function of the track, the epochs and the input, and inputs repeat.
             # So a result that a stale worker computed differs from the others under the epoch that it claims.
             stage = "denoise" if output.epochs[-1] == FALLBACK_EPOCH else track
@@ -257,12 +254,13 @@ def check_frame(bundle: Bundle, previous: OutputUnit | None,
                 sent_units: dict[UnitKey, SourceUnit]) -> Iterator[Violation]:
     """Checks that a decoder has the frames that the bundle's frame depends on."""
     frame = bundle.video_frames[-1]
+    is_raw = FALLBACK_EPOCH in frame.epochs
     reference = previous.unit if previous and previous.epochs == frame.epochs else None
     for output in bundle.video_frames:
         unit, sent = output.unit, sent_units.get(get_unit_key(output.unit))
         if bool(unit.flags & DECODE_ONLY) == (output is frame) or output.epochs != frame.epochs or (
                 output is not frame
-                and (sent is None or (sent.unit.payload == unit.payload) != is_fallback(frame))):
+                and (sent is None or (sent.unit.payload == unit.payload) != is_raw)):
             yield Violation("wrong_decode_only", f"{unit[:4]}")
         if not unit.flags & KEYFRAME and (
                 reference is None or get_unit_key(reference) != (VIDEO, unit.sequence - 1, unit.duration_us)):

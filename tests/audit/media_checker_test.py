@@ -133,6 +133,7 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("decoder_error", lambda record: replace_file(record, "audio-fr/segment-4.m4s", b"not media")),
     ("exposed_picture", lambda record: alter_frame(record, WITHHELD_INDEX, payload=b"raw")),
     ("exposed_picture", lambda record: alter_frame(record, 0, payload=b"x264 keyint=60 ")),
+    ("exposed_picture", lambda record: alter_frame(record, 5, flags=FALLBACK)),
     ("wrong_fallback_mark", lambda record: alter_frame(record, 5, payload=b"")),
     ("wrong_fallback_mark", lambda record: alter_frame(record, WITHHELD_INDEX, flags=WITHHELD)),
     ("wrong_checksum", lambda record: alter_frame(record, 5, checksum=0)),

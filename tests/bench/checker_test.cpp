@@ -198,6 +198,22 @@ TEST(Checker, ReportsFramesWithoutReference) {
   EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("undecodable_frame", 2)));
 }
 
+// A resumed lease has consumed a frame that the new leader's log has replaced.
+TEST(Checker, ReportsResultForDiscardedInput) {
+  VerifiedRun run;
+  auto bundles = run.make_bundles(get_handover_epoch);
+  OutputUnit& frame = bundles[60].video.frames[0];
+  const Unit source = ReferenceOutput(run.channel, 0).make_source_unit(Source::video, 60).unit;
+  const auto process_keyframe = [&](uint32_t checksum) {
+    return generate_payload(derive_result_key(run.channel.get_track_key(Stage::video, 0), frame.epochs[0],
+                                              advance_decoder_state(0, true, checksum)),
+                            source.payload.size());
+  };
+  ASSERT_EQ(process_keyframe(source.checksum), frame.unit.payload);
+  set_payload(frame.unit, process_keyframe(source.checksum + 1));
+  EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("undecodable_frame", 1)));
+}
+
 TEST(Checker, ReportsResultOfDecoderThatSkippedTheReplay) {
   VerifiedRun run;
   auto bundles = run.make_bundles(get_handover_epoch);

@@ -115,6 +115,9 @@ Analysis TrackBuffers::get_analysis(TrackIndex track, Position position) const {
 
 void TrackBuffers::mark_missing_analysis(OutputUnit& output, TrackIndex track, Position position) const {
   output.fallback_reason = get_analysis(track, position).fallback_reason;
+  // The renderer could not use the annotation.
+  if (output.fallback_reason == FallbackReason::none && output.unit.has_flag(unit_flags::repeated))
+    output.fallback_reason = FallbackReason::stage_error;
   if (output.fallback_reason != FallbackReason::none) output.unit.flags |= unit_flags::fallback;
 }
 
@@ -150,8 +153,11 @@ OutputUnit TrackBuffers::get_output(TrackIndex track, Position position) const {
   const TrackConfig& config = config_.tracks[track];
   OutputUnit output = config.input ? get_output(*config.input, position)
                                    : OutputUnit{.unit = units_[config.source][position].unit};
-  if (config.analyser) mark_missing_analysis(output, track, position);
   const DecisionRecord& decision = decisions_[track][position];
+  if (config.analyser) {
+    output.unit.flags |= decision.flags & unit_flags::repeated;
+    mark_missing_analysis(output, track, position);
+  }
   output.epochs.push_back(decision.epoch);
   if (decision.fallback_reason != FallbackReason::none) {
     output.unit.flags |= unit_flags::fallback;

@@ -124,6 +124,20 @@ TEST(MergeState, RendererFollowsTheSlowestLaneAndMarksMissingAnalysis) {
   }
 }
 
+TEST(MergeState, AnnotationThatTheRendererCannotUseIsAStageError) {
+  constexpr TrackIndex lane = 5;
+  ChannelConfig config = Log::make_config();
+  config.tracks.push_back({.name = "lane", .lane = Lane{0, 1}});
+  config.tracks[video_track].analyser = lane;
+  TrackBuffers buffers(config, {});
+  buffers.add_unit(1, {});
+  buffers.add_decision({.track = lane, .epoch = {1, 1}});
+  buffers.add_decision({.track = video_track, .flags = unit_flags::repeated, .epoch = {1, 2}});
+  const OutputUnit output = buffers.get_output(video_track, 0);
+  EXPECT_EQ(output.unit.flags, unit_flags::fallback | unit_flags::repeated);
+  EXPECT_EQ(output.fallback_reason, FallbackReason::stage_error);
+}
+
 TEST(MergeState, LoggedGapReleasesAudioWithoutVideo) {
   Log log;
   log.add_unit(Source::audio, 0ms, 20ms);
