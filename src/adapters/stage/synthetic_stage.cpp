@@ -132,6 +132,10 @@ class SyntheticStage final : public Stage {
 
   void finish_replay_task(const ReplayTask& task) {
     if (!task.is_input_valid) return listener_.handle_failure("checksum mismatch in a decode-only unit");
+    // The first frame has waited for the replay, so it must neither queue again nor pay for the replay's
+    // work.
+    if (replay_inputs_.empty() && !blocked_tasks_.empty())
+      first_rank_ = std::min(task.rank, environment_.runtime.now());
     start_blocked_work();
     listener_.handle_decoded(task.inputs.size());
   }
@@ -197,7 +201,8 @@ class SyntheticStage final : public Stage {
   /// Virtual-clock fair queueing: work beyond the track's share gets later ranks, so it runs at once on idle
   /// cores but never makes other tracks wait for its whole backlog.
   Instant advance_rank(Duration cost, Duration media_duration) {
-    const Instant rank = std::max(next_rank_, environment_.runtime.now());
+    const Instant rank =
+        std::exchange(first_rank_, std::nullopt).value_or(std::max(next_rank_, environment_.runtime.now()));
     const double step_us =
         std::min<double>(cost.count() * rank_per_cost_, (media_duration / catch_up_rate).count());
     next_rank_ = rank + Duration(static_cast<int64_t>(step_us));
@@ -219,6 +224,7 @@ class SyntheticStage final : public Stage {
   /// The frames of other lanes are decoded in the task of the next own frame.
   Duration deferred_decode_cpu_{};
   Instant next_rank_;
+  std::optional<Instant> first_rank_;
   bool has_started_output_ = false;
   bool is_ready_ = true;
   /// The start-up or a replay task is in progress.

@@ -62,6 +62,7 @@ void run_processor(const ProcessorFlags& flags) {
                        .links = runner.get_config().links,
                        .pool = pool,
                        .max_track_count = flags.max_track_count,
+                       .has_all_cores = flags.core_count >= count_usable_cores(),
                        .launcher = &launcher});
   runner.run(processor);
 }

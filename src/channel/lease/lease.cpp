@@ -58,8 +58,14 @@ void Lease::mark_ready(Instant now) {
 }
 
 void Lease::reserve_capacity(Reservation reservation, uint32_t viewer_count, uint64_t cost_microcores) {
-  const ReserveLease request{key_, reservation, viewer_count, cost_microcores};
+  const ReserveLease request{key_, reservation, viewer_count, cost_microcores, reservation_.is_leaving};
   if (std::exchange(reservation_, request) != request && !unsent_resume_) send(request);
+}
+
+void Lease::set_leaving(bool is_leaving) {
+  if (std::exchange(reservation_.is_leaving, is_leaving) == is_leaving || unsent_resume_) return;
+  if (is_leaving) processor_->leaving = processor_->leaving + LeaseUsage{reservation_.cost_microcores, 1};
+  send(reservation_);
 }
 
 bool Lease::finish_probe(Duration max_round_trip, Instant now) {

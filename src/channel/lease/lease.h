@@ -53,6 +53,8 @@ class Lease {
   void mark_ready(Instant now);
   /// Tells the processor, if anything differs from the current reservation.
   void reserve_capacity(Reservation reservation, uint32_t viewer_count, uint64_t cost_microcores);
+  /// Tells the processor whether a planned move is taking the track away, so that no merger counts it twice.
+  void set_leaving(bool is_leaving);
   void start_warming() { set_phase(Phase::warming); }
   /// Takes a LeaseWarm. Returns false, and probes again, while the stage is still reducing a backlog.
   bool finish_probe(Duration max_round_trip, Instant now);

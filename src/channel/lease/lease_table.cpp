@@ -15,7 +15,8 @@ Duration get_pending_span(const SlidingWindow<LoggedUnit>& units, Position posit
 
 LeaseTable::LeaseTable(const LeaseEnvironment& environment, ChannelId channel, Term term,
                        const MergeState& state, Instant now)
-    : context_{environment, channel, state, {.term = term}, {}, tracks_} {
+    : inherited_index_(state.get_next_index() - 1),
+      context_{environment, channel, state, {.term = term}, {}, tracks_} {
   const TrackBuffers& buffers = state.get_buffers();
   const ChannelConfig& config = state.get_config();
   tracks_.reserve(config.tracks.size());
@@ -109,6 +110,7 @@ bool LeaseTable::scatter_units(Instant now) {
 }
 
 void LeaseTable::handle_tick(LogIndex commit_index, Instant now) {
+  context_.is_term_committed = commit_index >= inherited_index_;
   if (commit_index >= awaited_commit_index_) {
     for (Track& track : tracks_) track.advance_committed_end();
     awaited_commit_index_ = context_.state.get_next_index() - 1;

@@ -74,6 +74,8 @@ class LeaseTable {
   LogIndex awaited_commit_index_ = 0;
   /// By track: the tracks that read it.
   std::array<TrackSet, max_track_count> downstream_tracks_{};
+  /// The last entry at the start of this term.
+  LogIndex inherited_index_;
   TrackContext context_;
 };
 

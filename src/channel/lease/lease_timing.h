@@ -10,7 +10,7 @@ struct LeaseTiming {
 
   /// How late a result may be before a hedge starts, if every millisecond until then adds to a viewer's gap.
   Duration get_hedge_margin(Duration jitter = {}) const {
-    return std::min(std::max(jitter, links.get_min_jitter() * 3 / 2), links.silence_timeout);
+    return std::min(std::max(jitter, links.get_min_jitter()), links.silence_timeout);
   }
   /// A lease that is this far behind its stage's declared latency has failed, although it may still deliver.
   Duration get_lag_timeout() const { return 2 * links.silence_timeout; }

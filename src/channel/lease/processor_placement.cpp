@@ -16,14 +16,43 @@ constexpr Duration inherited_lease_move_delay = 30s;
 /// Moves start when a processor is this far, relatively, from the mean utilization.
 constexpr double imbalance_threshold = 0.2;
 constexpr uint32_t max_warming_count_per_processor = 8;
+/// Up to this utilization a replay finds an idle core.
+constexpr double max_idle_utilization = 0.5;
 
+/// What the processor will have reserved once the offers and moves in progress are complete.
+LeaseUsage predict_usage(const ProcessorView& processor) {
+  const LeaseUsage usage = processor.load->reserved + processor.offered;
+  const LeaseUsage leaving = processor.load->leaving + processor.leaving;
+  return usage - LeaseUsage{std::min(usage.microcores, leaving.microcores),
+                            std::min(usage.track_count, leaving.track_count)};
+}
+
+double to_share(const ProcessorView& processor, uint64_t microcores) {
+  return static_cast<double>(microcores) /
+         static_cast<double>(std::max<uint64_t>(processor.entry.capacity_microcores, 1));
+}
+
+/// The share of time for which the cores will be busy. `added` is expected to exceed its declared cost by the
+/// same factor as the present tracks, but a nearly idle processor measures mostly its fixed overhead.
+double predict_busy_share(const ProcessorView& processor, LeaseUsage added = {}) {
+  const double reserved = to_share(processor, predict_usage(processor).microcores);
+  const double unreserved = to_share(processor, processor.load->unreserved_microcores);
+  const double cost_factor = 1 + unreserved / std::max(reserved, max_idle_utilization);
+  return reserved + unreserved + to_share(processor, added.microcores) * cost_factor;
+}
+
+bool would_saturate(const ProcessorView& processor, LeaseUsage added = {}) {
+  return predict_busy_share(processor, added) >= saturation_utilization;
+}
+
+/// The measured load counts the more, the closer it is to saturation. On an idle processor it is mostly the
+/// replays of earlier moves, so balancing it would cause further ones.
 double compute_utilization(const ProcessorView& processor, LeaseUsage added = {}) {
-  const LeaseUsage usage = processor.load->reserved + processor.offered + added;
-  const NodeEntry& entry = processor.entry;
-  return std::max(
-      static_cast<double>(usage.microcores + processor.load->unreserved_microcores) /
-          static_cast<double>(std::max<uint64_t>(entry.capacity_microcores, 1)),
-      entry.max_item_count == 0 ? 0.0 : static_cast<double>(usage.track_count) / entry.max_item_count);
+  const LeaseUsage usage = predict_usage(processor) + added;
+  const uint32_t max_track_count = processor.entry.max_item_count;
+  return std::max({to_share(processor, usage.microcores),
+                   (predict_busy_share(processor, added) - max_idle_utilization) / (1 - max_idle_utilization),
+                   max_track_count == 0 ? 0.0 : static_cast<double>(usage.track_count) / max_track_count});
 }
 
 /// Judges by the reported load alone; the processor itself has the last word. Only a duplicate yields to the
@@ -54,13 +83,18 @@ bool displaces_lane(const ProcessorView& processor, const PlacementRequest& requ
 }
 
 /// The processor with the lowest score is preferred.
-double compute_score(const ProcessorView& processor, const PlacementRequest& request) {
-  if (request.reservation == Reservation::standby) {
-    return static_cast<double>(combine_keys(request.standby_key, to_integer(processor.entry.id)));
-  }
-  const LeaseUsage added{request.cost_microcores, 1};
-  return compute_utilization(
-      processor, request.reservation == Reservation::duplicate ? added + processor.load->duplicates : added);
+std::tuple<double, uint64_t, uint64_t> compute_score(const ProcessorView& processor,
+                                                     const PlacementRequest& request) {
+  const uint64_t hash = combine_keys(request.spreading_key, to_integer(processor.entry.id));
+  if (request.reservation == Reservation::standby) return {0, 0, hash};
+  LeaseUsage added{request.cost_microcores, 1};
+  if (request.reservation == Reservation::duplicate)
+    added = added + processor.load->duplicates + processor.offered_duplicates;
+  // All mergers react to a failure at once and see the same least loaded processor, where their replays would
+  // queue. Each therefore takes the processors with idle cores in turn.
+  if (request.has_replay && predict_busy_share(processor, added) <= max_idle_utilization)
+    return {0, processor.last_replay_number, hash};
+  return {compute_utilization(processor, added), 0, 0};
 }
 
 bool is_usable(const ProcessorView& processor) {
@@ -79,11 +113,9 @@ bool contains(std::span<const NodeId> nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();
 }
 
-ProcessorHandle count_offer(ProcessorHandle processor, const PlacementRequest& request) {
-  if (request.reservation != Reservation::standby) {
-    processor->offered = processor->offered + LeaseUsage{request.cost_microcores, 1};
-  }
-  return processor;
+/// True if a lease may move there although it could stay where it is.
+bool accepts_optional_move(const ProcessorView& target, Instant now) {
+  return !target.load->is_saturated && now - target.up_time >= min_uptime_for_moves;
 }
 
 }  // namespace
@@ -125,6 +157,7 @@ void ProcessorPlacement::update_move_budget(double sharing_merger_count, double 
     }
   }
   if (shedding_processor_ == nullptr) return;
+  if (would_saturate(*shedding_processor_)) move_budget_ = rounding < 0.5 ? 1 : 0;
   const double mean = sum / static_cast<double>(count);
   if (highest <= mean || (lowest >= mean * (1 - imbalance_threshold) &&
                           highest <= std::min(mean * (1 + imbalance_threshold), 1.0))) {
@@ -133,12 +166,13 @@ void ProcessorPlacement::update_move_budget(double sharing_merger_count, double 
   // Every merger sees the same imbalance, so each corrects a fraction of its share and rounds at random.
   const double surplus_count =
       (highest - lowest) / (2 * highest) * shedding_processor_->load->reserved.track_count;
-  move_budget_ = static_cast<uint32_t>(surplus_count / (4 * sharing_merger_count) + rounding);
+  move_budget_ =
+      std::max(move_budget_, static_cast<uint32_t>(surplus_count / (4 * sharing_merger_count) + rounding));
 }
 
 ProcessorHandle ProcessorPlacement::find_best(const PlacementRequest& request, Instant now) const {
   const ProcessorHandle* best = nullptr;
-  std::tuple<bool, bool, bool, bool, double> best_rank;
+  std::tuple<bool, bool, bool, bool, bool, std::tuple<double, uint64_t, uint64_t>> best_rank;
   for (const auto& [id, processor] : processors_) {
     const bool is_penalized = is_lowest_priority(*processor, now);
     if (!is_usable(*processor) ||
@@ -147,13 +181,23 @@ ProcessorHandle ProcessorPlacement::find_best(const PlacementRequest& request, I
       continue;
     }
     const std::tuple rank(!processor->is_responsive(), is_penalized, contains(request.avoided, id),
-                          displaces_lane(*processor, request), compute_score(*processor, request));
+                          displaces_lane(*processor, request), processor->load->is_saturated,
+                          compute_score(*processor, request));
     if (best == nullptr || rank < best_rank) {
       best = &processor;
       best_rank = rank;
     }
   }
   return best == nullptr ? nullptr : *best;
+}
+
+ProcessorHandle ProcessorPlacement::count_offer(ProcessorHandle processor, const PlacementRequest& request) {
+  if (request.reservation == Reservation::standby) return processor;
+  LeaseUsage& offered =
+      request.reservation == Reservation::duplicate ? processor->offered_duplicates : processor->offered;
+  offered = offered + LeaseUsage{request.cost_microcores, 1};
+  if (request.has_replay) processor->last_replay_number = ++replay_count_;
+  return processor;
 }
 
 ProcessorHandle ProcessorPlacement::choose_processor(const PlacementRequest& request, Instant now) {
@@ -175,13 +219,28 @@ ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& hold
     const bool improves_balance =
         holder.load &&
         compute_utilization(*target, {2 * request.cost_microcores, 2}) <= compute_utilization(holder);
+    const bool ends_saturation =
+        holder.load && would_saturate(holder) && !would_saturate(*target, {request.cost_microcores, 1});
     if (contains(request.avoided, target->entry.id) || displaces_lane(*target, request) ||
-        now - target->up_time < min_uptime_for_moves || !(improves_balance || must_move_lease(holder, now))) {
+        !accepts_optional_move(*target, now) ||
+        !(improves_balance || ends_saturation || must_move_lease(holder, now))) {
       return nullptr;
     }
     --move_budget_;
   }
   return count_offer(target, request);
+}
+
+ProcessorHandle ProcessorPlacement::choose_relief_target(const ProcessorView& holder,
+                                                         PlacementRequest request, Instant now) {
+  request.allows_suspect = false;
+  const ProcessorHandle target = find_best(request, now);
+  if (target == nullptr || !holder.load || !accepts_optional_move(*target, now)) return nullptr;
+  // The target may become as full as the holder is. In a full pool the free room thus passes from node to
+  // node, and each drains its backlog in turn.
+  const bool is_less_loaded =
+      predict_busy_share(*target, {request.cost_microcores / 2}) < predict_busy_share(holder);
+  return is_less_loaded ? count_offer(target, request) : nullptr;
 }
 
 bool ProcessorPlacement::is_exhaustion_certain(Instant now) const {

@@ -22,8 +22,10 @@ struct ProcessorView {
   Duration jitter{};
   /// Empty until the processor has reported on the current connection.
   std::optional<ProcessorLoad> load;
-  /// Leases offered since `load` was reported.
+  /// The leases offered, and those that have started to move away, since `load` was reported.
   LeaseUsage offered;
+  LeaseUsage offered_duplicates;
+  LeaseUsage leaving;
   /// This merger's planned moves that are warming up here.
   uint32_t warming_count = 0;
   /// One of the processors that this merger places new leases on.
@@ -35,6 +37,8 @@ struct ProcessorView {
   Instant down_time;
   /// A processor that was slow is the last resort until then.
   Instant penalty_end;
+  /// The number, among this merger's requests with has_replay, of the last one that it got.
+  uint64_t last_replay_number = 0;
   NodeEntry entry;
 
   bool is_up() const { return health >= ProcessorHealth::suspected; }
@@ -48,8 +52,10 @@ struct PlacementRequest {
   uint64_t cost_microcores = 0;
   Reservation reservation = Reservation::planned;
   uint32_t viewer_count = 0;
-  /// Standbys reserve nothing, so they are spread by a hash of this and the node.
-  uint64_t standby_key = 0;
+  /// Where the load does not decide, leases are spread by a hash of this and the node.
+  uint64_t spreading_key = 0;
+  /// Viewers wait while the lease decodes a group of pictures, which takes a core however little it reserves.
+  bool has_replay = false;
   /// Whether a processor that is suspected, or was slow, may serve as the last resort.
   bool allows_suspect = false;
   std::span<const NodeId> excluded;
@@ -76,6 +82,8 @@ class ProcessorPlacement {
   ProcessorHandle choose_processor(const PlacementRequest& request, Instant now);
   /// Returns where to move a lease that `holder` should shed, or null.
   ProcessorHandle choose_move_target(const ProcessorView& holder, PlacementRequest request, Instant now);
+  /// Returns where to move a lane whose frames queue on `holder`, or null.
+  ProcessorHandle choose_relief_target(const ProcessorView& holder, PlacementRequest request, Instant now);
   bool should_shed(const ProcessorView& holder) const {
     return holder.is_draining() || (move_budget_ > 0 && &holder == shedding_processor_);
   }
@@ -85,8 +93,10 @@ class ProcessorPlacement {
 
  private:
   ProcessorHandle find_best(const PlacementRequest& request, Instant now) const;
+  ProcessorHandle count_offer(ProcessorHandle processor, const PlacementRequest& request);
 
   std::map<NodeId, ProcessorHandle> processors_;
+  uint64_t replay_count_ = 0;
   bool covers_pool_ = false;
   bool has_shortage_ = false;
   const ProcessorView* shedding_processor_ = nullptr;

@@ -83,7 +83,11 @@ void Track::handle_message(NodeId processor, const LeaseRefused& message, Instan
   // A processor that cannot resume a lease can still take a new one.
   if (!is_holder || message.is_stage_error) excluded_.push_back(processor);
   if (!is_holder && holder_) {
-    if (message.is_stage_error) next_standby_time_ = now + LeaseTiming::max_retry_delay;
+    if (message.is_stage_error) {
+      next_standby_time_ = now + LeaseTiming::max_retry_delay;
+    } else {
+      delay_next_duplicate(now);
+    }
     const bool retries_hedge = state_ == TrackState::hedging && !message.is_stage_error;
     end_candidate();
     if (retries_hedge && start_successor(now)) state_ = TrackState::hedging;
@@ -110,6 +114,7 @@ void Track::handle_message(NodeId processor, const LeaseWarm& message, Instant n
 void Track::handle_disconnect(NodeId processor, Instant now) {
   if (candidate_ && candidate_->get_node() == processor) {
     if (!holder_) last_lease_end_ = "connection closed";
+    delay_next_duplicate(now);
     end_candidate();
     if (!holder_) find_processor(now);
   }
@@ -137,6 +142,12 @@ bool Track::send_input(Instant now) {
                            .end = end,
                            .is_final = context_.state.get_input().is_ended && end == units.get_end()};
   const bool is_holder_complete = !holder_ || holder_->send_input(input, now);
+  // An inherited candidate waits for this term's first commit. Otherwise:
+  //   1. This leader commits nothing, but sends the candidate a unit of its own log.
+  //   2. The next leader has an older log, with another unit there and a later watermark.
+  //   3. It resumes the candidate from that watermark, so the two units are never compared.
+  if (candidate_ && candidate_->get_epoch().term != context_.last_epoch.term && !context_.is_term_committed)
+    return is_holder_complete;
   return (!candidate_ || candidate_->send_input(input, now)) && is_holder_complete;
 }
 
@@ -154,6 +165,7 @@ void Track::handle_tick(Instant now) {
   if (state_ == TrackState::unassigned) find_processor(now);
   if (state_ != TrackState::serving || holder_->find_result(get_watermark()) != nullptr) decide_results(now);
   decide_fallbacks(now);
+  if (holder_) holder_->set_leaving(state_ == TrackState::moving);
   log_candidate();
 }
 
@@ -173,12 +185,12 @@ void Track::supervise_candidate(Instant now) {
     end_candidate();
   } else if (holder_ && (!processor.is_up() ||
                          (state_ != TrackState::hedging && has_outdated_parameters(*candidate_)))) {
+    delay_next_duplicate(now);
     end_candidate();
   } else if (!holder_ &&
              (!processor.is_up() || (processor.is_draining() && !candidate_->find_oldest_send_time()))) {
     // Without a better processor, a silent one keeps its lease: it may recover before the deadline.
-    if (offer_candidate(is_new() ? Reservation::planned : Reservation::failover, false, now))
-      start_successor(now);
+    if (offer_candidate(is_new() ? Reservation::planned : Reservation::failover, now)) start_successor(now);
   } else {
     // Drops the results that can no longer be used.
     find_candidate_start();
@@ -203,9 +215,10 @@ void Track::supervise_holder(Instant now) {
   } else if (has_outdated_parameters(*holder_)) {
     start_parameter_move(now);
   } else if (get_placement().should_shed(holder_->get_processor())) {
-    start_move(now);
+    start_move(MoveReason::shedding, now);
   } else {
-    maintain_standby(now);
+    if (queue_.should_move(now)) start_move(MoveReason::queueing, now);
+    if (state_ == TrackState::serving) maintain_standby(now);
   }
 }
 
@@ -229,15 +242,17 @@ void Track::cancel_hedge() {
                                config_.cost_microcores);
 }
 
-void Track::start_move(Instant now) {
+void Track::start_move(MoveReason reason, Instant now) {
   if (now < next_offer_time_) return;
   // A draining node is about to leave, so its tracks may use the headroom as after a failure.
   const bool is_drain = holder_->get_processor().is_draining();
+  const bool uses_headroom = is_drain || reason == MoveReason::queueing;
   if (is_drain && is_slow_to_start_ && candidate_) {
     candidate_->reserve_capacity(Reservation::failover, 0, config_.cost_microcores);
-  } else if (!offer_candidate(is_drain ? Reservation::failover : Reservation::planned, true, now)) {
+  } else if (!offer_candidate(uses_headroom ? Reservation::failover : Reservation::planned, now, reason)) {
     return;
   }
+  if (reason == MoveReason::queueing) queue_.add_move(now);
   if (candidate_->get_phase() == Lease::Phase::idle) {
     candidate_->start_warming();
   }
@@ -254,10 +269,10 @@ void Track::maintain_standby(Instant now) {
   }
   if (candidate_ || now < next_standby_time_) return;
   next_standby_time_ = now + LeaseTiming::speculation_interval;
-  if (viewer_count_ > 0 && offer_candidate(Reservation::duplicate, false, now)) {
+  if (viewer_count_ > 0 && offer_candidate(Reservation::duplicate, now)) {
     candidate_->start_processing(get_watermark());
   } else if (is_slow_to_start_) {
-    offer_candidate(Reservation::standby, false, now);
+    offer_candidate(Reservation::standby, now);
   }
 }
 
@@ -268,7 +283,7 @@ bool Track::start_successor(Instant now) {
                              (candidate_->find_result(get_watermark()) != nullptr && !find_candidate_start());
     if (is_unusable || !candidate_->get_processor().is_up()) end_candidate();
   }
-  if (!candidate_ && !offer_candidate(is_new() ? Reservation::planned : Reservation::failover, false, now)) {
+  if (!candidate_ && !offer_candidate(is_new() ? Reservation::planned : Reservation::failover, now)) {
     return false;
   }
   if (candidate_->get_reservation() == Reservation::standby) {
@@ -280,11 +295,12 @@ bool Track::start_successor(Instant now) {
   return true;
 }
 
-bool Track::offer_candidate(Reservation reservation, bool is_move, Instant now) {
+bool Track::offer_candidate(Reservation reservation, Instant now, MoveReason move_reason) {
   const ChannelConfig& channel = context_.state.get_config();
   std::vector<NodeId> excluded = excluded_;
   // New parameters may also run on the holder's processor.
-  if (holder_ && !is_move && state_ != TrackState::moving) excluded.push_back(holder_->get_node());
+  const bool is_move = move_reason != MoveReason::none || state_ == TrackState::moving;
+  if (holder_ && !is_move) excluded.push_back(holder_->get_node());
   // The channel's languages go to different processors, so that one failure touches one output.
   std::vector<NodeId> siblings;
   if (std::ranges::count(channel.outputs, index_, &OutputConfig::audio_track) != 0) {
@@ -299,14 +315,20 @@ bool Track::offer_candidate(Reservation reservation, bool is_move, Instant now) 
       .cost_microcores = config_.cost_microcores,
       .reservation = reservation,
       .viewer_count = reservation == Reservation::duplicate ? std::bit_floor(viewer_count_) : 0,
-      .standby_key = combine_keys(to_integer(context_.channel), index_),
+      .spreading_key = combine_keys(to_integer(context_.channel), index_),
+      .has_replay = source_ == Source::video && reservation == Reservation::failover && !is_move,
       .allows_suspect = !is_preemptible(reservation),
       .excluded = excluded,
       .avoided = siblings,
       .lane_microcores = config_.analyser ? channel.tracks[*config_.analyser].cost_microcores : 0};
-  ProcessorHandle processor = is_move
-                                  ? get_placement().choose_move_target(holder_->get_processor(), request, now)
-                                  : get_placement().choose_processor(request, now);
+  ProcessorHandle processor;
+  if (move_reason == MoveReason::none) {
+    processor = get_placement().choose_processor(request, now);
+  } else if (move_reason == MoveReason::shedding) {
+    processor = get_placement().choose_move_target(holder_->get_processor(), request, now);
+  } else {
+    processor = get_placement().choose_relief_target(holder_->get_processor(), request, now);
+  }
   if (processor == nullptr) {
     excluded_.clear();
     return false;
@@ -354,6 +376,10 @@ void Track::find_processor(Instant now) {
   if (fallback_reason_ == FallbackReason::none && get_placement().is_exhaustion_certain(now)) {
     fallback_reason_ = FallbackReason::no_processor;
   }
+}
+
+void Track::delay_next_duplicate(Instant now) {
+  if (has_duplicate()) next_standby_time_ = std::max(next_standby_time_, now + LeaseTiming::max_replay_time);
 }
 
 void Track::delay_next_offer(Instant now) {

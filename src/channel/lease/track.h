@@ -6,6 +6,7 @@
 #include "channel/lease/lane_deficit.h"
 #include "channel/lease/latency_estimator.h"
 #include "channel/lease/lease.h"
+#include "channel/lease/standing_queue.h"
 #include "channel/merge/merge_state.h"
 
 namespace tracksplit {
@@ -38,6 +39,8 @@ struct TrackContext : LeaseEnvironment {
   PerSource<SlidingWindow<Instant>> admission_times;
   const std::vector<Track>& tracks;
   std::deque<LeaseMove> recent_moves;
+  /// The entries that this term has inherited are committed.
+  bool is_term_committed = false;
 };
 
 /// The holder is the lease of the track's latest grant. The candidate is a second lease, with a higher epoch,
@@ -115,6 +118,8 @@ class Track {
  private:
   /// What is wrong with the holder, from weak evidence to strong.
   enum class Symptom : uint8_t { none, suspected, late, lagging, silent };
+  /// Why a healthy holder is replaced: its processor should shed load, or the lane's frames queue there.
+  enum class MoveReason : uint8_t { none, shedding, queueing };
 
   ProcessorPlacement& get_placement() const { return *context_.placements[config_.source]; }
   /// Includes the decisions that the caller has yet to apply.
@@ -171,16 +176,18 @@ class Track {
   void supervise_candidate(Instant now);
   void start_hedge(Symptom symptom, Instant now);
   void cancel_hedge();
-  void start_move(Instant now);
+  void start_move(MoveReason reason, Instant now);
   void maintain_standby(Instant now);
   /// Ensures a candidate that processes the undecided units. Returns false if no processor has room.
   bool start_successor(Instant now);
-  /// Replaces the candidate, unless no processor has room. With `is_move`, the new one must improve on the
+  /// Replaces the candidate, unless no processor has room. For a move, the new one must improve on the
   /// holder.
-  bool offer_candidate(Reservation reservation, bool is_move, Instant now);
+  bool offer_candidate(Reservation reservation, Instant now, MoveReason move_reason = MoveReason::none);
   void end_holder(std::string cause, Instant now);
   void end_candidate();
   void find_processor(Instant now);
+  /// A duplicate is lost or preempted when a processor fails. Its next replay must not delay the failovers.
+  void delay_next_duplicate(Instant now);
   void delay_next_offer(Instant now);
 
   TrackContext& context_;
@@ -206,6 +213,7 @@ class Track {
   std::optional<Duration> startup_time_;
   LatencyEstimator latency_;
   LaneDeficit deficit_;
+  StandingQueue queue_;
   FallbackSchedule schedule_;
   Instant next_hedge_time_;
   Instant next_offer_time_;

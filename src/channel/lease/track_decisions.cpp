@@ -25,6 +25,9 @@ void Track::handle_message(NodeId processor, WorkResult message, Instant now) {
     ++context_.counters.fenced_result_count;
     return;
   }
+  // The link's state is copied only at the next tick.
+  ProcessorHealth& health = lease->get_processor().health;
+  if (health == ProcessorHealth::suspected) health = ProcessorHealth::responsive;
   const bool lacks_keyframe = is_renderer() && lease->get_epoch().term == context_.last_epoch.term &&
                               message.position == lease->get_first_position() &&
                               (message.flags & unit_flags::keyframe) == 0;
@@ -40,8 +43,14 @@ void Track::handle_message(NodeId processor, WorkResult message, Instant now) {
   // The outliers of a failing holder must not become its norm.
   const bool is_failing = state_ == TrackState::hedging && latency > config_.stage.max_latency;
   if (latency && lease == holder_.get() && !is_failing) latency_.add_sample(*latency, now);
-  if (config_.lane && latency && lease == holder_.get())
-    deficit_.add_result(*latency - config_.stage.max_latency, get_result_interval(), now);
+  if (config_.lane && latency && lease == holder_.get()) {
+    const Duration interval = get_result_interval();
+    deficit_.add_result(*latency - config_.stage.max_latency, interval, now);
+    // A lane's declared latency includes one interval of waiting.
+    queue_.add_result(*latency - (config_.stage.max_latency - interval),
+                      std::max(interval / 4, context_.timing.get_hedge_margin(lease->get_processor().jitter)),
+                      interval);
+  }
   decide_results(now);
 }
 
@@ -190,10 +199,10 @@ void Track::grant_candidate(Position start, Instant now) {
   holder_ = std::move(candidate_);
   granted_parameters_version_ = holder_->get_parameters_version();
   deficit_ = {};
+  // The start of the next standby must not compete with a recovery.
+  next_standby_time_ = state_ == TrackState::moving ? now : now + LeaseTiming::speculation_interval;
   state_ = TrackState::serving;
   next_hedge_time_ = now;
-  // The start of the next standby must not compete with the recovery.
-  next_standby_time_ = now + LeaseTiming::speculation_interval;
 }
 
 }  // namespace tracksplit

@@ -23,6 +23,8 @@ inline constexpr double duplicate_utilization_limit = 0.75;
 inline constexpr double planned_utilization_limit = 0.95;
 /// Share that a failover may reserve.
 inline constexpr double failover_utilization_limit = 0.99;
+/// Cores that are this busy hardly reduce a backlog.
+inline constexpr double saturation_utilization = 0.98;
 
 inline constexpr Duration lease_resume_timeout = 2s;
 
@@ -162,8 +164,12 @@ struct ProcessorLoad {
   bool is_draining = false;
   /// A stage server is not ready yet, so the processor is the last resort.
   bool is_loading = false;
-  /// NodeLoad::unreserved_microcores.
+  /// What the stages have lately used beyond their reservations.
   uint64_t unreserved_microcores = 0;
+  /// The part of `reserved` that planned moves are taking away.
+  LeaseUsage leaving;
+  /// The latest measurement found the cores saturated.
+  bool is_saturated = false;
 };
 
 /// Takes over the lease of an earlier leader, whose decisions reach `watermark` in the new leader's log. Work
@@ -190,6 +196,7 @@ struct ReserveLease {
   Reservation reservation = Reservation::planned;
   uint32_t viewer_count = 0;
   uint64_t cost_microcores = 0;
+  bool is_leaving = false;
 
   bool operator==(const ReserveLease&) const = default;
 };

@@ -214,8 +214,10 @@ void add_video_tracks(ChannelConfig& config, const PipelineConfig& pipeline, Pic
       config.tracks[video_track] = std::move(track);
       continue;
     }
-    const uint64_t max_cost =
-        get_limit_microcores(Reservation::planned, stage.thread_count * uint64_t{1'000'000});
+    // A new lane starts behind, by its program's start-up and its replay, and only its own threads can catch
+    // up. At this load, each second of backlog takes three.
+    constexpr uint64_t max_microcores_per_thread = 750'000;
+    const uint64_t max_cost = stage.thread_count * max_microcores_per_thread;
     uint8_t& min_count = track.stage.min_lane_count;
     while (max_cost != 0 && min_count <= max_lane_count &&
            compute_cost_microcores(track.stage, rate, min_count) > max_cost)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <ranges>
 
@@ -74,9 +75,13 @@ ProcessorCapacity::ProcessorCapacity(std::vector<PoolNode> nodes, const Headroom
   placeable_microcores_ = std::min(sum_free_microcores(planned_utilization_limit).total,
                                    free_microcores.total - free_microcores.lost);
   const Sum cores = sum_nodes([](const PoolNode& node) { return get_free_microcores(node, 1); });
-  usable_microcores_ =
-      std::clamp<int64_t>(cores.total - scale_amount(cores.lost, 1 + catch_up_share), 0,
-                          std::min(placeable_microcores_, sum_free_microcores(max_pool_utilization).total));
+  // The share refers to the machine's whole cores, of which a node may offer a little less.
+  const Sum mean_limit = sum_nodes([&](PoolNode node) {
+    node.capacity_microcores = static_cast<int64_t>(std::ceil(to_cores(node.capacity_microcores)) * 1e6);
+    return get_free_microcores(node, std::min(max_pool_utilization, policy.max_node_utilization));
+  });
+  usable_microcores_ = std::clamp<int64_t>(cores.total - scale_amount(cores.lost, 1 + catch_up_share), 0,
+                                           std::min(placeable_microcores_, mean_limit.total));
   if (std::ranges::count(nodes_, 0, &PoolNode::max_track_count) == 0) {
     const Sum tracks = sum_nodes([](const PoolNode& node) { return node.max_track_count; });
     usable_track_count_ = tracks.total - tracks.lost;

@@ -34,6 +34,15 @@ int64_t to_microseconds(std::chrono::nanoseconds time) {
   return std::chrono::duration_cast<Duration>(time).count();
 }
 
+/// Deducts what the event loop and the kernel's network path need. That must be known before the first
+/// channel, whose lanes are chosen before anything can be measured. Any more is measured as UnreservedLoad.
+uint64_t compute_capacity(uint32_t core_count, bool has_all_cores) {
+  constexpr uint64_t system_microcores_per_core = 40'000;
+  constexpr uint64_t max_system_microcores = 80'000;
+  const uint64_t system_microcores = std::min(core_count * system_microcores_per_core, max_system_microcores);
+  return core_count * microcores_per_core - (has_all_cores ? system_microcores : 0);
+}
+
 }  // namespace
 
 class Processor::Impl {
@@ -42,7 +51,7 @@ class Processor::Impl {
       : runtime_(runtime),
         directory_(directory),
         options_(std::move(options)),
-        capacity_microcores_(executor.get_core_count() * microcores_per_core),
+        capacity_microcores_(compute_capacity(executor.get_core_count(), options_.has_all_cores)),
         environment_{.runtime = runtime,
                      .executor = executor,
                      .launcher = options_.launcher,
@@ -366,6 +375,7 @@ class Processor::Impl {
     load.is_draining = is_draining_;
     load.is_loading = is_loading();
     load.unreserved_microcores = unreserved_load_.get_microcores();
+    load.is_saturated = is_saturated_;
     return load;
   }
 
@@ -391,11 +401,16 @@ class Processor::Impl {
     const float work_utilization = measure_work_utilization();
     unreserved_load_.add_sample(work_utilization * static_cast<double>(capacity_microcores_),
                                 (load.reserved + load.duplicates).microcores);
-    if (unreserved_load_.get_microcores() != load.unreserved_microcores) schedule_load_report();
+    is_saturated_ = work_utilization >= saturation_utilization;
+    const auto to_percent = [this](uint64_t microcores) { return 100 * microcores / capacity_microcores_; };
+    if (is_saturated_ != load.is_saturated ||
+        to_percent(unreserved_load_.get_microcores()) != to_percent(load.unreserved_microcores)) {
+      schedule_load_report();
+    }
     return {.item_count = load.reserved.track_count,
             .pressure = std::max(runtime_.get_utilization(), work_utilization),
             .queueing_delay = runtime_.get_lag(),
-            .unreserved_microcores = unreserved_load_.get_microcores()};
+            .unreserved_microcores = unreserved_load_.get_excess_microcores()};
   }
 
   void finish_drain() {
@@ -427,6 +442,7 @@ class Processor::Impl {
   uint64_t abandoned_lease_count_ = 0;
   uint64_t stage_error_count_ = 0;
   bool is_draining_ = false;
+  bool is_saturated_ = false;
   std::function<void()> on_drained_;
   std::unique_ptr<Timer> resume_timer_;
   std::unique_ptr<Timer> load_timer_;

@@ -19,6 +19,8 @@ struct ProcessorOptions {
   Source pool = Source::video;
   /// Zero is unlimited. The CPU capacity is the executor's core count.
   uint32_t max_track_count = 0;
+  /// The executor has every core of the machine, so the event loop and the kernel take their time from it.
+  bool has_all_cores = false;
   /// Starts the programs of external stages and must outlive the processor. Null allows only built-in stages.
   ProgramLauncher* launcher = nullptr;
   /// A drain ends after this time even if leases remain; their mergers then fail over.

@@ -78,6 +78,7 @@ std::vector<const ReserveLease*> ReservationTable::list_preemptible(const Reserv
 ProcessorLoad ReservationTable::compute_load() const {
   ProcessorLoad load;
   for (const auto& [key, lease] : reservations_) {
+    if (lease.is_leaving) load.leaving = load.leaving + get_usage(lease);
     if (lease.reservation == Reservation::duplicate) {
       if (load.duplicates.track_count == 0 || lease.viewer_count < load.min_duplicate_viewer_count) {
         load.min_duplicate_viewer_count = lease.viewer_count;

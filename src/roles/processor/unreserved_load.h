@@ -15,16 +15,21 @@ class UnreservedLoad {
  public:
   /// Call it once per load_report_interval.
   void add_sample(double measured_microcores, uint64_t reserved_microcores) {
-    // The cores above planned_utilization_limit absorb a small error.
-    const double expected = static_cast<double>(reserved_microcores) / planned_utilization_limit;
-    samples_[sample_count_++ % samples_.size()] =
-        static_cast<uint64_t>(std::max(measured_microcores - expected, 0.0));
+    reserved_microcores_ = static_cast<double>(reserved_microcores);
+    samples_[sample_count_++ % samples_.size()] = std::max(measured_microcores - reserved_microcores_, 0.0);
   }
-  uint64_t get_microcores() const { return std::ranges::min(samples_); }
+  uint64_t get_microcores() const { return static_cast<uint64_t>(std::ranges::min(samples_)); }
+  /// What admission deducts. Half of the cores above planned_utilization_limit absorb a small error, and the
+  /// other half stays idle, so that queues drain.
+  uint64_t get_excess_microcores() const {
+    const double tolerance = reserved_microcores_ * (1 - planned_utilization_limit) / 2;
+    return static_cast<uint64_t>(std::max(std::ranges::min(samples_) - tolerance, 0.0));
+  }
 
  private:
-  std::array<uint64_t, 3s / load_report_interval> samples_{};
+  std::array<double, 3s / load_report_interval> samples_{};
   size_t sample_count_ = 0;
+  double reserved_microcores_ = 0;
 };
 
 }  // namespace tracksplit

@@ -175,7 +175,8 @@ void ScriptedChannel::handle_message(Processor& processor, const Message& messag
     processor.answers.emplace(
         now_, LeaseAccepted{lease, true, startup_time_, stages_.at(lease.epoch).parameters_version});
   } else if constexpr (std::is_same_v<Message, ReserveLease>) {
-    add_line(fmt::format("reserve {} as {}", subject, get_reservation_name(message.reservation)));
+    add_line(fmt::format("reserve {} as {}", subject,
+                         message.is_leaving ? "leaving" : get_reservation_name(message.reservation)));
   } else if constexpr (std::is_same_v<Message, ProbeLease>) {
     processor.answers.emplace(std::max(now_ + tick_interval, stages_.at(lease.epoch).ready_time),
                               LeaseWarm{lease});

@@ -14,8 +14,7 @@ namespace {
 /// The example pipeline without computation and with long deadlines, so that any machine keeps up.
 std::string make_config_text() {
   return absl::StrReplaceAll(read_file(EXAMPLE_DIRECTORY "/find_red.toml"),
-                             {{"min_lanes = 8", "min_lanes = 3"},
-                              {"max_latency_ms = 1500", "max_latency_ms = 5000\nparameters.model.cpu_ms = 0"},
+                             {{"max_latency_ms = 1500", "max_latency_ms = 5000\nparameters.model.cpu_ms = 0"},
                               {"max_latency_ms = 500", "max_latency_ms = 5000"}});
 }
 

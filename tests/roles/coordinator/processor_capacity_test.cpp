@@ -72,6 +72,23 @@ TEST(ProcessorCapacity, StageWorkTakes85PercentOfNodesOfAnySize) {
   }
 }
 
+TEST(ProcessorCapacity, LanesLeaveTimeForTheSystemOnDedicatedMachines) {
+  const struct {
+    int core_count;
+    double min_stage_share;
+  } cases[] = {{1, 0.8}, {2, 0.83}, {4, 0.85}, {8, 0.85}, {16, 0.85}};
+  for (const auto& [core_count, min_stage_share] : cases) {
+    std::vector<PoolNode> nodes = make_nodes(140, core_count);
+    for (PoolNode& node : nodes) node.capacity_microcores -= core_count == 1 ? 40'000 : 80'000;
+    const ProcessorCapacity pool(nodes, {});
+    const ChannelConfig config = choose_lanes(make_channel(150ms, 1ms), pool);
+    EXPECT_GE(pool.count_channels(config, 1) * 4.5, min_stage_share * 140 * core_count) << core_count;
+    if (core_count == 2) {
+      EXPECT_EQ(get_lane_counts(config)["video"], 8);
+    }
+  }
+}
+
 TEST(ProcessorCapacity, KeepsTheLargestFailureAndItsBacklogFree) {
   const std::pair<HeadroomPolicy, double> cases[] = {{{}, 108},
                                                      {{.spare_node_count = 4}, 97.6},
@@ -99,13 +116,13 @@ TEST(ProcessorCapacity, SmallTracksCannotTakeTheFailoverRoomOfALargeOne) {
   EXPECT_THAT(pool.find_shortage(usage).value().detail, HasSubstr("track_cores=6.000"));
 }
 
-TEST(Lanes, SingleThreadedModelGetsLanesOfLessThanOneCore) {
+TEST(Lanes, SingleThreadedModelGetsLanesWithTimeToCatchUp) {
   const ChannelConfig config =
       choose_lanes(expand_pipeline(make_model_pipeline(153ms)), {make_nodes(4, 64), {}});
-  EXPECT_EQ(get_lane_counts(config), (LaneCounts{{"detect", 6}}));
+  EXPECT_EQ(get_lane_counts(config), (LaneCounts{{"detect", 7}}));
   EXPECT_EQ(config.tracks[config.tracks[video_track].analyser.value()].name, "detect#0");
-  EXPECT_EQ(config.tracks.back().lane, (Lane{5, 6}));
-  EXPECT_NEAR(config.tracks.back().cost_microcores, 840'000, 200);
+  EXPECT_EQ(config.tracks.back().lane, (Lane{6, 7}));
+  EXPECT_NEAR(config.tracks.back().cost_microcores, 733'000, 200);
   EXPECT_TRUE(config.tracks[video_track].stage.privacy);
 }
 

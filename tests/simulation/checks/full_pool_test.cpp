@@ -9,6 +9,8 @@ struct PoolLoad {
   size_t node_count;
   int channel_count;
   SyntheticWork work;
+  /// The part of `work.cpu` that the stage does not declare.
+  Duration undeclared_cpu{};
 };
 
 /// Processors of two cores carry as many channels as admission allows.
@@ -18,6 +20,7 @@ class FullPoolTest : public ScriptedRunTest, public testing::WithParamInterface<
     const PoolLoad& load = GetParam();
     plan.cluster.policy.pipelines = {make_synthetic_pipeline()};
     plan.cluster.policy.pipelines.front().stages.front().config = make_synthetic_stage_config(load.work);
+    plan.cluster.policy.pipelines.front().stages.front().config.cpu_per_unit -= load.undeclared_cpu;
     plan.cluster.node_counts[Role::video_processor] = load.node_count;
     plan.workloads.front().request.languages = {"es"};
     plan.workloads.front().source.keyframe_interval = 2s;
@@ -57,6 +60,35 @@ INSTANTIATE_TEST_SUITE_P(
                     PoolLoad{"SmallLanes", 12, 17, {.cpu = 40ms, .decode_cpu = 200us}},
                     PoolLoad{"WholeTracks", 4, 36, {.cpu = 5ms, .delay = 145ms, .decode_cpu = 10us}}),
     [](const auto& test) { return test.param.name; });
+
+/// After a failure the pool has enough time in total, but its fullest processors do not.
+using SaturatedPoolTest = FullPoolTest;
+
+TEST_P(SaturatedPoolTest, LanesLeaveTheProcessorsThatFallBehind) {
+  get_cluster().list_nodes(Role::video_processor).front()->host.pause();
+  run_for(5s);
+  std::map<std::pair<LeaseKey, Position>, Duration> arrival_times;
+  Duration max_latency{};
+  get_network().add_frame_observer([&](const auto&, const auto&, const Frame& frame) {
+    const Duration now = run->get_simulation().get_time();
+    dispatch_frame<SharedWork>(frame, [&](const SharedWork& message) {
+      arrival_times[{message.work.lease, message.work.position}] = now;
+    });
+    dispatch_frame<WorkResult>(frame, [&](const WorkResult& result) {
+      const auto found = arrival_times.find({result.lease, result.position});
+      if (found != arrival_times.end()) max_latency = std::max(max_latency, now - found->second);
+    });
+  });
+  run_for(20s);
+  EXPECT_GT(max_latency, GetParam().work.cpu);
+  EXPECT_LT((max_latency - GetParam().work.cpu) / 1ms, 150);
+  expect_no_fallback(500ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, SaturatedPoolTest,
+                         testing::Values(PoolLoad{
+                             "SmallLanes", 12, 17, {.cpu = 41'300us, .decode_cpu = 200us}, 1'300us}),
+                         [](const auto& test) { return test.param.name; });
 
 }  // namespace
 }  // namespace tracksplit

@@ -1,0 +1,83 @@
+#include "channel/lease/processor_placement.h"
+
+#include <gmock/gmock.h>
+
+namespace tracksplit {
+namespace {
+
+constexpr uint64_t lane_microcores = 600'000;
+
+/// Processors of two cores.
+class ProcessorPlacementTest : public testing::Test {
+ protected:
+  /// The returned handle stands for a lease of this merger.
+  ProcessorHandle add_processor(const ProcessorLoad& load) {
+    const auto id = static_cast<NodeId>(placement.get_processors().size() + 1);
+    return placement.get_processors()[id] = std::make_shared<ProcessorView>(
+               ProcessorView{.health = ProcessorHealth::responsive,
+                             .load = load,
+                             .is_in_window = true,
+                             .entry = {.id = id, .capacity_microcores = 2'000'000}});
+  }
+  ProcessorHandle add_lanes(uint32_t lane_count, uint64_t unreserved_microcores = 0) {
+    return add_processor({.reserved = {lane_count * lane_microcores, lane_count},
+                          .unreserved_microcores = unreserved_microcores});
+  }
+  bool should_shed(const ProcessorHandle& processor, double rounding) {
+    placement.update_move_budget(1, rounding, now);
+    return placement.should_shed(*processor);
+  }
+
+  const Instant now{1h};
+  const PlacementRequest lane{.cost_microcores = lane_microcores};
+  ProcessorPlacement placement;
+};
+
+TEST_F(ProcessorPlacementTest, ReplaysTakeIdleProcessorsInTurn) {
+  for (const uint32_t track_count : {1, 10, 20})
+    add_processor({.reserved = {track_count * uint64_t{1000}, track_count}});
+  add_lanes(2);
+  std::map<NodeId, int> counts;
+  for (uint64_t key = 0; key < 6; ++key) {
+    const PlacementRequest request{.cost_microcores = 1000, .spreading_key = key, .has_replay = true};
+    ++counts[placement.choose_processor(request, now)->entry.id];
+  }
+  EXPECT_EQ(counts, (std::map<NodeId, int>{{NodeId{1}, 2}, {NodeId{2}, 2}, {NodeId{3}, 2}}));
+}
+
+TEST_F(ProcessorPlacementTest, MeasuredLoadOfAnIdleProcessorMovesNothing) {
+  const ProcessorHandle noisy = add_processor({.reserved = {30'000, 20}, .unreserved_microcores = 200'000});
+  const ProcessorHandle quiet = add_processor({.reserved = {30'000, 20}});
+  EXPECT_FALSE(should_shed(noisy, 0.99));
+}
+
+TEST_F(ProcessorPlacementTest, MovesInProgressCountAsComplete) {
+  const ProcessorHandle source = add_processor({.reserved = {30'000, 30}});
+  const ProcessorHandle target = add_processor({.reserved = {15'000, 15}});
+  EXPECT_TRUE(should_shed(source, 0.99));
+  source->load->leaving = {15'000, 15};
+  EXPECT_FALSE(should_shed(source, 0.99));
+}
+
+TEST_F(ProcessorPlacementTest, SaturatedProcessorShedsOnlyToOneThatKeepsUp) {
+  const ProcessorHandle saturated = add_lanes(3, 200'000);
+  add_lanes(2, 150'000);
+  ASSERT_TRUE(should_shed(saturated, 0));
+  EXPECT_EQ(placement.choose_move_target(*saturated, lane, now), nullptr);
+  const ProcessorHandle fast = add_lanes(2, 30'000);
+  EXPECT_EQ(placement.choose_move_target(*saturated, lane, now), fast);
+}
+
+TEST_F(ProcessorPlacementTest, QueueingLaneMovesToAProcessorWithFewerLanesAndNoBacklog) {
+  const ProcessorHandle holder = add_lanes(2);
+  const ProcessorHandle other = add_lanes(2);
+  EXPECT_EQ(placement.choose_relief_target(*holder, lane, now), nullptr);
+  holder->load->reserved = {3 * lane_microcores, 3};
+  other->load->is_saturated = true;
+  EXPECT_EQ(placement.choose_relief_target(*holder, lane, now), nullptr);
+  other->load->is_saturated = false;
+  EXPECT_EQ(placement.choose_relief_target(*holder, lane, now), other);
+}
+
+}  // namespace
+}  // namespace tracksplit
