@@ -67,7 +67,8 @@ def get_failure_times() -> list[float]:
     generator = random.Random(f"{scenario['seed']}:{role}")
     targets = generator.sample(range(layout[role]), layout[role])
     end_s = scenario["duration_s"] - 25
-    times = [30 + (slot + generator.random() / 2) * interval_s for slot in range(math.ceil(end_s / interval_s))]
+    times = [30 + (slot + generator.random() / 2) * interval_s
+             for slot in range(math.ceil(end_s / interval_s))]
     return [at_s for at_s in times[targets.index(role_index)::len(targets)] if at_s < end_s]
 
 
