@@ -49,6 +49,72 @@ groups:
         labels: {severity: warning, promise: "5"}
         annotations:
           summary: "Admission refuses channels; the publisher's error names the exhausted resource."
+      - alert: TracksplitChannelsWithoutQuorum
+        expr: tracksplit_no_quorum_channels > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Channels have no output because two of their mergers are unreachable; restart them or add mergers."
+      - alert: TracksplitChannelsStalled
+        expr: tracksplit_stalled_channels > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Channels have input but no output; run 'tracksplit status', then 'tracksplit channel inspect'."
+      - alert: TracksplitChannelsWithoutInput
+        expr: tracksplit_no_input_channels > 0
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "Live channels receive nothing; check their encoders and uplinks."
+      - alert: TracksplitChannelsFallingBehind
+        expr: tracksplit_falling_behind_channels > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Outputs are slower than real time; 'tracksplit channel inspect' names the cause."
+      - alert: TracksplitChannelsWithoutPicture
+        expr: tracksplit_no_picture_channels > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Viewers get a black or frozen picture; 'tracksplit channel inspect' names the cause."
+      - alert: TracksplitChannelsWithoutAudio
+        expr: tracksplit_no_audio_channels > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "Publishers have stopped sending their audio."
+      - alert: TracksplitChannelsLagging
+        expr: tracksplit_lagging_channels > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Channels are over 1 s later than their stages declare."
+      - alert: TracksplitDiskCongested
+        expr: tracksplit_is_store_congested == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is full or too slow, and takes no entries."
+      - alert: TracksplitDiskNearlyFull
+        expr: tracksplit_is_store_low_on_space == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is nearly full, which shortens the retention."
+      - alert: TracksplitCertificateExpiring
+        expr: tracksplit_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.node }} expires within 21 days; renew it and restart the node."
+      - alert: TracksplitWebhookFailing
+        expr: increase(tracksplit_webhook_failures_total[2m]) > 0 and tracksplit_webhook_pending_events > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The webhook's receiver accepts no events; the log of {{ $labels.node }} names the cause."
       - alert: TracksplitNoActiveCoordinator
         expr: absent(tracksplit_active_coordinator == 1)
         for: 30s

@@ -5,11 +5,13 @@
 
 #include "base/core/check.h"
 #include "base/net/frame_splitter.h"
+#include "protocol/peer/activity_messages.h"
 #include "protocol/peer/control_messages.h"
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/link_messages.h"
 #include "protocol/peer/replication_messages.h"
 #include "protocol/peer/stream_messages.h"
+#include "protocol/stored/cluster_event.h"
 
 namespace tracksplit {
 namespace {
@@ -49,16 +51,18 @@ void check_round_trip(const Bytes& body) {
 template <class... Messages>
 constexpr std::array message_checks{&check_round_trip<Messages>...};
 
-constexpr auto all_message_checks = message_checks<
-    Error, Heartbeat, PublishRequest, PublishAccepted, PublishUnit, PublishAck, PublishEnd, WatchRequest,
-    WatchAccepted, Bundle, WatchEnded, RegisterNode, RedirectNode, DirectoryUpdate, ChannelConfigNotice,
-    FetchView, OpenChannel, OpenChannelReply, ReportChannel, ReportLoad, DrainNode, AdminRequest, AdminReply,
-    OfferLease, ResumeLease, DetachLease, ReserveLease, LeaseAccepted, LeaseRefused, ReleaseLease, Work,
-    WorkResult, ProbeLease, LeaseWarm, FlushLease, ProcessorLoad, Hello, StatusRequest, StatusReply,
-    SilenceReport, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
-    RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, WatchLeader, UnwatchLeader, LeaderNotice,
-    CloseStream, OpenInput, InputUnit, EndInput, InputProgress, Subscribe, ReportAudience, SubscribeAccepted,
-    VideoPart, AudioPart, OutputEnded, SwitchServer, ReferenceFrame, LogEntry>;
+constexpr auto all_message_checks =
+    message_checks<Error, Heartbeat, PublishRequest, PublishAccepted, PublishUnit, PublishAck, PublishEnd,
+                   WatchRequest, WatchAccepted, Bundle, WatchEnded, RegisterNode, RedirectNode,
+                   DirectoryUpdate, ChannelConfigNotice, FetchView, OpenChannel, OpenChannelReply,
+                   ReportChannel, ReportLoad, DrainNode, AdminRequest, AdminReply, OfferLease, ResumeLease,
+                   DetachLease, ReserveLease, LeaseAccepted, LeaseRefused, ReleaseLease, Work, WorkResult,
+                   ProbeLease, LeaseWarm, FlushLease, ProcessorLoad, Hello, StatusRequest, StatusReply,
+                   SilenceReport, Append, AppendReply, VoteRequest, VoteReply, TakeLeadership, RecoveryQuery,
+                   RecoveryAnswer, RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply, WatchLeader,
+                   UnwatchLeader, LeaderNotice, CloseStream, OpenInput, InputUnit, EndInput, InputProgress,
+                   Subscribe, ReportAudience, SubscribeAccepted, VideoPart, AudioPart, OutputEnded,
+                   SwitchServer, ReferenceFrame, ReportActivity, EventQuery, EventPage, LogEntry>;
 
 /// Returns the frames of `stream`, encoded again, and the text of the error that ended it.
 std::string split_stream(const Bytes& stream, size_t read_size) {

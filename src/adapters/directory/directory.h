@@ -6,6 +6,7 @@
 
 #include "base/core/token_verdict.h"
 #include "protocol/client/client_messages.h"
+#include "protocol/peer/activity_messages.h"
 #include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
@@ -37,6 +38,8 @@ class Directory {
     std::function<void(ChannelId, const std::string&)> on_publisher_move;
     /// The blocks may have changed.
     std::function<void()> on_block_change;
+    /// Polled every activity_report_interval while a coordinator is reachable.
+    std::function<ReportActivity()> measure_activity;
   };
   /// Receives the live incarnation, whose entry is in the view by then, or the refusal.
   using OpenHandler = std::function<void(std::variant<ChannelId, Error>)>;

@@ -44,6 +44,9 @@ class DirectoryClient::Impl {
     load_timer_.emplace(runtime_, load_report_interval, [this] {
       if (is_registered_ && handlers_.get_load) send(ReportLoad{handlers_.get_load()});
     });
+    activity_timer_.emplace(runtime_, activity_report_interval, [this] {
+      if (is_registered_ && handlers_.measure_activity) send(handlers_.measure_activity());
+    });
     next_coordinator_index_ = runtime_.generate_random();
     next_merger_index_ = runtime_.generate_random();
     dial_coordinator();
@@ -83,6 +86,11 @@ class DirectoryClient::Impl {
 
   void announce_drain() {
     self_.state = NodeState::draining;
+    send_registration();
+  }
+
+  void announce_drain_end() {
+    self_.is_drained = true;
     send_registration();
   }
 
@@ -317,6 +325,7 @@ class DirectoryClient::Impl {
   std::unique_ptr<Timer> fetch_timer_;
   std::unique_ptr<Timer> open_timer_;
   std::optional<PeriodicTimer> load_timer_;
+  std::optional<PeriodicTimer> activity_timer_;
 };
 
 DirectoryClient::DirectoryClient(Runtime& runtime, DirectoryClientOptions options)
@@ -371,6 +380,8 @@ void DirectoryClient::report_channel(const ChannelReport& report) { impl_->repor
 void DirectoryClient::withdraw_report(ChannelId channel) { impl_->withdraw_report(channel); }
 
 void DirectoryClient::announce_drain() { impl_->announce_drain(); }
+
+void DirectoryClient::announce_drain_end() { impl_->announce_drain_end(); }
 
 bool DirectoryClient::serve_cached_view(Link& link, const Frame& frame) {
   return dispatch_frame<FetchView>(frame, [&](const FetchView& request) { impl_->send_view(link, request); });

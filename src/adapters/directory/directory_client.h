@@ -53,6 +53,8 @@ class DirectoryClient final : public Directory {
   void announce_drain() override;
   bool serve_cached_view(Link& link, const Frame& frame) override;
 
+  /// Tells the coordinator that the exit which follows is no failure.
+  void announce_drain_end();
   /// The entry that was passed to start().
   const NodeEntry& get_self() const;
 

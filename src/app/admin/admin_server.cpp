@@ -6,12 +6,10 @@
 
 #include "app/admin/channel_creation.h"
 #include "app/admin/cluster_client.h"
+#include "app/admin/event_json.h"
 #include "base/http/http_server.h"
 #include "base/security/access_token.h"
-#include "embedded/dashboard_css.h"
-#include "embedded/dashboard_js.h"
-#include "embedded/index_html.h"
-#include "embedded/openapi_json.h"
+#include "embedded/admin_files.h"
 
 namespace tracksplit {
 namespace {
@@ -20,17 +18,11 @@ using nlohmann::json;
 
 constexpr size_t max_connection_count = 256;
 
-struct StaticFile {
-  std::string_view path;
-  const char* content_type;
-  std::string_view content;
-};
-
-constexpr StaticFile static_files[] = {
-    {"", "text/html; charset=utf-8", embedded::index_html},
-    {"dashboard.css", "text/css; charset=utf-8", embedded::dashboard_css},
-    {"dashboard.js", "text/javascript; charset=utf-8", embedded::dashboard_js},
-    {"openapi.json", "application/json", embedded::openapi_json}};
+const char* get_content_type(std::string_view file_name) {
+  if (file_name.ends_with(".html")) return "text/html; charset=utf-8";
+  if (file_name.ends_with(".css")) return "text/css; charset=utf-8";
+  return file_name.ends_with(".js") ? "text/javascript; charset=utf-8" : "application/json";
+}
 
 HttpResponse make_response(unsigned status, const char* content_type, std::string_view content) {
   return {
@@ -91,10 +83,12 @@ class AdminServer::Impl {
   }
 
   void handle_request(HttpServer::RequestId id, const HttpRequest& request) {
-    const std::string first_segment = request.path.empty() ? "" : request.path.front();
-    const StaticFile* file = std::ranges::find(static_files, first_segment, &StaticFile::path);
-    if (file != std::end(static_files) && request.path.size() <= 1 && request.method == "GET") {
-      return server_.send_response(id, make_response(200, file->content_type, file->content));
+    const std::string file_name =
+        request.path.empty() || request.path.front().empty() ? "index.html" : request.path.front();
+    const auto* file =
+        std::ranges::find(embedded::admin_files, file_name, [](const auto& item) { return item.first; });
+    if (file != embedded::admin_files.end() && request.path.size() <= 1 && request.method == "GET") {
+      return server_.send_response(id, make_response(200, get_content_type(file_name), file->second));
     }
     if (const auto refusal = check_access(request)) return server_.send_response(id, *refusal);
     ++pending_count_;
@@ -132,7 +126,10 @@ class AdminServer::Impl {
     const std::string stage = segments.size() > 4 ? std::exchange(segments[4], "{stage}") : "";
     const std::string route = fmt::format("{} /{}", request.method, fmt::join(segments, "/"));
     if (route == "GET /v1/cluster") {
-      cluster_.get_cluster(on_result);
+      cluster_.get_cluster([this, on_result](AdminResult result) {
+        if (result.outcome == AdminOutcome::ok) result.body["serving_coordinator"] = options_.node_name;
+        on_result(std::move(result));
+      });
     } else if (route == "GET /v1/nodes") {
       cluster_.list_nodes(on_result);
     } else if (route == "POST /v1/nodes/{name}/drain") {
@@ -140,7 +137,9 @@ class AdminServer::Impl {
     } else if (route == "DELETE /v1/nodes/{name}") {
       cluster_.execute_request({AdminAction::remove_node, name}, on_result);
     } else if (route == "GET /v1/channels") {
-      cluster_.list_channels(on_result);
+      cluster_.list_channels(request.query.contains("names") ? request.query.at("names") : "*", on_result);
+    } else if (route == "GET /v1/events") {
+      cluster_.list_events(parse_event_query(request.query), on_result);
     } else if (route == "POST /v1/channels") {
       cluster_.execute_request(parse_channel_creation(json::parse(request.body, nullptr, false)), on_result);
     } else if (route == "GET /v1/channels/{name}") {

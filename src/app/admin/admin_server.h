@@ -9,6 +9,7 @@
 namespace tracksplit {
 
 struct AdminServerOptions {
+  std::string node_name;
   std::string listen_address;
   std::vector<std::string> coordinator_addresses;
   /// Enables HTTPS, and TLS to the peer ports.

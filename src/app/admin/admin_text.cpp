@@ -59,7 +59,7 @@ std::string format_table(const json& rows, const std::vector<Column>& columns) {
 }
 
 /// Returns a line with the first of `names`, or nothing if there is none.
-std::string format_names(const char* heading, const json& names) {
+std::string format_names(const std::string& heading, const json& names) {
   if (names.empty()) return "";
   const size_t count = std::min(names.size(), shown_name_count);
   return fmt::format("  ! {}: {}{}\n", heading,
@@ -67,10 +67,20 @@ std::string format_names(const char* heading, const json& names) {
                      count < names.size() ? fmt::format(" and {} more", names.size() - count) : "");
 }
 
+std::string format_problems(const json& channels_by_problem) {
+  std::string text;
+  for (const auto& [problem, names] : channels_by_problem.items())
+    text += format_names(problem == "fallback" ? "in fallback" : problem, names);
+  return text;
+}
+
 }  // namespace
 
 std::string format_nodes(const json& body) {
   json nodes = body.at("nodes");
+  for (json& node : nodes) {
+    if (node.at("is_drained") == true && node.at("state") != "lost") node["state"] = "drained";
+  }
   std::sort(nodes.begin(), nodes.end(), [](const json& first, const json& second) {
     return std::tie(first.at("role"), first.at("name")) < std::tie(second.at("role"), second.at("name"));
   });
@@ -94,12 +104,10 @@ std::string format_cluster(const json& cluster) {
   const json recent_events(events.end() - static_cast<ptrdiff_t>(std::min(events.size(), shown_event_count)),
                            events.end());
   return fmt::format(
-      "Channels: {} live, {} starting, {} in fallback, {} under-replicated, {} moving\n{}{}\n{}\n{}\n{}\n{}",
+      "Channels: {} live, {} starting, {} in fallback, {} under-replicated, {} moving\n{}\n{}\n{}\n{}\n{}",
       format_field(gauges, "live_channel_count"), format_field(gauges, "starting_channel_count"),
       cluster.at("fallback_channels").size(), format_field(gauges, "under_replicated_channel_count"),
-      format_field(gauges, "moving_channel_count"),
-      format_names("in fallback", cluster.at("fallback_channels")),
-      format_names("lagging", cluster.at("lagging_channels")),
+      format_field(gauges, "moving_channel_count"), format_problems(cluster.at("channels_by_problem")),
       format_table(cluster.at("coordinators"),
                    {{"COORDINATOR", "name"}, {"STATE", "state"}, {"ADDRESS", "address"}}),
       format_table(pools, {{"POOL", "name"},
@@ -118,7 +126,9 @@ std::string format_channels(const json& body) {
                                                         {"LANGUAGES", "languages"},
                                                         {"LEADER", "leader"},
                                                         {"REPLICAS", "replicas"},
-                                                        {"RETIRING", "retiring"}});
+                                                        {"RETIRING", "retiring"},
+                                                        {"CONDITION", "condition"},
+                                                        {"VIEWERS", "viewer_count"}});
   for (const auto& [label, key] :
        {std::pair("Stopped channels", "stopped_channels"), {"Revoked tokens and keys", "revoked_ids"}}) {
     if (!body.value(key, json()).empty()) text += fmt::format("\n{}: {}\n", label, format_field(body, key));
@@ -129,8 +139,19 @@ std::string format_channels(const json& body) {
 std::string format_channel_detail(const json& channel) {
   std::string text = fmt::format("Channel {} (incarnation {}) is {}.\n", format_field(channel, "name"),
                                  format_field(channel, "incarnation"), format_field(channel, "state"));
+  if (channel.at("condition") != channel.at("state"))
+    text += fmt::format("  Condition: {}\n", format_field(channel, "condition"));
   for (const json& finding : channel.at("diagnosis")) text += fmt::format("  ! {}\n", format_value(finding));
   if (channel.at("diagnosis").empty()) text += "  No problem found.\n";
+  if (channel.at("state") == "live") {
+    text += '\n' + format_table(json::array({channel}), {{"VIEWERS", "viewer_count"},
+                                                         {"DELAY MS", "delay_ms"},
+                                                         {"VIDEO KBPS", "video_kbps"},
+                                                         {"AUDIO KBPS", "audio_kbps"},
+                                                         {"PICTURE", "picture_size"},
+                                                         {"PUBLISHER", "publisher_address"},
+                                                         {"INGEST", "ingest"}});
+  }
   const auto append_table = [&](const char* key, const std::vector<Column>& columns) {
     if (const json rows = channel.value(key, json()); !rows.empty())
       text += '\n' + format_table(rows, columns);

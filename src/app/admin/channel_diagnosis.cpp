@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/core/channel_config.h"
+
 namespace tracksplit {
 namespace {
 
@@ -64,23 +66,37 @@ std::vector<std::string> list_encoder_problems(const std::vector<json>& ingest_s
   return findings;
 }
 
-std::vector<std::string> diagnose_channel(const json& channel, const json& pools) {
-  std::vector<std::string> findings;
+std::vector<std::string> diagnose_channel(const json& channel, const json& pools,
+                                          const std::vector<std::string>& encoder_problems) {
+  if (get_text(channel, "state") == "ended") return encoder_problems;
+  std::vector<std::string> fallback_findings;
   std::vector<std::string> past_findings;
-  if (!channel.contains("tracks")) findings.emplace_back("no merger leads the channel, so it has no output");
   const json tracks = channel.value("tracks", json::array());
   for (size_t index = 0; index < tracks.size(); ++index) {
     const json& track = tracks[index];
-    const char* pool_name = index == 0 ? "video" : "audio";
+    const char* pool_name =
+        index == 0 || get_text(track, "name").find(lane_separator) != std::string::npos ? "video" : "audio";
     const std::string cause = explain_fallback(track, pool_name, pools.value(pool_name, json::object()));
     const auto fallback_count = track.value("fallback_count", uint64_t{0});
     if (track.value("is_in_fallback", false)) {
-      findings.push_back(fmt::format("track {} is in fallback: {}", get_text(track, "name"), cause));
+      fallback_findings.push_back(fmt::format("track {} is in fallback: {}", get_text(track, "name"), cause));
     } else if (fallback_count != 0) {
       past_findings.push_back(fmt::format("track {} is processed now, but {} units fell back: {}",
                                           get_text(track, "name"), fallback_count, cause));
     }
   }
+  std::vector<std::string> findings;
+  const json problems = channel.value("problems", json::array());
+  for (size_t index = 0; index < problems.size(); ++index) {
+    if (problems[index] != "fallback" || fallback_findings.empty())
+      findings.push_back(channel.at("diagnosis").at(index));
+  }
+  if (get_text(channel, "condition") == "unknown")
+    findings.emplace_back("the new active coordinator has no report of its output yet");
+  if (get_text(channel, "condition") == "starting") findings.emplace_back("it has had no output yet");
+  if (!channel.contains("tracks")) findings.emplace_back("no merger leads the channel");
+  findings.insert(findings.end(), fallback_findings.begin(), fallback_findings.end());
+  findings.insert(findings.end(), encoder_problems.begin(), encoder_problems.end());
   for (const json& member : channel.value("members", json::array())) {
     const std::string state = get_text(member, "state");
     if (state != "leader" && state != "follower") {
@@ -89,7 +105,8 @@ std::vector<std::string> diagnose_channel(const json& channel, const json& pools
     if (const std::string problem = get_text(member, "disk_problem"); !problem.empty())
       findings.push_back(fmt::format("the disk of {} {}", get_text(member, "name"), problem));
   }
-  if (get_text(channel, "state") == "live" && channel.value("has_publisher", json()) == false) {
+  if (get_text(channel, "state") == "live" && get_text(channel, "condition") != "no_input" &&
+      channel.value("has_publisher", json()) == false) {
     findings.emplace_back("no publisher is connected");
   }
   findings.insert(findings.end(), past_findings.begin(), past_findings.end());

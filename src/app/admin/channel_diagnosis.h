@@ -14,8 +14,10 @@ void add_replica_status(nlohmann::json& channel, const std::string& name,
 /// one.
 std::vector<std::string> list_encoder_problems(const std::vector<nlohmann::json>& ingest_statuses);
 
-/// Returns one sentence for each thing that is wrong with `channel`, the most severe first. `pools` is that
-/// field of the active coordinator's status.
-std::vector<std::string> diagnose_channel(const nlohmann::json& channel, const nlohmann::json& pools);
+/// Returns one sentence for each thing that is wrong with `channel`, the most severe first: the coordinator's
+/// `diagnosis` with more detail on fallback, then `encoder_problems` and what the replicas show. `pools` is
+/// that field of the active coordinator's status.
+std::vector<std::string> diagnose_channel(const nlohmann::json& channel, const nlohmann::json& pools,
+                                          const std::vector<std::string>& encoder_problems);
 
 }  // namespace tracksplit

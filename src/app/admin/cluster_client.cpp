@@ -5,7 +5,7 @@
 #include "adapters/directory/control_link.h"
 #include "adapters/links/status_query.h"
 #include "app/admin/channel_diagnosis.h"
-#include "app/admin/merger_activity.h"
+#include "app/admin/event_json.h"
 
 namespace tracksplit {
 namespace {
@@ -26,8 +26,24 @@ json describe_coordinator(const std::string& address, const json& status) {
   const char* state = is_leader(status)                 ? "active"
                       : status.value("is_ready", false) ? "standby"
                                                         : "not_ready";
-  return {{"address", address}, {"name", status.value("name", "")}, {"state", state}};
+  return {{"address", address},
+          {"name", status.value("name", "")},
+          {"state", state},
+          {"admin_address", status.value("admin_address", "")}};
 }
+
+Duration get_timeout(const AdminRequest& request) {
+  return request_timeout + (request.action == AdminAction::set_parameters ? parameter_change_timeout : 0us);
+}
+
+Duration get_timeout(const EventQuery& /*query*/) { return status_timeout; }
+
+AdminResult make_result(const AdminReply& reply) {
+  return reply.outcome == AdminOutcome::ok ? AdminResult{.body = {{"message", reply.message}}}
+                                           : make_admin_error(reply.outcome, reply.message);
+}
+
+AdminResult make_result(const EventPage& page) { return {.body = describe_event_page(page)}; }
 
 }  // namespace
 
@@ -39,7 +55,7 @@ class ClusterClient::Operation {
   Answers answers;
   size_t answer_count = 0;
   std::unique_ptr<LinkPool> links;
-  std::optional<AdminReply> reply;
+  std::optional<AdminResult> result;
 };
 
 AdminResult make_admin_error(AdminOutcome outcome, const std::string& message) {
@@ -52,19 +68,15 @@ ClusterClient::ClusterClient(Runtime& runtime, std::vector<std::string> coordina
 ClusterClient::~ClusterClient() = default;
 
 void ClusterClient::get_cluster(const Handler& on_result) {
-  query_leader("", on_result, [this, on_result](json status) {
+  query_leader("!", on_result, [on_result](json status) {
     json cluster;
-    for (const char* key : {"cluster_id", "coordinators", "pools", "nodes", "counters", "gauges", "events"}) {
+    for (const char* key : {"cluster_id", "coordinators", "pools", "nodes", "counters", "gauges", "events",
+                            "recent_moves", "channels_by_condition", "channels_by_problem"}) {
       cluster[key] = std::move(status[key]);
     }
-    std::vector<std::string> addresses;
-    for (json& node : cluster["nodes"]) {
-      if (node["role"] == "merger" && is_running(node)) addresses.push_back(node["peer_address"]);
-    }
-    query_statuses(addresses, "!", [on_result, cluster = std::move(cluster)](Answers answers) mutable {
-      add_merger_activity(cluster, std::move(answers.statuses));
-      on_result({.body = std::move(cluster)});
-    });
+    cluster["fallback_channels"] = cluster["channels_by_problem"]["fallback"];
+    cluster["lagging_channels"] = cluster["channels_by_problem"]["lagging"];
+    on_result({.body = std::move(cluster)});
   });
 }
 
@@ -75,12 +87,18 @@ void ClusterClient::list_nodes(const Handler& on_result) {
   });
 }
 
-void ClusterClient::list_channels(const Handler& on_result) {
-  query_leader("*", on_result, [on_result](json status) {
-    on_result({.body = {{"channels", std::move(status["channels"])},
-                        {"stopped_channels", std::move(status["stopped_channels"])},
-                        {"revoked_ids", std::move(status["revoked_ids"])}}});
+void ClusterClient::list_channels(const std::string& names, const Handler& on_result) {
+  query_leader(names, on_result, [on_result](json status) {
+    json body{{"channels", json::array()}};
+    for (const char* key : {"channels", "stopped_channels", "revoked_ids"}) {
+      if (status.contains(key)) body[key] = std::move(status[key]);
+    }
+    on_result({.body = std::move(body)});
   });
+}
+
+void ClusterClient::list_events(const EventQuery& query, const Handler& on_result) {
+  send_request(query, on_result);
 }
 
 void ClusterClient::inspect_channel(const std::string& name, const Handler& on_result) {
@@ -98,11 +116,13 @@ void ClusterClient::inspect_channel(const std::string& name, const Handler& on_r
 void ClusterClient::inspect_replicas(const std::string& name, json status, std::vector<std::string> findings,
                                      const Handler& on_result) {
   json& channels = status["channels"];
-  if (channels.empty() || channels.back()["name"] != name) {
+  const auto current = std::ranges::find_if(
+      channels, [&](const json& item) { return item.at("name") == name && item.at("is_current") == true; });
+  if (current == channels.end()) {
     findings.insert(findings.begin(), fmt::format("no channel is named {:?}", name));
     return on_result(make_admin_error(AdminOutcome::not_found, fmt::format("{}", fmt::join(findings, "; "))));
   }
-  json channel = std::move(channels.back());
+  json channel = std::move(*current);
   std::vector<std::string> names;
   std::vector<std::string> addresses;
   for (json& node : status["nodes"]) {
@@ -120,15 +140,19 @@ void ClusterClient::inspect_replicas(const std::string& name, json status, std::
   query_statuses(addresses, name, [=, pools = status["pools"]](const Answers& answers) mutable {
     for (size_t index = 0; index < names.size(); ++index)
       add_replica_status(channel, names[index], answers.statuses[index]);
-    std::ranges::copy(diagnose_channel(channel, pools), std::back_inserter(findings));
-    channel["diagnosis"] = findings;
+    channel["diagnosis"] = diagnose_channel(channel, pools, findings);
     on_result({.body = std::move(channel)});
   });
 }
 
 void ClusterClient::execute_request(const AdminRequest& request, const Handler& on_result) {
+  send_request(request, on_result);
+}
+
+template <class Request>
+void ClusterClient::send_request(const Request& request, const Handler& on_result) {
   query_leader("", on_result, [this, request, on_result](const json& status) {
-    send_request(status.value("leader_address", ""), request, on_result);
+    send_request_to(status.value("leader_address", ""), request, on_result);
   });
 }
 
@@ -198,15 +222,12 @@ void ClusterClient::query_leader(const std::string& channel, const Handler& on_r
   query_statuses(coordinator_addresses_, channel, on_answers);
 }
 
-void ClusterClient::send_request(const std::string& address, const AdminRequest& request,
-                                 const Handler& on_result) {
-  const Duration timeout =
-      request_timeout + (request.action == AdminAction::set_parameters ? parameter_change_timeout : 0us);
-  const auto operation = start_operation(timeout, [on_result](Operation& finished) {
-    const AdminReply reply = finished.reply.value_or(AdminReply{
-        AdminOutcome::unavailable, "the coordinator did not answer; the request may have taken effect"});
-    on_result(reply.outcome == AdminOutcome::ok ? AdminResult{.body = {{"message", reply.message}}}
-                                                : make_admin_error(reply.outcome, reply.message));
+template <class Request>
+void ClusterClient::send_request_to(const std::string& address, const Request& request,
+                                    const Handler& on_result) {
+  const auto operation = start_operation(get_timeout(request), [on_result](Operation& finished) {
+    on_result(finished.result.value_or(make_admin_error(
+        AdminOutcome::unavailable, "the coordinator did not answer; the request may have taken effect")));
   });
   const auto finish = [this, operation](const Link& link) {
     operation->links->close_link(link.get_id());
@@ -216,8 +237,8 @@ void ClusterClient::send_request(const std::string& address, const AdminRequest&
       runtime_, Hello{NodeId{generate_nonzero_random(runtime_)}, Role::coordinator},
       LinkPool::Handlers{.on_frame =
                              [=](Link& link, const Frame& frame) {
-                               dispatch_frame<AdminReply>(
-                                   frame, [&](AdminReply reply) { operation->reply = std::move(reply); });
+                               dispatch_frame<AdminReply, EventPage>(
+                                   frame, [&](const auto& reply) { operation->result = make_result(reply); });
                                finish(link);
                              },
                          .on_up = [request](Link& link) { link.send(request); },

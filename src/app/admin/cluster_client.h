@@ -5,6 +5,7 @@
 
 #include "base/net/runtime.h"
 #include "protocol/peer/control_messages.h"
+#include "protocol/stored/cluster_event.h"
 
 namespace tracksplit {
 
@@ -25,13 +26,14 @@ class ClusterClient {
   ClusterClient(Runtime& runtime, std::vector<std::string> coordinator_addresses);
   ~ClusterClient();
 
-  /// Coordinators, pools, nodes, gauges and recent events, and the disturbed channels of all mergers.
+  /// Coordinators, pools, nodes, gauges and recent events, and the condition of every channel.
   void get_cluster(const Handler& on_result);
   /// `nodes`: every node in the directory.
   void list_nodes(const Handler& on_result);
-  /// `channels`: every incarnation in the directory.
-  void list_channels(const Handler& on_result);
-  /// The latest incarnation with its replicas' states, its tracks and recent moves, and `diagnosis`.
+  /// `channels`: every incarnation of `names`, which have commas between them; "*" selects all.
+  void list_channels(const std::string& names, const Handler& on_result);
+  void list_events(const EventQuery& query, const Handler& on_result);
+  /// The current incarnation with its replicas' states, its tracks and recent moves, and `diagnosis`.
   void inspect_channel(const std::string& name, const Handler& on_result);
   /// `message`, once the effect is committed.
   void execute_request(const AdminRequest& request, const Handler& on_result);
@@ -50,10 +52,14 @@ class ClusterClient {
                       std::function<void(Answers)> on_done);
   /// Passes the status of the active coordinator, with `coordinators` added, or fails `on_result`.
   void query_leader(const std::string& channel, const Handler& on_result, LeaderHandler on_leader);
-  /// `status` is the active coordinator's; the diagnosis starts with `findings`.
+  /// `status` is the active coordinator's; `findings` are those of the ingests.
   void inspect_replicas(const std::string& name, nlohmann::json status, std::vector<std::string> findings,
                         const Handler& on_result);
-  void send_request(const std::string& address, const AdminRequest& request, const Handler& on_result);
+  /// Sends `request` to the active coordinator.
+  template <class Request>
+  void send_request(const Request& request, const Handler& on_result);
+  template <class Request>
+  void send_request_to(const std::string& address, const Request& request, const Handler& on_result);
   std::list<Operation>::iterator start_operation(Duration timeout, std::function<void(Operation&)> on_finish);
 
   Runtime& runtime_;

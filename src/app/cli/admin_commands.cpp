@@ -132,8 +132,12 @@ void add_status_command(CLI::App& app) {
 void add_channel_command(CLI::App& app) {
   CLI::App& channel =
       *app.add_subcommand("channel", "List, inspect, create and stop channels")->require_subcommand(1);
-  add_operation(channel, "list", "List the channels", nullptr, make_query(&ClusterClient::list_channels),
-                format_channels);
+  add_operation(
+      channel, "list", "List the channels", nullptr,
+      [](ClusterClient& client, const std::string&, const auto& on_result) {
+        client.list_channels("*", on_result);
+      },
+      format_channels);
   add_operation(channel, "inspect", "Show what is wrong with a channel, its leases and its recent moves",
                 "Channel name", &ClusterClient::inspect_channel, format_channel_detail);
   add_create_command(channel);

@@ -1,6 +1,7 @@
 #include "adapters/etcd/etcd_member.h"
 #include "adapters/etcd/etcd_store.h"
 #include "app/admin/admin_server.h"
+#include "app/admin/webhook_sender.h"
 #include "app/cli/commands.h"
 #include "app/cli/node_runner.h"
 #include "app/cli/node_security.h"
@@ -16,6 +17,12 @@ struct CoordinatorFlags {
   std::string admin_listen_address;
 };
 
+std::string get_advertised_admin_address(const CoordinatorFlags& flags) {
+  const std::string& address = flags.admin_listen_address;
+  return address.empty() || is_loopback_address(address) ? address
+                                                         : flags.node.node.get_advertised_address(address);
+}
+
 void run_coordinator(const CoordinatorFlags& flags) {
   NodeRunner runner(flags.node, Role::coordinator);
   // The other members would refuse this one, and the cluster would run without etcd's redundancy.
@@ -25,12 +32,22 @@ void run_coordinator(const CoordinatorFlags& flags) {
   }
   std::optional<EtcdMember> member;
   EtcdStore store(runner.get_loop(), flags.etcd.client_listen_address, runner.get_tls_files());
+  MonitorOptions monitor{.get_unix_time = [] {
+    return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
+  }};
+  std::optional<WebhookSender> webhook;
+  if (const WebhookConfig& config = runner.get_config().webhook; !config.url.empty()) {
+    webhook.emplace(runner.get_loop(), config.url, read_config_file(config.secret_file));
+    monitor.send_events = std::bind_front(&WebhookSender::send_events, &*webhook);
+  }
   // The peer port is bound first, so that a second process on the same ports fails before it touches etcd.
   Coordinator coordinator(runner.get_loop(), store,
                           {.node = runner.get_node_options(),
                            .policy = runner.get_config().policy,
                            .node_id = runner.get_node_id(),
-                           .get_store_status = [&member] { return member->get_status(); }});
+                           .get_store_status = [&member] { return member->get_status(); },
+                           .admin_address = get_advertised_admin_address(flags),
+                           .monitor = monitor});
   EtcdMemberOptions member_options = flags.etcd;
   member_options.node = runner.get_node_options();
   member_options.directory = runner.get_data_directory();
@@ -39,7 +56,8 @@ void run_coordinator(const CoordinatorFlags& flags) {
   member.emplace(std::move(member_options));
   std::optional<AdminServer> admin;
   if (!flags.admin_listen_address.empty()) {
-    admin.emplace(AdminServerOptions{.listen_address = flags.admin_listen_address,
+    admin.emplace(AdminServerOptions{.node_name = flags.node.node.name,
+                                     .listen_address = flags.admin_listen_address,
                                      .coordinator_addresses = flags.node.coordinators,
                                      .tls = runner.get_tls_files(),
                                      .check_token = runner.get_node_options().check_token});

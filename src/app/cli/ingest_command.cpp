@@ -100,7 +100,7 @@ MediaGatewayOptions make_gateway_options(NodeRunner& runner, const IngestFlags& 
 class IngestNode final : public Service {
  public:
   IngestNode(NodeRunner& runner, const IngestOptions& options, MediaGatewayOptions gateway_options)
-      : ingest_(runner.get_loop(), runner.get_directory(), add_problem_lookup(options)) {
+      : ingest_(runner.get_loop(), runner.get_directory(), add_encoder_lookup(options)) {
     if (gateway_options.rtmp_listen_address.empty() && gateway_options.rtmps_listen_address.empty() &&
         gateway_options.srt_listen_address.empty())
       return;
@@ -116,9 +116,11 @@ class IngestNode final : public Service {
   StatusDocument get_status() const override { return ingest_.get_status(); }
 
  private:
-  IngestOptions add_problem_lookup(IngestOptions options) {
-    options.find_encoder_problem = [this](const std::string& channel) {
-      return gateway_ ? gateway_->find_encoder_problem(channel) : "";
+  IngestOptions add_encoder_lookup(IngestOptions options) {
+    options.describe_encoder = [this](const std::string& channel) {
+      return gateway_ ? EncoderStatus{gateway_->find_encoder_address(channel),
+                                      gateway_->find_encoder_problem(channel)}
+                      : EncoderStatus{};
     };
     return options;
   }

@@ -108,6 +108,7 @@ class NodeRunner::Impl {
         loop(make_loop_options(flags, config, role)),
         must_sync_cache(role == Role::merger && !data_directory.read_file(directory_cache_file_name)) {
     flags.node.check_token = make_token_check(flags, config, role);
+    certificate_expiry = find_certificate_expiry(flags, config, role);
     hide_secrets(flags, config, role);
   }
 
@@ -128,6 +129,8 @@ class NodeRunner::Impl {
   /// Set while the role runs.
   std::function<void()> start_drain;
   bool is_lost = false;
+  /// Of the certificates that were loaded, which a renewed file does not change.
+  std::optional<int64_t> certificate_expiry;
 };
 
 NodeRunner::NodeRunner(const NodeFlags& flags, Role role) {
@@ -178,14 +181,21 @@ void NodeRunner::run(Service& service) {
   impl_->start_drain = [&] {
     if (std::exchange(is_draining, true)) return;
     spdlog::info("draining; SIGTERM now stops at once");
-    service.start_drain([&loop] { loop.stop(); });
+    service.start_drain([this] {
+      if (impl_->directory) impl_->directory->announce_drain_end();
+      impl_->loop.stop();
+    });
   };
   loop.on_signal(SIGINT, [&] { loop.stop(); });
   loop.on_signal(SIGTERM, [&] { is_draining ? loop.stop() : impl_->start_drain(); });
   std::optional<MetricsServer> metrics;
   if (const NodeFlags& flags = impl_->flags; !flags.metrics_listen_address.empty()) {
-    metrics.emplace(loop, flags.metrics_listen_address, get_tls_files(),
-                    [&] { return service.get_status(); });
+    metrics.emplace(loop, flags.metrics_listen_address, get_tls_files(), [&] {
+      StatusDocument status = service.get_status();
+      if (impl_->certificate_expiry)
+        status.gauges["certificate_expiry_timestamp_seconds"] = *impl_->certificate_expiry;
+      return status;
+    });
   }
   const JoinDiagnosis join_diagnosis(loop, impl_->directory ? &*impl_->directory : nullptr,
                                      impl_->flags.coordinators);

@@ -10,6 +10,15 @@
 #include "base/security/sandbox.h"
 
 namespace tracksplit {
+namespace {
+
+/// Returns null if the file has none.
+std::unique_ptr<X509, decltype(&X509_free)> read_certificate(const std::filesystem::path& path) {
+  const std::unique_ptr<BIO, decltype(&BIO_free_all)> file(BIO_new_file(path.c_str(), "r"), BIO_free_all);
+  return {file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free};
+}
+
+}  // namespace
 
 bool is_loopback_address(const std::string& address) {
   const std::string resolved = format_address(resolve_address(address));
@@ -33,10 +42,7 @@ void require_secure_listeners(const NodeFlags& flags) {
 void require_certified_host(const TlsFiles& files, const std::string& address) {
   std::string host = address.substr(0, address.rfind(':'));
   std::erase_if(host, [](char character) { return character == '[' || character == ']'; });
-  const std::unique_ptr<BIO, decltype(&BIO_free_all)> file(BIO_new_file(files.certificate.c_str(), "r"),
-                                                           BIO_free_all);
-  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
-      file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
+  const auto certificate = read_certificate(files.certificate);
   if (certificate && (X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
                       X509_check_host(certificate.get(), host.data(), host.size(), 0, nullptr) == 1)) {
     return;
@@ -44,6 +50,23 @@ void require_certified_host(const TlsFiles& files, const std::string& address) {
   throw std::runtime_error(
       fmt::format("the certificate {} is not valid for host {}; issue one with that host in --hosts",
                   files.certificate.string(), host));
+}
+
+std::optional<int64_t> find_certificate_expiry(const NodeFlags& flags, const Config& config, Role role) {
+  std::vector<std::filesystem::path> paths;
+  if (!flags.credentials_directory.empty()) {
+    const TlsFiles files = Credentials(flags.credentials_directory).get_tls_files();
+    paths = {files.authority, files.certificate};
+  }
+  if (!config.security.client_certificate.empty() && (role == Role::ingest || role == Role::edge))
+    paths.emplace_back(config.security.client_certificate);
+  std::optional<int64_t> expiry;
+  for (const std::filesystem::path& path : paths) {
+    const auto certificate = read_certificate(path);
+    if (std::tm time{}; certificate && ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &time) == 1)
+      expiry = std::min<int64_t>(expiry.value_or(INT64_MAX), timegm(&time));
+  }
+  return expiry;
 }
 
 EventLoopOptions make_loop_options(const NodeFlags& flags, const Config& config, Role role) {
@@ -107,7 +130,8 @@ void hide_secrets(const NodeFlags& flags, const Config& config, Role role) {
         "enable it, or set security.require_sandbox = false");
   }
   std::vector<std::string> paths = flags.hidden_paths;
-  paths.insert(paths.end(), {flags.data_directory, flags.credentials_directory, config.security.client_key});
+  paths.insert(paths.end(), {flags.data_directory, flags.credentials_directory, config.security.client_key,
+                             config.webhook.secret_file});
   const Credentials parent(std::filesystem::canonical(flags.credentials_directory).parent_path());
   if (std::error_code error; std::filesystem::exists(parent.get_tls_files().key, error))
     paths.push_back(parent.get_directory());

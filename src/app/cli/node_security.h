@@ -25,4 +25,7 @@ make_token_completion(const NodeFlags& flags);
 /// If the node has credentials, hides its keys and data from the programs that it starts, or throws.
 void hide_secrets(const NodeFlags& flags, const Config& config, Role role);
 
+/// Returns when the first of the certificates that this node uses expires, in seconds since the Unix epoch.
+std::optional<int64_t> find_certificate_expiry(const NodeFlags& flags, const Config& config, Role role);
+
 }  // namespace tracksplit

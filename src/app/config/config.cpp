@@ -118,6 +118,11 @@ void read_duplicates(const ConfigTable& table, DuplicateOptions& options) {
   table.read("min_viewers_per_core", options.min_viewers_per_core);
 }
 
+void read_webhook(const ConfigTable& table, WebhookConfig& webhook) {
+  if (table.read("url", webhook.url) != table.read("secret_file", webhook.secret_file))
+    table.reject_key("", "url and secret_file must be given together");
+}
+
 void read_links(const ConfigTable& table, LinkOptions& options) {
   table.read("heartbeat_interval_ms", options.heartbeat_interval, 1ms, 10s);
   table.read("silence_timeout_ms", options.silence_timeout, 2ms, 60s);
@@ -145,6 +150,7 @@ Config read_config(const ConfigTable& root) {
   read_processor(root.get_table("processor"), config.processor);
   read_duplicates(root.get_table("duplicates"), config.duplicates);
   read_links(root.get_table("links"), config.links);
+  read_webhook(root.get_table("webhook"), config.webhook);
   root.reject_unknown_keys();
   return config;
 }

@@ -23,6 +23,12 @@ struct SecurityConfig {
   bool requires_sandbox = true;
 };
 
+struct WebhookConfig {
+  /// Empty disables webhooks.
+  std::string url;
+  std::string secret_file;
+};
+
 /// The cluster configuration; docs/operating/configuration.md describes its keys. All nodes can share one
 /// file, and each validates all of it. What differs between nodes of a role is on the command line.
 struct Config {
@@ -35,6 +41,7 @@ struct Config {
   LinkOptions links;
   std::map<Role, EventLoopOptions> event_loops;
   WriteAheadLogOptions storage;
+  WebhookConfig webhook;
 };
 
 /// Throws ConfigError.

@@ -60,6 +60,8 @@ class Connection {
   /// For input that comes in bursts more than 200 ms apart, whose segments TCP would otherwise acknowledge
   /// one by one.
   virtual void delay_acknowledgements() {}
+  /// "host:port" of the other end, or empty if it is unknown.
+  virtual std::string get_remote_address() const { return ""; }
   /// When the last byte arrived, even of an incomplete frame; the creation time before that.
   virtual Instant get_last_receive_time() const = 0;
 

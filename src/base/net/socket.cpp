@@ -112,6 +112,11 @@ UniqueDescriptor create_listening_socket(const std::string& address) {
   return result;
 }
 
+std::string get_remote_address(int socket) {
+  SocketAddress address;
+  return getpeername(socket, address.get(), &address.size) == 0 ? format_address(address) : "";
+}
+
 std::string get_local_address(int socket) {
   SocketAddress address;
   check_system_call(getsockname(socket, address.get(), &address.size), "getsockname");

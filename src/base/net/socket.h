@@ -52,6 +52,8 @@ int check_system_call(int result, const std::string& operation);
 UniqueDescriptor start_connect(const SocketAddress& address);
 UniqueDescriptor create_listening_socket(const std::string& address);
 std::string get_local_address(int socket);
+/// Empty unless `socket` is connected.
+std::string get_remote_address(int socket);
 /// Accepted sockets inherit the options. Setting them later is not the same: a socket that starts with BBR
 /// keeps its pacing timer. An option that the kernel refuses keeps the system's default.
 void apply_transport_options(int listening_socket, const TransportOptions& options);

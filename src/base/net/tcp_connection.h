@@ -44,6 +44,7 @@ class TcpConnection final : public FramedConnection {
   ~TcpConnection() override;
 
   void send_shared(const SharedFramesPointer& frames) override;
+  std::string get_remote_address() const override { return tracksplit::get_remote_address(socket_.get()); }
   void set_reading_paused(bool is_paused) override;
   void delay_acknowledgements() override;
   Instant get_last_receive_time() const override { return last_receive_time_; }

@@ -14,8 +14,14 @@ constexpr Duration encoder_reconnect_timeout = 15s;
 
 }  // namespace
 
-EncoderConnection::EncoderConnection(GatewayContext& context)
-    : context_(context), last_frame_time_(context.loop.get_observed_time()) {}
+EncoderConnection::EncoderConnection(GatewayContext& context, std::string remote_address)
+    : context_(context),
+      remote_address_(std::move(remote_address)),
+      last_frame_time_(context.loop.get_observed_time()) {}
+
+EncoderConnection::~EncoderConnection() {
+  if (publisher_) context_.addresses.remove_address(publisher_->get_channel_name(), remote_address_);
+}
 
 void EncoderConnection::handle_tick() {
   if (publisher_) publisher_->handle_tick();
@@ -27,6 +33,8 @@ void EncoderConnection::handle_tick() {
     refuse_stream(fmt::format("received no video or audio frame for {} s", timeout / 1s));
   } else if (publisher_) {
     update_warning();
+    if (publisher_->is_publishing())
+      context_.addresses.set_address(publisher_->get_channel_name(), remote_address_);
   }
 }
 

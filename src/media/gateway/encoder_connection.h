@@ -7,7 +7,7 @@ namespace tracksplit {
 /// What RTMP and SRT connections share: the token check, the publisher session, timeouts and refusals.
 class EncoderConnection {
  public:
-  virtual ~EncoderConnection() = default;
+  virtual ~EncoderConnection();
 
   /// Applies the timeouts, and passes refusals and warnings on to the encoder.
   virtual void handle_tick();
@@ -17,7 +17,7 @@ class EncoderConnection {
   virtual bool is_finished() const;
 
  protected:
-  explicit EncoderConnection(GatewayContext& context);
+  EncoderConnection(GatewayContext& context, std::string remote_address);
 
   /// Throws MediaError unless the token is valid. Nothing of `options` is logged before that is known.
   void start_stream(PublisherOptions options);
@@ -38,6 +38,7 @@ class EncoderConnection {
   void close_stream(Duration reconnect_timeout);
   void update_warning();
 
+  std::string remote_address_;
   std::optional<MediaPublisher> publisher_;
   /// In observed time; the creation time before the first frame.
   Instant last_frame_time_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "media/gateway/converter_process.h"
+#include "media/gateway/encoder_addresses.h"
 #include "media/gateway/media_gateway.h"
 #include "media/gateway/problem_log.h"
 
@@ -14,6 +15,7 @@ struct GatewayContext {
   /// MediaGatewayOptions::update_reservation, answering on `loop`.
   ReservationUpdate update_reservation;
   ProblemLog problems;
+  EncoderAddresses addresses;
 };
 
 }  // namespace tracksplit

@@ -59,6 +59,7 @@ class MediaGateway::Impl {
     });
   }
 
+  const EncoderAddresses& get_addresses() const { return context_.addresses; }
   const ProblemLog& get_problems() const { return context_.problems; }
   std::string get_rtmps_address() const { return rtmps_listener_ ? rtmps_listener_->get_address() : ""; }
   std::string get_rtmp_address() const { return rtmp_listener_ ? rtmp_listener_->get_address() : ""; }
@@ -163,6 +164,9 @@ MediaGateway::~MediaGateway() = default;
 void MediaGateway::start_drain() { impl_->start_drain(); }
 std::string MediaGateway::find_encoder_problem(const std::string& channel) const {
   return impl_->get_problems().find_problem(channel);
+}
+std::string MediaGateway::find_encoder_address(const std::string& channel) const {
+  return impl_->get_addresses().find_address(channel);
 }
 std::string MediaGateway::get_rtmp_address() const { return impl_->get_rtmp_address(); }
 std::string MediaGateway::get_rtmps_address() const { return impl_->get_rtmps_address(); }

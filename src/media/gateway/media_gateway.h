@@ -60,6 +60,8 @@ class MediaGateway {
   void start_drain();
   /// Returns a phrase such as "was refused: ..." about a recent encoder of `channel`, or an empty string.
   std::string find_encoder_problem(const std::string& channel) const;
+  /// Empty unless an encoder publishes `channel` here. Any thread may call it.
+  std::string find_encoder_address(const std::string& channel) const;
 
   std::string get_rtmp_address() const;
   std::string get_rtmps_address() const;

@@ -26,6 +26,7 @@ class MediaPublisher {
   /// Why the connection has produced no picture for a while, or an empty string.
   std::string explain_missing_picture();
   bool is_silent_still() const { return normalizer_.is_silent_still(); }
+  bool is_publishing() const { return state_ == State::publishing; }
   bool is_finished() const { return state_ == State::finished; }
 
  private:

@@ -23,7 +23,7 @@ std::shared_ptr<const TlsContext> make_rtmps_context(const TlsFiles& files) {
 }
 
 RtmpConnection::RtmpConnection(GatewayContext& context, UniqueDescriptor socket, const TlsContext* tls)
-    : EncoderConnection(context),
+    : EncoderConnection(context, get_remote_address(socket.get())),
       poller_(context.loop.get_poller()),
       socket_(std::move(socket)),
       session_({.on_publish =

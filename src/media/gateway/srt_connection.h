@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/net/socket.h"
 #include "media/gateway/big_endian.h"
 #include "media/gateway/encoder_connection.h"
 #include "media/gateway/srt_access.h"
@@ -13,7 +14,7 @@ namespace tracksplit {
 class SrtConnection final : public EncoderConnection {
  public:
   SrtConnection(GatewayContext& context, SrtServer& server, int socket)
-      : EncoderConnection(context),
+      : EncoderConnection(context, get_caller_address(server, socket)),
         server_(server),
         socket_(socket),
         parser_([this](MediaFrame frame) { add_frame(std::move(frame)); }) {}
@@ -30,6 +31,10 @@ class SrtConnection final : public EncoderConnection {
   }
 
  private:
+  static std::string get_caller_address(const SrtServer& server, int socket) {
+    SocketAddress address;
+    return server.get_peer_name(socket, address.storage) ? format_address(address) : "";
+  }
   void disconnect_encoder(const std::string&) override { server_.close_socket(socket_); }
 
   template <class Action>

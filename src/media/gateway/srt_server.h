@@ -26,6 +26,8 @@ class SrtServer {
 
   virtual ~SrtServer() = default;
   virtual uint16_t get_port() const = 0;
+  /// Returns false if `socket` is closed.
+  virtual bool get_peer_name(int socket, sockaddr_storage& address) const = 0;
   /// Any thread may call it.
   virtual void close_socket(int socket) = 0;
 };

@@ -26,8 +26,8 @@ struct Hello {
 /// Sent instead of Hello by a tool that wants one StatusReply.
 struct StatusRequest {
   static constexpr MessageType type = 101;
-  /// Adds per-channel detail: for the channel of this name, or for all if it is "*". "!" makes a merger
-  /// summarize its disturbed channels instead.
+  /// Adds per-channel detail: for the channel of this name, or for all if it is "*". The active coordinator
+  /// also accepts names with commas between them, and "!" for the condition of every channel.
   std::string channel;
 };
 

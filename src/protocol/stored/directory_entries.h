@@ -48,6 +48,8 @@ struct NodeEntry {
   std::string http_address;
   /// Mergers: equal for those that share a machine; empty if unknown.
   std::string machine;
+  /// It has finished its drain, so its exit is no failure.
+  bool is_drained = false;
 
   bool operator==(const NodeEntry&) const = default;
 };

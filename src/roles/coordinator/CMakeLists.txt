@@ -1,1 +1,1 @@
-add_component(coordinator tracksplit_directory tracksplit_stage tracksplit_status)
+add_component(coordinator tracksplit_directory tracksplit_stage tracksplit_status absl::strings)

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "adapters/directory/control_link.h"
+#include "base/core/check.h"
 #include "roles/coordinator/access_control.h"
 #include "roles/coordinator/admission.h"
 #include "roles/coordinator/quorum_loss.h"
@@ -14,7 +15,7 @@ namespace {
 
 /// Keeps a transaction at about a megabyte.
 constexpr size_t max_batch_entry_count = 512;
-static_assert(max_batch_entry_count < max_transaction_write_count);
+static_assert(max_batch_entry_count + ClusterMonitor::max_write_count < max_transaction_write_count);
 /// One commit advances the time by at most this much. A longer stall of the event loop is an outage.
 constexpr Duration max_commit_gap = 700ms;
 /// A node that falls this far behind the directory reconnects, and gets a snapshot.
@@ -33,11 +34,14 @@ AdminReply make_creation_reply(ClusterState& state, const ChannelRequest& reques
 }  // namespace
 
 ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const ClusterPolicy& policy,
-                                     CoordinatorCounters& counters, const DirectoryUpdate& stored_snapshot)
+                                     CoordinatorCounters& counters, const DirectoryUpdate& stored_snapshot,
+                                     const MonitorOptions& monitor_options,
+                                     const std::vector<StoreWrite>& stored_entries)
     : runtime_(runtime),
       links_(links),
       counters_(counters),
       state_(policy, stored_snapshot),
+      monitor_(runtime, state_, monitor_options, stored_entries),
       registry_(state_),
       lifecycle_(std::in_place, state_, counters),
       mover_(state_, counters),
@@ -122,6 +126,8 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
   const LinkId link_id = link.get_id();
   if (frame.type == AdminRequest::type)
     return handle_admin_request(link_id, decode<AdminRequest>(frame.body));
+  if (frame.type == EventQuery::type)
+    return link.send(monitor_.get_log().list_events(decode<EventQuery>(frame.body)));
   if (const auto request = view_requests_.extract(link_id)) {
     if (recovery_ && frame.type == DirectoryUpdate::type) {
       recovery_->add_view(request.mapped(), decode<DirectoryUpdate>(frame.body));
@@ -131,7 +137,7 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
   const auto subscriber = publisher_.get_subscribers().find(link_id);
   if (subscriber == publisher_.get_subscribers().end()) return;
   const NodeId node = subscriber->second.node;
-  dispatch_frame<OpenChannel, ReportChannel, ReportLoad>(
+  dispatch_frame<OpenChannel, ReportChannel, ReportLoad, ReportActivity>(
       frame, [&](const auto& message) { handle_message(link_id, node, message); });
 }
 
@@ -156,7 +162,9 @@ void ActiveCoordinator::disconnect_all() {
 }
 
 void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChannel& message) {
-  const auto send_reply = [this, link, serial = message.serial](const ChannelLifecycle::OpenResult& result) {
+  const auto send_reply = [this, link, serial = message.serial,
+                           name = message.request.name](const ChannelLifecycle::OpenResult& result) {
+    if (const Error* error = std::get_if<Error>(&result)) monitor_.record_refusal(name, *error);
     OpenChannelReply reply{serial, result};
     if (!try_send_reply(link, reply)) waiting_replies_.emplace_back(link, reply);
   };
@@ -224,6 +232,8 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
     case AdminAction::create_channel:
       return lifecycle_->open_channel(request.channel, ChannelId::none, NodeId::none,
                                       [=, this](const ChannelLifecycle::OpenResult& result) {
+                                        if (const Error* error = std::get_if<Error>(&result))
+                                          monitor_.record_refusal(request.name, *error);
                                         send_reply(make_creation_reply(state_, request.channel, result));
                                       });
     case AdminAction::stop_channel:
@@ -272,9 +282,10 @@ AdminReply ActiveCoordinator::change_node(AdminAction action, const std::string&
 }
 
 std::vector<StoreWrite> ActiveCoordinator::take_writes() {
+  TRACKSPLIT_CHECK(!update_in_flight_ && committing_admin_replies_.empty());
   if (!has_changes()) {
     committing_admin_replies_ = std::exchange(admin_replies_, {});
-    return {};
+    return monitor_.add_writes({});
   }
   DirectoryUpdate& update = update_in_flight_.emplace(state_.take_changes(max_batch_entry_count));
   is_complete_update_in_flight_ = !state_.has_changes();
@@ -284,11 +295,12 @@ std::vector<StoreWrite> ActiveCoordinator::take_writes() {
   const uint64_t min_number = is_complete_update_in_flight_ ? base_version_.number : 0;
   update.version = {base_version_.cluster_id,
                     std::max(get_committed_view().get_version().number, min_number) + 1};
-  return encode_store_writes(update);
+  return monitor_.add_writes(encode_store_writes(update));
 }
 
 void ActiveCoordinator::handle_commit() {
   ++counters_.commit_count;
+  monitor_.handle_commit();
   if (update_in_flight_) {
     publisher_.publish(*std::exchange(update_in_flight_, std::nullopt));
     is_serving_ = is_serving_ || is_complete_update_in_flight_;
@@ -322,6 +334,7 @@ void ActiveCoordinator::advance_time() {
   for (const LinkId link : dropped_links) disconnect_link(link);
   update_suspicions();
   registry_.check_timeouts();
+  monitor_.check_cluster();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());
   parameter_changes_.check_timeouts();
   fitness_.update_mergers();

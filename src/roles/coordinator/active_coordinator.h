@@ -2,6 +2,7 @@
 
 #include "adapters/etcd/metadata_store.h"
 #include "roles/coordinator/channel_lifecycle.h"
+#include "roles/coordinator/cluster_monitor.h"
 #include "roles/coordinator/directory_publisher.h"
 #include "roles/coordinator/directory_recovery.h"
 #include "roles/coordinator/load_shedder.h"
@@ -17,7 +18,8 @@ namespace tracksplit {
 class ActiveCoordinator {
  public:
   ActiveCoordinator(Runtime& runtime, LinkPool& links, const ClusterPolicy& policy,
-                    CoordinatorCounters& counters, const DirectoryUpdate& stored_snapshot);
+                    CoordinatorCounters& counters, const DirectoryUpdate& stored_snapshot,
+                    const MonitorOptions& monitor_options, const std::vector<StoreWrite>& stored_entries);
   /// Closes the links of all nodes, which then look for the next leader.
   ~ActiveCoordinator();
   ActiveCoordinator(const ActiveCoordinator&) = delete;
@@ -34,6 +36,7 @@ class ActiveCoordinator {
   /// False until the directory that this coordinator will serve is committed.
   bool is_serving() const { return is_serving_; }
   const ClusterState& get_state() const { return state_; }
+  const ClusterMonitor& get_monitor() const { return monitor_; }
   const DirectoryView& get_committed_view() const { return publisher_.get_view(); }
 
  private:
@@ -45,6 +48,9 @@ class ActiveCoordinator {
   void handle_message(LinkId link, NodeId node, const OpenChannel& message);
   void handle_message(LinkId link, NodeId node, const ReportChannel& message);
   void handle_message(LinkId link, NodeId node, const ReportLoad& message);
+  void handle_message(LinkId /*link*/, NodeId node, const ReportActivity& message) {
+    monitor_.add_report(node, message);
+  }
   /// Returns false, and sends nothing, while the channel of `reply` is not committed as live, with its latest
   /// reservation.
   bool try_send_reply(LinkId link, OpenChannelReply& reply);
@@ -60,6 +66,7 @@ class ActiveCoordinator {
   LinkPool& links_;
   CoordinatorCounters& counters_;
   ClusterState state_;
+  ClusterMonitor monitor_;
   NodeRegistry registry_;
   std::optional<ChannelLifecycle> lifecycle_;
   MergerFitness fitness_{state_};

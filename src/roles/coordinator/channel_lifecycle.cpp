@@ -153,7 +153,7 @@ void ChannelLifecycle::stop_channel(ChannelId id, std::string_view reason) {
   const ChannelEntry* channel = state_.get_view().find_channel(id);
   if (channel == nullptr || channel->state != ChannelState::live) return;
   state_.record_event(
-      fmt::format("channel {:?} incarnation={} is stopping: {}", channel->name, to_integer(id), reason));
+      make_channel_event(event_types::channel_stopping, *channel, fmt::format("is stopping: {}", reason)));
   state_.set_channel_state(id, ChannelState::stopping);
 }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/core/check.h"
+
 namespace tracksplit {
 namespace {
 
@@ -10,7 +12,6 @@ constexpr int64_t record_overhead_bytes = 48;
 constexpr int64_t weight_per_record = 20;
 /// The log outlives the retention time by up to one checkpoint interval and one segment.
 constexpr Duration truncation_lag = 10s;
-constexpr size_t max_event_count = 100;
 
 template <class Key>
 void add_count(std::map<Key, int64_t>& counts, Key key, int64_t amount) {
@@ -51,6 +52,20 @@ ReplicaDemand compute_replica_demand(const ChannelConfig& config) {
   return demand;
 }
 
+ClusterEvent make_channel_event(const char* type, const ChannelEntry& channel, std::string_view predicate,
+                                std::string_view reason) {
+  return {
+      .type = type,
+      .channel = channel.name,
+      .incarnation = channel.id,
+      .reason = std::string(reason),
+      .text = fmt::format("channel {:?} incarnation={} {}", channel.name, to_integer(channel.id), predicate)};
+}
+
+ClusterEvent make_node_event(const char* type, const NodeEntry& node, std::string_view predicate) {
+  return {.type = type, .node = node.name, .text = fmt::format("node {:?} {}", node.name, predicate)};
+}
+
 ClusterState::ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snapshot)
     : policy_(std::move(policy)),
       next_channel_id_(committed_snapshot.next_channel_id),
@@ -84,11 +99,14 @@ void ClusterState::put_node(const NodeEntry& node) {
 
 void ClusterState::set_node_state(NodeId id, NodeState state) {
   NodeEntry node = *view_.find_node(id);
+  // Other nodes fence a lost merger for good.
+  TRACKSPLIT_CHECK(node.state != NodeState::lost || state == NodeState::lost);
   node.state = state;
   put_node(node);
 }
 
 void ClusterState::remove_node(NodeId id) {
+  TRACKSPLIT_CHECK(get_status(id).usage.replica_count == 0);
   view_.erase_node(id);
   node_statuses_.erase(id);
   changed_nodes_.insert(id);
@@ -113,9 +131,11 @@ ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<Nod
 
 void ClusterState::set_channel_state(ChannelId id, ChannelState state) {
   ChannelEntry channel = *view_.find_channel(id);
-  channel.state = state;
+  const ChannelState previous_state = std::exchange(channel.state, state);
+  TRACKSPLIT_CHECK(state >= previous_state);
   put_channel(std::move(channel));
   get_status(id).state_time = now_;
+  if (state != previous_state) announce_state(*view_.find_channel(id));
 }
 
 void ClusterState::interrupt_channel(ChannelId id, ChannelState state) {
@@ -127,6 +147,9 @@ void ClusterState::interrupt_channel(ChannelId id, ChannelState state) {
 
 void ClusterState::set_placement(ChannelId id, std::vector<NodeId> replicas, std::vector<NodeId> retiring) {
   ChannelEntry channel = *view_.find_channel(id);
+  TRACKSPLIT_CHECK(!replicas.empty() && replicas.size() <= replication_factor);
+  for (const NodeId merger : replicas)
+    TRACKSPLIT_CHECK(std::ranges::count(replicas, merger) == 1 && !contains_node(retiring, merger));
   channel.replicas = std::move(replicas);
   channel.retiring = std::move(retiring);
   ++channel.placement_version;
@@ -179,10 +202,29 @@ DirectoryUpdate ClusterState::take_changes(size_t max_entry_count) {
   return update;
 }
 
-void ClusterState::record_event(std::string text) {
-  spdlog::info("{}", text);
-  if (events_.size() == max_event_count) events_.pop_front();
-  events_.push_back({now_, std::move(text)});
+void ClusterState::record_event(ClusterEvent event) const {
+  spdlog::info("{}", event.text);
+  if (on_event) on_event(std::move(event));
+}
+
+void ClusterState::announce_state(const ChannelEntry& channel) const {
+  if (channel.state == ChannelState::live) {
+    const auto& channels = view_.get_channels();
+    const bool has_live_predecessor = std::any_of(
+        channels.lower_bound(channel.timeline_start), channels.find(channel.id), [&](const auto& item) {
+          return item.second.name == channel.name && item.second.state == ChannelState::live;
+        });
+    record_event(has_live_predecessor
+                     ? make_channel_event(event_types::channel_continued, channel, "continues the broadcast")
+                     : make_channel_event(event_types::channel_started, channel, "has started"));
+  } else if (channel.state == ChannelState::ended &&
+             (!channel.is_interrupted || view_.find_channel_by_name(channel.name) == &channel)) {
+    const char* reason = channel.is_stopped            ? "stopped"
+                         : channel.is_interrupted      ? "interrupted"
+                         : channel.shed_reason.empty() ? ""
+                                                       : "capacity_exhausted";
+    record_event(make_channel_event(event_types::channel_ended, channel, "has ended", reason));
+  }
 }
 
 void ClusterState::put_channel(ChannelEntry channel) {
@@ -205,6 +247,7 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
     usage.replica_count += sign;
     usage.demand.kbps += sign * demand.kbps;
     usage.demand.disk_bytes += sign * demand.disk_bytes;
+    TRACKSPLIT_CHECK(usage.replica_count >= 0 && usage.demand.kbps >= 0 && usage.demand.disk_bytes >= 0);
     return usage;
   };
   for (const NodeId merger : channel.retiring) reserve_capacity(merger);

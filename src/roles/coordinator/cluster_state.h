@@ -1,8 +1,10 @@
 #pragma once
 
-#include <deque>
+#include <functional>
 
 #include "adapters/directory/directory_view.h"
+#include "protocol/peer/activity_messages.h"
+#include "protocol/stored/cluster_event.h"
 #include "roles/coordinator/cluster_policy.h"
 #include "roles/coordinator/load_history.h"
 
@@ -44,6 +46,8 @@ struct NodeStatus {
   std::optional<Instant> return_time;
   NodeLoad load;
   LoadHistory history;
+  /// Mergers: empty until one has reported on its current connection.
+  std::optional<StorageActivity> storage;
   MergerUsage usage;
 };
 
@@ -62,10 +66,12 @@ struct ChannelStatus {
   Instant handover_deadline;
 };
 
-struct ClusterEvent {
-  Instant time;
-  std::string text;
-};
+inline constexpr std::array channel_state_names{"starting", "live", "stopping", "ended"};
+
+/// The text of each event names its subject, and continues with `predicate`.
+ClusterEvent make_channel_event(const char* type, const ChannelEntry& channel, std::string_view predicate,
+                                std::string_view reason = "");
+ClusterEvent make_node_event(const char* type, const NodeEntry& node, std::string_view predicate);
 
 /// The directory as the active coordinator intends it, including changes that are not committed yet, and the
 /// reservations that follow from it. Every change goes through here, so the two cannot diverge.
@@ -125,9 +131,12 @@ class ClusterState {
   /// deltas gives a valid directory.
   DirectoryUpdate take_changes(size_t max_entry_count);
 
-  /// Logs `text` and keeps it for the status.
-  void record_event(std::string text);
-  const std::deque<ClusterEvent>& get_events() const { return events_; }
+  /// Logs `event`, and passes it to `on_event`.
+  void record_event(ClusterEvent event) const;
+  void record_event(std::string text) const {
+    record_event(ClusterEvent{.type = event_types::cluster_notice, .text = std::move(text)});
+  }
+  std::function<void(ClusterEvent)> on_event;
 
   /// After an election, a node that was up has neither registered nor used up its grace period.
   bool is_awaiting_nodes = false;
@@ -135,6 +144,8 @@ class ClusterState {
  private:
   /// Adds (`sign` 1) or releases (`sign` -1) the reservations of `channel`.
   void update_usage(const ChannelEntry& channel, int sign);
+  /// Records the start or the end of the broadcast, if the new state of `channel` is one.
+  void announce_state(const ChannelEntry& channel) const;
 
   ClusterPolicy policy_;
   Instant now_;
@@ -147,7 +158,6 @@ class ClusterState {
   std::map<NodeId, NodeStatus> node_statuses_;
   std::map<ChannelId, ChannelStatus> channel_statuses_;
   PerSource<PoolUsage> pools_;
-  std::deque<ClusterEvent> events_;
 };
 
 inline bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {

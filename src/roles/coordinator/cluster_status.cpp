@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "roles/coordinator/admission.h"
+#include "roles/coordinator/channel_summary.h"
 
 namespace tracksplit {
 namespace {
@@ -10,18 +13,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::array node_state_names{"up", "draining", "down", "lost"};
-constexpr std::array channel_state_names{"starting", "live", "stopping", "ended"};
-
-json get_node_name(const ClusterState& state, NodeId id) {
-  const NodeEntry* node = state.get_view().find_node(id);
-  return node == nullptr ? json() : json(node->name);
-}
-
-json list_node_names(const ClusterState& state, const std::vector<NodeId>& ids) {
-  json names = json::array();
-  for (const NodeId id : ids) names.push_back(get_node_name(state, id));
-  return names;
-}
+constexpr size_t max_recent_event_count = 100;
 
 json describe_node(const ClusterState& state, const NodeEntry& node) {
   const NodeStatus& status = state.get_status(node.id);
@@ -30,6 +22,7 @@ json describe_node(const ClusterState& state, const NodeEntry& node) {
                    {"role", get_role_name(node.role)},
                    {"state", node_state_names.at(to_integer(node.state))},
                    {"is_connected", status.is_connected},
+                   {"is_drained", node.is_drained},
                    {"zone", node.zone},
                    {"peer_address", node.peer_address},
                    {"client_address", node.client_address},
@@ -41,23 +34,9 @@ json describe_node(const ClusterState& state, const NodeEntry& node) {
     description["leader_count"] = status.usage.leader_count;
     description["reserved_kbps"] = status.usage.demand.kbps;
     description["reserved_disk_bytes"] = status.usage.demand.disk_bytes;
+    if (status.storage) description["recovering_replica_count"] = status.storage->recovering_replica_count;
   }
   return description;
-}
-
-json describe_channel(const ClusterState& state, const ChannelEntry& channel) {
-  json languages = json::array();
-  if (channel.config) {
-    for (const OutputConfig& output : channel.config->outputs) languages.push_back(output.language);
-  }
-  return {{"name", channel.name},
-          {"incarnation", to_integer(channel.id)},
-          {"state", channel_state_names.at(to_integer(channel.state))},
-          {"languages", languages},
-          {"leader", get_node_name(state, state.get_status(channel.id).leader)},
-          {"replicas", list_node_names(state, channel.replicas)},
-          {"retiring", list_node_names(state, channel.retiring)},
-          {"placement_version", channel.placement_version}};
 }
 
 void add_pool_status(StatusDocument& status, const ClusterState& state, Source pool) {
@@ -75,9 +54,34 @@ void add_pool_status(StatusDocument& status, const ClusterState& state, Source p
   }
 }
 
+/// Adds the latest `events`, the oldest first, and `recent_moves`, the newest first.
+void add_recent_events(json& details, const ClusterMonitor& monitor) {
+  json& events = details["events"] = json::array();
+  json& moves = details["recent_moves"] = json::array();
+  const auto get_name = [](const std::string& name) { return name.empty() ? json() : json(name); };
+  const Duration now = monitor.get_unix_time();
+  for (const ClusterEvent& event : std::views::reverse(monitor.get_log().get_events())) {
+    const bool is_move = event.type == event_types::tracks_moved;
+    if ((is_move ? moves : events).size() == max_recent_event_count) continue;
+    const int64_t age_ms = std::max(now - event.time, 0us) / 1ms;
+    if (is_move) {
+      moves.push_back({{"age_ms", age_ms},
+                       {"channel", event.channel},
+                       {"track", event.track},
+                       {"track_count", event.count},
+                       {"from", get_name(event.node)},
+                       {"to", get_name(event.target_node)},
+                       {"reason", event.reason}});
+    } else {
+      events.push_back({{"age_ms", age_ms}, {"text", event.text}});
+    }
+  }
+  std::reverse(events.begin(), events.end());
+}
+
 }  // namespace
 
-void add_cluster_status(StatusDocument& status, const ClusterState& state,
+void add_cluster_status(StatusDocument& status, const ClusterState& state, const ClusterMonitor& monitor,
                         const std::string& channel_selector) {
   for (const Source pool : all_sources) add_pool_status(status, state, pool);
 
@@ -88,45 +92,14 @@ void add_cluster_status(StatusDocument& status, const ClusterState& state,
     nodes.push_back(describe_node(state, node));
   }
 
-  std::array<size_t, channel_state_names.size()> channel_counts{};
-  size_t degraded_count = 0;
-  size_t moving_count = 0;
-  json channels = json::array();
-  for (const auto& [id, channel] : state.get_view().get_channels()) {
-    ++channel_counts.at(to_integer(channel.state));
-    if (channel.state == ChannelState::live) {
-      const auto has_failed = [&](NodeId merger) { return state.get_node_state(merger) >= NodeState::down; };
-      degraded_count += std::ranges::any_of(channel.replicas, has_failed) ||
-                        std::ranges::any_of(channel.retiring, has_failed);
-      moving_count += !channel.retiring.empty();
-    }
-    if (channel_selector == "*" || channel_selector == channel.name) {
-      channels.push_back(describe_channel(state, channel));
-    }
-  }
-  if (!channel_selector.empty()) status.details["channels"] = std::move(channels);
-  if (channel_selector == "*") {
-    status.details["stopped_channels"] = status.details["revoked_ids"] = json::array();
-    for (const AccessBlock& block : state.get_view().get_blocks())
-      status.details[block.kind == BlockKind::channel ? "stopped_channels" : "revoked_ids"].push_back(
-          block.name);
-  }
+  for (size_t index = 0; index < node_counts.size(); ++index)
+    status.gauges[fmt::format("{}_node_count", node_state_names.at(index))] = node_counts.at(index);
 
-  json& events = status.details["events"] = json::array();
-  for (const ClusterEvent& event : state.get_events()) {
-    events.push_back({{"age_ms", (state.now() - event.time) / 1ms}, {"text", event.text}});
-  }
-
-  status.item_count = channel_counts.at(to_integer(ChannelState::live));
-  json& gauges = status.gauges;
-  for (size_t index = 0; index < node_counts.size(); ++index) {
-    gauges[fmt::format("{}_node_count", node_state_names.at(index))] = node_counts.at(index);
-  }
-  for (size_t index = 0; index < channel_counts.size(); ++index) {
-    gauges[fmt::format("{}_channel_count", channel_state_names.at(index))] = channel_counts.at(index);
-  }
-  gauges["under_replicated_channel_count"] = degraded_count;
-  gauges["moving_channel_count"] = moving_count;
+  add_channel_summary(status, state, monitor.get_channels(), channel_selector);
+  if (channel_selector == "!") add_recent_events(status.details, monitor);
+  const std::optional<WebhookDelivery>& webhook = monitor.get_webhook();
+  status.gauges["webhook_pending_event_count"] = webhook ? webhook->count_pending_events() : 0;
+  status.counters["webhook_failure_count"] = webhook ? webhook->get_failure_count() : 0;
 }
 
 }  // namespace tracksplit

@@ -39,33 +39,34 @@ class Coordinator::Impl {
 
   StatusDocument get_status(const StatusRequest& request) const {
     const std::string leader_address = is_leader() ? address_ : election_.get_live_leader_address();
-    StatusDocument status{
-        .name = options_.node.name,
-        .role = Role::coordinator,
-        .node_id = options_.node_id,
-        .is_ready = election_.is_store_reachable() && !leader_address.empty(),
-        .counters = {{"election_count", counters_.election_count},
-                     {"commit_count", counters_.commit_count},
-                     {"restore_count", counters_.restore_count},
-                     {"rejected_registration_count", counters_.rejected_registration_count},
-                     {"admitted_channel_count", counters_.admitted_channel_count},
-                     {"refused_channel_count", counters_.refused_channel_count},
-                     {"shed_channel_count", counters_.shed_channel_count},
-                     {"withdrawn_start_count", counters_.withdrawn_start_count},
-                     {"superseded_channel_count", counters_.superseded_channel_count},
-                     {"replica_move_count", counters_.replica_move_count},
-                     {"leader_move_count", counters_.leader_move_count}},
-        .gauges = {{"active_coordinator", is_leader() ? 1 : 0},
-                   {"loop_utilization", runtime_.get_utilization()}},
-        .details = {
-            {"zone", options_.node.zone}, {"is_leader", is_leader()}, {"leader_address", leader_address}}};
+    StatusDocument status{.name = options_.node.name,
+                          .role = Role::coordinator,
+                          .node_id = options_.node_id,
+                          .is_ready = election_.is_store_reachable() && !leader_address.empty(),
+                          .counters = {{"election_count", counters_.election_count},
+                                       {"commit_count", counters_.commit_count},
+                                       {"restore_count", counters_.restore_count},
+                                       {"rejected_registration_count", counters_.rejected_registration_count},
+                                       {"admitted_channel_count", counters_.admitted_channel_count},
+                                       {"refused_channel_count", counters_.refused_channel_count},
+                                       {"shed_channel_count", counters_.shed_channel_count},
+                                       {"withdrawn_start_count", counters_.withdrawn_start_count},
+                                       {"superseded_channel_count", counters_.superseded_channel_count},
+                                       {"replica_move_count", counters_.replica_move_count},
+                                       {"leader_move_count", counters_.leader_move_count}},
+                          .gauges = {{"active_coordinator", is_leader() ? 1 : 0},
+                                     {"loop_utilization", runtime_.get_utilization()}},
+                          .details = {{"zone", options_.node.zone},
+                                      {"admin_address", options_.admin_address},
+                                      {"is_leader", is_leader()},
+                                      {"leader_address", leader_address}}};
     if (options_.get_store_status)
       status.details["store"] = nlohmann::json::parse(options_.get_store_status());
     if (is_leader()) {
       const ViewVersion version = active_->get_committed_view().get_version();
       status.details["cluster_id"] = fmt::format("{:016x}", version.cluster_id);
       status.gauges["directory_version"] = version.number;
-      add_cluster_status(status, active_->get_state(), request.channel);
+      add_cluster_status(status, active_->get_state(), active_->get_monitor(), request.channel);
     }
     return status;
   }
@@ -73,7 +74,12 @@ class Coordinator::Impl {
  private:
   void activate_coordinator(const std::vector<StoreWrite>& entries) {
     ++counters_.election_count;
-    active_.emplace(runtime_, links_, options_.policy, counters_, decode_store_entries(entries));
+    active_.emplace(runtime_, links_, options_.policy, counters_, decode_store_entries(entries),
+                    options_.monitor, entries);
+    active_->get_state().record_event(
+        ClusterEvent{.type = event_types::coordinator_elected,
+                     .node = options_.node.name,
+                     .text = fmt::format("coordinator {:?} is active", options_.node.name)});
     answer_registrations();
   }
 
@@ -93,7 +99,7 @@ class Coordinator::Impl {
       answer_registrations();
     } else if (active_) {
       active_->handle_frame(link, frame);
-    } else if (frame.type == AdminRequest::type) {
+    } else if (frame.type == AdminRequest::type || frame.type == EventQuery::type) {
       link.send(AdminReply{AdminOutcome::unavailable, "this coordinator is not the active one"});
     }
     commit_changes();

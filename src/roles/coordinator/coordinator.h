@@ -5,6 +5,7 @@
 #include "adapters/directory/service.h"
 #include "adapters/etcd/metadata_store.h"
 #include "base/net/runtime.h"
+#include "roles/coordinator/cluster_monitor.h"
 #include "roles/coordinator/cluster_policy.h"
 
 namespace tracksplit {
@@ -16,6 +17,9 @@ struct CoordinatorOptions {
   NodeId node_id = NodeId::none;
   /// Returns the JSON of the status field `store`; optional.
   std::function<std::string()> get_store_status;
+  /// The advertised "host:port" of the admin API, or empty.
+  std::string admin_address;
+  MonitorOptions monitor;
 };
 
 /// One of the coordinators. The one that holds the store's leader record admits channels, places replicas and

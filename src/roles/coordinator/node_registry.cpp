@@ -66,11 +66,13 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node) {
   }
 
   if (previous == nullptr || previous->state != node.state) {
-    const char* event = node.state == NodeState::draining ? "is draining"
-                        : previous                        ? "is up again"
-                                                          : "joined";
-    state_.record_event(fmt::format("node {:?} {}", node.name, event));
+    state_.record_event(
+        node.state == NodeState::draining
+            ? make_node_event(event_types::node_draining, node, "is draining")
+            : make_node_event(event_types::node_joined, node, previous ? "is up again" : "joined"));
   }
+  if (node.is_drained && (previous == nullptr || !previous->is_drained))
+    state_.record_event(make_node_event(event_types::node_drained, node, "has drained, and exits"));
   if (previous != nullptr && previous->state == NodeState::down)
     state_.get_status(node.id).return_time = state_.now();
   state_.put_node(node);
@@ -88,6 +90,7 @@ void NodeRegistry::handle_disconnect(NodeId id, Duration silence) {
   status.repair_time = state_.now() + (has_drained ? 0us : state_.get_policy().repair_delay - silence);
   status.load = {};
   status.history = {};
+  status.storage.reset();
 }
 
 void NodeRegistry::handle_load(NodeId id, const NodeLoad& load) {
@@ -107,7 +110,8 @@ const NodeEntry* NodeRegistry::find_node_by_name(const std::string& name) const 
 
 void NodeRegistry::retire_node(NodeId id, std::string_view reason) {
   if (state_.get_view().find_node(id)->role != Role::merger) return remove_node(id, reason);
-  state_.record_event(fmt::format("merger {:?} is lost: {}", state_.get_view().find_node(id)->name, reason));
+  state_.record_event(make_node_event(event_types::node_lost, *state_.get_view().find_node(id),
+                                      fmt::format("is lost: {}", reason)));
   state_.set_node_state(id, NodeState::lost);
   state_.get_status(id).disconnect_time = state_.now();
 }
@@ -138,12 +142,13 @@ void NodeRegistry::check_timeouts() {
     const Duration silence = state_.now() - state_.get_status(id).disconnect_time;
     const bool has_replicas = state_.get_status(id).usage.replica_count != 0;
     if (silence < down_delay) continue;
+    if (node.state < NodeState::down && !node.is_drained)
+      state_.record_event(make_node_event(event_types::node_failed, node, "is down"));
     if (node.state == NodeState::lost) {
       if (!has_replicas && silence >= lost_entry_lifetime) remove_node(id, "it is lost and holds no replica");
     } else if (node.state == NodeState::draining && !has_replicas) {
-      remove_node(id, "it has drained");
+      remove_node(id, node.is_drained ? "it has drained" : "it failed while it drained");
     } else if (node.state != NodeState::down) {
-      state_.record_event(fmt::format("node {:?} is down", node.name));
       state_.set_node_state(id, NodeState::down);
     } else if (silence >= state_.get_policy().lost_timeout) {
       constexpr std::string_view reason = "it has been down for the lost timeout";
@@ -158,7 +163,8 @@ void NodeRegistry::check_timeouts() {
 }
 
 void NodeRegistry::remove_node(NodeId id, std::string_view reason) {
-  state_.record_event(fmt::format("node {:?} is removed: {}", state_.get_view().find_node(id)->name, reason));
+  state_.record_event(make_node_event(event_types::node_removed, *state_.get_view().find_node(id),
+                                      fmt::format("is removed: {}", reason)));
   state_.remove_node(id);
 }
 

@@ -2,10 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "roles/coordinator/stored_value.h"
+
 namespace tracksplit {
 namespace {
 
-constexpr uint32_t store_format_version = 1;
 constexpr std::string_view cluster_key = "cluster";
 constexpr std::string_view node_prefix = "node/";
 constexpr std::string_view channel_prefix = "channel/";
@@ -16,11 +17,6 @@ struct ClusterRecord {
   ChannelId next_channel_id = ChannelId::none;
 };
 
-struct StoredValue {
-  uint32_t format_version = store_format_version;
-  EncodedTail body;
-};
-
 template <class Id>
 std::string make_key(std::string_view prefix, Id id) {
   return fmt::format("{}{:016x}", prefix, to_integer(id));
@@ -28,25 +24,6 @@ std::string make_key(std::string_view prefix, Id id) {
 
 std::string make_key(const AccessBlock& block) {
   return fmt::format("{}{}/{}", block_prefix, to_integer(block.kind), block.name);
-}
-
-template <class Value>
-std::string encode_value(const Value& value) {
-  return std::string(encode_to_bytes(StoredValue{.body = {encode_to_bytes(value)}}).as_text());
-}
-
-template <class Value>
-Value decode_value(const StoreWrite& entry) {
-  try {
-    const auto stored = decode<StoredValue>(Bytes::copy_from(entry.value));
-    if (stored.format_version != store_format_version) {
-      throw ProtocolError(
-          fmt::format("format_version={} is not {}", stored.format_version, store_format_version));
-    }
-    return decode<Value>(stored.body.bytes);
-  } catch (const ProtocolError& error) {
-    throw std::runtime_error(fmt::format("metadata key {:?} is unreadable: {}", entry.key, error.what()));
-  }
 }
 
 }  // namespace

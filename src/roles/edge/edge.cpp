@@ -112,6 +112,7 @@ class Edge::Impl {
                    {"cached_bytes", feeds.cached_byte_count},
                    {"write_interval_ms", write_groups_.get_write_interval() / 1ms},
                    {"utilization", runtime_.get_utilization()}},
+        .histograms = {{"feed_gap", feeds_.get_gaps().collect_metric()}},
         .details = {{"client_address", options_.node.get_advertised_address(get_client_address())},
                     {"http_address", get_http_address()}}};
   }

@@ -12,10 +12,11 @@ constexpr size_t max_replay_byte_count = 2 * 1024 * 1024;
 
 }  // namespace
 
-Feed::Feed(Runtime& runtime, ChannelId channel, std::optional<BundleRange> range)
+Feed::Feed(Runtime& runtime, ChannelId channel, std::optional<BundleRange> range, DurationHistogram& gaps)
     : runtime_(runtime),
       channel_(channel),
       range_(range),
+      gaps_(gaps),
       last_progress_time_(runtime.get_observed_time()),
       release_timer_(runtime.create_timer([this] { release_bundles(); })) {}
 
@@ -50,6 +51,8 @@ void Feed::handle_message(const EncodedVideoPart& part) {
   if (!cache_) throw ProtocolError("a video part precedes SubscribeAccepted");
   if (range_ && part.index >= range_->end) return;
   if (!cache_->add_video(part, runtime_.now())) return;
+  const std::optional<Instant> previous_time = std::exchange(last_bundle_time_, runtime_.now());
+  if (previous_time && !range_) gaps_.add_sample(runtime_.now() - *previous_time);
   if (part.is_join_point) {
     const auto video = decode<BundleVideo>(part.body.bytes);
     if (!video.frames.empty())

@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "adapters/status/duration_histogram.h"
 #include "roles/edge/fragment_cache.h"
 #include "roles/edge/viewer_protocol.h"
 
@@ -38,8 +39,8 @@ struct FeedStatus {
 /// node.
 class Feed {
  public:
-  /// `range` is empty for a live feed.
-  Feed(Runtime& runtime, ChannelId channel, std::optional<BundleRange> range);
+  /// `range` is empty for a live feed, which adds the time between its bundles to `gaps`.
+  Feed(Runtime& runtime, ChannelId channel, std::optional<BundleRange> range, DurationHistogram& gaps);
 
   /// Returns the subscription that continues this feed.
   Subscribe make_subscription(uint64_t serial) const;
@@ -93,6 +94,8 @@ class Feed {
   Runtime& runtime_;
   ChannelId channel_;
   std::optional<BundleRange> range_;
+  DurationHistogram& gaps_;
+  std::optional<Instant> last_bundle_time_;
   std::optional<BundleCache> cache_;
   /// Null until a browser reads this feed.
   std::unique_ptr<FragmentCache> fragments_;

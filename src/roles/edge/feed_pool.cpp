@@ -138,7 +138,7 @@ void FeedPool::handle_link_suspected(const Link& link) {
 Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange> range) {
   const Instant now = runtime_.get_observed_time();
   auto& route = routes_[{channel.id, ++last_serial_}];
-  route = std::make_unique<Route>(Route{.feed = std::make_unique<Feed>(runtime_, channel.id, range),
+  route = std::make_unique<Route>(Route{.feed = std::make_unique<Feed>(runtime_, channel.id, range, gaps_),
                                         .channel_name = channel.name,
                                         .next_relay_check_time = now + relay_check_interval,
                                         .last_use_time = now});

@@ -38,6 +38,7 @@ class FeedPool {
   /// The process has just been paused, so the join points of its live feeds may be stale.
   bool is_recovering_from_pause() const;
   Statistics get_statistics() const;
+  const DurationHistogram& get_gaps() const { return gaps_; }
 
   /// Returns false if `frame` is not part of a subscription.
   bool handle_frame(Link& link, const Frame& frame);
@@ -104,6 +105,7 @@ class FeedPool {
   void evaluate_outage(const Feed& feed, FeedStatus& status) const;
 
   Runtime& runtime_;
+  DurationHistogram gaps_;
   const Directory& directory_;
   LinkPool& links_;
   EdgeTopology& topology_;

@@ -56,8 +56,9 @@ class Ingest::Impl {
                     {.on_node_change = [this](NodeId id) { handle_node_change(id); },
                      .on_channel_change = [this](ChannelId id) { leaders_.handle_channel_change(id); },
                      .get_load = [this] { return measure_load(); },
-                     .on_publisher_move =
-                         [this](ChannelId id, const std::string& address) { move_publisher(id, address); }});
+                     .on_publisher_move = [this](ChannelId id,
+                                                 const std::string& address) { move_publisher(id, address); },
+                     .measure_activity = [this] { return measure_activity(); }});
   }
 
   void start_drain(std::function<void()> on_drained) {
@@ -91,7 +92,7 @@ class Ingest::Impl {
                    {"utilization", context_.runtime.get_utilization()}},
         .details = {{"client_address", client_address_},
                     {"encoder_problem",
-                     options_.find_encoder_problem ? options_.find_encoder_problem(request.channel) : ""}}};
+                     options_.describe_encoder ? options_.describe_encoder(request.channel).problem : ""}}};
   }
 
  private:
@@ -191,6 +192,14 @@ class Ingest::Impl {
         load.delayed_channels.push_back(*progress);
     }
     return load;
+  }
+
+  ReportActivity measure_activity() const {
+    ReportActivity report;
+    for (const auto& [id, publisher] : publishers_) {
+      if (auto activity = publisher->describe_activity()) report.publishers.push_back(std::move(*activity));
+    }
+    return report;
   }
 
   void move_publisher(ChannelId channel, const std::string& address) {

@@ -9,6 +9,12 @@
 
 namespace tracksplit {
 
+/// What the gateway knows of the RTMP or SRT encoder of a channel. Either field may be empty.
+struct EncoderStatus {
+  std::string address;
+  std::string problem;
+};
+
 struct IngestOptions {
   NodeOptions node;
   /// "host:port" for publishers; port 0 picks a free one.
@@ -25,8 +31,8 @@ struct IngestOptions {
   LinkOptions links;
   /// Applies if `node` checks tokens.
   PublishPolicy publish_policy;
-  /// MediaGateway::find_encoder_problem, for status replies; may be null.
-  std::function<std::string(const std::string& channel)> find_encoder_problem;
+  /// Null without a gateway.
+  std::function<EncoderStatus(const std::string& channel)> describe_encoder;
 };
 
 /// Validates the units of publishers and forwards them to their channels' leaders, across leader changes.

@@ -42,6 +42,7 @@ class LeaderStream {
   bool is_answered() const { return is_answered_; }
   bool is_end_sent() const { return is_end_sent_; }
   bool has_unacknowledged_units() const { return !window_.empty(); }
+  size_t count_unacknowledged_units() const { return window_.size(); }
   bool is_window_full() const {
     return window_.size() >= input_window_unit_count || window_.get_payload_size() >= input_window_size;
   }

@@ -479,4 +479,31 @@ void PublisherConnection::close() {
   connection_.reset();
 }
 
+std::optional<PublisherActivity> PublisherConnection::describe_activity() const {
+  const bool is_standby = is_backup_ && state_ != State::accepted && !is_resuming();
+  if (is_closed() || !stream_ || is_standby) return std::nullopt;
+  double unit_rate = 0;
+  for (const Source source : all_sources) {
+    if (const SourceRate& rate = request_.channel.rates[source]; rate.is_present())
+      unit_rate += 1.0s / rate.unit_interval;
+  }
+  // One unit of each source is merely on its way.
+  const double waiting_count =
+      static_cast<double>(stream_->count_unacknowledged_units()) - all_sources.size();
+  PublisherActivity activity{.channel = stream_->get_key().channel,
+                             .address = connection_->get_remote_address()};
+  if (stream_->is_awaiting_progress()) {
+    activity.backlog =
+        std::max(context_.runtime.get_observed_time() - last_progress_time_,
+                 std::chrono::duration_cast<Duration>(1s * waiting_count / std::max(unit_rate, 1.0)));
+  }
+  // The gateway publishes every encoder as a backup.
+  if (is_backup_ && context_.options.describe_encoder) {
+    EncoderStatus encoder = context_.options.describe_encoder(request_.channel.name);
+    if (!encoder.address.empty()) activity.address = std::move(encoder.address);
+    activity.encoder_problem = std::move(encoder.problem);
+  }
+  return activity;
+}
+
 }  // namespace tracksplit

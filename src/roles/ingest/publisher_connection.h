@@ -36,6 +36,8 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   /// Like redirect, but a publisher that can hedge first gets time to be accepted elsewhere.
   void start_drain();
 
+  /// Returns nothing unless the connection publishes its channel, or waits for a leader to do so.
+  std::optional<PublisherActivity> describe_activity() const;
   bool is_closed() const { return connection_ == nullptr; }
 
  private:

@@ -1,1 +1,1 @@
-add_component(merger tracksplit_directory tracksplit_replication tracksplit_lease tracksplit_status)
+add_component(merger tracksplit_directory tracksplit_replication tracksplit_lease tracksplit_status tracksplit_h264)

@@ -9,6 +9,7 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, Playo
       clock_(clock),
       state_(std::move(state)),
       inherited_index_(driver.get_log().get_last_index()),
+      output_meter_(state_.get_config().request, context.histograms),
       outputs_(runtime_, driver.get_log(), clock, state_.get_outputs().last_join_bundle,
                std::move(request_flush)),
       leases_(context, driver.get_log().get_channel(), replica_.get_term(), state_,
@@ -39,7 +40,8 @@ void ChannelLeader::prefetch(const ChannelAccess& access, size_t depth) const {
 void ChannelLeader::append(Record record) {
   clock_.observe_record(state_.get_config(), record, runtime_.now());
   // Only the publisher waits for a unit, and nobody for a decision, unless it releases a bundle.
-  if (std::holds_alternative<UnitRecord>(record)) {
+  if (const auto* logged = std::get_if<UnitRecord>(&record)) {
+    output_meter_.observe_unit(logged->unit, runtime_.now());
     replica_.request_batched_commit();
   } else if (!std::holds_alternative<DecisionRecord>(record)) {
     replica_.request_commit();
@@ -59,13 +61,17 @@ void ChannelLeader::apply_replica_entries() {
 
 void ChannelLeader::apply_record(const Record& record) {
   const LogIndex index = state_.get_next_index();
+  const SourceTime output_time = state_.get_outputs().slowest_time;
   state_.apply_record(record, releases_);
   for (Release& release : releases_) {
     if (std::holds_alternative<EndRelease>(release)) finish_index_ = index;
+    if (const auto* video = std::get_if<VideoRelease>(&release)) output_meter_.observe_frame(*video);
     outputs_.enqueue_releases(index, std::move(release));
     replica_.request_commit();
   }
   releases_.clear();
+  if (state_.get_outputs().slowest_time != output_time)
+    output_meter_.observe_release(index, state_.get_outputs().slowest_time);
 }
 
 bool ChannelLeader::process_input(bool can_admit) {
@@ -79,8 +85,20 @@ bool ChannelLeader::process_input(bool can_admit) {
 void ChannelLeader::publish_committed() {
   const LogIndex commit_index = replica_.get_commit_index();
   if (commit_index < inherited_index_) return;
+  output_meter_.observe_commit(commit_index, runtime_.now());
   input_.acknowledge_units(commit_index);
   outputs_.publish(commit_index);
+}
+
+void ChannelLeader::report_activity(ReportActivity& report) {
+  if (is_finished()) return;
+  OutputActivity& activity = report.outputs.emplace_back(output_meter_.measure_activity(runtime_.now()));
+  activity.channel = replica_.get_log().get_channel();
+  activity.term = replica_.get_term();
+  activity.has_publisher = input_.has_publisher();
+  activity.viewer_count = outputs_.count_viewers();
+  lease_meter_.measure_tracks(get_lease_table(), state_, runtime_.get_observed_time(), activity,
+                              report.moves);
 }
 
 }  // namespace tracksplit

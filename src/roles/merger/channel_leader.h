@@ -2,6 +2,7 @@
 
 #include "roles/merger/input_stream.h"
 #include "roles/merger/lease_driver.h"
+#include "roles/merger/lease_meter.h"
 #include "roles/merger/output_streams.h"
 #include "roles/merger/replica_driver.h"
 
@@ -46,6 +47,8 @@ class ChannelLeader {
   bool process_input(bool can_admit);
   /// Sends the acknowledgements and bundles that the commit index allows.
   void publish_committed();
+  /// Adds what has happened since the previous call.
+  void report_activity(ReportActivity& report);
 
  private:
   void append(Record record);
@@ -61,6 +64,8 @@ class ChannelLeader {
   LogIndex inherited_index_;
   std::optional<LogIndex> finish_index_;
   std::vector<Release> releases_;
+  OutputMeter output_meter_;
+  LeaseMeter lease_meter_;
   OutputStreams outputs_;
   LeaseDriver leases_;
   InputStream input_;

@@ -23,16 +23,6 @@ json get_reason_name(FallbackReason reason) {
   return reason == FallbackReason::none ? json() : json(names.at(to_integer(reason) - 1));
 }
 
-/// Returns the track's watermark and the end of its source, in source time.
-std::pair<SourceTime, SourceTime> get_track_times(const MergeState& state, TrackIndex track) {
-  const Source source = state.get_config().tracks[track].source;
-  const SourceState& input = state.get_input().sources[source];
-  const SourceTime end = input.last_timestamp.value_or(SourceTime()) + input.last_duration;
-  const auto& units = state.get_buffers().get_units()[source];
-  const Position watermark = state.get_buffers().get_watermark(track);
-  return {units.contains(watermark) ? units[watermark].unit.timestamp : end, end};
-}
-
 json get_processor_name(const Lease* lease) {
   return lease == nullptr ? json() : json(lease->get_processor().entry.name);
 }
@@ -70,38 +60,6 @@ json describe_move(const LeaseMove& move, const ChannelConfig& config, const Dir
 }
 
 }  // namespace
-
-json describe_unhealthy_channels(const std::vector<const HostedChannel*>& led_channels,
-                                 const Directory& directory, Instant now) {
-  constexpr Duration max_normal_lag = 1s;
-  constexpr size_t max_move_group_count = 50;
-  struct MoveGroup {
-    const HostedChannel* channel = nullptr;
-    const LeaseMove* example = nullptr;
-    size_t track_count = 0;
-  };
-  // The key is the second, the previous holder and the reason.
-  std::map<std::tuple<int64_t, NodeId, std::string_view>, MoveGroup, std::greater<>> move_groups;
-  json summary{{"fallback", json::array()}, {"lagging", json::array()}, {"moves", json::array()}};
-  for (const HostedChannel* channel : led_channels) {
-    const ChannelLeader& leader = *channel->get_leader();
-    const std::string& name = leader.get_state().get_config().request.name;
-    if (count_fallback_tracks(leader) != 0) summary["fallback"].push_back(name);
-    if (compute_watermark_lag(leader) > max_normal_lag) summary["lagging"].push_back(name);
-    for (const LeaseMove& move : leader.get_lease_table().get_recent_moves()) {
-      const int64_t second = move.time.time_since_epoch() / 1s;
-      ++move_groups.try_emplace({second, move.from, move.reason}, channel, &move).first->second.track_count;
-    }
-  }
-  for (const auto& [key, group] : move_groups) {
-    if (summary["moves"].size() == max_move_group_count) break;
-    const ChannelConfig& config = group.channel->get_replica().get_log().get_config();
-    json& move = summary["moves"].emplace_back(describe_move(*group.example, config, directory, now));
-    move["channel"] = config.request.name;
-    move["track_count"] = group.track_count;
-  }
-  return summary;
-}
 
 size_t count_fallback_tracks(const ChannelLeader& leader) {
   return std::ranges::count_if(leader.get_lease_table().get_tracks(), [](const Track& track) {

@@ -9,11 +9,6 @@ namespace tracksplit {
 /// Describes a channel for operators. `now` is the observed time.
 nlohmann::json describe_channel(const HostedChannel& channel, const Directory& directory, Instant now);
 
-/// Returns the names of the channels in `fallback` and `lagging`, and the latest lease `moves`, grouped by
-/// cause.
-nlohmann::json describe_unhealthy_channels(const std::vector<const HostedChannel*>& led_channels,
-                                           const Directory& directory, Instant now);
-
 size_t count_fallback_tracks(const ChannelLeader& leader);
 
 /// How far the slowest track of a led channel is behind its source, in source time.

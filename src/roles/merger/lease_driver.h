@@ -3,6 +3,7 @@
 #include "channel/lease/duplicate_selection.h"
 #include "channel/lease/lease_table.h"
 #include "protocol/peer/shared_payloads.h"
+#include "roles/merger/output_meter.h"
 #include "roles/merger/processor_pool.h"
 
 namespace tracksplit {
@@ -16,6 +17,7 @@ struct LeaseContext {
   LeaseTotals counters;
   /// Empty between calls.
   LeaseEffects effects;
+  OutputHistograms histograms;
 };
 
 /// Runs a LeaseTable on a merger: it supplies the time, and performs the effects of each call.

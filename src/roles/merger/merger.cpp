@@ -64,7 +64,8 @@ class Merger::Impl {
                      .machine = options.machine},
                     {.on_node_change = [this](NodeId node) { handle_node_change(node); },
                      .on_channel_change = [this](ChannelId channel) { follow_directory(channel); },
-                     .get_load = [this] { return measure_load(); }});
+                     .get_load = [this] { return measure_load(); },
+                     .measure_activity = [this] { return measure_activity(); }});
   }
 
   void start_drain(std::function<void()> on_drained) {
@@ -76,26 +77,22 @@ class Merger::Impl {
 
   StatusDocument get_status(const StatusRequest& request) const {
     const LeaseTotals& counters = lease_context_.counters;
+    const OutputHistograms& histograms = lease_context_.histograms;
     nlohmann::json channels = nlohmann::json::array();
     size_t recovering_count = 0;
     size_t fallback_track_count = 0;
     Duration max_lag{};
-    std::vector<const HostedChannel*> led_channels;
     for (const auto& [id, slot] : channels_.get_slots()) {
       const HostedChannel& channel = slot.channel;
       if (channel.needs_repair()) ++recovering_count;
-      if (const ChannelLeader* leader = channel.get_leader()) {
+      if (const ChannelLeader* leader = channel.get_leader(); leader != nullptr && !leader->is_finished()) {
         max_lag = std::max(max_lag, compute_watermark_lag(*leader));
         fallback_track_count += count_fallback_tracks(*leader);
-        led_channels.push_back(&channel);
       }
       if (request.channel == "*" ||
           request.channel == channel.get_replica().get_log().get_config().request.name) {
         channels.push_back(describe_channel(channel, directory_, runtime_.get_observed_time()));
       }
-    }
-    if (request.channel == "!") {
-      channels = describe_unhealthy_channels(led_channels, directory_, runtime_.get_observed_time());
     }
     StatusDocument status{.name = name_,
                           .role = Role::merger,
@@ -119,6 +116,9 @@ class Merger::Impl {
                                      {"is_store_congested", store_.is_congested() ? 1 : 0},
                                      {"is_store_low_on_space", store_.is_low_on_space() ? 1 : 0},
                                      {"loop_utilization", runtime_.get_utilization()}},
+                          .histograms = {{"delay", histograms.delay.collect_metric()},
+                                         {"added_delay", histograms.added_delay.collect_metric()},
+                                         {"output_gap", histograms.gap.collect_metric()}},
                           .details = {{"channels", std::move(channels)}}};
     if (get_store_metrics_) {
       const StoreMetrics metrics = get_store_metrics_();
@@ -306,6 +306,15 @@ class Merger::Impl {
   void send_leader_notice(Link& link, ChannelId id) {
     link.send(LeaderNotice{id, channels_.find_slot(id)->channel.get_replica().get_term(),
                            directory_.get_self_id()});
+  }
+
+  ReportActivity measure_activity() {
+    ReportActivity report{.storage = StorageActivity{.is_congested = store_.is_congested()}};
+    for (auto& [id, slot] : channels_.get_slots()) {
+      if (slot.channel.needs_repair()) ++report.storage->recovering_replica_count;
+      if (ChannelLeader* leader = slot.channel.get_leader()) leader->report_activity(report);
+    }
+    return report;
   }
 
   uint32_t count_led_channels() const {

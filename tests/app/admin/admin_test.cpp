@@ -1,12 +1,9 @@
-// The admin API, the operator's commands, the metrics and the dashboard, on a cluster of real processes.
-
-#include <unistd.h>
+// The admin API, the operator's commands and the metrics, on a cluster of real processes.
 
 #include <regex>
 
 #include "adapters/etcd/child_process.h"
 #include "adapters/status/duration_histogram.h"
-#include "app/admin/merger_activity.h"
 #include "app/admin/metrics_server.h"
 #include "cluster/command.h"
 
@@ -149,6 +146,9 @@ TEST_F(AdminTest, BadRequestsNameTheirCause) {
       {"GET", "/v1/channels/*", "", 404, "no channel is named"},
       {"DELETE", "/v1/nodes/merger-0", "", 409, "is not down"},
       {"POST", "/v1/nodes/other/drain", "", 404, "no node is named"},
+      {"GET", "/v1/events?cursor=-1", "", 400, "cursor=\"-1\" is neither"},
+      {"GET", "/v1/events?limit=1001", "", 400, "from 1 to 1000"},
+      {"GET", "/v1/events?after=1", "", 400, "unknown parameter"},
       {"PUT", "/v1/cluster", "", 404, "no route"}};
   for (const auto& [method, path, body, status, text] : cases) {
     const Response response = call_api(method, path, body);
@@ -182,7 +182,7 @@ TEST_F(AdminTest, DrainsAndRemovesNodes) {
   EXPECT_TRUE(wait_for_command({"node", "list"}, " lost "));
 }
 
-TEST_F(AdminTest, CommandsApiAndDashboardExplainAFallback) {
+TEST_F(AdminTest, CommandsAndApiExplainAFallback) {
   start_cluster();
   const Command publisher = start_publisher();
   ASSERT_TRUE(wait_for_command({"channel", "list"}, " live "));
@@ -201,28 +201,6 @@ TEST_F(AdminTest, CommandsApiAndDashboardExplainAFallback) {
     EXPECT_THAT(find_schema_mismatches(document, schema, body), testing::Contains("/undocumented"))
         << pattern;
   }
-
-  const TemporaryDirectory profile;
-  std::vector<std::string> browser{"chromium",
-                                   "--headless",
-                                   "--disable-gpu",
-                                   "--disable-quic",
-                                   "--no-first-run",
-                                   "--disable-background-networking",
-                                   "--disable-component-update",
-                                   "--disable-sync",
-                                   "--user-data-dir=" + profile.get_path().string(),
-                                   "--virtual-time-budget=5000",
-                                   "--dump-dom",
-                                   url_ + "/#channel=news"};
-  if (geteuid() == 0) browser.emplace_back("--no-sandbox");
-  const std::string page = run_program(browser);
-  EXPECT_THAT(page, HasSubstr(cause));
-  EXPECT_THAT(page, HasSubstr("video<b>raw</b>"));
-  EXPECT_THAT(page, HasSubstr(R"(In fallback</span><strong class="bad">1<)"));
-  EXPECT_THAT(page, HasSubstr("<td>merger-2</td>"));
-  EXPECT_THAT(page,
-              testing::ContainsRegex("tracks left audio-processor-0|audio-processor-0 → audio-processor-1"));
 }
 
 TEST_F(AdminTest, CredentialsMakeTheAdminTokenRequired) {
@@ -241,6 +219,13 @@ TEST_F(AdminTest, CredentialsMakeTheAdminTokenRequired) {
   EXPECT_TRUE(wait_until([&] { return fetch_with_token({"admin"}).status == 200; }));
   EXPECT_TRUE(wait_for_command({"status", "--credentials", credentials}, "merger-0"));
   EXPECT_TRUE(wait_for_command({"status"}, "needs --credentials"));
+  const std::string metrics = fetch_url("https://" + get_address("merger-0", "--metrics-listen") + "/metrics",
+                                        {"--cacert", credentials + "/ca.crt"})
+                                  .body;
+  std::smatch expiry;
+  ASSERT_TRUE(std::regex_search(metrics, expiry,
+                                std::regex(R"(tracksplit_certificate_expiry_timestamp_seconds\{.*\} (.*))")));
+  EXPECT_NEAR((std::stod(expiry[1]) - static_cast<double>(std::time(nullptr))) / 86400, 825, 1);
 }
 
 TEST_F(AdminTest, EveryNodeServesHealthAndTheAlertRulesNameRealMetrics) {
@@ -253,8 +238,8 @@ TEST_F(AdminTest, EveryNodeServesHealthAndTheAlertRulesNameRealMetrics) {
     metrics += fetch_url(url + "/metrics").body;
   }
   const std::string rules = read_text_file(TRACKSPLIT_SOURCE_DIRECTORY "/deploy/monitoring/alerts.yml");
-  // A pool without a track limit has no usable_tracks.
-  const std::regex metric_name("tracksplit_(?!\\w+usable_tracks)\\w+");
+  // A pool without a track limit has no usable_tracks, and a node without credentials no certificate.
+  const std::regex metric_name("tracksplit_(?!\\w+usable_tracks|certificate)\\w+");
   ASSERT_TRUE(std::regex_search(rules, metric_name));
   for (std::sregex_iterator match(rules.begin(), rules.end(), metric_name); match != std::sregex_iterator();
        ++match) {
@@ -265,27 +250,6 @@ TEST_F(AdminTest, EveryNodeServesHealthAndTheAlertRulesNameRealMetrics) {
   const std::string url = "http://" + get_address("coordinator-2", "--metrics-listen");
   EXPECT_TRUE(wait_until([&] { return fetch_url(url + "/readyz").status == 503; }));
   EXPECT_EQ(fetch_url(url + "/healthz").status, 200);
-}
-
-TEST(MergerActivityTest, JoinsTheChannelsAndMovesOfAllMergers) {
-  const auto make_move = [](const char* from, int age_ms, int track_count) {
-    return json{
-        {"from", from}, {"reason", "connection closed"}, {"age_ms", age_ms}, {"track_count", track_count}};
-  };
-  const auto make_status = [](const char* name, const json& fallback_names, const json& moves) {
-    return json{{"name", name},
-                {"gauges", {{"recovering_replica_count", 2}}},
-                {"channels", {{"fallback", fallback_names}, {"lagging", json::array()}, {"moves", moves}}}};
-  };
-  json cluster{{"nodes", {{{"name", "first"}, {"is_connected", true}}}}};
-  add_merger_activity(
-      cluster,
-      {make_status("first", {"news", "talk"}, {make_move("a", 100, 5), make_move("a", 9000, 1)}), nullptr,
-       make_status("second", {"news", "shop"}, {make_move("b", 200, 3), make_move("a", 2000, 7)})});
-  EXPECT_EQ(cluster["fallback_channels"], json({"news", "shop", "talk"}));
-  EXPECT_EQ(cluster["recent_moves"],
-            json({make_move("a", 100, 12), make_move("b", 200, 3), make_move("a", 9000, 1)}));
-  EXPECT_EQ(cluster["nodes"][0]["recovering_replica_count"], 2);
 }
 
 TEST(MetricsFormatTest, UsesPrometheusNamesUnitsAndEscapes) {

@@ -13,6 +13,18 @@ tests:
       - {series: tracksplit_refused_channels_total, values: 0x20 1+1x20}
       - {series: tracksplit_active_coordinator, values: 1x20 0x20}
       - {series: tracksplit_is_ready, values: 1x20 0x20}
+      - {series: tracksplit_no_quorum_channels, values: 0x20 1x20}
+      - {series: tracksplit_stalled_channels, values: 0x20 1x20}
+      - {series: tracksplit_no_input_channels, values: 0x20 1x20}
+      - {series: tracksplit_falling_behind_channels, values: 0x20 1x20}
+      - {series: tracksplit_no_picture_channels, values: 0x20 1x20}
+      - {series: tracksplit_no_audio_channels, values: 0x20 1x20}
+      - {series: tracksplit_lagging_channels, values: 0x20 1x20}
+      - {series: tracksplit_is_store_congested, values: 0x20 1x20}
+      - {series: tracksplit_is_store_low_on_space, values: 0x20 1x20}
+      - {series: tracksplit_certificate_expiry_timestamp_seconds, values: 1815600x41} # 21 days and 20 minutes
+      - {series: tracksplit_webhook_failures_total, values: 0x20 1+1x20}
+      - {series: tracksplit_webhook_pending_events, values: 1x41}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 19m
@@ -29,3 +41,14 @@ tests:
           - {labels: '{alertname="TracksplitChannelsRefused"}', value: 1}
           - {labels: '{alertname="TracksplitNoActiveCoordinator"}', value: 1}
           - {labels: '{alertname="TracksplitNodeUnavailable"}', value: 1}
+          - {labels: '{alertname="TracksplitChannelsWithoutQuorum"}', value: 1}
+          - {labels: '{alertname="TracksplitChannelsStalled"}', value: 1}
+          - {labels: '{alertname="TracksplitChannelsWithoutInput"}', value: 1}
+          - {labels: '{alertname="TracksplitChannelsFallingBehind"}', value: 1}
+          - {labels: '{alertname="TracksplitChannelsWithoutPicture"}', value: 1}
+          - {labels: '{alertname="TracksplitChannelsWithoutAudio"}', value: 1}
+          - {labels: '{alertname="TracksplitChannelsLagging"}', value: 1}
+          - {labels: '{alertname="TracksplitDiskCongested"}', value: 1}
+          - {labels: '{alertname="TracksplitDiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="TracksplitCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="TracksplitWebhookFailing"}', value: 1}

@@ -11,7 +11,7 @@ TEST(ChannelDiagnosis, NamesFullAndNearlyFullDisks) {
                      {{"gauges", {{"is_store_congested", 1}, {"is_store_low_on_space", 1}}}});
   add_replica_status(channel, "second",
                      {{"gauges", {{"is_store_congested", 0}, {"is_store_low_on_space", 1}}}});
-  EXPECT_THAT(diagnose_channel(channel, nlohmann::json::object()),
+  EXPECT_THAT(diagnose_channel(channel, nlohmann::json::object(), {}),
               testing::IsSupersetOf({"the disk of first is full or too slow, and takes no entries",
                                      "the disk of second is nearly full, which shortens the retention"}));
 }

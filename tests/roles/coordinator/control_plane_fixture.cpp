@@ -29,8 +29,16 @@ void ControlPlaneTest::start_cluster(int merger_count, bool has_processors) {
 void ControlPlaneTest::start_coordinator(TestCoordinator& node) {
   const std::string& name = node.host.get_name();
   node.store = std::make_unique<MemoryStore>(node.host, store_state_, store_latency_);
+  MonitorOptions monitor;
+  if (receive_events_) {
+    monitor.send_events = [this, &node](const EventPage& page, const auto& on_done) {
+      node.host.post(std::bind_front(on_done, receive_events_(page)));
+    };
+  }
   node.coordinator = std::make_unique<Coordinator>(
-      node.host, *node.store, CoordinatorOptions{{.name = name, .listen_address = name + ":1"}, policy_});
+      node.host, *node.store,
+      CoordinatorOptions{
+          .node = {.name = name, .listen_address = name + ":1"}, .policy = policy_, .monitor = monitor});
 }
 
 void ControlPlaneTest::kill_coordinator(TestCoordinator& node) {
@@ -90,7 +98,16 @@ void ControlPlaneTest::start_node(TestNode& node) {
              return node.load;
            },
        .on_publisher_move = [&node](ChannelId id,
-                                    const std::string& address) { node.moved_publishers[id] = address; }});
+                                    const std::string& address) { node.moved_publishers[id] = address; },
+       .measure_activity = [this, &node] { return measure_activity(node); }});
+}
+
+ReportActivity ControlPlaneTest::measure_activity(TestNode& node) const {
+  ReportActivity report{.moves = std::exchange(node.moves, {})};
+  for (const auto& [id, leader] : leaders_) {
+    if (leader.second == node.entry.id) report.outputs.emplace_back(output_activity_).channel = id;
+  }
+  return report;
 }
 
 void ControlPlaneTest::kill_node(TestNode& node) {

@@ -29,6 +29,8 @@ struct TestNode {
   std::unique_ptr<LinkPool> links;
   /// Null while the node is stopped.
   std::unique_ptr<DirectoryClient> directory;
+  /// For the next activity report.
+  std::vector<TrackMove> moves;
 };
 
 struct TestCoordinator {
@@ -82,9 +84,14 @@ class ControlPlaneTest : public testing::Test {
   TestNode* ingest_ = nullptr;
   /// Changes a report before it is sent.
   std::function<void(ChannelReport&)> edit_report_;
+  /// What the leader of each channel reports.
+  OutputActivity output_activity_{.input_age = 0us, .output_age = 0us};
+  /// The webhook's receiver, which returns the cause of a failure; may be null.
+  std::function<std::string(const EventPage&)> receive_events_;
 
  private:
   void follow_channel(TestNode& merger, ChannelId id);
+  ReportActivity measure_activity(TestNode& node) const;
 
   std::map<ChannelId, std::pair<Term, NodeId>> leaders_;
   int opened_count_ = 0;

@@ -78,6 +78,11 @@ class LibsrtServer final : public SrtServer {
     return ntohs(address.sin6_port);
   }
 
+  bool get_peer_name(int socket, sockaddr_storage& address) const override {
+    int size = sizeof address;
+    return srt_getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size) == 0;
+  }
+
   void close_socket(int socket) override {
     const std::lock_guard lock(mutex_);
     close_requests_.insert(socket);

@@ -1,0 +1,82 @@
+#pragma once
+
+// What mergers and ingests observe of their channels. The coordinator derives each channel's condition and
+// the cluster's events from it, and bases no decision on it.
+
+#include "base/core/bundle.h"
+#include "base/core/pipeline_selector.h"
+#include "base/wire/frame.h"
+
+namespace tracksplit {
+
+inline constexpr Duration activity_report_interval = 500ms;
+/// Any failover ends within this time, so a longer interruption is a problem.
+inline constexpr Duration max_normal_interruption = 2s;
+
+/// Why viewers get no picture.
+enum class PictureFault : uint8_t { none, missing, withheld, repeated, blank };
+
+/// A channel at its leader.
+struct OutputActivity {
+  ChannelId channel = ChannelId::none;
+  Term term = 0;
+  /// The time since this leader logged a unit, and since its slowest output advanced; empty before the first.
+  std::optional<Duration> input_age;
+  std::optional<Duration> output_age;
+  /// The source time that the slowest output has reached.
+  SourceTime output_time;
+  /// From logging a unit to releasing it in all outputs: the mean of the latest bundles.
+  Duration delay{};
+  /// The longest delay that the stages of the outputs declare.
+  Duration declared_delay{};
+  /// By how much the slowest track's watermark lag exceeds its declared delay.
+  Duration excess_lag{};
+  PerSource<uint32_t> kbps;
+  /// Zero unless the source is H.264.
+  PictureSize picture_size;
+  PictureFault picture_fault = PictureFault::none;
+  bool is_audio_missing = false;
+  bool has_publisher = false;
+  uint32_t viewer_count = 0;
+  /// The first track with a fallback since the previous report.
+  TrackIndex fallback_track = 0;
+  FallbackReason fallback_reason = FallbackReason::none;
+};
+
+/// A channel's current publisher at its ingest.
+struct PublisherActivity {
+  ChannelId channel = ChannelId::none;
+  std::string address;
+  std::string encoder_problem;
+  /// How long the ingest has waited for the mergers to acknowledge what it holds.
+  Duration backlog{};
+};
+
+/// A track's change of processor.
+struct TrackMove {
+  ChannelId channel = ChannelId::none;
+  TrackIndex track = 0;
+  NodeId from = NodeId::none;
+  NodeId to = NodeId::none;
+  std::string reason;
+  Duration age{};
+};
+
+struct StorageActivity {
+  uint32_t recovering_replica_count = 0;
+  /// The disk takes no entries.
+  bool is_congested = false;
+};
+
+/// Sent every activity_report_interval.
+struct ReportActivity {
+  static constexpr MessageType type = 230;
+  std::vector<OutputActivity> outputs;
+  std::vector<PublisherActivity> publishers;
+  /// Since the previous report.
+  std::vector<TrackMove> moves;
+  /// Mergers only.
+  std::optional<StorageActivity> storage;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "adapters/etcd/metadata_store.h"
+#include "roles/coordinator/channel_health.h"
+#include "roles/coordinator/cluster_state.h"
+
+namespace tracksplit {
+
+/// Keeps the one verdict on each live channel that commands, the API, the dashboard and the metrics show, and
+/// records an event when it changes. What was announced is stored with those events, so that the next active
+/// coordinator neither repeats a problem nor omits its recovery.
+class ChannelMonitor {
+ public:
+  /// Further changes are announced with the next transaction.
+  static constexpr size_t max_write_count = 256;
+
+  ChannelMonitor(ClusterState& state, const std::vector<StoreWrite>& stored_entries);
+
+  /// `now` is the observed time, here and below.
+  void add_report(NodeId node, const ReportActivity& report, Instant now);
+  void check_channels(Instant now);
+  void take_writes(std::vector<StoreWrite>& writes);
+
+  /// Null unless the channel is live and has been checked.
+  const ChannelHealth* find_health(const ChannelEntry& channel) const;
+  /// The name of its worst problem, or else "healthy", "unknown", "stopped" or the name of its state.
+  const char* get_condition(const ChannelEntry& channel) const;
+  /// `channel` must have `problem`.
+  std::string explain_problem(const ChannelEntry& channel, ChannelProblem problem) const;
+
+ private:
+  /// The problems that a channel has had since it last recovered.
+  struct Incident {
+    std::vector<std::string> problem_names;
+    std::optional<Instant> healthy_since;
+  };
+
+  /// Returns null unless the channel is live.
+  ChannelHealth* find_or_add_health(const ChannelEntry* channel, Instant now);
+  ReplicaHealth assess_replicas(const ChannelEntry& channel) const;
+  void announce_changes(const ChannelEntry& channel, const ChannelHealth& health, Instant now);
+
+  ClusterState& state_;
+  std::map<ChannelId, ChannelHealth> healths_;
+  std::map<ChannelId, Incident> incidents_;
+  std::set<ChannelId> changed_incidents_;
+};
+
+}  // namespace tracksplit

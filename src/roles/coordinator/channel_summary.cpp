@@ -1,0 +1,144 @@
+#include "roles/coordinator/channel_summary.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+namespace tracksplit {
+namespace {
+
+using nlohmann::json;
+
+json get_node_name(const ClusterState& state, NodeId id) {
+  const NodeEntry* node = state.get_view().find_node(id);
+  return node == nullptr ? json() : json(node->name);
+}
+
+json list_node_names(const ClusterState& state, const std::vector<NodeId>& ids) {
+  json names = json::array();
+  for (const NodeId id : ids) names.push_back(get_node_name(state, id));
+  return names;
+}
+
+/// Returns the incarnation that stands for each name: the live one, or else the latest.
+std::map<std::string_view, const ChannelEntry*> select_current_incarnations(const ClusterState& state) {
+  std::map<std::string_view, const ChannelEntry*> channels;
+  for (const auto& [id, channel] : state.get_view().get_channels()) {
+    const ChannelEntry*& current = channels[channel.name];
+    if (current == nullptr || current->state != ChannelState::live || channel.state == ChannelState::live)
+      current = &channel;
+  }
+  return channels;
+}
+
+std::vector<const char*> list_problem_names(const ChannelHealth* health) {
+  std::vector<const char*> names;
+  if (health != nullptr)
+    std::ranges::transform(health->get_problems(), std::back_inserter(names), get_problem_name);
+  return names;
+}
+
+void add_figures(json& description, const ClusterState& state, const ChannelEntry& channel,
+                 const ChannelHealth& health) {
+  const std::optional<PublisherActivity>& publisher = health.get_publisher();
+  if (publisher)
+    description.update(
+        {{"publisher_address", publisher->address}, {"ingest", get_node_name(state, health.get_ingest())}});
+  if (const auto age = health.get_output_age()) description["output_age_ms"] = *age / 1ms;
+  const OutputActivity* output = health.get_output();
+  if (output == nullptr) return;
+  description.update({{"video_kbps", output->kbps.video},
+                      {"audio_kbps", output->kbps.audio},
+                      {"viewer_count", output->viewer_count}});
+  if (output->picture_size != PictureSize{}) description["picture_size"] = output->picture_size.format();
+  if (health.is_output_advancing()) {
+    const Duration delay = output->delay + (publisher ? publisher->backlog : 0us);
+    description["delay_ms"] = std::max(delay, channel.config->request.playout_delay) / 1ms;
+  }
+}
+
+json describe_channel(const ClusterState& state, const ChannelMonitor& monitor, const ChannelEntry& channel) {
+  const ChannelHealth* health = monitor.find_health(channel);
+  json description{{"name", channel.name},
+                   {"incarnation", to_integer(channel.id)},
+                   {"state", channel_state_names.at(to_integer(channel.state))},
+                   {"condition", monitor.get_condition(channel)},
+                   {"problems", list_problem_names(health)},
+                   {"diagnosis", json::array()},
+                   {"languages", json::array()},
+                   {"leader", get_node_name(state, state.get_status(channel.id).leader)},
+                   {"replicas", list_node_names(state, channel.replicas)},
+                   {"retiring", list_node_names(state, channel.retiring)},
+                   {"placement_version", channel.placement_version}};
+  if (!channel.config) return description;
+  for (const OutputConfig& output : channel.config->outputs)
+    description["languages"].push_back(output.language);
+  if (health == nullptr) return description;
+  for (const ChannelProblem problem : health->get_problems())
+    description["diagnosis"].push_back(monitor.explain_problem(channel, problem));
+  add_figures(description, state, channel, *health);
+  return description;
+}
+
+void add_channel_gauges(StatusDocument& status, const ClusterState& state, const ChannelMonitor& monitor) {
+  std::array<size_t, channel_state_names.size()> state_counts{};
+  std::array<size_t, channel_problem_names.size()> problem_counts{};
+  size_t moving_count = 0;
+  uint64_t viewer_count = 0;
+  for (const auto& [id, channel] : state.get_view().get_channels()) {
+    ++state_counts.at(to_integer(channel.state));
+    moving_count += channel.state == ChannelState::live && !channel.retiring.empty();
+    const ChannelHealth* health = monitor.find_health(channel);
+    if (health == nullptr) continue;
+    for (const ChannelProblem problem : health->get_problems()) ++problem_counts.at(to_integer(problem));
+    if (const OutputActivity* output = health->get_output()) viewer_count += output->viewer_count;
+  }
+  const auto add_gauges = [&](const auto& names, const auto& counts) {
+    for (size_t index = 0; index < names.size(); ++index)
+      status.gauges[fmt::format("{}_channel_count", names.at(index))] = counts.at(index);
+  };
+  add_gauges(channel_state_names, state_counts);
+  add_gauges(channel_problem_names, problem_counts);
+  status.gauges.update({{"moving_channel_count", moving_count}, {"cluster_viewer_count", viewer_count}});
+  status.item_count = state_counts.at(to_integer(ChannelState::live));
+}
+
+void add_name_lists(json& details, const ClusterState& state, const ChannelMonitor& monitor) {
+  json& by_condition = details["channels_by_condition"] = json::object();
+  json& by_problem = details["channels_by_problem"];
+  for (const char* problem : channel_problem_names) by_problem[problem] = json::array();
+  const auto channels = select_current_incarnations(state);
+  for (const auto& [name, channel] : channels) {
+    by_condition[monitor.get_condition(*channel)].push_back(name);
+    for (const char* problem : list_problem_names(monitor.find_health(*channel)))
+      by_problem[problem].push_back(name);
+  }
+  // A stop outlasts the channel's entry.
+  for (const AccessBlock& block : state.get_view().get_blocks()) {
+    if (block.kind == BlockKind::channel && !channels.contains(block.name))
+      by_condition["stopped"].push_back(block.name);
+  }
+}
+
+}  // namespace
+
+void add_channel_summary(StatusDocument& status, const ClusterState& state, const ChannelMonitor& monitor,
+                         const std::string& selector) {
+  add_channel_gauges(status, state, monitor);
+  if (selector.empty()) return;
+  json& descriptions = status.details["channels"] = json::array();
+  if (selector == "!") return add_name_lists(status.details, state, monitor);
+  const std::set<std::string> names = absl::StrSplit(selector, ',');
+  const auto current_incarnations = select_current_incarnations(state);
+  for (const auto& [id, channel] : state.get_view().get_channels()) {
+    if (selector != "*" && !names.contains(channel.name)) continue;
+    descriptions.emplace_back(describe_channel(state, monitor, channel))["is_current"] =
+        current_incarnations.at(channel.name) == &channel;
+  }
+  if (selector != "*") return;
+  status.details["stopped_channels"] = status.details["revoked_ids"] = json::array();
+  for (const AccessBlock& block : state.get_view().get_blocks())
+    status.details[block.kind == BlockKind::channel ? "stopped_channels" : "revoked_ids"].push_back(
+        block.name);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,92 @@
+"""The dashboard on a cluster of real processes."""
+
+import signal
+import subprocess
+import unittest
+
+from dashboard_driver import DashboardTestCase
+from operated_cluster import PROGRAM, ClusterTestCase
+
+
+class DashboardClusterTest(DashboardTestCase, ClusterTestCase):
+    def run_action(self, label: str) -> None:
+        self.click_element(f"[aria-label='{label}']")
+        self.wait_for_text("#question", f"{label}?")
+        self.click_element("#confirm:enabled")
+        self.wait_for_text("body:not(:has(dialog[open]))", "")
+
+    def sign_in(self, token: str) -> None:
+        self.wait_for_text("#login", "Admin token")
+        self.query_elements("#token", "element.select()")
+        self.browser.call_method("Input.insertText", text=token)
+        self.click_element("#login button")
+
+    def test_explains_a_fallback_then_drains_and_stops(self) -> None:
+        self.start_cluster()
+        self.open_dashboard(f"http://{self.cluster.get_addresses('admin')['coordinator-0']}/#channel=news")
+        self.wait_for_text("#diagnosis", 'no channel is named "news"')
+        self.start_publisher("news")
+        self.wait_for_text("#facts", "Delay")
+        for name in ("video-processor-0", "video-processor-1", "audio-processor-0"):
+            self.cluster.signal_node(name, signal.SIGKILL)
+        self.wait_for_text("#diagnosis", "track video is in fallback: no video processor could take it")
+        self.wait_for_text("#tracks [data-key=video] .badge.bad", "fallback")
+        self.wait_for_text("#summary", "1 fallback")
+        self.wait_for_text("#timeline a", " audio-processor-0")
+        self.wait_for_text("#summary", "3 down")
+        self.run_action("Drain merger-2")
+        self.wait_for_text("#nodes .badge.muted", "drained")
+        self.wait_for_text("#summary", "1 under-replicated")
+        self.run_action("Stop news")
+        self.wait_for_text("#channels", "stopped")
+        self.assertEqual(self.run_query("channel", "list")["stopped_channels"], ["news"])
+
+    def test_hung_coordinator_is_marked_and_the_others_are_offered(self) -> None:
+        self.start_cluster()
+        name = self.find_active_coordinator()
+        addresses = self.cluster.get_addresses("admin")
+        self.open_dashboard(f"http://{addresses.pop(name)}/")
+        self.wait_for_text("#timeline", 'node "merger-0" joined')
+        for other_name in addresses:
+            self.wait_for_text("#coordinators", other_name)
+        self.cluster.signal_node(name, signal.SIGSTOP)
+        # The page's own timers run in order, however busy the machine is.
+        self.assertTrue(self.browser.evaluate_expression("""new Promise((resolve) =>
+            setTimeout(() => resolve(document.getElementById("stale").checkVisibility()), 4000))"""))
+        self.assertCountEqual(self.query_elements("#stale a", "element.host"), addresses.values())
+        self.click_element("#stale a")
+        self.wait_for_text("body:not(.stale) #coordinators", "unreachable")
+        self.wait_for_text("#timeline", 'node "merger-0" joined')
+
+    def test_expiry_and_sign_out_remove_all_data(self) -> None:
+        credentials = self.directory / "credentials"
+        subprocess.check_output(
+            [PROGRAM, "credentials", f"--authority={self.directory}/authority", f"--output={credentials}"])
+
+        def create_token(*arguments: str) -> str:
+            command = [PROGRAM, "token", "admin", f"--credentials={credentials}", *arguments]
+            return subprocess.check_output(command, text=True).strip()
+
+        self.start_cluster(f"--credentials={credentials}")
+        self.open_dashboard(f"https://{self.cluster.get_addresses('admin')['coordinator-0']}/",
+                            "--ignore-certificate-errors")
+        self.sign_in(create_token() + "\N{HORIZONTAL ELLIPSIS}")
+        self.wait_for_text("#login-error", "is not part of any token")
+        self.sign_in("\N{ZERO WIDTH SPACE}" + create_token())
+        self.wait_for_text("#nodes", "merger-0")
+        self.click_element("#sign-out")
+        self.expect_no_data()
+
+        self.sign_in(create_token("--expires-in-s=15"))
+        self.wait_for_text("#nodes", "merger-0")
+        self.wait_for_text("#login-error", "expired")
+        self.expect_no_data()
+
+    def expect_no_data(self) -> None:
+        self.wait_for_text("#login", "Admin token")
+        self.assertNotRegex(self.query_elements("body", "element.innerHTML")[0], r"(merger|coordinator)-\d")
+        self.assertEqual(self.browser.evaluate_expression("sessionStorage.length"), 0)
+
+
+if __name__ == "__main__":
+    unittest.main(buffer=True)

@@ -1,0 +1,133 @@
+#include <gmock/gmock.h>
+
+#include "roles/coordinator/control_plane_fixture.h"
+
+namespace tracksplit {
+namespace {
+
+using namespace event_types;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class EventsTest : public ControlPlaneTest {
+ protected:
+  /// Reads the store. An empty `type` selects all.
+  std::vector<ClusterEvent> list_events(const std::string& type = "") const {
+    std::vector<StoreWrite> entries;
+    entries.reserve(store_state_.entries.size());
+    for (const auto& [key, value] : store_state_.entries) entries.push_back({key, value});
+    std::vector<ClusterEvent> events;
+    std::ranges::copy_if(EventLog(entries).get_events(), std::back_inserter(events),
+                         [&](const ClusterEvent& event) { return type.empty() || event.type == type; });
+    return events;
+  }
+
+  void replace_leader() {
+    TestCoordinator& leader = get_leader();
+    kill_coordinator(leader);
+    simulation_.run_for(6s);
+    start_coordinator(leader);
+  }
+};
+
+TEST_F(EventsTest, EachChangeIsAnnouncedOnceAcrossFailovers) {
+  constexpr size_t channel_count = ChannelMonitor::max_write_count + 10;
+  start_cluster(12);
+  ASSERT_THAT(open_channels(channel_count), IsEmpty());
+  output_activity_.fallback_reason = FallbackReason::no_processor;
+  simulation_.run_for(2s);
+  replace_leader();
+  EXPECT_THAT(list_events(channel_recovered), IsEmpty());
+  const nlohmann::json status = get_status("!");
+  EXPECT_EQ(status["gauges"]["fallback_channel_count"], channel_count);
+  EXPECT_THAT(status["channels_by_problem"]["fallback"], SizeIs(channel_count));
+
+  output_activity_.fallback_reason = FallbackReason::none;
+  replace_leader();
+  edit_report_ = [](ChannelReport& report) { report.is_ended = true; };
+  refresh_reports();
+  replace_leader();
+  for (const char* type : {channel_started, channel_fell_back, channel_recovered, channel_ended})
+    EXPECT_EQ(list_events(type).size(), channel_count) << type;
+  EXPECT_THAT(list_events(channel_degraded), IsEmpty());
+  EXPECT_THAT(store_state_.entries,
+              testing::Not(testing::Contains(testing::Key(testing::StartsWith("incident/")))));
+}
+
+TEST_F(EventsTest, EndedChannelHasNoProblem) {
+  start_cluster(3);
+  start_channel("news");
+  output_activity_.fallback_reason = FallbackReason::deadline;
+  simulation_.run_for(1s);
+  EXPECT_EQ(get_status("news")["channels"][0]["condition"], "fallback");
+  edit_report_ = [](ChannelReport& report) { report.is_ended = true; };
+  refresh_reports();
+  simulation_.run_for(1s);
+  EXPECT_EQ(get_status("news")["channels"][0]["condition"], "ended");
+  EXPECT_EQ(get_status()["gauges"]["fallback_channel_count"], 0);
+}
+
+TEST_F(EventsTest, OnlyAnUnfinishedDrainIsAFailure) {
+  start_cluster(3);
+  start_channel("news");
+  for (TestNode* merger : {mergers_[0], mergers_[1]}) merger->directory->announce_drain();
+  mergers_[0]->directory->announce_drain_end();
+  simulation_.run_for(1s);
+  for (TestNode* merger : {mergers_[0], mergers_[1]}) kill_node(*merger);
+  replace_leader();
+  ASSERT_THAT(list_events(node_failed), SizeIs(1));
+  EXPECT_EQ(list_events(node_failed).front().node, mergers_[1]->entry.name);
+  EXPECT_THAT(list_events(node_drained), SizeIs(1));
+}
+
+TEST_F(EventsTest, StormOfRefusalsIsCountedInFewEventsAndNoExtraTransaction) {
+  start_cluster(3, false);
+  simulation_.run_for(4s);
+  const int64_t first_revision = store_state_.leader.revision;
+  const Duration start_time = simulation_.get_time();
+  for (int round = 0; round < 10; ++round) ASSERT_THAT(open_channels(500), SizeIs(500));
+  simulation_.run_for(EventLimiter::window_duration + 1s);
+  const std::vector<ClusterEvent> events = list_events(channel_refused);
+  ASSERT_THAT(events, SizeIs(EventLimiter::max_event_count + 1));
+  EXPECT_EQ(events.back().count, 5000 - EventLimiter::max_event_count);
+  EXPECT_LE(store_state_.leader.revision - first_revision, (simulation_.get_time() - start_time) / 200ms + 1);
+}
+
+TEST_F(EventsTest, MovesOfAllMergersFormOneEventWithTheTimeOfTheFirst) {
+  start_cluster(3);
+  const TrackMove move{
+      .channel = start_channel("news"), .from = nodes_.back().entry.id, .reason = "silent", .age = 20s};
+  simulation_.run_for(30s);
+  const Duration report_time = get_leader().host.now().time_since_epoch();
+  for (TestNode* merger : mergers_) merger->moves.assign(40, move);
+  simulation_.run_for(3s);
+  replace_leader();
+  ASSERT_THAT(list_events(tracks_moved), SizeIs(1));
+  EXPECT_EQ((list_events(tracks_moved).front().time + move.age - report_time) / 1s, 0);
+  EXPECT_EQ(get_status("!")["recent_moves"][0]["track_count"], 120);
+}
+
+TEST_F(EventsTest, WebhookGetsEveryEventInOrderDespiteFailuresAndAFailover) {
+  std::vector<ClusterEvent> received;
+  size_t failure_count = 0;
+  bool is_receiver_up = true;
+  receive_events_ = [&](const EventPage& page) {
+    if (is_receiver_up) received.insert(received.end(), page.events.begin(), page.events.end());
+    failure_count += is_receiver_up ? 0 : 1;
+    return is_receiver_up ? "" : "refused";
+  };
+  start_cluster(3);
+  simulation_.run_for(1s);
+  is_receiver_up = false;
+  ASSERT_THAT(open_channels(120), IsEmpty());
+  simulation_.run_for(60s);
+  EXPECT_LE(failure_count, 7);
+  replace_leader();
+  is_receiver_up = true;
+  simulation_.run_for(10s);
+  EXPECT_EQ(received, list_events());
+  EXPECT_EQ(get_status()["gauges"]["webhook_pending_event_count"], 0);
+}
+
+}  // namespace
+}  // namespace tracksplit

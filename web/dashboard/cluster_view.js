@@ -1,0 +1,85 @@
+// The summary tiles, the nodes and the timeline.
+
+import { createElement, createRow, createText, formatNumber, getElement, updateChildren } from "./dom.js";
+import {
+  compareNames, createActionButton, createBadge, createMeter, filterRows, formatState, getChannelUrl,
+} from "./widgets.js";
+
+const EVENT_CLASSES = {
+  "channel.degraded": "bad", "channel.fell_back": "bad", "node.failed": "bad", "channel.refused": "warning",
+  "channel.continued": "warning", "channel.recovered": "good",
+};
+
+const getNodeState = (node) => node.is_drained && node.state !== "lost" ? "drained" : node.state;
+
+function createTile(title, value, className, ...details) {
+  return createElement("div", { class: "tile", "data-key": title },
+    createText("muted", title),
+    createElement("strong", { class: className }, typeof value === "number" ? formatNumber(value) : value), ...details);
+}
+
+/** Counts the channels with any of `problems`. Each problem is a button that filters the table by the same list. */
+function createProblemTile(title, problems, className, cluster) {
+  const presentProblems = problems.filter((problem) => cluster.channels_by_problem[problem].length > 0);
+  const names = new Set(presentProblems.flatMap((problem) => cluster.channels_by_problem[problem]));
+  return createTile(title, names.size, names.size > 0 ? className : "", ...presentProblems.map((problem) =>
+    createElement("button", { class: "link", "data-key": problem, "data-filter": formatState(problem) },
+      `${formatNumber(cluster.channels_by_problem[problem].length)} ${formatState(problem)}`)));
+}
+
+/** Shows the resource, cores or tracks, that limits the pool. */
+function createPoolTile(title, pool) {
+  if (pool.node_count === 0) return createTile(title, "no node", "bad");
+  const getShare = (reserved, usable) => reserved === 0 || usable === null ? 0 : reserved / usable;
+  const coreShare = getShare(pool.reserved_cores, pool.usable_cores);
+  const trackShare = getShare(pool.reserved_track_count, pool.usable_track_count);
+  const share = Math.max(coreShare, trackShare);
+  const text = trackShare > coreShare
+    ? `${formatNumber(pool.reserved_track_count)} of ${formatNumber(pool.usable_track_count)} tracks`
+    : `${pool.reserved_cores.toFixed(1)} of ${pool.usable_cores.toFixed(1)} cores`;
+  return createTile(title, Number.isFinite(share) ? `${Math.round(share * 100)}%` : "full", share > 1 ? "bad" : "",
+    createText("muted", text), createMeter(Math.min(share, 1)));
+}
+
+export function renderSummary(cluster) {
+  const { coordinators, gauges, pools } = cluster;
+  updateChildren(getElement("coordinators"), coordinators.map((node) =>
+    createBadge(node.state, `${node.name ?? node.address}: ${formatState(node.state)}`)));
+  const countNodes = (state) => cluster.nodes.filter((node) => getNodeState(node) === state).length;
+  const otherStates = ["down", "lost", "draining", "drained"].filter(countNodes);
+  updateChildren(getElement("summary"), [
+    createTile("Channels", gauges.live_channel_count, "",
+      createText("muted", `${formatNumber(cluster.channels_by_condition.healthy?.length ?? 0)} healthy`),
+      createText("muted", `${formatNumber(gauges.cluster_viewer_count)} viewers`)),
+    createProblemTile("No output", ["no_quorum", "stalled", "no_input"], "bad", cluster),
+    createProblemTile("Degraded", ["falling_behind", "no_picture", "no_audio", "fallback", "lagging"], "bad", cluster),
+    createProblemTile("Under-replicated", ["under_replicated"], "warning", cluster),
+    createTile("Nodes up", countNodes("up"), "",
+      ...otherStates.map((state) => createText(state === "down" ? "bad" : "muted", `${countNodes(state)} ${state}`))),
+    createPoolTile("Video pool reserved", pools.video),
+    createPoolTile("Audio pool reserved", pools.audio),
+  ]);
+}
+
+export function renderNodes(cluster) {
+  const nodes = filterRows(cluster.nodes, "node-filter", (node) => [node.name, node.role, node.zone, getNodeState(node)]);
+  nodes.sort((first, second) => (first.state === "up") - (second.state === "up") || compareNames(first.name, second.name));
+  updateChildren(getElement("nodes"), nodes.map((node) => createRow(
+    node.node_id, node.name, node.role.replace("_processor", ""), createBadge(getNodeState(node)), node.zone,
+    node.item_count, createMeter(node.pressure), node.state === "up" ? createActionButton("Drain", node.name) : "")));
+}
+
+function createEventRow({ id, time, type, channel, text }) {
+  const date = new Date(time);
+  const day = date.toDateString() === new Date().toDateString() ? {} : { month: "short", day: "numeric" };
+  const className = EVENT_CLASSES[type] ?? "";
+  return createRow(id,
+    createElement("time", { datetime: time, title: time, class: "muted" }, date.toLocaleTimeString("en-GB", day)),
+    channel ? createElement("a", { href: getChannelUrl(channel), class: className }, text) : createText(className, text));
+}
+
+/** Moves are recorded about a second after they happened, so the order is that of the times, not of the ids. */
+export function renderTimeline(events) {
+  const newestFirst = events.toReversed().sort((first, second) => second.time.localeCompare(first.time));
+  updateChildren(getElement("timeline"), newestFirst.map(createEventRow));
+}
