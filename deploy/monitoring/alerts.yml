@@ -91,14 +91,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Channels are over 1 s later than their stages declare."
+      # Both flags clear briefly whenever a full disk reclaims a segment.
       - alert: TracksplitDiskCongested
-        expr: tracksplit_is_store_congested == 1
-        for: 10s
+        expr: max_over_time(tracksplit_is_store_congested[15s]) == 1
+        for: 30s
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.node }} is full or too slow, and takes no entries."
       - alert: TracksplitDiskNearlyFull
-        expr: tracksplit_is_store_low_on_space == 1
+        expr: max_over_time(tracksplit_is_store_low_on_space[1m]) == 1
         for: 5m
         labels: {severity: warning}
         annotations:

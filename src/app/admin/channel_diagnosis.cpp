@@ -68,7 +68,11 @@ std::vector<std::string> list_encoder_problems(const std::vector<json>& ingest_s
 
 std::vector<std::string> diagnose_channel(const json& channel, const json& pools,
                                           const std::vector<std::string>& encoder_problems) {
-  if (get_text(channel, "state") == "ended") return encoder_problems;
+  auto findings = channel.value("diagnosis", std::vector<std::string>());
+  if (get_text(channel, "state") == "ended") {
+    findings.insert(findings.end(), encoder_problems.begin(), encoder_problems.end());
+    return findings;
+  }
   std::vector<std::string> fallback_findings;
   std::vector<std::string> past_findings;
   const json tracks = channel.value("tracks", json::array());
@@ -85,12 +89,10 @@ std::vector<std::string> diagnose_channel(const json& channel, const json& pools
                                           get_text(track, "name"), fallback_count, cause));
     }
   }
-  std::vector<std::string> findings;
   const json problems = channel.value("problems", json::array());
-  for (size_t index = 0; index < problems.size(); ++index) {
-    if (problems[index] != "fallback" || fallback_findings.empty())
-      findings.push_back(channel.at("diagnosis").at(index));
-  }
+  if (const auto fallback = std::find(problems.begin(), problems.end(), "fallback");
+      fallback != problems.end() && !fallback_findings.empty())
+    findings.erase(findings.begin() + (fallback - problems.begin()));
   if (get_text(channel, "condition") == "unknown")
     findings.emplace_back("the new active coordinator has no report of its output yet");
   if (get_text(channel, "condition") == "starting") findings.emplace_back("it has had no output yet");

@@ -48,21 +48,22 @@ void ChannelHealth::add_report(PublisherActivity publisher, NodeId ingest, Insta
 
 bool ChannelHealth::has_backlog() const { return publisher_ && publisher_->backlog > max_normal_lag; }
 
-std::optional<ChannelProblem> ChannelHealth::find_outage(const ReplicaHealth& replicas, Instant now) const {
-  const ChannelProblem stall = replicas.has_quorum ? ChannelProblem::stalled : ChannelProblem::no_quorum;
+std::optional<ChannelProblem> ChannelHealth::find_outage(Instant now) const {
+  const ChannelProblem stall = replicas_.has_quorum ? ChannelProblem::stalled : ChannelProblem::no_quorum;
   if (now - report_time_ > max_normal_interruption) return stall;
   // The ages are those at the time of the report, so a late report is no outage.
   const Duration tolerated_age = max_normal_interruption + unit_interval_;
   const Duration input_age = report_time_ - input_time_;
   // Input that has just begun must first pass the stages.
   const Duration start_delay = progress_time_ == output_time_ ? 0us : output_.declared_delay;
-  if (input_age <= tolerated_age && report_time_ - progress_time_ <= tolerated_age + start_delay)
-    return std::nullopt;
-  const bool has_input_stopped = input_age > max_normal_lag + unit_interval_;
-  return has_input_stopped && replicas.can_commit && !has_backlog() ? ChannelProblem::no_input : stall;
+  const bool is_output_overdue = report_time_ - progress_time_ > tolerated_age + start_delay;
+  const bool has_input_stopped =
+      input_age > (is_output_overdue ? max_normal_lag + unit_interval_ : tolerated_age);
+  if (has_input_stopped && replicas_.can_commit && !has_backlog()) return ChannelProblem::no_input;
+  return is_output_overdue ? std::optional(stall) : std::nullopt;
 }
 
-void ChannelHealth::update_problems(const ReplicaHealth& replicas, Instant now) {
+void ChannelHealth::update_problems(Instant now) {
   if (now - publisher_report_time_ > max_normal_interruption) publisher_.reset();
   if (now - report_time_ > max_normal_interruption) is_reported_ = false;
   if (output_time_) output_age_ = (is_reported_ ? report_time_ : now) - *output_time_;
@@ -70,7 +71,7 @@ void ChannelHealth::update_problems(const ReplicaHealth& replicas, Instant now) 
   const auto add_problem_if = [&](bool is_present, ChannelProblem problem) {
     if (is_present) problems_.push_back(problem);
   };
-  if (const std::optional<ChannelProblem> outage = find_outage(replicas, now)) {
+  if (const std::optional<ChannelProblem> outage = find_outage(now)) {
     problems_.push_back(*outage);
   } else {
     add_problem_if(get_lost_time() > 0us, ChannelProblem::falling_behind);
@@ -80,16 +81,16 @@ void ChannelHealth::update_problems(const ReplicaHealth& replicas, Instant now) 
     add_problem_if(output_.excess_lag > max_normal_lag + unit_interval_ || has_backlog(),
                    ChannelProblem::lagging);
   }
-  add_problem_if(replicas.is_under_replicated, ChannelProblem::under_replicated);
+  add_problem_if(replicas_.is_under_replicated, ChannelProblem::under_replicated);
 }
 
 Duration ChannelHealth::get_lost_time() const {
   return std::max(drift_detectors_[0].get_lost_time(), drift_detectors_[1].get_lost_time());
 }
 
-std::string ChannelHealth::explain_stall(const ReplicaHealth& replicas) const {
-  if (!replicas.congested_mergers.empty())
-    return fmt::format("the disk is full or too slow on {}", fmt::join(replicas.congested_mergers, ", "));
+std::string ChannelHealth::explain_stall() const {
+  if (!replicas_.congested_mergers.empty())
+    return fmt::format("the disk is full or too slow on {}", fmt::join(replicas_.congested_mergers, ", "));
   if (!is_reported_) return "no merger reports that it leads the channel";
   if (has_backlog()) return "the mergers do not acknowledge the publisher's units";
   return "units arrive, but their results are not decided or not committed";
@@ -106,15 +107,14 @@ std::string ChannelHealth::explain_missing_picture() const {
   return "the publisher sends no video, or no keyframe";
 }
 
-std::string ChannelHealth::explain_problem(ChannelProblem problem, const ChannelConfig& config,
-                                           const ReplicaHealth& replicas) const {
+std::string ChannelHealth::explain_problem(ChannelProblem problem, const ChannelConfig& config) const {
   const std::string outage = output_age_ ? "no output for " + format_seconds(*output_age_) : "no output";
   switch (problem) {
     case ChannelProblem::no_quorum:
       return fmt::format("{}: the log has no quorum without {}", outage,
-                         fmt::join(replicas.unreachable_mergers, ", "));
+                         fmt::join(replicas_.unreachable_mergers, ", "));
     case ChannelProblem::stalled:
-      return fmt::format("{}: {}", outage, explain_stall(replicas));
+      return fmt::format("{}: {}", outage, explain_stall());
     case ChannelProblem::no_input:
       return fmt::format("{}: {}", outage,
                          output_.has_publisher

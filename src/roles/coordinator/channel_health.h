@@ -48,8 +48,9 @@ class ChannelHealth {
 
   void add_report(const OutputActivity& output, Instant now);
   void add_report(PublisherActivity publisher, NodeId ingest, Instant now);
+  void set_replicas(ReplicaHealth replicas) { replicas_ = std::move(replicas); }
   /// Forgets a publisher that is no longer reported, and recomputes the problems.
-  void update_problems(const ReplicaHealth& replicas, Instant now);
+  void update_problems(Instant now);
 
   /// The worst first.
   const std::vector<ChannelProblem>& get_problems() const { return problems_; }
@@ -57,8 +58,7 @@ class ChannelHealth {
     return output_age_ && (problems_.empty() || problems_.front() > ChannelProblem::no_input);
   }
   /// Returns one sentence with the cause of a current problem.
-  std::string explain_problem(ChannelProblem problem, const ChannelConfig& config,
-                              const ReplicaHealth& replicas) const;
+  std::string explain_problem(ChannelProblem problem, const ChannelConfig& config) const;
 
   /// Null unless a leader has reported lately.
   const OutputActivity* get_output() const { return is_reported_ ? &output_ : nullptr; }
@@ -69,14 +69,15 @@ class ChannelHealth {
 
  private:
   /// Returns why the output does not advance, or nothing if it does.
-  std::optional<ChannelProblem> find_outage(const ReplicaHealth& replicas, Instant now) const;
+  std::optional<ChannelProblem> find_outage(Instant now) const;
   /// The publisher's units wait for the cluster.
   bool has_backlog() const;
   Duration get_lost_time() const;
-  std::string explain_stall(const ReplicaHealth& replicas) const;
+  std::string explain_stall() const;
   std::string explain_missing_picture() const;
 
   Duration unit_interval_;
+  ReplicaHealth replicas_;
   OutputActivity output_;
   bool is_reported_ = false;
   /// Each starts at the construction time.

@@ -42,13 +42,19 @@ ChannelHealth* ChannelMonitor::find_or_add_health(const ChannelEntry* channel, I
 void ChannelMonitor::add_report(NodeId node, const ReportActivity& report, Instant now) {
   if (state_.get_view().find_node(node) == nullptr) return;
   state_.get_status(node).storage = report.storage;
+  // The problems follow each report at once, so that they always agree with their explanations.
   for (const OutputActivity& output : report.outputs) {
-    if (ChannelHealth* health = find_or_add_health(state_.get_view().find_channel(output.channel), now))
+    const ChannelEntry* channel = state_.get_view().find_channel(output.channel);
+    if (ChannelHealth* health = find_or_add_health(channel, now)) {
       health->add_report(output, now);
+      health->update_problems(now);
+    }
   }
   for (const PublisherActivity& publisher : report.publishers) {
-    if (const auto item = healths_.find(publisher.channel); item != healths_.end())
+    if (const auto item = healths_.find(publisher.channel); item != healths_.end()) {
       item->second.add_report(publisher, node, now);
+      item->second.update_problems(now);
+    }
   }
 }
 
@@ -86,36 +92,44 @@ void ChannelMonitor::check_channels(Instant now) {
     if (state_.is_awaiting_nodes && !healths_.contains(id)) continue;
     ChannelHealth* health = find_or_add_health(&channel, now);
     if (health == nullptr) continue;
-    health->update_problems(assess_replicas(channel), now);
+    health->set_replicas(assess_replicas(channel));
+    health->update_problems(now);
     if (changed_incidents_.size() < max_write_count) announce_changes(channel, *health, now);
   }
 }
 
 void ChannelMonitor::announce_changes(const ChannelEntry& channel, const ChannelHealth& health, Instant now) {
-  bool has_problem = false;
-  for (const ChannelProblem problem : health.get_problems()) {
-    // Viewers do not notice a missing replica, and each failed merger would cause hundreds of events.
-    if (problem == ChannelProblem::under_replicated) continue;
-    has_problem = true;
+  std::vector<ChannelProblem> problems = health.get_problems();
+  // Viewers do not notice a missing replica, and each failed merger would cause hundreds of events.
+  std::erase(problems, ChannelProblem::under_replicated);
+  if (problems.empty() && (!incidents_.contains(channel.id) || !health.get_output_age())) return;
+  Incident& incident = incidents_[channel.id];
+  const auto is_announced = [&](const char* name) {
+    return std::ranges::count(incident.problem_names, name) != 0;
+  };
+  const bool has_improved = incident.improvement_time && now - *incident.improvement_time >= recovery_delay;
+  for (const ChannelProblem problem : problems) {
+    // A recovery passes through lesser problems, which are announced only if they last.
+    const bool is_lesser = std::any_of(channel_problem_names.begin(),
+                                       channel_problem_names.begin() + to_integer(problem), is_announced);
+    const bool is_fallback = problem == ChannelProblem::fallback;
     const char* name = get_problem_name(problem);
-    Incident& incident = incidents_[channel.id];
-    incident.healthy_since.reset();
-    if (std::ranges::count(incident.problem_names, name) != 0) continue;
+    if (is_announced(name) || (is_lesser && !is_fallback && !has_improved)) continue;
     incident.problem_names.emplace_back(name);
     changed_incidents_.insert(channel.id);
-    const bool is_fallback = problem == ChannelProblem::fallback;
-    state_.record_event(
-        make_channel_event(is_fallback ? event_types::channel_fell_back : event_types::channel_degraded,
-                           channel, "is degraded: " + explain_problem(channel, problem), name));
+    state_.record_event(make_channel_event(
+        is_fallback ? event_types::channel_fell_back : event_types::channel_degraded, channel,
+        "is degraded: " + health.explain_problem(problem, *channel.config), name));
   }
-  const auto incident = incidents_.find(channel.id);
-  if (has_problem || incident == incidents_.end() || !health.get_output_age()) return;
-  std::optional<Instant>& healthy_since = incident->second.healthy_since;
-  healthy_since = healthy_since.value_or(now);
-  if (now - *healthy_since < recovery_delay) return;
-  incidents_.erase(incident);
-  changed_incidents_.insert(channel.id);
-  state_.record_event(make_channel_event(event_types::channel_recovered, channel, "has recovered"));
+  if (std::ranges::any_of(problems, is_announced, get_problem_name)) {
+    incident.improvement_time.reset();
+  } else if (!has_improved) {
+    incident.improvement_time = incident.improvement_time.value_or(now);
+  } else {
+    incidents_.erase(channel.id);
+    changed_incidents_.insert(channel.id);
+    state_.record_event(make_channel_event(event_types::channel_recovered, channel, "has recovered"));
+  }
 }
 
 void ChannelMonitor::take_writes(std::vector<StoreWrite>& writes) {
@@ -144,10 +158,6 @@ const char* ChannelMonitor::get_condition(const ChannelEntry& channel) const {
   if (health != nullptr && health->get_output_age()) return "healthy";
   const bool was_live_at_election = state_.get_status(channel.id).state_time == Instant();
   return was_live_at_election ? "unknown" : "starting";
-}
-
-std::string ChannelMonitor::explain_problem(const ChannelEntry& channel, ChannelProblem problem) const {
-  return healths_.at(channel.id).explain_problem(problem, *channel.config, assess_replicas(channel));
 }
 
 }  // namespace tracksplit

@@ -25,14 +25,13 @@ class ChannelMonitor {
   const ChannelHealth* find_health(const ChannelEntry& channel) const;
   /// The name of its worst problem, or else "healthy", "unknown", "stopped" or the name of its state.
   const char* get_condition(const ChannelEntry& channel) const;
-  /// `channel` must have `problem`.
-  std::string explain_problem(const ChannelEntry& channel, ChannelProblem problem) const;
 
  private:
   /// The problems that a channel has had since it last recovered.
   struct Incident {
     std::vector<std::string> problem_names;
-    std::optional<Instant> healthy_since;
+    /// Since then, none of them has been present.
+    std::optional<Instant> improvement_time;
   };
 
   /// Returns null unless the channel is live.

@@ -69,12 +69,14 @@ json describe_channel(const ClusterState& state, const ChannelMonitor& monitor, 
                    {"replicas", list_node_names(state, channel.replicas)},
                    {"retiring", list_node_names(state, channel.retiring)},
                    {"placement_version", channel.placement_version}};
+  if (!channel.shed_reason.empty())
+    description["diagnosis"].push_back("the cluster has ended it: " + channel.shed_reason);
   if (!channel.config) return description;
   for (const OutputConfig& output : channel.config->outputs)
     description["languages"].push_back(output.language);
   if (health == nullptr) return description;
   for (const ChannelProblem problem : health->get_problems())
-    description["diagnosis"].push_back(monitor.explain_problem(channel, problem));
+    description["diagnosis"].push_back(health->explain_problem(problem, *channel.config));
   add_figures(description, state, channel, *health);
   return description;
 }

@@ -28,19 +28,18 @@ class ChannelHealthTest : public testing::Test {
       output_.output_time += std::chrono::duration_cast<Duration>(speed * activity_report_interval);
       health_.add_report(output_, now_);
       health_.add_report(PublisherActivity{.backlog = backlog_}, NodeId{1}, now_);
-      health_.update_problems(replicas_, now_);
+      health_.update_problems(now_);
       seen_problems_.insert(health_.get_problems().begin(), health_.get_problems().end());
     }
   }
 
   std::string explain_worst_problem() const {
-    return health_.explain_problem(health_.get_problems().at(0), {}, replicas_);
+    return health_.explain_problem(health_.get_problems().at(0), {});
   }
 
   Instant now_;
   ChannelHealth health_{33ms, now_};
   OutputActivity output_{.has_publisher = true};
-  ReplicaHealth replicas_;
   Duration backlog_{};
   std::set<ChannelProblem> seen_problems_;
 };
@@ -65,7 +64,7 @@ TEST_F(ChannelHealthTest, LostUplinkIsBlamedOnThePublisherAlone) {
 }
 
 TEST_F(ChannelHealthTest, FullDisksAreAStallAcrossRepeatedElections) {
-  replicas_ = {.congested_mergers = {"first", "second"}, .can_commit = false};
+  health_.set_replicas({.congested_mergers = {"first", "second"}, .can_commit = false});
   for (Term term = 1; term <= 3; ++term) {
     output_ = {.term = term};
     report_for(1s, 0, false);
@@ -81,8 +80,9 @@ TEST_F(ChannelHealthTest, UnitsThatWaitAtTheIngestAreAStall) {
 }
 
 TEST_F(ChannelHealthTest, SilentLeaderWithoutMajorityHasNoQuorum) {
-  replicas_ = {.unreachable_mergers = {"first", "second"}, .has_quorum = false, .is_under_replicated = true};
-  health_.update_problems(replicas_, now_ + 3s);
+  health_.set_replicas(
+      {.unreachable_mergers = {"first", "second"}, .has_quorum = false, .is_under_replicated = true});
+  health_.update_problems(now_ + 3s);
   EXPECT_THAT(health_.get_problems(), ElementsAre(no_quorum, under_replicated));
   EXPECT_EQ(health_.get_output(), nullptr);
 }

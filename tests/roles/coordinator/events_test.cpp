@@ -54,6 +54,24 @@ TEST_F(EventsTest, EachChangeIsAnnouncedOnceAcrossFailovers) {
               testing::Not(testing::Contains(testing::Key(testing::StartsWith("incident/")))));
 }
 
+TEST_F(EventsTest, LesserProblemIsAnnouncedOnlyIfItOutlastsTheRecovery) {
+  start_cluster(3);
+  start_channel("news");
+  for (const Duration lag_duration : {1s, 4s}) {
+    output_activity_.output_age.reset();
+    simulation_.run_for(4s);
+    output_activity_.output_age = 0us;
+    output_activity_.excess_lag = 4s;
+    simulation_.run_for(lag_duration);
+    output_activity_.excess_lag = 0s;
+    simulation_.run_for(4s);
+  }
+  std::vector<std::string> reasons;
+  for (const ClusterEvent& event : list_events(channel_degraded)) reasons.push_back(event.reason);
+  EXPECT_THAT(reasons, testing::ElementsAre("stalled", "stalled", "lagging"));
+  EXPECT_THAT(list_events(channel_recovered), SizeIs(2));
+}
+
 TEST_F(EventsTest, EndedChannelHasNoProblem) {
   start_cluster(3);
   start_channel("news");
