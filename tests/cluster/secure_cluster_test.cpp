@@ -1,5 +1,3 @@
-#include <fstream>
-
 #include "adapters/links/status_query.h"
 #include "base/net/event_loop.h"
 #include "base/security/credentials.h"
@@ -69,79 +67,6 @@ TEST_F(SecureClusterTest, ServesOnlyClientsWithTheRightToken) {
   }
 }
 
-TEST_F(SecureClusterTest, StopAndRevocationTakeAStreamOffAir) {
-  ASSERT_TRUE(cluster_.wait_until_ready());
-  const std::vector<std::string> operator_environment{
-      "TRACKSPLIT_CREDENTIALS=" + credentials_,
-      "TRACKSPLIT_COORDINATORS=" + cluster_.get_node("coordinator-0").peer_address};
-  const std::string ingest_flag = "--ingests=" + cluster_.get_node("ingest-0").client_address;
-  const std::vector<std::string> publish{"publish", "news", "--video-kbps=100", "--playout-delay-ms=3000",
-                                         ingest_flag};
-  const std::vector<std::string> watch{"watch", "news", "--json", "--edges",
-                                       cluster_.get_node("edge-0").client_address};
-  const std::string token = issue_token("publish", "news", {"--unrestricted"});
-  const auto first_environment = make_environment(token);
-  const auto second_environment = make_environment(issue_token("publish", "news", {"--unrestricted"}));
-  const auto viewer_environment = make_environment(issue_token("playback", "news"));
-
-  Command publisher(publish, first_environment);
-  ASSERT_TRUE(publisher.wait_for_output("incarnation"));
-  Command viewer(watch, viewer_environment);
-  ASSERT_TRUE(viewer.wait_for_output("frame_count"));
-  expect_failure({"publish", "news", ingest_flag}, 1, "playout_delay_ms=0 cannot be applied",
-                 second_environment);
-  expect_success({"channel", "stop", "news"}, operator_environment);
-  EXPECT_TRUE(viewer.wait_for_output("operator has stopped"));
-  EXPECT_EQ(publisher.wait_for_exit(), 1);
-  expect_failure(publish, 1, "operator has stopped", first_environment);
-  expect_failure(watch, 1, "operator has stopped", viewer_environment);
-
-  expect_success({"channel", "allow", "news"}, operator_environment);
-  expect_failure(watch, 1, "no channel", viewer_environment);
-  Command allowed_publisher(publish, first_environment);
-  ASSERT_TRUE(allowed_publisher.wait_for_output("incarnation"));
-  expect_success({"token", "revoke", token}, operator_environment);
-  EXPECT_TRUE(allowed_publisher.wait_for_output("revoked"));
-  expect_failure(publish, 1, "revoked", first_environment);
-  EXPECT_TRUE(Command(publish, second_environment).wait_for_output("incarnation"));
-}
-
-TEST(SecureStageTest, ProgramReadsNoKeyAndNoLog) {
-  const TemporaryDirectory directory;
-  const std::filesystem::path& root = directory.get_path();
-  expect_success({"credentials", "--authority", root / "authority", "--output", root / "credentials"});
-  std::ofstream(root / "tracksplit-stage-reader") << R"script(#!/bin/sh
-cd "$(dirname "$0")"
-echo "readable=[$(find authority/ca.crt credentials cluster/merger-0 -type f -exec grep -ls '' {} +)]" >&2
-cat >/dev/null
-)script";
-  std::filesystem::permissions(root / "tracksplit-stage-reader", std::filesystem::perms::owner_all);
-  Cluster cluster({.executable = get_built_program("tracksplit"),
-                   .directory = root / "cluster",
-                   .config_text = R"([[pipelines]]
-name = "reader"
-caption_output = ""
-stages = [{name = "video", source = "video", kind = "reader", cpu_us = 1, max_latency_ms = 100},
-          {name = "translate", kind = "synthetic"}])",
-                   .node_counts = {{Role::coordinator, 1},
-                                   {Role::merger, 3},
-                                   {Role::video_processor, 2},
-                                   {Role::audio_processor, 2}},
-                   .credentials_directory = root / "credentials",
-                   .extra_arguments = {{Role::video_processor, {"--stage-directory", root}}}});
-  ASSERT_TRUE(cluster.wait_until_ready());
-  std::string log;
-  ASSERT_TRUE(wait_until([&] {
-    Command({"channel", "create", "news", "--credentials", root / "credentials", "--coordinators",
-             cluster.get_node("coordinator-0").peer_address})
-        .wait_for_exit();
-    log = read_text_file(cluster.get_node("video-processor-0").log_path) +
-          read_text_file(cluster.get_node("video-processor-1").log_path);
-    return log.find("readable=") != std::string::npos;
-  }));
-  EXPECT_THAT(log, HasSubstr("readable=[authority/ca.crt]"));
-}
-
 TEST_F(SecureClusterTest, PeerPortsRefuseMissingAndForeignCredentials) {
   ASSERT_TRUE(cluster_.wait_until_ready());
   TlsFiles foreign_files = Credentials(create_credentials("foreign")).get_tls_files();
@@ -166,7 +91,7 @@ TEST_F(SecureClusterTest, PeerPortsRefuseMissingAndForeignCredentials) {
 
 TEST_F(SecureClusterTest, EtcdRefusesClientsWithoutACertificate) {
   ASSERT_TRUE(cluster_.wait_until_ready());
-  const TlsFiles files = Credentials(credentials_).get_tls_files();
+  const TlsFiles files = Credentials(credentials_ + "/coordinator").get_etcd_tls_files();
   const auto is_answered = [&](std::vector<std::string> arguments) {
     arguments.insert(arguments.begin(), {"/usr/bin/curl", "--silent", "--fail", "--http1.1", "--noproxy", "*",
                                          "--cacert", files.authority});

@@ -1,12 +1,13 @@
 #include "adapters/etcd/etcd_client.h"
 
-#include <absl/strings/escaping.h>
+#include <fmt/format.h>
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <regex>
 
 namespace tracksplit {
 
@@ -15,7 +16,7 @@ namespace http = boost::beast::http;
 
 struct EtcdClient::Impl {
   using TlsStream = asio::ssl::stream<asio::ip::tcp::socket&>;
-  static constexpr size_t max_response_size = size_t{1} << 30;
+  static constexpr size_t max_response_size = size_t{64} << 20;
 
   /// Runs the asynchronous operation that `start` begins, and throws if it fails or passes `deadline`.
   template <class Start>
@@ -32,7 +33,8 @@ struct EtcdClient::Impl {
     if (result) throw boost::system::system_error(result);
   }
 
-  http::response<http::string_body> post(const std::string& path, std::string body, Duration timeout) {
+  http::response<http::string_body> post_request(const std::string& path, std::string body,
+                                                 Duration timeout) {
     const auto deadline = std::chrono::steady_clock::now() + timeout;
     if (!socket.is_open()) {
       const size_t colon = address.rfind(':');
@@ -43,6 +45,7 @@ struct EtcdClient::Impl {
       socket.set_option(asio::ip::tcp::no_delay(true));
       if (tls_context) {
         tls_stream.emplace(socket, *tls_context);
+        if (verifies_host) tls_stream->set_verify_callback(asio::ssl::host_name_verification(host));
         run_operation(deadline,
                       [&](auto on_done) { tls_stream->async_handshake(TlsStream::client, on_done); });
       }
@@ -66,45 +69,52 @@ struct EtcdClient::Impl {
   }
 
   std::string address;
-  std::string last_error;
+  bool verifies_host = false;
   asio::io_context context;
   asio::ip::tcp::socket socket{context};
   std::optional<asio::ssl::context> tls_context;
   std::optional<TlsStream> tls_stream;
 };
 
-EtcdClient::EtcdClient(const std::string& address, const std::optional<TlsFiles>& tls)
-    : impl_(std::make_unique<Impl>()) {
-  impl_->address = address;
-  if (!tls) return;
+EtcdClient::EtcdClient(const EtcdEndpoint& endpoint) : impl_(std::make_unique<Impl>()) {
+  impl_->address = endpoint.address;
+  impl_->verifies_host = endpoint.verifies_host;
+  if (!endpoint.tls) return;
+  const TlsFiles& files = *endpoint.tls;
   // etcd 3.4 offers TLS 1.2 at most, so it cannot use the nodes' TlsContext.
-  asio::ssl::context& context = impl_->tls_context.emplace(asio::ssl::context::tlsv12_client);
-  context.load_verify_file(tls->authority);
-  context.use_certificate_chain_file(tls->certificate);
-  context.use_private_key_file(tls->key, asio::ssl::context::pem);
+  asio::ssl::context& context = impl_->tls_context.emplace(asio::ssl::context::tls_client);
+  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+  files.authority.empty() ? context.set_default_verify_paths() : context.load_verify_file(files.authority);
   context.set_verify_mode(asio::ssl::verify_peer);
+  if (files.certificate.empty()) return;
+  context.use_certificate_chain_file(files.certificate);
+  context.use_private_key_file(files.key, asio::ssl::context::pem);
 }
 
 EtcdClient::~EtcdClient() = default;
 
-std::optional<nlohmann::json> EtcdClient::call(const std::string& path, const nlohmann::json& request,
-                                               Duration timeout) {
+nlohmann::json EtcdClient::send_request(const std::string& path, const nlohmann::json& request,
+                                        Duration timeout) {
   try {
-    auto response = impl_->post(path, request.dump(), timeout);
-    if (response.result() == http::status::ok) return nlohmann::json::parse(response.body());
-    impl_->last_error = std::move(response.body());
+    const auto response = impl_->post_request(path, request.dump(), timeout);
+    if (response.result() != http::status::ok) throw std::runtime_error(response.body());
+    return nlohmann::json::parse(response.body());
   } catch (const std::exception& error) {
-    impl_->last_error = error.what();
     boost::system::error_code ignored;
     impl_->socket.close(ignored);
+    throw EtcdError(fmt::format("{}: {}", path, error.what()));
   }
-  return std::nullopt;
 }
 
-bool EtcdClient::check_quorum(Duration timeout) {
-  return call("/v3/kv/range", {{"key", absl::Base64Escape("quorum")}}, timeout).has_value();
+void require_supported_etcd(const std::string& source, const std::string& text) {
+  // Before this version, a cluster of one member can acknowledge a write that it has not synced.
+  constexpr std::array min_version{3, 4, 21};
+  std::smatch match;
+  if (std::regex_search(text, match, std::regex(R"((\d{1,4})\.(\d{1,4})\.(\d{1,4}))")) &&
+      std::array{std::stoi(match[1]), std::stoi(match[2]), std::stoi(match[3])} >= min_version)
+    return;
+  throw std::invalid_argument(
+      fmt::format("{} reports {:?}; expected etcd {} or later", source, text, fmt::join(min_version, ".")));
 }
-
-const std::string& EtcdClient::get_last_error() const { return impl_->last_error; }
 
 }  // namespace tracksplit

@@ -8,25 +8,38 @@
 
 namespace tracksplit {
 
-/// A blocking client of one etcd member's JSON gateway. It keeps its connection between calls.
+inline constexpr size_t max_etcd_operation_count = 1024;
+
+struct EtcdEndpoint {
+  /// The "host:port" of a member's client port.
+  std::string address;
+  /// Empty paths stand for the system's authorities, and for no client certificate.
+  std::optional<TlsFiles> tls;
+  /// The member's certificate must be valid for the host of `address`.
+  bool verifies_host = false;
+};
+
+/// A request has failed or timed out. It may still take effect.
+class EtcdError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// A blocking client of one etcd member's JSON gateway. It keeps its connection between requests.
 class EtcdClient {
  public:
-  /// `address` is the "host:port" of the member's client port. With `tls`, the client presents that
-  /// certificate, and the member must present one of the same authority.
-  EtcdClient(const std::string& address, const std::optional<TlsFiles>& tls);
+  explicit EtcdClient(const EtcdEndpoint& endpoint);
   ~EtcdClient();
 
-  /// Posts `request` to `path`, such as "/v3/kv/range". Returns no value on a timeout or an error.
-  std::optional<nlohmann::json> call(const std::string& path, const nlohmann::json& request,
-                                     Duration timeout);
-  /// Returns whether the member serves a linearizable read, which proves that its cluster has a quorum.
-  bool check_quorum(Duration timeout);
-  /// Why the last call failed.
-  const std::string& get_last_error() const;
+  /// Posts `request` to `path`, such as "/v3/kv/range". Throws EtcdError.
+  nlohmann::json send_request(const std::string& path, const nlohmann::json& request, Duration timeout);
 
  private:
   struct Impl;
   std::unique_ptr<Impl> impl_;
 };
+
+/// `text` contains the version of the etcd at `source`. Throws std::invalid_argument if that is too old.
+void require_supported_etcd(const std::string& source, const std::string& text);
 
 }  // namespace tracksplit

@@ -1,13 +1,12 @@
 #include "adapters/etcd/etcd_member.h"
 
-#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
 #include <thread>
 
-#include "adapters/etcd/child_process.h"
-#include "adapters/etcd/etcd_client.h"
+#include "adapters/etcd/etcd_metadata.h"
+#include "adapters/etcd/etcd_program.h"
 #include "adapters/etcd/member_disk.h"
 #include "adapters/etcd/start_rule.h"
 #include "adapters/links/status_query.h"
@@ -18,10 +17,9 @@ namespace tracksplit {
 NLOHMANN_JSON_SERIALIZE_ENUM(MemberPhase, {{MemberPhase::waiting, "waiting"},
                                            {MemberPhase::joining, "joining"},
                                            {MemberPhase::voting, "voting"},
-                                           {MemberPhase::bootstrapping, "founding"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, name, phase, position, has_failed,
-                                                is_membership_unconfirmed, client_address)
+                                           {MemberPhase::bootstrapping, "bootstrapping"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, name, phase, disk_revision, is_disk_damaged,
+                                                is_serving, client_address)
 
 namespace {
 
@@ -31,22 +29,26 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration retry_interval = 25ms;
 constexpr Duration supervision_interval = 250ms;
 constexpr Duration query_timeout = 300ms;
-constexpr Duration membership_timeout = 2s;
-/// A voter that has had no quorum for this long checks whether enough disks remain for one.
-constexpr Duration quorum_timeout = 2s;
-/// Members that all answer and have had no quorum for this long are taken to disagree on the membership.
+constexpr Duration membership_timeout = EtcdMembership::request_timeout;
+/// Bounds an election, and a learner's catch-up. etcd allows one learner at a time, so a member that cannot
+/// become one for twice as long removes the learner of a coordinator that died while joining.
 constexpr Duration stall_timeout = 5s;
-/// A learner that is not promoted in this time starts over. etcd allows one learner at a time, so a member
-/// that cannot become one for twice as long removes the learner of a coordinator that died while joining.
-constexpr Duration promotion_timeout = 5s;
 constexpr Duration waiting_warning_interval = 10s;
-constexpr int max_failure_count = 3;
-constexpr uintmax_t max_log_size = uintmax_t{16} << 20;
+constexpr int max_read_attempt_count = 3;
 
 struct PeerSurvey {
   std::vector<MemberStatus> peers;
   std::vector<std::string> unreachable_addresses;
 };
+
+/// The metadata of the most current data directory.
+struct DiskContents {
+  std::filesystem::path directory;
+  StoreContents contents;
+};
+
+/// Unwinds the supervisor's thread when the member is destroyed.
+struct StopRequest {};
 
 EventLoopOptions make_loop_options(const std::optional<TlsFiles>& tls) {
   return {.tls = tls ? std::make_shared<TlsContext>(TlsUsage::peer, *tls) : nullptr};
@@ -58,20 +60,23 @@ class EtcdMember::Supervisor {
  public:
   explicit Supervisor(EtcdMemberOptions options)
       : options_(std::move(options)),
-        program_(find_program(options_.program)),
-        disk_(options_.directory / "etcd"),
-        log_path_(options_.directory / "etcd.log"),
-        peer_url_(make_url(options_.node.get_advertised_address(options_.peer_listen_address))),
+        etcd_(options_),
+        disk_(options_.directory),
         status_{.name = options_.node.name,
                 .client_address = options_.node.get_advertised_address(options_.client_listen_address)},
-        loop_(make_loop_options(options_.tls)),
-        local_client_(options_.client_listen_address, options_.tls) {
+        loop_(make_loop_options(options_.node_tls)) {
     for (const std::string* address : {&options_.client_listen_address, &options_.peer_listen_address}) {
       if (address->ends_with(":0"))
         throw std::invalid_argument("an etcd address needs a fixed port: " + *address);
     }
-    publish_phase(MemberPhase::waiting);
-    thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
+    thread_ = std::jthread([this](const std::stop_token& stop_token) {
+      stop_token_ = stop_token;
+      try {
+        supervise_member();
+      } catch (const StopRequest&) {
+        etcd_.stop_process();
+      }
+    });
   }
 
   MemberStatus get_status() const {
@@ -80,17 +85,12 @@ class EtcdMember::Supervisor {
   }
 
  private:
-  std::string make_url(const std::string& address) const {
-    return (options_.tls ? "https://" : "http://") + address;
-  }
-
-  void run(const std::stop_token& stop_token) {
-    stop_token_ = stop_token;
+  [[noreturn]] void supervise_member() {
     auto warning_time = Clock::now() + waiting_warning_interval;
-    while (sleep_for(retry_interval)) {
+    while (true) {
       try {
         const PeerSurvey survey = survey_peers();
-        if (start_member(survey)) {
+        if (start_voter(survey)) {
           supervise_voter();
           warning_time = Clock::now() + waiting_warning_interval;
         } else if (Clock::now() >= warning_time) {
@@ -98,21 +98,40 @@ class EtcdMember::Supervisor {
               "the etcd member waits for a quorum of its peers, or for all of them: unreachable=[{}]",
               fmt::join(survey.unreachable_addresses, ", "));
           warning_time = Clock::now() + waiting_warning_interval;
+          // The cause may have been temporary, such as a full disk.
+          if (status_.is_disk_damaged) set_disk_revision(MemberStatus::unknown_revision, false);
         }
       } catch (const std::exception& error) {
-        spdlog::error("cannot run the etcd member: {}", error.what());
-        sleep_for(1s);
+        spdlog::warn("cannot start the etcd member; retrying: cause={:?} log={}",
+                     std::string_view(error.what()), etcd_.get_log_path().string());
+        sleep_for(supervision_interval);
       }
-      stop_etcd();
+      etcd_.stop_process();
+      set_phase(MemberPhase::waiting);
+      sleep_for(retry_interval);
     }
   }
 
-  /// Returns false if the supervisor is being destroyed.
-  bool sleep_for(Duration duration) {
+  /// Throws StopRequest.
+  void sleep_for(Duration duration) {
     std::unique_lock lock(mutex_);
     std::condition_variable_any().wait_for(lock, stop_token_, duration, [] { return false; });
-    return !stop_token_.stop_requested();
+    if (stop_token_.stop_requested()) throw StopRequest{};
   }
+
+  /// Repeats `request` while it throws EtcdError, etcd runs and `deadline` has not passed.
+  template <class Request>
+  auto retry_request(Clock::time_point deadline, Request request) {
+    for (;; sleep_for(retry_interval)) {
+      try {
+        return request();
+      } catch (const EtcdError&) {
+        if (!etcd_.is_running() || Clock::now() >= deadline) throw;
+      }
+    }
+  }
+
+  EtcdEndpoint make_endpoint(const std::string& address) const { return {address, options_.tls}; }
 
   PeerSurvey survey_peers() {
     PeerSurvey survey;
@@ -135,246 +154,199 @@ class EtcdMember::Supervisor {
   }
 
   /// Returns whether etcd now runs as a voter.
-  bool start_member(const PeerSurvey& survey) {
+  bool start_voter(const PeerSurvey& survey) {
     for (const MemberStatus& peer : survey.peers) {
-      if (peer.phase != MemberPhase::voting && peer.phase != MemberPhase::bootstrapping) continue;
-      EtcdClient client(peer.client_address, options_.tls);
-      if (!client.check_quorum(query_timeout)) continue;
-      if (!blocked_since_) blocked_since_ = Clock::now();
-      return is_next_to_join(survey) && join_cluster(client);
+      const EtcdEndpoint endpoint = make_endpoint(peer.client_address);
+      if (peer.phase != MemberPhase::voting || !EtcdMetadata(endpoint).has_quorum(query_timeout)) continue;
+      if (!join_start_time_) join_start_time_ = Clock::now();
+      if (!is_next_to_join(survey)) return false;
+      join_cluster(endpoint);
+      return true;
     }
-    blocked_since_.reset();
-    if (!survey.unreachable_addresses.empty()) return false;
-    // If no peer can start either, the failure may not be the disk's.
-    if (failure_count_ >= max_failure_count && Clock::now() >= exit_time_ + waiting_warning_interval) {
-      failure_count_ = 0;
-      publish_phase(MemberPhase::waiting);
-    }
-
-    const std::string own_cluster = "--initial-cluster=" + options_.node.name + "=" + peer_url_;
-    switch (choose_start_action(get_status(), survey.peers)) {
-      case StartAction::wait:
-        return false;
-      case StartAction::bootstrap:
-        spdlog::info("no coordinator has metadata; creating a new etcd cluster");
-        erase_data();
-        disk_.mark_membership_unconfirmed();
-        disk_.mark_as_voter();
-        start_etcd(MemberPhase::bootstrapping, {own_cluster});
-        return true;
-      case StartAction::resume:
-        spdlog::info("resuming the etcd member on its disk: term={} index={}", status_.position.term,
-                     status_.position.index);
-        disk_.mark_membership_unconfirmed();
-        start_etcd(MemberPhase::voting, {own_cluster, "--initial-cluster-state=existing"});
-        return true;
-      case StartAction::force_new_cluster:
-        spdlog::warn("the etcd disks cannot form a quorum; restarting the cluster from term={} index={}",
-                     status_.position.term, status_.position.index);
-        disk_.mark_membership_unconfirmed();
-        // The flag discards the entries past the stored commit index, which etcd does not sync, so they may
-        // include acknowledged writes.
-        if (!write_commit_index(disk_.get_path(), status_.position.index))
-          spdlog::warn("the etcd log in {} is damaged", disk_.get_path().string());
-        start_etcd(MemberPhase::bootstrapping, {own_cluster, "--force-new-cluster"});
-        return true;
-    }
-    return false;
+    join_start_time_.reset();
+    const StartAction action = choose_action(survey);
+    if (action == StartAction::read_disk) read_disk();
+    if (action != StartAction::bootstrap) return false;
+    // A disk may have changed since the survey, so that its member bootstraps too. Each announces its phase
+    // and then surveys again, so at least one of the two sees the other.
+    set_phase(MemberPhase::bootstrapping);
+    if (choose_action(survey_peers()) != StartAction::bootstrap) return false;
+    bootstrap_cluster();
+    return true;
   }
 
-  /// etcd drops a membership change while another is pending, so the members take turns.
+  StartAction choose_action(const PeerSurvey& survey) const {
+    return survey.unreachable_addresses.empty() ? choose_start_action(status_, survey.peers)
+                                                : StartAction::wait;
+  }
+
+  void read_disk() {
+    disk_contents_ = {disk_.get_previous_path()};
+    bool is_damaged = false;
+    for (const auto& directory : {disk_.get_previous_path(), disk_.get_current_path()}) {
+      if (!std::filesystem::exists(directory)) continue;
+      std::optional<StoreContents> contents = read_directory(directory);
+      is_damaged |= !contents && MemberDisk::is_voter_directory(directory);
+      if (contents && contents->leader.revision > disk_contents_.contents.leader.revision)
+        disk_contents_ = {directory, std::move(*contents)};
+    }
+    etcd_.stop_process();
+    std::filesystem::remove_all(disk_.get_copy_path());
+    const int64_t revision = disk_contents_.contents.leader.revision;
+    set_disk_revision(revision, is_damaged && revision == 0);
+  }
+
+  /// Returns nothing if etcd cannot open `directory`.
+  std::optional<StoreContents> read_directory(const std::filesystem::path& directory) {
+    // A voter's data is never skipped for being slow. A learner's may never open, because it cannot elect
+    // itself.
+    const bool is_voter = MemberDisk::is_voter_directory(directory);
+    for (int attempt = 0; attempt < (is_voter ? max_read_attempt_count : 1); ++attempt) {
+      try {
+        EtcdMetadata reader(etcd_.start_reader(directory, disk_.get_copy_path()));
+        return retry_request(is_voter ? Clock::time_point::max() : Clock::now() + stall_timeout, [&] {
+          reader.read_leader(query_timeout);
+          return reader.read_contents();
+        });
+      } catch (const std::exception& error) {
+        spdlog::warn("cannot read the etcd data: directory={} cause={:?} log={}", directory.string(),
+                     std::string_view(error.what()), etcd_.get_log_path().string());
+        sleep_for(supervision_interval);
+      }
+    }
+    return std::nullopt;
+  }
+
+  void bootstrap_cluster() {
+    const DiskContents source = std::exchange(disk_contents_, {});
+    spdlog::info("bootstrapping an etcd cluster from the most current disk: revision={} entry_count={}",
+                 source.contents.leader.revision, source.contents.entries.size());
+    start_new_directory(source.directory);
+    etcd_.start_new_cluster(disk_.get_current_path(), loop_.generate_random());
+    EtcdMetadata metadata(make_endpoint(options_.client_listen_address));
+    retry_request(Clock::time_point::max(), [&] { metadata.read_leader(query_timeout); });
+    metadata.restore_contents(source.contents);
+  }
+
+  /// etcd drops a membership change while another is pending, so the members join in the order of their
+  /// names.
   bool is_next_to_join(const PeerSurvey& survey) const {
-    return Clock::now() - *blocked_since_ >= membership_timeout ||
+    return Clock::now() - *join_start_time_ >= membership_timeout ||
            std::ranges::none_of(survey.peers, [this](const MemberStatus& peer) {
              return peer.phase == MemberPhase::joining ||
                     (peer.phase == MemberPhase::waiting && peer.name < options_.node.name);
            });
   }
 
-  bool is_own_member(const json& member) const {
-    return member.value("name", "") == options_.node.name || member.at("peerURLs").at(0) == peer_url_;
-  }
-
-  bool is_responding(const json& member) const {
-    if (!member.contains("clientURLs")) return true;
-    const auto url = member["clientURLs"].at(0).get<std::string>();
-    return EtcdClient(url.substr(url.rfind('/') + 1), options_.tls).check_quorum(membership_timeout);
-  }
-
   /// Replaces this coordinator's member by a new learner, and promotes that once it has caught up.
-  bool join_cluster(EtcdClient& cluster) {
-    const bool may_remove_learners = Clock::now() - *blocked_since_ >= 2 * promotion_timeout;
-    const auto listed = cluster.call("/v3/cluster/member/list", json::object(), query_timeout);
-    if (!listed) return false;
-    const json& current = listed->at("members");
-    // A coordinator with a new name replaces one that is gone, which would otherwise raise the quorum.
-    const bool is_replacement =
-        current.size() >= 3 && std::none_of(current.begin(), current.end(),
-                                            [this](const json& member) { return is_own_member(member); });
-    erase_data();
-    for (const json& member : current) {
-      const bool is_obsolete =
-          member.value("isLearner", false) ? may_remove_learners : is_replacement && !is_responding(member);
-      if (!is_own_member(member) && !is_obsolete) continue;
-      if (!cluster.call("/v3/cluster/member/remove", {{"ID", member.at("ID")}}, membership_timeout))
-        return false;
-    }
-    const auto added =
-        cluster.call("/v3/cluster/member/add", {{"peerURLs", json::array({peer_url_})}, {"isLearner", true}},
-                     membership_timeout);
-    if (!added) return false;
-    blocked_since_.reset();
-
-    const json& own_id = added->at("member").at("ID");
-    std::vector<std::string> members;
-    for (const json& member : added->at("members")) {
-      // etcd matches the other members by URL, so their ids serve as names.
-      const std::string name =
-          member.at("ID") == own_id ? options_.node.name : member.at("ID").get<std::string>();
-      members.push_back(name + "=" + member.at("peerURLs").at(0).get<std::string>());
-    }
-    start_etcd(MemberPhase::joining, {fmt::format("--initial-cluster={}", fmt::join(members, ",")),
-                                      "--initial-cluster-state=existing"});
-    if (!wait_for_promotion(cluster, own_id)) return false;
-    disk_.mark_as_voter();
-    publish_phase(MemberPhase::voting);
-    spdlog::info("the etcd member has caught up as a learner and now votes");
-    return true;
+  void join_cluster(const EtcdEndpoint& voter) {
+    EtcdMembership cluster(voter);
+    remove_obsolete_members(cluster);
+    const std::vector<MemberEntry> members = cluster.add_learner(etcd_.get_peer_url());
+    join_start_time_.reset();
+    set_phase(MemberPhase::joining);
+    const std::filesystem::path current = disk_.get_current_path();
+    start_new_directory(MemberDisk::is_voter_directory(current) ? current : disk_.get_previous_path());
+    etcd_.start_learner(current, members);
+    retry_request(Clock::now() + stall_timeout, [&] { cluster.promote_learner(members.front().id); });
+    spdlog::info("the etcd member has caught up as a learner and now votes: member_count={}", members.size());
   }
 
-  bool wait_for_promotion(EtcdClient& cluster, const json& member_id) {
-    const auto deadline = Clock::now() + promotion_timeout;
-    while (Clock::now() < deadline && process_->is_running() && sleep_for(retry_interval)) {
-      if (cluster.call("/v3/cluster/member/promote", {{"ID", member_id}}, membership_timeout)) return true;
-      // A promotion whose reply was lost has taken effect.
-      if (cluster.get_last_error().find("can only promote a learner member\"") != std::string::npos)
-        return true;
+  void remove_obsolete_members(EtcdMembership& cluster) const {
+    const auto is_own_member = [this](const MemberEntry& member) {
+      return member.name == options_.node.name || member.peer_url == etcd_.get_peer_url();
+    };
+    const auto is_unreachable = [this](const MemberEntry& member) {
+      return !member.client_address.empty() &&
+             !EtcdMetadata(make_endpoint(member.client_address)).has_quorum(membership_timeout);
+    };
+    const bool may_remove_learners = Clock::now() - *join_start_time_ >= 2 * stall_timeout;
+    const std::vector<MemberEntry> members = cluster.list_members();
+    // A coordinator with a new name replaces one that is gone, which would otherwise raise the quorum.
+    const bool is_replacement = members.size() >= 3 && std::ranges::none_of(members, is_own_member);
+    for (const MemberEntry& member : members) {
+      if (!is_own_member(member) &&
+          !(member.is_learner ? may_remove_learners : is_replacement && is_unreachable(member)))
+        continue;
+      cluster.remove_member(member.id);
+      spdlog::info("removed an obsolete etcd member: name={:?} peer_url={}", member.name, member.peer_url);
     }
-    if (!stop_token_.stop_requested()) {
-      spdlog::warn("the etcd learner was not promoted: {}; see {}", cluster.get_last_error(),
-                   log_path_.string());
-      sleep_for(supervision_interval);
-    }
-    return false;
   }
 
   /// Returns when etcd has exited or must stop.
   void supervise_voter() {
-    auto quorum_time = Clock::now();
-    auto stall_start_time = quorum_time;
-    // A founder needs no peer for its first quorum, so stopping it would only repeat a slow start.
-    bool may_stop = status_.phase != MemberPhase::bootstrapping;
-    while (sleep_for(supervision_interval)) {
-      if (!process_->is_running()) {
-        spdlog::error("etcd exited; see {}", log_path_.string());
-        ++failure_count_;
-        exit_time_ = Clock::now();
-        return;
+    set_phase(MemberPhase::voting);
+    EtcdMetadata metadata(make_endpoint(options_.client_listen_address));
+    auto stall_start_time = Clock::now();
+    for (; etcd_.is_running(); sleep_for(status_.is_serving ? supervision_interval : retry_interval)) {
+      etcd_.limit_log_size();
+      if (metadata.has_quorum(query_timeout)) {
+        stall_start_time = Clock::now();
+        if (!status_.is_serving) try_start_serving(metadata);
+        continue;
       }
-      std::error_code ignored;
-      if (std::filesystem::file_size(log_path_, ignored) > max_log_size) {
-        std::filesystem::resize_file(log_path_, 0, ignored);
+      const PeerSurvey survey = survey_peers();
+      if (!survey.unreachable_addresses.empty()) {
+        stall_start_time = Clock::now();
+        continue;
       }
-      if (local_client_.check_quorum(query_timeout)) {
-        stall_start_time = quorum_time = Clock::now();
-        may_stop = true;
-        failure_count_ = 0;
-        if (status_.is_membership_unconfirmed) confirm_membership();
-      } else if (may_stop && Clock::now() - quorum_time >= quorum_timeout) {
-        const PeerSurvey survey = survey_peers();
-        if (!survey.unreachable_addresses.empty()) {
-          stall_start_time = Clock::now();
-          continue;
-        }
-        // The second check excludes a cluster that is merely slow, and whose other members are about to join.
-        if (should_stop_member(get_status(), survey.peers,
-                               Clock::now() - stall_start_time >= stall_timeout) &&
-            !local_client_.check_quorum(membership_timeout)) {
-          return disk_.mark_membership_unconfirmed();
-        }
-      }
+      // The second check excludes a cluster that is merely slow.
+      const bool is_stalled =
+          Clock::now() - stall_start_time >= stall_timeout && !metadata.has_quorum(membership_timeout);
+      if (should_stop_member(status_, survey.peers, is_stalled))
+        return spdlog::warn("stopping the etcd member: too few others run for a quorum");
     }
+    spdlog::error("etcd exited; see {}", etcd_.get_log_path().string());
   }
 
-  /// Confirms the membership once it no longer lets this member lead alone.
-  void confirm_membership() {
-    const auto listed = local_client_.call("/v3/cluster/member/list", json::object(), query_timeout);
-    if (!listed) return;
-    const json& members = listed->at("members");
-    const auto voter_count = std::count_if(
-        members.begin(), members.end(), [](const json& member) { return !member.value("isLearner", false); });
-    if (voter_count < 2 && options_.coordinator_addresses.size() > 1) return;
-    // A restart applies the membership only up to the stored commit index, which the next entry syncs.
-    if (!local_client_.call("/v3/kv/put", {{"key", absl::Base64Escape("sync")}}, membership_timeout)) return;
-    disk_.confirm_membership();
-    publish_phase(MemberPhase::voting);
-  }
-
-  void start_etcd(MemberPhase phase, const std::vector<std::string>& cluster_arguments) {
-    std::vector<std::string> arguments{
-        program_, "--name=" + options_.node.name, "--data-dir=" + disk_.get_path().string(),
-        "--listen-client-urls=" + make_url(options_.client_listen_address),
-        "--advertise-client-urls=" + make_url(status_.client_address),
-        "--listen-peer-urls=" + make_url(options_.peer_listen_address),
-        "--initial-advertise-peer-urls=" + peer_url_, "--heartbeat-interval=50", "--election-timeout=300",
-        "--pre-vote",
-        // The check refuses any change until all members have been up for 5 s.
-        "--strict-reconfig-check=false", "--auto-compaction-mode=revision",
-        "--auto-compaction-retention=1000", "--snapshot-count=5000", "--max-txn-ops=1024",
-        "--max-request-bytes=10485760", "--logger=zap", "--log-level=warn"};
-    arguments.insert(arguments.end(), cluster_arguments.begin(), cluster_arguments.end());
-    if (options_.tls) {
-      for (const std::string prefix : {"--", "--peer-"}) {
-        arguments.insert(arguments.end(), {prefix + "client-cert-auth",
-                                           prefix + "trusted-ca-file=" + options_.tls->authority.string(),
-                                           prefix + "cert-file=" + options_.tls->certificate.string(),
-                                           prefix + "key-file=" + options_.tls->key.string()});
-      }
+  /// Until a majority has joined, the loss of one disk could lose an acknowledged write.
+  void try_start_serving(EtcdMetadata& metadata) {
+    try {
+      const auto members = EtcdMembership(make_endpoint(options_.client_listen_address)).list_members();
+      const size_t voter_count = std::ranges::count(members, false, &MemberEntry::is_learner);
+      if (voter_count < compute_member_majority(options_.coordinator_addresses.size())) return;
+      // The disk can be read alone only if it records this member's promotion as committed.
+      metadata.sync_commit_index(membership_timeout);
+    } catch (const EtcdError&) {
+      return;
     }
-    process_.emplace(arguments, log_path_);
-    publish_phase(phase);
+    disk_.confirm_current_directory();
+    const std::lock_guard lock(mutex_);
+    status_.is_serving = true;
   }
 
-  void stop_etcd() {
-    if (!process_) return;
-    process_.reset();
-    publish_phase(MemberPhase::waiting);
+  void start_new_directory(const std::filesystem::path& kept_path) {
+    set_disk_revision(MemberStatus::unknown_revision, false);
+    disk_contents_ = {};
+    disk_.start_new_directory(kept_path);
   }
 
-  void publish_phase(MemberPhase phase) {
-    const LogPosition position = phase == MemberPhase::waiting ? disk_.read_voter_position() : LogPosition{};
-    const bool is_membership_unconfirmed = disk_.is_membership_unconfirmed();
+  void set_phase(MemberPhase phase) {
     const std::lock_guard lock(mutex_);
     status_.phase = phase;
-    status_.position = position;
-    status_.is_membership_unconfirmed = is_membership_unconfirmed;
-    status_.has_failed = failure_count_ >= max_failure_count;
+    status_.is_serving = false;
   }
 
-  void erase_data() {
-    disk_.erase();
-    failure_count_ = 0;
-    publish_phase(MemberPhase::waiting);
+  void set_disk_revision(int64_t revision, bool is_damaged) {
+    const std::lock_guard lock(mutex_);
+    status_.disk_revision = revision;
+    status_.is_disk_damaged = is_damaged;
   }
 
   const EtcdMemberOptions options_;
-  const std::string program_;
+  EtcdProgram etcd_;
   const MemberDisk disk_;
-  const std::filesystem::path log_path_;
-  const std::string peer_url_;
 
   mutable std::mutex mutex_;
   /// Written only by the supervisor's thread, under `mutex_`.
   MemberStatus status_;
 
   EventLoop loop_;
-  EtcdClient local_client_;
-  std::optional<ChildProcess> process_;
   std::stop_token stop_token_;
-  /// Exits of etcd since it last had a quorum.
-  int failure_count_ = 0;
-  Clock::time_point exit_time_;
-  std::optional<Clock::time_point> blocked_since_;
+  /// Valid while the status has a disk revision.
+  DiskContents disk_contents_;
+  /// Since when the others have had a quorum that this member has not been added to.
+  std::optional<Clock::time_point> join_start_time_;
   std::jthread thread_;
 };
 
@@ -384,5 +356,7 @@ EtcdMember::EtcdMember(EtcdMemberOptions options)
 EtcdMember::~EtcdMember() = default;
 
 std::string EtcdMember::get_status() const { return json(supervisor_->get_status()).dump(); }
+
+bool EtcdMember::is_serving() const { return supervisor_->get_status().is_serving; }
 
 }  // namespace tracksplit

@@ -22,20 +22,24 @@ struct EtcdMemberOptions {
   /// The peer ports of all coordinators, this one included. Each must report its member's get_status() in the
   /// field `store` of its status.
   std::vector<std::string> coordinator_addresses;
-  /// Secures both etcd ports and the status queries.
+  /// Secures both etcd ports.
   std::optional<TlsFiles> tls;
+  /// Secures the status queries.
+  std::optional<TlsFiles> node_tls;
 };
 
 /// Runs one etcd member as a child process, from a thread of its own. It forms the cluster with the members
 /// of the other coordinators, restarts etcd when it exits, and applies start_rule.h before each start.
 class EtcdMember {
  public:
-  /// Throws if the program is missing or an address has port 0.
+  /// Throws if the program is missing or too old, or an address has port 0.
   explicit EtcdMember(EtcdMemberOptions options);
   ~EtcdMember();
 
-  /// Returns JSON. Any thread may call it.
+  /// Returns JSON. Any thread may call these two.
   std::string get_status() const;
+  /// See MemberStatus::is_serving.
+  bool is_serving() const;
 
  private:
   class Supervisor;

@@ -1,152 +1,111 @@
 #include "adapters/etcd/etcd_store.h"
 
-#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <deque>
 #include <thread>
 
-#include "adapters/etcd/etcd_client.h"
+#include "adapters/etcd/etcd_metadata.h"
 
 namespace tracksplit {
 namespace {
 
-using nlohmann::json;
-
-constexpr std::string_view key_prefix = "tracksplit/";
-/// The first key after all that start with key_prefix.
-constexpr std::string_view key_prefix_end = "tracksplit0";
-constexpr std::string_view leader_key = "leader";
+using Clock = std::chrono::steady_clock;
 
 /// A request that is in flight when etcd's leader fails blocks for seconds, so it is abandoned early. The
 /// timeout grows with each failure, so that a slow disk still makes progress.
 constexpr Duration min_timeout = 250ms;
 constexpr Duration max_timeout = 1s;
 constexpr Duration timeout_per_write = 1ms;
-constexpr Duration load_timeout = 10s;
 /// Keeps a caller that retries at once from spinning while the member is down.
 constexpr Duration failure_delay = 20ms;
-
-std::string encode_key(std::string_view key) {
-  return absl::Base64Escape(std::string(key_prefix).append(key));
-}
-
-/// The gateway omits fields that have their default value.
-std::string decode_field(const json& entry, const char* name) {
-  std::string bytes;
-  absl::Base64Unescape(entry.value(name, ""), &bytes);
-  return bytes;
-}
-
-StoreContents decode_range(const json& range) {
-  StoreContents contents;
-  if (!range.contains("kvs")) return contents;
-  for (const json& entry : range["kvs"]) {
-    std::string key = decode_field(entry, "key").substr(key_prefix.size());
-    if (key == leader_key) {
-      contents.leader = {std::stoll(entry.at("mod_revision").get<std::string>()),
-                         decode_field(entry, "value")};
-    } else {
-      contents.entries.push_back({std::move(key), decode_field(entry, "value")});
-    }
-  }
-  return contents;
-}
-
-json encode_put(std::string_view key, const std::string& value) {
-  return {{"request_put", {{"key", encode_key(key)}, {"value", absl::Base64Escape(value)}}}};
-}
-
-json encode_transaction(const StoreTransaction& transaction) {
-  json writes = json::array({encode_put(leader_key, transaction.leader_value)});
-  for (const StoreWrite& write : transaction.writes) {
-    writes.push_back(write.value.empty() ? json{{"request_delete_range", {{"key", encode_key(write.key)}}}}
-                                         : encode_put(write.key, write.value));
-  }
-  const json read_leader{{"request_range", {{"key", encode_key(leader_key)}}}};
-  writes.push_back(read_leader);
-  const json comparison{{"key", encode_key(leader_key)},
-                        {"target", "MOD"},
-                        {"result", "EQUAL"},
-                        {"mod_revision", std::to_string(transaction.expected_revision)}};
-  return {{"compare", json::array({comparison})},
-          {"success", std::move(writes)},
-          {"failure", json::array({read_leader})}};
-}
+constexpr Duration warning_interval = 10s;
 
 }  // namespace
 
 class EtcdStore::Worker {
  public:
-  Worker(Runtime& runtime, const std::string& address, const std::optional<TlsFiles>& tls)
-      : runtime_(runtime), client_(address, tls) {}
+  Worker(Runtime& runtime, EtcdStoreOptions options) : runtime_(runtime), options_(std::move(options)) {
+    for (const EtcdEndpoint& endpoint : options_.endpoints) members_.emplace_back(endpoint);
+  }
+
+  bool is_external() const { return !options_.is_member_serving; }
 
   /// Runs `operation` on the worker thread, and `on_done` with its result on the runtime's.
   template <class Result, class Operation>
-  void submit(Operation operation, std::function<void(std::optional<Result>)> on_done) {
-    boost::asio::post(thread_,
-                      [this, operation = std::move(operation), on_done = std::move(on_done)]() mutable {
-                        std::optional<Result> result;
-                        try {
-                          result = operation();
-                        } catch (const std::exception& error) {
-                          spdlog::debug("etcd request failed: {}", error.what());
-                          std::this_thread::sleep_for(failure_delay);
-                        }
-                        runtime_.post([result = std::move(result), on_done = std::move(on_done)]() mutable {
-                          on_done(std::move(result));
-                        });
-                      });
-  }
-
-  /// Throws if the request fails.
-  json call(const std::string& path, const json& request, Duration extra_timeout) {
-    const auto start_time = std::chrono::steady_clock::now();
-    std::optional<json> response = client_.call(path, request, timeout_ + extra_timeout);
-    const auto elapsed = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time);
-    timeout_ = std::clamp(elapsed * 3 / 2, min_timeout, max_timeout);
-    if (!response) throw std::runtime_error(client_.get_last_error());
-    return std::move(*response);
+  void submit_operation(Operation operation, std::function<void(std::optional<Result>)> on_done) {
+    const bool is_serving = is_external() || options_.is_member_serving();
+    boost::asio::post(thread_, [this, is_serving, operation = std::move(operation),
+                                on_done = std::move(on_done)]() mutable {
+      std::optional<Result> result;
+      if (is_serving) run_operation([&](EtcdMetadata& member) { result = operation(member, timeout_); });
+      if (!result) std::this_thread::sleep_for(failure_delay);
+      runtime_.post([result = std::move(result), on_done = std::move(on_done)]() mutable {
+        on_done(std::move(result));
+      });
+    });
   }
 
  private:
+  void run_operation(const std::function<void(EtcdMetadata&)>& operation) {
+    const EtcdEndpoint& endpoint = options_.endpoints.at(member_index_);
+    const auto start_time = Clock::now();
+    try {
+      if (is_external() && !is_server_checked_) {
+        members_[member_index_].require_compatible_server(timeout_);
+        is_server_checked_ = true;
+      }
+      operation(members_[member_index_]);
+    } catch (const std::exception& error) {
+      // An EtcdMember reports its own state.
+      const bool is_warning = is_external() && start_time >= next_warning_time_;
+      if (is_warning) next_warning_time_ = start_time + warning_interval;
+      spdlog::log(is_warning ? spdlog::level::warn : spdlog::level::debug,
+                  "etcd request failed: endpoint={} cause={:?}", endpoint.address,
+                  std::string_view(error.what()));
+      member_index_ = (member_index_ + 1) % members_.size();
+      is_server_checked_ = false;
+    }
+    const auto elapsed = std::chrono::duration_cast<Duration>(Clock::now() - start_time);
+    timeout_ = std::clamp(elapsed * 3 / 2, min_timeout, max_timeout);
+  }
+
   Runtime& runtime_;
-  EtcdClient client_;
+  const EtcdStoreOptions options_;
+  std::deque<EtcdMetadata> members_;
+  size_t member_index_ = 0;
+  bool is_server_checked_ = false;
+  Clock::time_point next_warning_time_;
   Duration timeout_ = min_timeout;
   /// Last, so that it is joined before the members that it uses are destroyed.
   boost::asio::thread_pool thread_{1};
 };
 
-EtcdStore::EtcdStore(Runtime& runtime, const std::string& address, const std::optional<TlsFiles>& tls)
-    : worker_(std::make_unique<Worker>(runtime, address, tls)) {}
+EtcdStore::EtcdStore(Runtime& runtime, EtcdStoreOptions options)
+    : worker_(std::make_unique<Worker>(runtime, std::move(options))) {}
 
 EtcdStore::~EtcdStore() = default;
 
 void EtcdStore::read_leader(LeaderHandler on_done) {
-  worker_->submit(
-      [&worker = *worker_] {
-        return decode_range(worker.call("/v3/kv/range", {{"key", encode_key(leader_key)}}, 0us)).leader;
-      },
-      std::move(on_done));
+  worker_->submit_operation(
+      [](EtcdMetadata& member, Duration timeout) { return member.read_leader(timeout); }, std::move(on_done));
 }
 
 void EtcdStore::read_contents(ContentsHandler on_done) {
-  worker_->submit(
-      [&worker = *worker_] {
-        const json request{{"key", encode_key("")},
-                           {"range_end", absl::Base64Escape(std::string(key_prefix_end))}};
-        return decode_range(worker.call("/v3/kv/range", request, load_timeout));
-      },
-      std::move(on_done));
+  worker_->submit_operation([](EtcdMetadata& member, Duration) { return member.read_contents(); },
+                            std::move(on_done));
 }
 
 void EtcdStore::commit(StoreTransaction transaction, LeaderHandler on_done) {
-  worker_->submit(
-      [&worker = *worker_, transaction = std::move(transaction)] {
-        const json response = worker.call("/v3/kv/txn", encode_transaction(transaction),
-                                          timeout_per_write * std::ssize(transaction.writes));
-        return decode_range(response.at("responses").back().at("response_range")).leader;
+  worker_->submit_operation(
+      [transaction = std::move(transaction), is_external = worker_->is_external()](EtcdMetadata& member,
+                                                                                   Duration timeout) {
+        LeaderRecord record = member.commit_transaction(
+            transaction, timeout + timeout_per_write * std::ssize(transaction.writes));
+        if (!is_external) member.sync_commit_index(timeout);
+        return record;
       },
       std::move(on_done));
 }

@@ -1,19 +1,23 @@
 #pragma once
 
-#include <memory>
-
+#include "adapters/etcd/etcd_client.h"
 #include "adapters/etcd/metadata_store.h"
 #include "base/net/runtime.h"
-#include "base/net/tls.h"
 
 namespace tracksplit {
 
-/// The MetadataStore in etcd, under the key prefix "tracksplit/". Requests run in order on a thread of its
-/// own.
+struct EtcdStoreOptions {
+  /// Members of one cluster. After a failed request, the store uses the next.
+  std::vector<EtcdEndpoint> endpoints;
+  /// EtcdMember::is_serving, called on the runtime's thread. Null for an etcd that the operator runs.
+  std::function<bool()> is_member_serving;
+};
+
+/// The MetadataStore in etcd. Requests run in order on a thread of its own.
 class EtcdStore final : public MetadataStore {
  public:
-  /// `address` is the "host:port" of one member's client port. `runtime` must outlive the store.
-  EtcdStore(Runtime& runtime, const std::string& address, const std::optional<TlsFiles>& tls);
+  /// `runtime` must outlive the store.
+  EtcdStore(Runtime& runtime, EtcdStoreOptions options);
   ~EtcdStore() override;
 
   void read_leader(LeaderHandler on_done) override;

@@ -7,41 +7,39 @@
 namespace tracksplit {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr const char* voter_marker = "voter";
-constexpr const char* unconfirmed_marker = "unconfirmed";
+
+void sync_directory(const fs::path& path) { storage::File(path, O_RDONLY).sync_all(); }
+
+/// The marker goes first, so that a crash does not leave what looks like a damaged voter.
+void erase_directory(const fs::path& path) {
+  if (fs::remove(path / voter_marker)) sync_directory(path);
+  fs::remove_all(path);
+}
 
 }  // namespace
 
-void MemberDisk::erase() const {
-  remove_marker(voter_marker);
-  remove_marker(unconfirmed_marker);
-  std::filesystem::remove_all(path_ / "member");
-  std::filesystem::create_directories(path_);
-  std::filesystem::permissions(path_, std::filesystem::perms::owner_all);
+bool MemberDisk::is_voter_directory(const fs::path& path) { return fs::exists(path / voter_marker); }
+
+void MemberDisk::start_new_directory(const fs::path& kept_path) const {
+  if (kept_path == get_current_path()) {
+    erase_directory(get_previous_path());
+    fs::rename(get_current_path(), get_previous_path());
+  } else {
+    erase_directory(get_current_path());
+  }
+  fs::create_directories(get_current_path());
+  fs::permissions(get_current_path(), fs::perms::owner_all);
+  sync_directory(parent_);
 }
 
-LogPosition MemberDisk::read_voter_position() const {
-  return std::filesystem::exists(path_ / voter_marker) ? read_log_position(path_) : LogPosition{};
-}
-
-void MemberDisk::mark_as_voter() const { create_marker(voter_marker); }
-
-bool MemberDisk::is_membership_unconfirmed() const {
-  return std::filesystem::exists(path_ / unconfirmed_marker);
-}
-
-void MemberDisk::mark_membership_unconfirmed() const { create_marker(unconfirmed_marker); }
-
-void MemberDisk::confirm_membership() const { remove_marker(unconfirmed_marker); }
-
-void MemberDisk::create_marker(const char* name) const {
-  storage::File(path_ / name, O_WRONLY | O_CREAT).sync_all();
-  storage::File(path_, O_RDONLY).sync_all();
-  storage::File(path_ / "..", O_RDONLY).sync_all();
-}
-
-void MemberDisk::remove_marker(const char* name) const {
-  if (std::filesystem::remove(path_ / name)) storage::File(path_, O_RDONLY).sync_all();
+void MemberDisk::confirm_current_directory() const {
+  storage::File(get_current_path() / voter_marker, O_WRONLY | O_CREAT).sync_all();
+  sync_directory(get_current_path());
+  erase_directory(get_previous_path());
+  erase_directory(get_copy_path());
 }
 
 }  // namespace tracksplit

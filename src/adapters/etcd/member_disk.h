@@ -2,33 +2,30 @@
 
 #include <filesystem>
 
-#include "adapters/etcd/log_position.h"
-
 namespace tracksplit {
 
-/// The data directory of an etcd member, with the two marker files that the start rule keeps beside etcd's
-/// own data. Every change is durable when its function returns; failures throw std::system_error.
+/// The data directories of a coordinator's etcd member. Their content is opaque, apart from one marker file.
+/// Every change is durable when its function returns; failures throw std::system_error.
 class MemberDisk {
  public:
-  explicit MemberDisk(std::filesystem::path path) : path_(std::move(path)) {}
+  explicit MemberDisk(std::filesystem::path parent) : parent_(std::move(parent)) {}
 
-  const std::filesystem::path& get_path() const { return path_; }
-  void erase() const;
+  std::filesystem::path get_current_path() const { return parent_ / "etcd"; }
+  /// Holds the previous member's data until the current member has caught up.
+  std::filesystem::path get_previous_path() const { return parent_ / "etcd-previous"; }
+  /// For a temporary copy of either.
+  std::filesystem::path get_copy_path() const { return parent_ / "etcd-copy"; }
 
-  /// A learner's log has never counted for a quorum, so the position is zero until mark_as_voter().
-  LogPosition read_voter_position() const;
-  void mark_as_voter() const;
-
-  /// See MemberStatus::is_membership_unconfirmed.
-  bool is_membership_unconfirmed() const;
-  void mark_membership_unconfirmed() const;
-  void confirm_membership() const;
+  /// Whether the member in `path` had caught up, so that etcd should be able to open it.
+  static bool is_voter_directory(const std::filesystem::path& path);
+  /// Leaves the data of `kept_path`, the current or previous path, in the previous one, and empties the
+  /// current.
+  void start_new_directory(const std::filesystem::path& kept_path) const;
+  /// Marks the current directory as a voter's, and erases the previous one.
+  void confirm_current_directory() const;
 
  private:
-  void create_marker(const char* name) const;
-  void remove_marker(const char* name) const;
-
-  std::filesystem::path path_;
+  std::filesystem::path parent_;
 };
 
 }  // namespace tracksplit

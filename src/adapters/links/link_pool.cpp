@@ -30,6 +30,7 @@ struct ManagedLink final : Link {
   using Link::jitter_;
   using Link::last_send_time_;
   using Link::peer_;
+  using Link::permissions_;
   using Link::round_trip_time_;
   using Link::runtime_;
   using Link::urgent_connection_;
@@ -210,6 +211,7 @@ class LinkPool::Impl {
     } else if (frame.type == Echo::type) {
       handle_echo(link, decode<Echo>(frame.body));
     } else if (handlers_.on_frame) {
+      link.permissions_.require_message_type(frame.type);
       handlers_.on_frame(link, frame);
     }
   }
@@ -241,6 +243,7 @@ class LinkPool::Impl {
   }
 
   void handle_first_frame(ManagedLink& link, const Frame& frame) {
+    link.permissions_ = PeerPermissions(link.connection_->get_certificate_names());
     if (frame.type == StatusRequest::type && !link.is_dialed_) {
       const auto request = decode<StatusRequest>(frame.body);
       link.send(StatusReply{get_status(request)});
@@ -263,6 +266,8 @@ class LinkPool::Impl {
                                fmt::format("expected node {:x} at this address, found node {:x}",
                                            to_integer(expected), to_integer(actual)));
     }
+    // Every node uses Role::coordinator on its directory links, and no receiver trusts that role.
+    if (hello.role != Role::coordinator) link.permissions_.require_role(hello.role);
     if (is_fenced(hello.node)) {
       throw CodedProtocolError(ErrorCode::unauthorized,
                                fmt::format("node {:x} was declared lost", to_integer(hello.node)));

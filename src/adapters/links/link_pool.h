@@ -1,5 +1,6 @@
 #pragma once
 
+#include "adapters/links/peer_permissions.h"
 #include "base/core/timing.h"
 #include "base/net/runtime.h"
 #include "protocol/peer/link_messages.h"
@@ -15,6 +16,7 @@ class Link {
   LinkId get_id() const { return id_; }
   NodeId get_peer() const { return peer_.node; }
   Role get_peer_role() const { return peer_.role; }
+  const PeerPermissions& get_permissions() const { return permissions_; }
   bool is_dialed() const { return is_dialed_; }
   /// The peer has identified itself and is not silent.
   bool is_up() const { return is_up_; }
@@ -50,6 +52,7 @@ class Link {
   Runtime* runtime_ = nullptr;
   LinkId id_ = LinkId::none;
   Hello peer_;
+  PeerPermissions permissions_;
   bool is_dialed_ = false;
   bool is_up_ = false;
   bool is_suspected_ = false;

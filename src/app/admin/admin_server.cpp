@@ -90,24 +90,36 @@ class AdminServer::Impl {
     if (file != embedded::admin_files.end() && request.path.size() <= 1 && request.method == "GET") {
       return server_.send_response(id, make_response(200, get_content_type(file_name), file->second));
     }
-    if (const auto refusal = check_access(request)) return server_.send_response(id, *refusal);
+    const TokenVerdict verdict =
+        options_.check_token ? options_.check_token("", request.get_bearer_token()) : TokenVerdict{};
+    if (const auto refusal = check_access(request, verdict)) return server_.send_response(id, *refusal);
     ++pending_count_;
-    const auto on_result = [this, id](const AdminResult& result) {
+    const auto send_result = [this, id](unsigned status, const json& body) {
       --pending_count_;
-      server_.send_response(id, make_json_response(get_http_status(result.outcome), result.body));
+      server_.send_response(id, make_json_response(status, body));
     };
-    try {
-      route_request(request, on_result);
-    } catch (const std::invalid_argument& error) {
-      on_result(make_admin_error(AdminOutcome::invalid_request, error.what()));
-    }
+    const auto on_result = [=](const AdminResult& result) {
+      send_result(get_http_status(result.outcome), result.body);
+    };
+    const auto on_revocation_check = [=, this](const AdminResult& result) {
+      if (result.outcome == AdminOutcome::conflict) return send_result(401, result.body);
+      if (result.outcome != AdminOutcome::ok) return on_result(result);
+      try {
+        route_request(request, on_result);
+      } catch (const std::invalid_argument& error) {
+        on_result(make_admin_error(AdminOutcome::invalid_request, error.what()));
+      }
+    };
+    if (!options_.check_token) return on_revocation_check({});
+    cluster_.execute_request(
+        {.action = AdminAction::check_credential, .name = verdict.token_id, .key_id = verdict.key_id},
+        on_revocation_check);
   }
 
-  std::optional<HttpResponse> check_access(const HttpRequest& request) const {
+  std::optional<HttpResponse> check_access(const HttpRequest& request, const TokenVerdict& verdict) const {
     const std::string host(request.get_header("host"));
     if (options_.check_token) {
-      if (const auto refusal = options_.check_token("", request.get_bearer_token()).refusal)
-        return make_error_response(401, *refusal);
+      if (verdict.refusal) return make_error_response(401, *verdict.refusal);
     } else if (is_loopback_host(address_) && !is_loopback_host(host)) {
       // Without tokens, this check and the next keep web pages in the operator's browser away from the API.
       return make_error_response(403, "the Host header must be localhost or a loopback address");

@@ -165,7 +165,7 @@ void add_node_command(CLI::App& app) {
 }  // namespace
 
 void add_revocation_commands(CLI::App& token_command) {
-  const char* const name_help = "A publish or playback token, its id, or a key id";
+  const char* const name_help = "A token, its id, or a key id";
   add_operation(token_command, "revoke", "Refuse one token, or all tokens of one key", name_help,
                 make_revocation_action(AdminAction::revoke_credential), format_message);
   add_operation(token_command, "allow", "Undo a revocation", name_help,

@@ -40,7 +40,7 @@ inline void add_peer_tls_flags(CLI::App& command, EventLoopOptions& options) {
   };
   command
       .add_option_function<std::string>("--credentials", enable_tls,
-                                        "A node's credentials, for a cluster that uses them")
+                                        "The operator's credentials, for a cluster that uses them")
       ->envname("TRACKSPLIT_CREDENTIALS");
 }
 

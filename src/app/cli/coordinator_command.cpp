@@ -1,3 +1,5 @@
+#include <absl/strings/strip.h>
+
 #include "adapters/etcd/etcd_member.h"
 #include "adapters/etcd/etcd_store.h"
 #include "app/admin/admin_server.h"
@@ -6,6 +8,7 @@
 #include "app/cli/node_runner.h"
 #include "app/cli/node_security.h"
 #include "base/net/event_loop.h"
+#include "base/security/credentials.h"
 #include "roles/coordinator/coordinator.h"
 
 namespace tracksplit {
@@ -14,6 +17,8 @@ namespace {
 struct CoordinatorFlags {
   NodeFlags node;
   EtcdMemberOptions etcd;
+  std::vector<std::string> etcd_urls;
+  TlsFiles etcd_tls;
   std::string admin_listen_address;
 };
 
@@ -23,15 +28,48 @@ std::string get_advertised_admin_address(const CoordinatorFlags& flags) {
                                                          : flags.node.node.get_advertised_address(address);
 }
 
+std::vector<EtcdEndpoint> parse_etcd_endpoints(const CoordinatorFlags& flags) {
+  std::vector<EtcdEndpoint> endpoints;
+  for (const std::string& url : flags.etcd_urls) {
+    absl::string_view address = absl::StripSuffix(url, "/");
+    const bool uses_tls = absl::ConsumePrefix(&address, "https://");
+    if ((!uses_tls && !absl::ConsumePrefix(&address, "http://")) ||
+        address.find(':') == absl::string_view::npos)
+      throw CLI::ValidationError("--etcd-endpoints",
+                                 "expected http://HOST:PORT or https://HOST:PORT, not " + url);
+    if (!uses_tls && !flags.node.is_insecure && !is_loopback_address(std::string(address)))
+      throw CLI::ValidationError("--etcd-endpoints",
+                                 url + " is beyond loopback, which needs https or --insecure");
+    endpoints.push_back(
+        {std::string(address), uses_tls ? std::optional(flags.etcd_tls) : std::nullopt, true});
+  }
+  return endpoints;
+}
+
+/// The credentials of version 0.1.0 have only the node's certificate.
+std::optional<TlsFiles> find_member_tls_files(const std::optional<TlsFiles>& node_files) {
+  if (!node_files) return std::nullopt;
+  const TlsFiles files = Credentials(node_files->certificate.parent_path()).get_etcd_tls_files();
+  return std::filesystem::exists(files.certificate) ? files : node_files;
+}
+
 void run_coordinator(const CoordinatorFlags& flags) {
+  const bool runs_member = flags.etcd_urls.empty();
+  if (runs_member && (flags.etcd.client_listen_address.empty() || flags.etcd.peer_listen_address.empty()))
+    throw CLI::RequiredError("--etcd-client-listen with --etcd-peer-listen, or --etcd-endpoints,");
+  EtcdStoreOptions store_options{parse_etcd_endpoints(flags)};
   NodeRunner runner(flags.node, Role::coordinator);
+  const std::optional<TlsFiles> member_tls = find_member_tls_files(runner.get_tls_files());
   // The other members would refuse this one, and the cluster would run without etcd's redundancy.
-  if (const std::optional<TlsFiles> tls = runner.get_tls_files()) {
-    require_certified_host(*tls,
+  if (member_tls && runs_member) {
+    require_certified_host(*member_tls,
                            runner.get_node_options().get_advertised_address(flags.etcd.peer_listen_address));
   }
   std::optional<EtcdMember> member;
-  EtcdStore store(runner.get_loop(), flags.etcd.client_listen_address, runner.get_tls_files());
+  if (runs_member)
+    store_options = {{{flags.etcd.client_listen_address, member_tls}},
+                     [&member] { return member->is_serving(); }};
+  EtcdStore store(runner.get_loop(), std::move(store_options));
   MonitorOptions monitor{.get_unix_time = [] {
     return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
   }};
@@ -45,15 +83,16 @@ void run_coordinator(const CoordinatorFlags& flags) {
                           {.node = runner.get_node_options(),
                            .policy = runner.get_config().policy,
                            .node_id = runner.get_node_id(),
-                           .get_store_status = [&member] { return member->get_status(); },
+                           .get_store_status = [&member] { return member ? member->get_status() : "null"; },
                            .admin_address = get_advertised_admin_address(flags),
                            .monitor = monitor});
   EtcdMemberOptions member_options = flags.etcd;
   member_options.node = runner.get_node_options();
   member_options.directory = runner.get_data_directory();
   member_options.coordinator_addresses = flags.node.coordinators;
-  member_options.tls = runner.get_tls_files();
-  member.emplace(std::move(member_options));
+  member_options.tls = member_tls;
+  member_options.node_tls = runner.get_tls_files();
+  if (runs_member) member.emplace(std::move(member_options));
   std::optional<AdminServer> admin;
   if (!flags.admin_listen_address.empty()) {
     admin.emplace(AdminServerOptions{.node_name = flags.node.node.name,
@@ -72,15 +111,30 @@ void add_coordinator_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("coordinator", "Run a coordinator and its etcd member");
   add_node_flags(command, flags->node);
   command.get_option("--listen")->required();
+  CLI::Option* endpoints = command
+                               .add_option("--etcd-endpoints", flags->etcd_urls,
+                                           "URLs of an etcd cluster that you run, instead of a member")
+                               ->delimiter(',');
   command
       .add_option("--etcd-client-listen", flags->etcd.client_listen_address,
                   "IP:PORT of etcd for coordinators")
-      ->required();
+      ->excludes(endpoints);
   command
       .add_option("--etcd-peer-listen", flags->etcd.peer_listen_address,
                   "IP:PORT of etcd for its other members")
-      ->required();
-  command.add_option("--etcd-program", flags->etcd.program, "The etcd 3.4 server")->capture_default_str();
+      ->excludes(endpoints);
+  command.add_option("--etcd-program", flags->etcd.program, "The etcd server, 3.4.21 or later")
+      ->capture_default_str()
+      ->excludes(endpoints);
+  const auto add_tls_file = [&](const char* name, std::filesystem::path& path, const char* description) {
+    return command.add_option(name, path, description)->check(CLI::ExistingFile)->needs(endpoints);
+  };
+  add_tls_file("--etcd-ca-file", flags->etcd_tls.authority,
+               "The authority of https endpoints; default: the system's");
+  CLI::Option* key = add_tls_file("--etcd-key-file", flags->etcd_tls.key, "The key of --etcd-cert-file");
+  key->needs(add_tls_file("--etcd-cert-file", flags->etcd_tls.certificate,
+                          "The client certificate for https endpoints")
+                 ->needs(key));
   command.add_option("--admin-listen", flags->admin_listen_address,
                      "HOST:PORT for the admin API and dashboard");
   command.callback([flags] { run_coordinator(*flags); });

@@ -1,5 +1,6 @@
 #include "app/cli/commands.h"
 #include "app/cli/node_runner.h"
+#include "app/cli/node_security.h"
 #include "app/config/default_addresses.h"
 #include "media/hls/hls_server.h"
 #include "roles/edge/edge.h"
@@ -33,6 +34,7 @@ void run_edge(const EdgeFlags& flags) {
                            }},
         HlsOptions{.listen_address = flags.http_listen_address,
                    .check_token = options.node.check_token,
+                   .check_session_token = make_session_token_check(flags.node, runner.get_config()),
                    .max_stream_count = options.max_hls_stream_count,
                    .thread_count = loop.get_options().handshake_thread_count,
                    .http = {.max_connection_count = options.max_http_connection_count,

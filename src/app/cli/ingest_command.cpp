@@ -8,7 +8,6 @@
 #include "app/cli/node_security.h"
 #include "app/config/default_addresses.h"
 #include "base/net/event_loop.h"
-#include "base/security/credentials.h"
 #include "media/gateway/media_gateway.h"
 #include "media/gateway/rtmp_connection.h"
 #include "media/gateway/srt_access.h"
@@ -60,7 +59,7 @@ void configure_encryption(NodeRunner& runner, const IngestFlags& flags, MediaGat
     throw std::runtime_error("--rtmps-listen needs --credentials or security.client_certificate");
   gateway.rtmps_tls = make_rtmps_context(
       security.client_certificate.empty()
-          ? Credentials(flags.node.credentials_directory).get_tls_files()
+          ? *runner.get_tls_files()
           : TlsFiles{.certificate = security.client_certificate, .key = security.client_key});
 }
 

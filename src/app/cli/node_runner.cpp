@@ -109,6 +109,7 @@ class NodeRunner::Impl {
         must_sync_cache(role == Role::merger && !data_directory.read_file(directory_cache_file_name)) {
     flags.node.check_token = make_token_check(flags, config, role);
     certificate_expiry = find_certificate_expiry(flags, config, role);
+    tls_files = find_node_tls_files(flags, role);
     hide_secrets(flags, config, role);
   }
 
@@ -126,6 +127,7 @@ class NodeRunner::Impl {
   /// A new merger stores its cluster id before any entry of that cluster. It serves nothing yet.
   bool must_sync_cache;
   std::optional<DirectoryClient> directory;
+  std::optional<TlsFiles> tls_files;
   /// Set while the role runs.
   std::function<void()> start_drain;
   bool is_lost = false;
@@ -153,10 +155,7 @@ const std::filesystem::path& NodeRunner::get_data_directory() const {
 }
 EventLoop& NodeRunner::get_loop() { return impl_->loop; }
 
-std::optional<TlsFiles> NodeRunner::get_tls_files() const {
-  if (impl_->flags.credentials_directory.empty()) return std::nullopt;
-  return Credentials(impl_->flags.credentials_directory).get_tls_files();
-}
+std::optional<TlsFiles> NodeRunner::get_tls_files() const { return impl_->tls_files; }
 
 Directory& NodeRunner::get_directory() {
   if (impl_->directory) return *impl_->directory;

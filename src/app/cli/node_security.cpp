@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "adapters/directory/control_link.h"
+#include "adapters/links/peer_permissions.h"
 #include "base/net/socket.h"
 #include "base/security/credentials.h"
 #include "base/security/sandbox.h"
@@ -54,10 +55,7 @@ void require_certified_host(const TlsFiles& files, const std::string& address) {
 
 std::optional<int64_t> find_certificate_expiry(const NodeFlags& flags, const Config& config, Role role) {
   std::vector<std::filesystem::path> paths;
-  if (!flags.credentials_directory.empty()) {
-    const TlsFiles files = Credentials(flags.credentials_directory).get_tls_files();
-    paths = {files.authority, files.certificate};
-  }
+  if (const auto files = find_node_tls_files(flags, role)) paths = {files->authority, files->certificate};
   if (!config.security.client_certificate.empty() && (role == Role::ingest || role == Role::edge))
     paths.emplace_back(config.security.client_certificate);
   std::optional<int64_t> expiry;
@@ -69,13 +67,17 @@ std::optional<int64_t> find_certificate_expiry(const NodeFlags& flags, const Con
   return expiry;
 }
 
+std::optional<TlsFiles> find_node_tls_files(const NodeFlags& flags, Role role) {
+  if (flags.credentials_directory.empty()) return std::nullopt;
+  const Credentials given(flags.credentials_directory);
+  const Credentials own(given.get_directory() / get_credentials_holder(role));
+  return (std::filesystem::is_directory(own.get_directory()) ? own : given).get_tls_files();
+}
+
 EventLoopOptions make_loop_options(const NodeFlags& flags, const Config& config, Role role) {
   EventLoopOptions options = config.event_loops.at(role);
-  TlsFiles node_files;
-  if (!flags.credentials_directory.empty()) {
-    node_files = Credentials(flags.credentials_directory).get_tls_files();
-    options.tls = std::make_shared<TlsContext>(TlsUsage::peer, node_files);
-  }
+  const TlsFiles node_files = find_node_tls_files(flags, role).value_or(TlsFiles{});
+  if (!node_files.certificate.empty()) options.tls = std::make_shared<TlsContext>(TlsUsage::peer, node_files);
   if (role != Role::ingest && role != Role::edge) return options;
   const SecurityConfig& security = config.security;
   const TlsFiles server_files =
@@ -111,6 +113,16 @@ TokenCheck make_token_check(const NodeFlags& flags, const Config& config, Role r
   return [signer = credentials.load_token_signer(scope)](std::string_view channel, std::string_view token) {
     return signer.check_token(channel, token,
                               std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+  };
+}
+
+std::function<TokenVerdict(const SessionScope&, std::string_view)> make_session_token_check(
+    const NodeFlags& flags, const Config& config) {
+  if (!config.security.requires_playback_tokens) return nullptr;
+  return [signer = Credentials(flags.credentials_directory).load_token_signer(TokenScope::playback)](
+             const SessionScope& scope, std::string_view session_token) {
+    return signer.check_session_token(
+        scope, session_token, std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
   };
 }
 

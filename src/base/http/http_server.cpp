@@ -50,6 +50,14 @@ class HttpServer::Session {
     --*server_.options_.connection_count;
   }
 
+  const std::string& get_client_host() {
+    if (client_host_.empty()) {
+      const std::string address = get_remote_address(socket_.get());
+      client_host_ = address.substr(0, address.rfind(':'));
+    }
+    return client_host_;
+  }
+
   AcceptedSocket release_socket() {
     server_.loop_.get_poller().remove(socket_.get());
     return {std::move(socket_), std::move(tls_), Bytes::copy_from(input_)};
@@ -141,6 +149,7 @@ class HttpServer::Session {
   HttpServer& server_;
   RequestId id_;
   UniqueDescriptor socket_;
+  std::string client_host_;
   std::unique_ptr<TlsSession> tls_;
   std::unique_ptr<Timer> timeout_timer_;
   /// The timer catches up with it only on expiry, which keeps requests away from the timer heap.
@@ -178,6 +187,10 @@ void HttpServer::add_connection(UniqueDescriptor socket) {
 
 AcceptedSocket HttpServer::release_connection(RequestId id) {
   return sessions_.extract(id).mapped()->release_socket();
+}
+
+const std::string& HttpServer::get_client_host(RequestId id) const {
+  return sessions_.at(id)->get_client_host();
 }
 
 void HttpServer::write_responses() {

@@ -40,6 +40,8 @@ class HttpServer {
   void add_connection(UniqueDescriptor socket);
   /// Hands over the connection of the request that the handler is handling, for another protocol.
   AcceptedSocket release_connection(RequestId id);
+  /// The IP address of the client whose request the handler is handling.
+  const std::string& get_client_host(RequestId id) const;
   /// Does nothing if the connection has closed. It never runs the handler.
   void send_response(RequestId id, const HttpResponse& response);
   std::string get_address() const { return listener_->get_address(); }

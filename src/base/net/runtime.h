@@ -9,6 +9,7 @@
 #include <memory>
 #include <string>
 
+#include "base/net/certificate_names.h"
 #include "base/net/shared_frames.h"
 #include "base/net/transport_options.h"
 #include "base/wire/frame.h"
@@ -64,6 +65,8 @@ class Connection {
   virtual std::string get_remote_address() const { return ""; }
   /// When the last byte arrived, even of an incomplete frame; the creation time before that.
   virtual Instant get_last_receive_time() const = 0;
+  /// Complete once a frame has arrived.
+  virtual CertificateNames get_certificate_names() const { return {}; }
 
  protected:
   virtual void schedule_flush() = 0;

@@ -48,6 +48,9 @@ class TcpConnection final : public FramedConnection {
   void set_reading_paused(bool is_paused) override;
   void delay_acknowledgements() override;
   Instant get_last_receive_time() const override { return last_receive_time_; }
+  CertificateNames get_certificate_names() const override {
+    return tls_ ? tls_->get_certificate_names() : CertificateNames{};
+  }
 
  private:
   friend TcpContext;

@@ -52,6 +52,13 @@ void require_host(SSL* handle, const std::string& address) {
   SSL_set_tlsext_host_name(handle, host.c_str());
 }
 
+std::string get_common_name(const X509* certificate) {
+  std::array<char, ub_common_name + 1> name{};
+  if (certificate != nullptr)
+    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
+  return name.data();
+}
+
 }  // namespace
 
 /// The BIO through which OpenSSL reads a session's input and appends to its output.
@@ -171,6 +178,10 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& dialed_addr
 TlsSession::~TlsSession() { SSL_free(handle_); }
 
 bool TlsSession::is_established() const { return SSL_is_init_finished(handle_) == 1; }
+
+CertificateNames TlsSession::get_certificate_names() const {
+  return {get_common_name(SSL_get_certificate(handle_)), get_common_name(SSL_get0_peer_certificate(handle_))};
+}
 
 size_t TlsSession::decrypt(std::span<const uint8_t> ciphertext, std::span<uint8_t> plaintext) {
   TRACKSPLIT_CHECK(plaintext.size() >= ciphertext.size() + max_record_size);

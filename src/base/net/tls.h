@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/core/byte_queue.h"
+#include "base/net/certificate_names.h"
 
 struct ssl_ctx_st;
 struct ssl_st;
@@ -71,6 +72,7 @@ class TlsSession {
   ~TlsSession();
 
   bool is_established() const;
+  CertificateNames get_certificate_names() const;
   /// Consumes all of `ciphertext` and returns the size written to `plaintext`, which must be larger by
   /// max_record_size. Throws TlsError, after which get_output() may hold an alert for the peer.
   size_t decrypt(std::span<const uint8_t> ciphertext, std::span<uint8_t> plaintext);

@@ -54,17 +54,31 @@ std::string compute_token_id(std::string_view token) {
   return fmt::format("{:02x}", fmt::join(digest, "")).substr(0, token_id_size);
 }
 
-std::string sign_content(const TokenParts& parts, TokenScope scope, std::string_view channel,
-                         const TokenKey& key) {
-  const std::string message =
-      parts.is_jwt() ? std::string(parts.content)
-                     : fmt::format("{}:{}:{}", scope_names[to_integer(scope)], parts.content, channel);
-  const auto [digest, error] = jwt::HMACSign<jwt::algo::HS256>::sign(key.secret, message);
+/// Returns the HMAC in the encoding that the signature of `parts` has.
+std::string sign_message(const TokenParts& parts, std::string_view secret, std::string_view message) {
+  const auto [digest, error] = jwt::HMACSign<jwt::algo::HS256>::sign(secret, message);
   TRACKSPLIT_CHECK(!error);
   if (!parts.is_jwt()) return absl::BytesToHexString(digest);
   std::string signature = jwt::base64_encode(digest.data(), digest.size());
   signature.resize(jwt::base64_uri_encode(signature.data(), signature.size()));
   return signature;
+}
+
+std::string sign_content(const TokenParts& parts, TokenScope scope, std::string_view channel,
+                         const TokenKey& key) {
+  if (parts.is_jwt()) return sign_message(parts, key.secret, parts.content);
+  return sign_message(parts, key.secret,
+                      fmt::format("{}:{}:{}", scope_names[to_integer(scope)], parts.content, channel));
+}
+
+std::string sign_session(const TokenParts& token, const SessionScope& scope) {
+  return sign_message(token, token.signature,
+                      fmt::format("{}/{}/{}", to_integer(scope.incarnation),
+                                  token.is_jwt() ? "" : scope.client_host, scope.channel));
+}
+
+bool has_signature(const TokenParts& parts, std::string_view expected) {
+  return CRYPTO_memcmp(parts.signature.data(), expected.data(), expected.size()) == 0;
 }
 
 json decode_json(std::string_view text) {
@@ -157,8 +171,7 @@ TokenVerdict TokenSigner::check_token(std::string_view channel, std::string_view
   // jwt::decode is unfit for input from anyone: it parses before it verifies, aborts on an unknown algorithm,
   // and compares signatures in variable time.
   const auto key = std::ranges::find_if(keys_, [&](const TokenKey& candidate) {
-    const std::string expected = sign_content(*parts, scope_, channel, candidate);
-    return CRYPTO_memcmp(parts->signature.data(), expected.data(), expected.size()) == 0;
+    return has_signature(*parts, sign_content(*parts, scope_, channel, candidate));
   });
   if (key == keys_.end()) return refuse_token(mismatch);
 
@@ -190,6 +203,23 @@ TokenVerdict TokenSigner::check_token(std::string_view channel, std::string_view
   }
 }
 
+std::string derive_session_token(std::string_view token, const SessionScope& scope) {
+  const TokenParts parts = split_token(token).value_or(TokenParts{.signature = token});
+  return fmt::format("{}.{}", parts.content, sign_session(parts, scope));
+}
+
+TokenVerdict TokenSigner::check_session_token(const SessionScope& scope, std::string_view session_token,
+                                              Time now) const {
+  if (const std::optional<TokenParts> session = split_token(session_token)) {
+    for (const TokenKey& key : keys_) {
+      const std::string signature = sign_content(*session, scope_, scope.channel, key);
+      if (has_signature(*session, sign_session({session->content, signature}, scope)))
+        return check_token(scope.channel, fmt::format("{}.{}", session->content, signature), now);
+    }
+  }
+  return {.refusal = "the session token is not valid for this broadcast and client; load index.m3u8 again"};
+}
+
 std::optional<std::string> TokenSigner::compute_signature(std::string_view channel,
                                                           std::string_view content) const {
   if (!is_token_text(content)) return std::nullopt;
@@ -202,14 +232,10 @@ std::optional<std::string> TokenSigner::compute_signature(std::string_view chann
 }
 
 std::string get_revocation_id(std::string_view text) {
-  const std::optional<TokenParts> parts = split_token(text);
+  if (split_token(text)) return compute_token_id(text);
   const std::string_view key_name = text.substr(0, text.find('-'));
-  if (parts ? parts->is_jwt() && read_claim<std::string>(decode_claims(*parts), "scope") == "admin"
-            : key_name == "admin")
-    throw std::invalid_argument("admin tokens cannot be revoked: replace their key on the coordinators");
-  if (parts) return compute_token_id(text);
-  const bool is_key_id =
-      (key_name == "token" || key_name == "playback") && is_token_text(text) && !text.ends_with(".key");
+  const bool is_key_id = (key_name == "token" || key_name == "playback" || key_name == "admin") &&
+                         is_token_text(text) && !text.ends_with(".key");
   const bool is_token_id =
       text.size() == token_id_size && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
   if (!is_key_id && !is_token_id)

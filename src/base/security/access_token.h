@@ -16,6 +16,18 @@ struct TokenKey {
   std::string secret;
 };
 
+/// What a session token is valid for. HLS playlists carry one instead of the playback token of the request,
+/// because that may be a CDN's.
+struct SessionScope {
+  std::string_view channel;
+  ChannelId incarnation = ChannelId::none;
+  /// Binds only the sessions of "<expiry>.<signature>" tokens, which CDNs of version 0.1.0 send in URLs.
+  std::string_view client_host;
+};
+
+/// Returns a session token that expires and is revoked with the valid `token`, and does not reveal it.
+std::string derive_session_token(std::string_view token, const SessionScope& scope);
+
 /// Issues and checks the tokens of one scope: JWTs, and on input also "<expiry>.<signature>".
 /// docs/operating/security.md specifies both, so that other systems can issue them. Nothing is stored for a
 /// token. Thread-safe.
@@ -31,6 +43,8 @@ class TokenSigner {
   std::string issue_token(std::string_view channel, std::optional<Time> expiry = {},
                           const PublishGrant& grant = {}) const;
   TokenVerdict check_token(std::string_view channel, std::string_view token, Time now) const;
+  /// Returns the verdict on the token from which `session_token` was derived.
+  TokenVerdict check_session_token(const SessionScope& scope, std::string_view session_token, Time now) const;
 
   /// Returns the text after the last dot of the token that starts with `content`, or nothing if that is
   /// malformed or names no key. The result is as secret as the token.
@@ -42,7 +56,7 @@ class TokenSigner {
 };
 
 /// Returns the id under which `text`, a token, a token id or a key id, is revoked. Throws
-/// std::invalid_argument if it is none of these, or belongs to the admin scope.
+/// std::invalid_argument if it is none of these.
 std::string get_revocation_id(std::string_view text);
 
 }  // namespace tracksplit

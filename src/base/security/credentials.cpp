@@ -143,6 +143,21 @@ void create_private_directory(const fs::path& path) {
   if (fs::create_directories(path)) fs::permissions(path, fs::perms::owner_all);
 }
 
+/// Creates the files NAME.crt and NAME.key in `directory` if they are missing.
+Identity open_authority(const fs::path& directory, const std::string& name, const std::string& common_name) {
+  const fs::path certificate_path = directory / (name + ".crt");
+  const fs::path key_path = directory / (name + ".key");
+  if (!fs::exists(certificate_path)) {
+    create_private_directory(directory);
+    save_identity(issue_identity(common_name, authority_validity, nullptr,
+                                 {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                  {NID_key_usage, "critical,keyCertSign"},
+                                  {NID_subject_key_identifier, "hash"}}),
+                  certificate_path, key_path);
+  }
+  return load_identity(certificate_path, key_path);
+}
+
 fs::path get_key_path(const fs::path& directory, std::string_view key_id) {
   return directory / fmt::format("{}.key", key_id);
 }
@@ -196,32 +211,25 @@ TokenSigner Credentials::load_token_signer(TokenScope scope, const std::string& 
 
 void create_credentials(const CredentialsRequest& request) {
   const std::string alternative_names = format_alternative_names(request.hosts);
-  const Credentials authority_files(request.authority_directory);
-  const fs::path authority_certificate_path = authority_files.get_tls_files().authority;
-  const fs::path authority_key_path = request.authority_directory / "ca.key";
-  if (!fs::exists(authority_certificate_path)) {
-    create_private_directory(request.authority_directory);
-    save_identity(issue_identity("Tracksplit authority", authority_validity, nullptr,
-                                 {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                                  {NID_key_usage, "critical,keyCertSign"},
-                                  {NID_subject_key_identifier, "hash"}}),
-                  authority_certificate_path, authority_key_path);
-  }
-
-  const Identity authority = load_identity(authority_certificate_path, authority_key_path);
+  const Identity authority = open_authority(request.authority_directory, "ca", "Tracksplit authority");
+  const Identity etcd_authority =
+      open_authority(request.authority_directory, "etcd-ca", "Tracksplit etcd authority");
   create_missing_token_keys(request.authority_directory);
-  const auto write_directory = [&](const fs::path& directory, std::string_view holder,
-                                   std::span<const std::string_view> key_ids) {
-    const TlsFiles files = Credentials(directory).get_tls_files();
-    create_private_directory(directory);
-    write_new_file(files.authority, read_file(authority_certificate_path), 0644);
-    save_identity(issue_identity(fmt::format("Tracksplit {}", holder), request.validity, &authority,
+  const auto write_tls_files = [&](const TlsFiles& files, std::string_view holder, const Identity& issuer) {
+    write_new_file(files.authority, read_file(request.authority_directory / files.authority.filename()),
+                   0644);
+    save_identity(issue_identity(format_certificate_name(holder), request.validity, &issuer,
                                  {{NID_basic_constraints, "critical,CA:FALSE"},
                                   {NID_key_usage, "critical,digitalSignature"},
                                   {NID_ext_key_usage, "serverAuth,clientAuth"},
                                   {NID_authority_key_identifier, "keyid"},
                                   {NID_subject_alt_name, alternative_names}}),
                   files.certificate, files.key);
+  };
+  const auto write_directory = [&](const fs::path& directory, std::string_view holder,
+                                   std::span<const std::string_view> key_ids) {
+    create_private_directory(directory);
+    write_tls_files(Credentials(directory).get_tls_files(), holder, authority);
     for (const std::string_view key_id : key_ids)
       write_new_file(get_key_path(directory, key_id),
                      read_file(get_key_path(request.authority_directory, key_id)), 0600);
@@ -229,6 +237,8 @@ void create_credentials(const CredentialsRequest& request) {
   write_directory(request.output_directory, "operator", main_key_ids);
   for (const auto& [role, key_id] : role_key_ids)
     write_directory(request.output_directory / role, role, std::span(&key_id, key_id.empty() ? 0 : 1));
+  write_tls_files(Credentials(request.output_directory / "coordinator").get_etcd_tls_files(), "etcd",
+                  etcd_authority);
 }
 
 }  // namespace tracksplit

@@ -17,6 +17,11 @@ class Credentials {
   TlsFiles get_tls_files() const {
     return {directory_ / "ca.crt", directory_ / "node.crt", directory_ / "node.key"};
   }
+  /// etcd has an authority of its own, because it admits every certificate of that. Only coordinators have
+  /// these.
+  TlsFiles get_etcd_tls_files() const {
+    return {directory_ / "etcd-ca.crt", directory_ / "etcd.crt", directory_ / "etcd.key"};
+  }
 
   std::shared_ptr<TlsContext> make_tls_context(TlsUsage usage) const {
     return std::make_shared<TlsContext>(usage, get_tls_files());

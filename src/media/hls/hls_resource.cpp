@@ -29,7 +29,7 @@ HttpResponse make_cacheable_response(const HlsResource& resource, const char* co
                                             age + (max_age == media_max_age ? ", immutable" : ""),
                                         std::move(body));
   // A CDN sends its token in a header, and checks its viewers itself.
-  if (resource.is_protected && resource.token_parameter.empty()) {
+  if (resource.is_protected && !resource.make_session_token) {
     response.headers.emplace_back("CDN-Cache-Control", "max-age=" + age);
     // For nginx, which obeys whichever of this and Cache-Control comes first.
     response.headers.emplace(response.headers.begin(), "X-Accel-Expires", age);
@@ -126,11 +126,6 @@ std::optional<HttpResponse> get_media_file(const NamedRendition& named, const Hl
 }
 
 std::optional<HttpResponse> read_resource(const HlsStream& stream, const HlsResource& resource) {
-  const auto lock = stream.lock_for_reading();
-  // A stop ends the playlists at once. They stay for one more reload, because players retry after an error.
-  if (const std::optional<Duration> time = stream.get_time_since_stop();
-      time && (resource.type == Type::multivariant_playlist || *time >= Rendition::target_duration))
-    return make_text_response(410, stopped_channel_message);
   if (stream.get_error()) return convert_error(*stream.get_error());
   if (stream.get_incarnation() == ChannelId::none) return std::nullopt;
   if (resource.type == Type::multivariant_playlist) return get_multivariant_playlist(stream, resource);
@@ -188,10 +183,15 @@ HttpResponse make_text_response(unsigned status, const std::string& message) {
 }
 
 std::optional<HttpResponse> get_hls_response(const HlsStream& stream, const HlsResource& resource) {
+  auto lock = stream.lock_for_reading();
   std::optional<HttpResponse> response = read_resource(stream, resource);
-  if (response && !resource.token_parameter.empty() && response->content_type == playlist_type) {
+  const ChannelId incarnation = stream.get_incarnation();
+  lock.unlock();
+  if (response && resource.make_session_token && response->content_type == playlist_type) {
     Bytes& playlist = response->body.front();
-    playlist = Bytes::copy_from(add_parameter_to_uris(playlist.as_text(), resource.token_parameter));
+    const std::string session_token = resource.make_session_token(incarnation);
+    playlist = Bytes::copy_from(
+        add_parameter_to_uris(playlist.as_text(), "session=" + encode_url_component(session_token)));
   }
   return response;
 }

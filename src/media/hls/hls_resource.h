@@ -22,8 +22,8 @@ struct HlsResource {
   /// The id of the media file, or the _HLS_msn of a playlist.
   std::optional<uint64_t> number;
   std::optional<uint64_t> part_index;
-  /// Appended to the URIs in a playlist.
-  std::string token_parameter;
+  /// Returns the session token for the URIs in a playlist. Null unless the URL has the request's credential.
+  std::function<std::string(ChannelId incarnation)> make_session_token;
   /// The request needed a token.
   bool is_protected = false;
 };

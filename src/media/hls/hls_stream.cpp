@@ -30,13 +30,8 @@ void HlsStream::start_packaging() {
   });
 }
 
-void HlsStream::advance_time(Duration elapsed_time, const AccessRules& rules) {
+void HlsStream::advance_time(Duration elapsed_time) {
   const std::lock_guard lock(mutex_);
-  if (time_since_stop_) {
-    *time_since_stop_ += elapsed_time;
-  } else if (rules.stopped_incarnations.contains(incarnation_)) {
-    time_since_stop_ = 0us;
-  }
   for (NamedRendition& named : renditions_) named.rendition.extend_gap_budget(elapsed_time);
 }
 
@@ -179,11 +174,6 @@ void HlsStream::handle_error(const Error& error) {
     // The retention is shorter than the backfill.
     first_index_ += (live_index_ - first_index_) / 4 + 1;
     return start_outputs();
-  }
-  if (error.code == ErrorCode::channel_ended && !renditions_.empty()) {
-    time_since_stop_ = time_since_stop_.value_or(0us);
-    for (size_t index = 0; index < connections_.size(); ++index) finish_output(index);
-    return;
   }
   connections_.clear();
   error_ = error;

@@ -1,5 +1,7 @@
 #include "media/hls/http_worker.h"
 
+#include <fmt/format.h>
+
 #include "adapters/directory/directory.h"
 #include "base/http/web_socket.h"
 #include "base/net/loop_thread.h"
@@ -21,7 +23,6 @@ HttpWorker::HttpWorker(size_t index, const HlsOptions& options, StreamCatalog& c
       options_(options),
       catalog_(catalog),
       on_browser_(std::move(on_browser)),
-      tokens_(options.check_token),
       loop_(LoopThread::get_loop_options()),
       http_(loop_, std::bind_front(&HttpWorker::handle_request, this), options.http),
       expiry_timer_(loop_, expiry_interval, [this] { expire_requests(); }) {}
@@ -57,31 +58,49 @@ std::optional<HttpResponse> HttpWorker::route_request(HttpServer::RequestId id, 
   if (request.path.size() < 3 || request.path[0] != "live") return make_text_response(404, "no such file");
   const std::string& channel_name = request.path[1];
   if (request.path.size() == 3 && request.path[2] == "stream") return open_web_socket(id, request);
-  std::string token_parameter;
-  if (options_.check_token) {
-    // Players repeat a header by themselves, so playlists pass on only a token that was in the URL.
-    std::string_view token = request.get_bearer_token();
-    if (const auto parameter = request.query.find("token");
-        token.empty() && parameter != request.query.end()) {
-      token = parameter->second;
-      token_parameter = "token=" + encode_url_component(token);
-    }
-    const TokenVerdict verdict = tokens_.check_token(
-        channel_name, token, std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
-    if (const auto refusal = find_token_refusal(verdict, catalog_.get_access_rules()->blocks))
-      return make_text_response(403, *refusal);
-    if (verdict.is_for_all_channels && !token_parameter.empty())
-      return make_text_response(403, "a token for all channels must be in the Authorization header");
-  }
-  if (request.path.size() == 3 && request.path[2] == "access")
-    return catalog_.get_access_rules()->blocks.contains({BlockKind::channel, channel_name})
-               ? make_text_response(403, stopped_channel_message)
-               : make_text_response(200, "allowed");
-  std::optional<HlsResource> resource = HlsResource::parse_request(request);
+  const bool is_access_query = request.path.size() == 3 && request.path[2] == "access";
+  std::optional<HlsResource> resource = is_access_query ? HlsResource{} : HlsResource::parse_request(request);
   if (!resource) return make_text_response(400, "not the URL of an HLS playlist or media file");
-  resource->token_parameter = std::move(token_parameter);
-  resource->is_protected = options_.check_token != nullptr;
+  if (const auto refusal = authorize_request(id, request, *resource))
+    return make_text_response(403, *refusal);
+  if (const auto rules = catalog_.get_access_rules();
+      rules->blocks.contains({BlockKind::channel, channel_name}) ||
+      rules->stopped_incarnations.contains(resource->incarnation))
+    return make_text_response(is_access_query ? 403 : 410, stopped_channel_message);
+  if (is_access_query) return make_text_response(200, "allowed");
   return read_or_wait(id, channel_name, std::move(*resource));
+}
+
+std::optional<std::string> HttpWorker::authorize_request(HttpServer::RequestId id, const HttpRequest& request,
+                                                         HlsResource& resource) {
+  if (!options_.check_token) return std::nullopt;
+  resource.is_protected = true;
+  const std::string& channel = request.path[1];
+  const std::string& client_host = http_.get_client_host(id);
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  // Players repeat a header by themselves, so only a credential in the URL needs a session token.
+  std::string_view token = request.get_bearer_token();
+  if (token.empty() && request.query.contains("token")) {
+    token = request.query.at("token");
+    resource.make_session_token = [token = std::string(token), channel, client_host](ChannelId incarnation) {
+      return derive_session_token(token, {channel, incarnation, client_host});
+    };
+  }
+  TokenVerdict verdict;
+  if (token.empty() && request.query.contains("session")) {
+    const std::string& session_token = request.query.at("session");
+    resource.make_session_token = [session_token](ChannelId) { return session_token; };
+    verdict = session_tokens_.check_token(
+        fmt::format("{}/{}/{}", to_integer(resource.incarnation), client_host, channel), session_token, now,
+        [&] {
+          return options_.check_session_token({channel, resource.incarnation, client_host}, session_token);
+        });
+  } else {
+    verdict = tokens_.check_token(channel, token, now, [&] { return options_.check_token(channel, token); });
+  }
+  if (verdict.is_for_all_channels && resource.make_session_token)
+    return "a token for all channels must be in the Authorization header";
+  return find_token_refusal(verdict, catalog_.get_access_rules()->blocks);
 }
 
 std::optional<HttpResponse> HttpWorker::open_web_socket(HttpServer::RequestId id,

@@ -39,6 +39,9 @@ class HttpWorker {
   std::optional<HttpResponse> open_web_socket(HttpServer::RequestId id, const HttpRequest& request);
   std::optional<HttpResponse> read_or_wait(HttpServer::RequestId id, const std::string& channel_name,
                                            HlsResource resource);
+  /// Returns the refusal, or records in `resource` how the request was authorized.
+  std::optional<std::string> authorize_request(HttpServer::RequestId id, const HttpRequest& request,
+                                               HlsResource& resource);
   void answer_waiting_requests(WaitList& list, const std::string& rendition_name);
   void expire_requests();
 
@@ -47,6 +50,7 @@ class HttpWorker {
   StreamCatalog& catalog_;
   const BrowserHandler on_browser_;
   TokenCache tokens_;
+  TokenCache session_tokens_;
   EventLoop loop_;
   HttpServer http_;
   std::map<const StreamCatalog::Entry*, WaitList> wait_lists_;

@@ -85,9 +85,8 @@ void StreamCatalog::expire_entries() {
     item = has_failed || (!is_referenced && (is_duplicate || is_unused)) ? entries_.erase(item)
                                                                          : std::next(item);
   }
-  const std::shared_ptr<const AccessRules> rules = rules_;
   lock.unlock();
-  for (const std::shared_ptr<Entry>& entry : visited) entry->stream->advance_time(expiry_interval, *rules);
+  for (const std::shared_ptr<Entry>& entry : visited) entry->stream->advance_time(expiry_interval);
 }
 
 }  // namespace tracksplit

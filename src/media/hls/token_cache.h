@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "adapters/directory/service.h"
+#include "base/core/token_verdict.h"
 
 namespace tracksplit {
 
@@ -10,22 +10,22 @@ namespace tracksplit {
 /// expire. A viewer repeats its token in 24 requests a second, and a check takes 5 us.
 class TokenCache {
  public:
-  explicit TokenCache(TokenCheck check_token) : check_token_(std::move(check_token)) {}
-
-  TokenVerdict check_token(std::string_view channel, std::string_view token, std::chrono::sys_seconds now) {
+  /// Calls `check` unless `token` is known to be valid for `scope`, which names all else that it depends on.
+  template <class Check>
+  TokenVerdict check_token(std::string_view scope, std::string_view token, std::chrono::sys_seconds now,
+                           Check check) {
     if (std::exchange(time_, now) != now) verdicts_.clear();
     const std::string key(token);
-    if (const auto found = verdicts_.find(key); found != verdicts_.end() && found->second.first == channel)
+    if (const auto found = verdicts_.find(key); found != verdicts_.end() && found->second.first == scope)
       return found->second.second;
-    TokenVerdict verdict = check_token_(channel, token);
-    if (!verdict.refusal) verdicts_.insert_or_assign(key, std::pair(std::string(channel), verdict));
+    TokenVerdict verdict = check();
+    if (!verdict.refusal) verdicts_.insert_or_assign(key, std::pair(std::string(scope), verdict));
     return verdict;
   }
 
  private:
-  TokenCheck check_token_;
   std::chrono::sys_seconds time_;
-  /// By token, with the channel.
+  /// By token, with the scope.
   std::unordered_map<std::string, std::pair<std::string, TokenVerdict>> verdicts_;
 };
 

@@ -118,7 +118,9 @@ enum class AdminAction : uint8_t {
   allow_channel,
   revoke_credential,
   allow_credential,
-  set_parameters
+  set_parameters,
+  /// Changes nothing. Its outcome is `conflict` if `name` or `key_id` is revoked.
+  check_credential
 };
 
 /// An operator's request to the active coordinator, on a link of its own.
@@ -132,6 +134,8 @@ struct AdminRequest {
   /// Only for set_parameters: the stage's name, and a JSON merge patch.
   std::string stage;
   std::string parameters;
+  /// Only for check_credential.
+  std::string key_id;
 };
 
 enum class AdminOutcome : uint8_t {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "adapters/directory/directory.h"
 #include "base/core/channel_settings.h"
 
 namespace tracksplit {
@@ -55,6 +56,11 @@ AdminReply revoke_credential(ClusterState& state, const std::string& id) {
             fmt::format("the id has {} bytes; expected 1 to {}", id.size(), max_credential_id_size)};
   }
   return add_block(state, {BlockKind::credential, id});
+}
+
+AdminReply check_credential(const ClusterState& state, const TokenVerdict& verdict) {
+  const std::optional<std::string> refusal = find_token_refusal(verdict, state.get_view().get_blocks());
+  return {refusal ? AdminOutcome::conflict : AdminOutcome::ok, refusal.value_or("")};
 }
 
 AdminReply remove_block(ClusterState& state, const AccessBlock& block) {

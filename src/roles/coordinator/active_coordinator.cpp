@@ -248,6 +248,8 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
       return send_reply(remove_block(state_, {BlockKind::credential, request.name}));
     case AdminAction::set_parameters:
       return parameter_changes_.start_change(request, send_reply);
+    case AdminAction::check_credential:
+      return send_reply(check_credential(state_, {.token_id = request.name, .key_id = request.key_id}));
     case AdminAction::drain_node:
     case AdminAction::remove_node:
       return send_reply(change_node(request.action, request.name));

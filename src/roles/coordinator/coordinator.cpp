@@ -95,8 +95,13 @@ class Coordinator::Impl {
 
   void handle_frame(Link& link, const Frame& frame) {
     if (frame.type == RegisterNode::type) {
-      registrations_[link.get_id()] = decode<RegisterNode>(frame.body);
+      auto registration = decode<RegisterNode>(frame.body);
+      link.get_permissions().require_role(registration.node.role);
+      registrations_[link.get_id()] = std::move(registration);
       answer_registrations();
+    } else if (frame.type == AdminRequest::type && !link.get_permissions().allows_operator_commands()) {
+      link.send(AdminReply{AdminOutcome::invalid_request,
+                           "this command needs the operator's credentials, not a node's"});
     } else if (active_) {
       active_->handle_frame(link, frame);
     } else if (frame.type == AdminRequest::type || frame.type == EventQuery::type) {

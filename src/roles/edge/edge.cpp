@@ -53,7 +53,7 @@ class Edge::Impl {
                          },
                      .on_channel_change = [this](ChannelId id) { handle_channel_change(id); },
                      .get_load = [this] { return get_load(); },
-                     .on_block_change = [this] { publish_access_rules(); }});
+                     .on_block_change = [this] { handle_block_change(); }});
     publish_access_rules();
   }
 
@@ -149,6 +149,11 @@ class Edge::Impl {
       for (const auto& [session_id, session] : sessions_) session->handle_channel_stop(id);
     }
     feeds_.handle_channel_change(id);
+  }
+
+  void handle_block_change() {
+    publish_access_rules();
+    for (const auto& [session_id, session] : sessions_) session->enforce_token_verdict();
   }
 
   void publish_access_rules() const {

@@ -78,6 +78,12 @@ void ViewerSession::handle_channel_stop(ChannelId channel) {
   if (channel == channel_) close({.code = ErrorCode::channel_ended, .message = stopped_channel_message});
 }
 
+void ViewerSession::enforce_token_verdict() {
+  if (token_verdict_ == nullptr) return;
+  if (const auto refusal = context_.directory.find_token_refusal(*token_verdict_))
+    close({.code = ErrorCode::unauthorized, .message = *refusal});
+}
+
 bool ViewerSession::advise_switch() {
   if (!can_switch_ || state_ != State::watching) return false;
   send_message(SwitchServer{context_.admission.make_redirect(protocol_, {}).redirect});
@@ -118,8 +124,9 @@ void ViewerSession::handle_request(WatchRequest request) {
   if (is_internal_) {
     request_.redirect_count = UINT8_MAX;
   } else if (const auto verdict = context_.options.node.evaluate_token(request_.channel, request_.token)) {
-    if (const auto refusal = context_.directory.find_token_refusal(*verdict))
-      return close({.code = ErrorCode::unauthorized, .message = *refusal});
+    token_verdict_ = std::make_unique<TokenVerdict>(*verdict);
+    enforce_token_verdict();
+    if (state_ == State::closing) return;
   }
   state_ = State::awaiting_channel;
   transition_time_ = context_.runtime.get_observed_time();

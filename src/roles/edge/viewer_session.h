@@ -48,6 +48,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   void redirect_viewer(std::string reason);
   /// Closes the session if it reads `channel`.
   void handle_channel_stop(ChannelId channel);
+  /// Closes the session if its token was refused or has been revoked since.
+  void enforce_token_verdict();
   /// Sends SwitchServer, or returns false if the viewer would not understand it.
   bool advise_switch();
 
@@ -119,6 +121,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
 
   web_socket::ControlReader control_reader_;
   WatchRequest request_;
+  /// Null unless the edge requires tokens.
+  std::unique_ptr<const TokenVerdict> token_verdict_;
   ChannelId channel_ = ChannelId::none;
   /// When the state or the feed last changed, in observed time.
   Instant transition_time_;

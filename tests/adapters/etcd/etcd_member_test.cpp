@@ -4,11 +4,12 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "adapters/etcd/etcd_client.h"
+#include "adapters/etcd/etcd_metadata.h"
+#include "adapters/etcd/etcd_program.h"
 #include "adapters/etcd/etcd_store.h"
-#include "adapters/etcd/log_position.h"
 #include "adapters/links/link_pool.h"
 #include "app/config/default_addresses.h"
 #include "app/launcher/port_allocator.h"
@@ -23,6 +24,14 @@ namespace filesystem = std::filesystem;
 
 constexpr int member_count = 3;
 constexpr Duration timeout = 120s;
+constexpr std::string_view binary_value("a\0\xff", 3);
+
+StoreTransaction make_transaction(int64_t expected_revision, size_t write_count) {
+  StoreTransaction transaction{expected_revision, "first", {}};
+  for (size_t index = 0; index < write_count; ++index)
+    transaction.writes.push_back({std::to_string(index), std::string(binary_value)});
+  return transaction;
+}
 
 class EtcdMemberTest : public testing::Test {
  protected:
@@ -47,7 +56,8 @@ class EtcdMemberTest : public testing::Test {
           .client_listen_address = allocate("client"),
           .peer_listen_address = allocate("peer"),
           .directory = directory_.get_path() / name,
-          .tls = tls};
+          .tls = tls,
+          .node_tls = tls};
     }
     for (int index = 0; index < member_count; ++index) {
       nodes_[index].options.coordinator_addresses = addresses;
@@ -72,6 +82,12 @@ class EtcdMemberTest : public testing::Test {
     nodes_[index].member.reset();
   }
 
+  void erase_member(int index) {
+    stop_member(index);
+    filesystem::remove_all(nodes_[index].options.directory);
+    filesystem::create_directories(nodes_[index].options.directory);
+  }
+
   bool run_until(const std::function<bool()>& condition, Duration limit) {
     const Instant deadline = loop_->now() + limit;
     const PeriodicTimer timer(*loop_, 5ms, [&] {
@@ -84,15 +100,19 @@ class EtcdMemberTest : public testing::Test {
   static bool is_voting(const Node& node) {
     return node.member && nlohmann::json::parse(node.member->get_status())["phase"] == "voting";
   }
+  static bool is_serving(const Node& node) { return node.member && node.member->is_serving(); }
 
   void wait_until_all_vote() {
-    ASSERT_TRUE(run_until([this] { return std::ranges::all_of(nodes_, is_voting); }, timeout));
+    ASSERT_TRUE(run_until([this] { return std::ranges::all_of(nodes_, is_serving); }, timeout));
   }
 
   /// Repeats `request` on the member's store until it is answered.
   template <class Result, class Request>
   Result call_store(int index, Request request) {
-    EtcdStore store(*loop_, nodes_[index].options.client_listen_address, nodes_[index].options.tls);
+    const Node& node = nodes_[index];
+    EtcdStore store(*loop_, external_store_.value_or(
+                                EtcdStoreOptions{{{node.options.client_listen_address, node.options.tls}},
+                                                 [&node] { return is_serving(node); }}));
     std::optional<Result> result;
     std::function<void(std::optional<Result>)> on_done = [&](std::optional<Result> answer) {
       result = std::move(answer);
@@ -113,8 +133,8 @@ class EtcdMemberTest : public testing::Test {
         index, [&](EtcdStore& store, auto on_done) { store.commit(transaction, on_done); });
   }
 
-  void write_leader_value(int index, const std::string& value) {
-    ASSERT_EQ(commit(index, {read_contents(index).leader.revision, value, {}}).value, value);
+  void write_value(int index, const std::string& value) {
+    ASSERT_EQ(commit(index, {read_contents(index).leader.revision, value, {{"key", value}}}).value, value);
   }
 
   filesystem::path get_data_path(int index) const { return nodes_[index].options.directory / "etcd"; }
@@ -129,49 +149,44 @@ class EtcdMemberTest : public testing::Test {
     filesystem::rename(get_copy_path(index), get_data_path(index));
   }
 
-  void expect_on_all_members(const std::string& leader_value) {
+  void expect_on_all_members(const std::string& value) {
     for (int index = 0; index < member_count; ++index)
-      EXPECT_EQ(read_contents(index).leader.value, leader_value) << "index=" << index;
+      EXPECT_EQ(read_contents(index).entries.at(0).value, value) << "index=" << index;
   }
 
   TemporaryDirectory directory_;
   PortAllocator ports_{directory_.get_path() / "ports"};
   std::optional<EventLoop> loop_;
   std::array<Node, member_count> nodes_;
+  std::optional<EtcdStoreOptions> external_store_;
 };
 
 TEST_F(EtcdMemberTest, TransactionsAreAtomicAndFenced) {
   start_cluster();
-  const std::string binary("a\0\xff", 3);
-  StoreTransaction first{.leader_value = "first"};
-  for (size_t index = 0; index < max_transaction_write_count; ++index) {
-    first.writes.push_back({std::to_string(index), binary});
-  }
-  const LeaderRecord record = commit(0, first);
+  const LeaderRecord record =
+      commit(0, make_transaction(read_contents(0).leader.revision, max_transaction_write_count));
   EXPECT_EQ(record.value, "first");
-  EXPECT_EQ(commit(1, {0, "deposed", {{"0", "overwritten"}}}).value, "first");
+  EXPECT_EQ(commit(1, {0, "fenced", {{"0", "overwritten"}}}).value, "first");
   EXPECT_GT(commit(1, {record.revision, "", {{"1", ""}}}).revision, record.revision);
 
   const StoreContents contents = read_contents(2);
   EXPECT_EQ(contents.leader.value, "");
   ASSERT_EQ(contents.entries.size(), max_transaction_write_count - 1);
-  EXPECT_EQ(contents.entries.front().value, binary);
+  EXPECT_EQ(contents.entries.front().value, binary_value);
 }
 
 TEST_F(EtcdMemberTest, TwoRolledBackMembersWaitForTheThirdAndLoseNothing) {
   start_cluster();
-  write_leader_value(0, "old");
+  write_value(0, "old");
   for (int index = 0; index < member_count; ++index) stop_member(index);
   for (const int index : {0, 1}) copy_disk(index);
   for (int index = 0; index < member_count; ++index) start_member(index);
   wait_until_all_vote();
-  write_leader_value(2, "acknowledged");
+  write_value(2, "acknowledged");
 
   for (int index = 0; index < member_count; ++index) stop_member(index);
   for (const int index : {0, 1}) {
     roll_back_disk(index);
-    EXPECT_GT(read_log_position(get_data_path(index)), LogPosition{});
-    EXPECT_LT(read_log_position(get_data_path(index)), read_log_position(get_data_path(2)));
     start_member(index);
   }
   EXPECT_FALSE(run_until([this] { return std::ranges::any_of(nodes_, is_voting); }, 2s));
@@ -180,71 +195,98 @@ TEST_F(EtcdMemberTest, TwoRolledBackMembersWaitForTheThirdAndLoseNothing) {
   expect_on_all_members("acknowledged");
 }
 
-// Member 2 has the only copy of the write, but cannot campaign: its stored commit index does not cover its
-// promotion. The two old disks could form a quorum.
-TEST_F(EtcdMemberTest, OldDisksDoNotOutvoteAMemberWithAnOldMembership) {
+// The copies are what a power loss leaves. Each disk that has the write must yield it without the others.
+TEST_F(EtcdMemberTest, AMajorityOfTheDisksHasEachWriteWhenItIsAcknowledged) {
   start_cluster();
-  write_leader_value(0, "old");
-  for (int index = 0; index < member_count; ++index) stop_member(index);
+  stop_member(2);
+  write_value(0, "acknowledged");
   for (const int index : {0, 1}) copy_disk(index);
-  const uint64_t old_index = read_log_position(get_data_path(2)).index;
-  filesystem::remove_all(get_data_path(2));
-  for (int index = 0; index < member_count; ++index) start_member(index);
-  wait_until_all_vote();
-  write_leader_value(2, "acknowledged");
+  for (const int kept_index : {0, 1}) {
+    for (int index = 0; index < member_count; ++index) erase_member(index);
+    roll_back_disk(kept_index);
+    for (int index = 0; index < member_count; ++index) start_member(index);
+    expect_on_all_members("acknowledged");
+  }
+}
 
+TEST_F(EtcdMemberTest, ANewClusterHasAllEntriesAndFencesTheOldLeader) {
+  start_cluster();
+  const LeaderRecord old_record =
+      commit(0, make_transaction(read_contents(0).leader.revision, max_transaction_write_count));
   for (int index = 0; index < member_count; ++index) stop_member(index);
-  for (const int index : {0, 1}) roll_back_disk(index);
-  ASSERT_TRUE(write_commit_index(get_data_path(2), old_index));
   for (int index = 0; index < member_count; ++index) start_member(index);
-  expect_on_all_members("acknowledged");
+  const StoreContents contents = read_contents(1);
+  EXPECT_EQ(contents.entries.size(), max_transaction_write_count);
+  EXPECT_GT(contents.leader.revision, old_record.revision);
+  // This differs from the current revision only in its generation.
+  EXPECT_EQ(commit(1, {contents.leader.revision - (int64_t{1} << 40), "fenced", {}}).value, "");
+}
+
+TEST_F(EtcdMemberTest, EmptyDisksDoNotReplaceADamagedOne) {
+  start_cluster();
+  stop_member(2);
+  for (const int index : {0, 1}) erase_member(index);
+  for (const auto& file : filesystem::recursive_directory_iterator(get_data_path(2))) {
+    if (file.is_regular_file()) std::ofstream(file.path()) << "damaged";
+  }
+  for (int index = 0; index < member_count; ++index) start_member(index);
+  EXPECT_TRUE(run_until(
+      [this] { return nlohmann::json::parse(nodes_[2].member->get_status())["is_disk_damaged"] == true; },
+      timeout));
+  EXPECT_FALSE(run_until([this] { return std::ranges::any_of(nodes_, is_voting); }, 2s));
 }
 
 TEST_F(EtcdMemberTest, ErasedMembersAreRebuiltFromTheRemainingOnes) {
   start_cluster();
-  write_leader_value(0, "acknowledged");
+  write_value(0, "acknowledged");
   for (const std::vector<int>& erased : {std::vector{0}, std::vector{1, 2}}) {
-    for (const int index : erased) stop_member(index);
-    for (const int index : erased) {
-      filesystem::remove_all(get_data_path(index));
-      start_member(index);
-    }
+    for (const int index : erased) erase_member(index);
+    for (const int index : erased) start_member(index);
     wait_until_all_vote();
-    EXPECT_EQ(read_contents(erased.front()).leader.value, "acknowledged");
+    expect_on_all_members("acknowledged");
   }
 }
 
-TEST_F(EtcdMemberTest, ANewClusterKeepsWritesPastTheStoredCommitIndex) {
-  start_cluster();
-  const auto read_end_index = [this] { return read_log_position(get_data_path(0)).index; };
-  write_leader_value(0, "old");
-  const uint64_t old_index = read_end_index();
-  write_leader_value(0, "acknowledged");
-  for (int index = 0; index < member_count; ++index) stop_member(index);
-  ASSERT_GT(read_end_index(), old_index);
-  // As a crash leaves it: etcd writes a new commit index only with the next entry.
-  ASSERT_TRUE(write_commit_index(get_data_path(0), old_index));
-
-  for (const int index : {1, 2}) filesystem::remove_all(get_data_path(index));
-  for (int index = 0; index < member_count; ++index) start_member(index);
-  wait_until_all_vote();
-  expect_on_all_members("acknowledged");
+TEST_F(EtcdMemberTest, AnOperatorsEtcdWorksDespiteADeadEndpoint) {
+  loop_.emplace();
+  const auto allocate_address = [&](const char* purpose) {
+    return get_loopback_address(ports_.get_port(purpose));
+  };
+  const std::string address = allocate_address("client");
+  const std::string peer_url = "http://" + allocate_address("peer");
+  const ChildProcess etcd(
+      {find_program("etcd"), "--max-txn-ops=1024", "--data-dir=" + get_copy_path(0).string(),
+       "--listen-client-urls=http://" + address, "--advertise-client-urls=http://" + address,
+       "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
+       "--initial-cluster=default=" + peer_url},
+      directory_.get_path() / "etcd.log");
+  external_store_ = {{{allocate_address("dead")}, {address}}, nullptr};
+  EXPECT_EQ(commit(0, make_transaction(0, max_transaction_write_count)).value, "first");
+  EXPECT_EQ(read_contents(0).entries.size(), max_transaction_write_count);
 }
 
 TEST_F(EtcdMemberTest, CredentialsAreRequiredWithTls) {
   const auto create_files = [this](const std::string& name) {
     create_credentials({directory_.get_path() / (name + "-authority"), directory_.get_path() / name});
-    return Credentials(directory_.get_path() / name).get_tls_files();
+    return Credentials(directory_.get_path() / name / "coordinator").get_etcd_tls_files();
   };
   const TlsFiles files = create_files("cluster");
   start_cluster(files);
-  write_leader_value(1, "secured");
+  write_value(1, "secured");
 
   TlsFiles foreign_files = create_files("foreign");
   foreign_files.authority = files.authority;
   const std::string& address = nodes_[0].options.client_listen_address;
-  EXPECT_FALSE(EtcdClient(address, std::nullopt).check_quorum(5s));
-  EXPECT_FALSE(EtcdClient(address, foreign_files).check_quorum(5s));
+  EXPECT_TRUE(EtcdMetadata({address, files, true}).has_quorum(timeout));
+  EXPECT_FALSE(EtcdMetadata({address}).has_quorum(5s));
+  EXPECT_FALSE(EtcdMetadata({address, foreign_files}).has_quorum(5s));
+}
+
+TEST(EtcdMemberOptionsTest, OldVersionIsRefused) {
+  for (const char* text : {"etcd Version: 3.4.21", "3.5.0", "3.10.0"})
+    EXPECT_NO_THROW(require_supported_etcd("etcd", text));
+  for (const char* text : {"etcd Version: 3.4.9", "3.3.25", ""})
+    EXPECT_THROW(require_supported_etcd("etcd", text), std::invalid_argument);
 }
 
 TEST(EtcdMemberOptionsTest, MissingProgramIsNamed) {

@@ -5,18 +5,17 @@
 namespace tracksplit {
 namespace {
 
-MemberStatus make_waiting(const char* name, uint64_t term, uint64_t index) {
-  return {.name = name, .position = {term, index}};
+constexpr int64_t unknown = MemberStatus::unknown_revision;
+
+MemberStatus make_waiting(const char* name, int64_t revision) {
+  return {.name = name, .disk_revision = revision};
 }
 
-MemberStatus make_voting(const char* name) { return {.name = name, .phase = MemberPhase::voting}; }
-
-MemberStatus make_unconfirmed(MemberStatus member) {
-  member.is_membership_unconfirmed = true;
-  return member;
+MemberStatus make_running(const char* name, MemberPhase phase = MemberPhase::voting) {
+  return {.name = name, .phase = phase, .is_serving = phase == MemberPhase::voting};
 }
 
-std::vector<StartAction> choose_all(const std::vector<MemberStatus>& members) {
+std::vector<StartAction> choose_actions(const std::vector<MemberStatus>& members) {
   std::vector<StartAction> actions;
   for (size_t index = 0; index < members.size(); ++index) {
     std::vector<MemberStatus> peers = members;
@@ -27,48 +26,38 @@ std::vector<StartAction> choose_all(const std::vector<MemberStatus>& members) {
   return actions;
 }
 
-TEST(StartRuleTest, AMemberWithoutAQuorumStopsOnlyForANewCluster) {
-  const MemberStatus self = make_voting("a");
-  const MemberStatus empty = make_waiting("b", 0, 0);
-  const MemberStatus stopped = make_waiting("c", 2, 8);
-  EXPECT_TRUE(should_stop_member(self, {empty, make_waiting("c", 0, 0)}, false));
-  EXPECT_TRUE(should_stop_member(self, {empty, make_unconfirmed(stopped)}, false));
-  EXPECT_FALSE(should_stop_member(self, {empty, stopped}, false));
-  EXPECT_FALSE(should_stop_member(self, {empty, {.name = "c", .phase = MemberPhase::joining}}, true));
-
-  EXPECT_TRUE(should_stop_member(self, {make_voting("b"), stopped}, true));
-  EXPECT_TRUE(should_stop_member(make_unconfirmed(self), {make_voting("b"), make_voting("c")}, true));
-  EXPECT_FALSE(should_stop_member(self, {make_voting("b"), make_voting("c")}, true));
+TEST(StartRuleTest, AVoterStopsOnlyIfItCannotRegainAQuorum) {
+  MemberStatus self = make_running("a");
+  const MemberStatus stopped = make_waiting("c", unknown);
+  EXPECT_TRUE(should_stop_member(self, {make_waiting("b", unknown), stopped}, false));
+  EXPECT_FALSE(should_stop_member(self, {make_running("b"), stopped}, false));
+  EXPECT_TRUE(should_stop_member(self, {make_running("b"), stopped}, true));
+  EXPECT_FALSE(should_stop_member(self, {make_running("b"), make_running("c")}, true));
+  // The only voter of a new cluster.
+  self.is_serving = false;
+  EXPECT_FALSE(should_stop_member(self, {make_waiting("b", 0), stopped}, false));
 }
 
-TEST(StartRuleTest, ChoosesAtMostOneMemberAtATime) {
+TEST(StartRuleTest, OnlyTheMostCurrentDiskBootstraps) {
   using enum StartAction;
-  MemberStatus failed = make_waiting("a", 9, 99);
-  failed.has_failed = true;
+  const MemberStatus damaged{.name = "c", .disk_revision = 0, .is_disk_damaged = true};
   const std::pair<std::vector<MemberStatus>, std::vector<StartAction>> cases[] = {
-      {{make_waiting("a", 0, 0)}, {bootstrap}},
-      {{make_waiting("a", 2, 5)}, {resume}},
-      {{make_waiting("b", 0, 0), make_waiting("a", 0, 0), make_waiting("c", 0, 0)}, {wait, bootstrap, wait}},
-      {{make_waiting("a", 2, 9), make_waiting("b", 2, 9), make_waiting("c", 3, 5)}, {wait, wait, resume}},
-      {{make_waiting("a", 2, 8), make_waiting("b", 2, 9), make_voting("c")}, {wait, resume, wait}},
-      {{make_waiting("a", 2, 8), make_voting("b"), make_voting("c")}, {wait, wait, wait}},
-      {{make_waiting("a", 0, 0), make_waiting("b", 0, 0), make_waiting("c", 2, 5)},
-       {wait, wait, force_new_cluster}},
-      {{make_waiting("a", 0, 0), make_waiting("b", 0, 0), make_voting("c")}, {wait, wait, wait}},
-      {{make_waiting("a", 2, 8), make_waiting("b", 2, 9), make_unconfirmed(make_voting("c"))},
-       {wait, resume, wait}},
-      {{make_unconfirmed(make_waiting("a", 2, 8)), make_waiting("b", 2, 9), make_voting("c")},
+      {{make_waiting("a", unknown)}, {read_disk}},
+      {{make_waiting("a", 0)}, {bootstrap}},
+      {{make_waiting("a", 5)}, {bootstrap}},
+      {{damaged}, {wait}},
+      {{make_waiting("b", 0), make_waiting("a", 0), make_waiting("c", 0)}, {wait, bootstrap, wait}},
+      {{make_waiting("a", 8), make_waiting("b", 8), make_waiting("c", 9)}, {wait, wait, bootstrap}},
+      {{make_waiting("a", 8), make_waiting("b", 8), make_waiting("c", unknown)}, {wait, wait, read_disk}},
+      {{make_waiting("a", unknown), make_waiting("b", 9), make_running("c")}, {wait, wait, wait}},
+      {{make_waiting("a", 8), make_waiting("b", 9), make_running("c", MemberPhase::joining)},
        {wait, wait, wait}},
-      {{make_unconfirmed(make_waiting("a", 2, 8)), make_waiting("b", 2, 9), make_waiting("c", 2, 7)},
-       {wait, force_new_cluster, wait}},
-      {{make_waiting("a", 2, 8), make_waiting("b", 2, 9), {.name = "c", .phase = MemberPhase::bootstrapping}},
+      {{make_waiting("a", 8), make_waiting("b", 9), make_running("c", MemberPhase::bootstrapping)},
        {wait, wait, wait}},
-      {{make_waiting("a", 0, 0), {.name = "b", .phase = MemberPhase::joining}, make_voting("c")},
-       {wait, wait, wait}},
-      {{failed, make_waiting("b", 2, 5), make_waiting("c", 2, 4)}, {wait, resume, wait}},
-      {{failed, make_waiting("b", 0, 0), make_waiting("c", 0, 0)}, {wait, wait, wait}}};
+      {{make_waiting("a", 4), make_waiting("b", 5), damaged}, {wait, bootstrap, wait}},
+      {{make_waiting("a", 0), make_waiting("b", 0), damaged}, {wait, wait, wait}}};
   for (size_t index = 0; index < std::size(cases); ++index) {
-    EXPECT_EQ(choose_all(cases[index].first), cases[index].second) << "case " << index;
+    EXPECT_EQ(choose_actions(cases[index].first), cases[index].second) << "case " << index;
   }
 }
 

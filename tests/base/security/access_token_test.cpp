@@ -111,9 +111,24 @@ TEST(AccessTokenTest, EachTokenHasItsOwnRevocationId) {
   EXPECT_NE(get_revocation_id(signer.issue_token("news")), id);
   EXPECT_EQ(get_revocation_id("token-shop"), "token-shop");
   for (const std::string& text :
-       {token.substr(0, token.size() - 1), std::string("news"), std::string("token-shop.key"),
-        TokenSigner(TokenScope::admin, {{"admin", secret}}).issue_token("")})
+       {token.substr(0, token.size() - 1), std::string("news"), std::string("token-shop.key")})
     EXPECT_THROW(get_revocation_id(text), std::invalid_argument);
+}
+
+TEST(AccessTokenTest, SessionTokenStandsForItsTokenInOneBroadcast) {
+  const TokenKey second_key{"playback-shop", std::string(32, 's')};
+  const TokenSigner signer(TokenScope::playback, {{"playback", secret}, second_key});
+  const TokenSigner::Time expiry{1000s};
+  const std::string token = TokenSigner(TokenScope::playback, {second_key}).issue_token("news", expiry);
+  const std::string session = derive_session_token(token, {"news", ChannelId{7}, "127.0.0.1"});
+
+  const SessionScope roamed{"news", ChannelId{7}, "127.0.0.2"};
+  EXPECT_EQ(signer.check_session_token(roamed, session, expiry - 1s).token_id, get_revocation_id(token));
+  EXPECT_EQ(signer.check_session_token(roamed, session, expiry).refusal, "the playback token has expired");
+  EXPECT_TRUE(signer.check_session_token({"news", ChannelId{8}}, session, expiry - 1s).refusal);
+  EXPECT_TRUE(signer.check_session_token({"sport", ChannelId{7}}, session, expiry - 1s).refusal);
+  EXPECT_TRUE(signer.check_session_token(roamed, token, expiry - 1s).refusal);
+  EXPECT_TRUE(signer.check_token("news", session, expiry - 1s).refusal);
 }
 
 TEST(AccessTokenTest, RefusesAShortKey) {

@@ -99,17 +99,25 @@ class HlsServerTest : public testing::Test {
                           return token == "bad" ? TokenVerdict{"invalid token"}
                                                 : TokenVerdict{.is_for_all_channels = token == "cdn-token"};
                         },
+                    .check_session_token =
+                        [](const SessionScope& scope, std::string_view) {
+                          return scope.client_host == "127.0.0.1" && scope.incarnation == ChannelId{7}
+                                     ? TokenVerdict{}
+                                     : TokenVerdict{"invalid session"};
+                        },
                     .max_stream_count = 3,
                     .thread_count = 3}};
 };
 
-TEST_F(HlsServerTest, PlaylistsCarryTheTokenAsText) {
-  EXPECT_THAT(
-      fetch_url("/live/news/index.m3u8?token=a%22%0Ab"),
-      HasSubstr(R"(LANGUAGE="fr",AUTOSELECT=YES,DEFAULT=NO,URI="7/audio-fr/playlist.m3u8?token=a%22%0Ab")"));
-  EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8?token=first"),
-              HasSubstr("segment-6.m4s?cluster=42&token=first\n"));
-  EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8?token=second"), Not(HasSubstr("first")));
+TEST_F(HlsServerTest, PlaylistsCarryASessionTokenAsText) {
+  EXPECT_THAT(fetch_url("/live/news/index.m3u8?token=secret"),
+              testing::AllOf(HasSubstr("7/audio-fr/playlist.m3u8?session=" +
+                                       derive_session_token("secret", {"news", incarnation, "127.0.0.1"})),
+                             Not(HasSubstr("secret"))));
+  EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8?session=first%22%0A"),
+              HasSubstr("segment-6.m4s?cluster=42&session=first%22%0A\n"));
+  EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8?session=second"), Not(HasSubstr("first")));
+  EXPECT_THAT(fetch_url("/live/news/index.m3u8?session=first"), StartsWith("HTTP/1.1 403 "));
   EXPECT_THAT(fetch_url("/live/news/7/video/segment-6.m4s?token=bad"), StartsWith("HTTP/1.1 403 "));
 }
 
@@ -152,18 +160,18 @@ TEST_F(HlsServerTest, EachLanguageHasItsOwnCaptions) {
   }
 }
 
-TEST_F(HlsServerTest, StopEndsThePlaylistsAndThenRemovesTheMedia) {
+TEST_F(HlsServerTest, StopRemovesEveryFileAtOnce) {
   ASSERT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 200 "));
   ASSERT_THAT(fetch_url("/live/news/access"), StartsWith("HTTP/1.1 200 "));
   const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=12");
   server.set_access_rules({{{BlockKind::channel, "news"}}, {incarnation}});
-  for (Viewer& viewer : viewers) viewer.connection->send(Error{ErrorCode::channel_ended});
-  EXPECT_THAT(receive_response(playlist), testing::EndsWith("#EXT-X-ENDLIST\n"));
-  EXPECT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 410 "));
+  for (const std::string file : {"index.m3u8", "7/video/playlist.m3u8", "7/video/segment-6.m4s"})
+    EXPECT_THAT(fetch_url("/live/news/" + file), StartsWith("HTTP/1.1 410 "));
   EXPECT_THAT(fetch_url("/live/news/access"), StartsWith("HTTP/1.1 403 "));
-  const Instant deadline = loop.now() + 120s;
-  while (!fetch_url("/live/news/7/video/segment-6.m4s").starts_with("HTTP/1.1 410 "))
-    ASSERT_LT(loop.now(), deadline);
+  for (Viewer& viewer : viewers) viewer.connection->send(Error{ErrorCode::channel_ended});
+  EXPECT_THAT(receive_response(playlist), StartsWith("HTTP/1.1 410 "));
+  server.set_access_rules({.stopped_incarnations = {incarnation}});
+  EXPECT_THAT(fetch_url("/live/news/7/video/segment-6.m4s"), StartsWith("HTTP/1.1 410 "));
 }
 
 TEST_F(HlsServerTest, BlockingReloadAndHintedPartWaitForThePart) {

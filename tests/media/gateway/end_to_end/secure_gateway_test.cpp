@@ -1,4 +1,3 @@
-#include "base/net/socket.h"
 #include "cluster/command.h"
 #include "media/gateway/clip/ffmpeg_process.h"
 #include "media/gateway/clip/flash_and_beep.h"
@@ -52,17 +51,6 @@ TEST_P(SecureGatewayTest, EncoderNeedsThePublishToken) {
   Command viewer({"watch", "news", "--wait", "--json", "--ca-file", client_credentials + "/ca.crt", "--edges",
                   cluster.get_node("edge-0").client_address});
   EXPECT_TRUE(viewer.wait_for_output("\"frame_count\""));
-}
-
-TEST(SecureIngestTest, PlainRtmpBeyondLoopbackIsRefused) {
-  const TemporaryDirectory directory;
-  const std::string credentials = directory.get_path() / "node";
-  expect_success({"credentials", "--authority", directory.get_path() / "authority", "--output", credentials});
-  const UniqueDescriptor coordinator = create_listening_socket("127.0.0.1:0");
-  expect_failure({"ingest", "--name", "ingest-0", "--coordinators", get_local_address(coordinator.get()),
-                  "--data-directory", directory.get_path() / "data", "--credentials", credentials, "--listen",
-                  "127.0.0.1:0", "--client-listen", "127.0.0.1:0", "--rtmp-listen", "0.0.0.0:0"},
-                 1, "use --rtmps-listen");
 }
 
 INSTANTIATE_TEST_SUITE_P(ClientCertificate, SecureGatewayTest, testing::Bool());

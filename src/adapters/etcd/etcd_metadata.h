@@ -1,0 +1,42 @@
+#pragma once
+
+#include "adapters/etcd/etcd_client.h"
+#include "adapters/etcd/metadata_store.h"
+
+namespace tracksplit {
+
+/// Blocking access to the metadata under the key prefix "tracksplit/", through one etcd member. Each function
+/// throws std::exception if a request fails or times out.
+///
+/// A new etcd cluster counts its revisions from 1 again. The revision of a LeaderRecord therefore has the
+/// cluster's generation in its high bits, which restore_contents increments.
+class EtcdMetadata {
+ public:
+  explicit EtcdMetadata(const EtcdEndpoint& endpoint) : client_(endpoint) {}
+
+  /// Throws if the member is too old, or would refuse the largest transaction.
+  void require_compatible_server(Duration timeout);
+  LeaderRecord read_leader(Duration timeout);
+  /// Reads all pages at one revision.
+  StoreContents read_contents();
+  /// Returns the leader record after the transaction, whether or not it was applied.
+  LeaderRecord commit_transaction(const StoreTransaction& transaction, Duration timeout);
+  /// Fills an empty cluster, and leaves the leader record vacant. Its revision stays zero until all is
+  /// written.
+  void restore_contents(const StoreContents& contents);
+  /// Returns once a majority of the disks record every write that this object has seen as committed. etcd
+  /// discards any later entry when it opens a disk without the other members.
+  void sync_commit_index(Duration timeout);
+  /// Whether the member serves a linearizable read of restored metadata. Does not throw.
+  bool has_quorum(Duration timeout);
+
+ private:
+  nlohmann::json send_request(const std::string& path, const nlohmann::json& request, Duration timeout);
+
+  EtcdClient client_;
+  /// The Raft terms in the last two responses; empty before these.
+  std::string last_term_;
+  std::string previous_term_;
+};
+
+}  // namespace tracksplit
