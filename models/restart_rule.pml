@@ -1,4 +1,5 @@
-/* The restart and last-copy rules of src/channel/replication, together with a membership change. See README.md.
+/* The restart rule of src/channel/replication and the choice of a last copy, together with a membership change.
+ * See README.md.
  *
  * Nodes 0, 1 and 2 are the voters, and node 3 replaces node 2. A request and its reply are one step. What
  * the sender learned (a vote, an acknowledgement, an answer) stays valid for it however the peer changes
@@ -16,7 +17,7 @@
 #ifndef MAX_RESTART_COUNT
 #define MAX_RESTART_COUNT 0
 #endif
-/* Nodes that stop for good and are declared lost. Above zero, MAX_TERM must be below SURVIVOR_TERM. */
+/* Nodes that stop for good and are declared lost. Above zero, MAX_TERM must be below 3. */
 #ifndef MAX_LOST_COUNT
 #define MAX_LOST_COUNT 0
 #endif
@@ -35,12 +36,13 @@
 
 #define NODE_COUNT 4
 #define ALL_NODES 15
+/* With 3, the log starts on two voters and gains node 3 as a third. */
+#ifndef OLD_VOTERS
 #define OLD_VOTERS 7
+#endif
 #define NEW_VOTERS 11
 #define LEAVING_NODE 2
 #define JOINING_NODE 3
-/* Stands for every term that is reached by skipping terms. */
-#define SURVIVOR_TERM 3
 #define get_bit(node) (1 << (node))
 #define is_majority(nodes, voters) (((nodes) & (voters) & (((nodes) & (voters)) - 1)) != 0)
 
@@ -93,8 +95,6 @@ byte commit_index[NODE_COUNT];
 /* The last entry that each node has reported to the coordinator, plus one; and the node that it has chosen. */
 byte orphan_reports[NODE_COUNT];
 byte last_copy_nodes;
-/* The chosen node has started to lead alone. */
-byte survivor_nodes;
 
 /* The answers of the current recovery round, as sets of nodes and as maxima. */
 byte answered[NODE_COUNT];
@@ -120,7 +120,7 @@ byte rollback_count;
 byte restart_count;
 byte lost_count;
 byte reopen_count;
-/* Allows the election that follows, unless SURVIVOR_TERM is needed for a last copy. */
+/* Allows the election that follows. */
 bool has_skipped_terms;
 byte rolled_back_nodes;
 
@@ -132,7 +132,6 @@ hidden byte membership;
 inline clear_leadership(node) {
   votes[node] = 0;
   commit_index[node] = 0;
-  survivor_nodes = survivor_nodes & ~get_bit(node);
   for (log_index : 0 .. NODE_COUNT - 1) { matched_index[node * NODE_COUNT + log_index] = 0 }
 }
 
@@ -348,13 +347,8 @@ inline erase_node(node) {
   clear_answers(node)
 }
 
-#define is_survivor(node) ((survivor_nodes & get_bit(node)) != 0)
-#define has_lost_majority(node) (get_membership(node) != NO_MEMBERSHIP && !is_quorum(~lost_nodes, get_membership(node)))
-#define get_surviving_voters(node) ((get_voters(get_membership(node)) | get_bit(node)) & ~lost_nodes)
-#define count_nodes(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
 #define get_electors(node) get_voters(get_membership(node))
 #define has_won(node) is_quorum(votes[node], get_membership(node))
-#define can_commit(node, set) (is_survivor(node) || is_quorum(set, get_membership(node)))
 /* Without a majority no two quorums intersect, so every remaining node must have reported, and none more. */
 #if defined(WITHOUT_ALL_REPORTS)
 #define yields_to(peer, node) (orphan_reports[peer] <= orphan_reports[node])
@@ -416,7 +410,7 @@ inline advance_commit_index(node) {
   for (log_index : commit_index[node] + 1 .. length[node]) {
     nodes = get_matched_nodes(node);
     if
-    :: get_entry(node, log_index) >> 2 == term[node] && can_commit(node, nodes) ->
+    :: get_entry(node, log_index) >> 2 == term[node] && is_quorum(nodes, get_membership(node)) ->
       commit_index[node] = log_index
     :: else
     fi
@@ -443,7 +437,6 @@ inline replicate_entry(node, peer) {
   observe_term(peer, term[node]);
   role[peer] = (role[peer] == candidate -> follower : role[peer]);
   votes[peer] = 0;
-  survivor_nodes = survivor_nodes & ~get_bit(peer);
   copy_entry(node, peer);
   matched_index[node * NODE_COUNT + peer] = log_index;
   finish_recovery_if_complete(peer);
@@ -524,21 +517,9 @@ end:
     printf("node %d is chosen as the last copy\n", self);
     last_copy_nodes = get_bit(self);
     for (log_index : 0 .. NODE_COUNT - 1) { orphan_reports[log_index] = 0 }
-    skip
+    /* It holds every committed entry that any disk holds. */
+    assert(get_prefix(log[self], committed_length) == committed_log)
   }
-  :: d_step {
-    /* The other nodes may never learn of the choice. */
-    last_copy_nodes == get_bit(self) && term[self] < SURVIVOR_TERM && !is_survivor(self) ->
-    clear_answers(self);
-#ifdef WITHOUT_SKIPPED_TERMS
-    start_campaign(self, term[self] + 1);
-#else
-    start_campaign(self, SURVIVOR_TERM);
-#endif
-    survivor_nodes = get_bit(self);
-    become_leader(self)
-  }
-  :: d_step { role[self] == leader && is_survivor(self) -> advance_commit_index(self) }
 #endif
 #if MAY_RECREATE
   :: d_step {
@@ -550,9 +531,9 @@ end:
   }
 #endif
   :: d_step {
-    /* The next step of the change. A leader never starts its own removal, and the last copy changes nothing. */
+    /* The next step of the change. A leader never starts its own removal. */
     role[self] == leader && commit_index[self] == length[self] && get_membership(self) != CHANGED &&
-    !is_survivor(self) && (self != LEAVING_NODE || get_membership(self) != ADDING_LEARNER) ->
+    (self != LEAVING_NODE || get_membership(self) != ADDING_LEARNER) ->
 #ifdef WITHOUT_REMOVING_LEARNER
     append_entry(self, get_membership(self) + 1 + (get_membership(self) == JOINT));
 #else
