@@ -16,8 +16,8 @@ forever for a former member.
 | A shorter timeout alone | Not enough: the next keyframe is up to 2 s away |
 | Continue from the first unsent unit, with the group of pictures as decode-only references | Chosen. It needs nothing new of a publisher |
 | For a restarted encoder, estimate the end of the timeline from a clock | Rejected: safety would depend on that clock |
-| Reserve timestamps in the directory, 30 minutes at a time | Chosen: about one write per second for 2,000 channels. The leader does not wait for it, so that channels outlive the coordinators |
-| After two mergers are declared lost, serve the undecided tail raw or not at all | Rejected: acknowledged units would be degraded or lost. The last copy decides them, which is a second decision if the lost mergers had released one |
+| Reserve timestamps in the directory, 30 days at a time | Chosen. The leader rejects units beyond the stored limit. With a first step of 30 minutes it could not, since channels must outlive the coordinators |
+| After two mergers are declared lost, serve the undecided tail raw or not at all | Rejected: acknowledged units would be degraded or lost. The last copy decided them at first, which [proved wrong](last-copy.md) |
 
 One run each, on a machine with a load average of about 60: a gap of 1,113 ms in `double_failure` and 970 ms in
 `erased_disks`, with no violation.

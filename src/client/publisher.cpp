@@ -86,6 +86,7 @@ class Publisher::Impl {
     ++session_.attempt;
     is_request_hedged_ = is_streaming_;
     if (options_.is_backup) server.send(PublishAsBackup{});
+    if (is_continuation_) server.send(PublishAsContinuation{});
     server.send(PublishRequest{.channel = options_.channel,
                                .token = options_.token,
                                .session = session_,
@@ -124,6 +125,7 @@ class Publisher::Impl {
     session_.resumed_incarnation = accepted.incarnation;
     lost_incarnation_ = ChannelId::none;
     has_been_accepted_ = true;
+    is_continuation_ = false;
     connection_.mark_accepted();
     notifications_.accepted_address = connection_.get_address();
     apply_progress(accepted.progress);
@@ -196,6 +198,7 @@ class Publisher::Impl {
     } else {
       // The cluster chooses an offset for a new session.
       session_ = {.id = generate_session_id()};
+      is_continuation_ = true;
     }
     session_.first_sequence = first_unsent_sequence_;
     rejected_ranges_.clear();
@@ -258,6 +261,8 @@ class Publisher::Impl {
   Notifications notifications_;
 
   bool has_been_accepted_ = false;
+  /// See PublishAsContinuation.
+  bool is_continuation_ = false;
   /// The current connection is accepted and has carried every unit of the window.
   bool is_streaming_ = false;
   /// The latest request was a hedge.

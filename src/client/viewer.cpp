@@ -40,7 +40,7 @@ class Viewer::Impl {
 
   // Each path calls the application last, because a handler may destroy the viewer.
   void handle_frame(const Frame& frame) {
-    dispatch_frame<Bundle, WatchAccepted, WatchEnded>(
+    dispatch_frame<Bundle, WatchAccepted, SalvageAvailable, WatchEnded>(
         frame, [this](const auto& message) { handle_message(message); });
   }
 
@@ -71,6 +71,12 @@ class Viewer::Impl {
     options_.cursor = accepted.cursor;
     connection_.mark_accepted(accepted.write_interval);
     if (handlers_.on_accepted) handlers_.on_accepted(accepted, connection_.get_address());
+  }
+
+  void handle_message(const SalvageAvailable&) {
+    if (!options_.cursor) return reject_server("received SalvageAvailable before WatchAccepted");
+    if (const auto on_salvage = std::exchange(handlers_.on_salvage, nullptr))
+      on_salvage({options_.cursor->incarnation, first_salvage_bundle});
   }
 
   void handle_message(const WatchEnded&) { finish(std::nullopt); }

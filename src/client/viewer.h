@@ -33,6 +33,8 @@ class Viewer {
     std::function<void(std::optional<Error>)> on_finished;
     /// A connection failed before any answer; the viewer tries again.
     std::function<void(const Error& cause)> on_unreachable;
+    /// The output is about to end early. A pinned viewer at `cursor` gets its remaining units as fallback.
+    std::function<void(const Cursor& cursor)> on_salvage;
   };
 
   Viewer(Runtime& runtime, ViewerOptions options, Handlers handlers);

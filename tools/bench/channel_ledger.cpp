@@ -59,6 +59,12 @@ void ChannelLedger::record_delivery(size_t language_index, const Bundle& bundle)
   for (const OutputUnit& caption : bundle.audio.captions) record(output.captions, "caption", caption);
 }
 
+void ChannelLedger::record_salvage(size_t language_index, const Bundle& bundle) {
+  PerSource<SequenceSet>& units = outputs_[language_index].salvaged_units;
+  for (const OutputUnit& frame : bundle.video.frames) units.video.insert(frame.unit.sequence);
+  for (const OutputUnit& packet : bundle.audio.packets) units.audio.insert(packet.unit.sequence);
+}
+
 void ChannelLedger::record_viewer_error(size_t language_index, std::string_view cause) {
   outputs_[language_index].missing_description =
       fmt::format("were not delivered after the viewer got the error {:?}", cause);
@@ -76,7 +82,7 @@ void ChannelLedger::record_eviction(const Error& cause, bool is_expected) {
 }
 
 SequenceSet ChannelLedger::find_missing_captions(const Output& output) const {
-  SequenceSet missing = output.units.audio.subtract(output.captions);
+  SequenceSet missing = output.units.audio.subtract(output.captions).subtract(output.salvaged_units.audio);
   // A late caption travels in the next bundle, and a stream that stays open without units has none.
   const bool stays_open = channel_.is_abandoned() && !channel_.get_outages().back().drops_connection;
   const bool is_only_tail = missing.get_ranges().size() == 1 && !output.captions.empty() &&
@@ -112,8 +118,10 @@ void ChannelLedger::check_completeness(const PerSource<uint64_t>& sent_counts) {
                            outcome_counts_[source], sent_counts[source] - 1);
     }
     for (const Output& output : outputs_) {
-      report_units(Violation::missing_unit, output.subject, track,
-                   acknowledged_[source].subtract(output.units[source]), output.missing_description);
+      report_units(
+          Violation::missing_unit, output.subject, track,
+          acknowledged_[source].subtract(output.units[source]).subtract(output.salvaged_units[source]),
+          output.missing_description);
       report_units(Violation::divergent_history, output.subject, track,
                    rejected_[source].intersect(output.units[source]), "were rejected but delivered");
     }

@@ -15,6 +15,8 @@ class ChannelLedger {
   void record_outcome(Source source, uint64_t sequence, UnitOutcome outcome,
                       std::optional<RejectReason> reason);
   void record_delivery(size_t language_index, const Bundle& bundle);
+  /// These units count as delivered, and may repeat those of the output.
+  void record_salvage(size_t language_index, const Bundle& bundle);
   /// The frames before the next keyframe belong to the outage, even if no earlier unit was lost in it.
   void record_incarnation_change() { is_loss_allowed_.video = true; }
   /// The output's viewer got a final error, which the reports of its missing units then name.
@@ -35,6 +37,7 @@ class ChannelLedger {
     std::string subject;
     PerSource<SequenceSet> units;
     SequenceSet captions;
+    PerSource<SequenceSet> salvaged_units;
     std::string missing_description = "were acknowledged but not delivered";
   };
 

@@ -146,15 +146,43 @@ void ChannelLoad::start_viewer(size_t language_index) {
             } else {
               verifier.handle_end(index);
             }
-            if (--open_viewer_count_ == 0 && publisher_ == nullptr) close();
+            handle_viewer_end();
+          },
+      .on_salvage =
+          [this, &verifier, index, language_index](const Cursor& cursor) {
+            verifier.expect_salvage(index);
+            start_salvage_viewer(language_index, cursor);
           }};
+  add_pinned_viewer(language_index, {incarnation_, 0}, std::move(handlers));
+}
+
+void ChannelLoad::start_salvage_viewer(size_t language_index, const Cursor& cursor) {
+  OutputVerifier& verifier = verifiers_[language_index];
+  add_pinned_viewer(language_index, cursor,
+                    {.on_bundle =
+                         [this, &verifier](const Bundle& bundle) {
+                           channel_.visit_renumbered(
+                               bundle, std::bind_front(&OutputVerifier::handle_salvage, &verifier));
+                         },
+                     .on_finished =
+                         [this, language_index](const std::optional<Error>& error) {
+                           if (error) ledger_.record_viewer_error(language_index, error->message);
+                           handle_viewer_end();
+                         }});
+}
+
+void ChannelLoad::handle_viewer_end() {
+  if (--open_viewer_count_ == 0 && publisher_ == nullptr) close();
+}
+
+void ChannelLoad::add_pinned_viewer(size_t language_index, const Cursor& cursor, Viewer::Handlers handlers) {
   ++open_viewer_count_;
   viewers_.push_back(std::make_unique<Viewer>(
       context_.runtime,
       ViewerOptions{.addresses = rotate_addresses(context_.endpoints.edges, channel_.get_index()),
                     .channel = channel_.get_name(),
                     .language = channel_.get_group().languages[language_index],
-                    .cursor = Cursor{incarnation_, 0},
+                    .cursor = cursor,
                     .pin_incarnation = true,
                     .wait_for_channel = true},
       std::move(handlers)));

@@ -33,6 +33,9 @@ class ChannelLoad final : public LoadClient {
   void handle_outcome(const Unit& unit, UnitOutcome outcome, std::optional<RejectReason> reason);
   void handle_publisher_finished(const std::optional<Error>& error);
   void start_viewer(size_t language_index);
+  void start_salvage_viewer(size_t language_index, const Cursor& cursor);
+  void add_pinned_viewer(size_t language_index, const Cursor& cursor, Viewer::Handlers handlers);
+  void handle_viewer_end();
 
   LoadContext& context_;
   const ChannelModel& channel_;

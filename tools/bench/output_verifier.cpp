@@ -50,8 +50,15 @@ void OutputVerifier::handle_error(size_t incarnation_index, const Error& cause, 
   if (is_newest(incarnation_index)) meter_.handle_error(cause, is_final);
 }
 
+void OutputVerifier::handle_salvage(const Bundle& bundle) {
+  SourceChecker source(channel_, language_index_, meter_.get_subject(), recorder_.measurements.violations);
+  if (source.check_bundle(bundle)) ledger_.record_salvage(language_index_, bundle);
+}
+
 void OutputVerifier::handle_end(size_t incarnation_index) {
   Incarnation& incarnation = incarnations_[incarnation_index];
+  // Each viewer stops where the lost replicas left it.
+  if (incarnation.has_salvage) return;
   const BundleIndex end_index = incarnation.stream.get_cursor().next_bundle;
   incarnation.output_history.check_end(end_index);
   incarnation.channel_history.check_end(end_index);

@@ -18,6 +18,9 @@ class OutputVerifier {
   void handle_accepted(size_t incarnation_index, const Cursor& cursor, const std::string& address);
   void handle_bundle(size_t incarnation_index, const Bundle& bundle, Duration now);
   void handle_error(size_t incarnation_index, const Error& cause, bool is_final);
+  /// The output of the incarnation stops early.
+  void expect_salvage(size_t incarnation_index) { incarnations_[incarnation_index].has_salvage = true; }
+  void handle_salvage(const Bundle& bundle);
   void handle_end(size_t incarnation_index);
   void handle_fault(const std::shared_ptr<const FaultNotice>& notice);
   void close(Duration now);
@@ -28,6 +31,7 @@ class OutputVerifier {
     SourceChecker source;
     HistoryChecker output_history;
     HistoryChecker channel_history;
+    bool has_salvage = false;
   };
 
   bool is_newest(size_t incarnation_index) const { return incarnation_index + 1 == incarnations_.size(); }

@@ -25,7 +25,9 @@ void LeaderTracker::track_channel(ChannelId channel) {
   state.retry_timer = runtime_.create_timer([this, channel] { offer_leader(channel); });
   state.tracking_start_time = runtime_.get_observed_time();
   mark_leaderless(state);
+  if (const ChannelEntry* entry = directory_.find_channel(channel)) state.leader = entry->last_copy;
   update_members(channel, state);
+  if (state.leader != NodeId::none) state.retry_timer->start_at(runtime_.now());
 }
 
 void LeaderTracker::untrack_channel(ChannelId channel) {
@@ -122,7 +124,7 @@ void LeaderTracker::handle_link_down(Link& link, LinkLoss loss) {
 }
 
 void LeaderTracker::handle_channel_change(ChannelId channel) {
-  if (Channel* state = find_channel(channel)) update_members(channel, *state);
+  if (Channel* state = find_channel(channel)) follow_leader(channel, *state, false);
 }
 
 void LeaderTracker::handle_node_change(NodeId node) {
@@ -188,19 +190,23 @@ void LeaderTracker::close_unused_links() {
 void LeaderTracker::handle_notice(const LeaderNotice& notice) {
   Channel* channel = find_channel(notice.channel);
   if (channel == nullptr || notice.leader == NodeId::none) return;
-  // The last copy of a log leads without an election, so it may not know the term of its predecessor.
-  const ChannelEntry* entry = directory_.find_channel(notice.channel);
-  const bool is_last_copy = entry != nullptr && entry->replicas == std::vector{notice.leader};
-  if (notice.term < channel->term && !is_last_copy) return;
-  if (notice.term > channel->term ||
-      (channel->leader != notice.leader && (is_last_copy || channel->leader == NodeId::none))) {
-    channel->term = notice.term;
-    channel->leader = notice.leader;
-    channel->retry_delay = {};
-    update_members(notice.channel, *channel);
-    if (channel->leader_link != nullptr) withdraw_leader(notice.channel, channel->leader_link);
-  }
+  if (notice.term < channel->term) return;
+  const Term previous_term = std::exchange(channel->term, notice.term);
+  channel->announced_leader = notice.leader;
+  follow_leader(notice.channel, *channel, notice.term > previous_term);
   offer_leader(notice.channel);
+}
+
+void LeaderTracker::follow_leader(ChannelId id, Channel& channel, bool is_new_term) {
+  const ChannelEntry* entry = directory_.find_channel(id);
+  const NodeId leader =
+      entry != nullptr && entry->last_copy != NodeId::none ? entry->last_copy : channel.announced_leader;
+  const bool has_changed = std::exchange(channel.leader, leader) != leader || is_new_term;
+  update_members(id, channel);
+  if (!has_changed) return;
+  channel.retry_delay = {};
+  if (channel.leader_link != nullptr) withdraw_leader(id, channel.leader_link);
+  offer_leader(id);
 }
 
 void LeaderTracker::offer_leader(ChannelId id) {

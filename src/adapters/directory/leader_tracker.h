@@ -54,6 +54,8 @@ class LeaderTracker {
     Instant tracking_start_time;
     std::set<NodeId> members;
     Term term = 0;
+    NodeId announced_leader = NodeId::none;
+    /// ChannelEntry::last_copy if that is set, and otherwise `announced_leader`.
     NodeId leader = NodeId::none;
     /// Set between on_leader and on_leader_lost.
     Link* leader_link = nullptr;
@@ -82,6 +84,7 @@ class LeaderTracker {
   void dial_member(NodeId node, Member& member);
   void close_unused_links();
   void handle_notice(const LeaderNotice& notice);
+  void follow_leader(ChannelId id, Channel& channel, bool is_new_term);
   void offer_leader(ChannelId id);
   void withdraw_leader(ChannelId id, Link* open_link);
   void mark_leaderless(Channel& channel, Duration age = {});

@@ -8,18 +8,27 @@ namespace tracksplit {
 
 inline constexpr Duration orphan_report_interval = 250ms;
 
-/// If a merger of `channel` is lost for good, returns the remaining ones, which may be none. Only their logs
-/// tell whether they are a quorum: a listed merger may not have become a voter yet.
-inline std::optional<std::vector<NodeId>> find_orphans(const ChannelEntry& channel,
-                                                       const std::map<NodeId, NodeEntry>& nodes) {
+/// The mergers of `channel` that are not lost.
+inline std::vector<NodeId> list_remaining_holders(const ChannelEntry& channel,
+                                                  const std::map<NodeId, NodeEntry>& nodes) {
   std::vector<NodeId> holders = channel.replicas;
   holders.insert(holders.end(), channel.retiring.begin(), channel.retiring.end());
-  const size_t lost_count = std::erase_if(holders, [&](NodeId merger) {
+  std::erase_if(holders, [&](NodeId merger) {
     const auto found = nodes.find(merger);
     return found != nodes.end() && found->second.state == NodeState::lost;
   });
-  // The entry of a last copy no longer lists the lost majority.
-  return lost_count != 0 || channel.replicas.size() == 1 ? std::optional(holders) : std::nullopt;
+  return holders;
+}
+
+inline bool has_lost_holder(const ChannelEntry& channel, const std::map<NodeId, NodeEntry>& nodes) {
+  return list_remaining_holders(channel, nodes).size() < channel.replicas.size() + channel.retiring.size();
+}
+
+/// Whether the replicas of `channel` send an OrphanReport while they have no leader. Only their logs tell
+/// whether they are a quorum: a listed merger may not have become a voter yet.
+inline bool may_need_last_copy(const ChannelEntry& channel, const std::map<NodeId, NodeEntry>& nodes) {
+  return channel.state != ChannelState::starting &&
+         (channel.is_interrupted || has_lost_holder(channel, nodes));
 }
 
 }  // namespace tracksplit

@@ -7,7 +7,13 @@
 
 namespace tracksplit {
 
-enum class FallbackReason : uint8_t { none = 0, deadline = 1, no_processor = 2, stage_error = 3 };
+enum class FallbackReason : uint8_t {
+  none = 0,
+  deadline = 1,
+  no_processor = 2,
+  stage_error = 3,
+  salvage = 4
+};
 
 /// A unit as viewers receive it. Sequence, timestamp and duration are those of the source unit.
 struct OutputUnit {

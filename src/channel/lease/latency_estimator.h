@@ -31,10 +31,12 @@ class LatencyEstimator {
   Duration get_stage_latency() const {
     return sample_count_ < min_sample_count ? declared_latency_ : stage_peak_;
   }
-  /// A result that takes longer is an outlier.
-  Duration get_outlier_threshold() const {
-    return std::max(std::min(get_stage_latency() + declared_tolerance, declared_latency_), noise_peak_);
+  /// A result that takes longer was delayed by the machine or the network.
+  Duration get_stage_threshold() const {
+    return std::min(get_stage_latency() + declared_tolerance, declared_latency_);
   }
+  /// A result that takes longer is an outlier.
+  Duration get_outlier_threshold() const { return std::max(get_stage_threshold(), noise_peak_); }
 
  private:
   static constexpr uint64_t min_sample_count = 16;

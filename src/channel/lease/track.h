@@ -88,7 +88,7 @@ class Track {
   /// Viewers of an earlier incarnation are waiting, so the first units cannot take a slow stage's whole
   /// latency.
   void mark_continuation() {
-    if (get_watermark() == 0) schedule_.set_inherited_delay(0us, LeaseTiming::max_stall / 3);
+    if (get_watermark() < lane_.count) schedule_.set_inherited_delay(0us, LeaseTiming::max_stall / 3);
   }
   void adopt_first_delay(const Track& sibling) { schedule_.adopt_first_delay(sibling.schedule_); }
   /// The decisions before the previous call are committed.

@@ -86,7 +86,8 @@ Instant Track::get_fallback_time(Instant now) const {
   // A stall is the stage's own, and no failure, if it is usual or if a second processor shows it too.
   const Duration threshold = latency_.get_outlier_threshold();
   const bool is_usual =
-      now - holder_->find_oldest_send_time().value_or(now) <= threshold + get_hedge_margin();
+      holder_->get_processor().is_responsive() && now - holder_->find_oldest_send_time().value_or(now) <=
+                                                      latency_.get_stage_threshold() + get_hedge_margin();
   const bool is_reproduced = state_ == TrackState::hedging && candidate_->get_processor().is_up() &&
                              (candidate_->is_ready() || !is_slow_to_start_) &&
                              now - candidate_->find_oldest_send_time().value_or(now) > threshold;

@@ -99,10 +99,11 @@ bool MergeState::is_checkpoint_due() const {
          next_index_ >= checkpoint_index_ + max_checkpoint_entry_interval;
 }
 
-CheckpointRecord MergeState::create_checkpoint() const {
+CheckpointRecord MergeState::create_checkpoint(LogIndex commit_index) const {
   CheckpointRecord checkpoint{.replay_from = next_index_,
                               .next_bundle = outputs_.get_fastest_bundle(),
-                              .output_time = get_outputs().slowest_time};
+                              .output_time = get_outputs().slowest_time,
+                              .commit_index = commit_index};
   ChannelSnapshot snapshot{.input = input_, .outputs = get_outputs(), .leases = leases_};
   for (const Source source : all_sources) {
     const auto& units = buffers_.get_units()[source];

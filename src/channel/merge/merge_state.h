@@ -53,7 +53,7 @@ class MergeState {
 
   bool is_checkpoint_due() const;
   /// Returns the record to append as the next entry.
-  CheckpointRecord create_checkpoint() const;
+  CheckpointRecord create_checkpoint(LogIndex commit_index = {}) const;
 
  private:
   MergeState(const ChannelConfig& config, LogIndex first_index, LogIndex checkpoint_index,

@@ -24,7 +24,7 @@ class Backfill {
   ReplicaLog& log_;
   const Placement& placement_;
 
-  /// The peer that was asked last, and until its reply the slot of that request.
+  /// The peer of the latest request, and the transfer slot that the request holds until its reply.
   NodeId holder_ = NodeId::none;
   std::shared_ptr<void> slot_;
   /// The log's base, and the peers that lack that entry.

@@ -27,14 +27,18 @@ void Campaign::handle_grant(NodeId peer, const VoteReply& reply) {
 
 bool Campaign::is_won() const {
   const bool has_own_vote = kind_ == Kind::pre_vote || log_.is_state_synced();
-  return is_quorum(log_.get_membership(), [&](NodeId node) {
+  return environment_.is_quorum(log_.get_membership(), [&](NodeId node) {
     return node == environment_.self ? has_own_vote : contains_node(votes_, node);
   });
 }
 
-// A voter that the latest entries demote cannot campaign, yet a candidate that lacks them may need its vote.
-// That candidate has the joint membership, so it also needs a majority of the new voters, and they hold
-// whatever was committed since.
+// The exception for a demoted voter prevents a deadlock:
+//   1. The leader ends a joint membership that replaces voter C. Only C stores that entry, and the leader
+//   fails.
+//   2. C is no voter in its own log, so it cannot campaign.
+//   3. The others still have the joint membership, so they need C's vote, but their logs are shorter than
+//   C's.
+// C may grant it: the candidate also needs a majority of the new voters, which hold every later commit.
 bool is_candidate_current(const ReplicaLog& log, NodeId voter, EntryId last_entry) {
   if (last_entry >= log.get_last_entry()) return true;
   const LogOutline& outline = log.get_outline();

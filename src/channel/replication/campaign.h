@@ -34,7 +34,7 @@ class Campaign {
   std::vector<NodeId> votes_;
 };
 
-/// Whether a log that ends with `last_entry` holds everything that the voter with `log` must protect.
+/// Whether a log that ends with `last_entry` is current enough for the vote of `voter`, whose log is `log`.
 bool is_candidate_current(const ReplicaLog& log, NodeId voter, EntryId last_entry);
 
 /// Orders two equally current candidates, differently for each channel so that leaders spread out.

@@ -23,6 +23,17 @@ void EntryCache::append(EncodedEntries entries) {
   blocks_.push_back({first_index, std::move(entries)});
 }
 
+void EntryCache::prepend(LogIndex first_index, std::vector<EncodedEntries> blocks) {
+  EntryCache extended(first_index);
+  for (EncodedEntries& block : blocks) extended.append(std::move(block));
+  if (first_index >= first_index_ || extended.end_index_ < first_index_) return;
+  extended.truncate(first_index_);
+  seal_open_block();
+  for (; !blocks_.empty(); blocks_.pop_front()) extended.blocks_.push_back(std::move(blocks_.front()));
+  blocks_ = std::move(extended.blocks_);
+  first_index_ = first_index;
+}
+
 void EntryCache::seal_open_block() const {
   if (open_block_.get_entry_count() == 0) return;
   const LogIndex first_index = std::exchange(end_index_, get_end_index());

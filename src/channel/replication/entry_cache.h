@@ -15,6 +15,8 @@ class EntryCache {
 
   void append(const LogEntry& entry);
   void append(EncodedEntries entries);
+  /// `blocks` are consecutive from `first_index`, and are ignored unless they reach the cached entries.
+  void prepend(LogIndex first_index, std::vector<EncodedEntries> blocks);
   /// Returns about `max_size` bytes of entries from `first_index`, which must be cached or the end.
   EncodedEntries get_entries(LogIndex first_index, size_t max_size) const;
   /// Removes the entries at and after `index`, which becomes the end even if it is not cached.

@@ -14,7 +14,7 @@ class Following {
   NodeId get_leader() const { return leader_; }
   /// The leader could not commit without this follower, because another voter is down or lags.
   bool is_needed() const { return is_needed_; }
-  /// It holds until the next append.
+  /// Each append resets the suspicion.
   bool is_leader_suspected() const { return is_leader_suspected_; }
   void set_leader_suspected(bool is_suspected) { is_leader_suspected_ = is_suspected; }
 

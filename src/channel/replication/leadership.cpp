@@ -14,12 +14,17 @@ constexpr Duration max_batching_interval = 40ms;
 
 }  // namespace
 
-Leadership::Leadership(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement,
-                       Quorum quorum)
+bool lacks_second_disk(const ReplicaEnvironment& environment, const Membership& membership,
+                       const Placement& placement) {
+  return environment.is_sole_voter(membership) && std::ranges::none_of(placement.replicas, [&](NodeId node) {
+           return node != environment.self && environment.is_up(node);
+         });
+}
+
+Leadership::Leadership(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement)
     : environment_(environment),
       log_(log),
       placement_(placement),
-      quorum_(quorum),
       replicator_(environment, log),
       start_time_(environment.now) {
   log.append({log.get_state().term, TermStartRecord{environment.self}});
@@ -29,6 +34,14 @@ size_t Leadership::count_complete_voters() const {
   return std::ranges::count_if(log_.get_membership().voters, [&](NodeId node) {
     return node == environment_.self ? !log_.is_history_pending() : replicator_.is_complete(node);
   });
+}
+
+std::vector<NodeId> Leadership::list_backfilling_voters() const {
+  std::vector<NodeId> voters;
+  std::ranges::copy_if(log_.get_membership().voters, std::back_inserter(voters), [&](NodeId node) {
+    return replicator_.is_caught_up(node) && !replicator_.is_complete(node);
+  });
+  return voters;
 }
 
 NodeId Leadership::find_lagging_voter() const {
@@ -62,9 +75,11 @@ LogIndex Leadership::compute_commit_index(LogIndex own_synced_index) const {
   const auto get_synced_index = [&](NodeId node) {
     return node == environment_.self ? own_synced_index : replicator_.get_synced_index(node);
   };
-  const LogIndex index = quorum_ == Quorum::self
-                             ? own_synced_index
-                             : compute_quorum_index(log_.get_membership(), get_synced_index);
+  const Membership& membership = log_.get_membership();
+  LogIndex index = compute_quorum_index(membership, get_synced_index,
+                                        [this](NodeId node) { return environment_.is_lost(node); });
+  // A sole voter is a quorum, but a commit needs two disks.
+  if (environment_.is_sole_voter(membership)) index = std::min(index, replicator_.find_max_synced_index());
   // An entry of an earlier term can be overwritten even after a majority holds it.
   const bool is_committed =
       index > log_.get_commit_index() && log_.get_entry_term(index) == log_.get_state().term;
@@ -73,20 +88,24 @@ LogIndex Leadership::compute_commit_index(LogIndex own_synced_index) const {
 
 bool Leadership::handle_tick() {
   if (!std::exchange(has_written_since_tick_, false)) request_commit();
-  if (quorum_ == Quorum::self) return true;
   const Instant now = environment_.now;
   const auto is_reachable = [&](NodeId node) {
     return node == environment_.self || environment_.is_up(node);
   };
-  if (is_quorum(log_.get_membership(), is_reachable)) last_quorum_time_ = now;
+  const Membership& membership = log_.get_membership();
+  if (environment_.is_quorum(membership, is_reachable) &&
+      !lacks_second_disk(environment_, membership, placement_))
+    last_quorum_time_ = now;
   if (!environment_.is_store_congested) last_uncongested_time_ = now;
   if (now - last_quorum_time_ > environment_.timing.get_stall_timeout()) return false;
 
   replicator_.handle_tick();
-  // One membership change at a time, and none before this term has committed an entry.
-  const LogIndex commit_index = log_.get_commit_index();
-  const bool is_settled = log_.get_entry_term(commit_index) == log_.get_state().term &&
-                          log_.get_outline().get_membership_index() <= commit_index;
+  // One membership change at a time, and none before a quorum holds an entry of this term. A sole voter
+  // cannot wait for the commit, which needs the learner that the change adds.
+  const LogIndex quorum_index =
+      environment_.is_sole_voter(membership) ? log_.get_synced_index() : log_.get_commit_index();
+  const bool is_settled = log_.get_entry_term(quorum_index) == log_.get_state().term &&
+                          log_.get_outline().get_membership_index() <= quorum_index;
   if (!is_settled || try_change_membership()) return true;
 
   const NodeId successor = choose_successor();
@@ -113,7 +132,7 @@ NodeId Leadership::choose_successor() const {
       placement_.version >= membership.placement_version && !placement_.replicas.empty();
   // Otherwise the successor would wait for this disk or a lagging one, first for a vote and then to commit.
   const auto has_quorum_without_self = [&] {
-    return is_quorum(membership, [&](NodeId node) { return replicator_.is_caught_up(node); });
+    return environment_.is_quorum(membership, [&](NodeId node) { return replicator_.is_caught_up(node); });
   };
   // A leader whose store stays congested admits nothing.
   const bool is_blocking_input =

@@ -5,23 +5,23 @@
 
 namespace tracksplit {
 
+/// Whether this node is a quorum by itself, but reaches no other node that could store a second copy of its
+/// entries. It could commit nothing as the leader.
+bool lacks_second_disk(const ReplicaEnvironment& environment, const Membership& membership,
+                       const Placement& placement);
+
 /// A leader's decisions during one term: when to write, what is committed, which membership comes next, and
 /// when to hand over.
 class Leadership {
  public:
-  enum class Quorum : uint8_t {
-    majority,
-    /// The last copy of a log commits alone, and only in order to finish its output.
-    self,
-  };
-
   /// Appends the term's first entry. `placement` follows the directory.
-  Leadership(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement, Quorum quorum);
+  Leadership(ReplicaEnvironment& environment, ReplicaLog& log, const Placement& placement);
 
-  Quorum get_quorum() const { return quorum_; }
   Replicator& get_replicator() { return replicator_; }
   /// The voters that are reachable, caught up, may vote and hold the history.
   size_t count_complete_voters() const;
+  /// The followers that are caught up, but still fetch history.
+  std::vector<NodeId> list_backfilling_voters() const;
   /// Returns none if several lag, because the leader itself is then the likely cause.
   NodeId find_lagging_voter() const;
 
@@ -46,7 +46,6 @@ class Leadership {
   ReplicaEnvironment& environment_;
   ReplicaLog& log_;
   const Placement& placement_;
-  Quorum quorum_;
   bool is_commit_requested_ = true;
   bool has_written_since_tick_ = false;
   Replicator replicator_;

@@ -32,8 +32,8 @@ class LogOutline {
   EntryId find_possible_match(EntryId limit) const;
   /// The index of the latest membership entry, or the base.
   LogIndex get_membership_index() const;
-  /// What its leader had committed when it appended the latest membership: the previous membership, and the
-  /// start of its own term.
+  /// The last entry that was certainly committed when the latest membership entry was appended: the previous
+  /// membership entry or the first entry of that term, whichever is later.
   EntryId get_commit_before_membership() const;
   const std::deque<Indexed<CheckpointRecord>>& get_checkpoints() const { return checkpoints_; }
 

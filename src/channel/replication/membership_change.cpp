@@ -9,8 +9,9 @@ std::optional<Membership> plan_membership_change(const Membership& current, cons
                                                  const std::function<bool(NodeId)>& is_caught_up) {
   Membership next = current;
   if (!current.outgoing_voters.empty()) {
-    // An outgoing voter may be campaigning until this entry commits, so a restarted replica must still ask
-    // it.
+    // Outgoing voters stay as learners for one more entry, so that a recovery still queries them:
+    //   1. An outgoing voter that lacks this entry campaigns, and gets the vote of A.
+    //   2. A restarts from a rolled-back disk, and only that candidate knows of the vote.
     for (const NodeId node : std::exchange(next.outgoing_voters, {})) {
       if (!contains_node(next.voters, node)) next.learners.push_back(node);
     }

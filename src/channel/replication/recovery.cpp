@@ -5,7 +5,7 @@
 namespace tracksplit {
 namespace {
 
-/// Steps over the terms that a voter has forgotten and that only a lost member knew besides.
+/// A rolled-back voter may have voted in a term that only a lost member knows, so it skips this many terms.
 constexpr Term recovery_term_step = 256;
 
 }  // namespace
@@ -34,7 +34,7 @@ void Recovery::handle_tick(bool has_leader) {
       if (peer != environment_.self) repeat_query(peer);
     }
   }
-  // A further round only looks for an entry that is easier to reach. It may wait for a failed node.
+  // The fetch continues during a reopened round, which may never complete because a member has failed.
   if (has_adopted_term() && !has_leader && now >= next_fetch_time_) send_fetch(log_.get_last_entry());
 }
 
@@ -81,8 +81,11 @@ bool Recovery::has_all_answers(const Membership& membership) const {
   const std::vector<NodeId> members = list_members(membership);
   if (!std::ranges::all_of(members, is_settled)) return false;
 
-  // A member that is lost, or whose replica was deleted and created again, cannot tell that it was replaced.
-  // This membership may then be obsolete, and only a directory that is recent enough knows its successors.
+  // `membership` may be obsolete although all its members agree:
+  //   1. The log replaces member C by D, while member B lags.
+  //   2. This replica is rolled back to before that change.
+  //   3. C is lost, or deletes its replica and creates an empty one, so no member of `membership` knows D.
+  // The nodes in the directory must then answer too, and the directory must be as recent as step 3.
   const bool may_be_obsolete = std::ranges::any_of(members, [&](NodeId node) {
     return environment_.is_lost(node) || get_created_version(node) > membership.placement_version;
   });
@@ -96,7 +99,10 @@ std::optional<Term> Recovery::evaluate_answers() {
   const Membership& membership = get_most_current_membership();
   if (!is_round_open_ || membership.voters.empty()) return std::nullopt;
 
-  // A lost member may have committed entries with the others after they answered, so they answer again.
+  // Answers from before a loss do not count:
+  //   1. B answers.
+  //   2. Leader C commits more entries with B, and is then declared lost without having answered.
+  //   3. This replica would vote with a log that lacks those entries.
   bool has_lost_member = false;
   bool has_new_loss = false;
   for (const NodeId node : list_members(membership)) {
@@ -109,15 +115,16 @@ std::optional<Term> Recovery::evaluate_answers() {
     return std::nullopt;
   }
 
-  // A voter needs every member: its forgotten vote may be known only to a candidate, which can be a learner
-  // in the other logs. A learner needs a peer with a current answer in every possible quorum.
+  // A voter needs the answer of every member: only the candidate may know of a vote that a rollback has
+  // erased, and that candidate can be a learner in the other logs. A learner needs only one recovered peer in
+  // every possible quorum.
   const auto is_unknown = [&](NodeId node) {
     return !answers_.contains(node) || !answers_.at(node).is_recovered;
   };
   if (!has_all_answers(membership) &&
       (is_voter(membership, environment_.self) || is_majority(membership.voters, is_unknown) ||
        is_majority(membership.outgoing_voters, is_unknown))) {
-    // A newer answer may settle it: the peer has recovered, or its membership has dropped the silent node.
+    // Queries again: a peer may have recovered, or removed the unreachable node from its membership.
     if (environment_.now - last_progress_time_ > environment_.timing.get_heartbeat_interval()) {
       last_progress_time_ = environment_.now;
       for (const auto& [peer, answer] : answers_)

@@ -16,17 +16,6 @@ ReplicaRole Replica::get_role() const {
   return is_leader() ? ReplicaRole::leader : ReplicaRole::follower;
 }
 
-bool Replica::is_last_copy() const {
-  // A choice from before a restart may rest on entries that a rollback has removed, and that others hold.
-  return placement_.replicas.size() == 1 && placement_.replicas.front() == environment_.self &&
-         (placement_.retiring.empty() || placement_.version > first_placement_version_);
-}
-
-void Replica::set_placement(Placement placement) {
-  if (first_placement_version_ == 0) first_placement_version_ = placement.version;
-  placement_ = std::move(placement);
-}
-
 bool Replica::is_needed_by_leader() const {
   const auto* following = std::get_if<Following>(&state_);
   return following != nullptr && following->is_needed();
@@ -57,10 +46,6 @@ void Replica::become_leaderless(Duration campaign_delay) {
   delay_campaign(campaign_delay);
 }
 
-void Replica::become_leader(Leadership::Quorum quorum) {
-  state_.emplace<Leadership>(environment_, log_, placement_, quorum);
-}
-
 void Replica::abandon_leader() {
   become_leaderless(0us);
   if (can_campaign()) start_campaign(Campaign::Kind::pre_vote);
@@ -86,7 +71,7 @@ void Replica::handle_message(NodeId peer, Append message) {
   TRACKSPLIT_CHECK(!is_leader());
   Following* following = find_following(peer);
   if (following == nullptr) following = &state_.emplace<Following>(environment_, log_, peer);
-  // Catches a leader that has resigned unnoticed. A failed leader is detected sooner, through its link.
+  // This timeout detects a leader that has resigned. A failed leader is detected sooner, through its link.
   campaign_time_ = environment_.now + environment_.timing.get_stall_timeout();
   if (const auto refusal = following->handle_append(std::move(message))) send_append_reply(peer, *refusal);
   finish_recovery_if_complete();
@@ -115,6 +100,7 @@ void Replica::handle_read(const LogRead& read, LogSuffix suffix) {
 }
 
 void Replica::handle_link_up(NodeId peer) {
+  if (const auto query = unanswered_queries_.extract(peer)) handle_message(peer, query.mapped());
   if (is_recovering() && (is_voter(log_.get_membership(), peer) || contains_node(placement_.replicas, peer)))
     recovery_->repeat_query(peer);
 }
@@ -132,17 +118,7 @@ bool Replica::handle_suspicion_change(NodeId peer) {
 void Replica::handle_tick() {
   if (environment_.is_low_on_space) log_.expire_oldest_checkpoint(environment_.now);
   log_.trim_entries(environment_.now);
-  auto* leadership = std::get_if<Leadership>(&state_);
-  if (is_last_copy() && (leadership == nullptr || leadership->get_quorum() != Leadership::Quorum::self)) {
-    if (environment_.now < campaign_time_) return;
-    recovery_.reset();
-    // The placement version keeps two successive last copies out of the same term.
-    log_.set_term((get_term() / last_copy_term_step + 2) * last_copy_term_step +
-                      placement_.version % last_copy_term_step,
-                  environment_.self);
-    return become_leader(Leadership::Quorum::self);
-  }
-  if (leadership != nullptr) {
+  if (auto* leadership = std::get_if<Leadership>(&state_)) {
     if (!leadership->handle_tick()) become_leaderless(environment_.timing.get_election_timeout());
     return;
   }
@@ -173,7 +149,8 @@ bool Replica::flush() {
   if (auto* following = std::get_if<Following>(&state_)) {
     if (const auto reply = following->take_acknowledgement())
       send_append_reply(following->get_leader(), *reply);
-    // A disk that has not caught up during the whole silence would make a false alarm expensive.
+    // With unsynced entries the disk is slow, and an election after a false suspicion would stall the
+    // channel.
     if (following->is_leader_suspected() && log_.get_synced_index() == log_.get_last_index() &&
         can_campaign())
       abandon_leader();
@@ -184,9 +161,9 @@ bool Replica::flush() {
 // Elections
 
 bool Replica::can_campaign() const {
-  // A campaign would only delay the last copy.
-  return !is_recovering() && placement_.replicas.size() != 1 &&
-         is_voter(log_.get_membership(), environment_.self);
+  const Membership& membership = log_.get_membership();
+  return !is_recovering() && is_voter(membership, environment_.self) &&
+         !lacks_second_disk(environment_, membership, placement_);
 }
 
 void Replica::delay_campaign(Duration min_delay) {
@@ -208,9 +185,9 @@ void Replica::start_campaign(Campaign::Kind kind) {
 
 void Replica::count_votes() {
   const auto* campaign = std::get_if<Campaign>(&state_);
-  if (campaign == nullptr || !campaign->is_won()) return;
+  if (campaign == nullptr || !campaign->is_won() || !can_campaign()) return;
   if (campaign->get_kind() == Campaign::Kind::pre_vote) return start_campaign(Campaign::Kind::election);
-  become_leader(Leadership::Quorum::majority);
+  state_.emplace<Leadership>(environment_, log_, placement_);
 }
 
 bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) const {
@@ -231,7 +208,7 @@ void Replica::handle_message(NodeId peer, const VoteRequest& message) {
     become_leaderless(environment_.timing.get_election_timeout(get_leaderless_time()));
   };
   if (message.is_pre_vote) {
-    // A leader does not campaign, so this one has resigned or restarted.
+    // A leader does not campaign, so `peer` has resigned or restarted.
     if (find_following(peer) != nullptr && message.term > get_term()) become_leaderless(0us);
     if (should_grant_pre_vote(peer, message)) {
       yield_to_peer();
@@ -241,7 +218,7 @@ void Replica::handle_message(NodeId peer, const VoteRequest& message) {
   } else {
     observe_term(message.term);
     const NodeId voted_for = log_.get_state().voted_for;
-    // A request may arrive after the first append of its term, and must not end the following then.
+    // A request may arrive after the first append of its term, and must not end the state Following then.
     if (message.term == get_term() && !has_live_leader() &&
         (voted_for == NodeId::none || voted_for == peer) &&
         is_candidate_current(log_, environment_.self, message.last_entry)) {
@@ -269,6 +246,7 @@ void Replica::handle_message(NodeId, const TakeLeadership& message) {
 // The restart rule
 
 void Replica::handle_message(NodeId peer, const RecoveryQuery& message) {
+  if (!environment_.is_up(peer)) unanswered_queries_[peer] = message;
   environment_.send(peer, RecoveryAnswer{log_.get_channel(), message.nonce, get_term(), !is_recovering(),
                                          log_.get_last_entry(), log_.get_membership(),
                                          log_.get_state().created_placement_version});

@@ -8,10 +8,6 @@
 
 namespace tracksplit {
 
-/// The last copy skips the terms that only the lost replicas knew, which edges and processors may have seen.
-/// The step is far larger than that of a recovery, which those replicas may have taken several times.
-inline constexpr Term last_copy_term_step = 65536;
-
 enum class ReplicaRole : uint8_t { follower, pre_candidate, candidate, leader };
 
 /// One node's member of a channel's Raft group, without I/O: each call reads the environment, and leaves its
@@ -34,10 +30,8 @@ class Replica {
   bool is_leader() const { return std::holds_alternative<Leadership>(state_); }
   bool has_live_leader() const { return is_leader() || std::holds_alternative<Following>(state_); }
   bool is_recovering() const { return recovery_ != nullptr; }
-  /// It may vote, and has synced all retained history that still exists.
+  /// This replica may vote, and has synced all retained history that still exists.
   bool is_complete() const { return !is_recovering() && !log_.is_history_pending(); }
-  /// The coordinator has chosen it as the last copy of a log that has lost its majority.
-  bool is_last_copy() const;
   /// The leader could not commit without this follower, because another voter is down or lags.
   bool is_needed_by_leader() const;
   Term get_term() const { return log_.get_state().term; }
@@ -46,8 +40,7 @@ class Replica {
   uint32_t get_settled_placement_version() const;
 
   // Only on the leader. None of these has an effect before the next flush().
-  size_t count_complete_voters() const { return std::get<Leadership>(state_).count_complete_voters(); }
-  NodeId find_lagging_voter() const { return std::get<Leadership>(state_).find_lagging_voter(); }
+  const Leadership& get_leadership() const { return std::get<Leadership>(state_); }
   /// The entry waits for request_commit, or at most a few ticks, so that entries which nobody awaits share
   /// the messages and syncs of those that somebody does.
   void append(const LogEntry& entry);
@@ -58,7 +51,7 @@ class Replica {
   /// Gives up the leadership and lets the other replicas campaign first.
   void resign_leadership() { become_leaderless(3 * environment_.timing.get_stall_timeout()); }
 
-  void set_placement(Placement placement);
+  void set_placement(Placement placement) { placement_ = std::move(placement); }
   void handle_message(NodeId peer, Append message);
   void handle_message(NodeId peer, const AppendReply& message);
   void handle_message(NodeId peer, const VoteRequest& message);
@@ -95,7 +88,6 @@ class Replica {
   Following* find_following(NodeId leader);
   void observe_term(Term term);
   void become_leaderless(Duration campaign_delay);
-  void become_leader(Leadership::Quorum quorum);
   void abandon_leader();
   void send_append_reply(NodeId peer, AppendReply reply);
 
@@ -111,12 +103,13 @@ class Replica {
   ReplicaEnvironment& environment_;
   ReplicaLog& log_;
   Placement placement_;
-  uint32_t first_placement_version_ = 0;
   std::variant<Leaderless, Following, Campaign, Leadership> state_;
   std::unique_ptr<Recovery> recovery_;
   std::unique_ptr<Backfill> backfill_;
   /// The candidate that learns of this replica's vote once the vote is synced.
   NodeId unsent_vote_ = NodeId::none;
+  /// Those that arrived before the link back to their sender was up.
+  std::map<NodeId, RecoveryQuery> unanswered_queries_;
   Instant campaign_time_;
   Instant leader_loss_time_;
 };

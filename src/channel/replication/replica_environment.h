@@ -4,6 +4,7 @@
 #include <random>
 
 #include "channel/replication/log_store.h"
+#include "channel/replication/quorum.h"
 #include "channel/replication/replication_timing.h"
 #include "channel/replication/transfer_slots.h"
 #include "protocol/peer/replication_messages.h"
@@ -12,10 +13,10 @@ namespace tracksplit {
 
 struct PeerState {
   bool is_up = false;
-  /// It is up, but has missed a heartbeat or does not hear this node.
+  /// The peer is up, but has missed a heartbeat or does not hear this node.
   bool is_suspected = false;
   bool is_lost = false;
-  /// Bytes that wait to be sent to it.
+  /// Bytes in the send queue of its link.
   size_t queued_size = 0;
 };
 
@@ -43,7 +44,7 @@ struct ReplicaEffects {
   /// Any of them may be lost.
   std::vector<std::pair<NodeId, ReplicaMessage>> messages;
   std::vector<LogRead> reads;
-  /// A follower misses the entries that are being written.
+  /// A follower does not receive the entries that are being written, so they will be read again.
   bool expects_reads = false;
 };
 
@@ -53,7 +54,7 @@ struct ReplicaEnvironment {
   NodeId self = NodeId::none;
   ReplicationTiming timing;
   std::function<PeerState(NodeId)> get_peer_state;
-  /// It stands still while the node is stalled, so that a replica never blames a peer for its own pause.
+  /// Does not advance while the node is stalled, so that its own pause causes no timeout of a peer.
   Instant now;
   /// Of the event loop, from 0 to 1.
   float utilization = 0;
@@ -70,10 +71,18 @@ struct ReplicaEnvironment {
     const PeerState state = get_peer_state(peer);
     return state.is_up && !state.is_suspected;
   }
-  /// History then waits, because a quorum matters more.
+  /// History transfers pause while this is true, because the head of a log restores a quorum.
   bool is_copying_head() const { return now < head_copy_end_time; }
   void extend_head_copy() { head_copy_end_time = now + timing.get_heartbeat_interval(); }
   bool is_lost(NodeId node) const { return node != self && get_peer_state(node).is_lost; }
+  template <class Predicate>
+  bool is_quorum(const Membership& membership, Predicate is_counted) const {
+    return tracksplit::is_quorum(membership, is_counted, [this](NodeId node) { return is_lost(node); });
+  }
+  /// This node is a quorum by itself, because the other one of two voters is lost.
+  bool is_sole_voter(const Membership& membership) const {
+    return is_quorum(membership, [this](NodeId node) { return node == self; });
+  }
   template <class Message>
   void send(NodeId peer, Message&& message) {
     effects.messages.emplace_back(peer, std::forward<Message>(message));

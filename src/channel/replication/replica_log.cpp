@@ -36,6 +36,12 @@ ReplicaLog::ReplicaLog(StoredReplica stored)
     const auto fragment = std::ranges::lower_bound(fragments_, item.index, {}, &Fragment::last_index);
     (fragment == fragments_.end() ? outline_ : fragment->outline).add_entry(item.index, item.entry);
   }
+  advance_commit_index(get_recorded_commit_index());
+}
+
+LogIndex ReplicaLog::get_recorded_commit_index() const {
+  const auto& checkpoints = outline_.get_checkpoints();
+  return checkpoints.empty() ? 0 : checkpoints.back().value.commit_index;
 }
 
 size_t ReplicaLog::count_checkpoints(LogIndex max_index) const {
@@ -149,7 +155,7 @@ bool ReplicaLog::merge_suffix(LogSuffix suffix) {
 void ReplicaLog::truncate_from(LogIndex index) {
   outline_.truncate_from(index);
   cache_.truncate(index);
-  // A last copy may overwrite committed entries.
+  // A leader overwrites a committed entry only if the two disks that held it were lost or rolled back.
   commit_index_ = std::min(commit_index_, index - 1);
   if (trimmed_checkpoint_index_ >= index) trimmed_checkpoint_index_ = 0;
   written_index_ = std::min(written_index_, index - 1);
@@ -165,13 +171,14 @@ void ReplicaLog::trim_entries(Instant now) {
   const size_t committed_count = count_checkpoints(commit_index_);
   if (committed_count < 2 || checkpoints[committed_count - 1].index == trimmed_checkpoint_index_) return;
   const auto& latest = checkpoints[committed_count - 1];
-  // A base must never be durable before the checkpoint that makes the entries after it usable.
+  // Otherwise a crash could leave a log with the new base, but without a checkpoint to replay it from.
   if (latest.index > get_synced_index()) return;
   trimmed_checkpoint_index_ = latest.index;
 
   cache_.drop_before(find_replay_base(commit_index_, resume_checkpoint_count) + 1);
 
-  // Source time alone would expire a backlog that was output in one burst before viewers could read it.
+  // Retention counts both source time and time since the commit. Source time alone would expire a backlog
+  // that was output in one burst before viewers could read it.
   commit_times_.push_back({latest.index, now});
   while (!commit_times_.empty() && now - commit_times_.front().value >= config_.retention) {
     expired_checkpoint_index_ = commit_times_.front().index;

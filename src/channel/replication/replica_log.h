@@ -50,6 +50,8 @@ class ReplicaLog {
   const Membership& get_membership() const { return outline_.get_membership_at(get_last_index()); }
   /// Returns the index after which a replica needs every entry in order to lead: the start of the head.
   LogIndex find_head_base() const { return find_replay_base(commit_index_, 1); }
+  /// Like find_head_base, but a function of the entries alone, so a restart does not change it.
+  LogIndex find_salvage_base() const { return find_replay_base(get_recorded_commit_index(), 1); }
   /// Lets the receiver start its log with `suffix`, unless that omits part of the head.
   void allow_skip(LogSuffix& suffix) const;
   /// Returns the latest checkpoint up to `max_index` from which a replay releases `bundle`, zero for the
@@ -58,6 +60,10 @@ class ReplicaLog {
   const CheckpointRecord& get_checkpoint(LogIndex index) const;
 
   bool is_cached(LogIndex index) const { return index >= cache_.get_first_index(); }
+  /// `blocks` must be this log's entries from `first_index` on.
+  void extend_cache(LogIndex first_index, std::vector<EncodedEntries> blocks) {
+    cache_.prepend(first_index, std::move(blocks));
+  }
   /// A truncation invalidates the reads in progress.
   uint64_t get_truncation_count() const { return truncation_count_; }
   /// Returns cached entries from `first_index`, which may be one past the end.
@@ -121,6 +127,8 @@ class ReplicaLog {
   /// Returns the index before the entries that the last `checkpoint_count` checkpoints up to `max_index`
   /// need.
   LogIndex find_replay_base(LogIndex max_index, size_t checkpoint_count) const;
+  /// The commit index in the last checkpoint.
+  LogIndex get_recorded_commit_index() const;
   size_t count_checkpoints(LogIndex max_index) const;
   void truncate_from(LogIndex index);
   /// Retention has expired the entries up to `last_removed_index`, which completes the history.

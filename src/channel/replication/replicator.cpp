@@ -40,6 +40,12 @@ LogIndex Replicator::get_synced_index(NodeId peer) const {
   return follower == nullptr ? 0 : follower->synced_index;
 }
 
+LogIndex Replicator::find_max_synced_index() const {
+  LogIndex index = 0;
+  for (const Follower& follower : followers_) index = std::max(index, follower.synced_index);
+  return index;
+}
+
 bool Replicator::is_caught_up(NodeId peer) const {
   const Follower* follower = find_follower(peer);
   return follower != nullptr && follower->mode == Mode::streaming && follower->synced_index > 0 &&
@@ -68,6 +74,7 @@ void Replicator::restart_follower(NodeId peer) {
   Follower* follower = find_follower(peer);
   if (follower == nullptr) return;
   follower->synced_index = 0;
+  follower->last_send_time = environment_.now - environment_.timing.get_probe_interval();
   rewind_follower(*follower, Mode::probing, log_.get_last_index() + 1);
 }
 
@@ -104,7 +111,7 @@ bool Replicator::is_needed_for_commit(NodeId peer) const {
   const auto is_counted = [&](NodeId node) {
     return node == environment_.self || (node != peer && is_caught_up(node));
   };
-  return is_voter(membership, peer) && !is_quorum(membership, is_counted);
+  return is_voter(membership, peer) && !environment_.is_quorum(membership, is_counted);
 }
 
 void Replicator::continue_catch_up(Follower& follower) {
@@ -130,7 +137,8 @@ void Replicator::continue_catch_up(Follower& follower) {
        transfer == Transfer::head ? ReadPriority::background : ReadPriority::urgent});
 }
 
-// Rounds start over in each term, and a read may outlast one.
+// The token includes the term, because round numbers restart in each term and a read may finish in a later
+// one.
 uint64_t Replicator::make_read_token(const Follower& follower) const {
   return uint64_t{log_.get_state().term} << 32U | follower.round;
 }
@@ -147,9 +155,9 @@ void Replicator::handle_read(const LogRead& read, LogSuffix suffix) {
 
 void Replicator::handle_tick() {
   const bool was_isolated =
-      std::exchange(is_isolated_, !is_quorum(log_.get_membership(), [&](NodeId node) {
-                      return node == environment_.self || environment_.is_responsive(node);
-                    }));
+      std::exchange(is_isolated_, !environment_.is_quorum(log_.get_membership(), [&](NodeId node) {
+        return node == environment_.self || environment_.is_responsive(node);
+      }));
   for (Follower& follower : followers_) {
     follower.is_needed = is_needed_for_commit(follower.node);
     if (follower.mode != Mode::streaming || !environment_.is_up(follower.node))

@@ -106,10 +106,21 @@ struct PublishAsBackup {
   static constexpr MessageType type = 15;
 };
 
+/// Precedes the PublishRequest of a new session that replaces one of a lost incarnation. Like a request with
+/// `lost_incarnation`, it never takes the channel over: it may be a delayed one of an encoder that has
+/// restarted.
+struct PublishAsContinuation {
+  static constexpr MessageType type = 17;
+};
+
 /// Another session is sending units. PublishAccepted follows once it has stopped.
 struct PublishWaiting {
   static constexpr MessageType type = 16;
 };
+
+/// From this index on, an incarnation without a quorum has its salvage: the source units at the end of its
+/// last copy, as fallback. Lost replicas may have output them, so they have indexes of their own.
+inline constexpr BundleIndex first_salvage_bundle = BundleIndex{1} << 48U;
 
 struct Cursor {
   ChannelId incarnation = ChannelId::none;
@@ -157,6 +168,11 @@ struct Bundle {
   BundleVideo video;
 
   bool operator==(const Bundle&) const = default;
+};
+
+/// Precedes WatchEnded if the output stops early; its remaining units are at first_salvage_bundle.
+struct SalvageAvailable {
+  static constexpr MessageType type = 24;
 };
 
 /// The viewer has received the last bundle of the stream.

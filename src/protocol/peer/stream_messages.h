@@ -57,6 +57,8 @@ struct OpenInput {
   bool has_timestamp_offset = false;
   /// See PublishAsBackup.
   bool is_backup = false;
+  /// See PublishAsContinuation.
+  bool is_continuation = false;
 };
 
 /// Answers the OpenInput of a backup while another session is sending units. The ingest asks again.
@@ -170,6 +172,8 @@ struct OutputEnded {
   StreamKey stream;
   /// See ChannelEntry::is_interrupted.
   bool is_interrupted = false;
+  /// See SalvageAvailable.
+  bool has_salvage = false;
 };
 
 }  // namespace tracksplit

@@ -12,8 +12,8 @@ namespace tracksplit {
 inline constexpr size_t replication_factor = 3;
 /// A broadcast ends when it has had no publisher for this long.
 inline constexpr Duration publisher_timeout = 60s;
-/// The step of ChannelEntry::timeline_limit, which costs one directory update per channel.
-inline constexpr Duration timeline_reservation = 30min;
+/// The step of ChannelEntry::timeline_limit. A channel can advance this far without a coordinator.
+inline constexpr Duration timeline_reservation = std::chrono::days(30);
 
 enum class NodeState : uint8_t {
   up,
@@ -71,8 +71,7 @@ struct ChannelEntry {
   ChannelState state = ChannelState::starting;
   /// Increases with each change of `replicas` or `retiring`.
   uint32_t placement_version = 0;
-  /// The desired voters. The first is the preferred leader. A single one is the last copy of a log that has
-  /// lost its majority for good, and finishes the output alone.
+  /// The desired voters. The first is the preferred leader.
   std::vector<NodeId> replicas;
   /// Former members that keep their data until the leader reports `replicas` as the committed membership.
   std::vector<NodeId> retiring;
@@ -86,7 +85,8 @@ struct ChannelEntry {
   bool follows_interruption = false;
   /// Above every timestamp of the earlier incarnations of the timeline; empty if none has reported a unit.
   std::optional<SourceTime> timeline_floor;
-  /// The same including this incarnation. Its leader keeps it at least timeline_reservation ahead.
+  /// The same including this incarnation. Its leader keeps it at least timeline_reservation ahead, and
+  /// rejects units that reach it.
   std::optional<SourceTime> timeline_limit;
   /// The publisher session of the latest reported unit of the timeline, and its offset.
   uint64_t session_id = 0;
@@ -99,6 +99,12 @@ struct ChannelEntry {
   bool has_per_language_captions = false;
   /// Why the cluster ends the channel for lack of capacity; otherwise empty.
   std::string shed_reason;
+  /// The merger that serves viewers read-only while the log has no leader, or none.
+  NodeId last_copy = NodeId::none;
+  /// No quorum can return, so the output ends with the committed bundles of `last_copy`.
+  bool has_lost_majority = false;
+  /// The log started on two mergers, and no third one votes yet.
+  bool has_two_voters = false;
 
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.
@@ -117,7 +123,7 @@ struct LostIncarnation {
   bool is_only_stalled = false;
 };
 
-/// The state of a replica that has no leader, while a majority of the channel's mergers is lost.
+/// The state of a replica that has no leader; see may_need_last_copy.
 struct OrphanReport {
   Term last_term = 0;
   LogIndex last_index = 0;
@@ -167,6 +173,8 @@ struct ChannelReport {
   std::optional<OrphanReport> orphan;
   /// The voter that is unreachable or behind, if it is the only one.
   NodeId lagging_voter = NodeId::none;
+  /// The followers that are caught up, but still fetch history.
+  std::vector<NodeId> backfilling_voters;
   /// Set once the pending ParameterChange has succeeded or failed.
   std::optional<ParameterResult> parameter_result;
 

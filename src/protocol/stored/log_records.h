@@ -37,6 +37,8 @@ struct CheckpointRecord {
   SourceTime output_time;
   /// An encoded ChannelSnapshot.
   Bytes snapshot;
+  /// Of the leader that appended this record, so that a replica knows it after a restart.
+  LogIndex commit_index = 0;
 };
 
 struct SessionRecord {

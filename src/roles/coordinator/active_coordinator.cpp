@@ -194,6 +194,7 @@ void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel&
     return;
   }
   if (report.orphan) return lifecycle_->handle_orphan_report(node, report);
+  if (channel->has_lost_majority && node == channel->last_copy) return lifecycle_->handle_report(report);
   ChannelStatus& status = state_.get_status(report.channel);
   if (report.term < status.term) return;
   status.term = report.term;

@@ -186,9 +186,9 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
       const bool awaits_publisher =
           channel.is_interrupted && state_.get_view().find_channel_by_name(channel.name) == &channel;
       if (age >= retention && (!awaits_publisher || age >= publisher_timeout)) expired.push_back(id);
-    } else {
-      last_copies_.check_channel(channel);
     }
+    if (channel.last_copy != NodeId::none || is_lost(channel.replicas.front()))
+      last_copies_.check_channel(channel);
   }
   last_copies_.expire_reports();
   for (const ChannelId id : expired) state_.remove_channel(id);
@@ -234,8 +234,10 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
   if (!has_reservation) {
     if (auto refusal = check_processor_capacity(state_, start.config)) return refusal;
   }
-  auto placement =
-      choose_replicas(state_, compute_replica_demand(start.config), has_reservation ? predecessor : nullptr);
+  const bool follows_interruption =
+      predecessor != nullptr && (predecessor->state == ChannelState::live || predecessor->is_interrupted);
+  auto placement = choose_replicas(state_, compute_replica_demand(start.config),
+                                   follows_interruption ? predecessor : nullptr);
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
   const bool is_name_unused = state_.get_view().find_channel_by_name(start.config.request.name) == nullptr;
   const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
@@ -244,7 +246,8 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
   count_processor_start(state_);
   if (predecessor != nullptr) {
     channel.timeline_start = predecessor->timeline_start;
-    channel.follows_interruption = predecessor->state == ChannelState::live || predecessor->is_interrupted;
+    channel.follows_interruption = follows_interruption;
+    channel.has_two_voters = channel.replicas.size() < replication_factor;
     channel.timeline_floor = predecessor->timeline_limit;
     if (channel.timeline_floor) channel.timeline_limit = *channel.timeline_floor + timeline_reservation;
     channel.session_id = predecessor->session_id;

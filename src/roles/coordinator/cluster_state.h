@@ -60,6 +60,7 @@ struct ChannelStatus {
   size_t complete_voter_count = 0;
   NodeId lagging_voter = NodeId::none;
   Instant lagging_since;
+  std::vector<NodeId> backfilling_voters;
   Instant state_time;
   Instant placement_time;
   /// Until then, a leader other than the preferred one is expected to hand over.

@@ -17,45 +17,59 @@ bool has_pending_output(const ChannelEntry& channel) {
 }  // namespace
 
 void LastCopySelector::handle_report(NodeId merger, const ChannelReport& report) {
-  const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
-  auto orphans = find_orphans(channel, state_.get_view().get_nodes());
-  if (channel.state == ChannelState::starting || !orphans || orphans->empty()) return;
-  // `has_quorum` holds only for the placement that the reporter knew.
-  if (report.settled_placement_version != channel.placement_version) return;
-  // A last copy that has stayed connected may be leading, although its earlier report has not expired.
-  if (channel.replicas.size() == 1 && state_.get_status(channel.replicas.front()).disconnect_time <
-                                          state_.get_status(channel.id).placement_time)
-    return;
-  copies_[{channel.id, merger}] = {*report.orphan, state_.now()};
-  // A merger that has restarted since its report may have been rolled back.
-  const auto has_reported = [&](NodeId node) {
-    const auto found = copies_.find({channel.id, node});
-    return found != copies_.end() && found->second.report_time > state_.get_status(node).disconnect_time;
-  };
-  if (!std::ranges::all_of(*orphans, has_reported)) return;
+  copies_[{report.channel, merger}] = {*report.orphan, report.settled_placement_version, state_.now()};
+  check_channel(*state_.get_view().find_channel(report.channel));
+}
 
-  const NodeId holder = std::ranges::max(*orphans, {}, [&](NodeId node) {
-    return copies_.at({channel.id, node}).report;
-  });
-  // A lost merger that never became a voter does not count.
-  if (channel.replicas.size() > 1 && copies_.at({channel.id, holder}).report.has_quorum) return;
-  state_.record_event(
-      fmt::format("channel {:?} incarnation={} has lost a majority of its mergers; {:?} finishes its output",
-                  channel.name, to_integer(channel.id), state_.get_view().find_node(holder)->name));
-  // The others may hold history that a new member has not fetched yet.
-  std::erase(*orphans, holder);
-  state_.set_placement(channel.id, {holder}, *orphans);
-  if (has_pending_output(channel)) state_.interrupt_channel(channel.id, ChannelState::stopping);
+const OrphanReport* LastCopySelector::find_report(const ChannelEntry& channel, NodeId merger) const {
+  const auto found = copies_.find({channel.id, merger});
+  // A merger that has restarted since its report may have been rolled back, and `has_quorum` holds only for
+  // the placement that it knew.
+  const bool is_valid = found != copies_.end() &&
+                        found->second.report_time > state_.get_status(merger).disconnect_time &&
+                        found->second.placement_version == channel.placement_version;
+  return is_valid ? &found->second.report : nullptr;
 }
 
 void LastCopySelector::check_channel(const ChannelEntry& channel) {
-  if (!has_pending_output(channel) || state_.get_node_state(channel.replicas.front()) != NodeState::lost)
-    return;
-  const auto orphans = find_orphans(channel, state_.get_view().get_nodes());
-  if (!orphans || !orphans->empty()) return;
-  state_.record_event(fmt::format("channel {:?} incarnation={} has ended: all of its mergers are lost",
-                                  channel.name, to_integer(channel.id)));
-  state_.interrupt_channel(channel.id, ChannelState::ended);
+  const auto& nodes = state_.get_view().get_nodes();
+  if (!may_need_last_copy(channel, nodes)) return;
+  const std::vector<NodeId> holders = list_remaining_holders(channel, nodes);
+  if (holders.empty() && has_pending_output(channel)) {
+    state_.record_event(fmt::format("channel {:?} incarnation={} has ended: all of its mergers are lost",
+                                    channel.name, to_integer(channel.id)));
+    return state_.interrupt_channel(channel.id, ChannelState::ended);
+  }
+
+  NodeId last_copy = NodeId::none;
+  const OrphanReport* best_report = nullptr;
+  bool has_all_reports = true;
+  for (const NodeId merger : holders) {
+    const OrphanReport* report = find_report(channel, merger);
+    if (report != nullptr && (best_report == nullptr || *report > *best_report))
+      std::tie(last_copy, best_report) = std::pair(merger, report);
+    if (report != nullptr) continue;
+    has_all_reports = false;
+    // A connected merger that sends no report has a leader.
+    if (!state_.get_status(merger).is_connected) continue;
+    last_copy = NodeId::none;
+    break;
+  }
+  // A less current copy must not end the output while a more current one may return.
+  if (channel.has_lost_majority && !has_all_reports) return;
+  const bool loses_majority = !channel.has_lost_majority && has_all_reports && best_report != nullptr &&
+                              !best_report->has_quorum && has_lost_holder(channel, nodes);
+  if (last_copy == channel.last_copy && !loses_majority) return;
+
+  ChannelEntry updated = channel;
+  updated.last_copy = last_copy;
+  updated.has_lost_majority |= loses_majority;
+  state_.put_channel(std::move(updated));
+  if (!loses_majority) return;
+  state_.record_event(
+      fmt::format("channel {:?} incarnation={} has lost a majority of its mergers; {:?} serves its last copy",
+                  channel.name, to_integer(channel.id), state_.get_view().find_node(last_copy)->name));
+  if (has_pending_output(channel)) state_.interrupt_channel(channel.id, ChannelState::stopping);
 }
 
 void LastCopySelector::expire_reports() {

@@ -4,22 +4,25 @@
 
 namespace tracksplit {
 
-/// Ends the incarnations that have lost a majority of their mergers for good. The most current remaining copy
-/// becomes the only replica, and outputs the units that it holds.
+/// Maintains ChannelEntry::last_copy and has_lost_majority from the reports of replicas that have no leader.
 class LastCopySelector {
  public:
   explicit LastCopySelector(ClusterState& state) : state_(state) {}
 
   void handle_report(NodeId merger, const ChannelReport& report);
-  /// Ends `channel` if no copy of it remains.
+  /// Call it periodically. It also ends `channel` if no copy of it remains.
   void check_channel(const ChannelEntry& channel);
   void expire_reports();
 
  private:
   struct Copy {
     OrphanReport report;
+    uint32_t placement_version = 0;
     Instant report_time;
   };
+
+  /// Returns null unless the report is from the current connection of `merger` and the current placement.
+  const OrphanReport* find_report(const ChannelEntry& channel, NodeId merger) const;
 
   ClusterState& state_;
   std::map<std::pair<ChannelId, NodeId>, Copy> copies_;

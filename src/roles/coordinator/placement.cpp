@@ -116,7 +116,7 @@ size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId
 
 std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
                                                          const ReplicaDemand& demand,
-                                                         const ChannelEntry* superseded) {
+                                                         const ChannelEntry* predecessor) {
   std::vector<Candidate> eligible;
   std::vector<Candidate> fully_reserved;
   size_t available_count = 0;
@@ -125,20 +125,20 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
     if (node.role != Role::merger || !state.is_available(id) || state.get_status(id).is_suspected) continue;
     ++available_count;
     std::optional<ReplicaDemand> released;
-    if (superseded != nullptr && superseded->config && contains_node(superseded->replicas, id))
-      released = compute_replica_demand(*superseded->config);
+    if (predecessor != nullptr && predecessor->state == ChannelState::live && predecessor->config &&
+        contains_node(predecessor->replicas, id))
+      released = compute_replica_demand(*predecessor->config);
     if (const char* resource = find_exhausted_resource(state, node, demand, released)) {
       exhausted_resource = resource;
-      if (superseded != nullptr && can_shorten_retention(state, node, resource))
+      if (predecessor != nullptr && can_shorten_retention(state, node, resource))
         fully_reserved.push_back({&node, &state.get_status(id).usage});
     } else {
       eligible.push_back({&node, &state.get_status(id).usage});
     }
   }
   // Two disks keep the promise, so a broadcast that is under way does not wait for a third merger.
-  const size_t replica_count =
-      superseded != nullptr && available_count == min_replica_count ? min_replica_count : replication_factor;
-  if (eligible.size() < replica_count) std::ranges::copy(fully_reserved, std::back_inserter(eligible));
+  const size_t replica_count = predecessor != nullptr ? min_replica_count : replication_factor;
+  if (eligible.size() < replication_factor) std::ranges::copy(fully_reserved, std::back_inserter(eligible));
   if (available_count < replica_count) {
     return make_unavailable_error(fmt::format("a new channel needs {} mergers, and available_merger_count={}",
                                               replica_count, available_count));
@@ -154,11 +154,12 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
                                  return std::pair(candidate.usage->leader_weight,
                                                   candidate.usage->demand.weight);
                                }).node->id};
-  while (replicas.size() < replica_count) {
+  while (replicas.size() < replication_factor) {
     std::erase_if(eligible, [&](const Candidate& candidate) {
       return candidate.node->id == replicas.back() ||
              is_machine_taken(state, replicas, NodeId::none, *candidate.node);
     });
+    if (eligible.empty() && replicas.size() >= replica_count) break;
     if (eligible.empty()) {
       const std::string detail =
           fmt::format("the mergers that can take a replica are on {} machines, and {} are needed",

@@ -4,11 +4,11 @@
 
 namespace tracksplit {
 
-/// Chooses the mergers of a new channel, the leader first, or returns the refusal. It may use the reservation
-/// of the live incarnation `superseded`.
+/// Chooses the mergers of a new channel, the leader first, or returns the refusal. The successor of
+/// `predecessor` may use its reservation, and gets two mergers if no third can take it.
 std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
                                                          const ReplicaDemand& demand,
-                                                         const ChannelEntry* superseded = nullptr);
+                                                         const ChannelEntry* predecessor = nullptr);
 
 /// For each merger, the replicas that it has been given and that do not vote yet.
 using IncomingCounts = std::map<NodeId, int64_t>;

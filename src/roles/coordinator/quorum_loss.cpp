@@ -24,7 +24,7 @@ std::optional<Error> check_quorum_loss(const ClusterState& state, const LostInca
   const size_t failing_count = channel == nullptr ? 0
                                                   : std::ranges::count_if(channel->replicas, is_failing) +
                                                         std::ranges::count_if(channel->retiring, is_failing);
-  if (channel == nullptr || 2 * failing_count < channel->replicas.size() ||
+  if (channel == nullptr || failing_count < (channel->has_two_voters ? 1U : 2U) ||
       channel->state != ChannelState::live)
     return make_unavailable_error("the channel is not live, or a majority of its mergers is fit");
   return std::nullopt;

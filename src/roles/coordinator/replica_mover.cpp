@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "adapters/directory/orphans.h"
 #include "roles/coordinator/admission.h"
 
 namespace tracksplit {
@@ -28,7 +29,7 @@ constexpr int64_t replica_imbalance_percent = 25;
 constexpr int64_t max_incomplete_count = 4;
 
 bool is_movable(const ChannelEntry& channel) {
-  return channel.state != ChannelState::starting && channel.config && channel.replicas.size() > 1;
+  return channel.state != ChannelState::starting && channel.config && !channel.has_lost_majority;
 }
 
 int64_t get_weight(const ChannelEntry& channel) { return compute_replica_demand(*channel.config).weight; }
@@ -49,11 +50,18 @@ void ReplicaMover::handle_report(NodeId leader, const ChannelReport& report) {
   ChannelStatus& status = state_.get_status(channel.id);
   status.settled_placement_version = report.settled_placement_version;
   status.complete_voter_count = report.complete_voter_count;
+  status.backfilling_voters = report.backfilling_voters;
   if (std::exchange(status.lagging_voter, report.lagging_voter) != report.lagging_voter)
     status.lagging_since = state_.now();
   if (!channel.retiring.empty() && !is_changing_member(channel) &&
       report.complete_voter_count >= min_history_copy_count) {
     state_.set_placement(channel.id, channel.replicas, {});
+  }
+  if (channel.has_two_voters && channel.replicas.size() == replication_factor &&
+      report.settled_placement_version == channel.placement_version) {
+    ChannelEntry updated = channel;
+    updated.has_two_voters = false;
+    state_.put_channel(std::move(updated));
   }
   if (leader == channel.replicas.front()) status.handover_deadline = {};
   adopt_leader(channel);
@@ -121,7 +129,13 @@ void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move
 }
 
 void ReplicaMover::add_replica(const ChannelEntry& channel) {
-  if (!std::ranges::all_of(channel.replicas, [this](NodeId merger) { return is_running(merger); })) return;
+  // The change needs both voters, or the remaining one if the other is lost.
+  const auto is_away = [this](NodeId merger) {
+    return !is_running(merger) && state_.get_node_state(merger) != NodeState::lost;
+  };
+  if (std::ranges::any_of(channel.replicas, is_away) ||
+      std::ranges::none_of(channel.replicas, [this](NodeId merger) { return is_running(merger); }))
+    return;
   const NodeId target = choose_replacement(state_, channel, NodeId::none, incoming_counts_);
   if (target != NodeId::none) move_replica(channel, NodeId::none, target);
 }
@@ -133,11 +147,17 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
     return has_failed(merger) || (merger == status.lagging_voter && is_running(status.leader) &&
                                   state_.now() - status.lagging_since >= state_.get_policy().repair_delay);
   };
-  // Such a member goes before an evacuating one, which still votes.
+  // A backfill can make a merger look unfit. Its replacement would start the same backfill again, so a voter
+  // that keeps up with the leader stays until it has the history.
+  const auto may_leave = [&](NodeId merger) {
+    return merger != status.leader && is_evacuating(merger) &&
+           !(state_.is_available(merger) && state_.get_status(merger).history.has_disk_delay() &&
+             contains_node(status.backfilling_voters, merger));
+  };
+  // An inactive member goes before an evacuating one, which still votes.
   auto member = std::ranges::find_if(channel.replicas, is_inactive);
   if (member == channel.replicas.end()) {
-    member = std::find_if(channel.replicas.begin() + 1, channel.replicas.end(),
-                          [&](NodeId merger) { return merger != status.leader && is_evacuating(merger); });
+    member = std::find_if(channel.replicas.begin() + 1, channel.replicas.end(), may_leave);
   }
   if (member == channel.replicas.end()) return;
   const NodeId leaving = has_failed(channel.replicas.back()) ? channel.replicas.back() : *member;
@@ -146,7 +166,10 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
     return std::ranges::count_if(mergers, [this](NodeId merger) { return is_running(merger); });
   };
   // Without a quorum no change can commit, and the members that return must find their placement unchanged.
-  if (count_running(channel.replicas) + count_running(channel.retiring) < 2) return;
+  // A single remaining holder that has been examined without a loss of the majority is a sole voter.
+  const bool has_sole_voter =
+      list_remaining_holders(channel, state_.get_view().get_nodes()) == std::vector{channel.last_copy};
+  if (count_running(channel.replicas) + count_running(channel.retiring) < 2 && !has_sole_voter) return;
   const bool is_failed_target = leaving == channel.replicas.back() && !is_running(leaving);
   if (is_changing_member(channel) && !is_failed_target &&
       state_.now() - status.placement_time < settle_timeout)

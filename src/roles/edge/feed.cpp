@@ -72,6 +72,7 @@ void Feed::handle_message(const OutputEnded& ended) {
   if (!cache_) throw ProtocolError("OutputEnded precedes SubscribeAccepted");
   is_ended_ = true;
   is_interrupted_ = ended.is_interrupted;
+  has_salvage_ = ended.has_salvage;
   notify_all_readers();
 }
 

@@ -76,6 +76,7 @@ class Feed {
   bool is_ended() const { return is_ended_; }
   /// The stream has ended, but its broadcast may continue in a later incarnation.
   bool is_interrupted() const { return is_interrupted_; }
+  bool has_salvage() const { return has_salvage_; }
   /// The feed needs a subscription.
   bool is_incomplete() const;
   const std::optional<Error>& get_error() const { return error_; }
@@ -104,6 +105,7 @@ class Feed {
   Duration frame_interval_ = max_unit_duration;
   bool is_ended_ = false;
   bool is_interrupted_ = false;
+  bool has_salvage_ = false;
   std::optional<Error> error_;
   FeedStatus status_;
   Instant last_progress_time_;

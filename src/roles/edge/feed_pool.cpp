@@ -328,8 +328,11 @@ FeedStatus FeedPool::compute_status(Route& route) {
         feed.is_incomplete() && feed.get_idle_time() >= 2 * links_.get_timing().silence_timeout;
   }
   if (channel != nullptr && channel->state == ChannelState::ended && feed.is_incomplete())
-    status.is_lost = find_orphans(*channel, directory_.get_nodes()) == std::vector<NodeId>{};
-  if (!status.is_lost && route.is_tracking_leader && channel != nullptr &&
+    status.is_lost = list_remaining_holders(*channel, directory_.get_nodes()).empty();
+  // No edge gets more than the last copy has.
+  const bool reaches_last_copy =
+      channel != nullptr && channel->last_copy != NodeId::none && route.link != LinkId::none;
+  if (!status.is_lost && !reaches_last_copy && route.is_tracking_leader && channel != nullptr &&
       feed.get_idle_time() >= links_.get_timing().heartbeat_interval)
     evaluate_outage(feed, status);
   return status;

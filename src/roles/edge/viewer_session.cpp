@@ -273,6 +273,7 @@ bool ViewerSession::read_feed() {
     if (feed_->is_ended()) {
       if (find_successor() != nullptr) return move_to_successor();
       if (feed_->is_interrupted() && may_continue()) return false;
+      if (feed_->has_salvage()) send_message(SalvageAvailable{});
       send_message(WatchEnded{});
       start_closing();
       return false;
@@ -292,7 +293,9 @@ bool ViewerSession::may_continue() const {
 
 bool ViewerSession::select_feed() {
   const bool is_live = !feed_->get_range();
-  if (is_live && *next_bundle_ >= feed_->get_cache()->get_first_index()) return select_lookahead_feed();
+  const bool is_salvage = *next_bundle_ >= first_salvage_bundle;
+  if (is_live && !is_salvage && *next_bundle_ >= feed_->get_cache()->get_first_index())
+    return select_lookahead_feed();
   if (is_live && is_accepted_ && is_blocked_ && !request_.pin_incarnation &&
       context_.runtime.get_observed_time() - transition_time_ >= catch_up_timeout) {
     close_as_too_slow();
@@ -305,7 +308,7 @@ bool ViewerSession::select_feed() {
     return false;
   }
   Feed* feed = &context_.feeds.get_live_feed(*channel, true);
-  if (feed->get_cache() == nullptr || *next_bundle_ < feed->get_cache()->get_first_index()) {
+  if (is_salvage || feed->get_cache() == nullptr || *next_bundle_ < feed->get_cache()->get_first_index()) {
     if (is_in_range) return false;
     feed = context_.feeds.get_replay_feed(*channel, *next_bundle_);
   } else if (is_in_range && *next_bundle_ > feed->get_cache()->get_video_end()) {

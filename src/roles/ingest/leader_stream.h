@@ -11,12 +11,12 @@ namespace tracksplit {
 /// The merger side of one publisher connection: its unacknowledged units, resent to each new leader.
 class LeaderStream {
  public:
-  LeaderStream(InputPacer& pacer, ChannelId channel, const PublishRequest& request, bool is_backup)
+  LeaderStream(InputPacer& pacer, ChannelId channel, const PublishRequest& request, bool is_backup, bool is_continuation)
       : pacer_(pacer),
         key_{channel},
         session_(request.session),
         has_timestamp_offset_(request.lost_incarnation != ChannelId::none),
-        is_backup_(is_backup) {}
+        is_backup_(is_backup), is_continuation_(is_continuation) {}
 
   /// Opens the stream on `link` and resends the window.
   void open(Link& link, uint64_t serial);
@@ -59,6 +59,7 @@ class LeaderStream {
   PublisherSession session_;
   bool has_timestamp_offset_;
   bool is_backup_;
+  bool is_continuation_;
   Link* link_ = nullptr;
   UnitWindow window_;
   /// The units of `window_` that `link_` has not been sent yet. EndInput waits behind them.

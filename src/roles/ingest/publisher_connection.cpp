@@ -54,9 +54,9 @@ void PublisherConnection::handle_frame(const Frame& frame) {
     return;
   }
   try {
-    const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat, PublishAsBackup>(
+    const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat, PublishAsBackup, PublishAsContinuation>(
         frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
-    if (!is_known) throw ProtocolError("an ingest accepts only the types 2, 10, 12, 14 and 15");
+    if (!is_known) throw ProtocolError("an ingest accepts only the types 2, 10, 12, 14, 15 and 17");
   } catch (const ProtocolError& error) {
     reject_input({.code = ErrorCode::malformed_message,
                   .message = fmt::format("invalid message of type={}: {}", frame.type, error.what())});
@@ -153,7 +153,7 @@ void PublisherConnection::attach_channel(ChannelId channel) {
       return close_with_error(*error);
   }
   set_state(State::awaiting_leader);
-  stream_.emplace(context_.pacer, channel, request_, is_backup_);
+  stream_.emplace(context_.pacer, channel, request_, is_backup_, is_continuation_);
   last_progress_time_ = context_.runtime.get_observed_time();
   context_.connections_by_channel.emplace(channel, id_);
   context_.leaders.track_channel(channel);
@@ -335,7 +335,7 @@ void PublisherConnection::end_stream(Error cause) {
 void PublisherConnection::check_leader() {
   const ChannelId channel = stream_->get_key().channel;
   const ChannelEntry* entry = context_.directory.find_channel(channel);
-  if (entry != nullptr && entry->is_interrupted) return leave_incarnation(channel);
+  if (entry != nullptr && (entry->is_interrupted || entry->has_lost_majority)) return leave_incarnation(channel);
   if (entry == nullptr && context_.directory.is_channel_removed(channel))
     return handle_channel_removal(channel);
 

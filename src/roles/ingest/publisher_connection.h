@@ -56,6 +56,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
 
   void handle_frame(const Frame& frame);
   void handle_message(PublishAsBackup&&) { is_backup_ = true; }
+  void handle_message(PublishAsContinuation&&) { is_continuation_ = true; }
   void handle_message(PublishRequest&& request);
   void handle_message(PublishUnit&& message);
   void handle_message(PublishEnd&&);
@@ -102,6 +103,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   PublishRequest request_;
   PublisherAccess access_{context_.directory, context_.options.publish_policy};
   bool is_backup_ = false;
+  bool is_continuation_ = false;
   UnitValidator validator_;
   RateEnforcer rates_;
   std::optional<LeaderStream> stream_;

@@ -78,7 +78,7 @@ bool ChannelLeader::process_input(bool can_admit) {
   apply_replica_entries();
   if (can_admit) input_.admit_units();
   const bool is_complete = leases_.scatter_units();
-  if (state_.is_checkpoint_due()) append(state_.create_checkpoint());
+  if (state_.is_checkpoint_due()) append(state_.create_checkpoint(replica_.get_commit_index()));
   return is_complete;
 }
 

@@ -1,6 +1,9 @@
 #include "roles/merger/hosted_channel.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+
+#include <ranges>
 
 namespace tracksplit {
 namespace {
@@ -32,7 +35,7 @@ void HostedChannel::prefetch(const ChannelAccess& access, size_t depth) const {
 
 bool HostedChannel::needs_repair() const {
   if (!replica_.is_leader()) return !replica_.is_complete() || !replica_.has_live_leader();
-  return replica_.count_complete_voters() < replication_factor ||
+  return replica_.get_leadership().count_complete_voters() < replication_factor ||
          replica_.get_settled_placement_version() == 0;
 }
 
@@ -40,6 +43,7 @@ void HostedChannel::update_entry(const ChannelEntry& entry) {
   replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring});
   if (entry.config) driver_.update_config(*entry.config);
   is_stopping_ = entry.state == ChannelState::stopping;
+  is_last_copy_ = entry.last_copy == directory_.get_self_id();
   if (leader_ != nullptr) leader_->follow_entry(entry);
 }
 
@@ -57,7 +61,8 @@ void HostedChannel::handle_peer_down(NodeId peer) {
 
 void HostedChannel::follow_role() {
   if (led_term_ == 0 || (replica_.is_leader() && replica_.get_term() == led_term_)) return;
-  spdlog::debug("channel_id={} is no longer led here in term={}", to_integer(get_id()), led_term_);
+  spdlog::info("stopped leading: channel={:?} incarnation={} term={}", get_name(), to_integer(get_id()),
+               led_term_);
   led_term_ = 0;
   rebuild_ = nullptr;
   leader_ = nullptr;
@@ -70,13 +75,8 @@ void HostedChannel::continue_rebuild() {
   if (rebuild_ == nullptr) {
     rebuild_ = LogReplay::create(log, std::numeric_limits<BundleIndex>::max(), log.get_last_index(),
                                  handlers_.request_flush);
-  }
-  // The last copy of a log lacks a checkpoint if its peers were lost while it received the head. It can
-  // output nothing then.
-  if (rebuild_ == nullptr && replica_.is_last_copy()) {
-    if (report_ || log.is_history_pending()) return;
-    report_ = {.channel = get_id(), .term = led_term_, .is_ended = true};
-    return directory_.report_channel(*report_);
+    // After a restart, each edge's subscription would otherwise read the same entries from disk again.
+    if (rebuild_ != nullptr) rebuild_->fill_cache(driver_.get_log());
   }
   auto status = LogReplay::Status::failed;
   if (rebuild_ != nullptr) {
@@ -92,7 +92,9 @@ void HostedChannel::continue_rebuild() {
     replica_.resign_leadership();
     follow_role();
   } else if (status == LogReplay::Status::complete) {
-    spdlog::debug("leading channel_id={} in term={}", to_integer(get_id()), led_term_);
+    spdlog::info("elected as leader: channel={:?} incarnation={} term={}", get_name(), to_integer(get_id()),
+                 led_term_);
+    logged_membership_ = log.get_membership();
     leader_ = std::make_unique<ChannelLeader>(lease_context_, driver_, clock_,
                                               std::move(rebuild_->get_state()), handlers_.request_flush);
     rebuild_ = nullptr;
@@ -106,6 +108,7 @@ void HostedChannel::handle_tick() {
   follow_role();
   orphan_reporter_.handle_tick(replica_, directory_, replica_context_.runtime.get_observed_time());
   if (leader_ == nullptr) return;
+  log_membership_change();
   leader_->get_leases().handle_tick(replica_.get_commit_index());
   leader_->get_input().handle_tick();
   if (is_stopping_) leader_->get_input().end_stream();
@@ -114,7 +117,7 @@ void HostedChannel::handle_tick() {
 
 HostedChannel::FlushResult HostedChannel::flush() {
   FlushResult result;
-  if (replica_.get_role() == ReplicaRole::candidate) driver_.run_step([this] { replica_.count_votes(); });
+  if (!replica_.has_live_leader()) driver_.run_step([this] { replica_.count_votes(); });
   if (leader_ == nullptr && replica_.is_leader()) continue_rebuild();
   if (leader_ != nullptr)
     result.is_throttled = !leader_->process_input(!replica_context_.store.is_congested());
@@ -123,25 +126,65 @@ HostedChannel::FlushResult HostedChannel::flush() {
     leader_->publish_committed();
     if (!report_ || !report_->is_started) report_to_coordinator();
   }
+  is_last_copy_&& leader_ == nullptr ? publish_last_copy() : last_copy_.reset();
   if (replica_.has_live_leader() && !replica_.is_recovering()) {
     result.tick_interval = replica_.is_leader() ? leader_tick_interval : follower_tick_interval;
   }
   return result;
 }
 
+void HostedChannel::log_membership_change() {
+  const Membership& membership = replica_.get_log().get_membership();
+  logged_membership_.placement_version = membership.placement_version;
+  if (membership == logged_membership_) return;
+  logged_membership_ = membership;
+  const auto get_names = std::views::transform([this](NodeId id) {
+    const NodeEntry* node = directory_.find_node(id);
+    return node != nullptr ? node->name : fmt::format("{:x}", to_integer(id));
+  });
+  spdlog::info("changed the membership: channel={:?} incarnation={} voters={} outgoing_voters={} learners={}",
+               get_name(), to_integer(get_id()), membership.voters | get_names,
+               membership.outgoing_voters | get_names, membership.learners | get_names);
+}
+
+OutputStreams* HostedChannel::get_outputs() {
+  if (leader_ != nullptr) return &leader_->get_outputs();
+  return last_copy_ != nullptr ? &last_copy_->get_outputs() : nullptr;
+}
+
+void HostedChannel::publish_last_copy() {
+  const ChannelEntry* entry = directory_.find_channel(get_id());
+  if (entry == nullptr) return;
+  if (last_copy_ == nullptr) {
+    last_copy_ = std::make_unique<LastCopyReader>(replica_context_.runtime, driver_.get_log(), clock_,
+                                                  handlers_.request_flush);
+  }
+  if (!last_copy_->publish(entry->has_lost_majority, entry->is_interrupted) || !entry->has_lost_majority)
+    return;
+  send_report({.channel = get_id(),
+               .is_ended = true,
+               .is_interrupted = entry->is_interrupted && !last_copy_->has_stream_end()});
+}
+
 void HostedChannel::report_to_coordinator() {
   // A leader that has committed nothing may already be deposed.
   if (replica_.get_log().get_entry_term(replica_.get_commit_index()) != led_term_) return;
-  ChannelReport report{.channel = get_id(),
-                       .term = led_term_,
-                       .settled_placement_version = replica_.get_settled_placement_version(),
-                       .is_started = leader_->get_lease_table().is_started(),
-                       .exhausted_pool = leader_->get_lease_table().find_exhausted_pool(),
-                       .is_ended = leader_->is_finished(),
-                       .complete_voter_count = static_cast<uint8_t>(replica_.count_complete_voters()),
-                       .lagging_voter = replica_.find_lagging_voter(),
-                       .parameter_result = leader_->get_lease_table().find_parameter_result()};
+  ChannelReport report{
+      .channel = get_id(),
+      .term = led_term_,
+      .settled_placement_version = replica_.get_settled_placement_version(),
+      .is_started = leader_->get_lease_table().is_started(),
+      .exhausted_pool = leader_->get_lease_table().find_exhausted_pool(),
+      .is_ended = leader_->is_finished(),
+      .complete_voter_count = static_cast<uint8_t>(replica_.get_leadership().count_complete_voters()),
+      .lagging_voter = replica_.get_leadership().find_lagging_voter(),
+      .backfilling_voters = replica_.get_leadership().list_backfilling_voters(),
+      .parameter_result = leader_->get_lease_table().find_parameter_result()};
   leader_->get_input().describe_timeline(report);
+  send_report(report);
+}
+
+void HostedChannel::send_report(const ChannelReport& report) {
   if (report == report_) return;
   report_ = report;
   directory_.report_channel(report);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "roles/merger/channel_leader.h"
+#include "roles/merger/last_copy_reader.h"
 #include "roles/merger/orphan_reporter.h"
 #include "roles/merger/replica_driver.h"
 
@@ -26,6 +27,8 @@ class HostedChannel {
   /// Null unless this node serves the channel.
   ChannelLeader* get_leader() { return leader_.get(); }
   const ChannelLeader* get_leader() const { return leader_.get(); }
+  /// Null unless this node is the leader or the last copy.
+  OutputStreams* get_outputs();
 
   /// As far as this merger knows, the channel might not survive the loss of a merger with all its history.
   bool needs_repair() const;
@@ -69,11 +72,15 @@ class HostedChannel {
   FlushResult flush();
 
  private:
+  const std::string& get_name() const { return replica_.get_log().get_config().request.name; }
+  void log_membership_change();
   void observe_arrivals(const Append& message);
   /// Stops the leader's work as soon as the replica no longer leads its term, before it can append again.
   void follow_role();
   void continue_rebuild();
+  void publish_last_copy();
   void report_to_coordinator();
+  void send_report(const ChannelReport& report);
 
   ReplicaContext& replica_context_;
   LeaseContext& lease_context_;
@@ -83,12 +90,15 @@ class HostedChannel {
   Replica& replica_ = driver_.get_replica();
   PlayoutClock clock_;
   bool is_stopping_ = false;
+  bool is_last_copy_ = false;
   OrphanReporter orphan_reporter_;
 
   Term led_term_ = 0;
   std::unique_ptr<LogReplay> rebuild_;
   std::unique_ptr<ChannelLeader> leader_;
+  std::unique_ptr<LastCopyReader> last_copy_;
   std::optional<ChannelReport> report_;
+  Membership logged_membership_;
 };
 
 }  // namespace tracksplit

@@ -30,6 +30,10 @@ constexpr Duration overlap_timeout = silence_timeout / 2;
 
 Source get_other_source(Source source) { return source == Source::video ? Source::audio : Source::video; }
 
+SourceTime find_reservation_end(SourceTime timestamp) {
+  return SourceTime((timestamp.time_since_epoch() / timeline_reservation + 1) * timeline_reservation);
+}
+
 }  // namespace
 
 InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& state,
@@ -68,7 +72,8 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
   };
   const bool is_later_attempt = session.id == input_.session_id && session.attempt > highest_attempt_;
   const bool is_same_attempt = session.id == input_.session_id && session.attempt == highest_attempt_;
-  if (timeline_.is_interrupted || input_.is_interrupted || is_last_copy_)
+  const bool is_continuation = message.has_timestamp_offset || message.is_continuation;
+  if (timeline_.is_interrupted || input_.is_interrupted)
     return refuse(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
   if (input_.is_ended && !has_unit() && session.resumed_incarnation == channel_)
     return refuse(ErrorCode::incarnation_lost, "the incarnation ended before its first unit");
@@ -83,8 +88,11 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
   } else if (input_.is_ended) {
     return refuse(ErrorCode::channel_ended, "the stream has ended");
   } else if (session.resumed_incarnation == channel_ || input_.has_replaced_session(session.id) ||
-             (message.has_timestamp_offset && has_unit())) {
+             (is_continuation && has_unit())) {
     return refuse(ErrorCode::replaced, "another publisher has taken the channel over");
+  } else if (is_continuation && publisher_) {
+    // One of the two is a delayed request, whose connection closes without a unit.
+    return refuse(ErrorCode::unavailable, "another session is about to publish");
   } else if (timeline_.is_continuation && !timeline_.floor && !message.has_timestamp_offset && !has_unit()) {
     // The earlier incarnation failed before it reported a unit, so this session needs a new timeline.
     disconnect_ingest(ErrorCode::replaced, "a newer connection publishes this channel");
@@ -245,7 +253,12 @@ bool InputStream::admit_unit(Unit unit) {
   const Duration elapsed = now - std::exchange(activity.last_arrival_time, now);
   activity.silence = 0us;
 
-  if (const auto reason = find_reject_reason(input_, unit, tolerated_step)) {
+  std::optional<RejectReason> reason = find_reject_reason(input_, unit, tolerated_step);
+  if (!reason && timestamp >= get_timestamp_limit()) {
+    reason = RejectReason::timestamp_jump;
+    unreserved_timestamp_ = timestamp;
+  }
+  if (reason) {
     if (reason == RejectReason::timestamp_jump) activity.jump_timestamp = timestamp;
     append_(RejectionRecord{source, *reason});
     return true;
@@ -254,6 +267,13 @@ bool InputStream::admit_unit(Unit unit) {
   append_(UnitRecord{state_.get_buffers().get_units()[source].get_end(), std::move(unit)});
   log_gap_of_other_source(source, timestamp, elapsed);
   return true;
+}
+
+// A restarted encoder continues at the limit in the directory, even if this leader is only cut off. A limit
+// that this leader has not seen yet is at least as high as the one that the first committed unit asked for.
+SourceTime InputStream::get_timestamp_limit() const {
+  if (timeline_.limit) return *timeline_.limit;
+  return has_unit() ? find_reservation_end(*get_last_timestamp()) : SourceTime::max();
 }
 
 void InputStream::log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed) {
@@ -283,6 +303,8 @@ void InputStream::queue_progress() {
 }
 
 void InputStream::acknowledge_units(LogIndex commit_index) {
+  if (!unit_index_ && has_unit()) unit_index_ = state_.get_next_index() - 1;
+  has_committed_unit_ = unit_index_ && *unit_index_ <= commit_index;
   if (!publisher_) return;
   auto& uncommitted = publisher_->uncommitted;
   while (!uncommitted.empty() && uncommitted.front().first <= commit_index) {
@@ -302,7 +324,7 @@ void InputStream::handle_tick() {
   if (publisher_) last_publisher_time_ = now;
   const Duration timeout =
       has_unit() || timeline_.follows_interruption ? publisher_timeout : first_publisher_timeout;
-  if (is_last_copy_ || now - last_publisher_time_ > timeout) end_stream();
+  if (now - last_publisher_time_ > timeout) end_stream();
   if (!input_.is_ended && runtime_.now() - last_unit_time_ > idle_publisher_timeout) {
     end_cause_ = {
         .code = ErrorCode::channel_ended,
@@ -334,22 +356,23 @@ void InputStream::follow_entry(const ChannelEntry& entry) {
                .is_interrupted = entry.is_interrupted,
                .follows_interruption = entry.follows_interruption,
                .floor = entry.timeline_floor,
+               .limit = entry.timeline_limit,
                .session_id = entry.session_id,
                .timestamp_offset = entry.timestamp_offset};
   if (!entry.shed_reason.empty())
     end_cause_ = {.code = ErrorCode::capacity_exhausted, .message = entry.shed_reason};
   for (const Source source : all_sources) activity_[source].pacer.set_rate(state_.get_config(), source);
-  is_last_copy_ = entry.replicas.size() == 1;
-  if (entry.is_interrupted || is_last_copy_)
+  if (entry.is_interrupted)
     disconnect_ingest(ErrorCode::incarnation_lost, "the incarnation has lost its quorum");
 }
 
 void InputStream::describe_timeline(ChannelReport& report) const {
   report.is_interrupted = input_.is_interrupted;
-  if (!input_.sources.video.has_session_unit && !input_.sources.audio.has_session_unit) return;
-  const SourceTime end = *std::max(input_.sources.video.last_timestamp, input_.sources.audio.last_timestamp);
+  if (!has_committed_unit_ ||
+      (!input_.sources.video.has_session_unit && !input_.sources.audio.has_session_unit))
+    return;
   report.timeline_limit =
-      SourceTime((end.time_since_epoch() / timeline_reservation + 2) * timeline_reservation);
+      find_reservation_end(*std::max(get_last_timestamp(), unreserved_timestamp_)) + timeline_reservation;
   report.session_id = input_.session_id;
   report.timestamp_offset = input_.timestamp_offset;
 }

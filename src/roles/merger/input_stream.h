@@ -68,6 +68,7 @@ class InputStream {
     bool is_interrupted = false;
     bool follows_interruption = false;
     std::optional<SourceTime> floor;
+    std::optional<SourceTime> limit;
     uint64_t session_id = 0;
     Duration timestamp_offset{};
   };
@@ -101,7 +102,12 @@ class InputStream {
   void log_gap_of_other_source(Source source, SourceTime timestamp, Duration elapsed);
   /// Lets the last unit of each source form a bundle without a later unit of the other.
   void log_gaps_after_last_units();
-  bool has_unit() const { return input_.sources.video.last_timestamp || input_.sources.audio.last_timestamp; }
+  std::optional<SourceTime> get_last_timestamp() const {
+    return std::max(input_.sources.video.last_timestamp, input_.sources.audio.last_timestamp);
+  }
+  bool has_unit() const { return get_last_timestamp().has_value(); }
+  /// No unit may reach it.
+  SourceTime get_timestamp_limit() const;
   /// A gap counts, because no frame can precede the bundles without video that it allows.
   bool has_video_started() const { return input_.sources.video.get_end_time() != SourceTime::min(); }
   void queue_progress();
@@ -116,8 +122,11 @@ class InputStream {
   std::optional<PreviousStream> previous_;
   uint32_t highest_attempt_ = 0;
   Timeline timeline_;
-  /// The log commits on one disk, so nothing may be acknowledged.
-  bool is_last_copy_ = false;
+  /// Of the latest unit that was rejected only because it reached get_timestamp_limit().
+  std::optional<SourceTime> unreserved_timestamp_;
+  /// The first index at which this leader saw a unit in the log.
+  std::optional<LogIndex> unit_index_;
+  bool has_committed_unit_ = false;
   /// Set if the cluster ends the stream for a cause that the publisher must learn.
   std::optional<Error> end_cause_;
   ReferenceFrames references_;

@@ -31,6 +31,7 @@ LogReplay::Status LogReplay::replay_through(LogIndex last_index, std::vector<Rel
                 is_reading_ = false;
                 has_failed_ = suffix.entries.count == 0;
                 chunk_ = std::move(suffix.entries);
+                if (cached_log_ != nullptr) read_chunks_.push_back(chunk_);
                 on_readable_();
               });
     return Status::in_progress;
@@ -42,7 +43,9 @@ LogReplay::Status LogReplay::replay_through(LogIndex last_index, std::vector<Rel
     if (state_.get_next_index() > last_index) break;
     state_.apply_record(entry.record, releases);
   }
-  return state_.get_next_index() > last_index ? Status::complete : Status::in_progress;
+  if (state_.get_next_index() <= last_index) return Status::in_progress;
+  if (!read_chunks_.empty()) cached_log_->extend_cache(first_read_index_, std::exchange(read_chunks_, {}));
+  return Status::complete;
 }
 
 }  // namespace tracksplit

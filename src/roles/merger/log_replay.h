@@ -20,6 +20,11 @@ class LogReplay {
 
   /// Applies one chunk of the entries up to `last_index`, or starts reading it.
   Status replay_through(LogIndex last_index, std::vector<Release>& releases);
+  /// Makes a complete replay leave the entries that it has read from disk in the cache of `log`.
+  void fill_cache(ReplicaLog& log) {
+    cached_log_ = &log;
+    first_read_index_ = state_.get_next_index();
+  }
   bool is_reading() const { return is_reading_; }
   MergeState& get_state() { return state_; }
 
@@ -31,6 +36,9 @@ class LogReplay {
   bool has_failed_ = false;
   /// Entries read from disk, from state_.get_next_index() on.
   EncodedEntries chunk_;
+  ReplicaLog* cached_log_ = nullptr;
+  LogIndex first_read_index_ = 0;
+  std::vector<EncodedEntries> read_chunks_;
   std::shared_ptr<void> lifetime_ = std::make_shared<char>();
 };
 

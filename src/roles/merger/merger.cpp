@@ -219,9 +219,9 @@ class Merger::Impl {
         slot.channel.handle_peer_down(link.get_peer());
       } else if (leader != nullptr && pool != nullptr) {
         if (loss == LinkLoss::closed) leader->get_leases().handle_disconnect(link.get_peer());
-      } else if (leader != nullptr && loss == LinkLoss::closed) {
-        leader->get_input().close_all(link);
-        leader->get_outputs().close_all(link);
+      } else if (loss == LinkLoss::closed) {
+        if (leader != nullptr) leader->get_input().close_all(link);
+        if (OutputStreams* outputs = slot.channel.get_outputs()) outputs->close_all(link);
       }
     }
   }
@@ -262,26 +262,38 @@ class Merger::Impl {
       leader->get_leases().handle_message(processor, message);
   }
 
-  template <class Message>
-  void handle_stream(Link& link, Message message) {
-    ChannelLeader* leader = channels_.touch_leader(message.stream.channel);
-    if (leader == nullptr) {
-      if constexpr (std::is_same_v<Message, OpenInput> || std::is_same_v<Message, Subscribe>) {
-        link.send(
-            CloseStream{message.stream, {ErrorCode::unavailable, "this merger does not lead the channel"}});
-      }
-      return;
-    }
-    if constexpr (std::is_same_v<Message, Subscribe>) {
-      leader->get_outputs().open(link, message);
-    } else if constexpr (std::is_same_v<Message, ReportAudience>) {
-      leader->get_outputs().handle_audience(link, message);
-    } else if constexpr (std::is_same_v<Message, CloseStream>) {
-      leader->get_input().close(link, message.stream);
-      leader->get_outputs().close(link, message.stream);
-    } else {
+  static void refuse_stream(Link& link, const StreamKey& stream) {
+    link.send(CloseStream{stream, {ErrorCode::unavailable, "this merger does not lead the channel"}});
+  }
+
+  OutputStreams* touch_outputs(ChannelId id) {
+    HostedChannel* channel = channels_.touch_channel(id);
+    return channel == nullptr ? nullptr : channel->get_outputs();
+  }
+
+  template <class InputMessage>
+  void handle_stream(Link& link, InputMessage message) {
+    if (ChannelLeader* leader = channels_.touch_leader(message.stream.channel)) {
       leader->get_input().handle_message(link, std::move(message));
+    } else if constexpr (std::is_same_v<InputMessage, OpenInput>) {
+      refuse_stream(link, message.stream);
     }
+  }
+
+  void handle_stream(Link& link, const Subscribe& message) {
+    OutputStreams* outputs = touch_outputs(message.stream.channel);
+    outputs != nullptr ? outputs->open(link, message) : refuse_stream(link, message.stream);
+  }
+
+  void handle_stream(Link& link, const ReportAudience& message) {
+    if (OutputStreams* outputs = touch_outputs(message.stream.channel))
+      outputs->handle_audience(link, message);
+  }
+
+  void handle_stream(Link& link, const CloseStream& message) {
+    if (ChannelLeader* leader = channels_.touch_leader(message.stream.channel))
+      leader->get_input().close(link, message.stream);
+    if (OutputStreams* outputs = touch_outputs(message.stream.channel)) outputs->close(link, message.stream);
   }
 
   void handle_stream(Link& link, WatchLeader message) {

@@ -10,12 +10,12 @@ void OrphanReporter::handle_tick(const Replica& replica, Directory& directory, I
   next_report_time_ = now + orphan_report_interval;
 
   const ChannelEntry* entry = directory.find_channel(replica.get_log().get_channel());
-  if (entry == nullptr) return;
-  const auto orphans = find_orphans(*entry, directory.get_nodes());
-  if (!orphans) return;
+  if (entry == nullptr || !may_need_last_copy(*entry, directory.get_nodes())) return;
+  const std::vector<NodeId> holders = list_remaining_holders(*entry, directory.get_nodes());
   const EntryId last_entry = replica.get_log().get_last_entry();
-  const bool has_quorum = is_quorum(replica.get_log().get_membership(),
-                                    [&](NodeId node) { return contains_node(*orphans, node); });
+  const bool has_quorum = is_quorum(
+      replica.get_log().get_membership(), [&](NodeId node) { return contains_node(holders, node); },
+      [&](NodeId node) { return directory.is_node_lost(node); });
   directory.report_channel({.channel = entry->id,
                             .settled_placement_version = entry->placement_version,
                             .orphan = OrphanReport{last_entry.term, last_entry.index, has_quorum}});

@@ -5,8 +5,8 @@
 
 namespace tracksplit {
 
-/// Tells the coordinator how current a replica is while it has no leader and a majority of its peers is lost.
-/// The coordinator lets the most current copy finish the output.
+/// Tells the coordinator how current a replica is while it has no leader, and its incarnation is interrupted
+/// or has a lost merger. The coordinator chooses the most current one as the last copy.
 class OrphanReporter {
  public:
   void handle_tick(const Replica& replica, Directory& directory, Instant now);

@@ -71,7 +71,22 @@ void OutputStreams::publish(LogIndex commit_index) {
     }
   }
   for (Subscription& subscription : subscriptions_) {
-    if (!subscription.is_live) catch_up(subscription, commit_index);
+    if (subscription.is_live || !catch_up(subscription, commit_index)) continue;
+    subscription.replay = nullptr;
+    subscription.is_live = true;
+  }
+  std::erase_if(subscriptions_, [](const Subscription& item) { return item.is_closed; });
+}
+
+void OutputStreams::publish_read_only(const std::vector<Release>& salvage, std::optional<EndRelease> end) {
+  for (Subscription& subscription : subscriptions_) {
+    if (subscription.next_video >= first_salvage_bundle) {
+      accept(subscription);
+      for (const Release& release : salvage) send(subscription, release);
+      send_end(subscription, {});
+    } else if (catch_up(subscription, log_.get_commit_index()) && end && !subscription.is_closed) {
+      send_end(subscription, {.is_interrupted = end->is_interrupted, .has_salvage = true});
+    }
   }
   std::erase_if(subscriptions_, [](const Subscription& item) { return item.is_closed; });
 }
@@ -95,11 +110,22 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
         subscription.stream, video->bundle, video->is_join_point, video->is_private,
         clock_.compute_hold_time(video->timestamp, delay, runtime_.now()), &video->video});
   } else {
-    // A range that stops before the end of the stream is closed by its subscriber.
-    if (subscription.next_video < subscription.end_bundle)
-      link.send(OutputEnded{subscription.stream, std::get<EndRelease>(release).is_interrupted});
-    subscription.is_closed = true;
+    send_end(subscription, {.is_interrupted = std::get<EndRelease>(release).is_interrupted});
   }
+}
+
+void OutputStreams::send_end(Subscription& subscription, OutputEnded message) {
+  message.stream = subscription.stream;
+  // A range that stops before the end of the stream is closed by its subscriber.
+  if (std::ranges::min(subscription.next_audio) < subscription.end_bundle) subscription.link->send(message);
+  subscription.is_closed = true;
+}
+
+void OutputStreams::accept(Subscription& subscription) {
+  if (std::exchange(subscription.is_accepted, true)) return;
+  SubscribeAccepted accepted{subscription.stream, subscription.next_video, log_.get_config().request.format};
+  for (const OutputConfig& output : log_.get_config().outputs) accepted.languages.push_back(output.language);
+  subscription.link->send(accepted);
 }
 
 bool OutputStreams::start_replay(Subscription& subscription, LogIndex commit_index) {
@@ -112,26 +138,30 @@ bool OutputStreams::start_replay(Subscription& subscription, LogIndex commit_ind
     std::ranges::fill(subscription.next_audio, subscription.next_video);
     return start_replay(subscription, commit_index);
   }
-  if (subscription.replay != nullptr && !std::exchange(subscription.is_accepted, true)) {
-    SubscribeAccepted accepted{subscription.stream, subscription.next_video,
-                               log_.get_config().request.format};
-    for (const OutputConfig& output : log_.get_config().outputs)
-      accepted.languages.push_back(output.language);
-    subscription.link->send(accepted);
-  }
+  if (subscription.replay != nullptr) accept(subscription);
   return subscription.replay != nullptr;
 }
 
-void OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) {
+bool OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) {
+  // A log with a leader has no salvage.
+  if (subscription.next_video >= first_salvage_bundle) {
+    accept(subscription);
+    send_end(subscription, {});
+  }
   std::vector<Release> releases;
   while (!subscription.is_closed && subscription.link->get_queued_size() <= max_queued_size_for_replay) {
     const bool has_replay = subscription.replay != nullptr || start_replay(subscription, commit_index);
-    if (!has_replay && log_.is_history_pending()) return;
+    if (!has_replay && log_.is_history_pending()) return false;
     const auto status =
         has_replay ? subscription.replay->replay_through(commit_index, releases) : LogReplay::Status::failed;
     for (const Release& release : releases) send(subscription, release);
     releases.clear();
 
+    if (status == LogReplay::Status::failed && log_.is_history_pending()) {
+      // A last copy that has found a leader again may have skipped to the head of its log.
+      subscription.replay = nullptr;
+      return false;
+    }
     if (status == LogReplay::Status::failed) {
       subscription.is_closed = true;
       subscription.link->send(CloseStream{
@@ -145,13 +175,12 @@ void OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) 
       if (subscription.replay->get_state().get_outputs().is_finished && !subscription.is_closed) {
         send(subscription, EndRelease{subscription.replay->get_state().get_input().is_interrupted});
       }
-      subscription.replay = nullptr;
-      subscription.is_live = true;
-      return;
+      return true;
     } else if (subscription.replay->is_reading()) {
-      return;
+      return false;
     }
   }
+  return false;
 }
 
 }  // namespace tracksplit

@@ -7,9 +7,9 @@
 
 namespace tracksplit {
 
-/// The subscriptions to a channel at its leader. Only committed entries reach them, so a deposed leader
-/// cannot publish anything. A subscription replays the log by itself until it is level with the live output,
-/// and returns to that whenever its link falls behind, so nothing is buffered per subscriber.
+/// The subscriptions to a channel at its leader or last copy. Only committed entries reach them, so a deposed
+/// leader cannot publish anything. A subscription replays the log by itself until it is level with the live
+/// output, and returns to that whenever its link falls behind, so nothing is buffered per subscriber.
 class OutputStreams {
  public:
   /// `last_join_bundle` is the latest join point among the entries whose releases are not enqueued.
@@ -24,6 +24,8 @@ class OutputStreams {
   }
   /// `commit_index` must have reached the entries whose releases were not enqueued.
   void publish(LogIndex commit_index);
+  /// Replaces publish for a log that has no leader. `end`, if set, follows the last committed bundle.
+  void publish_read_only(const std::vector<Release>& salvage, std::optional<EndRelease> end);
 
   void open(Link& link, const Subscribe& request);
   void close(const Link& link, const StreamKey& stream);
@@ -51,7 +53,10 @@ class OutputStreams {
   };
 
   void send(Subscription& subscription, const Release& release);
-  void catch_up(Subscription& subscription, LogIndex commit_index);
+  void accept(Subscription& subscription);
+  static void send_end(Subscription& subscription, OutputEnded message);
+  /// Returns true once `subscription` has all bundles up to `commit_index`.
+  bool catch_up(Subscription& subscription, LogIndex commit_index);
   bool start_replay(Subscription& subscription, LogIndex commit_index);
 
   Runtime& runtime_;

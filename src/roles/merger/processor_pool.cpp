@@ -74,8 +74,8 @@ void ProcessorPool::refresh_links() {
     processor->queued_size = processor->link->get_queued_size();
     processor->jitter = processor->link->get_jitter();
     if (!processor->is_up()) continue;
-    processor->health =
-        processor->link->is_suspected() ? ProcessorHealth::suspected : ProcessorHealth::responsive;
+    const bool is_suspected = processor->link->is_suspected() || !processor->link->is_up_both_ways();
+    processor->health = is_suspected ? ProcessorHealth::suspected : ProcessorHealth::responsive;
   }
 }
 

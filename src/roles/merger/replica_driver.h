@@ -13,6 +13,7 @@ class ReplicaDriver {
       : context_(context), log_(context.store, std::move(stored)), replica_(context.environment, log_) {}
 
   const StoredLog& get_log() const { return log_; }
+  StoredLog& get_log() { return log_; }
   void update_config(const ChannelConfig& config) { log_.update_config(config); }
   /// Any call that has effects must run inside run_step.
   Replica& get_replica() { return replica_; }

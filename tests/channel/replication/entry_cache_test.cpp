@@ -18,6 +18,16 @@ std::vector<Term> list_ids(const EncodedEntries& entries) {
   return ids;
 }
 
+TEST(EntryCacheTest, PrependsOnlyBlocksThatReachItsEntries) {
+  EntryCache cache(3);
+  for (const Term id : {3, 4}) cache.append(make_entry(id));
+  const std::vector entries{make_entry(1), make_entry(2), make_entry(3)};
+  cache.prepend(1, {encode_entries(std::span(entries).first(1))});
+  EXPECT_EQ(cache.get_first_index(), 3);
+  cache.prepend(1, {encode_entries(entries)});
+  EXPECT_EQ(list_ids(cache.get_entries(1, SIZE_MAX)), (std::vector<Term>{1, 2, 3, 4}));
+}
+
 TEST(EntryCacheTest, AgreesWithAPlainListUnderRandomOperations) {
   std::mt19937 random(1);  // NOLINT(cert-msc32-c, cert-msc51-cpp)
   EntryCache cache(0);

@@ -12,8 +12,8 @@ namespace {
 
 constexpr size_t history_chunk_entry_count = 100;
 
-ReplicaState make_initial_state() {
-  return {.base = {.membership = {.voters = {NodeId{1}, NodeId{2}, NodeId{3}}, .placement_version = 1}},
+ReplicaState make_initial_state(std::vector<NodeId> voters = {NodeId{1}, NodeId{2}, NodeId{3}}) {
+  return {.base = {.membership = {.voters = std::move(voters), .placement_version = 1}},
           .created_placement_version = 1};
 }
 
@@ -87,6 +87,12 @@ std::string ReplicaGroup::run_command(const std::string& line) {
       {"append", [&] { append_records(BarrierRecord{}, arguments.at(1)); }},
       {"checkpoint",
        [&] { append_records(CheckpointRecord{.replay_from = get_node().log->get_last_index() + 1}, 1); }},
+      {"init",
+       [&] {
+         nodes_.clear();
+         placement_ = {};
+         publish_placement(arguments);
+       }},
       {"place", [&] { publish_placement(arguments); }},
       {"pause", [&] { get_node().health = Health::paused; }},
       {"resume", [&] { get_node().health = Health::running; }},
@@ -101,6 +107,7 @@ std::string ReplicaGroup::run_command(const std::string& line) {
          get_node().synced_state = make_initial_state();
          get_node().synced_entries.clear();
        }},
+      {"lose", [&] { lost_nodes_.insert(NodeId{arguments.at(0)}); }},
       {"suspect",
        [&] {
          get_node().suspected_peers.insert(NodeId{arguments.at(1)});
@@ -126,14 +133,15 @@ void ReplicaGroup::publish_placement(const std::vector<uint64_t>& replicas) {
     Node& node = nodes_[id];
     const auto get_peer_state = [this, &node](NodeId peer) {
       return PeerState{.is_up = nodes_.at(peer).health != Health::killed,
-                       .is_suspected = node.suspected_peers.contains(peer)};
+                       .is_suspected = node.suspected_peers.contains(peer),
+                       .is_lost = lost_nodes_.contains(peer)};
     };
     node.environment = {.self = id,
                         .get_peer_state = get_peer_state,
                         .now = now_,
                         .generate_random = std::mt19937_64(to_integer(id))};
     node.synced_state = placement_.version == 1
-                            ? make_initial_state()
+                            ? make_initial_state(placement_.replicas)
                             : ReplicaState{.created_placement_version = placement_.version};
     start_replica(node);
   }
@@ -253,7 +261,8 @@ void ReplicaGroup::print_status() {
         format_nodes("outgoing", membership.outgoing_voters), format_nodes("learners", membership.learners));
     for (const LogFragment& fragment : node.log->get_state().fragments)
       output_ += fmt::format(" fragment={}..{}", fragment.base.last_removed.index + 1, fragment.last_index);
-    if (replica.is_leader()) output_ += fmt::format(" complete_voters={}", replica.count_complete_voters());
+    if (replica.is_leader())
+      output_ += fmt::format(" complete_voters={}", replica.get_leadership().count_complete_voters());
     output_ += '\n';
   }
 }

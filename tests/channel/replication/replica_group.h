@@ -9,6 +9,7 @@ namespace tracksplit {
 /// The replicas of one channel, between which only commands move time, messages and syncs. Nodes 1 to 3 are
 /// the founding voters.
 ///
+///   init NODE...        starts over with these voters
 ///   run MS              ticks the running nodes every 10 ms and settles, without printing messages
 ///   tick NODE MS        advances the time, and ticks one node
 ///   settle              syncs and delivers until nothing moves, and prints each message
@@ -19,6 +20,7 @@ namespace tracksplit {
 ///   pause|resume NODE   stops a node without a sign; its messages are lost
 ///   kill|restart NODE   closes its links; starts it again from its disk
 ///   roll_back NODE      empties the disk of a killed founder, which keeps its identity
+///   lose NODE           declares a node lost; it runs on unless it is killed
 ///   suspect NODE PEER   PEER has missed a heartbeat to NODE
 ///   hold_syncs|release_syncs|congest|drain NODE
 class ReplicaGroup {
@@ -53,6 +55,7 @@ class ReplicaGroup {
   void print_status();
 
   std::map<NodeId, Node> nodes_;
+  std::set<NodeId> lost_nodes_;
   Placement placement_;
   Instant now_;
   std::string output_;

@@ -56,7 +56,7 @@ TEST_F(ReplicaLogTest, ConflictingSuffixReplacesEntriesAndIsNotSyncedUntilWritte
   EXPECT_EQ(log.get_synced_index(), 4);
 }
 
-TEST_F(ReplicaLogTest, CommitIndexStaysWithinALogThatALastCopyHasShortened) {
+TEST_F(ReplicaLogTest, CommitIndexStaysWithinATruncatedLog) {
   append_term(1, 9);
   log.advance_commit_index(10);
   ASSERT_TRUE(log.merge_suffix({.previous = {1, 2}, .entries = encode_list({{2, TermStartRecord{}}})}));

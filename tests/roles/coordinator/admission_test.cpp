@@ -139,7 +139,7 @@ TEST_F(AdmissionTest, InvalidRequestNamesTheCause) {
 TEST_F(AdmissionTest, ContinuingChannelIsNeverRefusedForGood) {
   start_cluster(3);
   const ChannelId old_id = start_channel("news");
-  mergers_[0]->load.queueing_delay = max_queueing_delay;
+  for (const size_t index : {0, 1}) mergers_[index]->load.queueing_delay = max_queueing_delay;
   simulation_.run_for(5s);
   EXPECT_EQ(expect_error("other").code, ErrorCode::capacity_exhausted);
   EXPECT_EQ(std::get<Error>(open_channel(make_request("news"), old_id)).code, ErrorCode::unavailable);

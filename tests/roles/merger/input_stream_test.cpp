@@ -64,6 +64,41 @@ TEST_F(InputStreamTest, LastUnitsOfASilentPublisherAreOutput) {
   EXPECT_EQ(log.records.size(), record_count);
 }
 
+TEST_F(InputStreamTest, DelayedContinuationDoesNotDisplaceARestartedEncoder) {
+  input.handle_message(link, OpenInput{.stream = {.serial = 1}, .session = {.id = 2}});
+  input.handle_message(link,
+                       OpenInput{.stream = {.serial = 2}, .session = {.id = 1}, .is_continuation = true});
+  EXPECT_EQ(log.state.get_input().session_id, 2);
+  input.close(link, {.serial = 1});
+  input.handle_message(link,
+                       OpenInput{.stream = {.serial = 3}, .session = {.id = 1}, .is_continuation = true});
+  EXPECT_EQ(log.state.get_input().session_id, 1);
+}
+
+TEST_F(InputStreamTest, NoTimestampPassesTheLimitInTheDirectory) {
+  ChannelEntry entry{.id = ChannelId{2}, .timeline_limit = SourceTime(2 * timeline_reservation)};
+  input.follow_entry(entry);
+  input.handle_message(link, OpenInput{.session = {.id = 1}});
+  uint64_t sequence = 0;
+  const auto send_packet = [&](Duration timestamp) {
+    input.handle_message(link, InputUnit{.unit = {.source = Source::audio,
+                                                  .sequence = sequence++,
+                                                  .timestamp = SourceTime(timestamp)}});
+    input.admit_units();
+    input.acknowledge_units(log.state.get_next_index());
+    return log.state.get_input().sources.audio.last_timestamp == SourceTime(timestamp);
+  };
+  ASSERT_TRUE(send_packet(0s));
+  const Duration jump = 5 * timeline_reservation;
+  for (const Duration offset : {0ms, 20ms, 40ms}) EXPECT_FALSE(send_packet(jump + offset));
+
+  ChannelReport report;
+  input.describe_timeline(report);
+  entry.timeline_limit = report.timeline_limit;
+  input.follow_entry(entry);
+  EXPECT_TRUE(send_packet(jump + 60ms));
+}
+
 TEST(InputStreamRateTest, SourceWithALowRateIsNotSilentBetweenItsUnits) {
   Simulation simulation;
   Link link;

@@ -157,14 +157,24 @@ TEST_F(CheckerTest, ReportsAnAcknowledgementFromOneDisk) {
   EXPECT_THAT(watch(), Contains("under_replicated_ack"));
 }
 
-TEST_F(CheckerTest, OneDiskIsDurableOnlyInARunThatAllowsSurvivors) {
+TEST_F(CheckerTest, OneDiskIsNeverDurable) {
   const Unit unit{.sequence = 3};
-  log.record_synced_entry(first_node, channel, ++last_index, {last_copy_term_step, UnitRecord{3, unit}});
-  log.record_synced_entry(first_node, channel, ++last_index,
-                          {last_copy_term_step, DecisionRecord{.position = 3}});
+  log.record_disk_loss(channel, {});
+  log.record_synced_entry(first_node, channel, ++last_index, {2, UnitRecord{3, unit}});
+  log.record_synced_entry(first_node, channel, ++last_index, {2, DecisionRecord{.position = 3}});
   EXPECT_FALSE(log.is_decision_durable(channel, video_track, unit, {}));
-  log.allow_last_copy_terms();
-  EXPECT_TRUE(log.is_decision_durable(channel, video_track, unit, {}));
+}
+
+TEST_F(CheckerTest, ReportsTwoVersionsOfABundleAfterTwoErasedDisks) {
+  ASSERT_THAT(watch(), IsEmpty());
+  log.record_disk_loss(channel, {});
+  bundles[1].audio.packets[0].fallback_reason = FallbackReason::no_processor;
+  EXPECT_THAT(watch(), ElementsAre("divergent_history"));
+}
+
+TEST_F(CheckerTest, ReportsASalvageThatIsNotMarked) {
+  bundles[2].index = first_salvage_bundle;
+  EXPECT_THAT(watch(), ElementsAre("missing_unit", "wrong_content"));
 }
 
 TEST_F(CheckerTest, ReportsTwoLogsInOneTerm) {

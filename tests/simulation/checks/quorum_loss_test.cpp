@@ -1,3 +1,4 @@
+#include "adapters/stage/synthetic_work.h"
 #include "protocol/peer/stream_messages.h"
 #include "simulation/checks/scripted_run.h"
 
@@ -18,6 +19,30 @@ class QuorumLossTest : public ScriptedRunTest {
       get_cluster().wipe_node(*merger);
       get_cluster().start_node(*merger);
     }
+  }
+
+  /// Returns the number of bundles that a pinned viewer gets within two seconds.
+  size_t count_bundles(const Cursor& cursor) {
+    size_t bundle_count = 0;
+    const Viewer viewer(get_workload().get_viewer_host(),
+                        {.addresses = get_cluster().list_client_addresses(Role::edge),
+                         .channel = "news",
+                         .cursor = cursor,
+                         .pin_incarnation = true},
+                        {.on_bundle = [&](const Bundle&) { ++bundle_count; }});
+    run_for(2s);
+    return bundle_count;
+  }
+
+  /// Pauses two of four mergers, and returns them once the broadcast has continued on the others.
+  std::vector<SimulatedNode*> continue_on_two_mergers() {
+    plan.cluster.node_counts[Role::merger] = 4;
+    start_run();
+    std::vector<SimulatedNode*> majority = list_replicas();
+    majority.pop_back();
+    for (SimulatedNode* merger : majority) merger->host.pause();
+    run_for(8s);
+    return majority;
   }
 };
 
@@ -141,11 +166,7 @@ TEST_F(QuorumLossTest, BroadcastContinuesAfterAllDisksAreErased) {
 }
 
 TEST_F(QuorumLossTest, SuccessorStartsOnTwoMergersAndGainsAThird) {
-  plan.cluster.node_counts[Role::merger] = 4;
-  start_run();
-  const std::vector<SimulatedNode*> replicas = list_replicas();
-  for (const size_t index : {0, 1}) replicas[index]->host.pause();
-  run_for(8s);
+  const std::vector<SimulatedNode*> replicas = continue_on_two_mergers();
   expect_live_viewer(1500ms);
   const std::vector<SimulatedNode*> first_voters = list_replicas();
   ASSERT_EQ(first_voters.size(), 2);
@@ -157,6 +178,122 @@ TEST_F(QuorumLossTest, SuccessorStartsOnTwoMergersAndGainsAThird) {
   first_voters.front()->host.resume();
   finish_run();
   EXPECT_EQ(get_workload().get_incarnation_count(), 2);
+}
+
+TEST_F(QuorumLossTest, OneOfTwoVotersFinishesTheOutputWithANewMember) {
+  const std::vector<SimulatedNode*> paused = continue_on_two_mergers();
+  erase_disks({list_replicas().front()});
+  run_for(4s);
+  expect_live_viewer(1500ms);
+  for (SimulatedNode* merger : paused) merger->host.resume();
+  finish_run();
+}
+
+TEST_F(QuorumLossTest, VoterFailsWhileTheThirdReplicaIsALearner) {
+  const std::vector<SimulatedNode*> paused = continue_on_two_mergers();
+  SimulatedNode* voter = list_replicas().front();
+  for (SimulatedNode* merger : paused) merger->host.resume();
+  ASSERT_TRUE(run->get_simulation().run_until([&] { return list_replicas().size() == 3; }, 5s));
+  voter->host.pause();
+  run_for(3s);
+  expect_live_viewer(1500ms);
+  EXPECT_EQ(get_workload().get_incarnation_count(), 3);
+  voter->host.resume();
+  finish_run();
+}
+
+TEST_F(QuorumLossTest, OneOfTwoVotersOutlivesTheOtherAndTheLearner) {
+  plan.faults.exceeds_durability_promise = true;
+  const std::vector<SimulatedNode*> paused = continue_on_two_mergers();
+  for (SimulatedNode* merger : paused) merger->host.resume();
+  ASSERT_TRUE(run->get_simulation().run_until([&] { return list_replicas().size() == 3; }, 5s));
+  erase_disks({list_replicas().front(), list_replicas().back()});
+  run_for(3s);
+  finish_run();
+  EXPECT_EQ(count_bundles({ChannelId{2}, first_salvage_bundle}), 0);
+}
+
+TEST_F(QuorumLossTest, SuccessorDoesNotWaitForLanesThatAreSlowToStart) {
+  StageConfig video = make_synthetic_stage_config({.delay = 400ms, .startup = 1500ms});
+  video.min_lane_count = 7;
+  const StageConfig audio = make_synthetic_stage_config({.delay = 20ms});
+  plan.cluster.policy.pipelines = {make_synthetic_pipeline({video, audio, audio, audio})};
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (const size_t index : {0, 1}) replicas[index]->host.pause();
+  run_for(5s);
+  expect_live_viewer(1700ms);
+}
+
+TEST_F(QuorumLossTest, SuccessorStartsOnTwoMergersIfTheThirdIsUnfit) {
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  std::vector<SimulatedNode*> spares = get_cluster().list_nodes(Role::merger);
+  std::erase_if(spares, [&](SimulatedNode* merger) { return std::ranges::count(replicas, merger) != 0; });
+  spares.front()->process->log_store->get_options().is_congested = true;
+  run_for(3s);
+  for (const size_t index : {0, 1}) replicas[index]->host.pause();
+  run_for(3s);
+  expect_live_viewer(1500ms);
+  EXPECT_EQ(list_replicas().size(), 2);
+  for (const size_t index : {0, 1}) replicas[index]->host.resume();
+  finish_run();
+}
+
+TEST_F(QuorumLossTest, SuccessorOfAnEndedIncarnationStartsOnTwoMergers) {
+  plan.faults.exceeds_durability_promise = true;
+  plan.cluster.node_counts[Role::merger] = 3;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  get_workload().get_publisher_host().pause();
+  get_network().reset_connections(get_workload().get_publisher_host());
+  erase_disks({replicas[0], replicas[1]});
+  run_for(1s);
+  SimulatedCluster::kill_node(*replicas[0]);
+  get_workload().get_publisher_host().resume();
+  run_for(3s);
+  expect_live_viewer(1500ms);
+  finish_run();
+}
+
+TEST_F(QuorumLossTest, LastCopyNeverDecidesWhatTheLostMajorityHasReleased) {
+  plan.faults.exceeds_durability_promise = true;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  SimulatedCluster::kill_node(*replicas[2]);
+  run_for(500ms);
+  erase_disks({replicas[0], replicas[1]});
+  const auto& stored_replicas = replicas[2]->data.disk.replicas;
+  const EntryId last_entry = stored_replicas.at(ChannelId{1}).get_last_entry();
+  get_cluster().start_node(*replicas[2]);
+  // The edges drop their caches meanwhile.
+  run_for(10s);
+
+  const uint64_t released_count = get_workload().get_viewers().front().bundle_count;
+  const size_t committed_count = count_bundles({ChannelId{1}, 0});
+  EXPECT_GT(committed_count, 60);
+  EXPECT_LT(committed_count, released_count - 10);
+  EXPECT_GT(count_bundles({ChannelId{1}, first_salvage_bundle}), 0);
+  EXPECT_EQ(stored_replicas.at(ChannelId{1}).get_last_entry(), last_entry);
+  finish_run();
+}
+
+TEST_P(DoubleFailureTest, RemainingCopyIsReadableWhileTheMajorityIsAway) {
+  start_run();
+  const std::vector<SimulatedNode*> majority = list_majority();
+  for (SimulatedNode* merger : majority) merger->host.pause();
+  run_for(1s);
+  for (SimulatedNode* edge : get_cluster().list_nodes(Role::edge)) {
+    SimulatedCluster::kill_node(*edge);
+    get_cluster().start_node(*edge);
+  }
+  run_for(5s);
+  const auto& first_viewer = get_workload().get_viewers().front();
+  EXPECT_GE(count_bundles({ChannelId{1}, 0}), first_viewer.bundle_count - 2);
+  EXPECT_GT(count_bundles({ChannelId{1}, first_salvage_bundle}), first_viewer.bundle_count);
+  EXPECT_FALSE(first_viewer.is_finished);
+  for (SimulatedNode* merger : majority) merger->host.resume();
+  finish_run();
 }
 
 TEST_F(QuorumLossTest, NothingIsAbandonedIfNoSuccessorCanBePlaced) {

@@ -60,11 +60,12 @@ void ChannelChecker::record_outcome(ChannelId incarnation, const Unit& unit, Uni
 }
 
 void ChannelChecker::record_bundle(ViewerHistory& viewer, const Bundle& bundle) {
+  if (bundle.index >= first_salvage_bundle) return record_salvage(viewer.output_index, bundle);
   const auto [known, is_first_delivery] =
       bundles_.try_emplace({viewer.incarnation, viewer.output_index, bundle.index}, bundle);
   const auto known_video = videos_.try_emplace({viewer.incarnation, bundle.index}, bundle.video).first;
   if ((known->second != bundle || known_video->second != bundle.video) &&
-      !log_.has_lost_entries(viewer.incarnation)) {
+      !log_.may_diverge(viewer.incarnation)) {
     violations_.add("divergent_history", "channel={} output={} bundle={} differs between viewers",
                     to_integer(viewer.incarnation), viewer.output_index, bundle.index);
   }
@@ -74,6 +75,25 @@ void ChannelChecker::record_bundle(ViewerHistory& viewer, const Bundle& bundle) 
     check_unit(viewer, output.audio_track, packet, is_first_delivery);
   for (const OutputUnit& caption : bundle.audio.captions)
     check_unit(viewer, output.caption_track.value(), caption, is_first_delivery);
+}
+
+void ChannelChecker::record_salvage(size_t output_index, const Bundle& bundle) {
+  const OutputConfig& config = config_.outputs[output_index];
+  const auto record_units = [&](TrackIndex track, const std::vector<OutputUnit>& units) {
+    for (const OutputUnit& output : units) {
+      const auto source = source_units_.find(UnitKey(output.unit));
+      if (source == source_units_.end() || output.fallback_reason != FallbackReason::salvage ||
+          std::ranges::count(output.epochs, Epoch{}) != std::ssize(chains_[track])) {
+        return violations_.add("wrong_content", "{} is in the salvage, but is no marked source unit",
+                               describe_unit(track, output.unit.sequence));
+      }
+      check_content(track, output, source->second);
+      salvaged_units_.emplace(output_index, track, source->first);
+    }
+  };
+  record_units(video_track, bundle.video.frames);
+  record_units(config.audio_track, bundle.audio.packets);
+  if (config.caption_track) record_units(*config.caption_track, bundle.audio.captions);
 }
 
 void ChannelChecker::check_video(ViewerHistory& viewer, const Bundle& bundle, bool is_first_delivery) {
@@ -98,7 +118,7 @@ void ChannelChecker::check_video(ViewerHistory& viewer, const Bundle& bundle, bo
                    reference.unit.sequence == sequence++ && source != source_units_.end();
     if (is_decodable) check_content(video_track, reference, source->second);
   }
-  if (!is_decodable && !log_.has_lost_entries(viewer.incarnation)) {
+  if (!is_decodable && !log_.may_diverge(viewer.incarnation)) {
     violations_.add("undecodable_frame", "{} in bundle={} lacks its references",
                     describe_unit(video_track, frame.unit.sequence), bundle.index);
   }
@@ -122,7 +142,7 @@ void ChannelChecker::check_unit(ViewerHistory& viewer, TrackIndex track, const O
         epoch != Epoch{} &&
         (track != config_.outputs[viewer.output_index].caption_track || chain[depth] == track);
     if (is_comparable && std::exchange(viewer.highest_epochs[chain[depth]], epoch) > epoch &&
-        !log_.has_lost_entries(viewer.incarnation)) {
+        !log_.may_diverge(viewer.incarnation)) {
       violations_.add("epoch_regression", "{} goes back to epoch {}.{}",
                       describe_unit(chain[depth], unit.sequence), epoch.term, epoch.counter);
     }
@@ -134,7 +154,7 @@ void ChannelChecker::check_unit(ViewerHistory& viewer, TrackIndex track, const O
   if (!is_first_delivery) return;
   check_content(track, output, source->second);
   if (!deliveries_.emplace(viewer.output_index, track, UnitKey(unit)).second &&
-      !log_.has_lost_entries(viewer.incarnation)) {
+      !log_.may_diverge(viewer.incarnation)) {
     violations_.add("duplicate_unit", "{} is in two bundles of output={}",
                     describe_unit(track, unit.sequence), viewer.output_index);
   }
@@ -151,7 +171,7 @@ void ChannelChecker::check_timestamp(ViewerHistory& viewer, TrackIndex track, co
   const ViewerHistory::LastUnit current{unit.timestamp, viewer.incarnation, unit.duration_us};
   const auto [entry, is_first_unit] = viewer.last_units.try_emplace(track, current);
   const ViewerHistory::LastUnit last = std::exchange(entry->second, current);
-  if (!is_first_unit && last.timestamp >= current.timestamp && !log_.has_lost_entries(last.incarnation)) {
+  if (!is_first_unit && last.timestamp >= current.timestamp && !log_.may_diverge(last.incarnation)) {
     violations_.add("timestamp_regression", "{} is not later than the unit before it",
                     describe_unit(track, unit.sequence));
   }
@@ -188,11 +208,11 @@ void ChannelChecker::check_output_completeness(size_t output_index) const {
     for (const auto& [key, source] : source_units_) {
       if (key.source != config_.tracks[track].source) continue;
       const bool is_delivered = deliveries_.contains({output_index, track, key});
-      // The survivors may put a packet or caption into an earlier bundle than the lost log did, which a
-      // viewer of that log has already passed.
-      const bool may_be_missing = track == video_track ? log_.is_unit_lost(source.incarnation, key)
-                                                       : log_.has_lost_entries(source.incarnation);
-      if (source.outcome == UnitOutcome::acknowledged && !is_delivered && !may_be_missing) {
+      // A diverged log may put a packet or caption into a bundle that a viewer has already passed.
+      const bool may_be_missing = log_.is_unit_lost(source.incarnation, key) ||
+                                  (track != video_track && log_.may_diverge(source.incarnation));
+      if (source.outcome == UnitOutcome::acknowledged && !is_delivered && !may_be_missing &&
+          !salvaged_units_.contains({output_index, track, key})) {
         violations_.add("missing_unit", "{} is acknowledged but not in output={}",
                         describe_unit(track, key.sequence), output_index);
       } else if (source.outcome == UnitOutcome::rejected && is_delivered) {

@@ -27,9 +27,7 @@ struct ViewerHistory {
 };
 
 /// Compares what the viewers of one channel receive with what its publisher sent and was told. It recomputes
-/// each payload from the source and the epochs that the unit claims. In an incarnation that has lost
-/// committed entries with all their disks, a viewer may see the lost history up to its cursor and the
-/// survivors' after it.
+/// each payload from the source and the epochs that the unit claims.
 class ChannelChecker {
  public:
   ChannelChecker(ChannelConfig config, const LogChecker& log, Violations& violations);
@@ -52,6 +50,7 @@ class ChannelChecker {
     ChannelId incarnation = ChannelId::none;
   };
 
+  void record_salvage(size_t output_index, const Bundle& bundle);
   void check_unit(ViewerHistory& viewer, TrackIndex track, const OutputUnit& output, bool is_first_delivery);
   void check_timestamp(ViewerHistory& viewer, TrackIndex track, const Unit& unit, const Unit& source);
   void check_content(TrackIndex track, const OutputUnit& output, const SourceUnit& source);
@@ -73,6 +72,7 @@ class ChannelChecker {
   std::map<std::pair<ChannelId, BundleIndex>, BundleVideo> videos_;
   /// Output index, track and unit.
   std::set<std::tuple<size_t, TrackIndex, UnitKey>> deliveries_;
+  std::set<std::tuple<size_t, TrackIndex, UnitKey>> salvaged_units_;
 };
 
 /// What the coordinator makes of a request whose stages are too cheap for more lanes than they require.

@@ -98,7 +98,7 @@ void ChannelWorkload::start_publisher() {
           .on_interrupted =
               [this](const Error& cause) {
                 spdlog::debug("publisher interrupted: {}", cause.message);
-                if (cause.code == ErrorCode::sequence_gap && !log_.has_lost_entries(current_incarnation_))
+                if (cause.code == ErrorCode::sequence_gap && !log_.may_diverge(current_incarnation_))
                   violations_.add("protocol_error", "name={} publisher: {}", options_.request.name,
                                   cause.message);
               },
@@ -177,7 +177,18 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
               },
           .on_finished = [this,
                           &record](const std::optional<Error>& error) { handle_viewer_end(record, error); },
+          .on_salvage = [this, &record](const Cursor& salvage) { read_salvage(record, salvage); },
       });
+}
+
+void ChannelWorkload::read_salvage(const ViewerRecord& record, const Cursor& cursor) {
+  if (cluster_.get_wiped_merger_count() < 2) {
+    violations_.add("premature_end", "channel={} ends early, although wiped_merger_count={}",
+                    to_integer(cursor.incarnation), cluster_.get_wiped_merger_count());
+  }
+  if (!record.is_pinned) return;
+  add_viewer(record.history.output_index, cursor);
+  viewers_.back().cursor_time = record.cursor_time;
 }
 
 void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) {

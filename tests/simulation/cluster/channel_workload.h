@@ -66,6 +66,7 @@ class ChannelWorkload {
   void handle_accepted(ChannelId incarnation);
   void handle_publisher_end(const std::optional<Error>& error);
   void add_viewer(size_t output_index, std::optional<Cursor> cursor);
+  void read_salvage(const ViewerRecord& record, const Cursor& cursor);
   void handle_bundle(ViewerRecord& record, const Bundle& bundle);
   void handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error);
   /// True if the retention time has passed since `start_time` on the fastest clock of the cluster.

@@ -3,8 +3,6 @@
 #include "adapters/stage/synthetic_work.h"
 #include "protocol/peer/lease_messages.h"
 
-#include "protocol/peer/control_messages.h"
-
 namespace tracksplit {
 namespace {
 
@@ -26,17 +24,11 @@ ClusterRun::ClusterRun(RunPlan plan)
       cluster_(simulation_, plan_.cluster),
       faults_(simulation_, cluster_, workloads_, plan_.faults) {
   cluster_.add_entry_observer(std::bind_front(&LogChecker::record_synced_entry, &log_checker_));
-  simulation_.get_network().add_frame_observer(
-      [this](const SimulatedRuntime&, const SimulatedRuntime&, const Frame& frame) {
-        dispatch_frame<DirectoryUpdate>(frame, [this](const DirectoryUpdate& update) {
-          for (const ChannelEntry& channel : update.channels) {
-            if (channel.replicas.size() == 2) log_checker_.record_two_replicas(channel.id);
-          }
-        });
-      });
   if (plan_.faults.exceeds_durability_promise) {
-    log_checker_.allow_last_copy_terms();
-    cluster_.set_disk_loss_observer([this](const SimulatedNode& node) { record_lost_entries(node); });
+    cluster_.set_disk_loss_observer([this](const SimulatedNode& node, bool is_rollback) {
+      if (is_rollback) log_checker_.record_rollback();
+      record_lost_entries(node);
+    });
   }
   if (plan_.profile != FaultProfile::processors) return;
   simulation_.get_network().add_frame_observer(

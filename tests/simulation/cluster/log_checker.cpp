@@ -23,36 +23,21 @@ void LogChecker::record_synced_entry(NodeId node, ChannelId channel, LogIndex in
   ChecksumSink sink;
   encode(sink, entry.record);
   ChannelRecord& record = channels_[channel];
-  TermRecord& term = record.terms[entry.term];
-  const auto [found, is_new] = term.entries.try_emplace(index, EntryRecord{sink.checksum, node});
-  // A survivor that is rolled back to before its own term leads that term again.
-  if (record.has_lost_entries && entry.term >= last_copy_term_step) {
-    const bool is_second_start =
-        is_new && term.entries.size() > 1 && std::holds_alternative<TermStartRecord>(entry.record);
-    term.is_led_twice |= is_second_start || found->second.checksum != sink.checksum;
-  }
+  const auto [found, is_new] = record.terms[entry.term].try_emplace(index, EntryRecord{sink.checksum, node});
   const EntryId id{entry.term, index};
-  if (const auto* membership = std::get_if<Membership>(&entry.record);
-      membership != nullptr && membership->voters.size() == 3 && membership->outgoing_voters.empty() &&
-      found->second.first_node != node) {
-    two_replica_channels_.erase(channel);
-  }
-  if (entry.term >= last_copy_term_step || found->second.first_node != node)
-    record.last_durable_entry = std::max(record.last_durable_entry, id);
+  if (found->second.first_node != node) record.last_durable_entry = std::max(record.last_durable_entry, id);
   if (is_new) {
     if (const auto* unit = std::get_if<UnitRecord>(&entry.record)) {
       record.units.emplace(UnitKey(unit->unit), UnitCopy{unit->position, id});
     } else if (const auto* decision = std::get_if<DecisionRecord>(&entry.record)) {
       record.decisions[{decision->track, decision->position, decision->epoch}].push_back(id);
     }
-    if (!term.is_led_twice || std::holds_alternative<CandidateRecord>(entry.record))
-      check_epochs(channel, index, entry);
+    check_epochs(channel, index, entry);
     return;
   }
 
   EntryRecord& known = found->second;
   if (known.checksum != sink.checksum) {
-    if (term.is_led_twice) return;
     violations_.add("divergent_log", "channel={} term={} index={} differs between nodes {:x} and {:x}",
                     to_integer(channel), entry.term, index, to_integer(known.first_node), to_integer(node));
     return;
@@ -79,6 +64,8 @@ bool LogChecker::has_lost_entries(ChannelId channel) const {
   return channels_.contains(channel) && channels_.at(channel).has_lost_entries;
 }
 
+bool LogChecker::may_diverge(ChannelId channel) const { return has_rollback_ && has_lost_entries(channel); }
+
 bool LogChecker::is_unit_lost(ChannelId channel, UnitKey unit) const {
   return channels_.contains(channel) && channels_.at(channel).lost_units.contains(unit);
 }
@@ -94,11 +81,7 @@ bool LogChecker::is_decision_durable(ChannelId channel, TrackIndex track, const 
                                      Epoch epoch) const {
   if (!channels_.contains(channel)) return false;
   const ChannelRecord& record = channels_.at(channel);
-  const auto is_durable = [&](EntryId entry) {
-    return record.is_replicated(entry) ||
-           ((are_last_copy_terms_allowed_ || two_replica_channels_.contains(channel)) &&
-            record.has_last_copy_term());
-  };
+  const auto is_durable = [&](EntryId entry) { return record.is_replicated(entry); };
   const auto [first, end] = record.units.equal_range(UnitKey(unit));
   return std::any_of(first, end, [&](const auto& item) {
     const auto decisions = record.decisions.find({track, item.second.position, epoch});

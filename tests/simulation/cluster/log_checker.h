@@ -4,7 +4,6 @@
 #include <set>
 
 #include "bench/grant_history.h"
-#include "channel/replication/replica.h"
 #include "protocol/stored/log_records.h"
 #include "simulation/cluster/violations.h"
 
@@ -28,22 +27,20 @@ class LogChecker {
  public:
   explicit LogChecker(Violations& violations) : violations_(violations) {}
 
-  /// For a run that may lose a majority of a channel's disks. In any other, one disk is never enough.
-  void allow_last_copy_terms() { are_last_copy_terms_allowed_ = true; }
   void record_synced_entry(NodeId node, ChannelId channel, LogIndex index, const LogEntry& entry);
   /// One of several disks of `channel` is lost, and no other has a log that ends after `surviving_end`.
   void record_disk_loss(ChannelId channel, EntryId surviving_end);
+  void record_rollback() { has_rollback_ = true; }
 
   /// Whether every disk that held some possibly committed entry was lost, which the guarantees exclude.
   bool has_lost_entries(ChannelId channel) const;
+  /// The same, and one of those disks may have been rolled back, which no node can detect.
+  bool may_diverge(ChannelId channel) const;
   bool is_unit_lost(ChannelId channel, UnitKey unit) const;
   bool is_unit_replicated(ChannelId channel, const Unit& unit) const;
-  /// On two disks, or on one if the channel has lost a majority of its disks.
   bool is_decision_durable(ChannelId channel, TrackIndex track, const Unit& unit, Epoch epoch) const;
   /// The number of terms with a logged entry, over all channels.
   size_t get_term_count() const;
-  /// One disk is half of this log's voters, so losing it leaves a last copy.
-  void record_two_replicas(ChannelId channel) { two_replica_channels_.insert(channel); }
 
  private:
   struct EntryRecord {
@@ -51,16 +48,12 @@ class LogChecker {
     NodeId first_node = NodeId::none;
     bool is_replicated = false;
   };
-  struct TermRecord {
-    std::map<LogIndex, EntryRecord> entries;
-    bool is_led_twice = false;
-  };
   struct UnitCopy {
     Position position = 0;
     EntryId entry;
   };
   struct ChannelRecord {
-    std::map<Term, TermRecord> terms;
+    std::map<Term, std::map<LogIndex, EntryRecord>> terms;
     bench::GrantHistory grants;
     /// A unit has several copies if a term that logged it did not commit it.
     std::multimap<UnitKey, UnitCopy> units;
@@ -70,17 +63,13 @@ class LogChecker {
     std::set<UnitKey> lost_units;
     bool has_lost_entries = false;
 
-    bool is_replicated(EntryId entry) const {
-      return terms.at(entry.term).entries.at(entry.index).is_replicated;
-    }
-    bool has_last_copy_term() const { return terms.rbegin()->first >= last_copy_term_step; }
+    bool is_replicated(EntryId entry) const { return terms.at(entry.term).at(entry.index).is_replicated; }
   };
 
   void check_epochs(ChannelId channel, LogIndex index, const LogEntry& entry);
 
   Violations& violations_;
-  std::set<ChannelId> two_replica_channels_;
-  bool are_last_copy_terms_allowed_ = false;
+  bool has_rollback_ = false;
   std::map<ChannelId, ChannelRecord> channels_;
 };
 

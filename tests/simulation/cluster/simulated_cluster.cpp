@@ -90,12 +90,13 @@ void SimulatedCluster::stop_node(SimulatedNode& node) {
 }
 
 void SimulatedCluster::roll_back_node(SimulatedNode& node, const SimulatedData& earlier_data) {
-  if (disk_loss_observer_) disk_loss_observer_(node);
+  if (disk_loss_observer_) disk_loss_observer_(node, true);
   node.data = earlier_data;
 }
 
 void SimulatedCluster::wipe_node(SimulatedNode& node) {
-  if (disk_loss_observer_) disk_loss_observer_(node);
+  if (disk_loss_observer_) disk_loss_observer_(node, false);
+  if (node.role == Role::merger && node.data.id != NodeId::none) ++wiped_merger_count_;
   node.data = {.id = NodeId{simulation_.get_random().generate() | 1}};
 }
 

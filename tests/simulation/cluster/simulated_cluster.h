@@ -77,9 +77,11 @@ class SimulatedCluster {
   bool is_ready() const;
   void add_entry_observer(EntryObserver observer) { entry_observers_.push_back(std::move(observer)); }
   /// `observer` sees each node just before its disk is wiped or rolled back.
-  void set_disk_loss_observer(std::function<void(const SimulatedNode&)> observer) {
+  void set_disk_loss_observer(std::function<void(const SimulatedNode&, bool is_rollback)> observer) {
     disk_loss_observer_ = std::move(observer);
   }
+
+  size_t get_wiped_merger_count() const { return wiped_merger_count_; }
 
   /// Creates and starts a node.
   SimulatedNode& add_node(Role role);
@@ -101,7 +103,8 @@ class SimulatedCluster {
   const SimulatedClusterOptions options_;
   MemoryStoreState metadata_;
   std::vector<EntryObserver> entry_observers_;
-  std::function<void(const SimulatedNode&)> disk_loss_observer_;
+  std::function<void(const SimulatedNode&, bool is_rollback)> disk_loss_observer_;
+  size_t wiped_merger_count_ = 0;
   std::deque<SimulatedNode> nodes_;
 };
 

@@ -1,0 +1,35 @@
+# A last copy that decides nothing
+
+## Problem
+
+After two of a log's mergers were declared lost, the most current copy led alone and processed its undecided units. It cannot
+know what the lost majority committed after its own commit index, so a unit could get a second result and a second bundle. In 1 of
+100,000 simulator seeds a frame went into a bundle that the viewer had passed. The checker needed three exemptions for this mode.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Decide the remaining units as fallback, at the same bundle indexes | Rejected: two viewers differ at one index, and the last units pair differently because their successors are missing |
+| Release only what all three replicas hold | Rejected: one slow merger would delay every viewer |
+| Move the remaining units to a new incarnation | Rejected: timestamps go back for a viewer that has seen them |
+| Output only the committed bundles | Safe, but acknowledged units on an intact disk become unreadable |
+| The same, and the source units as *salvage* from bundle index 2^48 | Chosen |
+
+A read-only copy is safe without any seal, so it also serves while the majority is only away; before, a cursor waited for the
+lost timeout of 10 minutes. Checkpoints now record the commit index, so a restarted copy knows all but its last second or two as
+committed. The cost: the last units are never processed, and a recorder must ask for them.
+
+A log with two voters is different: each voter is in every quorum. If one is lost, the other may lead, and it commits once a new
+learner has synced. That needs no commit on one disk.
+
+## Completed searches
+
+| Model | Switches | States |
+| --- | --- | --- |
+| `lost_quorum` | none; `REPLACES_VOTER`; `INITIAL_VOTERS=7` | 5.0, 4.1 and 1.0 million |
+| `restart_rule`, `MAX_TERM=2` | `OLD_VOTERS=3`; two lost nodes | 0.7 and 1.1 million |
+| `lease` | none | 4.1 million |
+
+The lease model found a hole that no seed had. A leader that committed nothing could send a resumed candidate a unit, and the next
+leader could have an older log whose watermark was past that position. A candidate now resumes only after the term's first commit.

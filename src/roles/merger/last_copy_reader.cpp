@@ -1,0 +1,56 @@
+#include "roles/merger/last_copy_reader.h"
+
+#include "channel/merge/salvage.h"
+
+namespace tracksplit {
+namespace {
+
+BundleIndex find_join_bundle(const ReplicaLog& log) {
+  const auto index = log.find_checkpoint(std::numeric_limits<BundleIndex>::max(), log.get_commit_index());
+  if (!index || *index == 0) return 0;
+  return decode<ChannelSnapshot>(log.get_checkpoint(*index).snapshot).outputs.last_join_bundle;
+}
+
+}  // namespace
+
+LastCopyReader::LastCopyReader(Runtime& runtime, const StoredLog& log, const PlayoutClock& clock,
+                               std::function<void()> request_flush)
+    : log_(log),
+      request_flush_(std::move(request_flush)),
+      outputs_(runtime, log, clock, find_join_bundle(log), request_flush_),
+      next_index_(log.find_salvage_base() + 1) {}
+
+void LastCopyReader::read_next_chunk() {
+  is_reading_ = true;
+  next_index_ = std::max(next_index_, log_.get_base_index() + 1);
+  log_.read(next_index_, history_chunk_size, ReadPriority::urgent,
+            [this, lifetime = std::weak_ptr(lifetime_)](const LogSuffix& suffix) {
+              if (lifetime.expired()) return;
+              is_reading_ = false;
+              next_index_ += suffix.entries.count;
+              for (const LogEntry& entry : decode_entries(suffix.entries)) {
+                if (const auto* record = std::get_if<UnitRecord>(&entry.record))
+                  units_.push_back(record->unit);
+                if (const auto* end = std::get_if<EndRecord>(&entry.record))
+                  has_stream_end_ = !end->is_interrupted;
+              }
+              // A failed read is repeated at the next tick.
+              if (suffix.entries.count != 0) request_flush_();
+            });
+}
+
+bool LastCopyReader::publish(bool is_final, bool is_interrupted) {
+  if (!salvage_) {
+    if (is_reading_) return false;
+    if (next_index_ <= log_.get_last_index()) {
+      read_next_chunk();
+      return false;
+    }
+    salvage_ = build_salvage(log_.get_config(), std::exchange(units_, {}));
+  }
+  const EndRelease end{is_interrupted && !has_stream_end_};
+  outputs_.publish_read_only(*salvage_, is_final ? std::optional(end) : std::nullopt);
+  return true;
+}
+
+}  // namespace tracksplit

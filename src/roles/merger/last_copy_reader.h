@@ -1,0 +1,35 @@
+#pragma once
+
+#include "roles/merger/output_streams.h"
+
+namespace tracksplit {
+
+/// Serves a log that has no quorum. The missing replicas may have committed anything after this one's commit
+/// index, so it writes and decides nothing: viewers get the committed bundles, and the rest as salvage.
+class LastCopyReader {
+ public:
+  LastCopyReader(Runtime& runtime, const StoredLog& log, const PlayoutClock& clock,
+                 std::function<void()> request_flush);
+
+  OutputStreams& get_outputs() { return outputs_; }
+  /// Returns false while it is still reading the log. With `is_final`, no quorum can return, so subscriptions
+  /// end after the last committed bundle.
+  bool publish(bool is_final, bool is_interrupted);
+  /// The log holds the regular end of its stream, so no later incarnation continues it.
+  bool has_stream_end() const { return has_stream_end_; }
+
+ private:
+  void read_next_chunk();
+
+  const StoredLog& log_;
+  std::function<void()> request_flush_;
+  OutputStreams outputs_;
+  LogIndex next_index_;
+  bool is_reading_ = false;
+  bool has_stream_end_ = false;
+  std::vector<Unit> units_;
+  std::optional<std::vector<Release>> salvage_;
+  std::shared_ptr<void> lifetime_ = std::make_shared<char>();
+};
+
+}  // namespace tracksplit
