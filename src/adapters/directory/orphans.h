@@ -28,7 +28,8 @@ inline bool has_lost_holder(const ChannelEntry& channel, const std::map<NodeId, 
 /// whether they are a quorum: a listed merger may not have become a voter yet.
 inline bool may_need_last_copy(const ChannelEntry& channel, const std::map<NodeId, NodeEntry>& nodes) {
   return channel.state != ChannelState::starting &&
-         (channel.is_interrupted || has_lost_holder(channel, nodes));
+         (channel.state == ChannelState::stopping || channel.is_interrupted ||
+          has_lost_holder(channel, nodes));
 }
 
 }  // namespace tracksplit

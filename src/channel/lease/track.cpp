@@ -122,6 +122,8 @@ void Track::handle_disconnect(NodeId processor, Instant now) {
 }
 
 void Track::detach_leases() {
+  // A withdrawn start has no next leader, and its leases would block the next attempt.
+  if (buffers_.get_units()[source_].get_end() == 0) end_candidate();
   if (candidate_) std::exchange(candidate_, nullptr)->send_end<DetachLease>();
   if (holder_) std::exchange(holder_, nullptr)->send_end<DetachLease>();
   state_ = TrackState::finished;

@@ -191,10 +191,23 @@ void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
       last_copies_.check_channel(channel);
   }
   last_copies_.expire_reports();
-  for (const ChannelId id : expired) state_.remove_channel(id);
+  for (const ChannelId id : expired) remove_expired_channel(id);
   for (const auto& [id, reason] : failed_starts) retry_start(id, reason);
   is_pacing_ = false;
   admit_queued_starts();
+}
+
+void ChannelLifecycle::remove_expired_channel(ChannelId id) {
+  const ChannelEntry expired = *state_.get_view().find_channel(id);
+  state_.remove_channel(id);
+  if (expired.is_interrupted) return;
+  // The broadcast has ended, so the viewers of a predecessor that remains must not wait for a continuation.
+  const auto& channels = state_.get_view().get_channels();
+  for (auto item = channels.lower_bound(expired.timeline_start); item != channels.lower_bound(id); ++item) {
+    if (item->second.name != expired.name) continue;
+    ChannelEntry predecessor = item->second;
+    if (std::exchange(predecessor.is_interrupted, false)) state_.put_channel(std::move(predecessor));
+  }
 }
 
 void ChannelLifecycle::admit_queued_starts() {

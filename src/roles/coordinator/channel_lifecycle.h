@@ -44,6 +44,7 @@ class ChannelLifecycle {
     std::vector<OpenHandler> handlers;
   };
 
+  void remove_expired_channel(ChannelId id);
   void admit_queued_starts();
   std::optional<Error> admit_start(Start& start);
   /// Returns the latest incarnation of the name, if `start` continues its timeline.

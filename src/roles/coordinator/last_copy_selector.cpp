@@ -33,7 +33,7 @@ const OrphanReport* LastCopySelector::find_report(const ChannelEntry& channel, N
 
 void LastCopySelector::check_channel(const ChannelEntry& channel) {
   const auto& nodes = state_.get_view().get_nodes();
-  if (!may_need_last_copy(channel, nodes)) return;
+  if (channel.state == ChannelState::starting) return;
   const std::vector<NodeId> holders = list_remaining_holders(channel, nodes);
   if (holders.empty() && has_pending_output(channel)) {
     state_.record_event(fmt::format("channel {:?} incarnation={} has ended: all of its mergers are lost",
@@ -59,6 +59,9 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
   if (channel.has_lost_majority && !has_all_reports) return;
   const bool loses_majority = !channel.has_lost_majority && has_all_reports && best_report != nullptr &&
                               !best_report->has_quorum && has_lost_holder(channel, nodes);
+  // A live log with several holders is probably in an election, which a last copy would only prolong for
+  // edges.
+  if (channel.state == ChannelState::live && holders.size() > 1 && !loses_majority) last_copy = NodeId::none;
   if (last_copy == channel.last_copy && !loses_majority) return;
 
   ChannelEntry updated = channel;

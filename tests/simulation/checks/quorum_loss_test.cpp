@@ -114,6 +114,28 @@ TEST_P(DoubleFailureTest, OneFailedAndOneRestartedMergerDoNotStopTheChannel) {
   finish_run();
 }
 
+TEST_P(DoubleFailureTest, MergerRestartsJustBeforeTheIngestAsksForASuccessor) {
+  start_run();
+  const std::vector<SimulatedNode*> majority = list_majority();
+  for (SimulatedNode* merger : majority) SimulatedCluster::kill_node(*merger);
+  run_for(730ms);
+  get_cluster().start_node(*majority[0]);
+  run_for(3s);
+  expect_live_viewer(1500ms);
+  get_cluster().start_node(*majority[1]);
+  finish_run();
+}
+
+TEST_F(QuorumLossTest, PredecessorThatOutlastsTheBroadcastIsNoLongerInterrupted) {
+  plan.cluster.policy.retention = 2s;
+  continue_on_two_mergers();
+  const Directory& directory = *get_cluster().list_nodes(Role::edge).front()->process->directory;
+  ASSERT_TRUE(directory.find_channel(ChannelId{1})->is_interrupted);
+  get_workload().end_stream();
+  run_for(4s);
+  EXPECT_FALSE(directory.find_channel(ChannelId{1})->is_interrupted);
+}
+
 TEST_P(DoubleFailureTest, RestartedEncoderContinuesTheTimeline) {
   start_run();
   const std::vector<SimulatedNode*> majority = list_majority();
