@@ -11,12 +11,14 @@ namespace tracksplit {
 /// The merger side of one publisher connection: its unacknowledged units, resent to each new leader.
 class LeaderStream {
  public:
-  LeaderStream(InputPacer& pacer, ChannelId channel, const PublishRequest& request, bool is_backup, bool is_continuation)
+  LeaderStream(InputPacer& pacer, ChannelId channel, const PublishRequest& request, bool is_backup,
+               bool is_continuation)
       : pacer_(pacer),
         key_{channel},
         session_(request.session),
         has_timestamp_offset_(request.lost_incarnation != ChannelId::none),
-        is_backup_(is_backup), is_continuation_(is_continuation) {}
+        is_backup_(is_backup),
+        is_continuation_(is_continuation) {}
 
   /// Opens the stream on `link` and resends the window.
   void open(Link& link, uint64_t serial);

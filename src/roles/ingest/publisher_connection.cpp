@@ -54,7 +54,8 @@ void PublisherConnection::handle_frame(const Frame& frame) {
     return;
   }
   try {
-    const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat, PublishAsBackup, PublishAsContinuation>(
+    const bool is_known = dispatch_frame<PublishUnit, PublishRequest, PublishEnd, Heartbeat, PublishAsBackup,
+                                         PublishAsContinuation>(
         frame, [this](auto&& message) { handle_message(std::forward<decltype(message)>(message)); });
     if (!is_known) throw ProtocolError("an ingest accepts only the types 2, 10, 12, 14, 15 and 17");
   } catch (const ProtocolError& error) {
@@ -335,7 +336,8 @@ void PublisherConnection::end_stream(Error cause) {
 void PublisherConnection::check_leader() {
   const ChannelId channel = stream_->get_key().channel;
   const ChannelEntry* entry = context_.directory.find_channel(channel);
-  if (entry != nullptr && (entry->is_interrupted || entry->has_lost_majority)) return leave_incarnation(channel);
+  if (entry != nullptr && (entry->is_interrupted || entry->has_lost_majority))
+    return leave_incarnation(channel);
   if (entry == nullptr && context_.directory.is_channel_removed(channel))
     return handle_channel_removal(channel);
 

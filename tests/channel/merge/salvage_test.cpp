@@ -48,7 +48,8 @@ TEST(Salvage, StartsAtAKeyframeAndMarksEveryUnit) {
 
 TEST(Salvage, WithholdsTheInputOfPrivacyStages) {
   ChannelConfig config = ChannelLogBuilder::make_config();
-  for (const TrackIndex track : {video_track, ChannelLogBuilder::denoise}) config.tracks[track].stage.privacy = true;
+  for (const TrackIndex track : {video_track, ChannelLogBuilder::denoise})
+    config.tracks[track].stage.privacy = true;
   size_t private_frame_count = 0;
   size_t packet_count = 0;
   for (const Release& release : build_salvage(config, make_units())) {
