@@ -40,15 +40,16 @@ std::vector<const char*> list_problem_names(const ChannelHealth* health) {
 void add_figures(json& description, const ClusterState& state, const ChannelEntry& channel,
                  const ChannelHealth& health) {
   const std::optional<PublisherActivity>& publisher = health.get_publisher();
-  if (publisher)
-    description.update(
-        {{"publisher_address", publisher->address}, {"ingest", get_node_name(state, health.get_ingest())}});
+  if (publisher) {
+    description["publisher_address"] = publisher->address;
+    description["ingest"] = get_node_name(state, health.get_ingest());
+  }
   if (const auto age = health.get_output_age()) description["output_age_ms"] = *age / 1ms;
   const OutputActivity* output = health.get_output();
   if (output == nullptr) return;
-  description.update({{"video_kbps", output->kbps.video},
-                      {"audio_kbps", output->kbps.audio},
-                      {"viewer_count", output->viewer_count}});
+  description["video_kbps"] = output->kbps.video;
+  description["audio_kbps"] = output->kbps.audio;
+  description["viewer_count"] = output->viewer_count;
   if (output->picture_size != PictureSize{}) description["picture_size"] = output->picture_size.format();
   if (health.is_output_advancing()) {
     const Duration delay = output->delay + (publisher ? publisher->backlog : 0us);
@@ -58,17 +59,19 @@ void add_figures(json& description, const ClusterState& state, const ChannelEntr
 
 json describe_channel(const ClusterState& state, const ChannelMonitor& monitor, const ChannelEntry& channel) {
   const ChannelHealth* health = monitor.find_health(channel);
-  json description{{"name", channel.name},
-                   {"incarnation", to_integer(channel.id)},
-                   {"state", channel_state_names.at(to_integer(channel.state))},
-                   {"condition", monitor.get_condition(channel)},
-                   {"problems", list_problem_names(health)},
-                   {"diagnosis", json::array()},
-                   {"languages", json::array()},
-                   {"leader", get_node_name(state, state.get_status(channel.id).leader)},
-                   {"replicas", list_node_names(state, channel.replicas)},
-                   {"retiring", list_node_names(state, channel.retiring)},
-                   {"placement_version", channel.placement_version}};
+  // Initializer lists would copy every member, for thousands of channels, on the event loop.
+  json description;
+  description["name"] = channel.name;
+  description["incarnation"] = to_integer(channel.id);
+  description["state"] = channel_state_names.at(to_integer(channel.state));
+  description["condition"] = monitor.get_condition(channel);
+  description["problems"] = list_problem_names(health);
+  description["diagnosis"] = json::array();
+  description["languages"] = json::array();
+  description["leader"] = get_node_name(state, state.get_status(channel.id).leader);
+  description["replicas"] = list_node_names(state, channel.replicas);
+  description["retiring"] = list_node_names(state, channel.retiring);
+  description["placement_version"] = channel.placement_version;
   if (!channel.shed_reason.empty())
     description["diagnosis"].push_back("the cluster has ended it: " + channel.shed_reason);
   if (!channel.config) return description;
