@@ -11,6 +11,7 @@
 #include "adapters/directory/directory_cache.h"
 #include "adapters/storage/segment_format.h"
 #include "channel/merge/merge_state.h"
+#include "protocol/stored/cluster_event.h"
 #include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
@@ -71,8 +72,8 @@ TEST(Layout, OnlyAddedFieldsAreCompatible) {
 TEST(Layout, ReleasedLayoutsAreUnchanged) {
   Layouts layouts =
       describe_types<LogEntry, ChannelSnapshot, storage::ReplicaDescriptor, NodeEntry, ChannelEntry,
-                     DirectoryCache, Error, Heartbeat, PublishRequest, PublishAccepted, PublishUnit,
-                     PublishAck, PublishEnd, WatchRequest, WatchAccepted, Bundle, WatchEnded>();
+                     ClusterEvent, DirectoryCache, Error, Heartbeat, PublishRequest, PublishAccepted,
+                     PublishUnit, PublishAck, PublishEnd, WatchRequest, WatchAccepted, Bundle, WatchEnded>();
   // The next release's released_layouts.txt.
   for (const auto& [name, layout] : layouts) fmt::print("{} ={}\n", name, layout);
 

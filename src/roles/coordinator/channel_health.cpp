@@ -20,11 +20,7 @@ const char* explain_fallback(FallbackReason reason) {
 
 void ChannelHealth::add_report(const OutputActivity& output, Instant now) {
   if (output.term < output_.term) return;
-  if (output.input_age) {
-    input_time_ = now - *output.input_age;
-    const bool was_without_input = std::ranges::count(problems_, ChannelProblem::no_input) != 0;
-    if (was_without_input && input_time_ > report_time_) progress_time_ = input_time_;
-  }
+  if (output.input_age) input_time_ = now - *output.input_age;
   if (output.output_age) {
     output_time_ = now - *output.output_age;
     progress_time_ = std::max(progress_time_, *output_time_);
@@ -48,7 +44,7 @@ void ChannelHealth::add_report(PublisherActivity publisher, NodeId ingest, Insta
 
 bool ChannelHealth::has_backlog() const { return publisher_ && publisher_->backlog > max_normal_lag; }
 
-std::optional<ChannelProblem> ChannelHealth::find_outage(Instant now) const {
+std::optional<ChannelProblem> ChannelHealth::detect_outage(Instant now) {
   const ChannelProblem stall = replicas_.has_quorum ? ChannelProblem::stalled : ChannelProblem::no_quorum;
   if (now - report_time_ > max_normal_interruption) return stall;
   // The ages are those at the time of the report, so a late report is no outage.
@@ -59,8 +55,15 @@ std::optional<ChannelProblem> ChannelHealth::find_outage(Instant now) const {
   const bool is_output_overdue = report_time_ - progress_time_ > tolerated_age + start_delay;
   const bool has_input_stopped =
       input_age > (is_output_overdue ? max_normal_lag + unit_interval_ : tolerated_age);
-  if (has_input_stopped && replicas_.can_commit && !has_backlog()) return ChannelProblem::no_input;
-  return is_output_overdue ? std::optional(stall) : std::nullopt;
+  if (has_input_stopped && replicas_.can_commit && !has_backlog()) {
+    progress_time_ = now;
+    return ChannelProblem::no_input;
+  }
+  if (is_output_overdue) return stall;
+  // An uplink that returns delivers a burst, whose backlog is no fault of the cluster.
+  const bool is_resuming =
+      progress_time_ != output_time_ && std::ranges::count(problems_, ChannelProblem::no_input) != 0;
+  return is_resuming ? std::optional(ChannelProblem::no_input) : std::nullopt;
 }
 
 void ChannelHealth::update_problems(Instant now) {
@@ -71,7 +74,7 @@ void ChannelHealth::update_problems(Instant now) {
   const auto add_problem_if = [&](bool is_present, ChannelProblem problem) {
     if (is_present) problems_.push_back(problem);
   };
-  if (const std::optional<ChannelProblem> outage = find_outage(now)) {
+  if (const std::optional<ChannelProblem> outage = detect_outage(now)) {
     problems_.push_back(*outage);
   } else {
     add_problem_if(get_lost_time() > 0us, ChannelProblem::falling_behind);

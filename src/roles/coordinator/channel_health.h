@@ -69,7 +69,7 @@ class ChannelHealth {
 
  private:
   /// Returns why the output does not advance, or nothing if it does.
-  std::optional<ChannelProblem> find_outage(Instant now) const;
+  std::optional<ChannelProblem> detect_outage(Instant now);
   /// The publisher's units wait for the cluster.
   bool has_backlog() const;
   Duration get_lost_time() const;
@@ -83,7 +83,7 @@ class ChannelHealth {
   /// Each starts at the construction time.
   Instant report_time_;
   Instant input_time_;
-  /// When the output last advanced, or its input resumed.
+  /// When the output last advanced, or last had no input.
   Instant progress_time_;
   std::optional<Instant> output_time_;
   std::optional<Duration> output_age_;

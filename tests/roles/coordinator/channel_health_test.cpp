@@ -57,7 +57,11 @@ TEST_F(ChannelHealthTest, LostUplinkIsBlamedOnThePublisherAlone) {
   output_.declared_delay = 3s;
   report_for(2500ms, 0, false);
   EXPECT_THAT(explain_worst_problem(), HasSubstr("no output for 2.5 s: nothing usable arrives"));
+  backlog_ = 2500ms;
+  report_for(500ms, 0, false);
   report_for(4s, 0);
+  EXPECT_THAT(health_.get_problems(), ElementsAre(no_input));
+  backlog_ = 0s;
   report_for(2min, 1);
   EXPECT_THAT(health_.get_problems(), IsEmpty());
   EXPECT_THAT(seen_problems_, ElementsAre(no_input));
