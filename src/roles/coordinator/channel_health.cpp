@@ -70,11 +70,12 @@ void ChannelHealth::update_problems(Instant now) {
   if (now - publisher_report_time_ > max_normal_interruption) publisher_.reset();
   if (now - report_time_ > max_normal_interruption) is_reported_ = false;
   if (output_time_) output_age_ = (is_reported_ ? report_time_ : now) - *output_time_;
+  const std::optional<ChannelProblem> outage = detect_outage(now);
   problems_.clear();
   const auto add_problem_if = [&](bool is_present, ChannelProblem problem) {
     if (is_present) problems_.push_back(problem);
   };
-  if (const std::optional<ChannelProblem> outage = detect_outage(now)) {
+  if (outage) {
     problems_.push_back(*outage);
   } else {
     add_problem_if(get_lost_time() > 0us, ChannelProblem::falling_behind);
