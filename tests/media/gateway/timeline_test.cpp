@@ -10,14 +10,18 @@ namespace tracksplit {
 namespace {
 
 constexpr Duration stream_duration = 40s;
-/// A smaller lasting step may be a loss, or the encoder's own offset between its sources.
-constexpr Duration min_clear_jump = 700ms;
+constexpr uint64_t seed_count = 300;
 
 struct Sample {
   Source source = Source::video;
   Duration capture_time{};
   Duration encoder_time{};
   Duration arrival_time{};
+  /// The sum of the small steps forwards of both clocks so far. Each may stay, as a loss of both sources
+  /// would.
+  Duration common_step_sum{};
+  Duration timeline_time{};
+  /// For audio, after AudioClock.
   std::optional<Duration> output_time;
 };
 
@@ -49,7 +53,7 @@ Duration run_timeline(std::vector<Sample>& samples) {
   Timeline timeline([&](const MediaFrame& frame) {
     Sample& sample = *next_sample++;
     if (sample.capture_time > 1s) max_wait = std::max(max_wait, now - sample.arrival_time);
-    sample.output_time = frame.decode_time;
+    sample.output_time = sample.timeline_time = frame.decode_time;
     if (frame.source == Source::video) return;
     packets.push_back(&sample);
     audio_clock.add_packet(frame.decode_time, 1024, 48'000);
@@ -68,14 +72,26 @@ Duration run_timeline(std::vector<Sample>& samples) {
   return max_wait;
 }
 
+Duration wrap_step(Duration step) { return TimestampUnwrapper::extend_sign(step / 1ms, 32) * 1ms; }
+
 /// Checks that no frame is lost, that no jump is left, and that both sources are shifted alike throughout.
 testing::AssertionResult is_in_sync(std::vector<Sample> samples) {
   std::ranges::stable_sort(samples, {}, &Sample::capture_time);
   PerSource<std::optional<Duration>> shifts;
+  Duration common_step_sum{};
+  Duration remaining_step_sum{};
+  PerSource<Duration> offsets;
   for (const Sample& sample : samples) {
     auto failure = testing::AssertionFailure() << "at capture_time_ms=" << sample.capture_time / 1ms << ": ";
     if (!sample.output_time) return failure << "a packet is lost";
-    const Duration shift = *sample.output_time - sample.capture_time;
+    Duration shift = *sample.output_time - sample.capture_time - remaining_step_sum;
+    const Duration common_step =
+        sample.common_step_sum - std::exchange(common_step_sum, sample.common_step_sum);
+    const Duration offset = sample.timeline_time - sample.encoder_time;
+    if (abs(wrap_step(offset - std::exchange(offsets[sample.source], offset))) < common_step / 2) {
+      remaining_step_sum += common_step;
+      shift -= common_step;
+    }
     const Duration step = shift - std::exchange(shifts[sample.source], shift).value_or(shift);
     if (abs(step) > 2 * max_skew) return failure << "step_ms=" << step / 1ms;
     const Duration skew = shifts.video.value_or(shift) - shifts.audio.value_or(shift);
@@ -91,11 +107,9 @@ void shift_timestamps(std::vector<Sample>& samples, std::optional<Source> source
     if (sample.capture_time < start_time || source.value_or(sample.source) != sample.source) continue;
     if (frame_count-- == 0) return;
     sample.encoder_time += error;
+    const Duration step = wrap_step(error);
+    if (!source && step > 0us && step < 500ms + max_skew) sample.common_step_sum += step;
   }
-}
-
-Duration get_wrapped_distance(Duration step) {
-  return abs(TimestampUnwrapper::extend_sign(step / 1ms, 32) * 1ms);
 }
 
 class FaultyEncoder {
@@ -103,44 +117,78 @@ class FaultyEncoder {
   explicit FaultyEncoder(uint64_t seed) : random_(seed) {}
 
   std::vector<Sample> generate_stream() {
-    PerSource<Duration> delays;
-    const Source delayed_source = draw_source();
-    delays[delayed_source] = draw_item<Duration>({0ms, 0ms, 50ms, 200ms});
-    std::vector<Sample> samples = capture_stream(draw_item({15, 25, 30, 60}), delays);
+    std::vector<Sample> samples = draw_capture();
     // The last start wraps at 32 bits during the stream.
     shift_timestamps(samples, std::nullopt, 0s, draw_item<Duration>({0s, 3600s, 4'294'950s}));
     const Duration max_jitter = draw_item<Duration>({0ms, 0ms, 10ms, 30ms});
     for (Duration time = 2s; time < stream_duration - 4s; time += 3s) {
-      add_fault(samples, time + draw_duration(0s, 1s), max_jitter == 0us);
+      add_fault(samples, time + draw_duration(0s, 1s), max_skew + max_jitter);
     }
     const Source jittered_source = draw_source();
     for (Sample& sample : samples) {
       if (sample.source == jittered_source) sample.encoder_time += draw_duration(0s, max_jitter);
     }
+    delay_arrivals(samples);
+    return samples;
+  }
+
+  /// Every timestamp is correct.
+  std::vector<Sample> generate_lossy_stream() {
+    std::vector<Sample> samples = draw_capture();
+    for (Duration time{}; time < stream_duration; time += draw_duration(0s, 2s)) {
+      const Duration end_time = time + draw_duration(0s, draw_item<Duration>({50ms, 500ms, 1500ms}));
+      const auto is_lost = draw_item<PerSource<bool>>({{true, false}, {false, true}, {true, true}});
+      std::erase_if(samples, [&](const Sample& sample) {
+        return is_lost[sample.source] && sample.capture_time > time && sample.capture_time < end_time;
+      });
+    }
+    // A transport stream packs several audio packets into one.
+    const Duration packing = draw_item<Duration>({1us, 1us, 100ms, 300ms});
+    for (Sample& sample : samples) {
+      if (sample.source == Source::audio) sample.arrival_time += packing - sample.arrival_time % packing;
+    }
+    std::ranges::stable_sort(samples, {}, &Sample::arrival_time);
+    delay_arrivals(samples);
     return samples;
   }
 
  private:
-  // Only the timestamps around a jump of one clock measure it, so with jitter each such jump adds an error.
-  void add_fault(std::vector<Sample>& samples, Duration time, bool allows_single_jumps) {
-    const Duration jump = draw_duration(min_clear_jump, draw_item<Duration>({1s, 10s, 100'000s}));
+  std::vector<Sample> draw_capture() {
+    PerSource<Duration> delays;
+    const Source delayed_source = draw_source();
+    delays[delayed_source] = draw_item<Duration>({0ms, 0ms, 50ms, 200ms});
+    return capture_stream(draw_item({15, 25, 30, 60}), delays);
+  }
+
+  /// The connection stalls about once a second, and keeps the order.
+  void delay_arrivals(std::vector<Sample>& samples) {
+    const Duration max_stall = draw_item<Duration>({0ms, 30ms, 300ms});
+    Duration stall_end_time{};
+    for (Sample& sample : samples) {
+      if (random_() % 80 == 0)
+        stall_end_time = std::max(stall_end_time, sample.arrival_time + draw_duration(0s, max_stall));
+      sample.arrival_time = std::max(sample.arrival_time, stall_end_time);
+    }
+  }
+
+  void add_fault(std::vector<Sample>& samples, Duration time, Duration min_jump) {
+    const Duration jump = draw_duration(min_jump, draw_item<Duration>({100ms, 500ms, 1s, 10s, 100'000s}));
     const int sign = draw_item({-1, 1});
     const Source source = draw_source();
     std::optional<Source> jumping_source;
-    if (allows_single_jumps && draw_item({false, true})) jumping_source = source;
+    if (draw_item({false, true})) jumping_source = source;
     switch (draw_item({0, 1, 2, 3})) {
       case 0:
         return shift_timestamps(samples, source, time, sign * draw_duration(100ms, 600ms), 1);
       case 1:
-        return shift_timestamps(samples, source, time, sign * jump,
-                                draw_item({1, 2, 4, allows_single_jumps ? 15 : 1}));
+        return shift_timestamps(samples, source, time, sign * jump, draw_item({1, 2, 4, 15}));
       case 2:
         return shift_timestamps(samples, jumping_source, time, sign * jump);
       default: {
         const auto first = std::ranges::find_if(samples, [&](const Sample& sample) {
           return sample.source == source && sample.capture_time >= time;
         });
-        if (get_wrapped_distance(first->encoder_time) >= min_clear_jump)
+        if (abs(wrap_step(first->encoder_time)) >= min_jump)
           shift_timestamps(samples, jumping_source, time, -first->encoder_time);
       }
     }
@@ -158,30 +206,50 @@ class FaultyEncoder {
   std::mt19937_64 random_;
 };
 
-/// Two faults can add up to less than a clear jump.
-bool has_ambiguous_clocks(const std::vector<Sample>& samples) {
-  PerSource<Duration> errors;
-  Duration last_clear_time{};
-  for (const Sample& sample : samples) {
-    errors[sample.source] = sample.encoder_time - sample.capture_time;
-    const Duration difference = get_wrapped_distance(errors.video - errors.audio);
-    if (difference <= max_skew || difference >= min_clear_jump) last_clear_time = sample.arrival_time;
-    if (sample.arrival_time - last_clear_time > 100ms) return true;
-  }
-  return false;
-}
-
 TEST(TimelineTest, SourcesStayInSyncUnderRandomFaults) {
-  constexpr uint64_t seed_count = 300;
-  uint64_t checked_count = 0;
   for (uint64_t seed = 0; seed < seed_count; ++seed) {
     std::vector<Sample> samples = FaultyEncoder(seed).generate_stream();
-    if (has_ambiguous_clocks(samples)) continue;
-    ++checked_count;
     run_timeline(samples);
     EXPECT_TRUE(is_in_sync(samples)) << "seed=" << seed;
   }
-  EXPECT_GT(checked_count, seed_count * 8 / 10);
+}
+
+TEST(TimelineTest, CorrectTimestampsStayUnderRandomLossesAndDelays) {
+  for (uint64_t seed = 0; seed < seed_count; ++seed) {
+    std::vector<Sample> samples = FaultyEncoder(seed).generate_lossy_stream();
+    run_timeline(samples);
+    const auto moved = std::ranges::find_if(
+        samples, [](const Sample& sample) { return abs(sample.timeline_time - sample.capture_time) > 1ms; });
+    EXPECT_EQ(moved, samples.end()) << "seed=" << seed << " capture_time_ms=" << moved->capture_time / 1ms;
+  }
+}
+
+TEST(TimelineTest, StepThatCorrectsADriftStays) {
+  for (const Source source : all_sources) {
+    for (const int sign : {-1, 1}) {
+      std::vector<Sample> samples = capture_stream(30);
+      // The clock is off by 1%, and is set right every 9 s.
+      for (Sample& sample : samples) {
+        if (sample.source == source) sample.encoder_time += sign * (sample.capture_time % 9s) / 100;
+      }
+      run_timeline(samples);
+      for (const Sample& sample : samples) ASSERT_LE(abs(sample.timeline_time - sample.encoder_time), 1ms);
+    }
+  }
+}
+
+TEST(TimelineTest, FramesThatAnEncoderDropsToCatchUpLeaveAGap) {
+  std::vector<Sample> samples = capture_stream(30);
+  std::erase_if(samples, [](const Sample& sample) {
+    return sample.source == Source::video && sample.capture_time >= 11s && sample.capture_time < 11'300ms;
+  });
+  for (Sample& sample : samples) {
+    if (sample.source == Source::video && sample.capture_time > 5s && sample.capture_time < 11s)
+      sample.arrival_time += (sample.capture_time - 5s) / 20;
+  }
+  std::ranges::stable_sort(samples, {}, &Sample::arrival_time);
+  run_timeline(samples);
+  for (const Sample& sample : samples) ASSERT_LE(abs(sample.timeline_time - sample.capture_time), 1ms);
 }
 
 TEST(TimelineTest, CheckDetectsAShiftedSource) {
