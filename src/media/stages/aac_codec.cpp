@@ -11,6 +11,9 @@
 namespace tracksplit {
 namespace {
 
+/// HE-AAC at 48 kHz. Frames at higher rates are not decoded twice to look for an upper band.
+constexpr int max_core_sample_rate = 24'000;
+
 /// Channel configuration 0 describes its channels in the payload and is not supported.
 std::optional<SampleFormat> parse_sample_format(std::span<const uint8_t> packet) {
   const std::optional<AdtsHeader> header = parse_adts_header(packet);
@@ -60,6 +63,25 @@ AudioBlock AacDecoder::decode_block(std::span<const uint8_t> payload) {
     for (float& sample : channel) sample = std::isnan(sample) ? 0 : std::clamp(sample, -1.0F, 1.0F);
   }
   return block;
+}
+
+SplitAacFrame BandSplitter::split_frame(const Bytes& frame) {
+  const std::optional<SampleFormat> format = parse_sample_format(frame);
+  if (format && format->sample_rate <= max_core_sample_rate && format->channel_count <= 2 &&
+      count_samples(frame) == 2 * samples_per_packet) {
+    for (SplitAacFrame& split : list_band_splits(frame)) {
+      if (count_samples(split.core) != 0) return std::move(split);
+    }
+  }
+  return {frame, {}};
+}
+
+int BandSplitter::count_samples(std::span<const uint8_t> frame) {
+  if (decoder_ == nullptr) decoder_ = open_decoder("aac");
+  int sample_count = 0;
+  decode_packet(*decoder_, frame, AV_NOPTS_VALUE,
+                [&](FfmpegPointer<AVFrame> samples) { sample_count += samples->nb_samples; });
+  return sample_count;
 }
 
 AacEncoder::AacEncoder(int sample_rate, int channel_count, int kbps_per_channel)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "media/aac/band_replication.h"
 #include "media/stages/audio_block.h"
 
 namespace tracksplit {
@@ -15,6 +16,19 @@ class AacDecoder {
   FfmpegPointer<AVCodecContext> decoder_;
   SampleFormat format_;
   Resampler resampler_;
+};
+
+/// Separates the upper band of HE-AAC in mono or stereo from its core.
+class BandSplitter {
+ public:
+  /// Any other frame is all core.
+  SplitAacFrame split_frame(const Bytes& frame);
+
+ private:
+  /// Returns the number of samples that `frame` decodes to, which is zero if it is damaged.
+  int count_samples(std::span<const uint8_t> frame);
+
+  FfmpegPointer<AVCodecContext> decoder_;
 };
 
 /// Encodes AAC-LC in ADTS frames.

@@ -10,7 +10,7 @@ namespace tracksplit {
 
 /// Decodes, filters and encodes audio. The result of a unit decodes to the same span of time as the unit, so
 /// results splice with raw packets and with those of another lease. It looks two packets ahead, plus the
-/// filter's delay.
+/// filter's delay. Of HE-AAC it filters the core, and keeps the upper band as it is.
 class AudioFilterStage : public MediaStage {
  public:
   void process_unit(const Unit& unit) override;
@@ -34,10 +34,13 @@ class AudioFilterStage : public MediaStage {
   const ResultWriter write_result_;
   const size_t delay_block_count_;
   const int kbps_per_channel_;
+  BandSplitter splitter_;
   AacDecoder decoder_;
   std::optional<AacEncoder> encoder_;
   /// One entry for each packet that the encoder has yet to emit.
   std::deque<PacketUse> packet_uses_;
+  /// One entry for each outstanding result.
+  std::deque<UpperBand> upper_bands_;
 };
 
 }  // namespace tracksplit

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <cmath>
+#include <cstring>
 #include <fstream>
 #include <numeric>
 
@@ -93,6 +94,30 @@ TEST(Denoise, SuppressesStationaryNoiseAndKeepsABeep) {
             get_rms(std::span(before).subspan(3 * 48000, 24000)) / 4);
   EXPECT_GT(get_rms(std::span(after).subspan(4 * 48000, 6000)),
             get_rms(std::span(before).subspan(4 * 48000, 6000)) * 0.8);
+}
+
+TEST(AudioStages, KeepTheUpperBandAndTheStereoOfHighEfficiencyAac) {
+  const ClipDirectory clips;
+  const auto measure_rms = [&](const std::vector<Unit>& units, const std::string& filter) {
+    std::string stream;
+    for (const Unit& unit : units) stream += unit.payload.as_text();
+    clips.write_file("measured.aac", stream);
+    const std::string output = clips.run_ffmpeg("-i measured.aac -af 'aresample=48000," + filter + "' -f f32le -");
+    std::vector<float> samples(output.size() / sizeof(float));
+    std::memcpy(samples.data(), output.data(), output.size());
+    return get_rms(samples);
+  };
+  const std::string upper_band = "pan=mono|c0=c0,firequalizer=gain=-99*lt(f\\,9000)";
+  for (const auto& [kind, file_name] : {std::pair{"denoise", "he_aac_v1.aac"}, {"translate", "he_aac_v2.aac"}}) {
+    SCOPED_TRACE(file_name);
+    const std::vector<Unit> input = clips.generate_units(fmt::format("-i '{}/{}' -c copy", DATA_DIRECTORY, file_name));
+    const std::vector<Unit> output = process_units(make_stage_offer(kind, Source::audio), input);
+    EXPECT_NE(output[20].payload, input[20].payload);
+    EXPECT_GT(measure_rms(input, upper_band), 0.01);
+    EXPECT_NEAR(measure_rms(output, upper_band) / measure_rms(input, upper_band), 1, 0.2);
+    EXPECT_LT(measure_rms(output, "pan=mono|c0=c1"), measure_rms(output, "pan=mono|c0=c0") / 5);
+    EXPECT_EQ(measure_lag(clips.decode_audio(input), clips.decode_audio(output), 30), 0);
+  }
 }
 
 TEST(Denoise, AnswersEveryUnitWhenThePublisherStallsAndStaysAligned) {
