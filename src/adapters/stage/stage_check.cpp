@@ -5,22 +5,30 @@
 
 #include "adapters/stage/external_protocol.h"
 #include "adapters/stage/external_stage.h"
-#include "adapters/stage/program_launcher.h"
+#include "adapters/stage/stage_server.h"
 
 namespace tracksplit {
+namespace {
 
-void check_stage_program(ProgramLauncher& launcher, const OfferLease& offer) {
-  std::unique_ptr<StageProgram> program;
-  try {
-    program = launcher.start_program(offer.track.stage.kind);
-  } catch (const std::invalid_argument&) {
-    return;
-  }
-  const int socket = program->get_socket();
+void make_blocking(int socket) {
   constexpr timeval timeout{.tv_sec = 20};
   check_system_call(fcntl(socket, F_SETFL, 0), "fcntl");
   for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO})
     check_system_call(setsockopt(socket, SOL_SOCKET, option, &timeout, sizeof timeout), "setsockopt");
+}
+
+bool wait_until_ready(int server_socket) {
+  std::string line;
+  for (char character = 0; recv(server_socket, &character, 1, 0) == 1;) {
+    line += character;
+    if (line == "ready\n" || line == "unsupported\n") break;
+    if (character == '\n') line.clear();
+  }
+  return line == "ready\n";
+}
+
+void run_empty_lease(int socket, const OfferLease& offer, std::string_view program_prefix) {
+  make_blocking(socket);
   const std::string start_line = format_start_line(offer);
   send(socket, start_line.data(), start_line.size(), MSG_NOSIGNAL);
   shutdown(socket, SHUT_WR);
@@ -31,8 +39,32 @@ void check_stage_program(ProgramLauncher& launcher, const OfferLease& offer) {
     return;
   std::string message(std::min<size_t>(header.payload_size, max_stage_error_size), '\0');
   message.resize(std::max<ssize_t>(recv(socket, message.data(), message.size(), MSG_WAITALL), 0));
-  throw std::invalid_argument(fmt::format("stage {:?}: {}{} failed: {:?}", offer.track.name,
-                                          stage_program_prefix, offer.track.stage.kind, message));
+  throw std::invalid_argument(fmt::format("stage {:?}: {}{} failed: {:?}", offer.track.name, program_prefix,
+                                          offer.track.stage.kind, message));
+}
+
+void check_stage_server(const StageProgram& server, const OfferLease& offer) {
+  make_blocking(server.get_socket());
+  send_server_start_line(server.get_socket(), offer.track.source);
+  if (!wait_until_ready(server.get_socket())) return;
+  auto [own_end, program_end] = create_program_sockets();
+  send_descriptor(server.get_socket(), std::exchange(program_end, {}).get());
+  run_empty_lease(own_end.get(), offer, stage_server_prefix);
+}
+
+}  // namespace
+
+void check_stage_program(ProgramLauncher& launcher, const OfferLease& offer) {
+  const auto servers = launcher.list_servers();
+  if (const auto found = servers.find(offer.track.stage.kind); found != servers.end())
+    return check_stage_server(*launcher.start_executable(found->second), offer);
+  std::unique_ptr<StageProgram> program;
+  try {
+    program = launcher.start_program(offer.track.stage.kind);
+  } catch (const std::invalid_argument&) {
+    return;
+  }
+  run_empty_lease(program->get_socket(), offer, stage_program_prefix);
 }
 
 }  // namespace tracksplit

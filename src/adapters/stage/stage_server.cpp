@@ -16,7 +16,16 @@ constexpr Duration min_restart_delay = 100ms;
 constexpr Duration max_restart_delay = 30s;
 constexpr size_t max_line_size = 200;
 
-/// Sends one byte that carries `descriptor`.
+}  // namespace
+
+void send_server_start_line(int socket, Source source) {
+  const nlohmann::json start{{"version", stage_server_protocol_version},
+                             {"source", source == Source::video ? "video" : "audio"}};
+  const std::string line = start.dump() + '\n';
+  // The socket's buffer is empty, and a program that has exited is reported by the read side.
+  send(socket, line.data(), line.size(), MSG_NOSIGNAL);
+}
+
 void send_descriptor(int socket, int descriptor) {
   char byte = 0;
   iovec data{&byte, 1};
@@ -31,8 +40,6 @@ void send_descriptor(int socket, int descriptor) {
   check_system_call(static_cast<int>(sendmsg(socket, &message, MSG_NOSIGNAL)),
                     "pass a session to a stage server");
 }
-
-}  // namespace
 
 StageServer::StageServer(Runtime& runtime, ProgramLauncher& launcher, std::filesystem::path path,
                          Source source, std::function<void()> on_change)
@@ -56,11 +63,7 @@ void StageServer::start_program() {
   } catch (const std::system_error& error) {
     return stop_program(error.what());
   }
-  const nlohmann::json start{{"version", stage_server_protocol_version},
-                             {"source", source_ == Source::video ? "video" : "audio"}};
-  const std::string line = start.dump() + '\n';
-  // The socket's buffer is empty, and a program that has exited is reported by the read side.
-  send(program_->get_socket(), line.data(), line.size(), MSG_NOSIGNAL);
+  send_server_start_line(program_->get_socket(), source_);
   launcher_.get_poller().add(program_->get_socket(), EPOLLIN, [this](uint32_t) { read_output(); });
   state_ = State::loading;
   on_change_();

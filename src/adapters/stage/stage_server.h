@@ -5,6 +5,10 @@
 
 namespace tracksplit {
 
+void send_server_start_line(int socket, Source source);
+/// Sends one byte that carries `descriptor`.
+void send_descriptor(int socket, int descriptor);
+
 /// A program that serves every lease of one stage kind on a processor, so that its model is loaded once, and
 /// before the first lease. It is restarted whenever it fails. docs/integrating/custom-stages.md describes the
 /// protocol.

@@ -26,9 +26,7 @@ struct ProcessorFlags {
 /// Refuses parameters that would fail every lease, before a channel depends on them.
 void check_stage_parameters(ProgramLauncher& launcher, const PipelineConfig& pipeline, Source pool) {
   for (const PipelineStage& stage : pipeline.stages) {
-    if (stage.source != pool || !is_bundled_program(stage.config)) continue;
-    // A cluster without real media need not have the default pipeline's models.
-    if (stage.config.parameters.empty() || stage.config == get_translate_config()) continue;
+    if (stage.source != pool || !stage.is_checked_at_start) continue;
     const auto& languages =
         stage.supported_languages.empty() ? pipeline.languages : stage.supported_languages;
     for (const std::string& language :

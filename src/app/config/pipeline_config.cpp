@@ -1,6 +1,7 @@
 #include "app/config/pipeline_config.h"
 
 #include <algorithm>
+#include "adapters/stage/media_stage_configs.h"
 
 namespace tracksplit {
 namespace {
@@ -53,6 +54,8 @@ PipelineStage read_stage(const ConfigTable& table) {
     table.read("max_megapixels_per_second", stage.max_megapixels_per_second);
     if (stage.source == Source::video) read_analyser_costs(table, stage);
     table.read_json("parameters", stage.config.parameters);
+    stage.is_checked_at_start = is_bundled_program(stage.config) && !stage.config.parameters.empty();
+    table.read("check_at_start", stage.is_checked_at_start);
     // Raw video is withheld unless the configuration says that it may be shown.
     stage.config.privacy = stage.source == Source::video;
   }

@@ -78,6 +78,10 @@ const PipelineStage* find_stage(const PipelineConfig& pipeline, const std::strin
   return found == pipeline.stages.end() ? nullptr : &*found;
 }
 
+bool supports_language(const PipelineStage& stage, const std::string& language) {
+  return stage.supported_languages.empty() || std::ranges::count(stage.supported_languages, language) != 0;
+}
+
 bool is_analyser(const PipelineConfig& pipeline, const PipelineStage& stage) {
   return stage.source == Source::video &&
          std::ranges::count(pipeline.stages, stage.name, &PipelineStage::input) != 0;
@@ -235,6 +239,30 @@ void add_video_tracks(ChannelConfig& config, const PipelineConfig& pipeline, Pic
   }
 }
 
+/// Returns the track of `stage` for the original output. A stage that runs per language gets one more track,
+/// if it supports the source language.
+std::optional<TrackIndex> add_source_language_track(ChannelConfig& config, const PipelineConfig& pipeline,
+                                                    const PipelineStage& stage) {
+  if (stage.is_per_language && stage.name == pipeline.audio_output)
+    return add_source_language_track(config, pipeline, *find_stage(pipeline, pipeline.original_output));
+  const std::string& language = pipeline.source_language;
+  TrackConfig track{.name = stage.is_per_language ? stage.name + "." + language : stage.name,
+                    .source = Source::audio,
+                    .stage = stage.config};
+  const auto found = std::ranges::find(config.tracks, track.name, &TrackConfig::name);
+  if (found != config.tracks.end()) return found - config.tracks.begin();
+  if (language.empty() || !supports_language(stage, language)) return std::nullopt;
+  if (!stage.input.empty()) {
+    track.input = add_source_language_track(config, pipeline, *find_stage(pipeline, stage.input));
+    if (!track.input) return std::nullopt;
+  }
+  const auto analyser_count = std::ranges::count(pipeline.stages, Source::video, &PipelineStage::source) - 1;
+  if (config.tracks.size() + analyser_count == max_track_count) return std::nullopt;
+  track.cost_microcores = compute_cost_microcores(track.stage, config.request.rates.audio);
+  config.tracks.push_back(std::move(track));
+  return config.tracks.size() - 1;
+}
+
 }  // namespace
 
 PipelineConfig make_synthetic_pipeline(const DefaultStages& stages) {
@@ -287,10 +315,17 @@ void add_default_original_output(PipelineConfig& pipeline) {
 }
 
 bool blurs_faces(const PipelineConfig& pipeline) {
-  return std::ranges::any_of(pipeline.stages, [](const PipelineStage& stage) {
-    return stage.source == Source::video && stage.config.kind == get_face_blur_config().kind &&
-           stage.config.privacy;
+  const auto has_kind = [&](std::string_view kind) {
+    return std::ranges::any_of(pipeline.stages, [&](const PipelineStage& stage) {
+      return stage.source == Source::video && stage.config.kind == kind;
+    });
+  };
+  // One private stage makes its whole chain private.
+  const bool is_private = std::ranges::any_of(pipeline.stages, [](const PipelineStage& stage) {
+    return stage.source == Source::video && stage.config.privacy;
   });
+  return is_private &&
+         (has_kind(get_face_blur_config().kind) || (has_kind("detect_faces") && has_kind("render")));
 }
 
 void validate_pipeline(const PipelineConfig& pipeline) {
@@ -347,22 +382,19 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
       TrackConfig& track = config.tracks.emplace_back();
       track.name = stage.is_per_language ? stage.name + "." + languages[index] : stage.name;
       track.source = Source::audio;
-      const bool is_supported = stage.supported_languages.empty() ||
-                                std::ranges::count(stage.supported_languages, languages[index]) != 0;
+      const bool is_supported = supports_language(stage, languages[index]);
       track.stage = is_supported ? stage.config : get_untranslated_config();
       const std::string& input = is_supported ? stage.input : get_untranslated_input(pipeline, stage);
       if (!input.empty()) track.input = get_track(input, index);
       track.cost_microcores = compute_cost_microcores(track.stage, request.rates.audio);
     }
   }
-  add_video_tracks(config, pipeline, selector.picture_size.value_or(default_picture_size));
   if (!pipeline.original_output.empty()) {
     OutputConfig& output = config.outputs.emplace_back();
     output.language = original_language;
     output.audio_track = get_track(pipeline.original_output, 0);
-    const PipelineStage* captions = find_stage(pipeline, pipeline.caption_output);
-    if (captions != nullptr && !captions->is_per_language)
-      output.caption_track = get_track(captions->name, 0);
+    if (const PipelineStage* captions = find_stage(pipeline, pipeline.caption_output))
+      output.caption_track = add_source_language_track(config, pipeline, *captions);
   }
   for (size_t index = 0; index < languages.size(); ++index) {
     OutputConfig& output = config.outputs.emplace_back();
@@ -370,6 +402,7 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
     output.audio_track = get_track(pipeline.audio_output, index);
     if (!pipeline.caption_output.empty()) output.caption_track = get_track(pipeline.caption_output, index);
   }
+  add_video_tracks(config, pipeline, selector.picture_size.value_or(default_picture_size));
   return config;
 }
 

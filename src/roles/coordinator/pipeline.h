@@ -26,6 +26,8 @@ struct PipelineStage {
   Duration decode_cpu_per_megapixel{};
   /// Analysers only: the cores that one lane can use, or zero for no limit.
   uint32_t thread_count = 0;
+  /// Each processor runs an empty lease at its start, and exits if the program reports an error.
+  bool is_checked_at_start = false;
 };
 
 struct PipelineConfig {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "adapters/stage/stage_check.h"
 #include "adapters/stage/stage_harness.h"
 
 namespace tracksplit {
@@ -22,6 +23,16 @@ TEST(StageServer, ServesConcurrentLeasesFromOneProcess) {
   first_stage->submit(1, {});
   ASSERT_TRUE(harness.wait_for_results(3));
   for (const StageResult& result : harness.results) EXPECT_EQ(result.payload, harness.results[0].payload);
+}
+
+TEST(StageServer, ChecksParametersInAnEmptySession) {
+  EventLoop loop;
+  ProgramLauncher launcher(loop, loop.get_poller(), {TEST_PROGRAM_DIRECTORY});
+  const nlohmann::json parameters{{"error", "unknown voice"}};
+  EXPECT_NO_THROW(check_stage_program(launcher, make_stage_offer("shared", Source::audio)));
+  EXPECT_NO_THROW(check_stage_program(launcher, make_stage_offer("shared", Source::video, parameters)));
+  EXPECT_THAT([&] { check_stage_program(launcher, make_stage_offer("shared", Source::audio, parameters)); },
+              testing::ThrowsMessage<std::invalid_argument>(HasSubstr("unknown voice")));
 }
 
 TEST(StageServer, FailsItsLeasesAndRestartsAfterACrash) {

@@ -93,6 +93,36 @@ TEST(PipelineTest, OriginalLanguageIsTheFirstOutputOfRealChannels) {
   }
 }
 
+TEST(PipelineTest, OriginalOutputGetsCaptionsOfTheSourceLanguage) {
+  PipelineConfig pipeline = make_media_pipeline();
+  pipeline.stages.push_back(
+      {.name = "listen", .input = "translate", .is_per_language = true, .config = {.kind = "listen"}});
+  pipeline.stages.push_back(
+      {.name = "subtitles", .input = "listen", .is_per_language = true, .config = {.kind = "subtitles"}});
+  pipeline.caption_output = "subtitles";
+  ChannelRequest request = make_request("news");
+  request.format = MediaFormat::h264_aac;
+  const ChannelConfig config = expand_request(request, {pipeline}, 30s);
+  std::vector<std::string> chain;
+  for (auto track = config.outputs[0].caption_track; track; track = config.tracks[*track].input)
+    chain.push_back(config.tracks[*track].name);
+  EXPECT_THAT(chain, testing::ElementsAre("subtitles.en", "listen.en", "denoise"));
+
+  pipeline.stages.back().supported_languages = {"es"};
+  EXPECT_FALSE(expand_request(request, {pipeline}, 30s).outputs[0].caption_track);
+}
+
+TEST(PipelineTest, PrivateChainFromDetectorToRendererBlursFaces) {
+  PipelineConfig pipeline{
+      .stages = {{.source = Source::video, .config = {.kind = "detect_faces", .privacy = true}},
+                 {.source = Source::video, .config = {.kind = "own_renderer"}}}};
+  EXPECT_FALSE(blurs_faces(pipeline));
+  pipeline.stages[1].config.kind = "render";
+  EXPECT_TRUE(blurs_faces(pipeline));
+  pipeline.stages[0].config.privacy = false;
+  EXPECT_FALSE(blurs_faces(pipeline));
+}
+
 TEST(PipelineTest, InvalidRequestNamesItsField) {
   const std::pair<void (*)(ChannelRequest&), const char*> cases[] = {
       {[](ChannelRequest& request) { request.name = ""; }, "channel name has 0 bytes"},
