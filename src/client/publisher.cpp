@@ -60,6 +60,7 @@ class Publisher::Impl {
   }
 
   void set_addresses(std::vector<std::string> addresses) { connection_.set_addresses(std::move(addresses)); }
+  void report_new_input() { connection_.send(PublishAsBackup{}); }
   size_t get_buffered_size() const { return window_.get_payload_size(); }
 
  private:
@@ -281,6 +282,7 @@ Publisher::~Publisher() = default;
 void Publisher::set_addresses(std::vector<std::string> addresses) {
   impl_->set_addresses(std::move(addresses));
 }
+void Publisher::report_new_input() { impl_->report_new_input(); }
 bool Publisher::publish(Unit unit) { return impl_->publish(std::move(unit)); }
 void Publisher::finish() { impl_->request_end(); }
 void Publisher::reconnect_after(Duration delay) { impl_->reconnect_after(delay); }

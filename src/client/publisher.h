@@ -38,7 +38,7 @@ class Publisher {
     std::function<void(std::optional<Error>)> on_finished;
     /// A connection failed or was refused for now; the publisher tries again.
     std::function<void(const Error& cause)> on_interrupted;
-    /// A backup has found another publisher sending units.
+    /// A backup has found another publisher sending units. It runs again while that publisher pauses.
     std::function<void()> on_waiting;
   };
 
@@ -48,6 +48,8 @@ class Publisher {
   /// Queues `unit`, filling in its sequence (from 0 per source) and checksum. Returns false, and consumes no
   /// sequence number, if the buffer is full or the stream has finished.
   [[nodiscard]] bool publish(Unit unit);
+  /// A waiting backup has new frames. That lets it replace a publisher that only repeats a picture.
+  void report_new_input();
   /// Ends the stream after the queued units.
   void finish();
   /// Drops the connection and reconnects after `delay`.

@@ -21,7 +21,7 @@ struct PerSource {
 };
 
 namespace unit_flags {
-/// Decodable without earlier units. The only flag that a publisher may set.
+/// Decodable without earlier units.
 inline constexpr uint8_t keyframe = 1;
 /// Input for the decoder only: it rebuilds state and is neither processed nor shown.
 inline constexpr uint8_t decode_only = 2;
@@ -33,6 +33,8 @@ inline constexpr uint8_t withheld = 8;
 inline constexpr uint8_t untranslated = 16;
 /// The unit's own picture is missing, and it repeats an earlier one.
 inline constexpr uint8_t repeated = 32;
+/// The flags that a publisher may set.
+inline constexpr uint8_t published = keyframe | repeated;
 /// The flags that a stage may set on its result.
 inline constexpr uint8_t stage_result = keyframe | untranslated | repeated;
 }  // namespace unit_flags

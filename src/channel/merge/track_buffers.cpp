@@ -164,7 +164,8 @@ OutputUnit TrackBuffers::get_output(TrackIndex track, Position position) const {
     if (output.fallback_reason == FallbackReason::none) output.fallback_reason = decision.fallback_reason;
     return output;
   }
-  const uint8_t inherited_flags = output.unit.flags & (unit_flags::fallback | unit_flags::untranslated);
+  const uint8_t inherited_flags =
+      output.unit.flags & (unit_flags::fallback | unit_flags::untranslated | unit_flags::repeated);
   output.unit.flags = inherited_flags | decision.flags;
   output.unit.presentation_offset_us = 0;
   output.unit.checksum = decision.checksum;

@@ -27,7 +27,8 @@ Bits read_elements(std::span<const uint8_t> frame, const AdtsHeader& header) {
 Bytes write_elements(Bits bits, const AacFormat& format) {
   bits.insert(bits.end(), element_id_bit_count, true);
   std::vector<uint8_t> bytes((bits.size() + 7) / 8);
-  for (size_t index = 0; index < bits.size(); ++index) bytes[index / 8] |= bits[index] ? 0x80 >> index % 8 : 0;
+  for (size_t index = 0; index < bits.size(); ++index)
+    bytes[index / 8] |= bits[index] ? 0x80 >> index % 8 : 0;
   return build_adts_frame(format, bytes);
 }
 
@@ -69,7 +70,8 @@ std::vector<SplitAacFrame> list_band_splits(std::span<const uint8_t> frame) {
     const std::optional<FillElement> element = parse_fill_element(bits, index);
     if (!element || !element->has_upper_band || !has_only_fill_elements(bits, element->end_index)) continue;
     const auto start = bits.begin() + index;
-    splits.push_back({write_elements({bits.begin(), start}, header->format), {start, bits.begin() + element->end_index}});
+    splits.push_back(
+        {write_elements({bits.begin(), start}, header->format), {start, bits.begin() + element->end_index}});
   }
   return splits;
 }

@@ -18,8 +18,8 @@ struct SplitAacFrame {
   UpperBand upper_band;
 };
 
-/// Returns each way in which the end of an ADTS `frame` parses as an upper band, by ascending size of the core.
-/// The right one is the first whose core decodes.
+/// Returns each way in which the end of an ADTS `frame` parses as an upper band, by ascending size of the
+/// core. The right one is the first whose core decodes.
 std::vector<SplitAacFrame> list_band_splits(std::span<const uint8_t> frame);
 /// Returns the ADTS frame of both. It is `core` alone if the frame would be too large.
 Bytes join_bands(std::span<const uint8_t> core, const UpperBand& upper_band);

@@ -16,7 +16,7 @@ inline constexpr Duration repeat_interval = Duration(1s) / 15;
 struct VideoConversion {
   /// Only later pictures are output. While it is empty, frames are only decoded.
   std::optional<Duration> start_time;
-  /// The source has no further picture up to this time.
+  /// No further picture up to this time has arrived.
   std::optional<Duration> repeat_end_time;
   bool needs_keyframe = false;
   /// Zero is unlimited.

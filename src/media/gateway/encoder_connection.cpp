@@ -8,7 +8,7 @@ namespace {
 /// Covers the handshake too.
 constexpr Duration frame_timeout = 10s;
 /// Slides without audio send nothing while they stay.
-constexpr Duration silent_still_timeout = 6 * frame_timeout;
+constexpr Duration still_picture_timeout = 30 * frame_timeout;
 /// Longer than the usual retry delay of encoders, which is up to 10 s.
 constexpr Duration encoder_reconnect_timeout = 15s;
 
@@ -26,7 +26,7 @@ EncoderConnection::~EncoderConnection() {
 void EncoderConnection::handle_tick() {
   if (publisher_) publisher_->handle_tick();
   if (is_stream_closed_) return;
-  const Duration timeout = publisher_ && publisher_->is_silent_still() ? silent_still_timeout : frame_timeout;
+  const Duration timeout = publisher_ && publisher_->has_only_video() ? still_picture_timeout : frame_timeout;
   if (publisher_ && publisher_->get_refusal()) {
     refuse_stream(*publisher_->get_refusal());
   } else if (context_.loop.get_observed_time() - last_frame_time_ >= timeout) {

@@ -47,6 +47,7 @@ MediaPublisher::MediaPublisher(GatewayContext& context, PublisherOptions options
 
 void MediaPublisher::add_frame(MediaFrame frame) {
   if (frame.source == Source::video) last_video_input_time_ = context_.loop.get_observed_time();
+  if (state_ == State::waiting || state_ == State::discarding) publisher_->report_new_input();
   run_step([&] { input_.push(std::move(frame)); });
 }
 
@@ -129,6 +130,8 @@ void MediaPublisher::request_channel() {
               },
           .on_waiting =
               [this] {
+                if (state_ == State::discarding)
+                  run_step([this] { normalizer_.get_video().prepare_keyframe(); });
                 if (state_ != State::requesting) return;
                 state_ = State::waiting;
                 wait_start_time_ = context_.loop.now();

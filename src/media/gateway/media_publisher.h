@@ -25,7 +25,7 @@ class MediaPublisher {
   const std::optional<std::string>& get_refusal() const { return refusal_; }
   /// Why the connection has produced no picture for a while, or an empty string.
   std::string explain_missing_picture();
-  bool is_silent_still() const { return normalizer_.is_silent_still(); }
+  bool has_only_video() const { return normalizer_.has_only_video(); }
   bool is_publishing() const { return state_ == State::publishing; }
   bool is_finished() const { return state_ == State::finished; }
 

@@ -59,7 +59,7 @@ void StreamNormalizer::add_frame(MediaFrame frame, Instant now) {
 
 void StreamNormalizer::handle_tick(Instant now) {
   timeline_.emit_frames(now);
-  if (is_silent_still()) video_.advance_time(last_video_time_ + (now - *last_arrival_times_.video));
+  if (has_only_video()) video_.advance_time(last_video_time_ + (now - *last_arrival_times_.video));
 }
 
 void StreamNormalizer::finish_stream() {
@@ -68,8 +68,9 @@ void StreamNormalizer::finish_stream() {
   if (converters_.audio) send_request({.source = Source::audio, .is_last = true});
 }
 
-bool StreamNormalizer::is_silent_still() const {
-  return video_.is_sparse() && last_arrival_times_.audio < *last_arrival_times_.video - 2 * min_video_pause;
+bool StreamNormalizer::has_only_video() const {
+  return last_arrival_times_.video &&
+         last_arrival_times_.audio < *last_arrival_times_.video - 2 * min_video_pause;
 }
 
 void StreamNormalizer::route_frame(MediaFrame frame) {

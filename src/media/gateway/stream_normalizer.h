@@ -28,8 +28,8 @@ class StreamNormalizer {
 
   VideoRouter& get_video() { return video_; }
   bool is_idle() const { return entries_.empty(); }
-  /// Sparse video without audio: only the local clock shows that the stream goes on.
-  bool is_silent_still() const;
+  /// Only the local clock then shows that the stream goes on during a still picture.
+  bool has_only_video() const;
 
  private:
   /// A frame, or the converter whose next result belongs here.

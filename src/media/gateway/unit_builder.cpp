@@ -55,7 +55,8 @@ void UnitBuilder::emit_video_frame() {
   const Duration offset =
       std::clamp(frame.get_presentation_time() - ranked_time, -max_unit_duration, max_unit_duration);
   on_unit_({.source = Source::video,
-            .flags = frame.is_keyframe ? unit_flags::keyframe : uint8_t{0},
+            .flags = static_cast<uint8_t>((frame.is_keyframe ? unit_flags::keyframe : 0) |
+                                          (frame.is_repeated ? unit_flags::repeated : 0)),
             .timestamp = SourceTime(timestamp),
             .presentation_offset_us = static_cast<int32_t>(offset.count()),
             .duration_us = static_cast<uint32_t>(frame_interval_.count()),

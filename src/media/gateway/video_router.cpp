@@ -15,8 +15,8 @@ constexpr size_t measured_frame_count = 30;
 constexpr size_t max_fast_frame_count = 10;
 /// Repetitions stay this far behind the stream, so that they leave room for a frame that arrives late.
 constexpr Duration repeat_margin = min_video_pause / 2;
-/// Video that has never paused is more likely late, and repetitions would displace its frames. This is just
-/// below the time after which a merger takes a source for silent.
+/// Video that has never had a pause is more likely late, and repetitions would displace its frames. This is
+/// just below the time after which a merger takes a source for silent.
 constexpr Duration first_pause_timeout = 900ms;
 
 }  // namespace
@@ -57,7 +57,9 @@ void VideoRouter::measure_frame(const MediaFrame& frame) {
 }
 
 void VideoRouter::start_group() {
-  const bool needs_conversion = group_.is_irregular || is_too_large() || is_too_fast();
+  // Late video can pass again only from a keyframe after the repetitions.
+  const bool needs_conversion =
+      group_.is_irregular || decode_times_.back() <= repeat_end_time_ || is_too_large() || is_too_fast();
   if (state_ < State::warming_up || !(needs_conversion || is_group_too_long())) {
     // The last picture before a pause is in the group that ends here.
     if (state_ == State::passing && group_.is_irregular) start_converter();
@@ -97,12 +99,15 @@ void VideoRouter::advance_time(Duration time) {
   const Duration video_time = state_ == State::converting ? decode_times_.back() : *passed_time_;
   const Duration timeout = is_sparse() ? min_video_pause : first_pause_timeout;
   if (time - video_time <= timeout || time - repeat_margin - repeat_interval < repeat_end_time_) return;
-  has_paused_ = true;
   if (state_ == State::passing && !start_converter()) return;
   state_ = State::converting;
   group_.is_irregular = true;
   repeat_end_time_ = time - repeat_margin;
   send_request({.video = {.repeat_end_time = repeat_end_time_}});
+}
+
+void VideoRouter::prepare_keyframe() {
+  if (state_ == State::passing) start_converter();
 }
 
 void VideoRouter::reset_decoder() {

@@ -36,6 +36,8 @@ class VideoRouter {
   /// The stream has reached `time`. If video has paused, its last picture is repeated.
   void advance_time(Duration time);
   void set_limit(const VideoFormat& limit) { limit_ = limit; }
+  /// Starts to decode the current group, so that request_keyframe takes no time before that ends.
+  void prepare_keyframe();
   /// The receiver has not got the earlier frames.
   void request_keyframe() { needs_keyframe_ = true; }
   /// Ends the conversion, if any. Video continues at the next recovery point.
@@ -49,8 +51,6 @@ class VideoRouter {
   VideoFormat get_source_format() const;
   /// The limit, raised to the source's format where that exceeds it. Requires a limit.
   VideoFormat get_required_limit() const;
-  /// The source has paused before, or has sent only one frame.
-  bool is_sparse() const { return has_paused_ || decode_times_.size() == 1; }
   /// What would explain it if no picture came out.
   const char* explain_missing_picture() const;
 
@@ -78,6 +78,8 @@ class VideoRouter {
   void choose_state(const MediaFrame& frame);
   bool start_converter();
   void send_request(ConversionRequest request);
+  /// The source's timestamps have had a pause, or it has sent only one frame.
+  bool is_sparse() const { return has_paused_ || decode_times_.size() == 1; }
   bool is_too_large() const;
   bool is_too_fast() const;
   bool must_drop_frames() const;

@@ -27,9 +27,9 @@ void AudioFilterStage::encode_block(AudioBlock block, PacketUse use) {
   filter_block(block);
   encoder_->encode_block(block, [this](std::span<const uint8_t> packet) {
     if (packet_uses_.front() == PacketUse::result) {
- write_result_(join_bands(packet, upper_bands_.front()), 0);
- upper_bands_.pop_front();
-}
+      write_result_(join_bands(packet, upper_bands_.front()), 0);
+      upper_bands_.pop_front();
+    }
     packet_uses_.pop_front();
   });
 }

@@ -102,6 +102,7 @@ struct PublishEnd {
 };
 
 /// Precedes the PublishRequest of a session that waits for the channel instead of taking it over.
+/// Repeated during the wait, it reports new frames from the session's source.
 struct PublishAsBackup {
   static constexpr MessageType type = 15;
 };
@@ -114,6 +115,7 @@ struct PublishAsContinuation {
 };
 
 /// Another session is sending units. PublishAccepted follows once it has stopped.
+/// It is repeated while that session pauses, so that the backup can prepare a keyframe.
 struct PublishWaiting {
   static constexpr MessageType type = 16;
 };

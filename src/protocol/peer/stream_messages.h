@@ -59,12 +59,15 @@ struct OpenInput {
   bool is_backup = false;
   /// See PublishAsContinuation.
   bool is_continuation = false;
+  /// The backup has reported input since its previous request.
+  bool has_new_input = false;
 };
 
 /// Answers the OpenInput of a backup while another session is sending units. The ingest asks again.
 struct InputOccupied {
   static constexpr MessageType type = 319;
   StreamKey stream;
+  bool is_takeover_near = false;
 };
 
 struct InputUnit {

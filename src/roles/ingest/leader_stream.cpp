@@ -6,7 +6,8 @@ void LeaderStream::open(Link& link, uint64_t serial) {
   link_ = &link;
   key_.serial = serial;
   is_answered_ = false;
-  link.send(OpenInput{key_, session_, has_timestamp_offset_, is_backup_, is_continuation_});
+  link.send(OpenInput{key_, session_, has_timestamp_offset_, is_backup_, is_continuation_,
+                      std::exchange(has_new_input_, false)});
   deferred_units_.clear();
   window_.for_each([&](const Unit& unit) { deferred_units_.push_back(unit); });
   if (is_end_sent_) send_end();

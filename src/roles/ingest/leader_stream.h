@@ -25,6 +25,8 @@ class LeaderStream {
   /// Forgets the link, and tells the merger if `should_notify`.
   void close(bool should_notify);
 
+  /// For the next request of a waiting backup.
+  void record_new_input() { has_new_input_ = true; }
   void send_unit(Unit unit);
   void send_end();
   /// Sends as many of the units that the pacer has deferred as it now allows.
@@ -62,6 +64,7 @@ class LeaderStream {
   bool has_timestamp_offset_;
   bool is_backup_;
   bool is_continuation_;
+  bool has_new_input_ = false;
   Link* link_ = nullptr;
   UnitWindow window_;
   /// The units of `window_` that `link_` has not been sent yet. EndInput waits behind them.

@@ -218,7 +218,7 @@ void PublisherConnection::handle_message(const InputOccupied& message) {
   stream_->close(false);
   context_.leaders.confirm_leader(message.stream.channel);
   last_progress_time_ = context_.runtime.get_observed_time();
-  if (state_ == State::awaiting_takeover) return;
+  if (state_ == State::awaiting_takeover && !message.is_takeover_near) return;
   set_state(State::awaiting_takeover);
   send(PublishWaiting{});
 }

@@ -55,8 +55,11 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   };
 
   void handle_frame(const Frame& frame);
-  void handle_message(PublishAsBackup&&) { is_backup_ = true; }
   void handle_message(PublishAsContinuation&&) { is_continuation_ = true; }
+  void handle_message(PublishAsBackup&&) {
+    is_backup_ = true;
+    if (stream_) stream_->record_new_input();
+  }
   void handle_message(PublishRequest&& request);
   void handle_message(PublishUnit&& message);
   void handle_message(PublishEnd&&);

@@ -75,8 +75,9 @@ std::optional<Error> UnitValidator::validate_fields(const Unit& unit) const {
   if (!rates_[unit.source].is_present()) {
     return make_unit_error(unit, ErrorCode::invalid_request, "the request did not declare this source");
   }
-  if ((unit.flags & ~unit_flags::keyframe) != 0) {
-    return make_unit_error(unit, malformed, "flags={:#04x}, but a publisher may only set keyframe (0x01)",
+  if ((unit.flags & ~unit_flags::published) != 0) {
+    return make_unit_error(unit, malformed,
+                           "flags={:#04x}, but a publisher may only set keyframe (0x01) and repeated (0x20)",
                            unit.flags);
   }
   if (!is_within(unit.timestamp.time_since_epoch(), max_timestamp_magnitude)) {

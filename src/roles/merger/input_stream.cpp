@@ -15,8 +15,6 @@ constexpr Duration idle_publisher_timeout = 5 * publisher_timeout;
 /// A source counts as silent after the other has run alone for this long; for longer if it has not started.
 constexpr Duration silence_timeout = 1s;
 constexpr Duration start_timeout = 3s;
-/// A backup takes over from a session that has sent no unit for this long.
-constexpr Duration takeover_timeout = silence_timeout * 6 / 10;
 /// A pause of both sources adds at most this much to the silence of one.
 constexpr Duration max_silence_step = 100ms;
 /// How far a gap stays behind the running source, so that the silent one can resume with a little lag.
@@ -45,7 +43,7 @@ InputStream::InputStream(Runtime& runtime, ChannelId channel, const MergeState& 
       append_(std::move(append)),
       last_unit_time_(runtime.now()),
       last_publisher_time_(runtime.get_observed_time()),
-      last_activity_time_(last_publisher_time_) {
+      takeover_(last_publisher_time_) {
   for (const Source source : all_sources) activity_[source].pacer = BacklogPacer(state.get_config(), source);
 }
 
@@ -100,12 +98,14 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
     return refuse(ErrorCode::channel_ended, "the stream has ended");
   } else if (message.is_backup && !message.has_timestamp_offset &&
              (input_.session_id != 0 || timeline_.floor) &&
-             runtime_.get_observed_time() - last_activity_time_ < takeover_timeout) {
+             !takeover_.allows_takeover(runtime_.get_observed_time())) {
     last_backup_request_time_ = runtime_.get_observed_time();
-    return link.send(InputOccupied{message.stream});
+    if (message.has_new_input) takeover_.record_backup_input(*last_backup_request_time_);
+    return link.send(InputOccupied{message.stream, takeover_.is_takeover_near(*last_backup_request_time_)});
   } else {
     append_(SessionRecord{session.id, session.first_sequence});
-    for (const Source source : all_sources) activity_[source].silence = 0us;
+    // A backup probably lacks the same source, and waiting for that would stall the output.
+    if (!message.is_backup) activity_.video.silence = activity_.audio.silence = 0us;
   }
 
   std::optional<Publisher> previous =
@@ -114,7 +114,7 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
   if (is_same_attempt) disconnect_ingest(ErrorCode::unavailable, "the input was opened again");
   disconnect_ingest(ErrorCode::replaced, "a newer connection publishes this channel");
   highest_attempt_ = session.attempt;
-  last_activity_time_ = runtime_.get_observed_time();
+  takeover_ = TakeoverPolicy(runtime_.get_observed_time());
   publisher_.emplace(Publisher{
       .link = &link,
       .stream = message.stream,
@@ -191,7 +191,7 @@ void InputStream::admit_units() {
         buffers.get_units()[unit.source].get_end() - buffers.get_min_watermark(unit.source));
   };
   for (; !units.empty() && log_references(units.front()) && is_due(units.front()); units.pop_front()) {
-    last_activity_time_ = runtime_.get_observed_time();
+    takeover_.record_unit(units.front(), runtime_.get_observed_time());
     if (!admit_unit(std::move(units.front()))) return;
   }
   if (units.empty() && publisher_->is_ending && !is_successor_waiting()) append_(EndRecord{});
@@ -200,7 +200,7 @@ void InputStream::admit_units() {
 
 bool InputStream::is_successor_waiting() const {
   return publisher_->is_backup && last_backup_request_time_ &&
-         runtime_.get_observed_time() - *last_backup_request_time_ < takeover_timeout;
+         runtime_.get_observed_time() - *last_backup_request_time_ < TakeoverPolicy::timeout;
 }
 
 void InputStream::log_timestamp_offset(const Unit& first_unit) {

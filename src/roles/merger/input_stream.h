@@ -6,6 +6,7 @@
 #include "protocol/peer/stream_messages.h"
 #include "protocol/stored/directory_entries.h"
 #include "roles/merger/backlog_pacer.h"
+#include "roles/merger/takeover_policy.h"
 
 namespace tracksplit {
 
@@ -134,8 +135,7 @@ class InputStream {
   Instant last_unit_time_;
   // The rest in observed time.
   Instant last_publisher_time_;
-  /// When the current session last opened its stream or had a unit admitted.
-  Instant last_activity_time_;
+  TakeoverPolicy takeover_;
   std::optional<Instant> last_backup_request_time_;
 };
 

@@ -28,10 +28,10 @@ std::vector<MediaFrame> encode_frames(ClipOptions clip, Duration offset = {}) {
   return frames;
 }
 
-/// Returns an Enhanced RTMP tag with the parameter sets in band, or a tag of raw AAC.
+/// Returns an Enhanced RTMP tag of raw AAC, or of video with its parameter sets in band.
 std::string encode_tag(const MediaFrame& frame) {
   if (frame.source == Source::audio)
-    return "\xaf\1"s.append(frame.payload.as_text().substr(AdtsHeader::min_size));
+    return "\x91mp4a"s.append(frame.payload.as_text().substr(AdtsHeader::min_size));
   std::string tag = "\x91"s + (frame.codec == Codec::hevc ? "hvc1" : "avc1");
   append_big_endian(tag, frame.get_presentation_time() / 1ms - frame.decode_time / 1ms, 3);
   for (const ByteSpan nal_unit : h264::split_annex_b(frame.payload)) {
@@ -43,10 +43,10 @@ std::string encode_tag(const MediaFrame& frame) {
 
 class ConversionTest : public MediaGatewayTest {
  protected:
-  /// The default configuration is AAC-LC at 48 kHz in stereo.
-  void publish_frames(const std::vector<MediaFrame>& frames, const std::string& audio_config = "\x11\x90") {
+  /// The audio must be AAC-LC at 48 kHz in stereo.
+  void publish_frames(const std::vector<MediaFrame>& frames) {
     std::string stream = handshake + encode_command("publish", amf::encode_string("news")) +
-                         encode_message(RtmpMessageType::audio, 0, "\xaf\0"s + audio_config);
+                         encode_message(RtmpMessageType::audio, 0, "\x90mp4a\x11\x90");
     for (const MediaFrame& frame : frames) {
       stream +=
           encode_message(frame.source == Source::video ? RtmpMessageType::video : RtmpMessageType::audio,
@@ -145,11 +145,16 @@ TEST_F(ConversionTest, SpeechCodecsKeepTheirDuration) {
   }
 }
 
-// No HE-AAC encoder is available, so the frames are a core without the data of the upper band.
-TEST_F(ConversionTest, HighEfficiencyAacIsDecodedAtItsFullRate) {
-  const std::vector<MediaFrame> frames = encode_frames({.sample_rate = 24000});
-  publish_frames(frames, "\x2b\x11\x88\0"s);
-  EXPECT_EQ(units.audio.size(), 2 * std::ranges::count(frames, Source::audio, &MediaFrame::source));
+TEST_F(ConversionTest, HighEfficiencyAacKeepsItsUpperBand) {
+  for (const char* file_name : {"he_aac_v1.aac", "he_aac_v2.aac"}) {
+    progress = {};
+    units = {};
+    FfmpegProcess encoder(fmt::format("-i concat:{0}/{1}|{0}/{1} -c copy -f flv {2}", DATA_DIRECTORY,
+                                      file_name, get_rtmp_url()));
+    ASSERT_TRUE(run_until([&] { return progress.is_ended; }));
+    // Only the upper band has the pitch of a beep.
+    EXPECT_THAT(analyze_clip(units).beep_times, testing::SizeIs(testing::Ge(5))) << file_name;
+  }
 }
 
 TEST_F(ConversionTest, HevcWithBFramesPlaysOverEnhancedRtmp) {
@@ -200,6 +205,34 @@ TEST_F(ConversionTest, PauseRepeatsTheLastPictureAndLosesNoFrame) {
           << time.time_since_epoch().count();
     }
   }
+}
+
+TEST_F(ConversionTest, RepetitionsThatDisplaceLateVideoAreMarked) {
+  std::vector<MediaFrame> frames = encode_frames({.duration_s = 9});
+  const Duration delay_start_time = frames.front().decode_time + 2s;
+  std::ranges::stable_sort(frames, {}, [&](const MediaFrame& frame) {
+    return frame.decode_time +
+           (frame.source == Source::video && frame.decode_time > delay_start_time ? 2s : 0s);
+  });
+  publish_frames(frames);
+  size_t repeated_count = 0;
+  for (const Unit& unit : units.video) {
+    const Duration time = unit.timestamp.time_since_epoch() - delay_start_time;
+    const bool is_repeated = unit.has_flag(unit_flags::repeated);
+    repeated_count += is_repeated ? 1 : 0;
+    EXPECT_TRUE(is_repeated ? time > 0s && time < 2s : time <= 0s || time > 1500ms) << time.count();
+  }
+  EXPECT_GE(repeated_count, 20);
+  expect_synchronized_output(7);
+}
+
+TEST_F(ConversionTest, StillPictureWithoutAudioIsRepeatedByTheLocalClock) {
+  const FfmpegProcess encoder(format_clip_arguments(
+      {.duration_s = 200, .extra_arguments = "-an -vf select='lt(t,1)' -fps_mode vfr -flush_packets 1"},
+      get_rtmp_url()));
+  ASSERT_TRUE(run_until([&] { return units.video.size() > 60; }));
+  EXPECT_TRUE(units.video.back().has_flag(unit_flags::repeated));
+  EXPECT_EQ(analyze_clip(units).errors, "");
 }
 
 TEST_F(ConversionTest, OutlierInAPresentationTimeIsRemoved) {

@@ -102,15 +102,18 @@ TEST(AudioStages, KeepTheUpperBandAndTheStereoOfHighEfficiencyAac) {
     std::string stream;
     for (const Unit& unit : units) stream += unit.payload.as_text();
     clips.write_file("measured.aac", stream);
-    const std::string output = clips.run_ffmpeg("-i measured.aac -af 'aresample=48000," + filter + "' -f f32le -");
+    const std::string output =
+        clips.run_ffmpeg("-i measured.aac -af 'aresample=48000," + filter + "' -f f32le -");
     std::vector<float> samples(output.size() / sizeof(float));
     std::memcpy(samples.data(), output.data(), output.size());
     return get_rms(samples);
   };
   const std::string upper_band = "pan=mono|c0=c0,firequalizer=gain=-99*lt(f\\,9000)";
-  for (const auto& [kind, file_name] : {std::pair{"denoise", "he_aac_v1.aac"}, {"translate", "he_aac_v2.aac"}}) {
+  for (const auto& [kind, file_name] :
+       {std::pair{"denoise", "he_aac_v1.aac"}, {"translate", "he_aac_v2.aac"}}) {
     SCOPED_TRACE(file_name);
-    const std::vector<Unit> input = clips.generate_units(fmt::format("-i '{}/{}' -c copy", DATA_DIRECTORY, file_name));
+    const std::vector<Unit> input =
+        clips.generate_units(fmt::format("-i '{}/{}' -c copy", DATA_DIRECTORY, file_name));
     const std::vector<Unit> output = process_units(make_stage_offer(kind, Source::audio), input);
     EXPECT_NE(output[20].payload, input[20].payload);
     EXPECT_GT(measure_rms(input, upper_band), 0.01);

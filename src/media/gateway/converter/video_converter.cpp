@@ -28,7 +28,11 @@ ConversionResult VideoConverter::convert_frame(const ConversionRequest& request)
   if (request.is_last) decoder_.flush();
   if (early_picture_ && (request.is_last || Duration(early_picture_->pts) <= settings_.repeat_end_time))
     present_picture(std::move(early_picture_));
-  if (settings_.repeat_end_time) repeat_picture(*settings_.repeat_end_time);
+  if (settings_.repeat_end_time) {
+    const size_t first_index = result_.frames.size();
+    repeat_picture(*settings_.repeat_end_time);
+    for (MediaFrame& frame : std::span(result_.frames).subspan(first_index)) frame.is_repeated = true;
+  }
   return std::exchange(result_, {});
 }
 

@@ -42,10 +42,12 @@ TEST_P(SecureGatewayTest, EncoderNeedsThePublishToken) {
 
   const std::string token = token_output.substr(0, token_output.find('\n'));
   const size_t dot_index = token.rfind('.');
+  // Both codecs need a converter, which runs in the sandbox.
   const FfmpegProcess encoder(format_clip_arguments(
       {.duration_s = 120,
-       .extra_arguments = fmt::format("-srt_streamid news?token={} -passphrase {}",
-                                      token.substr(0, dot_index), token.substr(dot_index + 1))},
+       .extra_arguments = fmt::format("-c:v {} -c:a libmp3lame -srt_streamid news?token={} -passphrase {}",
+                                      GetParam() ? "flv" : "mpeg2video", token.substr(0, dot_index),
+                                      token.substr(dot_index + 1))},
       GetParam() ? url + "?token=" + token
                  : "srt://" + cluster.get_node("ingest-0").other_addresses.at("--srt-listen")));
   Command viewer({"watch", "news", "--wait", "--json", "--ca-file", client_credentials + "/ca.crt", "--edges",

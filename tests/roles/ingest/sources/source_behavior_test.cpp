@@ -42,7 +42,7 @@ struct Encoder {
       const bool is_keyframe = source == Source::audio || index % keyframe_interval == 0;
       EXPECT_TRUE(publisher.publish(
           {.source = source,
-           .flags = is_keyframe ? unit_flags::keyframe : uint8_t{0},
+           .flags = static_cast<uint8_t>(extra_flags | (is_keyframe ? unit_flags::keyframe : 0)),
            .timestamp = SourceTime(unit_interval * index + std::exchange(next_timestamp_error[source], 0us)),
            .duration_us = next_duration_us,
            .payload = Bytes::copy_from(std::string(200, 'x'))}));
@@ -57,6 +57,7 @@ struct Encoder {
   }
 
   bool is_running = true;
+  uint8_t extra_flags = 0;
   PerSource<bool> is_silent;
   PerSource<Duration> next_timestamp_error;
   uint64_t index = 0;
@@ -97,6 +98,7 @@ struct Recording {
 
   void record_unit(const Unit& unit) {
     EXPECT_FALSE(unit.has_flag(unit_flags::fallback));
+    repeated_count += unit.has_flag(unit_flags::repeated) ? 1 : 0;
     EXPECT_GT(unit.timestamp, std::exchange(last_timestamps[unit.source], unit.timestamp));
     EXPECT_TRUE(keys.emplace(viewer.get_cursor()->incarnation, unit.source, unit.duration_us).second);
   }
@@ -105,6 +107,7 @@ struct Recording {
   PerSource<std::optional<SourceTime>> last_timestamps;
   std::optional<Instant> last_bundle_time;
   Duration max_gap{};
+  size_t repeated_count = 0;
   bool is_finished = false;
   Viewer viewer;
 };
@@ -177,6 +180,27 @@ TEST_F(SourceBehaviorTest, BackupWaitsAndTakesOverWithinOneSecond) {
   simulation.run_for(1s);
   EXPECT_EQ(second_backup.incarnation, encoder->incarnation);
   finish_stream(second_backup);
+  EXPECT_LT(recording->max_gap, 1s);
+}
+
+TEST_F(SourceBehaviorTest, BackupWithInputReplacesAPublisherThatOnlyRepeatsItsPicture) {
+  encoder->is_silent.audio = true;
+  simulation.run_for(5s);
+  recording->max_gap = {};
+  Encoder backup(host, cluster, "news", 37'000, true);
+  backup.is_silent.audio = true;
+  encoder->extra_flags = unit_flags::repeated;
+  simulation.run_for(10s);
+  EXPECT_EQ(backup.incarnation, ChannelId::none);
+  EXPECT_GT(recording->repeated_count, 9s / unit_interval);
+
+  for (int count = 0; count < 2; ++count) {
+    backup.publisher.report_new_input();
+    simulation.run_for(200ms);
+  }
+  EXPECT_EQ(backup.incarnation, encoder->incarnation);
+  simulation.run_for(5s);
+  finish_stream(backup);
   EXPECT_LT(recording->max_gap, 1s);
 }
 

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/core/unit.h"
+
+namespace tracksplit {
+
+/// Decides when a backup session takes a channel over from the current one. Times are observed times.
+class TakeoverPolicy {
+ public:
+  /// A session that has sent no unit for this long has stopped.
+  static constexpr Duration timeout = 600ms;
+
+  /// The current session has opened its stream at `now`.
+  explicit TakeoverPolicy(Instant now) : last_unit_time_(now), last_input_time_(now) {}
+
+  void record_unit(const Unit& unit, Instant now) {
+    last_unit_time_ = now;
+    if (unit.has_flag(unit_flags::repeated)) return;
+    longest_pause_ = std::max(longest_pause_, now - last_input_time_);
+    last_input_time_ = now;
+    backup_input_count_ = 0;
+  }
+
+  /// A backup has new frames from its encoder.
+  void record_backup_input(Instant now) {
+    if (now - last_input_time_ >= timeout) ++backup_input_count_;
+  }
+
+  /// A session that only repeats a picture has a still source, or an encoder that hangs. It counts as hanging
+  /// once the pause is its longest, and a backup has had input twice in it. Once would not do, because two
+  /// encoders need not send at the same moments.
+  bool allows_takeover(Instant now) const {
+    return now - last_unit_time_ >= timeout ||
+           (backup_input_count_ >= 2 && now - last_input_time_ >= longest_pause_ + timeout);
+  }
+  bool is_takeover_near(Instant now) const { return now - last_unit_time_ >= timeout / 4; }
+
+ private:
+  Instant last_unit_time_;
+  /// Of the last unit that was not a repetition.
+  Instant last_input_time_;
+  Duration longest_pause_{};
+  uint64_t backup_input_count_ = 0;
+};
+
+}  // namespace tracksplit
