@@ -4,8 +4,9 @@
 
 namespace tracksplit {
 
-SimulatedExecutor::SimulatedExecutor(Runtime& runtime, uint32_t core_count)
+SimulatedExecutor::SimulatedExecutor(Runtime& runtime, uint32_t core_count, double cost_factor)
     : runtime_(runtime),
+      cost_factor_(cost_factor),
       cores_(core_count),
       meter_(runtime.now(), core_count),
       timer_(runtime.create_timer([this] { run_due_tasks(); })) {
@@ -29,8 +30,9 @@ void SimulatedExecutor::run_due_tasks() {
       task->run();
       const Duration cost = task->is_finished() ? task->cost : Task::slice_cost;
       task->cost -= cost;
-      meter_.add_busy_time(cost);
-      free_time = now + cost;
+      const auto duration = std::chrono::round<Duration>(cost * cost_factor_);
+      meter_.add_busy_time(duration);
+      free_time = now + duration;
       if (const Instant due_time = free_time + task->delay; task->is_finished()) {
         delay_queue_.push(due_time, std::move(task));
       } else {

@@ -10,7 +10,8 @@ namespace tracksplit {
 /// of `core_count` cores as busy for Task::cost.
 class SimulatedExecutor final : public WorkExecutor {
  public:
-  SimulatedExecutor(Runtime& runtime, uint32_t core_count);
+  /// Each task takes `cost_factor` times its cost, as on a machine where other work interrupts it.
+  SimulatedExecutor(Runtime& runtime, uint32_t core_count, double cost_factor = 1);
 
   void submit(std::unique_ptr<Task> task) override;
   uint32_t get_core_count() const override { return static_cast<uint32_t>(cores_.size()); }
@@ -27,6 +28,7 @@ class SimulatedExecutor final : public WorkExecutor {
   void run_due_tasks();
 
   Runtime& runtime_;
+  double cost_factor_;
   std::vector<Core> cores_;
   RunQueue run_queue_;
   DelayQueue delay_queue_;

@@ -60,6 +60,7 @@ struct ReplayTask final : Task {
   std::shared_ptr<StageHandle> handle;
   std::vector<Unit> inputs;
   Duration cpu{};
+  bool is_simulated = false;
   std::chrono::nanoseconds spent_cpu{};
   bool is_input_valid = false;
 };
@@ -184,6 +185,7 @@ class SyntheticStage final : public Stage {
     const Duration cpu_per_unit = is_video_ ? scale_duration(work_.decode_cpu, get_slowdown_factor()) : 0us;
     auto task = std::make_unique<ReplayTask>();
     task->handle = handle_;
+    task->is_simulated = environment_.executor.is_simulated();
     Duration media_duration{};
     auto next = replay_inputs_.begin();
     for (; next != replay_inputs_.end() && task->cost < std::max(replay_task_cost, work_.cpu); ++next) {
@@ -258,7 +260,7 @@ void UnitTask::complete() {
 void ReplayTask::run() {
   if (handle->is_cancelled.load(std::memory_order_relaxed)) return;
   is_input_valid = std::ranges::all_of(inputs, has_valid_checksum);
-  spent_cpu = spend_cpu(cpu, handle->is_cancelled);
+  spent_cpu = is_simulated ? cpu : spend_cpu(cpu, handle->is_cancelled);
 }
 
 void ReplayTask::complete() {

@@ -16,6 +16,8 @@ constexpr Duration inherited_lease_move_delay = 30s;
 /// Moves start when a processor is this far, relatively, from the mean utilization.
 constexpr double imbalance_threshold = 0.2;
 constexpr uint32_t max_warming_count_per_processor = 8;
+/// A renderer is small if one of its lanes costs this many times more.
+constexpr uint64_t small_renderer_ratio = 8;
 /// Up to this utilization a replay finds an idle core.
 constexpr double max_idle_utilization = 0.5;
 
@@ -76,10 +78,13 @@ bool has_capacity(const ProcessorView& processor, const PlacementRequest& reques
 
 bool displaces_lane(const ProcessorView& processor, const PlacementRequest& request) {
   if (request.lane_microcores <= request.cost_microcores) return false;
-  const uint64_t limit = get_limit_microcores(Reservation::planned, processor.entry.capacity_microcores);
-  const uint64_t free_microcores =
-      limit - std::min(limit, (processor.load->reserved + processor.offered).microcores);
-  return free_microcores % request.lane_microcores < request.cost_microcores;
+  const uint64_t reserved_microcores = predict_usage(processor).microcores;
+  return std::ranges::any_of(
+      std::array{Reservation::planned, Reservation::failover}, [&](Reservation reservation) {
+        const uint64_t limit = get_limit_microcores(reservation, processor.entry.capacity_microcores);
+        const uint64_t free_microcores = limit - std::min(limit, reserved_microcores);
+        return free_microcores % request.lane_microcores < request.cost_microcores;
+      });
 }
 
 /// The processor with the lowest score is preferred.
@@ -94,6 +99,8 @@ std::tuple<double, uint64_t, uint64_t> compute_score(const ProcessorView& proces
   // queue. Each therefore takes the processors with idle cores in turn.
   if (request.has_replay && predict_busy_share(processor, added) <= max_idle_utilization)
     return {0, processor.last_replay_number, hash};
+  // Small renderers would all gather on the processor that has one lane fewer, and fill the space for it.
+  if (request.cost_microcores * small_renderer_ratio < request.lane_microcores) return {1, 0, hash};
   return {compute_utilization(processor, added), 0, 0};
 }
 
@@ -127,6 +134,20 @@ ProcessorHandle ProcessorPlacement::find_processor(NodeId node) const {
 
 void ProcessorPlacement::penalize_processor(ProcessorView& processor, Instant now) {
   processor.penalty_end = now + penalty_duration;
+}
+
+bool ProcessorPlacement::has_failover_capacity() const {
+  // Only large tracks run out of capacity in a window, and a merger has few of them on one processor.
+  constexpr uint64_t min_spare_track_count = 3;
+  if (last_cost_microcores_ == 0) return true;
+  uint64_t spare_track_count = 0;
+  for (const auto& [id, processor] : processors_) {
+    if (!processor->is_in_window || !is_usable(*processor)) continue;
+    const uint64_t limit = get_limit_microcores(Reservation::failover, processor->entry.capacity_microcores);
+    spare_track_count +=
+        (limit - std::min(limit, predict_usage(*processor).microcores)) / last_cost_microcores_;
+  }
+  return spare_track_count >= min_spare_track_count;
 }
 
 void ProcessorPlacement::update_move_budget(double sharing_merger_count, double rounding, Instant now) {
@@ -196,6 +217,8 @@ ProcessorHandle ProcessorPlacement::count_offer(ProcessorHandle processor, const
   LeaseUsage& offered =
       request.reservation == Reservation::duplicate ? processor->offered_duplicates : processor->offered;
   offered = offered + LeaseUsage{request.cost_microcores, 1};
+  if (!is_preemptible(request.reservation))
+    last_cost_microcores_ = std::max(request.cost_microcores, request.lane_microcores);
   if (request.has_replay) processor->last_replay_number = ++replay_count_;
   return processor;
 }
@@ -219,8 +242,10 @@ ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& hold
     const bool improves_balance =
         holder.load &&
         compute_utilization(*target, {2 * request.cost_microcores, 2}) <= compute_utilization(holder);
-    const bool ends_saturation =
-        holder.load && would_saturate(holder) && !would_saturate(*target, {request.cost_microcores, 1});
+    // A renderer frees too little, and takes the capacity that one of the lanes needs for its move.
+    const bool ends_saturation = request.cost_microcores >= request.lane_microcores && holder.load &&
+                                 would_saturate(holder) &&
+                                 !would_saturate(*target, {request.cost_microcores, 1});
     if (contains(request.avoided, target->entry.id) || displaces_lane(*target, request) ||
         !accepts_optional_move(*target, now) ||
         !(improves_balance || ends_saturation || must_move_lease(holder, now))) {
@@ -232,10 +257,12 @@ ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& hold
 }
 
 ProcessorHandle ProcessorPlacement::choose_relief_target(const ProcessorView& holder,
-                                                         PlacementRequest request, Instant now) {
+                                                         PlacementRequest request, Duration claim_delay,
+                                                         Instant now) {
   request.allows_suspect = false;
   const ProcessorHandle target = find_best(request, now);
   if (target == nullptr || !holder.load || !accepts_optional_move(*target, now)) return nullptr;
+  if (now - target->last_saturation_time < claim_delay) return nullptr;
   // The target may become as full as the holder is. In a full pool the free room thus passes from node to
   // node, and each drains its backlog in turn.
   const bool is_less_loaded =

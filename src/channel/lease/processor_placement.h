@@ -35,6 +35,7 @@ struct ProcessorView {
   Instant dial_time;
   Instant up_time;
   Instant down_time;
+  Instant last_saturation_time;
   /// A processor that was slow is the last resort until then.
   Instant penalty_end;
   /// The number, among this merger's requests with has_replay, of the last one that it got.
@@ -75,6 +76,8 @@ class ProcessorPlacement {
   void set_covers_pool(bool covers_pool) { covers_pool_ = covers_pool; }
   /// Returns whether a track has found no room since the previous call.
   bool take_shortage() { return std::exchange(has_shortage_, false); }
+  /// False if the tracks of a failed processor might have to wait for a wider window.
+  bool has_failover_capacity() const;
   /// Decides how many leases may move until the next call. `rounding` is random, from 0 to 1.
   void update_move_budget(double sharing_merger_count, double rounding, Instant now);
 
@@ -82,8 +85,10 @@ class ProcessorPlacement {
   ProcessorHandle choose_processor(const PlacementRequest& request, Instant now);
   /// Returns where to move a lease that `holder` should shed, or null.
   ProcessorHandle choose_move_target(const ProcessorView& holder, PlacementRequest request, Instant now);
-  /// Returns where to move a lane whose frames queue on `holder`, or null.
-  ProcessorHandle choose_relief_target(const ProcessorView& holder, PlacementRequest request, Instant now);
+  /// Returns where to move a lane whose frames queue on `holder`, or null. A processor is a target only
+  /// `claim_delay` after it has drained its own backlog.
+  ProcessorHandle choose_relief_target(const ProcessorView& holder, PlacementRequest request,
+                                       Duration claim_delay, Instant now);
   bool should_shed(const ProcessorView& holder) const {
     return holder.is_draining() || (move_budget_ > 0 && &holder == shedding_processor_);
   }
@@ -97,6 +102,8 @@ class ProcessorPlacement {
 
   std::map<NodeId, ProcessorHandle> processors_;
   uint64_t replay_count_ = 0;
+  /// Of the latest lease that was not preemptible.
+  uint64_t last_cost_microcores_ = 0;
   bool covers_pool_ = false;
   bool has_shortage_ = false;
   const ProcessorView* shedding_processor_ = nullptr;

@@ -219,7 +219,8 @@ void Track::supervise_holder(Instant now) {
   } else if (get_placement().should_shed(holder_->get_processor())) {
     start_move(MoveReason::shedding, now);
   } else {
-    if (queue_.should_move(now)) start_move(MoveReason::queueing, now);
+    // Starting a slow stage costs more than its frames lose in a queue.
+    if (queue_.should_move(now) && !is_slow_to_start_) start_move(MoveReason::queueing, now);
     if (state_ == TrackState::serving) maintain_standby(now);
   }
 }
@@ -254,7 +255,6 @@ void Track::start_move(MoveReason reason, Instant now) {
   } else if (!offer_candidate(uses_headroom ? Reservation::failover : Reservation::planned, now, reason)) {
     return;
   }
-  if (reason == MoveReason::queueing) queue_.add_move(now);
   if (candidate_->get_phase() == Lease::Phase::idle) {
     candidate_->start_warming();
   }
@@ -329,7 +329,8 @@ bool Track::offer_candidate(Reservation reservation, Instant now, MoveReason mov
   } else if (move_reason == MoveReason::shedding) {
     processor = get_placement().choose_move_target(holder_->get_processor(), request, now);
   } else {
-    processor = get_placement().choose_relief_target(holder_->get_processor(), request, now);
+    processor = get_placement().choose_relief_target(holder_->get_processor(), request,
+                                                     queue_.get_claim_delay(), now);
   }
   if (processor == nullptr) {
     excluded_.clear();

@@ -167,6 +167,7 @@ void Track::grant_candidate(Position start, Instant now) {
   const NodeId previous_node = std::exchange(last_node_, candidate_->get_node());
   if (state_ == TrackState::moving) {
     ++counters.planned_move_count;
+    queue_.add_move(now);
     last_lease_end_ = holder_->get_processor().is_draining() ? "drain" : "imbalance";
     if (has_outdated_parameters(*holder_)) last_lease_end_ = "new parameters";
   } else if (previous_node != NodeId::none) {

@@ -11,8 +11,9 @@ namespace tracksplit {
 struct HeadroomPolicy {
   uint32_t spare_node_count = 1;
   uint32_t spare_zone_count = 0;
-  /// A share of the pool, from 0 to below 1.
-  double fraction = 0;
+  /// A share of the pool, from 0 to below 1. About this much is missing at any time if each node is replaced
+  /// once an hour, and that takes a minute.
+  double fraction = 0.02;
   /// Admission plans no processor fuller, even after that failure. The rest, up to
   /// failover_utilization_limit, allows for placement that is less even than planned.
   double max_node_utilization = 0.98;

@@ -13,6 +13,7 @@ constexpr size_t min_window_overlap = 3;
 constexpr size_t max_window_overlap = 12;
 constexpr Duration window_shrink_delay = 60s;
 constexpr Duration balance_interval = 100ms;
+constexpr Duration window_settle_time = 5 * balance_interval;
 
 }  // namespace
 
@@ -47,8 +48,10 @@ void ProcessorPool::handle_link_down(NodeId node, LinkLoss loss) {
 
 void ProcessorPool::handle_load(NodeId node, const ProcessorLoad& load) {
   if (const ProcessorHandle processor = placement_.find_processor(node)) {
+    if (processor->load && processor->load->is_saturated)
+      processor->last_saturation_time = runtime_.get_observed_time();
     processor->load = load;
-    processor->offered = {};
+    processor->offered = processor->offered_duplicates = processor->leaving = {};
   }
 }
 
@@ -88,7 +91,10 @@ bool ProcessorPool::has_suspected_processor() const {
 void ProcessorPool::handle_tick() {
   const Instant now = runtime_.get_observed_time();
   refresh_links();
-  if (placement_.take_shortage()) {
+  // The processors that were added last must have had time to report their load.
+  const bool is_too_full = now >= next_balance_time_ && now - window_scale_time_ >= window_settle_time &&
+                           !placement_.has_failover_capacity();
+  if (placement_.take_shortage() || is_too_full) {
     if (!covers_pool_ && now - window_scale_time_ >= balance_interval) {
       window_scale_ *= 2;
       window_scale_time_ = now;

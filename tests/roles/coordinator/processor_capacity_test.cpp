@@ -53,7 +53,7 @@ TEST(ProcessorCapacity, SplitsOnlyWhereThatAdmitsMoreChannels) {
     int expected_channel_count;
   } cases[] = {{12, 2, 150ms, 1ms, 5, 4},
                {12, 2, 40ms, 200us, 7, 17},
-               {100, 5, 150ms, 1ms, 0, 99},
+               {100, 5, 150ms, 1ms, 0, 98},
                {4, 2, 5ms, 10us, 0, 34},
                {2, 2, 150ms, 1ms, 0, 0}};
   for (const auto& item : cases) {
@@ -76,7 +76,7 @@ TEST(ProcessorCapacity, LanesLeaveTimeForTheSystemOnDedicatedMachines) {
   const struct {
     int core_count;
     double min_stage_share;
-  } cases[] = {{1, 0.8}, {2, 0.83}, {4, 0.85}, {8, 0.85}, {16, 0.85}};
+  } cases[] = {{1, 0.8}, {2, 0.81}, {4, 0.85}, {8, 0.85}, {16, 0.85}};
   for (const auto& [core_count, min_stage_share] : cases) {
     std::vector<PoolNode> nodes = make_nodes(140, core_count);
     for (PoolNode& node : nodes) node.capacity_microcores -= core_count == 1 ? 40'000 : 80'000;

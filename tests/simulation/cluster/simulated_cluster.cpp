@@ -138,10 +138,15 @@ std::unique_ptr<Service> SimulatedCluster::create_service(SimulatedNode& node, S
     case Role::video_processor:
     case Role::audio_processor: {
       const Source pool = node.role == Role::video_processor ? Source::video : Source::audio;
+      const std::vector<double>& factors = options_.processor_cost_factors;
+      process.executor.emplace(host, options_.processor_core_count,
+                               factors[to_integer(node.data.id) / 2 % factors.size()]);
       return std::make_unique<Processor>(
-          host, *process.directory, process.executor.emplace(host, options_.processor_core_count),
-          ProcessorOptions{
-              .node = options, .pool = pool, .max_track_count = options_.max_track_counts[pool]});
+          host, *process.directory, *process.executor,
+          ProcessorOptions{.node = options,
+                           .pool = pool,
+                           .max_track_count = options_.max_track_counts[pool],
+                           .has_all_cores = options_.has_dedicated_processors});
     }
     case Role::edge:
       break;

@@ -18,6 +18,10 @@ struct SimulatedClusterOptions {
                                      {Role::audio_processor, 3}, {Role::edge, 2}};
   size_t zone_count = 3;
   uint32_t processor_core_count = 2;
+  /// ProcessorOptions::has_all_cores.
+  bool has_dedicated_processors = false;
+  /// Each processor's work takes longer by one of these.
+  std::vector<double> processor_cost_factors{1};
   /// Per processor of each pool; zero is unlimited.
   PerSource<uint32_t> max_track_counts;
   ClusterPolicy policy;
