@@ -11,7 +11,9 @@ namespace tracksplit {
 
 /// For a command that connects to client ports. `options` must outlive the parsing of `command`.
 inline void add_client_tls_flags(CLI::App& command, EventLoopOptions& options) {
-  const auto enable_tls = [&options](const std::string& authority_path) {
+  const auto enable_tls = [&command, &options](const std::string& authority_path) {
+    // The parser also applies the environment to the commands that were not selected.
+    if (!command.parsed()) return;
     options.tls = std::make_shared<TlsContext>(TlsUsage::client, TlsFiles{.authority = authority_path});
   };
   command.add_flag_callback(
@@ -35,8 +37,8 @@ inline void add_token_option(CLI::App& command, std::string& token, const std::s
 
 /// For a command that connects to peer ports.
 inline void add_peer_tls_flags(CLI::App& command, EventLoopOptions& options) {
-  const auto enable_tls = [&options](const std::string& directory) {
-    options.tls = Credentials(directory).make_tls_context(TlsUsage::peer);
+  const auto enable_tls = [&command, &options](const std::string& directory) {
+    if (command.parsed()) options.tls = Credentials(directory).make_tls_context(TlsUsage::peer);
   };
   command
       .add_option_function<std::string>("--credentials", enable_tls,
