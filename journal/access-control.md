@@ -23,8 +23,17 @@ gives each token one spelling, which a revocation by hash needs.
 
 They are directory entries, so they get its durability, its recovery from the nodes and its distribution. A stop blocks the
 name and not the token in use: a cluster without credentials has no token, and a seller may hold several. Each incarnation
-also gets a flag, so that `channel allow` does not uncover what the playout delay held. HLS ends its playlists before it
-answers 410, because players retry after an error.
+also gets a flag, so that `channel allow` does not uncover what the playout delay held. HLS first ended its playlists and answered 410
+only 4 s later, so that players would not retry. That left the stopped content downloadable, so now every file is 410 at once.
+
+The admin API asks the active coordinator about the token before each request. A cached list would be cheaper, but a
+revoked token could then undo its own revocation.
+
+## Node keys
+
+A certificate's name is its role, and the link layer checks the peer's claimed role and its requests against that. For
+etcd we first tried `--client-cert-allowed-hostname`. etcd 3.4.23 then fails the handshake of its own JSON gateway, so
+etcd has a separate authority. Not solved: a node that offers its directory for a restore is believed.
 
 ## Keeping keys from stage programs
 
@@ -38,8 +47,44 @@ answers 410, because players retry after an error.
 
 ## Caches
 
-- A token in the URL must be passed on by playlists, and an edge cannot tell a CDN's from a viewer's. So a CDN uses a header.
+- An edge cannot tell a CDN's token in a URL from a viewer's, so a CDN should use a header. For one that does not, playlists
+  carry the token's claims with an HMAC over the broadcast, keyed by the token's signature. Any edge can rebuild the token
+  from that, so expiry and revocation apply, and nothing is stored. Binding it to the client's address would break roaming
+  viewers and proxies with several addresses. So only tokens of 0.1.0, whose guide put them in CDNs' URLs, are bound.
 - nginx 1.22 did not cache with `X-Accel-Expires` after `Cache-Control: private`; it does if that header comes first.
 - `max_fails=0` would stop a 503 from marking edges as failed, but also a timeout. A 503 is retried in a second upstream.
 - We first put the cluster id into the incarnation's path segment. That broke clients that match the path with a native
   cursor, as the documents allow, so it is in the query.
+
+## The leaks, tested on the release
+
+`PYTHONPATH=tools/player_bench python3 tests/leaks/leak_test.py PROGRAM` has 16 cases. All fail on adf20e1:
+
+| Leak | `test_...` | On adf20e1 |
+| --- | --- | --- |
+| A seller chooses the settings | `ordinary_token_chooses_no_settings` | `synthetic`, other languages and 50 Mbit/s are accepted |
+| A reconnect keeps the old ones | `reconnect_cannot_keep_other_settings` | Other languages and another delay are accepted |
+| Late video has no size limit | `late_video_obeys_the_size_limit` | 2160p24 reaches the mergers |
+| Raw video stays on disk | `expired_raw_video_is_erased` | Still there after 60 s, with a retention of 5 s |
+| Missed faces | `backlit_face_is_blurred` | The face keeps 96% of its detail |
+| A stop does not hold | `stop_keeps_a_stream_off` | Segments get 200, and the key publishes again |
+| No revocation | `revocation_ends_one_token` | The command does not exist; all three tokens keep working |
+| Tokens in the log | `log_has_no_token` | The log has the token |
+| RTMP starts before the check | `rtmp_checks_the_token_before_publish_start` | `Publish.Start` without a token |
+| Unencrypted encoders | `public_ingest_requires_encryption` | The ingest runs |
+| Stages read secrets | `stage_reads_no_key_and_no_log` | It reads the keys and a merger's files |
+| Every node has every key | `node_keys_give_no_control` | An ingest's files reach the admin API, operator commands and both etcd ports |
+| A stall fails the edges | `stalled_channel_is_no_edge_failure` | Status 503. `hls.playback.cdn` tests the nginx file itself |
+| Playlists hold the CDN's token | `responses_keep_the_token_private` | They do, and responses are `public` |
+| Reused immutable URLs | `recreated_cluster_reuses_no_immutable_url` | The URL has other bytes |
+| Only the first address | `every_address_of_a_name_is_dialed` | Neither a viewer nor a merger reaches the second |
+
+## The units under systemd
+
+Nine instances of the installed unit ran under systemd 252 in a `systemd-nspawn` container, each with its own user and
+credentials. An RTMPS stream went through conversion and the stages to a viewer, with no fallback during a restart
+of its video processor. A killed coordinator was restarted after 1.2 s. Not run: several machines, several coordinators, a
+boot, and `modprobe@tcp_bbr`. Two attempts failed first:
+
+- The container's system call filter hid Landlock, so ingests and processors refused to start, as intended.
+- With cgroup v1 in the container, the killed coordinator's unit stayed in `stop-sigkill`. With v2, Debian's default, it did not.

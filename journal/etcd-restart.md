@@ -5,13 +5,13 @@
 etcd trusts its data directory. Two members on old copies form a quorum while the third is down and lose
 acknowledged writes, and a member cannot tell that its disk was rolled back.
 
-## Options
+## The first design, in 0.1.0
 
 | Option | Result |
 | --- | --- |
 | Always start on the disk | Loses writes in the case above. Not built |
 | After an outage, always `--force-new-cluster` on the most current disk | One code path, but that flag keeps only entries that the stored commit index covers, and that index may lag the last acknowledged write. It also leaves the metadata on one disk until a learner is promoted. Kept for when resuming cannot work; see below |
-| Rejoin as a learner if the others have a quorum; otherwise start members in log order until they are a majority | Chosen. The first quorum must contain the most current log, so the comparison needs only the stopped members' positions, read from their write-ahead logs |
+| Rejoin as a learner if the others have a quorum; otherwise start members in log order until they are a majority | Chosen at first. The first quorum must contain the most current log, so the comparison needs only the stopped members' positions, read from their write-ahead logs |
 
 The price is availability: with no quorum, all three coordinators must answer before any member starts.
 
@@ -63,6 +63,51 @@ already read. `etcdctl snapshot restore` would avoid that, but it reads the back
 
 A first regression test replaced every member id before the rollback. It passed without the fix: the members with
 removed ids exited three times each, and so counted as failed disks.
+
+## Only public interfaces
+
+Reading and writing etcd's log tied the supervisor to one undocumented format. It also recognized a lost promotion by
+an error's text, and erased a member's data before its removal had committed. The hard part of replacing it is to
+compare stopped disks.
+
+| Option | Verdict |
+| --- | --- |
+| Start all three and let Raft elect | One rolled-back disk and one lagging disk outvote the only holder of a write |
+| The supervisor stores the last revision that it saw | It lags by its polling interval |
+| Ask an isolated member for its status | Not built: as far as we know, etcd serves clients only after it has had a quorum |
+| `etcdctl snapshot save` and `restore` | Another package, and it still needs a running member |
+| Run `--force-new-cluster` on a copy of each disk, read it through the API, and write the most current one into a new cluster | Chosen |
+
+No member votes on an old disk any more, so the resume order, the unconfirmed-membership marker and the three defects
+above are gone. Three things make it safe:
+
+1. `--force-new-cluster` drops entries past the stored commit index. So each commit is followed by a second write,
+   which stores that index on a majority before the first is acknowledged. This doubles etcd's syncs.
+2. A new cluster counts revisions from 1, so an old leader's revision could match again. A generation key is part of the fence.
+3. A new cluster serves only once a majority votes. Until then each coordinator keeps its previous directory.
+
+| Case | Result |
+| --- | --- |
+| One restart, with any disk | It joins as a learner, and its old data is erased after that |
+| Total power loss | A majority of the disks yields each acknowledged write |
+| The same, and one disk is old, empty or damaged | One disk still yields it, and all are compared |
+| A single coordinator | The same path. Only running nodes can reveal that its disk is old |
+| Data of 0.1.0 | Generation 0. It has no second writes, so after a crash its very last commit may be missing; the directory is then restored from the nodes |
+
+On a busy machine, a single coordinator was active 0.5 s after its first start and 0.9 s after a restart. A script
+killed one to three of three coordinators under a stream of revocations, erased or rolled back one disk in most rounds, and often
+killed again during the recovery. In 68 rounds none of 847 acknowledged writes was lost. Writes resumed after a median of
+1.5 s. At least seven rounds took 4.8 to 10.2 s, which we did not trace; the learner's timeout is 5 s and the command's 10 s.
+A killed cluster of 0.1.0 came back with its channels.
+
+What failed:
+
+- The test of the second write passed without it, 5 of 5: etcd committed its database while the test copied the disk. With
+  etcd stopped first, it loses the write in 5 of 5 runs without the second write, and in none with it.
+- For an operator's etcd we first limited transactions to its default of 128 operations. The events that commit with the
+  directory need more, so the store tests the limit and names the flag.
+
+Only etcd 3.4.23 was run.
 
 ## Assumptions about etcd 3.4
 

@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -31,6 +32,14 @@ StoreTransaction make_transaction(int64_t expected_revision, size_t write_count)
   for (size_t index = 0; index < write_count; ++index)
     transaction.writes.push_back({std::to_string(index), std::string(binary_value)});
   return transaction;
+}
+
+/// They are the only children of this process.
+void signal_etcd_processes(int signal_number) {
+  for (const auto& thread : filesystem::directory_iterator("/proc/self/task")) {
+    std::ifstream children(thread.path() / "children");
+    for (pid_t child = 0; children >> child;) kill(child, signal_number);
+  }
 }
 
 class EtcdMemberTest : public testing::Test {
@@ -200,7 +209,9 @@ TEST_F(EtcdMemberTest, AMajorityOfTheDisksHasEachWriteWhenItIsAcknowledged) {
   start_cluster();
   stop_member(2);
   write_value(0, "acknowledged");
+  signal_etcd_processes(SIGSTOP);
   for (const int index : {0, 1}) copy_disk(index);
+  signal_etcd_processes(SIGCONT);
   for (const int kept_index : {0, 1}) {
     for (int index = 0; index < member_count; ++index) erase_member(index);
     roll_back_disk(kept_index);
