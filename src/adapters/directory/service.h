@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/core/host_port.h"
 #include "base/core/token_verdict.h"
 
 namespace tracksplit {
@@ -32,7 +33,7 @@ struct NodeOptions {
   }
   std::string get_advertised_address(const std::string& bound_address) const {
     if (advertised_host.empty()) return bound_address;
-    return advertised_host + bound_address.substr(bound_address.rfind(':'));
+    return advertised_host + ':' + std::to_string(split_address(bound_address).port);
   }
 };
 

@@ -6,6 +6,7 @@
 
 #include "adapters/directory/control_link.h"
 #include "adapters/links/peer_permissions.h"
+#include "base/core/host_port.h"
 #include "base/net/socket.h"
 #include "base/security/credentials.h"
 #include "base/security/sandbox.h"
@@ -41,8 +42,7 @@ void require_secure_listeners(const NodeFlags& flags) {
 }
 
 void require_certified_host(const TlsFiles& files, const std::string& address) {
-  std::string host = address.substr(0, address.rfind(':'));
-  std::erase_if(host, [](char character) { return character == '[' || character == ']'; });
+  const std::string host = split_address(address).host;
   const auto certificate = read_certificate(files.certificate);
   if (certificate && (X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
                       X509_check_host(certificate.get(), host.data(), host.size(), 0, nullptr) == 1)) {

@@ -7,6 +7,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
+#include "base/core/host_port.h"
 #include "base/core/program_paths.h"
 #include "base/core/time.h"
 #include "protocol/peer/link_messages.h"
@@ -35,7 +36,7 @@ struct NodeInfo {
   std::shared_ptr<const TlsContext> tls;
   ProcessState state = ProcessState::stopped;
 
-  uint16_t get_peer_port() const { return std::stoi(peer_address.substr(peer_address.rfind(':') + 1)); }
+  uint16_t get_peer_port() const { return split_address(peer_address).port; }
 };
 
 struct ClusterOptions {

@@ -9,28 +9,24 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <climits>
 #include <memory>
 #include <system_error>
+#include "base/core/host_port.h"
 
 namespace tracksplit {
 namespace {
 
 /// Returns an error text, or null after filling `result`.
 const char* look_up_address(const std::string& address, int flags, std::vector<SocketAddress>& result) {
-  const size_t separator = address.rfind(':');
-  if (separator == std::string::npos || separator == 0) return "expected HOST:PORT";
-  std::string host = address.substr(0, separator);
-  const std::string port = address.substr(separator + 1);
-  uint16_t port_number = 0;
-  const auto parsed = std::from_chars(port.data(), port.data() + port.size(), port_number);
-  if (parsed.ec != std::errc() || *parsed.ptr != '\0') return "the port must be a number from 0 to 65535";
-  if (host.front() == '[' && host.back() == ']') host = host.substr(1, host.size() - 2);
+  const std::optional<HostPort> parsed = parse_host_port(address);
+  if (!parsed) return "expected HOST:PORT with a port up to 65535";
+  const std::string port = std::to_string(parsed->port);
 
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &list)) return gai_strerror(error);
+  if (const int error = getaddrinfo(parsed->host.c_str(), port.c_str(), &hints, &list))
+    return gai_strerror(error);
   for (const addrinfo* item = list; item != nullptr; item = item->ai_next) {
     SocketAddress& found = result.emplace_back();
     found.size = item->ai_addrlen;

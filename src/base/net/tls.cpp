@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "base/core/check.h"
+#include "base/core/host_port.h"
 #include "base/core/prefetch.h"
 
 namespace tracksplit {
@@ -43,11 +44,9 @@ std::span<const char> get_allocation(void* object) {
 }
 
 void require_host(SSL* handle, const std::string& address) {
-  std::string host = address.substr(0, address.rfind(':'));
-  if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
+  // An empty name would turn the check off; no certificate matches "invalid".
+  const std::string host = parse_host_port(address).value_or(HostPort{.host = "invalid"}).host;
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(handle), host.c_str()) == 1) return;
-  // An empty name would turn the check off; no certificate matches this one.
-  if (host.empty()) host = "invalid";
   SSL_set1_host(handle, host.c_str());
   SSL_set_tlsext_host_name(handle, host.c_str());
 }

@@ -6,6 +6,7 @@
 #include <list>
 #include <thread>
 
+#include "base/core/host_port.h"
 #include "base/net/tcp_listener.h"
 #include "media/gateway/rtmp_connection.h"
 #include "media/gateway/srt_connection.h"
@@ -66,8 +67,7 @@ class MediaGateway::Impl {
 
   std::string get_srt_address() const {
     if (srt_server_ == nullptr) return "";
-    const std::string& address = options_.srt_listen_address;
-    return fmt::format("{}:{}", address.substr(0, address.rfind(':')), srt_server_->get_port());
+    return format_host_port({split_address(options_.srt_listen_address).host, srt_server_->get_port()});
   }
 
  private:
