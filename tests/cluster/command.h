@@ -6,8 +6,8 @@
 #include <csignal>
 
 #include "app/launcher/probe_cluster.h"
-#include "app/launcher/process_group.h"
 #include "app/launcher/temporary_directory.h"
+#include "base/process/process_group.h"
 
 namespace tracksplit {
 

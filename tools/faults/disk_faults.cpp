@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "app/launcher/open_file.h"
+#include "base/process/open_file.h"
 #include "faults/undo_log.h"
 
 namespace tracksplit {

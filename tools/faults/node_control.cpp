@@ -3,8 +3,8 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 
-#include "app/launcher/open_file.h"
 #include "base/core/program_paths.h"
+#include "base/process/open_file.h"
 #include "faults/disk_faults.h"
 #include "faults/disk_usage.h"
 

@@ -1,1 +1,1 @@
-add_component(etcd tracksplit_links tracksplit_storage nlohmann_json::nlohmann_json absl::strings OpenSSL::SSL)
+add_component(etcd tracksplit_process tracksplit_links tracksplit_storage nlohmann_json::nlohmann_json absl::strings OpenSSL::SSL)

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string>
 #include <vector>
+#include "base/process/spawn.h"
 
 namespace tracksplit {
 
@@ -25,8 +26,5 @@ class ChildProcess {
   /// Zero once the process has been reaped.
   pid_t pid_ = 0;
 };
-
-/// Resolves `program` as the shell does. Throws std::runtime_error if it is not an executable file.
-std::string find_program(const std::string& program);
 
 }  // namespace tracksplit

@@ -9,7 +9,7 @@
 #include "adapters/storage/file.h"
 #include "app/config/config_table.h"
 #include "app/launcher/node_command.h"
-#include "app/launcher/open_file.h"
+#include "base/process/open_file.h"
 #include "protocol/stored/format_version.h"
 
 namespace tracksplit {

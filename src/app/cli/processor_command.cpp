@@ -6,6 +6,7 @@
 #include "app/cli/commands.h"
 #include "app/cli/node_runner.h"
 #include "base/core/process_usage.h"
+#include "base/core/program_paths.h"
 #include "base/net/event_loop.h"
 #include "roles/processor/processor.h"
 #include "roles/processor/thread_pool.h"
@@ -48,7 +49,7 @@ void run_processor(const ProcessorFlags& flags) {
   EventLoop& loop = runner.get_loop();
   std::vector<std::filesystem::path> stage_directories(flags.stage_directories.begin(),
                                                        flags.stage_directories.end());
-  stage_directories.push_back(std::filesystem::read_symlink("/proc/self/exe").parent_path());
+  stage_directories.push_back(get_program_directory());
   ProgramLauncher launcher(loop, loop.get_poller(), std::move(stage_directories));
   for (const PipelineConfig& pipeline : runner.get_config().policy.pipelines)
     check_stage_parameters(launcher, pipeline, pool);

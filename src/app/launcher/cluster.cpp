@@ -12,9 +12,9 @@
 #include <thread>
 
 #include "app/launcher/node_command.h"
-#include "app/launcher/open_file.h"
-#include "app/launcher/process_group.h"
 #include "app/launcher/temporary_directory.h"
+#include "base/process/open_file.h"
+#include "base/process/process_group.h"
 #include "base/security/credentials.h"
 
 namespace tracksplit {

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/landlock.h>
-#include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -16,6 +15,7 @@
 #include <set>
 
 #include "base/net/socket.h"
+#include "base/process/spawn.h"
 
 namespace tracksplit {
 namespace {
@@ -76,30 +76,6 @@ class Ruleset {
   UniqueDescriptor descriptor_;
 };
 
-pid_t spawn_process(std::vector<std::string>& arguments, int socket) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, socket, STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, socket, STDOUT_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  sigset_t blocked_signals;
-  sigemptyset(&blocked_signals);
-  sigaddset(&blocked_signals, SIGTERM);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
-
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
-  pid_t process_id = 0;
-  const int error = posix_spawn(&process_id, pointers[0], &actions, &attributes, pointers.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start " + arguments[0]);
-  return process_id;
-}
-
 }  // namespace
 
 void hide_from_sandboxes(const fs::path& path) {
@@ -116,7 +92,11 @@ bool is_sandbox_supported() { return get_landlock_version() >= 1; }
 
 pid_t spawn_sandboxed(const fs::path& program, std::vector<std::string> arguments, int socket) {
   arguments.insert(arguments.begin(), program);
-  if (!is_sandbox_supported()) return spawn_process(arguments, socket);
+  const SpawnOptions options{.arguments = std::move(arguments),
+                             .standard_input = socket,
+                             .standard_output = socket,
+                             .blocked_signals = {SIGTERM}};
+  if (!is_sandbox_supported()) return spawn_process(options);
   // A restriction is for one thread and its children, and for good. Until that thread has ended, it is in the
   // program's sandbox, and only the dumpable flag keeps the program from reading the node's memory through
   // it.
@@ -127,7 +107,7 @@ pid_t spawn_sandboxed(const fs::path& program, std::vector<std::string> argument
   return std::async(std::launch::async,
                     [&] {
                       Ruleset().restrict_this_thread();
-                      return spawn_process(arguments, socket);
+                      return spawn_process(options);
                     })
       .get();
 }

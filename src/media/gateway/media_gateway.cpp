@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/core/host_port.h"
+#include "base/core/program_paths.h"
 #include "base/net/tcp_listener.h"
 #include "media/gateway/rtmp_connection.h"
 #include "media/gateway/srt_connection.h"

@@ -1,4 +1,4 @@
-#include "app/launcher/process_group.h"
+#include "base/process/process_group.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -12,56 +12,20 @@
 #include <cstring>
 #include <fstream>
 
-#include "app/launcher/open_file.h"
+#include "base/process/open_file.h"
+#include "base/process/spawn.h"
 
 namespace tracksplit {
 namespace {
 
-constexpr int exec_failure_status = 127;
-
-std::vector<std::string> merge_environment(std::vector<std::string> entries) {
-  for (char** inherited = environ; *inherited != nullptr; ++inherited) {
-    const std::string_view entry = *inherited;
-    const std::string_view prefix = entry.substr(0, entry.find('=') + 1);
-    if (std::ranges::none_of(entries, [&](const std::string& other) { return other.starts_with(prefix); })) {
-      entries.emplace_back(entry);
-    }
-  }
-  return entries;
-}
-
-std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& string : strings) pointers.push_back(const_cast<char*>(string.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
-/// Runs between vfork and exec, so it makes system calls only.
-[[noreturn]] void execute_child(char** arguments, char** environment, int lifetime_pipe, int log) {
+/// Makes the calling process the leader of a group that gets SIGKILL when the last writer of its standard
+/// input, the lifetime pipe, closes. That happens however the parent ends. Unlike PR_SET_PDEATHSIG, it
+/// reaches grandchildren and does not depend on the spawning thread.
+void create_process_group() {
   setpgid(0, 0);
-  // The kernel sends the owner's signal when the pipe's last writer closes, which happens however the parent
-  // ends. Unlike PR_SET_PDEATHSIG, this reaches grandchildren and does not depend on the spawning thread.
-  fcntl(lifetime_pipe, F_SETOWN, -getpid());
-  fcntl(lifetime_pipe, F_SETSIG, SIGKILL);
-  fcntl(lifetime_pipe, F_SETFL, O_ASYNC);
-  dup2(lifetime_pipe, STDIN_FILENO);
-  dup2(log, STDOUT_FILENO);
-  dup2(log, STDERR_FILENO);
-  close_range(STDERR_FILENO + 1, ~0U, 0);
-  sigset_t no_signals;
-  sigemptyset(&no_signals);
-  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-  execve(arguments[0], arguments, environment);
-  _exit(exec_failure_status);
-}
-
-/// Uses vfork because copying the page tables of a large load generator would stall it.
-[[gnu::noinline]] pid_t spawn_child(char** arguments, char** environment, int lifetime_pipe, int log) {
-  const pid_t id = vfork();
-  if (id == 0) execute_child(arguments, environment, lifetime_pipe, log);
-  return id;
+  fcntl(STDIN_FILENO, F_SETOWN, -getpid());
+  fcntl(STDIN_FILENO, F_SETSIG, SIGKILL);
+  fcntl(STDIN_FILENO, F_SETFL, O_ASYNC);
 }
 
 Duration to_duration(timeval time) { return std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec); }
@@ -77,13 +41,12 @@ ProcessGroup::ProcessGroup(const ProcessOptions& options) {
   const UniqueDescriptor read_end(pipe_ends[0]);
   lifetime_pipe_ = UniqueDescriptor(pipe_ends[1]);
 
-  const std::vector<std::string> environment = merge_environment(options.environment);
-  leader_id_ =
-      check_system_call(spawn_child(make_pointer_array(options.arguments).data(),
-                                    make_pointer_array(environment).data(), read_end.get(), log.get()),
-                        "vfork");
-  // ThreadSanitizer replaces vfork with fork, so the child may not have made this call yet.
-  setpgid(leader_id_, leader_id_);
+  leader_id_ = spawn_process({.arguments = options.arguments,
+                              .environment = options.environment,
+                              .standard_input = read_end.get(),
+                              .standard_output = log.get(),
+                              .standard_error = log.get(),
+                              .prepare_child = create_process_group});
 }
 
 ProcessGroup::~ProcessGroup() { kill_and_wait(); }

@@ -25,7 +25,7 @@ struct ProcessOptions {
 /// process ends, even by SIGKILL and even while the group is stopped.
 class ProcessGroup {
  public:
-  /// Throws std::system_error. A program that cannot be executed exits with status 127.
+  /// Throws std::system_error.
   explicit ProcessGroup(const ProcessOptions& options);
   ~ProcessGroup();
 

@@ -1,0 +1,1 @@
+add_component(process tracksplit_net absl::strings)
