@@ -88,7 +88,7 @@ class Publisher::Impl {
     is_request_hedged_ = is_streaming_;
     if (options_.is_backup) server.send(PublishAsBackup{});
     if (is_continuation_) server.send(PublishAsContinuation{});
-    server.send(PublishRequest{.channel = options_.channel,
+    server.send(PublishRequest{.channel = options_.channel.to_client_format(),
                                .token = options_.token,
                                .session = session_,
                                .lost_incarnation = lost_incarnation_});

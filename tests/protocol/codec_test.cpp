@@ -49,5 +49,21 @@ TEST(Checksum, MatchesTheStandardCheckValue) {
             0xE3069283);
 }
 
+TEST(Codec, PictureSizeIsReadFromTheReleasedSuffixAndFromItsField) {
+  struct ReleasedRequest {
+    std::string name;
+    std::string pipeline = "studio@1920x1080";
+    MediaFormat format{};
+    std::vector<std::string> languages;
+    PerSource<SourceRate> rates;
+    Duration playout_delay{};
+  };
+  const Bytes released = encode_to_bytes(ReleasedRequest{});
+  const ChannelRequest expected{.pipeline = "studio", .picture_size = {{1920, 1080}}};
+  EXPECT_EQ(decode<ChannelRequest>(released), expected);
+  EXPECT_EQ(decode<ChannelRequest>(encode_to_bytes(expected)), expected);
+  EXPECT_EQ(encode_to_bytes(expected.to_client_format()), released);
+}
+
 }  // namespace
 }  // namespace tracksplit

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/core/identifiers.h"
+#include "base/core/picture_size.h"
 #include "base/core/unit.h"
 
 namespace tracksplit {
@@ -30,7 +31,7 @@ struct SourceRate {
 struct ChannelRequest {
   static constexpr size_t base_field_count = 6;
   std::string name;
-  /// A PipelineSelector: a pipeline of the cluster configuration, or empty for the default of `format`.
+  /// A pipeline of the cluster configuration, or empty for the default of `format`.
   std::string pipeline;
   MediaFormat format = MediaFormat::synthetic;
   /// Empty selects the pipeline's languages.
@@ -38,7 +39,20 @@ struct ChannelRequest {
   PerSource<SourceRate> rates;
   /// Zero releases each bundle at once.
   Duration playout_delay{};
+  /// The largest picture of the channel, for which admission reserves capacity.
+  std::optional<PictureSize> picture_size;
 
+  /// Client protocol 1, and data that 0.1.0 stored, give the size as the suffix "@WIDTHxHEIGHT" of
+  /// `pipeline`.
+  void finish_decoding() { picture_size = take_picture_size_suffix(pipeline); }
+  /// The inverse of finish_decoding().
+  ChannelRequest to_client_format() const {
+    ChannelRequest request = *this;
+    if (picture_size) request.pipeline += '@' + picture_size->format();
+    request.picture_size.reset();
+    return request;
+  }
+  PictureSize get_picture_size() const { return picture_size.value_or(default_picture_size); }
   bool operator==(const ChannelRequest&) const = default;
 };
 
@@ -48,7 +62,6 @@ inline constexpr size_t max_identifier_size = 32;
 /// The part of a request that decides what viewers get. On a cluster with credentials, the operator owns it.
 struct ChannelSettings {
   static constexpr size_t base_field_count = 3;
-  /// Without a picture size.
   std::string pipeline;
   std::vector<std::string> languages;
   Duration playout_delay{};

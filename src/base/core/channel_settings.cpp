@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "base/core/pipeline_selector.h"
-
 namespace tracksplit {
 namespace {
 
@@ -25,13 +23,11 @@ std::string format_names(std::string_view key, std::vector<std::string> names) {
 }  // namespace
 
 ChannelSettings get_requested_settings(const ChannelRequest& request) {
-  return {PipelineSelector::parse(request.pipeline).name, request.languages, request.playout_delay};
+  return {request.pipeline, request.languages, request.playout_delay};
 }
 
 void set_requested_settings(ChannelRequest& request, const ChannelSettings& settings) {
-  PipelineSelector selector = PipelineSelector::parse(request.pipeline);
-  selector.name = settings.pipeline;
-  request.pipeline = selector.format();
+  request.pipeline = settings.pipeline;
   request.languages = settings.languages;
   request.playout_delay = settings.playout_delay;
 }

@@ -6,7 +6,6 @@ namespace tracksplit {
 
 /// Empty fields ask for the defaults.
 ChannelSettings get_requested_settings(const ChannelRequest& request);
-/// Keeps the picture size that `request.pipeline` declares.
 void set_requested_settings(ChannelRequest& request, const ChannelSettings& settings);
 /// Replaces the empty fields of `settings`.
 ChannelSettings apply_defaults(ChannelSettings settings, const ChannelSettings& defaults);

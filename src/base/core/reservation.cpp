@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/core/pipeline_selector.h"
-
 namespace tracksplit {
 
 ChannelRequest combine_reservations(ChannelRequest reserved, const ChannelRequest& request) {
@@ -13,13 +11,9 @@ ChannelRequest combine_reservations(ChannelRequest reserved, const ChannelReques
     rate.unit_interval = std::min(rate.unit_interval, request.rates[source].unit_interval);
     rate.kbps = std::max(rate.kbps, request.rates[source].kbps);
   }
-  PipelineSelector selector = PipelineSelector::parse(reserved.pipeline);
-  const std::optional<PictureSize> size = PipelineSelector::parse(request.pipeline).picture_size;
-  if (size &&
-      size->get_pixel_count() > selector.picture_size.value_or(default_picture_size).get_pixel_count()) {
-    selector.picture_size = size;
-    reserved.pipeline = selector.format();
-  }
+  if (request.picture_size &&
+      request.picture_size->get_pixel_count() > reserved.get_picture_size().get_pixel_count())
+    reserved.picture_size = request.picture_size;
   return reserved;
 }
 

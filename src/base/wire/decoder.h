@@ -17,7 +17,7 @@ class Decoder {
 
   size_t get_remaining_size() const { return input_.size() - offset_; }
 
-  /// Leaves the added fields of `value` unchanged.
+  /// Reads only the base fields. A struct may derive added fields from them in a member finish_decoding().
   template <class Value>
   void read(Value& value) {
     if constexpr (std::is_same_v<Value, bool>) {
@@ -49,6 +49,7 @@ class Decoder {
       boost::pfr::for_each_field(value, [&](auto& field, auto index) {
         if constexpr (index < codec_detail::get_base_field_count<Value>()) this->read(field);
       });
+      if constexpr (requires { value.finish_decoding(); }) value.finish_decoding();
     }
   }
 

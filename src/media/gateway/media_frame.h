@@ -5,7 +5,7 @@
 #include <span>
 #include <stdexcept>
 
-#include "base/core/pipeline_selector.h"
+#include "base/core/picture_size.h"
 #include "base/core/unit.h"
 
 namespace tracksplit {

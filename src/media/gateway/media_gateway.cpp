@@ -38,9 +38,7 @@ class MediaGateway::Impl {
         launcher_(loop_, loop_.get_poller(), {}),
         context_{.loop = loop_,
                  .options = options_,
-                 .converters = {launcher_,
-                                std::filesystem::read_symlink("/proc/self/exe")
-                                    .replace_filename(converter_program_name),
+                 .converters = {launcher_, get_program_directory() / converter_program_name,
                                 options_.conversion_cores},
                  .update_reservation = std::bind_front(&Impl::update_reservation, this)},
         tick_timer_(loop_, tick_interval, [this] { handle_tick(); }) {

@@ -94,7 +94,10 @@ void apply_parameter(PublisherOptions& options, const std::string& key, const st
   if (key == "token") {
     options.token = value;
   } else if (key == "pipeline") {
-    channel.pipeline = check_name("pipeline", PipelineSelector::parse(value).name, max_identifier_size);
+    std::string pipeline(value);
+    // The gateway reads the picture size from the video itself.
+    take_picture_size_suffix(pipeline);
+    channel.pipeline = check_name("pipeline", pipeline, max_identifier_size);
   } else if (key == "languages") {
     channel.languages = split_text(value, ",");
     for (const std::string& language : channel.languages)

@@ -34,8 +34,7 @@ void VideoReservation::raise_limit(ChannelId incarnation) {
 
 ChannelRequest VideoReservation::make_request(const VideoFormat& format) const {
   ChannelRequest request = request_.channel;
-  request.pipeline =
-      PipelineSelector{PipelineSelector::parse(request.pipeline).name, format.picture_size}.format();
+  request.picture_size = format.picture_size;
   request.rates.video.unit_interval = format.frame_interval;
   return request;
 }
@@ -50,8 +49,7 @@ void VideoReservation::send_update(const ChannelRequest& request, ChannelId inca
         is_updating_ = false;
         if (!std::exchange(is_looked_up_, true)) refusal_ = status.refusal;
         if (const auto& reserved = status.reserved; reserved && reserved->rates.video.is_present()) {
-          limit_ = {PipelineSelector::parse(reserved->pipeline).picture_size.value_or(default_picture_size),
-                    reserved->rates.video.unit_interval};
+          limit_ = {reserved->get_picture_size(), reserved->rates.video.unit_interval};
           router_.set_limit(*limit_);
         }
         (*on_change)();

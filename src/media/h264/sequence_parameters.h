@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "base/core/pipeline_selector.h"
+#include "base/core/picture_size.h"
 
 namespace tracksplit::h264 {
 

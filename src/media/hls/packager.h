@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "base/core/pipeline_selector.h"
+#include "base/core/picture_size.h"
 #include "media/cmaf/cmaf_muxer.h"
 #include "media/cmaf/media_time.h"
 

@@ -10,7 +10,6 @@
 
 #include "adapters/stage/media_stage_configs.h"
 #include "adapters/stage/synthetic_work.h"
-#include "base/core/pipeline_selector.h"
 #include "protocol/peer/lease_messages.h"
 #include "roles/coordinator/lanes.h"
 
@@ -356,8 +355,9 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
                              Duration retention) {
   validate_name("channel name", request.name, max_channel_name_size, "-_.");
   validate_rates(request);
-  const PipelineSelector selector = PipelineSelector::parse(request.pipeline);
-  const PipelineConfig& pipeline = select_pipeline(selector.name, request.format, pipelines);
+  require_condition(request.get_picture_size().get_pixel_count() > 0, "picture_size={} is empty",
+                    request.get_picture_size().format());
+  const PipelineConfig& pipeline = select_pipeline(request.pipeline, request.format, pipelines);
   std::vector<std::string> languages = request.languages.empty() ? pipeline.languages : request.languages;
   validate_languages(languages);
   if (!pipeline.original_output.empty()) std::erase(languages, original_language);
@@ -402,7 +402,7 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
     output.audio_track = get_track(pipeline.audio_output, index);
     if (!pipeline.caption_output.empty()) output.caption_track = get_track(pipeline.caption_output, index);
   }
-  add_video_tracks(config, pipeline, selector.picture_size.value_or(default_picture_size));
+  add_video_tracks(config, pipeline, request.get_picture_size());
   return config;
 }
 

@@ -39,10 +39,10 @@ std::optional<Error> raise_reservation(ClusterState& state, ChannelId id, const 
                                 demand.kbps, demand.disk_bytes));
     }
   }
-  state.record_event(
-      fmt::format("channel {:?} now reserves pipeline={:?} frame_interval_us={} video_kbps={} audio_kbps={}",
-                  entry->name, combined.pipeline, combined.rates.video.unit_interval.count(),
-                  combined.rates.video.kbps, combined.rates.audio.kbps));
+  state.record_event(fmt::format(
+      "channel {:?} now reserves pipeline={:?} frame_interval_us={} video_kbps={} audio_kbps={}", entry->name,
+      combined.to_client_format().pipeline, combined.rates.video.unit_interval.count(),
+      combined.rates.video.kbps, combined.rates.audio.kbps));
   ChannelEntry changed = *entry;
   changed.config = std::move(raised);
   state.put_channel(std::move(changed));

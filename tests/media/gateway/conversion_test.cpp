@@ -84,7 +84,7 @@ class ConversionTest : public MediaGatewayTest {
     return sizes;
   }
 
-  const ChannelRequest small_reservation{.pipeline = "@320x180", .rates = {.video = {33333us}}};
+  const ChannelRequest small_reservation{.rates = {.video = {33333us}}, .picture_size = {{320, 180}}};
 };
 
 struct CodecCase {
@@ -248,7 +248,7 @@ TEST_F(ConversionTest, LargerAndFasterVideoIsReducedWithoutCapacity) {
   reservation = small_reservation;
   can_raise = false;
   publish_frames(encode_frames({.duration_s = 20, .frame_rate = "60", .extra_arguments = "-s 640x360"}));
-  EXPECT_EQ(request.channel.pipeline, "@320x180");
+  EXPECT_EQ(request.channel.picture_size, (PictureSize{320, 180}));
   EXPECT_THAT(list_keyframe_sizes(), testing::Each("320x180"));
   // The first 30 frames measure the rate, and 10 more wait for the raise.
   EXPECT_NEAR(units.video.size(), 40 + (1200 - 40) / 2.0, 2);
@@ -260,8 +260,9 @@ TEST_F(ConversionTest, LargerAndFasterVideoRaisesTheReservation) {
   const FfmpegProcess encoder(format_clip_arguments(
       {.duration_s = 200, .frame_rate = "60", .extra_arguments = "-s 480x270"}, get_rtmp_url()));
   EXPECT_TRUE(run_until([&] {
-    return reservation->pipeline == "@480x270" && reservation->rates.video.unit_interval == 16666us &&
-           !units.video.empty() && list_keyframe_sizes().back() == "480x270";
+    return reservation->picture_size == PictureSize{480, 270} &&
+           reservation->rates.video.unit_interval == 16666us && !units.video.empty() &&
+           list_keyframe_sizes().back() == "480x270";
   }));
 }
 

@@ -42,6 +42,7 @@ ChannelConfig expand_media_request(const std::string& pipeline, int frame_rate) 
   media.stages[0].cpu_per_megapixel = 10ms;
   ChannelRequest request = make_request("news");
   request.pipeline = pipeline;
+  request.finish_decoding();
   request.format = MediaFormat::h264_aac;
   request.rates.video.unit_interval = Duration(1s) / frame_rate;
   return expand_request(request, {media}, 30s);
@@ -65,6 +66,10 @@ TEST(PipelineTest, VideoBeyondRealTimeOrWithAMalformedSizeIsRefused) {
   for (const char* pipeline : {"@", "@1280", "@0x720", "@1280x", "@1280x720p", "@70000x1", "@-1x5"}) {
     EXPECT_THROW(expand_media_request(pipeline, 30), std::invalid_argument) << pipeline;
   }
+  ChannelRequest request = make_request("news");
+  request.picture_size = {0, 720};
+  EXPECT_THAT([&] { expand_request(request, {}, 30s); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("picture_size=0x720 is empty")));
 }
 
 TEST(PipelineTest, OnlyCaptionsAndTranslatedLanguagesDependOnTheTranscript) {

@@ -49,7 +49,7 @@ TEST_F(ReservationChangeTest, LargerPictureIsReservedOnlyIfItFits) {
   EXPECT_EQ(get_entry(channel).config, original);
   request.pipeline = "@1920x1080";
   EXPECT_EQ(std::get<ChannelId>(raise_reservation()), channel);
-  EXPECT_EQ(get_entry(channel).config.value().request.pipeline, "@1920x1080");
+  EXPECT_EQ(get_entry(channel).config.value().request.picture_size, (PictureSize{1920, 1080}));
 }
 
 TEST_F(ReservationChangeTest, HigherBitRateNeedsRoomOnEveryMerger) {

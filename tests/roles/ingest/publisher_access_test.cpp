@@ -37,7 +37,7 @@ class PublisherAccessTest : public FakeClusterTest {
   void reset_request() {
     request = {.channel = make_request()};
     request.channel.format = MediaFormat::h264_aac;
-    request.channel.pipeline = "@640x360";
+    request.channel.picture_size = {640, 360};
   }
   void SetUp() override { reset_request(); }
 
@@ -48,7 +48,7 @@ class PublisherAccessTest : public FakeClusterTest {
 
 TEST_F(PublisherAccessTest, OrdinaryTokenGetsThePipelineWithBlur) {
   ASSERT_EQ(authorize_request(), "");
-  EXPECT_EQ(request.channel.pipeline, "media@640x360");
+  EXPECT_EQ(request.channel.to_client_format().pipeline, "media@640x360");
   EXPECT_EQ(expand_channel().tracks[video_track].stage.kind, "face_blur");
   EXPECT_EQ(authorize_request(), "") << "the request may repeat the defaults";
 }
@@ -57,7 +57,7 @@ TEST_F(PublisherAccessTest, OrdinaryTokenChoosesNothing) {
   const std::pair<RequestEdit, const char*> cases[] = {
       {[](ChannelRequest& channel) { channel.format = MediaFormat::synthetic; }, "only H.264"},
       {[](ChannelRequest& channel) { channel.pipeline = "synthetic"; }, "pipeline=synthetic"},
-      {[](ChannelRequest& channel) { channel.pipeline = "studio@640x360"; }, "pipeline=studio"},
+      {[](ChannelRequest& channel) { channel.pipeline = "studio"; }, "pipeline=studio"},
       {[](ChannelRequest& channel) { channel.pipeline = "a?token=secret"; }, "pipeline=(invalid)"},
       {[](ChannelRequest& channel) { channel.languages = {"it"}; }, "languages=it"},
       {[](ChannelRequest& channel) { channel.playout_delay = 30s; }, "playout_delay_ms=30000"},
@@ -94,7 +94,7 @@ TEST_F(PublisherAccessTest, OrdinaryTokenGetsTheSettingsOfAnOperatorsChannel) {
           .defaults = {"studio", {"it"}, 7s}, .is_created_by_operator = true, .operator_kbps = {9000}}};
   request.channel.rates.video.kbps = 9000;
   ASSERT_EQ(authorize_request(), "");
-  EXPECT_EQ(request.channel.pipeline, "studio@640x360");
+  EXPECT_EQ(request.channel.to_client_format().pipeline, "studio@640x360");
   EXPECT_EQ(request.channel.playout_delay, 7s);
 }
 
@@ -112,7 +112,8 @@ TEST_F(PublisherAccessTest, ReconnectWithOtherSettingsIsRefused) {
     reset_request();
     EXPECT_THAT(check_settings(edited_channel), HasSubstr(expected));
   }
-  request.channel.pipeline = "studio@320x180";
+  request.channel.pipeline = "studio";
+  request.channel.picture_size = {320, 180};
   request.channel.languages = {"ja", "es", "fr", "de"};
   EXPECT_EQ(check_settings(default_channel), "");
 }

@@ -20,16 +20,8 @@ struct PictureSize {
 /// For a request that declares none.
 inline constexpr PictureSize default_picture_size{.width = 1280, .height = 720};
 
-/// The content of ChannelRequest::pipeline: `NAME`, optionally followed by `@WIDTHxHEIGHT`.
-struct PipelineSelector {
-  /// Empty selects the default pipeline.
-  std::string name;
-  /// The largest picture of the channel, for which admission reserves capacity.
-  std::optional<PictureSize> picture_size;
-
-  /// A malformed size stays part of `name`, which no pipeline can then have.
-  static PipelineSelector parse(std::string_view text);
-  std::string format() const;
-};
+/// If `pipeline` is "NAME@WIDTHxHEIGHT", shortens it to "NAME" and returns the size. A malformed size stays
+/// part of the name, which then matches no pipeline.
+std::optional<PictureSize> take_picture_size_suffix(std::string& pipeline);
 
 }  // namespace tracksplit
