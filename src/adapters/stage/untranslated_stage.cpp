@@ -1,6 +1,7 @@
 #include "adapters/stage/untranslated_stage.h"
 
 #include <deque>
+#include "base/core/lifetime.h"
 
 namespace tracksplit {
 namespace {
@@ -18,7 +19,7 @@ class UntranslatedStage final : public Stage {
 
  private:
   void answer_units() {
-    const std::weak_ptr lifetime = lifetime_;
+    const LifetimeToken lifetime = lifetime_.get_token();
     while (!lifetime.expired() && !units_.empty()) {
       auto [position, unit] = std::move(units_.front());
       units_.pop_front();
@@ -38,7 +39,7 @@ class UntranslatedStage final : public Stage {
   Listener& listener_;
   std::deque<std::pair<Position, Unit>> units_;
   /// Shows answer_units that the listener has destroyed this stage.
-  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
   std::unique_ptr<Timer> timer_;
 };
 

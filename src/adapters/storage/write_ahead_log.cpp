@@ -257,9 +257,7 @@ void WriteAheadLog::post_read_task_after_sync(std::function<void()> task) {
 }
 
 void WriteAheadLog::post_to_runtime(std::function<void()> task) {
-  runtime_.post([lifetime = std::weak_ptr(lifetime_), task = std::move(task)] {
-    if (!lifetime.expired()) task();
-  });
+  runtime_.post(lifetime_.guard_callback(std::move(task)));
 }
 
 void WriteAheadLog::handle_sync() {

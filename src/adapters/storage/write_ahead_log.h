@@ -6,6 +6,7 @@
 #include "adapters/storage/extent_reader.h"
 #include "adapters/storage/reclamation_policy.h"
 #include "adapters/storage/recovery.h"
+#include "base/core/lifetime.h"
 #include "base/net/runtime.h"
 
 namespace tracksplit {
@@ -91,8 +92,7 @@ class WriteAheadLog : public LogStore {
 
   Runtime& runtime_;
   const WriteAheadLogOptions options_;
-  /// Expires with this object.
-  const std::shared_ptr<void> lifetime_ = std::make_shared<char>();
+  Lifetime lifetime_;
   storage::SegmentTable segments_;
   storage::ReclamationPolicy policy_{options_, segments_};
   storage::RecoveredLog recovered_;

@@ -6,7 +6,7 @@
 
 namespace tracksplit {
 
-void Resolver::resolve_address(const std::string& address, std::weak_ptr<Handler> on_result) {
+void Resolver::resolve_address(const std::string& address, LifetimeToken caller, Handler on_result) {
   if (!handlers_by_address_.contains(address)) {
     // Detached, because getaddrinfo cannot be cancelled and must not delay shutdown.
     std::thread([this, tasks = tasks_, address] {
@@ -20,8 +20,8 @@ void Resolver::resolve_address(const std::string& address, std::weak_ptr<Handler
     }).detach();
   }
   auto& handlers = handlers_by_address_[address];
-  std::erase_if(handlers, [](const auto& handler) { return handler.expired(); });
-  handlers.push_back(std::move(on_result));
+  std::erase_if(handlers, [](const auto& handler) { return handler.first.expired(); });
+  handlers.emplace_back(std::move(caller), std::move(on_result));
 }
 
 void Resolver::rotate_addresses(const std::string& name, std::vector<SocketAddress>& addresses) {
@@ -40,12 +40,11 @@ void Resolver::rotate_addresses(const std::string& name, std::vector<SocketAddre
 
 void Resolver::finish_lookup(const std::string& address, Result result) {
   const auto request = handlers_by_address_.extract(address);
-  for (const auto& weak_handler : request.mapped()) {
-    const auto handler = weak_handler.lock();
-    if (handler == nullptr) continue;
+  for (const auto& [caller, handler] : request.mapped()) {
+    if (caller.expired()) continue;
     if (auto* addresses = std::get_if<std::vector<SocketAddress>>(&result))
       rotate_addresses(address, *addresses);
-    (*handler)(result);
+    handler(result);
   }
 }
 

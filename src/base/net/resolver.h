@@ -4,6 +4,7 @@
 #include <memory>
 #include <variant>
 
+#include "base/core/lifetime.h"
 #include "base/net/task_queue.h"
 
 namespace tracksplit {
@@ -19,15 +20,15 @@ class Resolver {
   /// `tasks` must not run any task after this object is destroyed.
   explicit Resolver(std::shared_ptr<TaskQueue> tasks) : tasks_(std::move(tasks)) {}
 
-  /// Calls `on_result` from the task queue, unless it has expired by then.
-  void resolve_address(const std::string& address, std::weak_ptr<Handler> on_result);
+  /// Calls `on_result` from the task queue, unless `caller` has expired by then.
+  void resolve_address(const std::string& address, LifetimeToken caller, Handler on_result);
 
  private:
   void rotate_addresses(const std::string& name, std::vector<SocketAddress>& addresses);
   void finish_lookup(const std::string& address, Result result);
 
   std::shared_ptr<TaskQueue> tasks_;
-  std::map<std::string, std::vector<std::weak_ptr<Handler>>> handlers_by_address_;
+  std::map<std::string, std::vector<std::pair<LifetimeToken, Handler>>> handlers_by_address_;
   /// Only for names with several addresses.
   std::map<std::string, size_t> next_start_indexes_;
 };

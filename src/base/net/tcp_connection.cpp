@@ -58,12 +58,14 @@ TcpConnection::TcpConnection(TcpContext& context, const std::string& address, co
       attach_socket(start_connect(*numeric_address));
       return;
     }
-    on_resolved_ = std::make_shared<Resolver::Handler>([this](const Resolver::Result& result) {
-      if (const auto* reason = std::get_if<std::string>(&result)) return close_and_notify(*reason);
-      untried_addresses_ = std::get<std::vector<SocketAddress>>(result);
-      connect_to_next_address();
-    });
-    context_.resolver.resolve_address(address, on_resolved_);
+    lookup_lifetime_ = std::make_unique<Lifetime>();
+    context_.resolver.resolve_address(address, lookup_lifetime_->get_token(),
+                                      [this](const Resolver::Result& result) {
+                                        if (const auto* reason = std::get_if<std::string>(&result))
+                                          return close_and_notify(*reason);
+                                        untried_addresses_ = std::get<std::vector<SocketAddress>>(result);
+                                        connect_to_next_address();
+                                      });
   } catch (const std::system_error& error) {
     defer_task([this, reason = std::string(error.what())] { close_and_notify(reason); });
   }
@@ -97,7 +99,7 @@ void TcpConnection::close_transport() {
   if (dirty_index_ != not_dirty) context_.dirty_connections[std::exchange(dirty_index_, not_dirty)] = nullptr;
   if (SharedWriteBatch::Write* write = find_shared_write()) requeue_shared_write(*write);
   deferred_task_.reset();
-  on_resolved_.reset();
+  lookup_lifetime_.reset();
   if (incomplete_message_) incomplete_message_->resize(0);
   if (socket_.is_open()) {
     context_.poller.remove(socket_.get());

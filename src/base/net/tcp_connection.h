@@ -92,7 +92,8 @@ class TcpConnection final : public FramedConnection {
   size_t dirty_index_ = not_dirty;
   Instant last_receive_time_;
   std::unique_ptr<Timer> deferred_task_;
-  std::shared_ptr<Resolver::Handler> on_resolved_;
+  /// Resetting it cancels the lookup of a host name.
+  std::unique_ptr<Lifetime> lookup_lifetime_;
   std::vector<SocketAddress> untried_addresses_;
   /// Accepted connections only.
   std::optional<AssemblyBudget::Reservation> incomplete_message_;

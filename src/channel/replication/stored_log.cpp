@@ -30,24 +30,23 @@ void StoredLog::read(LogIndex first_index, size_t max_size, ReadPriority priorit
                      std::function<void(LogSuffix)> on_read) const {
   if (is_cached(first_index)) return on_read(get_cached_suffix(first_index, max_size));
   store_.read(get_channel(), first_index, max_size, priority,
-              [this, lifetime = std::weak_ptr(lifetime_), suffix = get_empty_suffix(first_index),
-               truncation_count = get_truncation_count(),
-               on_read = std::move(on_read)](const std::vector<LogEntry>& entries) mutable {
-                if (lifetime.expired()) return;
-                if (get_truncation_count() == truncation_count) suffix.entries = encode_entries(entries);
-                on_read(std::move(suffix));
-              });
+              lifetime_.guard_callback(
+                  [this, suffix = get_empty_suffix(first_index), truncation_count = get_truncation_count(),
+                   on_read = std::move(on_read)](const std::vector<LogEntry>& entries) mutable {
+                    if (get_truncation_count() == truncation_count) suffix.entries = encode_entries(entries);
+                    on_read(std::move(suffix));
+                  }));
 }
 
 void StoredLog::read_history(EntryId last_entry, Instant now,
                              std::function<void(const HistoryReply&)> on_read) const {
   const LogOutline* outline = find_outline(last_entry);
   if (outline == nullptr) return on_read(make_history_reply(last_entry, {}, now));
-  store_.read_history(get_channel(), outline->get_base_index() + 1, last_entry.index, history_chunk_size,
-                      [=, this, lifetime = std::weak_ptr(lifetime_),
-                       on_read = std::move(on_read)](const std::vector<LogEntry>& entries) {
-                        if (!lifetime.expired()) on_read(make_history_reply(last_entry, entries, now));
-                      });
+  store_.read_history(
+      get_channel(), outline->get_base_index() + 1, last_entry.index, history_chunk_size,
+      lifetime_.guard_callback([=, this, on_read = std::move(on_read)](const std::vector<LogEntry>& entries) {
+        on_read(make_history_reply(last_entry, entries, now));
+      }));
 }
 
 }  // namespace tracksplit

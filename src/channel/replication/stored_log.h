@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/lifetime.h"
 #include "channel/replication/replica_log.h"
 
 namespace tracksplit {
@@ -39,7 +40,7 @@ class StoredLog : public ReplicaLog {
   LogStore& store_;
   /// Of the writes that are not synced, by their ordinal in this log.
   SlidingWindow<WriteTicket> tickets_;
-  std::shared_ptr<void> lifetime_ = std::make_shared<char>();
+  Lifetime lifetime_;
 };
 
 }  // namespace tracksplit

@@ -10,10 +10,7 @@ constexpr Duration retry_interval = 10s;
 
 VideoReservation::VideoReservation(GatewayContext& context, PublishRequest request, VideoRouter& router,
                                    std::function<void()> on_change)
-    : context_(context),
-      request_(std::move(request)),
-      router_(router),
-      on_change_(std::make_shared<std::function<void()>>(std::move(on_change))) {
+    : context_(context), request_(std::move(request)), router_(router), on_change_(std::move(on_change)) {
   send_update(request_.channel, ChannelId::none);
 }
 
@@ -43,17 +40,17 @@ void VideoReservation::send_update(const ChannelRequest& request, ChannelId inca
   is_updating_ = true;
   context_.update_reservation(
       {.channel = request, .token = request_.token}, incarnation,
-      [this, weak_handler = std::weak_ptr(on_change_)](const ReservationStatus& status) {
-        const auto on_change = weak_handler.lock();
-        if (on_change == nullptr) return;
+      lifetime_.guard_callback([this](const ReservationStatus& status) {
         is_updating_ = false;
         if (!std::exchange(is_looked_up_, true)) refusal_ = status.refusal;
         if (const auto& reserved = status.reserved; reserved && reserved->rates.video.is_present()) {
           limit_ = {reserved->get_picture_size(), reserved->rates.video.unit_interval};
           router_.set_limit(*limit_);
         }
-        (*on_change)();
-      });
+        // The handler may destroy this object.
+        const auto on_change = on_change_;
+        on_change();
+      }));
 }
 
 }  // namespace tracksplit

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/lifetime.h"
 #include "media/gateway/gateway_context.h"
 #include "media/gateway/video_router.h"
 
@@ -29,14 +30,14 @@ class VideoReservation {
   GatewayContext& context_;
   PublishRequest request_;
   VideoRouter& router_;
-  /// Shared, so that a late answer can tell that this object is gone.
-  std::shared_ptr<std::function<void()>> on_change_;
+  std::function<void()> on_change_;
   std::optional<VideoFormat> limit_;
   std::optional<std::string> refusal_;
   bool is_looked_up_ = false;
   bool is_updating_ = false;
   VideoFormat last_requested_limit_;
   Instant retry_time_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tracksplit

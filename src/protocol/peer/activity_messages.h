@@ -4,7 +4,7 @@
 // the cluster's events from it, and bases no decision on it.
 
 #include "base/core/bundle.h"
-#include "base/core/pipeline_selector.h"
+#include "base/core/picture_size.h"
 #include "base/wire/frame.h"
 
 namespace tracksplit {

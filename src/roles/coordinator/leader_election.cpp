@@ -33,8 +33,7 @@ LeaderElection::LeaderElection(Runtime& runtime, MetadataStore& store, std::stri
 
 template <class Handler>
 auto LeaderElection::guard_handler(Handler handler) {
-  return [this, lifetime = std::weak_ptr(lifetime_), handler](const auto& result) {
-    if (lifetime.expired()) return;
+  return lifetime_.guard_callback([this, handler](const auto& result) {
     if (result) {
       last_answer_time_ = runtime_.get_observed_time();
       if (!reachable_since_) reachable_since_ = last_answer_time_;
@@ -42,7 +41,7 @@ auto LeaderElection::guard_handler(Handler handler) {
       reachable_since_.reset();
     }
     handler(result);
-  };
+  });
 }
 
 void LeaderElection::request_commit() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "adapters/etcd/metadata_store.h"
+#include "base/core/lifetime.h"
 #include "base/net/runtime.h"
 
 namespace tracksplit {
@@ -55,7 +56,7 @@ class LeaderElection {
   std::string address_;
   Handlers handlers_;
   std::unique_ptr<Timer> timer_;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 
   bool is_leader_ = false;
   bool is_request_in_flight_ = false;

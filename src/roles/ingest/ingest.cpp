@@ -98,7 +98,7 @@ class Ingest::Impl {
  private:
   void accept_connection(std::unique_ptr<Connection> connection) {
     const ConnectionId id{++context_.counters.connection_count};
-    auto publisher = std::make_shared<PublisherConnection>(context_, id, std::move(connection));
+    auto publisher = std::make_unique<PublisherConnection>(context_, id, std::move(connection));
     if (is_draining()) return publisher->redirect_publisher("this ingest is draining");
     if (publishers_.size() >= options_.max_connection_count) {
       return publisher->redirect_publisher(
@@ -212,7 +212,7 @@ class Ingest::Impl {
   LinkPool links_;
   LeaderTracker leaders_;
   IngestContext context_;
-  absl::btree_map<ConnectionId, std::shared_ptr<PublisherConnection>> publishers_;
+  absl::btree_map<ConnectionId, std::unique_ptr<PublisherConnection>> publishers_;
   std::unique_ptr<Listener> listener_;
   std::string client_address_;
   PeriodicTimer tick_timer_;

@@ -117,12 +117,11 @@ void PublisherConnection::resolve_channel() {
   set_state(State::awaiting_admission);
   context_.directory.open_channel(
       request_.channel, {lost_incarnation_},
-      [weak_self = weak_from_this()](const std::variant<ChannelId, Error>& result) {
-        const auto self = weak_self.lock();
-        if (self == nullptr || self->is_closed()) return;
-        if (const auto* error = std::get_if<Error>(&result)) return self->close_with_error(*error);
-        self->attach_channel(std::get<ChannelId>(result));
-      });
+      lifetime_.guard_callback([this](const std::variant<ChannelId, Error>& result) {
+        if (is_closed()) return;
+        if (const auto* error = std::get_if<Error>(&result)) return close_with_error(*error);
+        attach_channel(std::get<ChannelId>(result));
+      }));
 }
 
 // A session resumes its own incarnation or none: another one could output its resent units a second time.
@@ -314,9 +313,9 @@ void PublisherConnection::check_rates() {
   request.rates = *needed;
   context_.directory.raise_reservation(
       stream_->get_key().channel, request,
-      [weak_self = weak_from_this(), rates = *needed](const std::variant<ChannelId, Error>& result) {
-        if (const auto self = weak_self.lock()) self->handle_raise_result(rates, std::get_if<Error>(&result));
-      });
+      lifetime_.guard_callback([this, rates = *needed](const std::variant<ChannelId, Error>& result) {
+        handle_raise_result(rates, std::get_if<Error>(&result));
+      }));
 }
 
 void PublisherConnection::handle_raise_result(const PerSource<SourceRate>& rates, const Error* refusal) {
@@ -373,14 +372,12 @@ void PublisherConnection::check_leader() {
 void PublisherConnection::request_successor(const LostIncarnation& lost_incarnation) {
   // A successor interrupts the lost incarnation in the directory.
   context_.directory.open_channel(
-      request_.channel, lost_incarnation, [weak_self = weak_from_this()](const auto& result) {
-        const auto self = weak_self.lock();
-        if (self == nullptr) return;
+      request_.channel, lost_incarnation, lifetime_.guard_callback([this](const auto& result) {
         const Error* error = std::get_if<Error>(&result);
-        self->outage_policy_.handle_answer(error == nullptr || error->code != ErrorCode::unavailable,
-                                           self->context_.runtime.get_observed_time());
-        if (self->stream_) self->check_leader();
-      });
+        outage_policy_.handle_answer(error == nullptr || error->code != ErrorCode::unavailable,
+                                     context_.runtime.get_observed_time());
+        if (stream_) check_leader();
+      }));
 }
 
 void PublisherConnection::leave_incarnation(ChannelId channel) {

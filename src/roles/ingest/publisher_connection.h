@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/lifetime.h"
 #include "roles/ingest/ingest_context.h"
 #include "roles/ingest/leader_stream.h"
 #include "roles/ingest/outage_policy.h"
@@ -10,7 +11,7 @@ namespace tracksplit {
 
 /// Serves one connection of a publisher: finds its channel, validates and forwards its units, and returns
 /// the acknowledgements. Its owner destroys it some time after is_closed().
-class PublisherConnection : public std::enable_shared_from_this<PublisherConnection> {
+class PublisherConnection {
  public:
   PublisherConnection(IngestContext& context, ConnectionId id, std::unique_ptr<Connection> connection);
 
@@ -134,6 +135,7 @@ class PublisherConnection : public std::enable_shared_from_this<PublisherConnect
   Instant last_frame_time_;
   /// The last moment at which the leader owed nothing or made progress.
   Instant last_progress_time_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tracksplit

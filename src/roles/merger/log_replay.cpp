@@ -26,14 +26,13 @@ LogReplay::Status LogReplay::replay_through(LogIndex last_index, std::vector<Rel
   if (chunk_.count == 0 && !log_.is_cached(first_index)) {
     is_reading_ = true;
     log_.read(first_index, chunk_size, ReadPriority::urgent,
-              [this, lifetime = std::weak_ptr(lifetime_)](LogSuffix suffix) {
-                if (lifetime.expired()) return;
+              lifetime_.guard_callback([this](LogSuffix suffix) {
                 is_reading_ = false;
                 has_failed_ = suffix.entries.count == 0;
                 chunk_ = std::move(suffix.entries);
                 if (cached_log_ != nullptr) read_chunks_.push_back(chunk_);
                 on_readable_();
-              });
+              }));
     return Status::in_progress;
   }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/lifetime.h"
 #include "channel/merge/merge_state.h"
 #include "channel/replication/stored_log.h"
 
@@ -39,7 +40,7 @@ class LogReplay {
   ReplicaLog* cached_log_ = nullptr;
   LogIndex first_read_index_ = 0;
   std::vector<EncodedEntries> read_chunks_;
-  std::shared_ptr<void> lifetime_ = std::make_shared<char>();
+  Lifetime lifetime_;
 };
 
 }  // namespace tracksplit

@@ -143,9 +143,7 @@ void ThreadPool::run_worker(Worker& worker) {
     meter_.add_busy_time(busy_time);
     if (publish_batch(batch)) {
       lock.unlock();
-      runtime_.post([self = std::weak_ptr(self_)] {
-        if (const auto pool = self.lock()) (*pool)->collect_finished_tasks();
-      });
+      runtime_.post(lifetime_.guard_callback([this] { collect_finished_tasks(); }));
       lock.lock();
     }
   }

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/core/lifetime.h"
 #include "base/net/runtime.h"
 #include "roles/processor/task_queues.h"
 #include "roles/processor/thread_pool_options.h"
@@ -65,8 +66,7 @@ class ThreadPool final : public WorkExecutor {
   DelayQueue delay_queue_;
   std::unique_ptr<Timer> hand_over_timer_;
   std::unique_ptr<Timer> collect_timer_;
-  /// Expires with the pool, which disarms the callbacks that were posted to the runtime.
-  const std::shared_ptr<ThreadPool*> self_ = std::make_shared<ThreadPool*>(this);
+  Lifetime lifetime_;
   std::deque<Worker> workers_;
 
   /// Guards the members below and Worker::is_idle.
