@@ -20,7 +20,7 @@ namespace {
 /// Returns an error text, or null after filling `result`.
 const char* look_up_address(const std::string& address, int flags, std::vector<SocketAddress>& result) {
   const std::optional<HostPort> parsed = parse_host_port(address);
-  if (!parsed) return "expected HOST:PORT with a port up to 65535";
+  if (!parsed) return "expected HOST:PORT, where the port must be from 0 to 65535";
   const std::string port = std::to_string(parsed->port);
 
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};

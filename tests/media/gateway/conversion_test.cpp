@@ -297,7 +297,7 @@ TEST_F(ConversionTest, VideoThatStartsLateStaysWithinTheDeclaredSize) {
   std::ranges::copy(encode_frames({.duration_s = 0.3, .extra_arguments = "-s 2560x1440"}, 2530ms),
                     std::back_inserter(frames));
   publish_frames(frames);
-  EXPECT_THAT(list_keyframe_sizes(), testing::ElementsAre(request.channel.pipeline.substr(1)));
+  EXPECT_THAT(list_keyframe_sizes(), testing::ElementsAre(request.channel.picture_size.value().format()));
 }
 
 }  // namespace
