@@ -108,7 +108,7 @@ class ReconnectingConnection {
   std::optional<Instant> accept_time_;
   uint32_t failure_count_ = 0;
   uint8_t redirect_count_ = 0;
-  /// When servers failed without a word; the others may not have noticed yet.
+  /// When servers last failed without sending an Error. Other servers may not have detected that yet.
   std::map<std::string, Instant> failure_times_;
 
   bool is_reading_paused_ = false;

@@ -23,7 +23,7 @@ class ChannelLedger {
   void record_viewer_error(size_t language_index, std::string_view cause);
   /// The cluster refused the channel or never answered.
   void record_refusal(std::string_view cause);
-  /// The cluster turned the publisher away after admitting it. `is_expected` is from
+  /// The cluster refused the publisher after admitting it. `is_expected` is from
   /// ClusterState::may_end_channel.
   void record_eviction(const Error& cause, bool is_expected);
 

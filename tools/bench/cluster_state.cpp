@@ -158,7 +158,8 @@ bool ClusterState::may_end_channel(const ChannelModel& channel, Duration now) co
         change.start < get_admission_time(channel.get_index()) || change.end < start) {
       return false;
     }
-    // Only the processors' capacity follows from the scenario. For the rest, its groups say what must fit.
+    // The scenario determines only the processors' capacity. For other resources, each channel group states
+    // whether it must be admitted.
     const std::optional<Source> pool = get_processor_pool(change.role);
     return pool ? !has_capacity(*pool, start, now) : group.may_be_refused;
   });

@@ -44,7 +44,8 @@ constexpr bool can_carry_channel(int64_t ingest_count, int64_t merger_count, int
 /// What the load threads know about the cluster as a whole. Thread-safe.
 class ClusterState {
  public:
-  /// Without `has_fault_records`, faults come from outside, so none can excuse a raw track.
+  /// Without `has_fault_records`, faults are injected externally and are unknown here, so none permits a raw
+  /// track.
   ClusterState(const RunPlan& plan, bool has_fault_records);
 
   ChannelPhase get_phase(uint32_t channel_index) const;

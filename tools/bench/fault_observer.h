@@ -16,7 +16,7 @@ class FaultObserver {
 
   FaultObserver(const RunPlan& plan, ClusterState& cluster, NoticeHandler on_notice);
 
-  /// `leases` were read just before `now`, while the targets were unharmed.
+  /// `leases` were read just before `now`, before the fault was applied.
   void handle_before_event(const FaultEvent& event, const LeaseSnapshot& leases, Duration now);
   void handle_event(const FaultEvent& event, Duration action_time, Duration now);
   /// Compares `leases` with those from before each fault to which moves are still attributed.

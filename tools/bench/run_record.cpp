@@ -74,7 +74,7 @@ void merge_usage(UsageMetrics& merged, const UsageMetrics& other) {
 
 void compare_histories(RunRecord& merged, const RunRecord& other) {
   for (const auto& [key, watched] : other.watched_histories) {
-    // Whatever the verifying viewer lacks is already a violation of its shard.
+    // A bundle that the verifying viewer missed is already reported as a violation by its own shard.
     const auto summary = merged.verified_histories.find(key);
     if (summary == merged.verified_histories.end()) continue;
     const HistoryDigest verified = digest_summary(summary->second, watched.block_mask);

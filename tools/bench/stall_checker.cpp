@@ -26,7 +26,7 @@ void StallChecker::check_gap(Source source, TimeInterval gap) {
   // The cluster may reject every unit of a source that the scenario holds back.
   const Duration audio_lag = channel_.get_group().audio_send_lag;
   if ((source == Source::audio ? audio_lag : -audio_lag) > max_resume_time) return;
-  // The scenario's own bursts and frame interval silence the ideal system too.
+  // Gaps from the scenario's own bursts and frame interval would also occur in an ideal system.
   const Duration ideal_gap =
       channel_.compute_frame_times(last_frame_sequence_ + 1, language_index_).ideal_release -
       channel_.compute_frame_times(last_frame_sequence_, language_index_).ideal_release;

@@ -24,7 +24,7 @@ class StallChecker {
  private:
   /// Returns the most sending time within `gap` that no shortage interrupts.
   Duration find_longest_disallowed_time(TimeInterval gap) const;
-  /// Returns the part of a frame's delay that the backlogs of excused outages explain.
+  /// Returns the part of a frame's delay that is due to the backlog of outages that the promises allow.
   Duration compute_backlog_delay(Duration ideal_release, Duration now) const;
 
   Recorder& recorder_;

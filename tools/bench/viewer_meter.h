@@ -43,7 +43,7 @@ class ViewerMeter {
   std::optional<Duration> first_frame_time_;
   PerSource<std::optional<Duration>> last_arrival_times_;
   bool is_connected_ = false;
-  /// The edges have no room for the viewer, which excuses its wait until `admission_time_`.
+  /// The edges lack capacity for the viewer, so its wait until `admission_time_` is no violation.
   bool is_refused_ = false;
   Duration admission_time_{};
   std::string edge_address_;

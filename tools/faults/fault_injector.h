@@ -30,7 +30,8 @@ class FaultInjector {
  public:
   /// Handlers run on the injector's threads, one at a time, and may block briefly.
   struct Handlers {
-    /// Optional. Runs when the targets are selected and still unharmed, to record what they hold.
+    /// Optional. Runs after the targets are selected and before the fault is applied, to record what they
+    /// hold.
     std::function<void(const FaultEvent&)> on_before_event;
     /// Runs after the action.
     std::function<void(const FaultEvent&)> on_event;

@@ -42,7 +42,8 @@ class StageServer {
   const std::function<void()> on_change_;
   State state_ = State::loading;
   std::unique_ptr<StageProgram> program_;
-  /// Held until the program is ready: reading the start line through a buffer would discard them.
+  /// Their sockets are passed only once the program is ready. Until then it reads the start line with a
+  /// buffered read, which would discard passed descriptors.
   std::vector<UniqueDescriptor> waiting_sessions_;
   /// The incomplete last line.
   std::string output_;

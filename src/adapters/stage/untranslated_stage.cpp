@@ -38,7 +38,7 @@ class UntranslatedStage final : public Stage {
   Runtime& runtime_;
   Listener& listener_;
   std::deque<std::pair<Position, Unit>> units_;
-  /// Shows answer_units that the listener has destroyed this stage.
+  /// Lets answer_units detect that the listener has destroyed this stage.
   Lifetime lifetime_;
   std::unique_ptr<Timer> timer_;
 };

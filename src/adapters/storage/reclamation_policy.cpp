@@ -6,7 +6,8 @@ namespace tracksplit::storage {
 namespace {
 
 constexpr size_t relocation_slack_segment_count = 4;
-/// The rest covers the padding of batches and the margin of is_low_on_space().
+/// The share of the disk that entries may fill. The remainder is for the padding of batches and the margin of
+/// is_low_on_space().
 constexpr uint64_t capacity_percent = 85;
 
 }  // namespace
@@ -41,7 +42,8 @@ bool ReclamationPolicy::should_relocate(Instant now, int64_t spare_count) const 
   if (is_low_on_space(spare_count) &&
       (segments.size() - 1) * options_.segment_size > 2 * table_.get_live_size())
     return true;
-  // The segment has outlived every running replica's entries in it, and keeps expired ones from being erased.
+  // The oldest segment is older than any retention time, so its remaining entries belong to stalled replicas.
+  // Segments are erased in order, so it blocks the erasure of the expired entries after it.
   return table_.get_obsolete_size() != 0 &&
          now - segments.front().open_time > max_retention_ + 2 * get_segment_duration();
 }

@@ -20,7 +20,8 @@ class ReclamationPolicy {
   /// The bytes of entries that the log can retain without becoming low on space.
   uint64_t compute_capacity(int64_t spare_count) const;
 
-  /// Only whole segments are erased, so on a quiet log one must not take records for long.
+  /// Only whole segments are erased. A log with little traffic therefore closes its open segment after a time
+  /// limit, or expired entries would stay on disk.
   bool should_close_segment(Instant now, int64_t spare_count) const;
   bool should_relocate(Instant now, int64_t spare_count) const;
 

@@ -26,7 +26,8 @@ SegmentPool::SegmentPool(WriteAheadLogOptions options, const std::vector<Segment
   // also reports an unwritable directory to the caller.
   std::unique_lock lock(mutex_);
   while (perform_next_operation(lock)) continue;
-  // Only now, so that the prepared segments exist even on a disk with less than min_free_size.
+  // The free space is checked after the first segments are prepared, so that they exist even on a disk with
+  // less than min_free_size.
   check_free_space(lock);
   thread_ = start_disk_thread("wal-segments", [this] { run_maintenance(); });
 }

@@ -12,7 +12,7 @@ namespace tracksplit {
 /// Runs `loop` on a background thread until it is destroyed. Declare it after everything that the loop uses.
 class LoopThread {
  public:
-  /// For a loop that judges no peer's silence, and so need not wake up while it is idle.
+  /// For a loop that detects no peer failures, and so need not wake up while it is idle.
   static EventLoopOptions get_loop_options() {
     return {.priority = CorePriority::background, .max_wait_time = 10s};
   }

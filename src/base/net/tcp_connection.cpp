@@ -217,7 +217,8 @@ void TcpConnection::read_input() {
       return;
     }
     total_size += size;
-    // An unfinished handshake counts as silence, so that the owner's idle timeout also bounds it.
+    // Bytes of an unfinished handshake do not update the receive time, so the owner's idle timeout also
+    // limits the handshake.
     if (tls_ == nullptr || tls_->is_established()) last_receive_time_ = context_.runtime.now();
     if (!deliver_frames()) return;
     if (incomplete_message_) incomplete_message_->resize(splitter_.get_incomplete_size());
@@ -261,7 +262,7 @@ ssize_t TcpConnection::receive_into_splitter(bool& is_full) {
 
 ssize_t TcpConnection::receive_encrypted(std::span<uint8_t> free_space, size_t& plaintext_size,
                                          bool& is_full) {
-  // Everything that is read is decrypted at once, so no input hides from epoll inside the session.
+  // All input is decrypted at once, because epoll would not report input that is buffered in the session.
   std::array<uint8_t, max_ciphertext_size> ciphertext;
   const size_t max_size =
       std::min({ciphertext.size(), free_space.size() - TlsSession::max_record_size, context_.read_limit});

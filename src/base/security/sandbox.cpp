@@ -97,9 +97,9 @@ pid_t spawn_sandboxed(const fs::path& program, std::vector<std::string> argument
                              .standard_output = socket,
                              .blocked_signals = {SIGTERM}};
   if (!is_sandbox_supported()) return spawn_process(options);
-  // A restriction is for one thread and its children, and for good. Until that thread has ended, it is in the
-  // program's sandbox, and only the dumpable flag keeps the program from reading the node's memory through
-  // it.
+  // A Landlock restriction is permanent, and applies to the calling thread and its children. A temporary
+  // thread therefore starts the program. Until that thread ends it shares the program's sandbox, and only the
+  // cleared dumpable flag keeps the program from reading the node's memory through it.
   const std::scoped_lock lock(hidden_paths_mutex);
   const int was_dumpable = prctl(PR_GET_DUMPABLE);
   check_system_call(prctl(PR_SET_DUMPABLE, 0), "prctl");

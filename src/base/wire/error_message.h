@@ -1,6 +1,6 @@
 #pragma once
 
-// Part of the client protocol (docs/integrating/browser-protocol.md). It is defined below protocol/ because a
+// Part of the client protocol (docs/integrating/protocol.md). It is defined below protocol/ because a
 // connection sends it by itself when a frame is invalid.
 
 #include "base/wire/frame.h"

@@ -11,7 +11,8 @@ namespace tracksplit {
 struct DuplicateOptions {
   /// Per merger; zero leaves every failover to a cold replay.
   uint32_t max_count = 32;
-  /// A channel needs both: this many viewers, and this many for each core that its video track reserves.
+  /// A channel gets a duplicate only if it has at least min_viewer_count viewers, and min_viewers_per_core
+  /// for each core that its video track reserves.
   uint32_t min_viewer_count = 5;
   uint32_t min_viewers_per_core = 100;
 };

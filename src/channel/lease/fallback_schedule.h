@@ -21,14 +21,14 @@ class FallbackSchedule {
     is_measured_ = true;
     max_stall_ = LeaseTiming::max_stall;
   }
-  /// For an output that another leader has served until it failed, which has used up part of the longest
-  /// stall.
+  /// Continues at the `delay` of a failed leader. The election has already used part of `max_stall`.
   void set_inherited_delay(Duration delay, Duration max_stall) {
     current_delay_ = std::min(delay, declared_delay_);
     is_measured_ = true;
     max_stall_ = max_stall;
   }
-  /// A lane without a result yet must not hold the output back for longer than one that has had some.
+  /// A lane that has no result yet takes the measured delay of `sibling`, so that it does not hold the output
+  /// back for longer than the other lanes.
   void adopt_first_delay(const FallbackSchedule& sibling) {
     if (!is_measured_ && sibling.is_measured_) set_current_delay(sibling.current_delay_);
   }

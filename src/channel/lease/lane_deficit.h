@@ -7,9 +7,9 @@
 
 namespace tracksplit {
 
-/// How far a lane has fallen behind because its processor is too slow. A lane nearly fills its core, so its
-/// latency alone does not tell: it creeps up on a slow core, and stays high for seconds after a burst of
-/// input, where another processor would be no faster.
+/// Measures how far a lane has fallen behind because its processor is too slow. Latency alone is ambiguous,
+/// because a lane nearly fills its core: it rises gradually on a slow core, but it also stays high for
+/// seconds after a burst of input, when moving the lane would not help.
 class LaneDeficit {
  public:
   /// `excess_latency` is beyond the declared one, and `interval` is the nominal time between two results.

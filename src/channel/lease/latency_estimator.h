@@ -8,9 +8,9 @@
 
 namespace tracksplit {
 
-/// The upper end of one track's distribution of latencies, as two decaying maxima. A latency within the
-/// declared one belongs to the stage, whose bursts recur, so it is remembered for long. Anything above comes
-/// from the machine or the network, and is soon forgotten.
+/// Estimates the peak latency of one track from two decaying maxima. A latency within the declared one comes
+/// from the stage, whose bursts recur, so its maximum decays slowly. Any excess comes from the machine or the
+/// network, and its maximum decays quickly.
 class LatencyEstimator {
  public:
   /// One sample of a lane stands for `units_per_sample` units, so that it learns as soon as a whole track.

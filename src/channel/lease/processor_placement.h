@@ -62,7 +62,7 @@ struct PlacementRequest {
   std::span<const NodeId> excluded;
   /// Taken only if no other processor has room.
   std::span<const NodeId> avoided;
-  /// A renderer prefers the room that is too small for one of its lanes, which cost this much.
+  /// For a renderer: the cost of one of its lanes. It prefers free capacity that is too small for a lane.
   uint64_t lane_microcores = 0;
 };
 

@@ -5,8 +5,9 @@
 namespace tracksplit {
 
 Duration Track::get_hedge_margin() const {
-  // The others can wait longer: audio is usually ahead of the video, a duplicate has its results ready, and a
-  // lane's false alarm takes much of a core.
+  // Only video without a duplicate gets the short margin. Other tracks can wait longer: audio is usually
+  // ahead of the video, a duplicate has its results ready, and a needless hedge of a lane costs much of a
+  // core.
   const Duration jitter = holder_->get_processor().jitter;
   return is_renderer() && !has_duplicate() ? context_.timing.get_hedge_margin(jitter)
                                            : context_.timing.links.get_suspicion_timeout(jitter);
@@ -83,7 +84,8 @@ Instant Track::get_fallback_time(Instant now) const {
   }
   if (now < stall_deadline || !holder_->get_processor().is_up()) return stall_deadline;
 
-  // A stall is the stage's own, and no failure, if it is usual or if a second processor shows it too.
+  // A stall is attributed to the stage, not to the processor, if its length is usual for the track or if the
+  // hedge on a second processor stalls too.
   const Duration threshold = latency_.get_outlier_threshold();
   const bool is_usual =
       holder_->get_processor().is_responsive() && now - holder_->find_oldest_send_time().value_or(now) <=

@@ -26,10 +26,10 @@ void Backfill::request_next_chunk(bool is_urgent) {
   }
   std::vector<NodeId> holders = list_holders();
   const auto is_absent = [&](NodeId node) { return contains_node(absent_holders_, node); };
-  // One round of answers does not prove a loss:
-  //   1. two voters lack the entry;
-  //   2. they fetch it from a former member, which then deletes its copy;
-  //   3. the former member lacks the entry.
+  // One round of answers does not prove that an entry is lost:
+  // 1. Two voters answer that they lack the entry.
+  // 2. They fetch it from a former member, which then deletes its copy.
+  // 3. The former member answers that it lacks the entry.
   if (!is_second_round_ && !absent_holders_.empty() && std::ranges::all_of(holders, is_absent)) {
     is_second_round_ = true;
     absent_holders_.clear();

@@ -20,7 +20,7 @@ class Campaign {
   Kind get_kind() const { return kind_; }
   bool is_won() const;
   void handle_grant(NodeId peer, const VoteReply& reply);
-  /// `peer` campaigns too, so it has lost its leader since it last refused.
+  /// `peer` is campaigning too. If it refused earlier because it had a leader, it may grant its vote now.
   void repeat_request_once(NodeId peer);
 
  private:

@@ -7,7 +7,8 @@ std::optional<AppendReply> Following::handle_append(Append message) {
   is_leader_suspected_ = message.is_sender_isolated;
   const EntryId previous = message.suffix.previous;
   if (environment_.is_store_congested) {
-    // Retention follows the commit index, and may be what ends the congestion.
+    // The commit index still advances, because retention depends on it and may free the space that ends the
+    // congestion.
     const EntryId match = log_.find_possible_match(previous);
     if (match.term == previous.term) log_.advance_commit_index(std::min(message.commit_index, match.index));
     return AppendReply{.round = message.round, .status = AppendStatus::not_ready};

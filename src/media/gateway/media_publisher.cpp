@@ -150,7 +150,7 @@ void MediaPublisher::handle_acceptance(ChannelId incarnation, const std::string&
 void MediaPublisher::advance_closing() {
   const Instant now = context_.loop.now();
   const bool is_drained = refusal_ || (is_normalizer_finished_ && normalizer_.is_idle());
-  // Neither a connection that carried only a few frames nor a backup that is gone may take a channel over.
+  // A connection that carried only a few frames, or a disconnected backup, must not take a channel over.
   if ((state_ == State::measuring && is_drained) || state_ == State::discarding) {
     publisher_.reset();
     state_ = State::finished;

@@ -196,7 +196,8 @@ DirectoryUpdate ClusterState::take_changes(size_t max_entry_count) {
     const ChannelEntry* channel = view_.find_channel(id);
     channel != nullptr ? update.channels.push_back(*channel) : update.removed_channels.push_back(id);
   }
-  // A missing id below next_channel_id means "removed", so it must not pass a channel that is still to come.
+  // Nodes take an id below next_channel_id that has no entry for a removed channel. next_channel_id must
+  // therefore not exceed the id of a new channel that a later delta will add.
   const ChannelId first_pending = changed_channels_.empty() ? next_channel_id_ : *changed_channels_.begin();
   update.next_channel_id = taken_next_channel_id_ = std::max(taken_next_channel_id_, first_pending);
   return update;
@@ -239,7 +240,8 @@ void ClusterState::update_usage(const ChannelEntry& channel, int sign) {
   const bool is_running = channel.state == ChannelState::starting || channel.state == ChannelState::live;
   ReplicaDemand demand = channel.config ? compute_replica_demand(*channel.config) : ReplicaDemand{};
   if (!is_running) demand.kbps = demand.weight = 0;
-  // Its successor takes the space over: on a full disk, old entries expire as fast as new ones arrive.
+  // An interrupted channel reserves no disk space, because its successor reserves it: on a full disk, old
+  // entries expire as fast as new ones arrive.
   if (channel.is_interrupted) demand.disk_bytes = 0;
 
   const auto reserve_capacity = [&](NodeId merger) -> MergerUsage& {

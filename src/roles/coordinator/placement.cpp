@@ -38,8 +38,8 @@ void keep_minimal(std::vector<Candidate>& candidates, GetKey get_key) {
   std::erase_if(candidates, [&](const Candidate& candidate) { return min_key < get_key(candidate); });
 }
 
-/// Returns the price of the partnerships that `candidate` would form with `members`: negative while the
-/// mergers have too few partners, positive once they have enough.
+/// Returns the cost of the new pairs of replication peers that `candidate` would form with `members`. It is
+/// negative while those mergers have fewer than preferred_peer_count peers, and positive afterwards.
 int compute_peer_set_cost(const ClusterState& state, const Candidate& candidate,
                           const std::vector<NodeId>& members) {
   int cost = 0;
@@ -74,7 +74,8 @@ const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>
   return candidates.front();
 }
 
-/// A broadcast under way matters more than retention, so it may use a disk that is only fully reserved.
+/// A running broadcast may use a merger whose disk space is fully reserved, at the cost of a shorter
+/// retention.
 bool can_shorten_retention(const ClusterState& state, const NodeEntry& merger,
                            std::string_view exhausted_resource) {
   return exhausted_resource == "merger disk" && merger.max_disk_bytes == 0 &&

@@ -31,7 +31,7 @@ int64_t get_free_microcores(const PoolNode& node, double utilization) {
                            0);
 }
 
-/// The last amount is never counted, because nothing could take over from it.
+/// Returns the sum of the `count` largest `amounts`, but never of all: one must remain to take over the load.
 int64_t sum_largest(std::vector<int64_t> amounts, int64_t count) {
   if (amounts.empty()) return 0;
   const auto end = amounts.begin() + std::min(count, std::ssize(amounts) - 1);

@@ -36,7 +36,8 @@ void RateEnforcer::Meter::add_cost(Duration cost, Duration source_step) {
 
 std::optional<double> RateEnforcer::Meter::find_excess_factor(Duration max_burst) const {
   const Duration excess = cost_sum - source_time * tolerance_percent / 100;
-  // A shorter measurement would take one keyframe for the rate, unless the excess is far beyond any.
+  // The rate is measured over at least this time, so that one large keyframe does not count as a high rate.
+  // Before that, only an excess above max_backlog counts.
   const Duration min_measurement_time = max_burst / 2;
   if (excess <= (source_time < min_measurement_time ? max_backlog : max_burst)) return std::nullopt;
   return std::chrono::duration<double>(cost_sum) / std::max(source_time, min_measurement_time);

@@ -13,7 +13,8 @@ class RateEnforcer {
   /// Returns the rates that the channel needs if, by its timestamps, it has exceeded the reserved ones. They
   /// stay within `max_kbps` if that tolerates what it sends.
   std::optional<PerSource<SourceRate>> find_needed_rates(const PerSource<uint32_t>& max_kbps) const;
-  /// The publisher must wait: whatever its timestamps say, it has sent more bytes than any backlog explains.
+  /// True if the publisher has sent more bytes in real time than its reserved rate and a backlog allow. Its
+  /// timestamps do not matter here.
   bool is_throttled(Instant now) const;
 
  private:

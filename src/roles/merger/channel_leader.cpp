@@ -39,7 +39,8 @@ void ChannelLeader::prefetch(const ChannelAccess& access, size_t depth) const {
 
 void ChannelLeader::append(Record record) {
   clock_.observe_record(state_.get_config(), record, runtime_.now());
-  // Only the publisher waits for a unit, and nobody for a decision, unless it releases a bundle.
+  // A unit's commit delays only its acknowledgement, so it may be batched. A decision needs a commit only if
+  // it releases a bundle.
   if (const auto* logged = std::get_if<UnitRecord>(&record)) {
     output_meter_.observe_unit(logged->unit, runtime_.now());
     replica_.request_batched_commit();

@@ -13,8 +13,8 @@ DrainView describe_drain(const ChannelScheduler& channels, const Directory& dire
   const size_t other_merger_count = std::ranges::count_if(directory.get_nodes(), [&](const auto& item) {
     return item.second.role == Role::merger && item.second.state == NodeState::up && item.first != self;
   });
-  // This merger counts as up until the coordinator lists its drain, so of two that drain together the later
-  // one sees the earlier.
+  // The view counts as current only once it shows this merger as draining. Of two mergers that drain
+  // together, the later one then also sees the drain of the earlier one.
   const bool is_directory_current = directory.is_coordinator_reachable() && !is_up(self);
   DrainView view{
       .replica_count = channels.get_slots().size(),

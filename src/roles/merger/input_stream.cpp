@@ -7,8 +7,8 @@
 namespace tracksplit {
 namespace {
 
-/// For a timeline without a unit. The delayed request of a closed connection may have opened it, and
-/// viewers would wait on it for a publisher that never comes.
+/// The publisher timeout while the timeline has no unit. It is short because the delayed request of a closed
+/// connection may have opened the channel, and viewers would wait for a publisher that never connects.
 constexpr Duration first_publisher_timeout = 5s;
 /// A publisher that sends only heartbeats for this long loses its channel, and with it the reservation.
 constexpr Duration idle_publisher_timeout = 5 * publisher_timeout;
@@ -21,7 +21,7 @@ constexpr Duration max_silence_step = 100ms;
 constexpr Duration gap_margin = 200ms;
 /// A source that keeps arriving may lag this far, which bounds the buffered units of the other.
 constexpr Duration max_source_lag = 10s;
-/// The references come from the session's previous ingest, which may have none.
+/// How long to wait for reference frames from the session's previous ingest, which may have none to send.
 constexpr Duration reference_timeout = silence_timeout / 3;
 /// Covers a commit and the round trip to a distant publisher.
 constexpr Duration overlap_timeout = silence_timeout / 2;
@@ -78,7 +78,8 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
   if (session.id == input_.session_id) {
     if (session.attempt < highest_attempt_)
       return refuse(ErrorCode::replaced, "the session has a newer connection");
-    // A deposed leader would otherwise answer with less than a later leader has acknowledged.
+    // The answer waits for the commit of this record, which proves that this merger still leads. A former
+    // leader could otherwise report less progress than its successor has acknowledged.
     append_(BarrierRecord{});
   } else if (session.resumed_incarnation == channel_ && input_.is_session_unknown(session.id)) {
     if (input_.is_ended) return refuse(ErrorCode::incarnation_lost, "the log has lost the session");
@@ -110,7 +111,8 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
 
   std::optional<Publisher> previous =
       is_later_attempt ? std::exchange(publisher_, std::nullopt) : std::nullopt;
-  // The request may be a delayed one from a closed link, so the stream that it displaces must open again.
+  // With an equal attempt, this request may be a delayed one from a closed link. The stream that it replaces
+  // gets `unavailable`, so that its ingest opens it again.
   if (is_same_attempt) disconnect_ingest(ErrorCode::unavailable, "the input was opened again");
   disconnect_ingest(ErrorCode::replaced, "a newer connection publishes this channel");
   highest_attempt_ = session.attempt;
@@ -131,7 +133,8 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
 }
 
 std::optional<Duration> InputStream::find_requested_offset(const OpenInput& message) const {
-  // The offset of a session that was taken over is behind the timeline.
+  // Only the timeline's latest session keeps its offset. That of a replaced session would move time
+  // backwards.
   if (timeline_.floor) {
     return message.session.id == timeline_.session_id ? std::optional(timeline_.timestamp_offset)
                                                       : std::nullopt;

@@ -109,7 +109,7 @@ class InputStream {
   bool has_unit() const { return get_last_timestamp().has_value(); }
   /// No unit may reach it.
   SourceTime get_timestamp_limit() const;
-  /// A gap counts, because no frame can precede the bundles without video that it allows.
+  /// A video gap counts as the start too: it releases bundles without video, and no frame may precede those.
   bool has_video_started() const { return input_.sources.video.get_end_time() != SourceTime::min(); }
   void queue_progress();
 
@@ -119,7 +119,8 @@ class InputStream {
   const InputState& input_;
   std::function<void(Record)> append_;
   std::optional<Publisher> publisher_;
-  /// Its units count until `publisher_` sends one, so that a change of ingest interrupts nothing.
+  /// The session's previous stream. Its units are admitted until `publisher_` sends one, so that a change of
+  /// ingest causes no pause.
   std::optional<PreviousStream> previous_;
   uint32_t highest_attempt_ = 0;
   Timeline timeline_;

@@ -20,7 +20,7 @@ class MessageBatch {
     /// Null if this merger has no replica of the channel.
     ChannelScheduler::Slot* slot = nullptr;
     NodeId peer = NodeId::none;
-    /// Valid only for an InputUnit: a dialed link may be hung up without a callback.
+    /// Valid only for an InputUnit: a dialed link may be closed without a callback.
     Link* link = nullptr;
     ChannelAccess access;
     std::variant<WorkResult, InputUnit, Append, AppendReply> message;

@@ -43,7 +43,7 @@ class OutputStreams {
     /// The next bundle to send: its video part, and its audio part for each output.
     BundleIndex next_video = 0;
     std::vector<BundleIndex> next_audio;
-    /// The subscriber asked for the latest join point, so it can do without it.
+    /// The subscriber asked for the latest join point, not for a specific bundle, so it may start later.
     bool is_start_optional = false;
     uint32_t viewer_count = 0;
     bool is_accepted = false;

@@ -70,7 +70,8 @@ void LeaseRunner::check_readiness() {
   first_input_time_ = first_input_time_.value_or(now);
   is_ready_ = stage_->is_ready();
   if (!is_ready_) return;
-  // A program shows that it is ready only by answering, so input that came late hides its start-up time.
+  // A program's start-up time is known only from its first answer, so it is not recorded if the first input
+  // came late.
   if (*first_input_time_ - start_time_ <= std::max(now - *first_input_time_, prompt_input_delay)) {
     Duration& lowest = statistics_.startup_times.try_emplace(stage_key_, Duration::max()).first->second;
     lowest = std::min(lowest, now - start_time_);

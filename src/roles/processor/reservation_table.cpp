@@ -13,7 +13,8 @@ LeaseUsage get_usage(const ReserveLease& request) { return {request.cost_microco
 
 ReservationTable::Outcome ReservationTable::reserve(const ReserveLease& request) {
   const auto found = reservations_.find(request.lease);
-  // A track whose cost has risen does that work anyway. Mergers see the load, and move tracks away.
+  // A running track keeps its reservation even if its higher cost does not fit, because it does that work
+  // anyway. Mergers then see the load and move tracks away.
   const bool is_irrevocable = found != reservations_.end() && !is_preemptible(found->second.reservation) &&
                               !is_preemptible(request.reservation);
   release(request.lease);
@@ -68,7 +69,7 @@ std::vector<const ReserveLease*> ReservationTable::list_preemptible(const Reserv
   }
   std::ranges::stable_sort(leases, {}, &ReserveLease::viewer_count);
   if (request.reservation != Reservation::failover) return leases;
-  // A failed merger's channels move to other leaders, whose tracks need its share of this node.
+  // The leases of a failed merger can be preempted too, because its channels' new leaders need that capacity.
   for (const auto& [key, other] : reservations_) {
     if (!is_preemptible(other.reservation) && is_orphan_(key)) leases.push_back(&other);
   }

@@ -8,9 +8,9 @@
 
 namespace tracksplit {
 
-/// The processor time that a node's stages use beyond their declared costs: the pipeline declares too little,
-/// the machine is slow, or other work takes its cores. It is the least of the last 3 s, so that a replay or
-/// the start of a program does not count.
+/// The processor time that a node's stages use beyond their declared costs, because the pipeline declares too
+/// little, the machine is slow, or other work takes its cores. It is the minimum of the last 3 s, so that a
+/// replay or the start of a program does not count.
 class UnreservedLoad {
  public:
   /// Call it once per load_report_interval.
