@@ -90,7 +90,7 @@ TEST_F(MediaGatewayTest, RequestDeclaresThePictureSize) {
                            .extra_arguments = fmt::format("-s {} {}", size, arguments)};
     publish_clip(clip, get_rtmp_url(fmt::format("{0}?pipeline=shop", size)));
     ASSERT_TRUE(run_until([&, size = size] { return request.channel.name == size; }));
-    EXPECT_EQ(request.channel.pipeline, fmt::format("shop@{}", size));
+    EXPECT_EQ(request.channel.to_client_format().pipeline, fmt::format("shop@{}", size));
   }
 }
 
