@@ -53,7 +53,8 @@ function renderAge() {
     .map(({ admin_address, name }) =>
       createElement("a", { href: `${location.protocol}//${admin_address}/${location.hash}` }, `Open ${name}`));
   updateChildren(getElement("stale"),
-    [createText("", `Not up to date: ${data.error?.message ?? "this coordinator does not answer"}.`), ...links]);
+    [createText("", `Not updated since ${new Date(data.timeMs).toLocaleTimeString("en-GB")}: ` +
+      `${data.error?.message ?? "this coordinator does not answer"}.`), ...links]);
 }
 
 function renderPage() {

@@ -36,6 +36,9 @@ struct OutputActivity {
   PictureSize picture_size;
   PictureFault picture_fault = PictureFault::none;
   bool is_audio_missing = false;
+  /// Until this leader has seen them, it cannot tell whether a fault of its predecessor has ended.
+  bool has_seen_picture = false;
+  bool has_seen_audio = false;
   bool has_publisher = false;
   uint32_t viewer_count = 0;
   /// The first track with a fallback since the previous report.

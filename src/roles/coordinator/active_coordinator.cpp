@@ -162,9 +162,11 @@ void ActiveCoordinator::disconnect_all() {
 }
 
 void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChannel& message) {
-  const auto send_reply = [this, link, serial = message.serial,
-                           name = message.request.name](const ChannelLifecycle::OpenResult& result) {
-    if (const Error* error = std::get_if<Error>(&result)) monitor_.record_refusal(name, *error);
+  const auto send_reply = [this, link, serial = message.serial, name = message.request.name,
+                           is_start = message.raised_incarnation ==
+                                      ChannelId::none](const ChannelLifecycle::OpenResult& result) {
+    if (const Error* error = std::get_if<Error>(&result); error != nullptr && is_start)
+      monitor_.record_refusal(name, *error);
     OpenChannelReply reply{serial, result};
     if (!try_send_reply(link, reply)) waiting_replies_.emplace_back(link, reply);
   };

@@ -28,10 +28,14 @@ void ChannelHealth::add_report(const OutputActivity& output, Instant now) {
       for (DriftDetector& detector : drift_detectors_) detector.add_sample(*output_time_, output.output_time);
     }
   }
-  const PictureSize known_size = output_.picture_size;
-  output_ = output;
-  // A new leader learns the size only from the next keyframe.
-  if (output.picture_size == PictureSize{}) output_.picture_size = known_size;
+  // What a new leader has not measured yet stays as it was.
+  const OutputActivity previous = std::exchange(output_, output);
+  if (output.term != previous.term) output_.kbps = previous.kbps;
+  if (output.delay == 0us) output_.delay = previous.delay;
+  if (output.picture_size == PictureSize{}) output_.picture_size = previous.picture_size;
+  if (!output.has_seen_picture && output.picture_fault == PictureFault::none)
+    output_.picture_fault = previous.picture_fault;
+  if (!output.has_seen_audio) output_.is_audio_missing |= previous.is_audio_missing;
   report_time_ = now;
   is_reported_ = true;
 }

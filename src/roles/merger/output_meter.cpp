@@ -22,6 +22,7 @@ void OutputMeter::observe_picture(const Unit& frame) {
   if (!frame.has_flag(unit_flags::keyframe)) return blank_detector_.add_delta_frame(frame.payload);
   const auto parameters = h264::parse_sequence_parameters(frame.payload);
   if (!parameters) return;
+  first_keyframe_time_ = first_keyframe_time_.value_or(frame.timestamp);
   picture_size_ = parameters->picture_size;
   blank_detector_.add_keyframe(frame.payload, *parameters);
 }
@@ -34,7 +35,11 @@ void OutputMeter::observe_frame(const VideoRelease& release) {
                    : is_repeated                ? PictureFault::repeated
                    : blank_detector_.is_blank() ? PictureFault::blank
                                                 : PictureFault::none;
-  if (picture_fault_ == PictureFault::none) last_picture_time_ = release.timestamp;
+  if (picture_fault_ != PictureFault::none) return;
+  last_picture_time_ = release.timestamp;
+  // Only a keyframe shows whether the picture is blank.
+  has_seen_picture_ = request_.format != MediaFormat::h264_aac ||
+                      (first_keyframe_time_ && release.timestamp >= first_keyframe_time_);
 }
 
 void OutputMeter::observe_commit(LogIndex commit_index, Instant now) {
@@ -85,7 +90,9 @@ OutputActivity OutputMeter::measure_activity(Instant now) {
   OutputActivity activity{.output_time = output_time_,
                           .delay = mean_delay_,
                           .picture_size = picture_size_,
-                          .is_audio_missing = is_overdue(Source::audio, last_audio_time_)};
+                          .is_audio_missing = is_overdue(Source::audio, last_audio_time_),
+                          .has_seen_picture = has_seen_picture_,
+                          .has_seen_audio = last_audio_time_.has_value()};
   if (last_input_time_) activity.input_age = now - *last_input_time_;
   if (last_output_time_) activity.output_age = now - *last_output_time_;
   if (is_overdue(Source::video, last_picture_time_))

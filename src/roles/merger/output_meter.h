@@ -72,6 +72,8 @@ class OutputMeter {
   PictureFault picture_fault_ = PictureFault::none;
   std::optional<SourceTime> last_frame_time_;
   h264::BlankPictureDetector blank_detector_;
+  std::optional<SourceTime> first_keyframe_time_;
+  bool has_seen_picture_ = false;
   PictureSize picture_size_;
   SlidingWindow<SizeSample> size_samples_;
 };

@@ -107,6 +107,13 @@ TEST_F(ChannelHealthTest, ListsEveryProblemOfAnAdvancingOutput) {
   output_.excess_lag = 2s;
   report_for(1s, 1);
   EXPECT_THAT(health_.get_problems(), ElementsAre(no_picture, no_audio, fallback, lagging));
+
+  output_ = {.term = 1, .output_time = output_.output_time};
+  report_for(1s, 1);
+  EXPECT_THAT(health_.get_problems(), ElementsAre(no_picture, no_audio)) << "a new leader has seen neither";
+  output_.has_seen_picture = output_.has_seen_audio = true;
+  report_for(1s, 1);
+  EXPECT_THAT(health_.get_problems(), IsEmpty());
 }
 
 }  // namespace
