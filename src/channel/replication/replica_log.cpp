@@ -41,7 +41,13 @@ ReplicaLog::ReplicaLog(StoredReplica stored)
 
 LogIndex ReplicaLog::get_recorded_commit_index() const {
   const auto& checkpoints = outline_.get_checkpoints();
-  return checkpoints.empty() ? 0 : checkpoints.back().value.commit_index;
+  if (checkpoints.empty()) return 0;
+  // A base never passes the entries that the latest committed checkpoint needs, so the first checkpoint that
+  // can be replayed from it is committed too.
+  const auto first = std::ranges::find_if(
+      checkpoints, [this](const auto& item) { return item.value.replay_from > get_base_index(); });
+  const bool has_first = get_base_index() != 0 && first != checkpoints.end();
+  return std::max(checkpoints.back().value.commit_index, has_first ? first->index : get_base_index());
 }
 
 size_t ReplicaLog::count_checkpoints(LogIndex max_index) const {

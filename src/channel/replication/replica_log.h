@@ -127,7 +127,7 @@ class ReplicaLog {
   /// Returns the index before the entries that the last `checkpoint_count` checkpoints up to `max_index`
   /// need.
   LogIndex find_replay_base(LogIndex max_index, size_t checkpoint_count) const;
-  /// The commit index in the last checkpoint.
+  /// The highest index that the checkpoints prove committed.
   LogIndex get_recorded_commit_index() const;
   size_t count_checkpoints(LogIndex max_index) const;
   void truncate_from(LogIndex index);

@@ -84,6 +84,13 @@ void OutputStreams::publish_read_only(const std::vector<Release>& salvage, std::
       accept(subscription);
       for (const Release& release : salvage) send(subscription, release);
       send_end(subscription, {});
+    } else if (end && subscription.is_start_optional && !subscription.is_accepted &&
+               !log_.is_history_pending() &&
+               !log_.find_checkpoint(first_salvage_bundle, log_.get_commit_index())) {
+      // The other replicas were lost while this one received the head, so only the salvage remains.
+      subscription.next_video = first_salvage_bundle;
+      accept(subscription);
+      send_end(subscription, {.is_interrupted = end->is_interrupted, .has_salvage = true});
     } else if (catch_up(subscription, log_.get_commit_index()) && end && !subscription.is_closed) {
       send_end(subscription, {.is_interrupted = end->is_interrupted, .has_salvage = true});
     }

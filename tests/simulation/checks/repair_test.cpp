@@ -68,11 +68,14 @@ TEST_F(RepairTest, SurvivesASilentMergerEveryThreeSecondsAndACursorWaitsForTheHi
 
   // It has been replaced, yet keeps its copy.
   initial_members.back()->host.resume();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
   const auto& first_viewer = get_workload().get_viewers().front();
   ASSERT_TRUE(first_viewer.is_pinned);
   EXPECT_TRUE(
       run->get_simulation().run_until([&] { return bundle_count == first_viewer.bundle_count; }, 80s));
   EXPECT_EQ(count_copies_of_first_entry(), 3);
+  // The backfill has slowed their disks, which is no reason to replace them.
+  EXPECT_TRUE(std::ranges::is_permutation(list_replicas(), replicas));
   finish_run();
 }
 
