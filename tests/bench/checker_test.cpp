@@ -15,11 +15,11 @@ using testing::Pair;
 /// Every stage is processed, then falls back for ten units, then is processed under a new epoch.
 Epoch get_failover_epoch(Stage stage, uint64_t sequence) {
   const uint64_t first_fallback = 70 + 5 * to_integer(stage);
-  if (sequence < first_fallback) return {1, 1};
-  return sequence < first_fallback + 10 ? Epoch{} : Epoch{2, 1};
+  if (sequence < first_fallback) return {Term{1}, 1};
+  return sequence < first_fallback + 10 ? Epoch{} : Epoch{Term{2}, 1};
 }
 
-Epoch get_handover_epoch(Stage, uint64_t sequence) { return {1, sequence < 70 ? 1U : 2U}; }
+Epoch get_handover_epoch(Stage, uint64_t sequence) { return {Term{1}, sequence < 70 ? 1U : 2U}; }
 
 void renumber_bundles(std::vector<Bundle>& bundles) {
   for (size_t index = 0; index < bundles.size(); ++index) bundles[index].index = index;
@@ -66,7 +66,7 @@ TEST(Checker, ReportsTimestampRegression) {
 TEST(Checker, ReportsEpochThatDecreases) {
   VerifiedRun run;
   const auto get_epoch = [](Stage stage, uint64_t sequence) {
-    return Epoch{1, stage == Stage::translate && sequence == 50 ? 1U : 2U};
+    return Epoch{Term{1}, stage == Stage::translate && sequence == 50 ? 1U : 2U};
   };
   EXPECT_THAT(run.check_bundles(run.make_bundles(get_epoch)), ElementsAre(Pair("stale_epoch", 1)));
 }
@@ -82,7 +82,7 @@ TEST(Checker, ReportsTranslationOfStaleUpstreamResult) {
   VerifiedRun run;
   auto bundles = run.make_bundles(get_handover_epoch);
   const auto stale_bundles = run.make_bundles([](Stage stage, uint64_t) {
-    return Epoch{1, stage == Stage::denoise ? 1U : 2U};
+    return Epoch{Term{1}, stage == Stage::denoise ? 1U : 2U};
   });
   set_payload(bundles[80].audio.packets[0].unit, stale_bundles[80].audio.packets[0].unit.payload);
   EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("stale_epoch", 1)));
@@ -159,7 +159,7 @@ TEST(Checker, ReportsOutputsWithDifferentVersionsOfOneFrame) {
   run.deliver_bundles(run.make_bundles());
   run.deliver_bundles(run.make_bundles(
                           [](Stage stage, uint64_t sequence) {
-                            return Epoch{1, stage == Stage::video && sequence == 179 ? 2U : 1U};
+                            return Epoch{Term{1}, stage == Stage::video && sequence == 179 ? 2U : 1U};
                           },
                           1),
                       1);
@@ -256,7 +256,7 @@ TEST(Checker, ReportsTrackThatStaysRawOnlyIfCapacityExists) {
     VerifiedRun run(fmt::format("[cluster]\nvideo_processors = {}", processor_count));
     run.cluster.add_node_change({.name = "video-processor-0", .role = Role::video_processor, .start = 1s});
     const auto bundles = run.make_bundles([](Stage stage, uint64_t sequence) {
-      return stage == Stage::video && sequence >= 30 ? Epoch{} : Epoch{1, 1};
+      return stage == Stage::video && sequence >= 30 ? Epoch{} : Epoch{Term{1}, 1};
     });
     EXPECT_EQ(run.check_bundles(bundles),
               (processor_count == 1 ? ViolationCounts{} : ViolationCounts{{"late_resume", 1}}));

@@ -25,7 +25,7 @@ std::shared_ptr<FaultNotice> make_notice(const std::string& track_name) {
 
 /// Frame 56 is the first that the default 150 ms of work leaves unfinished at 2 s.
 Epoch get_epoch_after_kill(Stage stage, uint64_t sequence) {
-  return {1, stage == Stage::video && sequence >= 56 ? 2U : 1U};
+  return {Term{1}, stage == Stage::video && sequence >= 56 ? 2U : 1U};
 }
 
 TEST(Figures, SeparateOverheadFromSeededWork) {
@@ -114,7 +114,7 @@ TEST(Figures, BystandersAreOutputsThatDoNotUseTheTarget) {
   FaultObserver observer(run.plan, run.cluster,
                          [&](const auto& notice) { run.recorder.handle_fault(*notice); });
   observer.handle_before_event({.nodes = {{.name = "audio-0", .role = Role::audio_processor}}},
-                               read_lease_snapshot({make_merger_status("merger-0", 1, "video-0")}), 2s);
+                               read_lease_snapshot({make_merger_status("merger-0", Term{1}, "video-0")}), 2s);
   const ViewerMeter spanish(run.recorder, run.channel, 0, ViewerKind::audience, 0s);
   const ViewerMeter french(run.recorder, run.channel, 1, ViewerKind::audience, 0s);
   EXPECT_FALSE(spanish.is_bystander(3s));
@@ -126,10 +126,10 @@ TEST(Figures, BystandersAreOutputsThatDoNotUseTheTarget) {
 TEST(Figures, MovedTracksFollowTheNewestLeader) {
   VerifiedRun run(kill_at_two_seconds);
   FaultObserver observer(run.plan, run.cluster, [](const auto&) {});
-  const json former_leader = make_merger_status("merger-0", 1, "video-0");
+  const json former_leader = make_merger_status("merger-0", Term{1}, "video-0");
   observer.handle_before_event({}, read_lease_snapshot({former_leader}), 2s);
   observer.count_moved_tracks(
-      read_lease_snapshot({make_merger_status("merger-1", 2, "video-1"), former_leader, json()}), 5s);
+      read_lease_snapshot({make_merger_status("merger-1", Term{2}, "video-1"), former_leader, json()}), 5s);
   EXPECT_EQ(observer.get_outcomes()[0].moved_track_count, 1);
 }
 

@@ -12,7 +12,7 @@ namespace tracksplit::bench {
 /// Returns the epoch under which `stage` processes a unit, or the zero epoch for a fallback.
 using EpochSchedule = std::function<Epoch(Stage stage, uint64_t sequence)>;
 
-inline Epoch get_constant_epoch(Stage, uint64_t) { return {1, 1}; }
+inline Epoch get_constant_epoch(Stage, uint64_t) { return {Term{1}, 1}; }
 
 inline void set_payload(Unit& unit, Bytes payload) {
   unit.payload = std::move(payload);

@@ -75,7 +75,9 @@ TEST(ShardRecords, MergeIntoOneReport) {
 }
 
 TEST(ShardRecords, DifferentHistoriesAreViolation) {
-  const auto get_other_epoch = [](Stage, uint64_t sequence) { return Epoch{1, sequence < 100 ? 1U : 2U}; };
+  const auto get_other_epoch = [](Stage, uint64_t sequence) {
+    return Epoch{Term{1}, sequence < 100 ? 1U : 2U};
+  };
   const RunRecord merged = merge_records(RunPlan(make_scenario()), {make_shard_record(0, get_constant_epoch),
                                                                     make_shard_record(1, get_other_epoch)});
   EXPECT_EQ(count_violations(merged.measurements.violations), (ViolationCounts{{"divergent_history", 1}}));

@@ -43,7 +43,7 @@ class LogGenerator {
 
   Bytes generate_record(LogAddress address) {
     RecordHeader header{.channel = ChannelId{1 + draw_up_to(1)},
-                        .first_index = 1 + draw_up_to(15),
+                        .first_index = LogIndex{1} + draw_up_to(15),
                         .kind = static_cast<RecordKind>(1 + draw_up_to(4))};
     auto& addresses = record_addresses_.try_emplace(ChannelId{header.channel}, 1, 0).first->second;
     header.previous = addresses[addresses.size() - 1 - draw_up_to(addresses.size() - 1)];
@@ -51,12 +51,12 @@ class LogGenerator {
 
     ByteQueue body;
     if (header.kind == RecordKind::descriptor) {
-      encode(body,
-             ReplicaDescriptor{{.base = {{.index = draw_up_to(15)}}}, encode_to_bytes(ChannelConfig{})});
+      encode(body, ReplicaDescriptor{{.base = {{.index = LogIndex{draw_up_to(15)}}}},
+                                     encode_to_bytes(ChannelConfig{})});
     } else {
       header.entry_count = draw_up_to(6);
       header.has_structural_entry = 1;
-      for (Term count = 0; count < header.entry_count; ++count) {
+      for (uint32_t count = 0; count < header.entry_count; ++count) {
         // The term tells the reader which index the entry was written for.
         encode(body, LogEntry{static_cast<Term>(header.first_index + count), TermStartRecord{}});
       }
@@ -81,7 +81,7 @@ void check_recovery(const std::filesystem::path& directory) {
     for (const Extent& extent : log.replicas.at(stored.channel)->find_extents(index, SIZE_MAX)) {
       for (const LogEntry& entry : ExtentReader(directory).read_extent(
                segments.get_segment_id(extent.last_record), extent, ReadPriority::urgent)) {
-        TRACKSPLIT_CHECK(entry.term == index++);
+        TRACKSPLIT_CHECK(to_integer(entry.term) == to_integer(index++));
       }
     }
     TRACKSPLIT_CHECK(index == stored.last_index + 1);

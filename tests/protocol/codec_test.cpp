@@ -11,7 +11,7 @@ namespace {
 
 Bundle make_bundle() {
   const OutputUnit frame{.unit = {.sequence = 7, .payload = Bytes::copy_from(std::string(5000, 'v'))},
-                         .epochs = {Epoch{2, 3}}};
+                         .epochs = {Epoch{Term{2}, 3}}};
   const OutputUnit packet{.unit = {.source = Source::audio, .payload = Bytes::copy_from("audio")}};
   return {.index = 9, .audio = {.packets = {packet}}, .video = {.frames = {frame}}};
 }
@@ -26,7 +26,8 @@ TEST(Codec, RoundTripsNestedValues) {
   EXPECT_EQ(decode<Bundle>(encode_to_bytes(make_bundle())), make_bundle());
   const ChannelEntry entry{.name = "news", .config = ChannelConfig{.tracks = {{.name = "a", .input = 3}}}};
   EXPECT_EQ(decode<ChannelEntry>(encode_to_bytes(entry)), entry);
-  const auto decoded = decode<LogEntry>(encode_to_bytes(LogEntry{4, GapRecord{.until = SourceTime(5us)}}));
+  const auto decoded =
+      decode<LogEntry>(encode_to_bytes(LogEntry{Term{4}, GapRecord{.until = SourceTime(5us)}}));
   EXPECT_EQ(std::get<GapRecord>(decoded.record).until, SourceTime(5us));
 }
 

@@ -94,7 +94,7 @@ class SimulatedLogStore final : public LogStore {
     ChannelId channel = ChannelId::none;
     std::optional<ChannelConfig> config;
     ReplicaState state;
-    LogIndex first_index = 0;
+    LogIndex first_index{};
     /// With a state, the history that it needs.
     std::vector<LogEntry> entries;
   };

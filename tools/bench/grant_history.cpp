@@ -53,7 +53,7 @@ std::vector<GrantHistory::Grant> GrantHistory::list_grants(EntryId entry, TrackI
   }
   if (!term.has_term_start) return {};
   const LogIndex previous_index = term.first_index - 1;
-  if (previous_index == 0) return {Grant{}};
+  if (previous_index == LogIndex{}) return {Grant{}};
   std::vector<Grant> grants;
   for (const auto& [earlier_term, earlier] : terms_) {
     if (earlier_term >= entry.term) break;

@@ -25,8 +25,8 @@ class GrantHistory {
   };
   struct TermHistory {
     /// The entries that were added without a gap.
-    LogIndex first_index = 0;
-    LogIndex end_index = 0;
+    LogIndex first_index{};
+    LogIndex end_index{};
     bool has_term_start = false;
     std::map<TrackIndex, std::map<LogIndex, Grant>> changes;
   };

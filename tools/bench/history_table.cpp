@@ -9,7 +9,7 @@ namespace {
 /// A channel has at most one bundle per unit, and so no more blocks than this.
 constexpr uint64_t max_block_count = 48;
 
-uint64_t pack_epoch(Epoch epoch) { return uint64_t{epoch.term} << 32 | epoch.counter; }
+uint64_t pack_epoch(Epoch epoch) { return uint64_t{to_integer(epoch.term)} << 32 | epoch.counter; }
 
 /// The payload enters through its checksum, which StreamChecker verifies.
 uint64_t digest_units(uint64_t digest, const std::vector<OutputUnit>& units) {

@@ -61,7 +61,7 @@ class LogAuditChecker {
 
   /// The terms of the entries that one node has synced. A rollback or a wipe does not shorten it.
   struct NodeHistory {
-    LogIndex end_index = 0;
+    LogIndex end_index{};
     std::map<LogIndex, Term> term_starts;
   };
 

@@ -33,7 +33,7 @@ class LoadGenerator {
   LoadGenerator(EventLoop& loop, WriteAheadLog& log, const Workload& workload)
       : loop_(loop), log_(log), workload_(workload), last_indexes_(workload.replica_count) {
     const auto make_entry = [](size_t size) {
-      return LogEntry{1, DecisionRecord{.payload = Bytes::copy_from(std::string(size, 'x'))}};
+      return LogEntry{Term{1}, DecisionRecord{.payload = Bytes::copy_from(std::string(size, 'x'))}};
     };
     video_entries_.assign(1, make_entry(workload.video_size));
     audio_entries_.assign(2, make_entry(workload.audio_size));
@@ -92,9 +92,9 @@ class LoadGenerator {
       ticket = log_.append(ChannelId{replica + 1}, last_index + 1, encode_entries(entries));
       last_index += entries.size();
       entry_count_ += entries.size();
-      const LogIndex retained_count = 410 * workload_.retention_s;
-      if (last_index > retained_count && last_index % 410 < entries.size()) {
-        log_.write_state(ChannelId{replica + 1}, {.base = {{1, last_index - retained_count}}});
+      const uint64_t retained_count = 410 * workload_.retention_s;
+      if (to_integer(last_index) > retained_count && to_integer(last_index) % 410 < entries.size()) {
+        log_.write_state(ChannelId{replica + 1}, {.base = {{Term{1}, last_index - retained_count}}});
       }
     }
     if (ticket != 0) pending_writes_.emplace_back(ticket, oldest_due_time_s);

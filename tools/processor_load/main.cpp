@@ -95,8 +95,8 @@ class LoadGenerator {
       if (track % merger_count != merger) continue;
       send_times_[index] = loop_.now();
       links_[merger]->send(Work{.lease = {.channel = ChannelId{track}},
-                                .position = index / options_.track_count,
-                                .committed_end = index / options_.track_count,
+                                .position = Position{index / options_.track_count},
+                                .committed_end = Position{index / options_.track_count},
                                 .unit = {.checksum = checksum_, .payload = payload_}});
     }
   }
@@ -106,7 +106,7 @@ class LoadGenerator {
         frame, [](const LeaseRefused& refused) { throw std::runtime_error(refused.reason); });
     dispatch_frame<WorkResult>(frame, [this](const WorkResult& result) {
       const Instant send_time =
-          send_times_[result.position * options_.track_count + to_integer(result.lease.channel)];
+          send_times_[to_integer(result.position) * options_.track_count + to_integer(result.lease.channel)];
       added_delays_.push_back(loop_.now() - send_time - (options_.cpu_us + options_.delay_us) * 1us);
     });
   }

@@ -53,7 +53,7 @@ class LeaderTracker {
     size_t user_count = 0;
     Instant tracking_start_time;
     std::set<NodeId> members;
-    Term term = 0;
+    Term term{};
     NodeId announced_leader = NodeId::none;
     /// ChannelEntry::last_copy if that is set, and otherwise `announced_leader`.
     NodeId leader = NodeId::none;

@@ -79,7 +79,7 @@ class ExternalStage final : public Stage {
 
  private:
   struct PendingUnit {
-    Position position = 0;
+    Position position{};
     bool is_decode_only = false;
   };
 

@@ -13,7 +13,7 @@ class ProgramLauncher;
 class StageServer;
 
 struct StageResult {
-  Position position = 0;
+  Position position{};
   /// Any of unit_flags::stage_result.
   uint8_t flags = 0;
   uint32_t checksum = 0;

@@ -37,7 +37,8 @@ constexpr uint64_t advance_decoder_state(uint64_t previous_state, bool is_keyfra
 inline constexpr uint64_t missing_analysis_digest = 0;
 
 constexpr uint64_t derive_result_key(uint64_t track_key, Epoch epoch, uint64_t input_digest) {
-  return combine_keys(combine_keys(track_key, uint64_t{epoch.term} << 32 | epoch.counter), input_digest);
+  return combine_keys(combine_keys(track_key, uint64_t{to_integer(epoch.term)} << 32 | epoch.counter),
+                      input_digest);
 }
 
 /// Overwrites `output` with the keystream of `key`. A shorter output is a prefix of a longer one.

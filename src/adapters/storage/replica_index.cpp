@@ -158,7 +158,7 @@ size_t ReplicaIndex::find_extent_offset(LogIndex index) const {
 }
 
 void ReplicaIndex::truncate(LogIndex end_index) {
-  erase_extents(end_index, ~LogIndex{0});
+  erase_extents(end_index, LogIndex{UINT64_MAX});
   end_index_ = end_index;
 }
 

@@ -9,7 +9,7 @@ namespace tracksplit::storage {
 /// Consecutive entries of a replica, stored in consecutive records of it within one segment. Only the last
 /// record's address is kept in memory; the others are found through RecordHeader::previous.
 struct Extent {
-  LogIndex first_index = 0;
+  LogIndex first_index{};
   LogAddress last_record = 0;
   uint32_t entry_count = 0;
   /// The size of the records when the extent was written; a truncation does not reduce it.
@@ -94,7 +94,7 @@ class ReplicaIndex {
 
   SegmentTable& segments_;
   LogAddress last_record_ = 0;
-  LogIndex end_index_ = 1;
+  LogIndex end_index_{1};
   /// The records in the last extent, or zero if the next append must start a new one.
   size_t open_record_count_ = 0;
   std::deque<Extent> extents_;

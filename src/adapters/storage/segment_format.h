@@ -82,7 +82,7 @@ struct RecordHeader {
   ChannelId channel = ChannelId::none;
   /// The previous record of the same replica, or zero if this record starts or removes the replica.
   LogAddress previous = 0;
-  LogIndex first_index = 0;
+  LogIndex first_index{};
   uint16_t entry_count = 0;
   RecordKind kind = RecordKind::append;
   /// Nonzero if any entry is structural. Recovery decodes no other entries.

@@ -108,7 +108,7 @@ struct Lane {
   bool contains(Position position) const { return find_next(position) == position; }
   /// Returns its first position at or after `position`.
   Position find_next(Position position) const {
-    return count == 1 ? position : position + (index + count - position % count) % count;
+    return count == 1 ? position : position + (index + count - to_integer(position) % count) % count;
   }
   bool operator==(const Lane&) const = default;
 };

@@ -2,7 +2,8 @@
 
 #include <compare>
 #include <cstdint>
-#include <type_traits>
+
+#include "base/core/ordinal.h"
 
 namespace tracksplit {
 
@@ -13,33 +14,33 @@ enum class NodeId : uint64_t { none = 0 };
 enum class ChannelId : uint64_t { none = 0 };
 
 /// Leadership number of a channel log.
-using Term = uint32_t;
+enum class Term : uint32_t {};
+template <>
+inline constexpr bool is_ordinal<Term> = true;
 
 /// One-based index of an entry in a channel log.
-using LogIndex = uint64_t;
+enum class LogIndex : uint64_t {};
+template <>
+inline constexpr bool is_ordinal<LogIndex> = true;
 
 /// Index into ChannelConfig::tracks.
 using TrackIndex = uint8_t;
 
 /// Zero-based ordinal of a unit among the logged units of its source. Unlike the publisher's sequence
 /// number it has no holes and does not restart with a new publisher session.
-using Position = uint64_t;
+enum class Position : uint64_t {};
+template <>
+inline constexpr bool is_ordinal<Position> = true;
 
 /// Zero-based ordinal of a bundle, equal in all outputs of an incarnation. It is the viewer's cursor.
 using BundleIndex = uint64_t;
 
 /// Fencing token of a lease within one incarnation. The zero epoch marks a fallback.
 struct Epoch {
-  Term term = 0;
+  Term term{};
   uint32_t counter = 0;
 
   auto operator<=>(const Epoch&) const = default;
 };
-
-template <class Enum>
-  requires std::is_enum_v<Enum>
-constexpr auto to_integer(Enum value) {
-  return static_cast<std::underlying_type_t<Enum>>(value);
-}
 
 }  // namespace tracksplit

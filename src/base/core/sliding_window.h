@@ -11,11 +11,11 @@ namespace tracksplit {
 
 /// Values at consecutive ordinals in [get_first(), get_end()), held in a ring that grows as needed. Free
 /// slots are raw memory, so push_back never waits for a cache miss on the old content.
-template <class Value>
+template <class Value, class Index = uint64_t>
 class SlidingWindow {
  public:
   SlidingWindow() = default;
-  explicit SlidingWindow(uint64_t first) : first_(first), end_(first) {}
+  explicit SlidingWindow(Index first) : first_(first), end_(first) {}
   SlidingWindow(SlidingWindow&& other) noexcept { swap(other); }
   SlidingWindow& operator=(SlidingWindow&& other) noexcept {
     swap(other);
@@ -26,17 +26,17 @@ class SlidingWindow {
     if (slots_ != nullptr) std::allocator<Value>().deallocate(slots_, capacity_);
   }
 
-  uint64_t get_first() const { return first_; }
-  uint64_t get_end() const { return end_; }
+  Index get_first() const { return first_; }
+  Index get_end() const { return end_; }
   uint64_t size() const { return end_ - first_; }
   bool empty() const { return first_ == end_; }
-  bool contains(uint64_t ordinal) const { return ordinal >= first_ && ordinal < end_; }
+  bool contains(Index ordinal) const { return ordinal >= first_ && ordinal < end_; }
 
-  const Value& operator[](uint64_t ordinal) const {
+  const Value& operator[](Index ordinal) const {
     TRACKSPLIT_CHECK(contains(ordinal));
     return *get_slot(ordinal);
   }
-  Value& operator[](uint64_t ordinal) { return const_cast<Value&>(std::as_const(*this)[ordinal]); }
+  Value& operator[](Index ordinal) { return const_cast<Value&>(std::as_const(*this)[ordinal]); }
   const Value& front() const { return (*this)[first_]; }
   Value& front() { return (*this)[first_]; }
 
@@ -45,24 +45,23 @@ class SlidingWindow {
     std::construct_at(get_slot(end_++), std::move(value));
   }
   /// Removes the values below `ordinal`, which must not exceed get_end().
-  void drop_before(uint64_t ordinal) {
+  void drop_before(Index ordinal) {
     TRACKSPLIT_CHECK(ordinal <= end_);
     for (; first_ < ordinal; ++first_) std::destroy_at(get_slot(first_));
   }
   void pop_front() { drop_before(first_ + 1); }
 
   /// Starts loading the slots of the ordinals in [first, end), whether or not they hold values.
-  void prefetch_slots(uint64_t first, uint64_t end) const {
+  void prefetch_slots(Index first, Index end) const {
     if (slots_ == nullptr) return;
-    for (uint64_t ordinal = first; ordinal != end; ++ordinal)
-      prefetch_bytes(get_slot(ordinal), sizeof(Value));
+    for (Index ordinal = first; ordinal != end; ++ordinal) prefetch_bytes(get_slot(ordinal), sizeof(Value));
   }
   void prefetch_front() const { prefetch_slots(first_, first_ + 1); }
   /// The last value and the slot after it.
   void prefetch_back() const { prefetch_slots(end_ - 1, end_ + 1); }
 
  private:
-  Value* get_slot(uint64_t ordinal) const { return slots_ + (ordinal & (capacity_ - 1)); }
+  Value* get_slot(Index ordinal) const { return slots_ + (static_cast<uint64_t>(ordinal) & (capacity_ - 1)); }
 
   void swap(SlidingWindow& other) noexcept {
     std::swap(slots_, other.slots_);
@@ -83,8 +82,8 @@ class SlidingWindow {
 
   Value* slots_ = nullptr;
   uint64_t capacity_ = 0;
-  uint64_t first_ = 0;
-  uint64_t end_ = 0;
+  Index first_{};
+  Index end_{};
 };
 
 }  // namespace tracksplit

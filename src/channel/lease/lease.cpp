@@ -6,7 +6,7 @@ namespace tracksplit {
 namespace {
 
 /// A lease with more unsent units than this is replaying, and waits while the link has a backlog.
-constexpr Position max_live_backlog = 4;
+constexpr uint64_t max_live_backlog = 4;
 constexpr size_t max_queued_size_for_replay = 512 * 1024;
 constexpr size_t max_queued_size = 32 * 1024 * 1024;
 /// A stage must reduce the backlog of its start-up by one second in this many.
@@ -34,14 +34,14 @@ Lease::Lease(ProcessorHandle processor, const ResumeLease& request, Lane lane, L
       key_(request.lease),
       lane_(lane),
       has_input_(request.watermark),
-      next_position_(request.watermark.value_or(0)),
+      next_position_(request.watermark.value_or(Position{})),
       unsent_resume_(std::make_unique<ResumeLease>(request)),
       start_time_(now),
       reservation_{key_, request.watermark ? Reservation::failover : Reservation::standby} {
   if (!request.watermark) return;
   start_processing(*request.watermark);
   // The stage is past its decode-only units, so the frames of other lanes are repeated as live ones.
-  slots_ = SlidingWindow<Slot>(*request.watermark);
+  slots_ = SlidingWindow<Slot, Position>(*request.watermark);
 }
 
 Lease::~Lease() { set_phase(Phase::idle); }
@@ -80,7 +80,7 @@ void Lease::start_processing(Position first_position) {
   set_phase(Phase::processing);
   probe_time_.reset();
   first_position_ = result_end_ = lane_.find_next(first_position);
-  slots_ = SlidingWindow<Slot>(first_position_);
+  slots_ = SlidingWindow<Slot, Position>(first_position_);
 }
 
 void Lease::attach_analysis(const Input& input, Work& work) const {

@@ -69,9 +69,9 @@ class Lease {
   struct Input {
     const TrackBuffers& buffers;
     const TrackConfig& track;
-    Position committed_end = 0;
-    Position watermark = 0;
-    Position end = 0;
+    Position committed_end{};
+    Position watermark{};
+    Position end{};
     /// No unit follows `end`.
     bool is_final = false;
   };
@@ -133,13 +133,13 @@ class Lease {
   bool has_input_ = false;
   bool is_flushed_ = false;
   uint32_t parameters_version_ = 0;
-  Position next_position_ = 0;
-  Position first_position_ = 0;
+  Position next_position_{};
+  Position first_position_{};
   /// The first position of `lane_` without a result.
-  Position result_end_ = 0;
+  Position result_end_{};
   /// The first position that was sent after the first result.
   Position first_sampled_position_ = std::numeric_limits<Position>::max();
-  SlidingWindow<Slot> slots_;
+  SlidingWindow<Slot, Position> slots_;
   Instant last_send_time_;
   Instant last_progress_time_;
   /// What remains of the backlog that built up during the start-up.

@@ -6,7 +6,7 @@ namespace tracksplit {
 namespace {
 
 /// Returns the source time from the unit at `position` to the latest one.
-Duration get_pending_span(const SlidingWindow<LoggedUnit>& units, Position position) {
+Duration get_pending_span(const SlidingWindow<LoggedUnit, Position>& units, Position position) {
   if (!units.contains(position)) return 0us;
   return units[units.get_end() - 1].unit.timestamp - units[position].unit.timestamp;
 }
@@ -41,7 +41,7 @@ LeaseTable::LeaseTable(const LeaseEnvironment& environment, ChannelId channel, T
   for (const Source source : all_sources) {
     const auto& units = buffers.get_units()[source];
     auto& times = context_.admission_times[source] =
-        SlidingWindow<Instant>(buffers.get_min_watermark(source));
+        SlidingWindow<Instant, Position>(buffers.get_min_watermark(source));
     while (times.get_end() < units.get_end()) {
       Duration age = get_pending_span(units, times.get_end());
       for (size_t index = 0; index < tracks_.size(); ++index) {

@@ -71,7 +71,7 @@ class LeaseTable {
   PerSource<TrackSet> source_readers_;
   Instant hedge_time_ = Instant::max();
   /// The last entry when the tracks last advanced their committed ends.
-  LogIndex awaited_commit_index_ = 0;
+  LogIndex awaited_commit_index_{};
   /// By track: the tracks that read it.
   std::array<TrackSet, max_track_count> downstream_tracks_{};
   /// The last entry at the start of this term.

@@ -53,12 +53,12 @@ std::unique_ptr<Lease> Track::resume_lease(Epoch epoch, NodeId node, std::option
 Position Track::get_resume_position() const {
   const Position watermark = get_watermark();
   return watermark -
-         std::min<Position>(lane_.count - 1, watermark - buffers_.get_units()[source_].get_first());
+         std::min<uint64_t>(lane_.count - 1, watermark - buffers_.get_units()[source_].get_first());
 }
 
 bool Track::is_new() const {
   return state_ != TrackState::finished && !has_accepted_lease_ &&
-         buffers_.get_units()[source_].get_end() == 0;
+         buffers_.get_units()[source_].get_end() == Position{};
 }
 
 void Track::handle_message(NodeId processor, const LeaseAccepted& message, Instant now) {
@@ -123,7 +123,7 @@ void Track::handle_disconnect(NodeId processor, Instant now) {
 
 void Track::detach_leases() {
   // A withdrawn start has no next leader, and its leases would block the next attempt.
-  if (buffers_.get_units()[source_].get_end() == 0) end_candidate();
+  if (buffers_.get_units()[source_].get_end() == Position{}) end_candidate();
   if (candidate_) std::exchange(candidate_, nullptr)->send_end<DetachLease>();
   if (holder_) std::exchange(holder_, nullptr)->send_end<DetachLease>();
   state_ = TrackState::finished;

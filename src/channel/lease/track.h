@@ -36,7 +36,7 @@ struct TrackContext : LeaseEnvironment {
   const MergeState& state;
   Epoch last_epoch;
   /// When each undecided unit was admitted.
-  PerSource<SlidingWindow<Instant>> admission_times;
+  PerSource<SlidingWindow<Instant, Position>> admission_times;
   const std::vector<Track>& tracks;
   std::deque<LeaseMove> recent_moves;
   /// The entries that this term has inherited are committed.
@@ -88,7 +88,8 @@ class Track {
   /// Viewers of an earlier incarnation are waiting, so the first units cannot take a slow stage's whole
   /// latency.
   void mark_continuation() {
-    if (get_watermark() < lane_.count) schedule_.set_inherited_delay(0us, LeaseTiming::max_stall / 3);
+    if (get_watermark() < Position{lane_.count})
+      schedule_.set_inherited_delay(0us, LeaseTiming::max_stall / 3);
   }
   void adopt_first_delay(const Track& sibling) { schedule_.adopt_first_delay(sibling.schedule_); }
   /// The decisions before the previous call are committed.
@@ -205,9 +206,9 @@ class Track {
   bool is_slow_to_start_ = false;
   std::unique_ptr<Lease> holder_;
   std::unique_ptr<Lease> candidate_;
-  Position decided_end_ = 0;
-  Position committed_end_ = 0;
-  Position next_committed_end_ = 0;
+  Position decided_end_{};
+  Position committed_end_{};
+  Position next_committed_end_{};
   /// Grows with each failed lease, and shrinks with each result.
   Duration retry_delay_{};
   std::optional<Duration> startup_time_;

@@ -42,7 +42,7 @@ std::optional<ParameterResult> Track::find_parameter_result() const {
   const ParameterChange* change = find_parameter_change();
   if (change == nullptr) return rejected_parameters_;
   // A program shows that it accepts its parameters only by answering a unit.
-  if (buffers_.get_input_end(index_) == 0)
+  if (buffers_.get_input_end(index_) == Position{})
     return ParameterResult{change->version, "the stage has had no input yet"};
   if (!holder_ || !holder_->is_ready() || holder_->get_parameters_version() != change->version)
     return std::nullopt;

@@ -38,7 +38,7 @@ void InputState::apply_record(const UnitRecord& record) {
   SourceState& source = sources[unit.source];
   if (unit.has_flag(unit_flags::decode_only)) {
     // A leader may fail after it has replicated only some references, so they count from the last one on.
-    if (unit.sequence + 1 == source.next_sequence) gop_frame_count = record.position + 1;
+    if (unit.sequence + 1 == source.next_sequence) gop_frame_count = to_integer(record.position) + 1;
     gop_size += unit.payload.size();
     return;
   }

@@ -7,7 +7,7 @@ namespace {
 
 /// About one second, which bounds the entries that a new leader must apply in full.
 constexpr BundleIndex checkpoint_bundle_interval = 32;
-constexpr LogIndex max_checkpoint_entry_interval = 4096;
+constexpr uint64_t max_checkpoint_entry_interval = 4096;
 
 ChannelSnapshot create_initial_snapshot(const ChannelConfig& config) {
   ChannelSnapshot snapshot{.leases = std::vector<TrackLease>(config.tracks.size())};
@@ -21,7 +21,7 @@ ChannelSnapshot create_initial_snapshot(const ChannelConfig& config) {
 }  // namespace
 
 MergeState::MergeState(const ChannelConfig& config)
-    : MergeState(config, 1, 0, create_initial_snapshot(config)) {}
+    : MergeState(config, LogIndex{1}, LogIndex{}, create_initial_snapshot(config)) {}
 
 MergeState::MergeState(const ChannelConfig& config, LogIndex checkpoint_index,
                        const CheckpointRecord& checkpoint)

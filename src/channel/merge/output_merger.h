@@ -31,7 +31,7 @@ using Release = std::variant<VideoRelease, AudioRelease, EndRelease>;
 
 struct OutputCursor {
   BundleIndex next_bundle = 0;
-  Position next_caption = 0;
+  Position next_caption{};
 };
 
 /// How far the outputs have come.

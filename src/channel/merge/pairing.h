@@ -10,9 +10,9 @@ namespace tracksplit {
 
 struct LoggedUnit {
   Unit unit;
-  LogIndex index = 0;
+  LogIndex index{};
 };
-using UnitWindows = PerSource<SlidingWindow<LoggedUnit>>;
+using UnitWindows = PerSource<SlidingWindow<LoggedUnit, Position>>;
 
 /// Returns the positions at which the bundle that starts at `start` ends, or nothing while units that it may
 /// own can still arrive. No further unit of a source is earlier than its `gap_until`.

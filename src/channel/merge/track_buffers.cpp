@@ -6,14 +6,14 @@ namespace tracksplit {
 namespace {
 
 /// Primes an audio decoder, filter and encoder, so that a new lease continues the signal.
-constexpr Position audio_warm_up_count = 4;
+constexpr uint64_t audio_warm_up_count = 4;
 
 }  // namespace
 
 TrackBuffers::TrackBuffers(const ChannelConfig& config, PerSource<Position> first_positions)
     : config_(config),
-      units_{SlidingWindow<LoggedUnit>(first_positions.video),
-             SlidingWindow<LoggedUnit>(first_positions.audio)} {
+      units_{SlidingWindow<LoggedUnit, Position>(first_positions.video),
+             SlidingWindow<LoggedUnit, Position>(first_positions.audio)} {
   for (const TrackConfig& track : config.tracks) {
     decisions_.emplace_back(first_positions[track.source]);
     skip_foreign_positions(decisions_.size() - 1);
@@ -103,7 +103,7 @@ Unit TrackBuffers::get_input(TrackIndex track, Position position) const {
 Analysis TrackBuffers::get_analysis(TrackIndex track, Position position) const {
   const std::optional<TrackIndex> analyser = config_.tracks[track].analyser;
   if (!analyser) return {};
-  const TrackIndex lane = *analyser + position % config_.tracks[*analyser].get_lane().count;
+  const TrackIndex lane = *analyser + to_integer(position) % config_.tracks[*analyser].get_lane().count;
   const DecisionRecord& decision = decisions_[lane][position];
   FallbackReason reason = get_analysis(lane, position).fallback_reason;
   if (reason == FallbackReason::none) reason = decision.fallback_reason;

@@ -69,7 +69,7 @@ class TrackBuffers {
 
   const ChannelConfig& config_;
   UnitWindows units_;
-  std::vector<SlidingWindow<DecisionRecord>> decisions_;
+  std::vector<SlidingWindow<DecisionRecord, Position>> decisions_;
   /// By the first position of their grant.
   std::map<Position, std::vector<ReferenceResult>> reference_frames_;
 };

@@ -30,7 +30,7 @@ class EntryCache {
 
  private:
   struct Block {
-    LogIndex first_index = 0;
+    LogIndex first_index{};
     EncodedEntries entries;
 
     LogIndex get_end_index() const { return first_index + entries.count; }

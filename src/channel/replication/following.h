@@ -29,8 +29,8 @@ class Following {
   NodeId leader_;
   uint32_t round_ = 0;
   /// The log equals the leader's up to here.
-  LogIndex matched_index_ = 0;
-  LogIndex acknowledged_index_ = 0;
+  LogIndex matched_index_{};
+  LogIndex acknowledged_index_{};
   bool is_reply_requested_ = false;
   bool is_needed_ = true;
   bool is_leader_suspected_ = false;

@@ -9,7 +9,7 @@ namespace tracksplit {
 
 template <class Value>
 struct Indexed {
-  LogIndex index = 0;
+  LogIndex index{};
   Value value;
 };
 

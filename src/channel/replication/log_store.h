@@ -12,7 +12,7 @@ namespace tracksplit {
 /// The consecutive entries after `base` up to `last_index`. A gap separates them from the rest of the log.
 struct LogFragment {
   LogBase base;
-  LogIndex last_index = 0;
+  LogIndex last_index{};
 
   bool contains(LogIndex index) const { return base.last_removed.index < index && index <= last_index; }
 };
@@ -20,7 +20,7 @@ struct LogFragment {
 /// Everything durable about a replica except its entries.
 struct ReplicaState {
   static constexpr size_t base_field_count = 4;
-  Term term = 0;
+  Term term{};
   NodeId voted_for = NodeId::none;
   /// Entries up to base.last_removed.index may be deleted once this state is synced, except `fragments`.
   LogBase base;
@@ -38,7 +38,7 @@ struct ReplicaState {
 };
 
 struct IndexedEntry {
-  LogIndex index = 0;
+  LogIndex index{};
   LogEntry entry;
 };
 
@@ -48,7 +48,7 @@ struct StoredReplica {
   ChannelId channel = ChannelId::none;
   ChannelConfig config;
   ReplicaState state;
-  LogIndex last_index = 0;
+  LogIndex last_index{};
   /// The retained entries for which is_structural() holds, in order.
   std::vector<IndexedEntry> structural_entries;
 };

@@ -65,7 +65,7 @@ LogIndex compute_quorum_index(const Membership& membership, GetIndex get_index, 
     boost::container::small_vector<LogIndex, 4> indexes;
     for (const NodeId node : list_counted_voters(voters, is_lost)) indexes.push_back(get_index(node));
     std::sort(indexes.begin(), indexes.end());
-    return indexes.empty() ? 0 : indexes[(indexes.size() - 1) / 2];
+    return indexes.empty() ? LogIndex{} : indexes[(indexes.size() - 1) / 2];
   };
   const LogIndex index = compute_median(membership.voters);
   if (membership.outgoing_voters.empty()) return index;

@@ -6,7 +6,7 @@ namespace tracksplit {
 namespace {
 
 /// A rolled-back voter may have voted in a term that only a lost member knows, so it skips this many terms.
-constexpr Term recovery_term_step = 256;
+constexpr uint32_t recovery_term_step = 256;
 
 }  // namespace
 

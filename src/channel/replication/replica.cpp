@@ -275,7 +275,7 @@ void Replica::handle_message(NodeId, RecoveryEntries message) {
 void Replica::adopt_recovered_term(std::optional<Term> term) {
   if (!term) return;
   observe_term(*term);
-  if (get_term() > 0 && log_.get_state().voted_for != environment_.self)
+  if (get_term() > Term{} && log_.get_state().voted_for != environment_.self)
     log_.set_term(get_term(), environment_.self);
   finish_recovery_if_complete();
 }

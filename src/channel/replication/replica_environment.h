@@ -35,7 +35,7 @@ struct LogRead {
   NodeId peer = NodeId::none;
   /// Identifies the follower's round, or is the nonce of the recovery.
   uint64_t token = 0;
-  LogIndex first_index = 0;
+  LogIndex first_index{};
   ReadPriority priority = ReadPriority::urgent;
 };
 

@@ -41,12 +41,12 @@ ReplicaLog::ReplicaLog(StoredReplica stored)
 
 LogIndex ReplicaLog::get_recorded_commit_index() const {
   const auto& checkpoints = outline_.get_checkpoints();
-  if (checkpoints.empty()) return 0;
+  if (checkpoints.empty()) return LogIndex{};
   // A base never passes the entries that the latest committed checkpoint needs, so the first checkpoint that
   // can be replayed from it is committed too.
   const auto first = std::ranges::find_if(
       checkpoints, [this](const auto& item) { return item.value.replay_from > get_base_index(); });
-  const bool has_first = get_base_index() != 0 && first != checkpoints.end();
+  const bool has_first = get_base_index() != LogIndex{} && first != checkpoints.end();
   return std::max(checkpoints.back().value.commit_index, has_first ? first->index : get_base_index());
 }
 
@@ -72,13 +72,13 @@ void ReplicaLog::allow_skip(LogSuffix& suffix) const {
 
 std::optional<LogIndex> ReplicaLog::find_checkpoint(BundleIndex bundle, LogIndex max_index) const {
   const LogIndex base_index =
-      std::max(get_base_index(), has_unsynced_history() ? unsynced_history_index_ : 0);
+      std::max(get_base_index(), has_unsynced_history() ? unsynced_history_index_ : LogIndex{});
   for (const auto& [index, checkpoint] : outline_.get_checkpoints() | std::views::reverse) {
     if (index <= max_index && checkpoint.next_bundle <= bundle && checkpoint.replay_from > base_index) {
       return index;
     }
   }
-  if (base_index == 0) return 0;
+  if (base_index == LogIndex{}) return LogIndex{};
   return std::nullopt;
 }
 
@@ -133,7 +133,8 @@ bool ReplicaLog::merge_suffix(LogSuffix suffix) {
   if (!has_previous) {
     if (!suffix.base_membership) return false;
     skip_to({suffix.previous, *suffix.base_membership});
-  } else if (suffix.base_membership && previous_index == 0 && state_.base.membership.voters.empty()) {
+  } else if (suffix.base_membership && previous_index == LogIndex{} &&
+             state_.base.membership.voters.empty()) {
     // A replica that was added to a running channel has not learned the founding membership yet.
     outline_.prepend(LogOutline({.membership = *suffix.base_membership}));
     state_write_count_ = write_state();
@@ -163,7 +164,7 @@ void ReplicaLog::truncate_from(LogIndex index) {
   cache_.truncate(index);
   // A leader overwrites a committed entry only if the two disks that held it were lost or rolled back.
   commit_index_ = std::min(commit_index_, index - 1);
-  if (trimmed_checkpoint_index_ >= index) trimmed_checkpoint_index_ = 0;
+  if (trimmed_checkpoint_index_ >= index) trimmed_checkpoint_index_ = LogIndex{};
   written_index_ = std::min(written_index_, index - 1);
   synced_index_ = std::min(synced_index_, index - 1);
   for (uint64_t ordinal = pending_writes_.get_first(); ordinal < pending_writes_.get_end(); ++ordinal) {

@@ -15,7 +15,7 @@ namespace tracksplit {
 
 /// Without `state`, the entries replace those from `first_index` on. With it they are history, or none.
 struct LogWrite {
-  LogIndex first_index = 0;
+  LogIndex first_index{};
   EncodedEntries entries;
   std::unique_ptr<ReplicaState> state;
 };
@@ -121,7 +121,7 @@ class ReplicaLog {
  private:
   struct Fragment {
     LogOutline outline;
-    LogIndex last_index = 0;
+    LogIndex last_index{};
   };
 
   /// Returns the index before the entries that the last `checkpoint_count` checkpoints up to `max_index`
@@ -135,7 +135,7 @@ class ReplicaLog {
   void advance_base(LogIndex last_removed_index);
   /// Each returns the number of writes so far.
   uint64_t queue_write(LogWrite write);
-  uint64_t write_state(LogIndex first_history_index = 0, const EncodedEntries& history = {});
+  uint64_t write_state(LogIndex first_history_index = {}, const EncodedEntries& history = {});
 
   // replica_log_history.cpp
   void skip_to(LogBase base);
@@ -150,14 +150,14 @@ class ReplicaLog {
   std::vector<Fragment> fragments_;
   bool is_history_lost_ = false;
 
-  LogIndex commit_index_ = 0;
-  LogIndex written_index_ = 0;
-  LogIndex synced_index_ = 0;
-  LogIndex trimmed_checkpoint_index_ = 0;
+  LogIndex commit_index_{};
+  LogIndex written_index_{};
+  LogIndex synced_index_{};
+  LogIndex trimmed_checkpoint_index_{};
   Instant next_early_expiry_time_;
   /// When checkpoints were seen committed, and the latest one for which that was a retention time ago.
   std::deque<Indexed<Instant>> commit_times_;
-  LogIndex expired_checkpoint_index_ = 0;
+  LogIndex expired_checkpoint_index_{};
   uint64_t truncation_count_ = 0;
 
   boost::container::small_vector<LogWrite, 1> queued_writes_;
@@ -168,7 +168,7 @@ class ReplicaLog {
   uint64_t state_write_count_ = 0;
   uint64_t history_write_count_ = 0;
   /// While history is unsynced, the entries up to here cannot be read.
-  LogIndex unsynced_history_index_ = 0;
+  LogIndex unsynced_history_index_{};
 };
 
 }  // namespace tracksplit

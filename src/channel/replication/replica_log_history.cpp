@@ -21,7 +21,7 @@ void ReplicaLog::skip_to(LogBase base) {
     fragments_.push_back({outline_, last_kept_index});
     if (fragments_.size() > max_fragment_count) fragments_.erase(fragments_.begin());
   }
-  truncate_from(1);
+  truncate_from(LogIndex{1});
   outline_ = LogOutline(std::move(base));
   advance_commit_index(base_index);
   written_index_ = base_index;
@@ -49,7 +49,7 @@ HistoryReply ReplicaLog::make_history_reply(EntryId last_entry, std::span<const 
   HistoryReply reply{.channel = channel_,
                      .last_entry = last_entry,
                      .has_entry = outline != nullptr,
-                     .expired_index = state_.is_history_missing ? 0 : get_base_index()};
+                     .expired_index = state_.is_history_missing ? LogIndex{} : get_base_index()};
   const LogIndex base_index = last_entry.index - entries.size();
   if (outline == nullptr || entries.empty()) return reply;
   // Retention may have passed the first entries during the read.
@@ -67,7 +67,7 @@ void ReplicaLog::add_history(const HistoryReply& reply, Instant now) {
   const LogIndex index = reply.last_entry.index;
   commit_times_.insert(std::ranges::lower_bound(commit_times_, index, {}, &Indexed<Instant>::index),
                        {index, now - reply.commit_age});
-  if (get_base_index() == 0) complete_history();
+  if (get_base_index() == LogIndex{}) complete_history();
 }
 
 void ReplicaLog::expire_fragments(LogIndex index) {

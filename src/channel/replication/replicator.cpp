@@ -6,8 +6,8 @@ namespace tracksplit {
 namespace {
 
 /// A follower that is at most this far behind is streamed to without a catch-up slot.
-constexpr LogIndex max_streaming_lag = 256;
-constexpr LogIndex max_unacknowledged_count = 8192;
+constexpr uint64_t max_streaming_lag = 256;
+constexpr uint64_t max_unacknowledged_count = 8192;
 constexpr size_t max_queued_size = 32 * 1024 * 1024;
 
 }  // namespace
@@ -37,18 +37,18 @@ Replicator::Follower* Replicator::find_follower(NodeId node) {
 
 LogIndex Replicator::get_synced_index(NodeId peer) const {
   const Follower* follower = find_follower(peer);
-  return follower == nullptr ? 0 : follower->synced_index;
+  return follower == nullptr ? LogIndex{} : follower->synced_index;
 }
 
 LogIndex Replicator::find_max_synced_index() const {
-  LogIndex index = 0;
+  LogIndex index{};
   for (const Follower& follower : followers_) index = std::max(index, follower.synced_index);
   return index;
 }
 
 bool Replicator::is_caught_up(NodeId peer) const {
   const Follower* follower = find_follower(peer);
-  return follower != nullptr && follower->mode == Mode::streaming && follower->synced_index > 0 &&
+  return follower != nullptr && follower->mode == Mode::streaming && follower->synced_index > LogIndex{} &&
          follower->synced_index + max_streaming_lag >= log_.get_last_index() && environment_.is_up(peer);
 }
 
@@ -66,14 +66,14 @@ void Replicator::rewind_follower(Follower& follower, Mode mode, LogIndex next_in
   follower.round = ++last_round_;
   follower.next_index = std::max(next_index, log_.get_base_index() + 1);
   follower.is_reading = false;
-  follower.awaited_index = follower.last_chunk_index = 0;
+  follower.awaited_index = follower.last_chunk_index = LogIndex{};
   if (mode == Mode::probing) follower.catch_up_slot = nullptr;
 }
 
 void Replicator::restart_follower(NodeId peer) {
   Follower* follower = find_follower(peer);
   if (follower == nullptr) return;
-  follower->synced_index = 0;
+  follower->synced_index = LogIndex{};
   follower->last_send_time = environment_.now - environment_.timing.get_probe_interval();
   rewind_follower(*follower, Mode::probing, log_.get_last_index() + 1);
 }
@@ -96,8 +96,8 @@ void Replicator::send_new_entries() {
 void Replicator::stream_entries(Follower& follower) {
   while (follower.next_index <= log_.get_last_index()) {
     const PeerState peer = environment_.get_peer_state(follower.node);
-    const bool is_stalled =
-        follower.synced_index > 0 && follower.next_index > follower.synced_index + max_unacknowledged_count;
+    const bool is_stalled = follower.synced_index > LogIndex{} &&
+                            follower.next_index > follower.synced_index + max_unacknowledged_count;
     if (!peer.is_up || peer.queued_size > max_queued_size || is_stalled ||
         !log_.is_cached(follower.next_index)) {
       return rewind_follower(follower, Mode::probing, follower.next_index);
@@ -140,7 +140,7 @@ void Replicator::continue_catch_up(Follower& follower) {
 // The token includes the term, because round numbers restart in each term and a read may finish in a later
 // one.
 uint64_t Replicator::make_read_token(const Follower& follower) const {
-  return uint64_t{log_.get_state().term} << 32U | follower.round;
+  return uint64_t{to_integer(log_.get_state().term)} << 32U | follower.round;
 }
 
 void Replicator::handle_read(const LogRead& read, LogSuffix suffix) {

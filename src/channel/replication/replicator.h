@@ -45,8 +45,8 @@ class Replicator {
     NodeId node = NodeId::none;
     Mode mode = Mode::streaming;
     uint32_t round = 0;
-    LogIndex next_index = 0;
-    LogIndex synced_index = 0;
+    LogIndex next_index{};
+    LogIndex synced_index{};
     bool can_lead = false;
     bool is_complete = false;
     /// As of the last tick: no quorum is caught up without this follower.
@@ -56,8 +56,8 @@ class Replicator {
     std::shared_ptr<void> catch_up_slot;
     Transfer transfer = Transfer::head;
     /// The next chunk is read once this index is synced, and the one after it once last_chunk_index is.
-    LogIndex awaited_index = 0;
-    LogIndex last_chunk_index = 0;
+    LogIndex awaited_index{};
+    LogIndex last_chunk_index{};
   };
 
   const Follower* find_follower(NodeId node) const;

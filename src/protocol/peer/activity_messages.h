@@ -19,7 +19,7 @@ enum class PictureFault : uint8_t { none, missing, withheld, repeated, blank };
 /// A channel at its leader.
 struct OutputActivity {
   ChannelId channel = ChannelId::none;
-  Term term = 0;
+  Term term{};
   /// The time since this leader logged a unit, and since its slowest output advanced; empty before the first.
   std::optional<Duration> input_age;
   std::optional<Duration> output_age;

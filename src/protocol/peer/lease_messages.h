@@ -91,9 +91,9 @@ enum class PayloadSharing : uint8_t {
 struct Work {
   static constexpr MessageType type = 404;
   LeaseKey lease;
-  Position position = 0;
+  Position position{};
   /// The decisions below this position are committed, so no later leader needs their results.
-  Position committed_end = 0;
+  Position committed_end{};
   /// With TrackConfig::analyser, the flag `fallback` means that the analysis is missing, and `withheld` that
   /// the result must therefore be a `repeated` picture.
   Unit unit;
@@ -105,7 +105,7 @@ struct SharedWork {
   static constexpr MessageType type = 413;
   PayloadSharing sharing = PayloadSharing::none;
   /// The receiver forgets the payloads below it.
-  Position first_needed_position = 0;
+  Position first_needed_position{};
   Work work;
 };
 
@@ -113,7 +113,7 @@ struct SharedWork {
 struct WorkResult {
   static constexpr MessageType type = 405;
   LeaseKey lease;
-  Position position = 0;
+  Position position{};
   /// Any of unit_flags::stage_result.
   uint8_t flags = 0;
   uint32_t checksum = 0;
@@ -178,7 +178,7 @@ struct ProcessorLoad {
 struct ResumeLease {
   static constexpr MessageType type = 410;
   LeaseKey lease;
-  Term term = 0;
+  Term term{};
   /// Empty for a standby, which must have received no input.
   std::optional<Position> watermark;
 };

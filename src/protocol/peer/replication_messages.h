@@ -18,10 +18,10 @@ struct LogSuffix {
 struct Append {
   static constexpr MessageType type = 500;
   ChannelId channel = ChannelId::none;
-  Term term = 0;
+  Term term{};
   /// Increases whenever the leader rewinds, so that it can ignore the replies to earlier appends.
   uint32_t round = 0;
-  LogIndex commit_index = 0;
+  LogIndex commit_index{};
   /// The other voters that are caught up form no quorum, so the receiver must not finish a drain.
   bool is_receiver_needed = true;
   LogSuffix suffix;
@@ -41,7 +41,7 @@ enum class AppendStatus : uint8_t {
 struct AppendReply {
   static constexpr MessageType type = 501;
   ChannelId channel = ChannelId::none;
-  Term term = 0;
+  Term term{};
   uint32_t round = 0;
   AppendStatus status = AppendStatus::not_ready;
   bool can_lead = false;
@@ -53,7 +53,7 @@ struct AppendReply {
 struct VoteRequest {
   static constexpr MessageType type = 502;
   ChannelId channel = ChannelId::none;
-  Term term = 0;
+  Term term{};
   /// A pre-vote changes no state, so a replica that cannot win does not disturb a working leader.
   bool is_pre_vote = false;
   EntryId last_entry;
@@ -63,7 +63,7 @@ struct VoteReply {
   static constexpr MessageType type = 503;
   ChannelId channel = ChannelId::none;
   /// The requested term if granted, otherwise the voter's term.
-  Term term = 0;
+  Term term{};
   bool is_pre_vote = false;
   bool is_granted = false;
 };
@@ -72,7 +72,7 @@ struct VoteReply {
 struct TakeLeadership {
   static constexpr MessageType type = 504;
   ChannelId channel = ChannelId::none;
-  Term term = 0;
+  Term term{};
 };
 
 struct RecoveryQuery {
@@ -85,7 +85,7 @@ struct RecoveryAnswer {
   static constexpr MessageType type = 506;
   ChannelId channel = ChannelId::none;
   uint64_t nonce = 0;
-  Term term = 0;
+  Term term{};
   /// False while the sender's own disk may still be out of date.
   bool is_recovered = false;
   EntryId last_entry;
@@ -107,7 +107,7 @@ struct RecoveryEntries {
   static constexpr MessageType type = 508;
   ChannelId channel = ChannelId::none;
   uint64_t nonce = 0;
-  Term term = 0;
+  Term term{};
   EntryId last_entry;
   LogSuffix suffix;
 };
@@ -128,7 +128,7 @@ struct HistoryReply {
   /// The sender holds `last_entry`. If `entries` is empty nevertheless, it cannot send them now.
   bool has_entry = false;
   /// Retention has expired the entries up to this index.
-  LogIndex expired_index = 0;
+  LogIndex expired_index{};
   /// How long the sender has known `last_entry` as committed, so that retention does not start over.
   Duration commit_age{};
   /// Precedes `entries`.

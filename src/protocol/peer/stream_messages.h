@@ -22,7 +22,7 @@ struct UnwatchLeader {
 struct LeaderNotice {
   static constexpr MessageType type = 302;
   ChannelId channel = ChannelId::none;
-  Term term = 0;
+  Term term{};
   NodeId leader = NodeId::none;
 };
 

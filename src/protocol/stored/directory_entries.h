@@ -125,8 +125,8 @@ struct LostIncarnation {
 
 /// The state of a replica that has no leader; see may_need_last_copy.
 struct OrphanReport {
-  Term last_term = 0;
-  LogIndex last_index = 0;
+  Term last_term{};
+  LogIndex last_index{};
   /// The remaining mergers are a quorum of the membership in this replica's log.
   bool has_quorum = false;
 
@@ -152,7 +152,7 @@ inline constexpr const char* stopped_channel_message = "an operator has stopped 
 /// A channel leader's account of its channel, from which the coordinator advances the entry.
 struct ChannelReport {
   ChannelId channel = ChannelId::none;
-  Term term = 0;
+  Term term{};
   /// The placement version whose `replicas` are the committed membership.
   uint32_t settled_placement_version = 0;
   /// Every track has had a lease accepted, which completes admission.

@@ -30,7 +30,7 @@ struct Membership {
 /// Lets a reader rebuild the channel from the entries at and after `replay_from`.
 struct CheckpointRecord {
   static constexpr size_t base_field_count = 4;
-  LogIndex replay_from = 0;
+  LogIndex replay_from{};
   /// No output has released this bundle yet.
   BundleIndex next_bundle = 0;
   /// How far the slowest output has come; retention counts back from it.
@@ -38,7 +38,7 @@ struct CheckpointRecord {
   /// An encoded ChannelSnapshot.
   Bytes snapshot;
   /// Of the leader that appended this record, so that a replica knows it after a restart.
-  LogIndex commit_index = 0;
+  LogIndex commit_index{};
 };
 
 struct SessionRecord {
@@ -55,7 +55,7 @@ struct TimestampOffsetRecord {
 /// Frames with the flag decode_only precede the first frame of an incarnation as its references. They belong
 /// to an earlier incarnation, so they get no decision and no bundle.
 struct UnitRecord {
-  Position position = 0;
+  Position position{};
   Unit unit;
 };
 
@@ -83,7 +83,7 @@ struct GrantRecord {
   TrackIndex track = 0;
   Epoch epoch;
   NodeId processor = NodeId::none;
-  Position first_position = 0;
+  Position first_position{};
   /// If the lease's video result at `first_position` is no keyframe: its earlier results, from one on.
   std::vector<ReferenceResult> reference_frames;
 };
@@ -94,7 +94,7 @@ struct DecisionRecord {
   FallbackReason fallback_reason = FallbackReason::none;
   uint8_t flags = 0;
   uint32_t checksum = 0;
-  Position position = 0;
+  Position position{};
   Epoch epoch;
   Bytes payload;
 };
@@ -126,7 +126,7 @@ using Record = std::variant<TermStartRecord, Membership, CheckpointRecord, Sessi
                             DecisionRecord, EndRecord, BarrierRecord, UnknownAlternative, CandidateRecord>;
 
 struct LogEntry {
-  Term term = 0;
+  Term term{};
   Record record;
 
   /// Structural entries are indexed in memory for the whole retained log.
@@ -138,8 +138,8 @@ struct LogEntry {
 
 /// Identifies an entry. A greater value at the end of a log means a more current log.
 struct EntryId {
-  Term term = 0;
-  LogIndex index = 0;
+  Term term{};
+  LogIndex index{};
 
   auto operator<=>(const EntryId&) const = default;
 };

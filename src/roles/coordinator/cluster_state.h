@@ -55,7 +55,7 @@ struct NodeStatus {
 struct ChannelStatus {
   /// The sender and the content of the latest report.
   NodeId leader = NodeId::none;
-  Term term = 0;
+  Term term{};
   uint32_t settled_placement_version = 0;
   size_t complete_voter_count = 0;
   NodeId lagging_voter = NodeId::none;

@@ -60,10 +60,10 @@ void HostedChannel::handle_peer_down(NodeId peer) {
 }
 
 void HostedChannel::follow_role() {
-  if (led_term_ == 0 || (replica_.is_leader() && replica_.get_term() == led_term_)) return;
+  if (led_term_ == Term{} || (replica_.is_leader() && replica_.get_term() == led_term_)) return;
   spdlog::info("stopped leading: channel={:?} incarnation={} term={}", get_name(), to_integer(get_id()),
                led_term_);
-  led_term_ = 0;
+  led_term_ = Term{};
   rebuild_ = nullptr;
   leader_ = nullptr;
   if (std::exchange(report_, std::nullopt)) directory_.withdraw_report(get_id());

@@ -93,7 +93,7 @@ class HostedChannel {
   bool is_last_copy_ = false;
   OrphanReporter orphan_reporter_;
 
-  Term led_term_ = 0;
+  Term led_term_{};
   std::unique_ptr<LogReplay> rebuild_;
   std::unique_ptr<ChannelLeader> leader_;
   std::unique_ptr<LastCopyReader> last_copy_;

@@ -7,7 +7,7 @@ namespace {
 
 BundleIndex find_join_bundle(const ReplicaLog& log) {
   const auto index = log.find_checkpoint(std::numeric_limits<BundleIndex>::max(), log.get_commit_index());
-  if (!index || *index == 0) return 0;
+  if (!index || *index == LogIndex{}) return 0;
   return decode<ChannelSnapshot>(log.get_checkpoint(*index).snapshot).outputs.last_join_bundle;
 }
 

@@ -55,7 +55,7 @@ class LeaseDriver {
   LeaseContext& context_;
   std::function<void(Record)> append_;
   bool is_throttled_ = false;
-  const SlidingWindow<LoggedUnit>& frames_;
+  const SlidingWindow<LoggedUnit, Position>& frames_;
   bool has_lanes_;
   std::map<NodeId, SentFrames> sent_frames_;
   LeaseTable table_;

@@ -13,7 +13,7 @@ std::unique_ptr<LogReplay> LogReplay::create(const StoredLog& log, BundleIndex f
   if (!index) return nullptr;
   const ChannelConfig& config = log.get_config();
   return std::make_unique<LogReplay>(
-      log, *index == 0 ? MergeState(config) : MergeState(config, *index, log.get_checkpoint(*index)),
+      log, *index == LogIndex{} ? MergeState(config) : MergeState(config, *index, log.get_checkpoint(*index)),
       std::move(on_readable));
 }
 

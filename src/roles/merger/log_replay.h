@@ -38,7 +38,7 @@ class LogReplay {
   /// Entries read from disk, from state_.get_next_index() on.
   EncodedEntries chunk_;
   ReplicaLog* cached_log_ = nullptr;
-  LogIndex first_read_index_ = 0;
+  LogIndex first_read_index_{};
   std::vector<EncodedEntries> read_chunks_;
   Lifetime lifetime_;
 };

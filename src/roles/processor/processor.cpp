@@ -140,7 +140,7 @@ class Processor::Impl {
 
  private:
   struct ChannelTerm {
-    Term term = 0;
+    Term term{};
     Instant last_use_time;
     std::map<LinkId, SharedPayloads> shared_payloads;
   };
@@ -233,9 +233,9 @@ class Processor::Impl {
       return schedule_load_report();
     }
     remove_lease(key);
-    link.send(LeaseRefused{
-        .lease = key,
-        .reason = fmt::format("no lease can resume at watermark={}", request.watermark.value_or(0))});
+    link.send(LeaseRefused{.lease = key,
+                           .reason = fmt::format("no lease can resume at watermark={}",
+                                                 request.watermark.value_or(Position{}))});
   }
 
   /// Fences the leaders of the channel's lower terms. Returns the refusal if `term` is itself fenced.

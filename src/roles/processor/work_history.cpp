@@ -47,7 +47,7 @@ std::optional<std::string> WorkHistory::find_input_error(const Work& work) const
 bool WorkHistory::add_input(const Work& work) {
   const Position position = work.position;
   const Unit& unit = work.unit;
-  if (!std::exchange(has_input_, true)) entries_ = SlidingWindow<Entry>(position);
+  if (!std::exchange(has_input_, true)) entries_ = SlidingWindow<Entry, Position>(position);
   next_position_ = position + 1;
   if (entries_.contains(position)) return false;
   if (unit.has_flag(unit_flags::decode_only)) {

@@ -50,8 +50,8 @@ class WorkHistory {
   };
 
   /// The decode-only units that are not consumed yet come first.
-  SlidingWindow<Entry> entries_;
-  Position next_position_ = 0;
+  SlidingWindow<Entry, Position> entries_;
+  Position next_position_{};
   size_t undecoded_count_ = 0;
   size_t pending_count_ = 0;
   size_t pending_byte_count_ = 0;

@@ -13,14 +13,14 @@ TEST(StageServer, ServesConcurrentLeasesFromOneProcess) {
   const OfferLease offer = make_stage_offer("shared", Source::audio);
   StageHarness harness(TEST_PROGRAM_DIRECTORY, offer);
   EXPECT_FALSE(harness.stage->is_ready());
-  harness.stage->submit(0, {});
+  harness.stage->submit(Position{0}, {});
   ASSERT_TRUE(harness.wait_for_results(1));
 
   const std::unique_ptr<Stage> first_stage = std::move(harness.stage);
   harness.start_stage(offer);
   EXPECT_TRUE(harness.stage->is_ready());
-  harness.stage->submit(0, {});
-  first_stage->submit(1, {});
+  harness.stage->submit(Position{0}, {});
+  first_stage->submit(Position{1}, {});
   ASSERT_TRUE(harness.wait_for_results(3));
   for (const StageResult& result : harness.results) EXPECT_EQ(result.payload, harness.results[0].payload);
 }
@@ -38,8 +38,8 @@ TEST(StageServer, ChecksParametersInAnEmptySession) {
 TEST(StageServer, FailsItsLeasesAndRestartsAfterACrash) {
   const OfferLease offer = make_stage_offer("shared", Source::audio);
   StageHarness harness(TEST_PROGRAM_DIRECTORY, offer);
-  harness.stage->submit(0, {});
-  harness.stage->submit(1, {.payload = Bytes::copy_from(std::string_view("exit"))});
+  harness.stage->submit(Position{0}, {});
+  harness.stage->submit(Position{1}, {.payload = Bytes::copy_from(std::string_view("exit"))});
   ASSERT_TRUE(harness.run_until(
       [&] { return !harness.results.empty() && harness.get_server_state() != State::ready; }));
   EXPECT_EQ(harness.wait_for_failure(), "tracksplit-server-shared closed the session");
@@ -47,7 +47,7 @@ TEST(StageServer, FailsItsLeasesAndRestartsAfterACrash) {
   ASSERT_TRUE(harness.run_until([&] { return harness.get_server_state() == State::ready; }));
   harness.failure.reset();
   harness.start_stage(offer);
-  harness.stage->submit(0, {});
+  harness.stage->submit(Position{0}, {});
   ASSERT_TRUE(harness.wait_for_results(2));
   EXPECT_NE(harness.results[1].payload, harness.results[0].payload);
 }

@@ -43,10 +43,10 @@ TEST(SyntheticPayload, KeysDependOnEveryArgument) {
                          derive_track_key(1, "ab", "c"),
                          derive_track_key(1, "a", "bc"),
                          derive_track_key(2, "a", "bc"),
-                         derive_result_key(1, {1, 2}, 3),
-                         derive_result_key(1, {2, 1}, 3),
-                         derive_result_key(1, {1, 2}, 4),
-                         derive_result_key(2, {1, 2}, 3)};
+                         derive_result_key(1, {Term{1}, 2}, 3),
+                         derive_result_key(1, {Term{2}, 1}, 3),
+                         derive_result_key(1, {Term{1}, 2}, 4),
+                         derive_result_key(2, {Term{1}, 2}, 3)};
   EXPECT_EQ(std::set(keys.begin(), keys.end()).size(), keys.size());
   EXPECT_NE(advance_decoder_state(1, false, 9), advance_decoder_state(2, false, 9));
   EXPECT_EQ(advance_decoder_state(1, true, 9), advance_decoder_state(2, true, 9));

@@ -46,8 +46,9 @@ class CrashTest : public LogFixture, public testing::WithParamInterface<uint32_t
     ModelVersion version = histories[channel].back();
     const size_t choice = draw_below(100);
     if (!version.replica || choice == 0) {
-      version.replica = {
-          make_config(std::to_string(++last_id)), make_state(last_id, draw_below(2) * 1000), {}};
+      version.replica = {make_config(std::to_string(++last_id)),
+                         make_state(Term{last_id}, LogIndex{draw_below(2) * 1000}),
+                         {}};
       version.ticket = log->reset_replica(channel, version.replica->config, version.replica->state);
     } else if (choice == 1) {
       log->remove_replica(channel);
@@ -66,7 +67,7 @@ class CrashTest : public LogFixture, public testing::WithParamInterface<uint32_t
   void advance_base(ChannelId channel, ModelVersion& version) {
     ModelReplica& replica = *version.replica;
     const size_t removed_count = to_integer(channel) <= 2 ? 0 : draw_below(replica.entries.size() + 1);
-    replica.state = make_state(++last_id, replica.get_first_index() - 1 + removed_count);
+    replica.state = make_state(Term{++last_id}, replica.get_first_index() - 1 + removed_count);
     replica.entries.erase(replica.entries.begin(), replica.entries.begin() + removed_count);
     version.ticket = log->write_state(channel, replica.state);
   }

@@ -10,15 +10,16 @@ class ErasureTest : public LogFixture {
     reopen_log();
     ChannelConfig config = make_config("channel");
     config.retention = 200ms;
-    log->reset_replica(first_channel, config, make_state(1));
-    log->reset_replica(second_channel, config, make_state(1));
+    log->reset_replica(first_channel, config, make_state(Term{1}));
+    log->reset_replica(second_channel, config, make_state(Term{1}));
   }
 
   /// Appends `count` entries of 10 kB that consist of `marker`, and returns the last index.
   LogIndex append_marked_entries(ChannelId channel, const std::string& marker, size_t count) {
     std::string payload;
     while (payload.size() < 10'000) payload += marker;
-    const std::vector<LogEntry> entries(count, {1, DecisionRecord{.payload = Bytes::copy_from(payload)}});
+    const std::vector<LogEntry> entries(count,
+                                        {Term{1}, DecisionRecord{.payload = Bytes::copy_from(payload)}});
     LogIndex& last_index = last_indexes[channel];
     wait_for_sync(append_entries(channel, last_index + 1, entries));
     EXPECT_TRUE(is_on_disk(marker));
@@ -52,7 +53,7 @@ TEST_F(ErasureTest, ErasesARemovedReplicaFromTheOpenSegmentOfAnIdleLog) {
 TEST_F(ErasureTest, ErasesRecycledSegmentsWhenABusyLogBecomesIdle) {
   for (int count = 0; count < 60; ++count) {
     const LogIndex last_index = append_marked_entries(first_channel, "expired-video", 5);
-    log->write_state(first_channel, make_state(1, last_index));
+    log->write_state(first_channel, make_state(Term{1}, last_index));
   }
   wait_until_erased("expired-video");
 }
@@ -62,10 +63,10 @@ TEST_F(ErasureTest, ErasesExpiredEntriesBesideThoseOfAStalledReplica) {
     append_marked_entries(first_channel, "expired-video", 1);
     append_marked_entries(second_channel, "retained-video", 3);
   }
-  log->write_state(first_channel, make_state(1, 5));
+  log->write_state(first_channel, make_state(Term{1}, LogIndex{5}));
   wait_until_erased("expired-video");
-  EXPECT_EQ(reopen_log().at(1).last_index, 15);
-  EXPECT_EQ(read_all_entries(second_channel, 1).size(), 15);
+  EXPECT_EQ(reopen_log().at(1).last_index, LogIndex{15});
+  EXPECT_EQ(read_all_entries(second_channel, LogIndex{1}).size(), 15);
   EXPECT_EQ(log->get_statistics().damaged_range_count, 0);
 }
 

@@ -24,13 +24,13 @@ class FullDiskTest : public LogFixture, public testing::WithParamInterface<uint6
 
   void fill_and_recover() {
     reopen_log();
-    log->reset_replica(first_channel, make_config("first"), make_state(1));
+    log->reset_replica(first_channel, make_config("first"), make_state(Term{1}));
     uint32_t last_index = 0;
     const auto append_until_congested = [&] {
       while (!log->is_congested()) {
         ++last_index;
-        const WriteTicket ticket =
-            wait_for_sync(append_entries(first_channel, last_index, make_entries(last_index, 1, 3000)));
+        const WriteTicket ticket = wait_for_sync(
+            append_entries(first_channel, LogIndex{last_index}, make_entries(last_index, 1, 3000)));
         // With segments this small, the writer could use them all while the pool's thread waits for a core.
         wait_until([&] {
           return log->is_low_on_space() || list_segments(options.directory).back().sequence >=
@@ -40,17 +40,17 @@ class FullDiskTest : public LogFixture, public testing::WithParamInterface<uint6
     };
     append_until_congested();
     EXPECT_GT(last_index, 100);
-    wait_for_sync(log->write_state(first_channel, make_state(2)));
+    wait_for_sync(log->write_state(first_channel, make_state(Term{2})));
 
-    for (int count = 0; count < 5; ++count) EXPECT_EQ(reopen_log().at(0).last_index, last_index);
+    for (int count = 0; count < 5; ++count) EXPECT_EQ(reopen_log().at(0).last_index, LogIndex{last_index});
     const uint32_t base_index = last_index;
-    wait_for_sync(log->write_state(first_channel, make_state(2, base_index)));
+    wait_for_sync(log->write_state(first_channel, make_state(Term{2}, LogIndex{base_index})));
     wait_until([&] { return !log->is_congested() && log->get_statistics().disk_size < 640 << 10; });
 
     append_until_congested();
     EXPECT_GT(last_index, base_index + 100);
     reopen_log();
-    EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, base_index + 1),
+    EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, LogIndex{base_index + 1}),
                                  make_entries(base_index + 1, last_index - base_index, 3000)));
   }
 };

@@ -19,8 +19,9 @@ inline LogEntry make_entry(uint32_t entry_id, size_t payload_size = 100) {
   std::string payload(payload_size, '\0');
   std::minstd_rand random(entry_id + 1);
   for (char& byte : payload) byte = static_cast<char>(random());
-  if (entry_id % 7 == 0) return {entry_id, CheckpointRecord{.snapshot = Bytes::copy_from(payload)}};
-  return {entry_id, DecisionRecord{.position = entry_id, .payload = Bytes::copy_from(payload)}};
+  if (entry_id % 7 == 0) return {Term{entry_id}, CheckpointRecord{.snapshot = Bytes::copy_from(payload)}};
+  return {Term{entry_id},
+          DecisionRecord{.position = Position{entry_id}, .payload = Bytes::copy_from(payload)}};
 }
 
 inline std::vector<LogEntry> make_entries(uint32_t first_id, size_t count, size_t payload_size = 100) {
@@ -31,8 +32,10 @@ inline std::vector<LogEntry> make_entries(uint32_t first_id, size_t count, size_
 
 inline ChannelConfig make_config(const std::string& name) { return {.request = {.name = name}}; }
 
-inline ReplicaState make_state(Term term, LogIndex base_index = 0) {
-  return {.term = term, .voted_for = NodeId{term + 100}, .base = {.last_removed = {term, base_index}}};
+inline ReplicaState make_state(Term term, LogIndex base_index = {}) {
+  return {.term = term,
+          .voted_for = NodeId{to_integer(term) + 100},
+          .base = {.last_removed = {term, base_index}}};
 }
 
 /// Compares values that have no equality operator.

@@ -17,15 +17,16 @@ class WriteAheadLogTest : public LogFixture {
  protected:
   void SetUp() override {
     ASSERT_TRUE(reopen_log().empty());
-    log->reset_replica(first_channel, make_config("first"), make_state(1));
-    wait_for_sync(log->reset_replica(second_channel, make_config("second"), make_state(1)));
+    log->reset_replica(first_channel, make_config("first"), make_state(Term{1}));
+    wait_for_sync(log->reset_replica(second_channel, make_config("second"), make_state(Term{1})));
   }
 
   /// Writes about `segment_count` segments to the second channel, whose base follows its end.
   void write_expiring_segments(size_t segment_count) {
     for (size_t count = 0; count < segment_count; ++count) {
-      append_entries(second_channel, second_last_index + 1, make_entries(second_last_index + 1, 6, 10'000));
-      wait_for_sync(log->write_state(second_channel, make_state(1, second_last_index += 6)));
+      append_entries(second_channel, second_last_index + 1,
+                     make_entries(to_integer(second_last_index) + 1, 6, 10'000));
+      wait_for_sync(log->write_state(second_channel, make_state(Term{1}, second_last_index += 6)));
     }
   }
 
@@ -33,24 +34,24 @@ class WriteAheadLogTest : public LogFixture {
     wait_until([&] { return list_segments(options.directory).size() <= max_file_count; });
   }
 
-  LogIndex second_last_index = 0;
+  LogIndex second_last_index{};
 };
 
 TEST_F(WriteAheadLogTest, RestoresConfigStateAndEntries) {
   const auto entries = make_entries(1, 20);
-  append_entries(first_channel, 1, entries);
-  log->write_state(first_channel, make_state(5, 8));
+  append_entries(first_channel, LogIndex{1}, entries);
+  log->write_state(first_channel, make_state(Term{5}, LogIndex{8}));
 
   const auto replicas = reopen_log();
   ASSERT_EQ(replicas.size(), 2);
   EXPECT_EQ(replicas[0].config, make_config("first"));
-  EXPECT_TRUE(is_same_encoding(replicas[0].state, make_state(5, 8)));
-  EXPECT_EQ(replicas[0].last_index, 20);
-  EXPECT_TRUE(is_same_encoding(replicas[0].structural_entries, {{14, make_entry(14)}}));
-  EXPECT_EQ(replicas[1].last_index, 0);
-  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, 9), make_entries(9, 12)));
-  EXPECT_TRUE(read_entries(first_channel, 8, 1000).empty());
-  EXPECT_TRUE(read_entries(ChannelId{99}, 1, 1000).empty());
+  EXPECT_TRUE(is_same_encoding(replicas[0].state, make_state(Term{5}, LogIndex{8})));
+  EXPECT_EQ(replicas[0].last_index, LogIndex{20});
+  EXPECT_TRUE(is_same_encoding(replicas[0].structural_entries, {{LogIndex{14}, make_entry(14)}}));
+  EXPECT_EQ(replicas[1].last_index, LogIndex{});
+  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, LogIndex{9}), make_entries(9, 12)));
+  EXPECT_TRUE(read_entries(first_channel, LogIndex{8}, 1000).empty());
+  EXPECT_TRUE(read_entries(ChannelId{99}, LogIndex{1}, 1000).empty());
 }
 
 TEST_F(WriteAheadLogTest, KeepsAFragmentUntilHistoryJoinsItToTheLog) {
@@ -61,41 +62,43 @@ TEST_F(WriteAheadLogTest, KeepsAFragmentUntilHistoryJoinsItToTheLog) {
     wait_until([&] { return result.has_value(); });
     return result.value();
   };
-  append_entries(first_channel, 1, make_entries(1, 9));
-  append_entries(first_channel, 10, make_entries(700, 1));
-  ReplicaState state = make_state(1, 20);
-  state.fragments = {{.last_index = 10}};
+  append_entries(first_channel, LogIndex{1}, make_entries(1, 9));
+  append_entries(first_channel, LogIndex{10}, make_entries(700, 1));
+  ReplicaState state = make_state(Term{1}, LogIndex{20});
+  state.fragments = {{.last_index = LogIndex{10}}};
   log->write_state(first_channel, state);
-  append_entries(first_channel, 21, make_entries(21, 5));
+  append_entries(first_channel, LogIndex{21}, make_entries(21, 5));
   write_expiring_segments(20);
   wait_for_file_count(14);
 
   EXPECT_EQ(reopen_log()[0].structural_entries.size(), 3);
-  EXPECT_TRUE(is_same_encoding(read_history(3, 8), make_entries(3, 6)));
-  EXPECT_TRUE(read_history(1, 15).empty());
+  EXPECT_TRUE(is_same_encoding(read_history(LogIndex{3}, LogIndex{8}), make_entries(3, 6)));
+  EXPECT_TRUE(read_history(LogIndex{1}, LogIndex{15}).empty());
 
-  log->write_history(first_channel, 10, encode_entries(make_entries(10, 11)), make_state(1));
-  EXPECT_TRUE(is_same_encoding(reopen_log()[0].structural_entries,
-                               {{7, make_entry(7)}, {14, make_entry(14)}, {21, make_entry(21)}}));
-  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, 1), make_entries(1, 25)));
-  EXPECT_TRUE(is_same_encoding(read_history(1, 22), make_entries(1, 22)));
+  log->write_history(first_channel, LogIndex{10}, encode_entries(make_entries(10, 11)), make_state(Term{1}));
+  EXPECT_TRUE(is_same_encoding(
+      reopen_log()[0].structural_entries,
+      {{LogIndex{7}, make_entry(7)}, {LogIndex{14}, make_entry(14)}, {LogIndex{21}, make_entry(21)}}));
+  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, LogIndex{1}), make_entries(1, 25)));
+  EXPECT_TRUE(is_same_encoding(read_history(LogIndex{1}, LogIndex{22}), make_entries(1, 22)));
 }
 
 TEST_F(WriteAheadLogTest, KeepsExpectedReadsInThePageCacheAndRestoresBothKindsOfWrite) {
   const auto entries = make_entries(1, 30);
   const std::span<const LogEntry> all_entries = entries;
-  wait_for_sync(append_entries(first_channel, 1, all_entries.first(10)));
+  wait_for_sync(append_entries(first_channel, LogIndex{1}, all_entries.first(10)));
   log->expect_reads();
-  const WriteTicket ticket = wait_for_sync(append_entries(first_channel, 11, all_entries.subspan(10, 10)));
+  const WriteTicket ticket =
+      wait_for_sync(append_entries(first_channel, LogIndex{11}, all_entries.subspan(10, 10)));
   std::array<uint8_t, 1> last_byte{};
   const File segment(get_segment_path(list_segments(options.directory).front()), O_RDONLY);
   EXPECT_TRUE(segment.read_cached_at(get_offset(ticket) - 1, last_byte));
 
   const Instant expiry_time = loop.now() + 1s;
   wait_until([&] { return loop.now() > expiry_time; });
-  wait_for_sync(append_entries(first_channel, 21, all_entries.last(10)));
+  wait_for_sync(append_entries(first_channel, LogIndex{21}, all_entries.last(10)));
   reopen_log();
-  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, 1), entries));
+  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, LogIndex{1}), entries));
 }
 
 TEST_F(WriteAheadLogTest, CommitsTheWritesOfOneIterationTogether) {
@@ -104,7 +107,7 @@ TEST_F(WriteAheadLogTest, CommitsTheWritesOfOneIterationTogether) {
   log->set_sync_handler([&] { ++notification_count; });
   WriteTicket ticket = 0;
   for (uint32_t index = 1; index <= 200; ++index)
-    ticket = append_entries(first_channel, index, make_entries(index, 1));
+    ticket = append_entries(first_channel, LogIndex{index}, make_entries(index, 1));
   EXPECT_LT(log->get_synced_ticket(), ticket);
   EXPECT_EQ(notification_count, 0);
   wait_for_sync(ticket);
@@ -114,100 +117,103 @@ TEST_F(WriteAheadLogTest, CommitsTheWritesOfOneIterationTogether) {
 }
 
 TEST_F(WriteAheadLogTest, ReadReflectsTheLogAtTheCall) {
-  wait_for_sync(append_entries(first_channel, 1, make_entries(1, 5)));
-  append_entries(first_channel, 6, make_entries(6, 1));
+  wait_for_sync(append_entries(first_channel, LogIndex{1}, make_entries(1, 5)));
+  append_entries(first_channel, LogIndex{6}, make_entries(6, 1));
   std::vector<LogEntry> entries;
-  log->read(first_channel, 2, 1 << 20, ReadPriority::urgent,
+  log->read(first_channel, LogIndex{2}, 1 << 20, ReadPriority::urgent,
             [&](std::vector<LogEntry> result) { entries = std::move(result); });
-  append_entries(first_channel, 3, make_entries(50, 2));
+  append_entries(first_channel, LogIndex{3}, make_entries(50, 2));
   wait_until([&] { return !entries.empty(); });
   EXPECT_TRUE(is_same_encoding(entries, make_entries(2, 5)));
-  EXPECT_TRUE(
-      is_same_encoding(read_all_entries(first_channel, 2), {make_entry(2), make_entry(50), make_entry(51)}));
+  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, LogIndex{2}),
+                               {make_entry(2), make_entry(50), make_entry(51)}));
 }
 
 TEST_F(WriteAheadLogTest, ReadReturnsOneEntryAtLeastAndStopsNearMaxSize) {
-  wait_for_sync(append_entries(first_channel, 1, make_entries(1, 300, 10'000)));
-  EXPECT_THAT(read_entries(first_channel, 7, 1).size(), testing::AllOf(testing::Ge(1), testing::Le(26)));
-  EXPECT_THAT(read_entries(first_channel, 7, 1'000'000).size(),
+  wait_for_sync(append_entries(first_channel, LogIndex{1}, make_entries(1, 300, 10'000)));
+  EXPECT_THAT(read_entries(first_channel, LogIndex{7}, 1).size(),
+              testing::AllOf(testing::Ge(1), testing::Le(26)));
+  EXPECT_THAT(read_entries(first_channel, LogIndex{7}, 1'000'000).size(),
               testing::AllOf(testing::Ge(70), testing::Le(100)));
 }
 
 TEST_F(WriteAheadLogTest, StoresAnEntryThatExceedsASegment) {
   const std::vector entries{make_entry(1), make_entry(2, max_payload_size), make_entry(3)};
-  append_entries(first_channel, 1, entries);
+  append_entries(first_channel, LogIndex{1}, entries);
   reopen_log();
-  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, 1), entries));
+  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, LogIndex{1}), entries));
 }
 
 TEST_F(WriteAheadLogTest, RunsNoCallbackAfterDestruction) {
   log->set_sync_handler([] { FAIL(); });
-  log->read(first_channel, 1, 1, ReadPriority::urgent, [](const std::vector<LogEntry>&) { FAIL(); });
-  append_entries(first_channel, 1, make_entries(1, 1));
-  EXPECT_EQ(reopen_log()[0].last_index, 1);
-  wait_for_sync(log->write_state(first_channel, make_state(2)));
+  log->read(first_channel, LogIndex{1}, 1, ReadPriority::urgent,
+            [](const std::vector<LogEntry>&) { FAIL(); });
+  append_entries(first_channel, LogIndex{1}, make_entries(1, 1));
+  EXPECT_EQ(reopen_log()[0].last_index, LogIndex{1});
+  wait_for_sync(log->write_state(first_channel, make_state(Term{2})));
 }
 
 TEST_F(WriteAheadLogTest, DropsATornTail) {
-  wait_for_sync(append_entries(first_channel, 1, make_entries(1, 3)));
-  const WriteTicket ticket = append_entries(first_channel, 4, make_entries(4, 3));
+  wait_for_sync(append_entries(first_channel, LogIndex{1}, make_entries(1, 3)));
+  const WriteTicket ticket = append_entries(first_channel, LogIndex{4}, make_entries(4, 3));
   log.reset();
   corrupt_byte(ticket - 1);
-  EXPECT_EQ(reopen_log()[0].last_index, 3);
+  EXPECT_EQ(reopen_log()[0].last_index, LogIndex{3});
   EXPECT_EQ(log->get_statistics().damaged_range_count, 1);
 }
 
 TEST_F(WriteAheadLogTest, CorruptionRollsBackOnlyTheAffectedReplica) {
-  wait_for_sync(append_entries(first_channel, 1, make_entries(1, 3)));
-  const WriteTicket damaged_ticket = wait_for_sync(append_entries(first_channel, 4, make_entries(4, 3)));
-  append_entries(first_channel, 7, make_entries(7, 3));
-  log->write_state(first_channel, make_state(9));
-  append_entries(second_channel, 1, make_entries(1, 5));
+  wait_for_sync(append_entries(first_channel, LogIndex{1}, make_entries(1, 3)));
+  const WriteTicket damaged_ticket =
+      wait_for_sync(append_entries(first_channel, LogIndex{4}, make_entries(4, 3)));
+  append_entries(first_channel, LogIndex{7}, make_entries(7, 3));
+  log->write_state(first_channel, make_state(Term{9}));
+  append_entries(second_channel, LogIndex{1}, make_entries(1, 5));
   log.reset();
   corrupt_byte(damaged_ticket - 1);
 
   auto replicas = reopen_log();
-  EXPECT_EQ(replicas[0].last_index, 3);
-  EXPECT_EQ(replicas[0].state.term, 1);
-  EXPECT_EQ(replicas[1].last_index, 5);
+  EXPECT_EQ(replicas[0].last_index, LogIndex{3});
+  EXPECT_EQ(replicas[0].state.term, Term{1});
+  EXPECT_EQ(replicas[1].last_index, LogIndex{5});
 
   // Later writes survive although the damage is still in the log.
-  append_entries(first_channel, 4, make_entries(40, 2));
-  EXPECT_EQ(reopen_log()[0].last_index, 5);
-  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, 4), make_entries(40, 2)));
+  append_entries(first_channel, LogIndex{4}, make_entries(40, 2));
+  EXPECT_EQ(reopen_log()[0].last_index, LogIndex{5});
+  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, LogIndex{4}), make_entries(40, 2)));
 }
 
 TEST_F(WriteAheadLogTest, ReadReturnsNothingForACorruptRecord) {
-  corrupt_byte(wait_for_sync(append_entries(first_channel, 1, make_entries(1, 3))) - 1);
-  EXPECT_TRUE(read_entries(first_channel, 1, 1000).empty());
+  corrupt_byte(wait_for_sync(append_entries(first_channel, LogIndex{1}, make_entries(1, 3))) - 1);
+  EXPECT_TRUE(read_entries(first_channel, LogIndex{1}, 1000).empty());
   EXPECT_EQ(log->get_statistics().damaged_range_count, 1);
 }
 
 TEST_F(WriteAheadLogTest, RelocatesAStalledReplicaAndReclaimsTheRest) {
-  append_entries(first_channel, 1, make_entries(1, 30, 1000));
+  append_entries(first_channel, LogIndex{1}, make_entries(1, 30, 1000));
   write_expiring_segments(100);
   wait_for_file_count(12);
   EXPECT_GT(log->get_statistics().relocated_size, 30'000);
-  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, 1), make_entries(1, 30, 1000)));
+  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, LogIndex{1}), make_entries(1, 30, 1000)));
 
   const auto replicas = reopen_log();
   EXPECT_EQ(replicas[0].config, make_config("first"));
   EXPECT_EQ(replicas[0].structural_entries.size(), 4);
-  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, 1), make_entries(1, 30, 1000)));
+  EXPECT_TRUE(is_same_encoding(read_all_entries(first_channel, LogIndex{1}), make_entries(1, 30, 1000)));
 }
 
 TEST_F(WriteAheadLogTest, CorruptLiveDataDoesNotBlockReclamation) {
-  corrupt_byte(wait_for_sync(append_entries(first_channel, 1, make_entries(1, 3))) - 1);
+  corrupt_byte(wait_for_sync(append_entries(first_channel, LogIndex{1}, make_entries(1, 3))) - 1);
   write_expiring_segments(30);
-  append_entries(first_channel, 4, make_entries(4, 3));
+  append_entries(first_channel, LogIndex{4}, make_entries(4, 3));
   wait_for_file_count(12);
-  EXPECT_EQ(reopen_log()[0].last_index, 0);
+  EXPECT_EQ(reopen_log()[0].last_index, LogIndex{0});
 }
 
 TEST_F(WriteAheadLogTest, RemovedReplicaStaysRemovedWhileItsSegmentsAreReclaimed) {
   for (uint32_t index = 1; index <= 30; index += 6) {
-    append_entries(first_channel, index, make_entries(index, 6, 10'000));
-    log->write_state(first_channel, make_state(index));
+    append_entries(first_channel, LogIndex{index}, make_entries(index, 6, 10'000));
+    log->write_state(first_channel, make_state(static_cast<Term>(index)));
   }
   log->remove_replica(first_channel);
   for (int count = 0; count < 10; ++count) {
@@ -219,9 +225,9 @@ TEST_F(WriteAheadLogTest, RemovedReplicaStaysRemovedWhileItsSegmentsAreReclaimed
 
 TEST_F(WriteAheadLogTest, LostReplicaDoesNotReturnWhenTheDamageIsReclaimed) {
   const ChannelId lost_channel{3};
-  const WriteTicket damaged_ticket = wait_for_sync(log->reset_replica(lost_channel, {}, make_state(1)));
+  const WriteTicket damaged_ticket = wait_for_sync(log->reset_replica(lost_channel, {}, make_state(Term{1})));
   write_expiring_segments(2);
-  log->write_state(lost_channel, make_state(2));
+  log->write_state(lost_channel, make_state(Term{2}));
   append_entries(second_channel, second_last_index + 1, make_entries(1, 1));
   log.reset();
   corrupt_byte(damaged_ticket - 1);
@@ -234,7 +240,7 @@ TEST_F(WriteAheadLogTest, LostReplicaDoesNotReturnWhenTheDamageIsReclaimed) {
 
 TEST_F(WriteAheadLogTest, OldContentOfARecycledSegmentIsNotData) {
   const auto old_content = directory.get_path() / "old_content";
-  wait_for_sync(append_entries(first_channel, 1, make_entries(1, 3)));
+  wait_for_sync(append_entries(first_channel, LogIndex{1}, make_entries(1, 3)));
   std::filesystem::copy_file(get_segment_path(list_segments(options.directory).front()), old_content);
   log->remove_replica(first_channel);
   log.reset();
@@ -248,9 +254,9 @@ TEST_F(WriteAheadLogTest, IsCongestedWhileTooManyBytesAreUnsynced) {
   options.max_unsynced_size = 100'000;
   options.min_commit_interval = 2s;
   reopen_log();
-  wait_for_sync(log->write_state(first_channel, make_state(2)));
+  wait_for_sync(log->write_state(first_channel, make_state(Term{2})));
   EXPECT_FALSE(log->is_congested());
-  const WriteTicket ticket = append_entries(first_channel, 1, make_entries(1, 1, max_payload_size));
+  const WriteTicket ticket = append_entries(first_channel, LogIndex{1}, make_entries(1, 1, max_payload_size));
   EXPECT_TRUE(log->is_congested());
   wait_for_sync(ticket);
   EXPECT_FALSE(log->is_congested());
@@ -265,11 +271,11 @@ TEST_F(WriteAheadLogTest, RunsInItsOwnSegmentsBelowMinFreeSize) {
   uint32_t last_index = 0;
   while (!log->is_congested()) {
     ASSERT_LT(++last_index, 50);
-    wait_for_sync(append_entries(first_channel, last_index, make_entries(last_index, 1, 10'000)));
+    wait_for_sync(append_entries(first_channel, LogIndex{last_index}, make_entries(last_index, 1, 10'000)));
   }
   EXPECT_TRUE(log->is_low_on_space());
 
-  log->write_state(first_channel, make_state(1, last_index));
+  log->write_state(first_channel, make_state(Term{1}, LogIndex{last_index}));
   wait_until([&] { return !log->is_congested() && !log->is_low_on_space(); });
   write_expiring_segments(10);
 }
@@ -281,10 +287,10 @@ TEST_F(WriteAheadLogTest, FailedWriteTerminatesTheProcess) {
     std::signal(SIGXFSZ, SIG_IGN);
     const rlimit limit{options.segment_size, options.segment_size};
     ::setrlimit(RLIMIT_FSIZE, &limit);
-    wait_for_sync(append_entries(first_channel, 1, make_entries(1, 1, 2 * options.segment_size)));
+    wait_for_sync(append_entries(first_channel, LogIndex{1}, make_entries(1, 1, 2 * options.segment_size)));
   };
   EXPECT_EXIT(write_beyond_file_size_limit(), testing::ExitedWithCode(EXIT_FAILURE), "");
-  EXPECT_EQ(reopen_log()[0].last_index, 0);
+  EXPECT_EQ(reopen_log()[0].last_index, LogIndex{0});
 }
 
 TEST_F(WriteAheadLogTest, RefusesAnotherFormatVersionAndChangesNothing) {
@@ -307,7 +313,8 @@ TEST_F(WriteAheadLogTest, ScannerFollowsALiveSegment) {
   AlignedBuffer buffer;
   EXPECT_EQ(scanner.read_next(get_offset(log->get_synced_ticket()), buffer).size(), 2);
   for (uint32_t index = 1; index <= 5; ++index) {
-    const WriteTicket ticket = wait_for_sync(append_entries(first_channel, index, make_entries(index, 1)));
+    const WriteTicket ticket =
+        wait_for_sync(append_entries(first_channel, LogIndex{index}, make_entries(index, 1)));
     const auto records = scanner.read_next(get_offset(ticket), buffer);
     ASSERT_EQ(records.size(), 1);
     EXPECT_TRUE(

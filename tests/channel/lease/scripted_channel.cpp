@@ -6,7 +6,7 @@ namespace tracksplit {
 namespace {
 
 constexpr Duration frame_interval = 50ms;
-constexpr Position keyframe_interval = 20;
+constexpr uint64_t keyframe_interval = 20;
 constexpr Duration tick_interval = 10ms;
 
 std::string format_epoch(Epoch epoch) { return fmt::format("{}.{}", epoch.term, epoch.counter); }
@@ -98,14 +98,15 @@ void ScriptedChannel::elect_leader() {
   log_->append(TermStartRecord{});
   table_.emplace(LeaseEnvironment{{&placement_, &placement_}, timing_, counters_, effects_}, ChannelId{1},
                  ++term_, log_->state, now_);
-  table_->handle_tick(0, now_);
+  table_->handle_tick(LogIndex{}, now_);
 }
 
 void ScriptedChannel::advance_time(Duration duration, bool is_publishing) {
   for (const Instant end = now_ + duration; now_ < end; now_ += tick_interval) {
     if (is_publishing && (now_ - start_time_) % frame_interval == 0us) {
       const Position position = log_->state.get_buffers().get_units().video.get_end();
-      log_->add_unit(Source::video, now_ - start_time_, frame_interval, position % keyframe_interval == 0);
+      log_->add_unit(Source::video, now_ - start_time_, frame_interval,
+                     to_integer(position) % keyframe_interval == 0);
       perform_effects();
     }
     for (auto& item : processors_) {
@@ -116,7 +117,7 @@ void ScriptedChannel::advance_time(Duration duration, bool is_publishing) {
         perform_effects();
       }
     }
-    table_->handle_tick(log_->records.size(), now_);
+    table_->handle_tick(LogIndex{log_->records.size()}, now_);
     perform_effects();
   }
 }
@@ -192,7 +193,7 @@ void ScriptedChannel::add_line(std::string text, std::optional<Position> positio
     line.last_time = now_;
     return;
   }
-  lines_.push_back({std::move(text), now_, now_, position, position.value_or(0)});
+  lines_.push_back({std::move(text), now_, now_, position, position.value_or(Position{})});
 }
 
 }  // namespace tracksplit

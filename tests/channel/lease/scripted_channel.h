@@ -40,7 +40,7 @@ class ScriptedChannel {
     Instant first_time;
     Instant last_time;
     std::optional<Position> first_position;
-    Position last_position = 0;
+    Position last_position{};
   };
 
   void start_channel(int processor_count, Duration declared_latency, Duration latency);
@@ -56,7 +56,7 @@ class ScriptedChannel {
   Instant now_{1h};
   const Instant start_time_ = now_;
   Duration startup_time_{};
-  Term term_ = 0;
+  Term term_{};
   LeaseTiming timing_;
   LeaseTotals counters_;
   LeaseEffects effects_;

@@ -37,7 +37,7 @@ class ChannelLogBuilder {
     append(UnitRecord{position,
                       {.source = source,
                        .flags = is_keyframe ? unit_flags::keyframe : uint8_t{0},
-                       .sequence = position,
+                       .sequence = to_integer(position),
                        .timestamp = SourceTime(timestamp),
                        .duration_us = static_cast<uint32_t>(duration.count()),
                        .payload = Bytes::copy_from(fmt::format("raw{}", position))}});
@@ -52,7 +52,7 @@ class ChannelLogBuilder {
     const Position position = state.get_buffers().get_watermark(track);
     uint8_t flags = state.get_buffers().get_input(track, position).flags & unit_flags::keyframe;
     if (state.get_lease(track).epoch == Epoch{}) {
-      append(GrantRecord{track, {1, ++grant_count_}, NodeId{1}, position});
+      append(GrantRecord{track, {Term{1}, ++grant_count_}, NodeId{1}, position});
       if (track == video_track) flags = unit_flags::keyframe;
     }
     append(DecisionRecord{

@@ -107,17 +107,18 @@ TEST(MergeProperty, ReplayFromAnyCheckpointReleasesTheSameBytes) {
   for (uint64_t seed = 0; seed < seed_count / 4; ++seed) {
     Log log;
     write_log(log, generate_media(seed), seed);
-    for (LogIndex index = 1; index <= log.records.size(); ++index) {
-      const auto* checkpoint = std::get_if<CheckpointRecord>(&log.records[index - 1]);
+    for (LogIndex index{1}; index <= LogIndex{log.records.size()}; ++index) {
+      const auto* checkpoint = std::get_if<CheckpointRecord>(&log.records[to_integer(index) - 1]);
       if (checkpoint == nullptr) continue;
       ++checkpoint_count;
       MergeState state(log.config, index, *checkpoint);
       std::vector<Release> releases;
-      while (state.get_next_index() <= log.records.size())
-        state.apply_record(log.records[state.get_next_index() - 1], releases);
-      const auto expected = std::span(std::as_const(log.releases)).subspan(log.release_counts[index - 1]);
+      while (state.get_next_index() <= LogIndex{log.records.size()})
+        state.apply_record(log.records[to_integer(state.get_next_index()) - 1], releases);
+      const auto expected =
+          std::span(std::as_const(log.releases)).subspan(log.release_counts[to_integer(index) - 1]);
       ASSERT_TRUE(encode_to_bytes(releases) == encode_to_bytes(expected))
-          << "seed=" << seed << " index=" << index;
+          << "seed=" << seed << " index=" << to_integer(index);
     }
   }
   EXPECT_GT(checkpoint_count, 100);

@@ -109,10 +109,10 @@ TEST(MergeState, RendererFollowsTheSlowestLaneAndMarksMissingAnalysis) {
   add_media(log, 4);
   const TrackBuffers& buffers = log.state.get_buffers();
   log.process_all({even_lane});
-  EXPECT_EQ(buffers.get_input_end(video_track), 1);
+  EXPECT_EQ(buffers.get_input_end(video_track), Position{1});
   log.fall_back(odd_lane);
-  EXPECT_EQ(buffers.get_input_end(video_track), 3);
-  EXPECT_EQ(buffers.get_analysis(video_track, 2).annotation.as_text(), "even2");
+  EXPECT_EQ(buffers.get_input_end(video_track), Position{3});
+  EXPECT_EQ(buffers.get_analysis(video_track, Position{2}).annotation.as_text(), "even2");
 
   log.process_all();
   const std::vector<Bundle> bundles = log.get_bundles(0);
@@ -130,10 +130,10 @@ TEST(MergeState, AnnotationThatTheRendererCannotUseIsAStageError) {
   config.tracks.push_back({.name = "lane", .lane = Lane{0, 1}});
   config.tracks[video_track].analyser = lane;
   TrackBuffers buffers(config, {});
-  buffers.add_unit(1, {});
-  buffers.add_decision({.track = lane, .epoch = {1, 1}});
-  buffers.add_decision({.track = video_track, .flags = unit_flags::repeated, .epoch = {1, 2}});
-  const OutputUnit output = buffers.get_output(video_track, 0);
+  buffers.add_unit(LogIndex{1}, {});
+  buffers.add_decision({.track = lane, .epoch = {Term{1}, 1}});
+  buffers.add_decision({.track = video_track, .flags = unit_flags::repeated, .epoch = {Term{1}, 2}});
+  const OutputUnit output = buffers.get_output(video_track, Position{});
   EXPECT_EQ(output.unit.flags, unit_flags::fallback | unit_flags::repeated);
   EXPECT_EQ(output.fallback_reason, FallbackReason::stage_error);
 }
@@ -156,7 +156,7 @@ TEST(MergeState, LongVideoGapDoesNotHoldTheLogBack) {
     log.append(GapRecord{Source::video, SourceTime(index * 20ms)});
     log.process_all();
   }
-  EXPECT_GT(log.state.create_checkpoint().replay_from + 100, log.records.size());
+  EXPECT_GT(log.state.create_checkpoint().replay_from + 100, LogIndex{log.records.size()});
   EXPECT_EQ(log.state.get_input().gop_frame_count, 0);
 }
 

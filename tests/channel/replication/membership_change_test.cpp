@@ -46,7 +46,8 @@ TEST(Quorum, JointMembershipNeedsAMajorityOfBothSets) {
   EXPECT_TRUE(is_quorum(joint, [](NodeId node) { return node == a || node == b; }));
   EXPECT_FALSE(is_quorum(joint, [](NodeId node) { return node == a || node == d; }));
   EXPECT_EQ(
-      compute_quorum_index(joint, [](NodeId node) -> LogIndex { return node == a || node == d ? 9 : 3; }), 3);
+      compute_quorum_index(joint, [](NodeId node) { return LogIndex{node == a || node == d ? 9U : 3U}; }),
+      LogIndex{3});
 }
 
 }  // namespace

@@ -34,16 +34,16 @@ class RecoveryTest : public testing::Test, protected RestartedReplica {
   std::mt19937_64 generate_nonce = environment.generate_random;
   uint64_t nonce = generate_nonce();
   Recovery recovery{environment, log, placement};
-  const RecoveryAnswer initial_member_answer{.term = 3,
+  const RecoveryAnswer initial_member_answer{.term = Term{3},
                                              .is_recovered = true,
-                                             .last_entry = {3, 500},
+                                             .last_entry = {Term{3}, LogIndex{500}},
                                              .membership = initial_membership,
                                              .created_placement_version = 1};
 };
 
 TEST_F(RecoveryTest, VoterAdoptsTheHighestTermOnceAllMembersHaveAnswered) {
   EXPECT_EQ(deliver_answer(lagging_peer, initial_member_answer), std::nullopt);
-  EXPECT_EQ(deliver_answer(other_peer, initial_member_answer), 3);
+  EXPECT_EQ(deliver_answer(other_peer, initial_member_answer), Term{3});
   EXPECT_FALSE(recovery.is_complete());
 }
 
@@ -56,9 +56,9 @@ TEST_F(RecoveryTest, FetchesFromTheOtherVoterOnceTheMostCurrentOneHasFailed) {
   peers[lagging_peer].is_up = true;
 
   RecoveryAnswer lagging_answer = initial_member_answer;
-  lagging_answer.last_entry = {3, 499};
+  lagging_answer.last_entry = {Term{3}, LogIndex{499}};
   deliver_answer(lagging_peer, lagging_answer);
-  ASSERT_EQ(deliver_answer(other_peer, initial_member_answer), 3);
+  ASSERT_EQ(deliver_answer(other_peer, initial_member_answer), Term{3});
   recovery.handle_tick(false);
   EXPECT_EQ(count_fetches(), 1);
 
@@ -76,7 +76,7 @@ TEST_F(RecoveryTest, LossOfAMemberNeedsNewAnswersAndSkipsTerms) {
   EXPECT_EQ(recovery.evaluate_answers(), std::nullopt);
   EXPECT_EQ(deliver_answer(lagging_peer, initial_member_answer), std::nullopt);
   nonce = generate_nonce();
-  EXPECT_EQ(deliver_answer(lagging_peer, initial_member_answer), 259);
+  EXPECT_EQ(deliver_answer(lagging_peer, initial_member_answer), Term{259});
 }
 
 // 1. The group replaces other_peer by successor, while lagging_peer receives nothing.
@@ -89,12 +89,12 @@ TEST_F(RecoveryTest, RecreatedMemberCannotVouchForAnObsoleteMembership) {
   placement = {.version = 4, .replicas = initial_membership.voters, .retiring = {successor}};
   EXPECT_EQ(recovery.evaluate_answers(), std::nullopt);
   EXPECT_EQ(deliver_answer(successor,
-                           {.term = 5,
+                           {.term = Term{5},
                             .is_recovered = true,
-                            .last_entry = {5, 1000},
+                            .last_entry = {Term{5}, LogIndex{1000}},
                             .membership = {.voters = {self, lagging_peer, successor}, .placement_version = 3},
                             .created_placement_version = 2}),
-            5);
+            Term{5});
 }
 
 }  // namespace

@@ -29,11 +29,11 @@ class ReplicaLogTest : public testing::Test {
   }
   /// The checkpoints have the indexes 2 to 11.
   void write_ten_seconds() {
-    append_term(1, 0);
-    for (LogIndex second = 0; second < 10; ++second) {
-      log.append({1, CheckpointRecord{.replay_from = second + 2,
-                                      .next_bundle = 30 * second,
-                                      .output_time = SourceTime(second * 1s)}});
+    append_term(Term{1}, 0);
+    for (uint64_t second = 0; second < 10; ++second) {
+      log.append({Term{1}, CheckpointRecord{.replay_from = LogIndex{second + 2},
+                                            .next_bundle = 30 * second,
+                                            .output_time = SourceTime(second * 1s)}});
     }
     sync();
   }
@@ -45,91 +45,95 @@ class ReplicaLogTest : public testing::Test {
 };
 
 TEST_F(ReplicaLogTest, ConflictingSuffixReplacesEntriesAndIsNotSyncedUntilWritten) {
-  append_term(1, 4);
+  append_term(Term{1}, 4);
   sync();
-  ASSERT_EQ(log.get_synced_index(), 5);
-  ASSERT_TRUE(log.merge_suffix(
-      {.previous = {1, 2}, .entries = encode_list({{2, TermStartRecord{}}, {2, EndRecord{}}})}));
-  EXPECT_EQ(log.get_last_entry(), (EntryId{2, 4}));
-  EXPECT_EQ(log.get_synced_index(), 2);
+  ASSERT_EQ(log.get_synced_index(), LogIndex{5});
+  ASSERT_TRUE(
+      log.merge_suffix({.previous = {Term{1}, LogIndex{2}},
+                        .entries = encode_list({{Term{2}, TermStartRecord{}}, {Term{2}, EndRecord{}}})}));
+  EXPECT_EQ(log.get_last_entry(), (EntryId{Term{2}, LogIndex{4}}));
+  EXPECT_EQ(log.get_synced_index(), LogIndex{2});
   sync();
-  EXPECT_EQ(log.get_synced_index(), 4);
+  EXPECT_EQ(log.get_synced_index(), LogIndex{4});
 }
 
 TEST_F(ReplicaLogTest, CommitIndexStaysWithinATruncatedLog) {
-  append_term(1, 9);
-  log.advance_commit_index(10);
-  ASSERT_TRUE(log.merge_suffix({.previous = {1, 2}, .entries = encode_list({{2, TermStartRecord{}}})}));
-  EXPECT_EQ(log.get_commit_index(), 2);
+  append_term(Term{1}, 9);
+  log.advance_commit_index(LogIndex{10});
+  ASSERT_TRUE(log.merge_suffix(
+      {.previous = {Term{1}, LogIndex{2}}, .entries = encode_list({{Term{2}, TermStartRecord{}}})}));
+  EXPECT_EQ(log.get_commit_index(), LogIndex{2});
 }
 
 TEST_F(ReplicaLogTest, RepeatedPrefixKeepsLaterEntries) {
-  append_term(1, 4);
-  ASSERT_TRUE(log.merge_suffix({.previous = {1, 1}, .entries = encode_list({{1, EndRecord{}}})}));
-  EXPECT_EQ(log.get_last_index(), 5);
+  append_term(Term{1}, 4);
+  ASSERT_TRUE(log.merge_suffix(
+      {.previous = {Term{1}, LogIndex{1}}, .entries = encode_list({{Term{1}, EndRecord{}}})}));
+  EXPECT_EQ(log.get_last_index(), LogIndex{5});
 }
 
 TEST_F(ReplicaLogTest, MismatchPointsBeforeTheConflictingTerm) {
-  append_term(1, 2);
-  append_term(3, 2);
-  EXPECT_FALSE(log.merge_suffix({.previous = {2, 5}}));
-  EXPECT_EQ(log.find_possible_match({2, 5}), (EntryId{1, 3}));
+  append_term(Term{1}, 2);
+  append_term(Term{3}, 2);
+  EXPECT_FALSE(log.merge_suffix({.previous = {Term{2}, LogIndex{5}}}));
+  EXPECT_EQ(log.find_possible_match({Term{2}, LogIndex{5}}), (EntryId{Term{1}, LogIndex{3}}));
 }
 
 TEST_F(ReplicaLogTest, StartsFromTheSendersBaseWhenItLacksThatEntry) {
-  append_term(1, 2);
-  ASSERT_TRUE(
-      log.merge_suffix({{4, 90}, Membership{.voters = {NodeId{7}}}, encode_list({{4, EndRecord{}}})}));
-  EXPECT_EQ(log.get_last_entry(), (EntryId{4, 91}));
+  append_term(Term{1}, 2);
+  ASSERT_TRUE(log.merge_suffix(
+      {{Term{4}, LogIndex{90}}, Membership{.voters = {NodeId{7}}}, encode_list({{Term{4}, EndRecord{}}})}));
+  EXPECT_EQ(log.get_last_entry(), (EntryId{Term{4}, LogIndex{91}}));
   EXPECT_EQ(log.get_membership().voters, std::vector{NodeId{7}});
-  EXPECT_EQ(log.get_synced_index(), 0);
+  EXPECT_EQ(log.get_synced_index(), LogIndex{0});
 }
 
 TEST_F(ReplicaLogTest, RetentionCountsBackFromTheCommittedOutput) {
   write_ten_seconds();
-  trim_log(4, 10s);
-  trim_log(9, 10s);
-  EXPECT_EQ(log.find_checkpoint(0, 11), 2) << "a burst of output must not expire before the retention time";
-  trim_log(11, 13s);
-  EXPECT_EQ(log.find_checkpoint(179, 11), std::nullopt);
-  EXPECT_EQ(log.find_checkpoint(180, 11), 8);
+  trim_log(LogIndex{4}, 10s);
+  trim_log(LogIndex{9}, 10s);
+  EXPECT_EQ(log.find_checkpoint(0, LogIndex{11}), LogIndex{2})
+      << "a burst of output must not expire before the retention time";
+  trim_log(LogIndex{11}, 13s);
+  EXPECT_EQ(log.find_checkpoint(179, LogIndex{11}), std::nullopt);
+  EXPECT_EQ(log.find_checkpoint(180, LogIndex{11}), LogIndex{8});
 }
 
 TEST_F(ReplicaLogTest, FullDiskExpiresTheOldestEntriesWithoutANewCheckpoint) {
   write_ten_seconds();
-  trim_log(10, 10s);
+  trim_log(LogIndex{10}, 10s);
   store.get_options().capacity = 1;
-  trim_log(10, 10s);
-  EXPECT_EQ(log.get_base_index(), 1) << "space is freed in steps";
-  for (Duration time = 10s; time < 11s; time += 20ms) trim_log(10, time);
-  EXPECT_EQ(log.get_base_index(), 6) << "viewers may still need the last 3 s";
-  for (Duration time = 11s; time < 20s; time += 20ms) trim_log(10, time);
-  EXPECT_EQ(log.get_base_index(), 8) << "the last two committed checkpoints always stay";
+  trim_log(LogIndex{10}, 10s);
+  EXPECT_EQ(log.get_base_index(), LogIndex{1}) << "space is freed in steps";
+  for (Duration time = 10s; time < 11s; time += 20ms) trim_log(LogIndex{10}, time);
+  EXPECT_EQ(log.get_base_index(), LogIndex{6}) << "viewers may still need the last 3 s";
+  for (Duration time = 11s; time < 20s; time += 20ms) trim_log(LogIndex{10}, time);
+  EXPECT_EQ(log.get_base_index(), LogIndex{8}) << "the last two committed checkpoints always stay";
 }
 
 TEST_F(ReplicaLogTest, CopiedHistoryExpiresWhenItsOriginalDoes) {
   write_ten_seconds();
-  trim_log(4, 0s);
-  trim_log(10, 10s);
-  ASSERT_EQ(log.get_base_index(), 3);
-  log.advance_commit_index(11);
+  trim_log(LogIndex{4}, 0s);
+  trim_log(LogIndex{10}, 10s);
+  ASSERT_EQ(log.get_base_index(), LogIndex{3});
+  log.advance_commit_index(LogIndex{11});
   LogSuffix head = log.get_cached_suffix(log.find_head_base() + 1, 1000);
   log.allow_skip(head);
   ReplicaLog copy({.config = log.get_config()});
   ASSERT_TRUE(copy.merge_suffix(head));
-  EXPECT_EQ(copy.find_checkpoint(60, 11), std::nullopt);
+  EXPECT_EQ(copy.find_checkpoint(60, LogIndex{11}), std::nullopt);
   EXPECT_TRUE(copy.is_history_pending());
 
   log.read_history(head.previous, Instant(13s),
                    [&](const HistoryReply& reply) { copy.add_history(reply, Instant(500s)); });
   sync();
-  EXPECT_EQ(copy.find_checkpoint(60, 11), std::nullopt) << "a replay reads only synced entries";
+  EXPECT_EQ(copy.find_checkpoint(60, LogIndex{11}), std::nullopt) << "a replay reads only synced entries";
   copy.write_new_entries();
   copy.set_synced_write_count(UINT64_MAX);
-  EXPECT_EQ(copy.find_checkpoint(60, 11), 4);
-  copy.advance_commit_index(11);
+  EXPECT_EQ(copy.find_checkpoint(60, LogIndex{11}), LogIndex{4});
+  copy.advance_commit_index(LogIndex{11});
   copy.trim_entries(Instant(500s));
-  EXPECT_EQ(copy.get_base_index(), 7);
+  EXPECT_EQ(copy.get_base_index(), LogIndex{7});
   EXPECT_FALSE(copy.is_history_pending());
 }
 

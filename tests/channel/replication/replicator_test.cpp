@@ -12,7 +12,7 @@ constexpr NodeId lagging_voter{2};
 constexpr NodeId current_voter{3};
 constexpr NodeId learner{4};
 constexpr size_t channel_count = 5;
-constexpr LogIndex last_index = 1000;
+constexpr LogIndex last_index{1000};
 
 /// Follower rounds count from 1 in the order of the membership.
 constexpr uint32_t get_first_round(NodeId follower) { return to_integer(follower) - to_integer(leader); }
@@ -32,8 +32,8 @@ class ReplicatorTest : public testing::Test {
     for (size_t index = 1; index <= channel_count; ++index) {
       ReplicaLog& log = logs.emplace_back(
           StoredReplica{.channel = ChannelId{index}, .state = {.base = {.membership = membership}}});
-      log.append({1, TermStartRecord{}});
-      while (log.get_last_index() < last_index) log.append({1, EndRecord{}});
+      log.append({Term{1}, TermStartRecord{}});
+      while (log.get_last_index() < last_index) log.append({Term{1}, EndRecord{}});
       Replicator& replicator = replicators.emplace_back(environment, log);
       replicator.handle_reply(current_voter, {.round = get_first_round(current_voter),
                                               .status = AppendStatus::synced,

@@ -129,12 +129,13 @@ TEST(Denoise, AnswersEveryUnitWhenThePublisherStallsAndStaysAligned) {
   StageHarness harness(STAGE_PROGRAM_DIRECTORY, make_stage_offer("denoise", Source::audio));
   std::vector<Unit> output = input;
   for (size_t position = 0; position < input.size(); ++position) {
-    harness.stage->submit(position, input[position]);
+    harness.stage->submit(Position{position}, input[position]);
     if (position == 30 || position + 1 == input.size()) {
       ASSERT_TRUE(harness.wait_for_results(position + 1));
     }
   }
-  for (const StageResult& result : harness.results) output[result.position].payload = result.payload;
+  for (const StageResult& result : harness.results)
+    output[to_integer(result.position)].payload = result.payload;
   EXPECT_EQ(measure_lag(clips.decode_audio(input), clips.decode_audio(output), 40), 0);
 }
 
@@ -190,7 +191,7 @@ TEST(Transcribe, KeepsAnsweringWhileTheRecognizerIsStalledAndThenSkipsAhead) {
       make_stage_offer("transcribe", Source::audio, {{"model_directory", clips.get_path("model")}}));
   size_t position = 0;
   const auto submit_units = [&](const std::vector<Unit>& units) {
-    for (const Unit& unit : units) harness.stage->submit(position++, unit);
+    for (const Unit& unit : units) harness.stage->submit(Position{position++}, unit);
     return harness.wait_for_results(position);
   };
   const auto has_recognized = [&](const std::string& word) {

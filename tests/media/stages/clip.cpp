@@ -40,8 +40,8 @@ void collect_results(StageHarness& harness, size_t result_count, std::vector<Uni
   harness.stage->flush();
   ASSERT_TRUE(harness.wait_for_results(result_count)) << harness.failure.value_or("timeout");
   for (const StageResult& result : harness.results) {
-    output.at(result.position).flags = result.flags;
-    output.at(result.position).payload = result.payload;
+    output.at(to_integer(result.position)).flags = result.flags;
+    output.at(to_integer(result.position)).payload = result.payload;
   }
 }
 
@@ -120,7 +120,7 @@ void process_units(const OfferLease& offer, const std::vector<Unit>& input, Leas
   for (size_t position = range.first; position < range.end; ++position) {
     Unit unit = input.at(position);
     if (position < range.first_live) unit.flags |= unit_flags::decode_only;
-    harness.stage->submit(position, std::move(unit));
+    harness.stage->submit(Position{position}, std::move(unit));
   }
   collect_results(harness, range.end - range.first_live, output);
   EXPECT_EQ(harness.decoded_count, range.first_live - range.first);
@@ -139,7 +139,7 @@ std::vector<Unit> analyse_units(const std::filesystem::path& program_directory, 
     offer.track.lane = Lane{index, lane_count};
     StageHarness harness(program_directory, offer);
     for (size_t position = 0; position < input.size(); ++position)
-      harness.stage->submit(position, input[position]);
+      harness.stage->submit(Position{position}, input[position]);
     collect_results(harness, (input.size() + lane_count - 1 - index) / lane_count, annotations);
   }
   return annotations;
@@ -154,7 +154,7 @@ std::vector<Unit> render_units(const std::vector<Unit>& input, const std::vector
     const Unit& annotation = annotations.at(position);
     if (annotation.has_flag(unit_flags::repeated))
       units[position].flags |= unit_flags::fallback | unit_flags::withheld;
-    harness.stage->submit_annotated(position, units[position], annotation.payload);
+    harness.stage->submit_annotated(Position{position}, units[position], annotation.payload);
   }
   collect_results(harness, units.size(), units);
   return units;
@@ -164,7 +164,7 @@ std::string get_failure_reason(const OfferLease& offer, const std::vector<Unit>&
                                const std::filesystem::path& program_directory) {
   StageHarness harness(program_directory, offer);
   for (size_t position = 0; position < input.size(); ++position)
-    harness.stage->submit(position, input[position]);
+    harness.stage->submit(Position{position}, input[position]);
   return harness.wait_for_failure();
 }
 

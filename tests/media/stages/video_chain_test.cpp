@@ -114,8 +114,8 @@ TEST_F(VideoChain, AModelGetsRgbAndTheAnnotationOfItsInput) {
   OfferLease offer = install_model("os.write(3, answer)");
   offer.track.analyser = 1;
   StageHarness harness(clips.get_path(""), offer);
-  harness.stage->submit_annotated(0, input[0], make_payload(R"({"regions":[],"label":"cat"})"));
-  harness.stage->submit_annotated(1, input[1], {});
+  harness.stage->submit_annotated(Position{}, input[0], make_payload(R"({"regions":[],"label":"cat"})"));
+  harness.stage->submit_annotated(Position{1}, input[1], {});
   ASSERT_TRUE(harness.wait_for_results(2));
   const auto annotation = parse_annotation(harness.results[0].payload.as_text());
   EXPECT_EQ(annotation.at("input").at("label"), "cat");

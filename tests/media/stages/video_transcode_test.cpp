@@ -93,7 +93,7 @@ TEST(VideoTranscode, AnswersWithoutLookAheadWhenTheSourceHasNoBFrames) {
   const std::vector<Unit> input = generate_counting_clip(clips, "-bf 0");
   StageHarness harness(STAGE_PROGRAM_DIRECTORY, make_stage_offer("face_blur", Source::video));
   for (size_t position = 0; position < 3; ++position) {
-    harness.stage->submit(position, input[position]);
+    harness.stage->submit(Position{position}, input[position]);
     EXPECT_TRUE(harness.wait_for_results(position + 1));
   }
 }
@@ -305,12 +305,13 @@ TEST(VideoTranscode, AnswersEveryUnitDuringAPauseAmongBFrames) {
   StageHarness harness(STAGE_PROGRAM_DIRECTORY, make_stage_offer("face_blur", Source::video));
   std::vector<Unit> output = input;
   for (size_t position = 0; position < input.size(); ++position) {
-    harness.stage->submit(position, input[position]);
+    harness.stage->submit(Position{position}, input[position]);
     if (position == 4 || position == incomplete_position || position + 1 == input.size()) {
       ASSERT_TRUE(harness.wait_for_results(position + 1));
     }
   }
-  for (const StageResult& result : harness.results) output[result.position].payload = result.payload;
+  for (const StageResult& result : harness.results)
+    output[to_integer(result.position)].payload = result.payload;
   const auto pictures = clips.decode_video(output, width, height);
   for (size_t index = 0; index < input.size(); ++index)
     EXPECT_EQ(get_picture_index(pictures.at(index)), index == incomplete_position ? index - 1 : index);

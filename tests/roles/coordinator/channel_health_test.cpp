@@ -69,7 +69,7 @@ TEST_F(ChannelHealthTest, LostUplinkIsBlamedOnThePublisherAlone) {
 
 TEST_F(ChannelHealthTest, FullDisksAreAStallAcrossRepeatedElections) {
   health_.set_replicas({.congested_mergers = {"first", "second"}, .can_commit = false});
-  for (Term term = 1; term <= 3; ++term) {
+  for (Term term{1}; term <= Term{3}; ++term) {
     output_ = {.term = term};
     report_for(1s, 0, false);
   }
@@ -108,7 +108,7 @@ TEST_F(ChannelHealthTest, ListsEveryProblemOfAnAdvancingOutput) {
   report_for(1s, 1);
   EXPECT_THAT(health_.get_problems(), ElementsAre(no_picture, no_audio, fallback, lagging));
 
-  output_ = {.term = 1, .output_time = output_.output_time};
+  output_ = {.term = Term{1}, .output_time = output_.output_time};
   report_for(1s, 1);
   EXPECT_THAT(health_.get_problems(), ElementsAre(no_picture, no_audio)) << "a new leader has seen neither";
   output_.has_seen_picture = output_.has_seen_audio = true;

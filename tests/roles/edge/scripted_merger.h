@@ -16,7 +16,7 @@ struct ScriptedChannel {
   /// The content depends only on the arguments, so tests can recompute it.
   static Bundle make_bundle(ChannelId channel, BundleIndex index, size_t output_index);
 
-  Term term = 1;
+  Term term{1};
   NodeId leader = NodeId::none;
   BundleIndex first_retained_index = 0;
   /// By output.
@@ -49,7 +49,7 @@ class ScriptedMerger {
   };
 
   void handle_message(Link& link, const WatchLeader& watch) {
-    notified_terms_[{link.get_id(), watch.channel}] = 0;
+    notified_terms_[{link.get_id(), watch.channel}] = Term{};
   }
   void handle_message(Link& link, const Subscribe& request);
   void handle_message(Link& link, const CloseStream& close);

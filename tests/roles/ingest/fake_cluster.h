@@ -29,7 +29,7 @@ struct FakeClusterState {
   std::optional<Error> admission_refusal;
   /// The replicas of new channels.
   std::vector<NodeId> placement;
-  Term term = 1;
+  Term term{1};
   NodeId leader = NodeId::none;
   /// Incarnations up to this one have no quorum.
   ChannelId last_lost_channel = ChannelId::none;

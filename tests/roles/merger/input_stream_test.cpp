@@ -184,8 +184,8 @@ TEST_F(SuccessorTest, DeltaFrameWaitsForItsReferencesWhichAreNeverDecided) {
   input.handle_message(link, ReferenceFrame{.session_id = 1, .unit = make_frame(89)});
   input.admit_units();
   EXPECT_EQ(get_last_timestamp(), SourceTime(8600ms));
-  EXPECT_EQ(log.state.get_buffers().get_watermark(video_track), 2);
-  EXPECT_EQ(log.state.get_outputs().slowest_positions.video, 2);
+  EXPECT_EQ(log.state.get_buffers().get_watermark(video_track), Position{2});
+  EXPECT_EQ(log.state.get_outputs().slowest_positions.video, Position{2});
 }
 
 TEST_F(SuccessorTest, DeltaFrameIsRejectedIfAReferenceNeverArrives) {

@@ -11,7 +11,7 @@ class OutputMeterTest : public testing::Test {
  protected:
   /// Logs one unit of each of `sources`, and commits their bundle after `delay`.
   void output_bundle(Duration delay, const std::vector<Source>& sources = {Source::video, Source::audio}) {
-    const SourceTime timestamp(++index_ * frame_interval);
+    const SourceTime timestamp(to_integer(++index_) * frame_interval);
     now_ += frame_interval;
     VideoRelease release{.is_private = is_private_, .timestamp = timestamp};
     for (const Source source : sources) {
@@ -34,7 +34,7 @@ class OutputMeterTest : public testing::Test {
   ChannelRequest request_{.rates = {.video = {frame_interval}, .audio = {frame_interval}}};
   OutputHistograms histograms_;
   OutputMeter meter_{request_, histograms_};
-  LogIndex index_ = 0;
+  LogIndex index_{};
   Instant now_;
   bool is_private_ = false;
 };

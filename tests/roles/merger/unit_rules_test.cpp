@@ -14,7 +14,7 @@ Unit make_frame(Duration timestamp, uint8_t flags = 0) {
 
 InputState make_running_input() {
   InputState input;
-  input.apply_record(UnitRecord{0, make_frame(100s, unit_flags::keyframe)});
+  input.apply_record(UnitRecord{Position{}, make_frame(100s, unit_flags::keyframe)});
   return input;
 }
 
@@ -77,7 +77,7 @@ TEST(PlayoutClock, FollowsClockDriftOverHoursAndIgnoresJitter) {
     for (int64_t index = 0; index < 3 * 3600 * 25; ++index) {
       const Duration timestamp = index * 40ms;
       const Instant due_time(1h + timestamp + timestamp * drift_ppm / 1'000'000);
-      clock.observe_record(config, UnitRecord{0, make_frame(timestamp)}, due_time + index % 7 * 5ms);
+      clock.observe_record(config, UnitRecord{Position{}, make_frame(timestamp)}, due_time + index % 7 * 5ms);
       const Duration hold_time = clock.compute_hold_time(SourceTime(timestamp), 800ms, due_time + 200ms);
       ASSERT_LT(std::chrono::abs(hold_time - 600ms), 3ms) << "index=" << index;
     }

@@ -54,11 +54,11 @@ TEST(ProcessorLease, HigherTermFencesOnlyItsChannel) {
   const OfferLease bystander = make_offer(2, {.delay = 100ms});
   for (const OfferLease& offer : {old_offer, bystander}) {
     ASSERT_EQ(cluster.merger.offer_lease(offer), "accepted");
-    cluster.merger.send(make_work(offer, 0, unit_flags::keyframe));
+    cluster.merger.send(make_work(offer, Position{}, unit_flags::keyframe));
   }
   RecordingMerger new_leader(cluster.simulation, 3);
   OfferLease new_offer = old_offer;
-  new_offer.lease.epoch.term = 2;
+  new_offer.lease.epoch.term = Term{2};
   ASSERT_EQ(new_leader.offer_lease(new_offer), "accepted");
   cluster.simulation.run_for(1s);
   EXPECT_EQ(cluster.merger.answers[old_offer.lease], "term=1 is below current_term=2");
@@ -75,7 +75,7 @@ TEST(ProcessorLease, OnlyTheOfferingLinkControlsALease) {
   const OfferLease offer = make_offer(1);
   ASSERT_EQ(cluster.merger.offer_lease(offer), "accepted");
   RecordingMerger other(cluster.simulation, 3);
-  other.send(make_work(offer, 0));
+  other.send(make_work(offer, Position{}));
   other.send(ReleaseLease{offer.lease});
   cluster.simulation.run_for(100ms);
   EXPECT_TRUE(cluster.merger.results.empty());
@@ -97,9 +97,10 @@ class ResumeTest : public testing::Test {
  protected:
   ResumeTest() {
     cluster.merger.offer_lease(offer);
-    for (Position position = 0; position < 4; ++position) cluster.merger.send(make_work(offer, position));
+    for (Position position{}; position < Position{4}; ++position)
+      cluster.merger.send(make_work(offer, position));
     cluster.simulation.run_for(200ms);
-    new_leader.send(ResumeLease{offer.lease, 2, 1});
+    new_leader.send(ResumeLease{offer.lease, Term{2}, Position{1}});
   }
 
   std::vector<Position> send_and_list_results(const Work& work) {
@@ -116,32 +117,33 @@ class ResumeTest : public testing::Test {
 };
 
 TEST_F(ResumeTest, ReturnsTheResultsAtOnceWhenAllConsumedInputHasMatched) {
-  EXPECT_THAT(send_and_list_results(make_work(offer, 1)), testing::IsEmpty());
-  EXPECT_THAT(send_and_list_results(make_work(offer, 2)), testing::IsEmpty());
-  EXPECT_THAT(send_and_list_results(make_work(offer, 3)), testing::ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(send_and_list_results(make_work(offer, Position{1})), testing::IsEmpty());
+  EXPECT_THAT(send_and_list_results(make_work(offer, Position{2})), testing::IsEmpty());
+  EXPECT_THAT(send_and_list_results(make_work(offer, Position{3})),
+              testing::ElementsAre(Position{0}, Position{1}, Position{2}, Position{3}));
   EXPECT_EQ(cluster.merger.answers[offer.lease], "term=1 is below current_term=2");
 }
 
 TEST_F(ResumeTest, ReturnsNoResultIfTheStageHasConsumedDiscardedInput) {
-  new_leader.send(make_work(offer, 1));
-  new_leader.send(make_work(offer, 2));
-  Work other_work = make_work(offer, 9);
-  other_work.position = 3;
+  new_leader.send(make_work(offer, Position{1}));
+  new_leader.send(make_work(offer, Position{2}));
+  Work other_work = make_work(offer, Position{9});
+  other_work.position = Position{3};
   EXPECT_THAT(send_and_list_results(other_work), testing::IsEmpty());
   EXPECT_EQ(new_leader.answers[offer.lease], "the stage has consumed another unit at position=3");
 }
 
 TEST_F(ResumeTest, RefusesAnEarlierTermAndAWatermarkWhoseResultsAreDropped) {
-  for (Position position = 1; position < 5; ++position) {
+  for (Position position{1}; position < Position{5}; ++position) {
     Work work = make_work(offer, position);
     work.committed_end = position;
     send_and_list_results(work);
   }
   cluster.merger.answers.clear();
-  cluster.merger.send(ResumeLease{offer.lease, 1, 4});
+  cluster.merger.send(ResumeLease{offer.lease, Term{1}, Position{4}});
   cluster.simulation.run_for(5ms);
   EXPECT_EQ(cluster.merger.answers[offer.lease], "term=1 is below current_term=2");
-  cluster.merger.send(ResumeLease{offer.lease, 3, 3});
+  cluster.merger.send(ResumeLease{offer.lease, Term{3}, Position{3}});
   cluster.simulation.run_for(5ms);
   EXPECT_EQ(cluster.merger.answers[offer.lease], "no lease can resume at watermark=3");
 }
@@ -189,16 +191,16 @@ TEST(ProcessorLease, InvalidWorkEndsOnlyItsLease) {
   for (uint64_t channel = 1; channel <= 6; ++channel) {
     offers.push_back(make_offer(channel, {.delay = 500ms}));
     ASSERT_EQ(cluster.merger.offer_lease(offers.back()), "accepted");
-    cluster.merger.send(make_work(offers.back(), 0, unit_flags::keyframe));
+    cluster.merger.send(make_work(offers.back(), Position{}, unit_flags::keyframe));
   }
-  cluster.merger.send(make_work(offers[0], 2));
-  cluster.merger.send(make_work(offers[1], 1, unit_flags::decode_only));
+  cluster.merger.send(make_work(offers[0], Position{2}));
+  cluster.merger.send(make_work(offers[1], Position{1}, unit_flags::decode_only));
   cluster.merger.send(FlushLease{offers[2].lease});
-  cluster.merger.send(make_work(offers[2], 1));
-  Work corrupt_work = make_work(offers[3], 1);
+  cluster.merger.send(make_work(offers[2], Position{1}));
+  Work corrupt_work = make_work(offers[3], Position{1});
   ++corrupt_work.unit.checksum;
   cluster.merger.send(corrupt_work);
-  for (Position position = 1; position <= max_pending_unit_count; ++position) {
+  for (Position position{1}; position <= Position{max_pending_unit_count}; ++position) {
     cluster.merger.send(make_work(offers[4], position));
   }
   cluster.simulation.run_for(1s);
@@ -219,7 +221,7 @@ TEST(ProcessorDrain, RefusesOffersAndEndsWithTheLastLease) {
   cluster.processor.start_drain([&] { ++drained_count; });
   EXPECT_EQ(cluster.directory.find_node(processor_id)->state, NodeState::draining);
   EXPECT_THAT(cluster.merger.offer_lease(as_failover(make_offer(2))), HasSubstr("draining"));
-  cluster.merger.send(make_work(offer, 0, unit_flags::keyframe));
+  cluster.merger.send(make_work(offer, Position{}, unit_flags::keyframe));
   cluster.simulation.run_for(5s);
   EXPECT_TRUE(cluster.merger.load->is_draining);
   EXPECT_EQ(cluster.merger.results[offer.lease].size(), 1);
@@ -245,8 +247,8 @@ TEST(ProcessorStatus, ReportsLeasesAndComputationTime) {
   ProcessorCluster cluster;
   const OfferLease offer = make_offer(1, {.cpu = 300us, .decode_cpu = 100us});
   ASSERT_EQ(cluster.merger.offer_lease(offer), "accepted");
-  cluster.merger.send(make_work(offer, 0, unit_flags::keyframe | unit_flags::decode_only));
-  cluster.merger.send(make_work(offer, 1));
+  cluster.merger.send(make_work(offer, Position{}, unit_flags::keyframe | unit_flags::decode_only));
+  cluster.merger.send(make_work(offer, Position{1}));
   cluster.simulation.run_for(100ms);
   nlohmann::json status;
   const auto query =

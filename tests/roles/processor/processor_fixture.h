@@ -79,7 +79,7 @@ class RecordingMerger {
 
 inline OfferLease make_offer(uint64_t channel, const SyntheticWork& work = {},
                              uint64_t cost_microcores = 1000, Source source = Source::video) {
-  return {.lease = {.channel = ChannelId{channel}, .epoch = {1, 1}},
+  return {.lease = {.channel = ChannelId{channel}, .epoch = {Term{1}, 1}},
           .channel_name = "channel" + std::to_string(channel),
           .track = {.name = "track",
                     .source = source,
@@ -88,7 +88,7 @@ inline OfferLease make_offer(uint64_t channel, const SyntheticWork& work = {},
 }
 
 inline Work make_work(const OfferLease& offer, Position position, uint8_t flags = 0) {
-  const Bytes payload = generate_payload(position, 100 + position);
+  const Bytes payload = generate_payload(to_integer(position), 100 + to_integer(position));
   return {.lease = offer.lease,
           .position = position,
           .unit = {.source = offer.track.source,

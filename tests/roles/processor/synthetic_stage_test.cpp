@@ -8,8 +8,9 @@ constexpr uint8_t replay_keyframe = unit_flags::keyframe | unit_flags::decode_on
 constexpr Duration transit_time = 2ms;
 
 void send_replay(RecordingMerger& merger, const OfferLease& offer, Position frame_count) {
-  for (Position position = 0; position < frame_count; ++position) {
-    merger.send(make_work(offer, position, position == 0 ? replay_keyframe : unit_flags::decode_only));
+  for (Position position{}; position < frame_count; ++position) {
+    merger.send(
+        make_work(offer, position, position == Position{} ? replay_keyframe : unit_flags::decode_only));
   }
 }
 
@@ -21,8 +22,8 @@ TEST(SyntheticStage, VideoResultsMatchTheCheckersRecomputation) {
       replay_keyframe, unit_flags::decode_only, 0, 0, unit_flags::keyframe, 0};
   std::vector<Bytes> expected_payloads;
   uint64_t state = 0;
-  for (Position position = 0; position < input_flags.size(); ++position) {
-    const Work work = make_work(offer, position, input_flags[position]);
+  for (Position position{}; position < Position{input_flags.size()}; ++position) {
+    const Work work = make_work(offer, position, input_flags[to_integer(position)]);
     cluster.merger.send(work);
     state = advance_decoder_state(state, work.unit.has_flag(unit_flags::keyframe), work.unit.checksum);
     expected_payloads.push_back(generate_payload(
@@ -32,12 +33,14 @@ TEST(SyntheticStage, VideoResultsMatchTheCheckersRecomputation) {
   cluster.simulation.run_for(100ms);
   std::map<Position, int> result_flags;
   for (const auto& [time, result] : cluster.merger.results[offer.lease]) {
-    EXPECT_EQ(result.payload, expected_payloads.at(result.position));
+    EXPECT_EQ(result.payload, expected_payloads.at(to_integer(result.position)));
     EXPECT_EQ(result.checksum, compute_checksum(result.payload));
     result_flags[result.position] = result.flags;
   }
-  EXPECT_EQ(result_flags,
-            (std::map<Position, int>{{2, unit_flags::keyframe}, {3, 0}, {4, unit_flags::keyframe}, {5, 0}}));
+  EXPECT_EQ(result_flags, (std::map<Position, int>{{Position{2}, unit_flags::keyframe},
+                                                   {Position{3}, 0},
+                                                   {Position{4}, unit_flags::keyframe},
+                                                   {Position{5}, 0}}));
 }
 
 TEST(SyntheticStage, AudioResultsDependOnTheirOwnInputAndArriveAfterTheirSeededDelay) {
@@ -46,7 +49,8 @@ TEST(SyntheticStage, AudioResultsDependOnTheirOwnInputAndArriveAfterTheirSeededD
   const OfferLease offer = make_offer(1, work, 1000, Source::audio);
   ASSERT_EQ(cluster.merger.offer_lease(offer), "accepted");
   const Duration start_time = cluster.simulation.get_time();
-  for (Position position = 0; position < 50; ++position) cluster.merger.send(make_work(offer, position));
+  for (Position position{}; position < Position{50}; ++position)
+    cluster.merger.send(make_work(offer, position));
   cluster.simulation.run_for(200ms);
   ASSERT_EQ(cluster.merger.results[offer.lease].size(), 50);
   const uint64_t track_key = derive_track_key(work.seed, "channel1", "track");
@@ -65,8 +69,9 @@ TEST(SyntheticStage, FramesOfOneTrackRunInParallelAfterTheReplay) {
   const OfferLease offer = make_offer(1, {.cpu = 10ms, .decode_cpu = 1ms});
   ASSERT_EQ(cluster.merger.offer_lease(offer), "accepted");
   const Duration start_time = cluster.simulation.get_time();
-  send_replay(cluster.merger, offer, 20);
-  for (Position position = 20; position < 25; ++position) cluster.merger.send(make_work(offer, position));
+  send_replay(cluster.merger, offer, Position{20});
+  for (Position position{20}; position < Position{25}; ++position)
+    cluster.merger.send(make_work(offer, position));
   cluster.simulation.run_for(100ms);
   ASSERT_EQ(cluster.merger.results[offer.lease].size(), 5);
   for (const auto& [time, result] : cluster.merger.results[offer.lease]) {
@@ -79,7 +84,7 @@ TEST(SyntheticStage, ProbeIsAnsweredWhenTheReplayIsConsumed) {
   ProcessorCluster cluster;
   const OfferLease offer = make_offer(1, {.decode_cpu = 1ms});
   ASSERT_EQ(cluster.merger.offer_lease(offer), "accepted");
-  send_replay(cluster.merger, offer, 20);
+  send_replay(cluster.merger, offer, Position{20});
   cluster.merger.send(ProbeLease{offer.lease});
   cluster.simulation.run_for(19ms);
   EXPECT_EQ(cluster.merger.answers[offer.lease], "accepted");
@@ -95,17 +100,18 @@ TEST(SyntheticStage, ReplaysAndBacklogsYieldToALiveTrack) {
   const OfferLease backlog = make_offer(2, work, 30'000);
   ASSERT_EQ(cluster.merger.offer_lease(live), "accepted");
   cluster.merger.send(backlog);
-  for (Position position = 0; position < 100; ++position) cluster.merger.send(make_work(backlog, position));
+  for (Position position{}; position < Position{100}; ++position)
+    cluster.merger.send(make_work(backlog, position));
   for (uint64_t channel = 3; channel < 8; ++channel) {
     cluster.merger.send(make_offer(channel, work, 30'000));
-    send_replay(cluster.merger, make_offer(channel), 60);
+    send_replay(cluster.merger, make_offer(channel), Position{60});
   }
   // The other tracks have queued 250 ms of work.
-  for (Position position = 0; position < 7; ++position) {
+  for (Position position{}; position < Position{7}; ++position) {
     cluster.simulation.run_for(25ms);
     cluster.merger.send(make_work(live, position));
     cluster.simulation.run_for(2ms + transit_time);
-    EXPECT_EQ(cluster.merger.results[live.lease].size(), position + 1);
+    EXPECT_EQ(cluster.merger.results[live.lease].size(), to_integer(position) + 1);
   }
   cluster.simulation.run_for(60ms);
   EXPECT_EQ(cluster.merger.results[backlog.lease].size(), 100);
@@ -116,12 +122,12 @@ TEST(SyntheticStage, LiveWorkThatSaturatesTheCoreDoesNotStarveAReplay) {
   const OfferLease live = make_offer(1, {.cpu = 1ms}, 500'000);
   const OfferLease replay = make_offer(2, {.decode_cpu = 500us}, 100'000);
   ASSERT_EQ(cluster.merger.offer_lease(live), "accepted");
-  Position position = 0;
+  Position position{};
   const PeriodicTimer sender(cluster.merger.host, 1ms,
                              [&] { cluster.merger.send(make_work(live, position++)); });
   cluster.simulation.run_for(10ms);
   ASSERT_EQ(cluster.merger.offer_lease(replay), "accepted");
-  send_replay(cluster.merger, replay, 20);
+  send_replay(cluster.merger, replay, Position{20});
   cluster.merger.send(ProbeLease{replay.lease});
   EXPECT_TRUE(
       cluster.simulation.run_until([&] { return cluster.merger.answers[replay.lease] == "warm"; }, 200ms));
@@ -133,7 +139,7 @@ TEST(SyntheticStage, WorkOfAReleasedLeaseIsSkipped) {
   const OfferLease offer = make_offer(1, {.cpu = 1h});
   ASSERT_EQ(cluster.merger.offer_lease(offer), "accepted");
   cluster.host.pause();
-  cluster.merger.send(make_work(offer, 0));
+  cluster.merger.send(make_work(offer, Position{}));
   cluster.merger.send(ReleaseLease{offer.lease});
   cluster.simulation.run_for(10ms);
   cluster.host.resume();

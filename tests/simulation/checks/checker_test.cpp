@@ -39,12 +39,12 @@ class CheckerTest : public testing::Test {
     if (source == Source::video && sequence == 0) unit.flags = unit_flags::keyframe;
     unit.checksum = compute_checksum(unit.payload);
     checker.record_published_unit(unit);
-    replicate_record(UnitRecord{sequence, unit});
+    replicate_record(UnitRecord{Position{sequence}, unit});
     for (size_t track = 0; track < config.tracks.size(); ++track) {
       if (config.tracks[track].source != source) continue;
       replicate_record(DecisionRecord{.track = static_cast<TrackIndex>(track),
                                       .fallback_reason = FallbackReason::deadline,
-                                      .position = sequence});
+                                      .position = Position{sequence}});
     }
     checker.record_outcome(channel, unit, UnitOutcome::acknowledged);
     unit.flags |= unit_flags::fallback;
@@ -55,7 +55,7 @@ class CheckerTest : public testing::Test {
   void replicate_record(const Record& record) {
     ++last_index;
     for (const NodeId node : {first_node, second_node})
-      log.record_synced_entry(node, channel, last_index, {1, record});
+      log.record_synced_entry(node, channel, last_index, {Term{1}, record});
   }
   /// Shows the bundles to a new viewer, and returns the kinds of all violations so far.
   std::set<std::string> watch() {
@@ -73,7 +73,7 @@ class CheckerTest : public testing::Test {
   Violations violations;
   LogChecker log{violations};
   ChannelChecker checker{config, log, violations};
-  LogIndex last_index = 0;
+  LogIndex last_index{};
   std::vector<Bundle> bundles;
 };
 
@@ -85,7 +85,7 @@ TEST_F(CheckerTest, ReportsAMissingUnit) {
 }
 
 TEST_F(CheckerTest, ReportsAMissingUnitUnlessAllItsDisksAreLost) {
-  const EntryId surviving_end{1, last_index};
+  const EntryId surviving_end{Term{1}, last_index};
   publish_unit(Source::video, 3);
   log.record_disk_loss(channel, surviving_end);
   ASSERT_THAT(watch(), IsEmpty());
@@ -94,7 +94,7 @@ TEST_F(CheckerTest, ReportsAMissingUnitUnlessAllItsDisksAreLost) {
 }
 
 TEST_F(CheckerTest, ExcusesNothingIfASurvivingDiskHasTheWholeLog) {
-  log.record_disk_loss(channel, {1, last_index});
+  log.record_disk_loss(channel, {Term{1}, last_index});
   bundles[1].audio.packets.clear();
   EXPECT_THAT(watch(), ElementsAre("missing_unit"));
 }
@@ -142,8 +142,8 @@ TEST_F(CheckerTest, ReportsTwoVersionsOfABundle) {
 }
 
 TEST_F(CheckerTest, ReportsADecreasingEpochAndAnOutputThatIsInNoLog) {
-  bundles[1].audio.packets[0].epochs[0] = {1, 2};
-  bundles[2].audio.packets[0].epochs[0] = {1, 1};
+  bundles[1].audio.packets[0].epochs[0] = {Term{1}, 2};
+  bundles[2].audio.packets[0].epochs[0] = {Term{1}, 1};
   EXPECT_THAT(watch(), testing::AllOf(Contains("epoch_regression"), Contains("uncommitted_output")));
 }
 
@@ -152,7 +152,7 @@ TEST_F(CheckerTest, ReportsAnAcknowledgementFromOneDisk) {
   checker.record_published_unit(unit);
   ++last_index;
   for (int count = 0; count < 2; ++count)
-    log.record_synced_entry(first_node, channel, last_index, {1, UnitRecord{3, unit}});
+    log.record_synced_entry(first_node, channel, last_index, {Term{1}, UnitRecord{Position{3}, unit}});
   checker.record_outcome(channel, unit, UnitOutcome::acknowledged);
   EXPECT_THAT(watch(), Contains("under_replicated_ack"));
 }
@@ -160,8 +160,9 @@ TEST_F(CheckerTest, ReportsAnAcknowledgementFromOneDisk) {
 TEST_F(CheckerTest, OneDiskIsNeverDurable) {
   const Unit unit{.sequence = 3};
   log.record_disk_loss(channel, {});
-  log.record_synced_entry(first_node, channel, ++last_index, {2, UnitRecord{3, unit}});
-  log.record_synced_entry(first_node, channel, ++last_index, {2, DecisionRecord{.position = 3}});
+  log.record_synced_entry(first_node, channel, ++last_index, {Term{2}, UnitRecord{Position{3}, unit}});
+  log.record_synced_entry(first_node, channel, ++last_index,
+                          {Term{2}, DecisionRecord{.position = Position{3}}});
   EXPECT_FALSE(log.is_decision_durable(channel, video_track, unit, {}));
 }
 
@@ -178,14 +179,14 @@ TEST_F(CheckerTest, ReportsASalvageThatIsNotMarked) {
 }
 
 TEST_F(CheckerTest, ReportsTwoLogsInOneTerm) {
-  log.record_synced_entry(NodeId{3}, channel, 1, {1, EndRecord{}});
+  log.record_synced_entry(NodeId{3}, channel, LogIndex{1}, {Term{1}, EndRecord{}});
   EXPECT_THAT(watch(), ElementsAre("divergent_log"));
 }
 
 TEST_F(CheckerTest, ReportsADecisionUnderAReplacedEpoch) {
-  replicate_record(GrantRecord{.epoch = {1, 1}});
-  replicate_record(GrantRecord{.epoch = {1, 2}});
-  replicate_record(DecisionRecord{.position = 3, .epoch = {1, 1}});
+  replicate_record(GrantRecord{.epoch = {Term{1}, 1}});
+  replicate_record(GrantRecord{.epoch = {Term{1}, 2}});
+  replicate_record(DecisionRecord{.position = Position{3}, .epoch = {Term{1}, 1}});
   EXPECT_THAT(watch(), ElementsAre("stale_epoch"));
 }
 

@@ -38,7 +38,7 @@ class RepairTest : public ScriptedRunTest {
     return std::ranges::count_if(get_cluster().list_nodes(Role::merger), [](const SimulatedNode* merger) {
       const auto& replicas = merger->data.disk.replicas;
       return !merger->host.is_paused() && !replicas.empty() &&
-             replicas.begin()->second.find_entry(1) != nullptr;
+             replicas.begin()->second.find_entry(LogIndex{1}) != nullptr;
     });
   }
 };

@@ -49,7 +49,7 @@ class LogChecker {
     bool is_replicated = false;
   };
   struct UnitCopy {
-    Position position = 0;
+    Position position{};
     EntryId entry;
   };
   struct ChannelRecord {

@@ -32,34 +32,34 @@ class SimulatedLogStoreTest : public testing::Test {
 };
 
 TEST_F(SimulatedLogStoreTest, OnlySyncedWritesSurvive) {
-  const WriteTicket ticket = append(1, 1, 3);
+  const WriteTicket ticket = append(LogIndex{1}, Term{1}, 3);
   EXPECT_LT(store->get_synced_ticket(), ticket);
   simulation.run_for(10ms);
   EXPECT_EQ(store->get_synced_ticket(), ticket);
-  append(4, 1, 2);
+  append(LogIndex{4}, Term{1}, 2);
   store.emplace(host, disk);
-  EXPECT_EQ(store->take_stored_replicas().at(0).last_index, 3);
+  EXPECT_EQ(store->take_stored_replicas().at(0).last_index, LogIndex{3});
 }
 
 TEST_F(SimulatedLogStoreTest, ReadOmitsEntriesThatAreDiscardedOrBelowTheBase) {
-  append(1, 1, 5);
-  store->write_state(channel, {.base = {.last_removed = {1, 1}}});
+  append(LogIndex{1}, Term{1}, 5);
+  store->write_state(channel, {.base = {.last_removed = {Term{1}, LogIndex{1}}}});
   simulation.run_for(10ms);
-  EXPECT_EQ(count_readable_entries(1), 0);
-  append(4, 2, 3);
-  EXPECT_EQ(count_readable_entries(2), 2);
-  EXPECT_EQ(count_readable_entries(2), 5);
+  EXPECT_EQ(count_readable_entries(LogIndex{1}), 0);
+  append(LogIndex{4}, Term{2}, 3);
+  EXPECT_EQ(count_readable_entries(LogIndex{2}), 2);
+  EXPECT_EQ(count_readable_entries(LogIndex{2}), 5);
 }
 
 TEST_F(SimulatedLogStoreTest, ThroughputDelaysSyncsAndReads) {
-  store->get_options().bytes_per_second = 100 * get_encoded_size(LogEntry{1, EndRecord{}});
-  const WriteTicket ticket = append(1, 1, 100);
+  store->get_options().bytes_per_second = 100 * get_encoded_size(LogEntry{Term{1}, EndRecord{}});
+  const WriteTicket ticket = append(LogIndex{1}, Term{1}, 100);
   simulation.run_for(990ms);
   EXPECT_LT(store->get_synced_ticket(), ticket);
   simulation.run_for(20ms);
   EXPECT_EQ(store->get_synced_ticket(), ticket);
   bool is_read = false;
-  store->read(channel, 51, 1 << 20, ReadPriority::urgent, [&](const auto&) { is_read = true; });
+  store->read(channel, LogIndex{51}, 1 << 20, ReadPriority::urgent, [&](const auto&) { is_read = true; });
   simulation.run_for(490ms);
   EXPECT_FALSE(is_read);
   simulation.run_for(20ms);
@@ -67,15 +67,15 @@ TEST_F(SimulatedLogStoreTest, ThroughputDelaysSyncsAndReads) {
 }
 
 TEST_F(SimulatedLogStoreTest, FullStoreIsCongestedUntilEntriesAreRemoved) {
-  store->get_options().capacity = 5 * get_encoded_size(LogEntry{1, EndRecord{}});
-  append(1, 1, 4);
-  append(3, 2, 2);
+  store->get_options().capacity = 5 * get_encoded_size(LogEntry{Term{1}, EndRecord{}});
+  append(LogIndex{1}, Term{1}, 4);
+  append(LogIndex{3}, Term{2}, 2);
   simulation.run_for(10ms);
   EXPECT_FALSE(store->is_congested());
-  append(5, 2, 1);
+  append(LogIndex{5}, Term{2}, 1);
   simulation.run_for(10ms);
   EXPECT_TRUE(store->is_congested());
-  store->write_state(channel, {.base = {.last_removed = {1, 1}}});
+  store->write_state(channel, {.base = {.last_removed = {Term{1}, LogIndex{1}}}});
   simulation.run_for(10ms);
   EXPECT_FALSE(store->is_congested());
 }
