@@ -1,6 +1,5 @@
 #include "base/net/shared_write_batch.h"
 
-#include "base/core/prefetch.h"
 #include "base/net/tls.h"
 
 namespace tracksplit {
@@ -28,21 +27,10 @@ void SharedWriteBatch::perform_writes(ForkJoinPool& threads) {
     Write& write = writes_[index];
     if (write.connection == nullptr) return;
     Run& run = runs_[write.run_index];
-    if (write.tls != nullptr) {
-      prefetch_sessions(index);
-      return send_encrypted_run(senders_[thread_index], run, write);
-    }
+    if (write.tls != nullptr) return send_encrypted_run(senders_[thread_index], run, write);
     write.sent_size = send_run(senders_[thread_index], run, write.socket);
     write.is_complete = write.sent_size == run.frames->size;
   });
-}
-
-void SharedWriteBatch::prefetch_sessions(size_t current_index) const {
-  const auto find_session = [this](size_t index) -> const TlsSession* {
-    return index < writes_.size() && writes_[index].connection != nullptr ? writes_[index].tls : nullptr;
-  };
-  if (const TlsSession* session = find_session(current_index + 2)) prefetch_object(*session);
-  if (const TlsSession* session = find_session(current_index + 1)) session->prefetch_state();
 }
 
 void SharedWriteBatch::clear() {

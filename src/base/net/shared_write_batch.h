@@ -56,7 +56,6 @@ class SharedWriteBatch {
     std::string ciphertext;
   };
 
-  void prefetch_sessions(size_t current_index) const;
   static size_t send_run(Sender& sender, Run& run, int socket);
   static void send_encrypted_run(Sender& sender, const Run& run, Write& write);
 

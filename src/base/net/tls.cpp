@@ -1,6 +1,5 @@
 #include "base/net/tls.h"
 
-#include <malloc.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
@@ -11,7 +10,6 @@
 
 #include "base/core/check.h"
 #include "base/core/host_port.h"
-#include "base/core/prefetch.h"
 
 namespace tracksplit {
 namespace {
@@ -37,10 +35,6 @@ OSSL_LIB_CTX* get_library_context(size_t index) {
   OSSL_LIB_CTX_load_config(context, nullptr);
   ERR_clear_error();
   return context;
-}
-
-std::span<const char> get_allocation(void* object) {
-  return {static_cast<const char*>(object), malloc_usable_size(object)};
 }
 
 void require_host(SSL* handle, const std::string& address) {
@@ -165,7 +159,6 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& dialed_addr
   TRACKSPLIT_CHECK(handle_ != nullptr);
   BIO* transport = TlsTransport::create(*this);
   SSL_set_bio(handle_, transport, transport);
-  state_allocations_ = {get_allocation(handle_), get_allocation(transport)};
   if (dialed_address.empty()) {
     SSL_set_accept_state(handle_);
     return;
@@ -219,10 +212,6 @@ void TlsSession::encrypt(ByteQueue& plaintext, size_t max_size) {
     SSL_write(handle_, record, static_cast<int>(size));
     plaintext.consume(size);
   }
-}
-
-void TlsSession::prefetch_state() const {
-  for (const auto allocation : state_allocations_) prefetch_bytes(allocation.data(), allocation.size());
 }
 
 bool TlsSession::encrypt_directly(std::span<const uint8_t> plaintext, std::string& ciphertext) {

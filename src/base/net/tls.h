@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <filesystem>
 #include <memory>
 #include <span>
@@ -78,8 +77,6 @@ class TlsSession {
   size_t decrypt(std::span<const uint8_t> ciphertext, std::span<uint8_t> plaintext);
   /// Moves about `max_size` bytes at most from `plaintext` to get_output(); none before the handshake ends.
   void encrypt(ByteQueue& plaintext, size_t max_size);
-  /// Starts loading the library's state of this session into the processor's cache.
-  void prefetch_state() const;
   /// Replaces the content of `ciphertext`, which bypasses get_output(). Returns false, and encrypts nothing,
   /// before the handshake ends or while get_output() is not empty.
   bool encrypt_directly(std::span<const uint8_t> plaintext, std::string& ciphertext);
@@ -89,8 +86,6 @@ class TlsSession {
   friend struct TlsTransport;
 
   ssl_st* handle_;
-  /// The allocations of `handle_` and of its BIO.
-  std::array<std::span<const char>, 2> state_allocations_;
   std::span<const uint8_t> input_;
   ByteQueue output_;
   /// Set during encrypt_directly.
