@@ -82,14 +82,14 @@ class HttpServer::Session {
       for (const Bytes& bytes : response.body) output_.append(bytes);
     }
     restart_timeout();
-    if (std::exchange(is_listed_, true)) return;
+    if (std::exchange(is_write_scheduled_, true)) return;
     if (server_.answered_ids_.empty()) server_.write_timer_->start_at(server_.loop_.now());
     server_.answered_ids_.push_back(id_);
   }
 
   /// May destroy this object.
   void write_response() {
-    is_listed_ = false;
+    is_write_scheduled_ = false;
     advance_state();
   }
 
@@ -152,13 +152,13 @@ class HttpServer::Session {
   std::string client_host_;
   std::unique_ptr<TlsSession> tls_;
   std::unique_ptr<Timer> timeout_timer_;
-  /// The timer catches up with it only on expiry, which keeps requests away from the timer heap.
+  /// timeout_timer_ is moved to this time only when it expires, so that a request costs no timer operation.
   Instant deadline_;
   std::string input_;
   std::optional<RequestParser> parser_;
   ByteQueue output_;
   bool is_awaiting_response_ = false;
-  bool is_listed_ = false;
+  bool is_write_scheduled_ = false;
   bool is_head_request_ = false;
   bool is_last_request_ = false;
 };

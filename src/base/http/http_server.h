@@ -54,7 +54,7 @@ class HttpServer {
   EventLoop& loop_;
   Handler handler_;
   HttpServerOptions options_;
-  /// A connection has one request at a time, so its id serves for each.
+  /// A connection has one request at a time, so its requests all have the connection's id.
   std::unordered_map<RequestId, std::unique_ptr<Session>> sessions_;
   uint64_t last_id_ = 0;
   /// The sessions with a new response. Each is listed at most once.

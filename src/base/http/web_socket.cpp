@@ -59,7 +59,7 @@ ControlReader::Result ControlReader::read_input(std::string_view input) {
   Result result;
   for (input = buffer; input.size() >= 2;) {
     const Opcode opcode{static_cast<uint8_t>(input[0] ^ final_bit)};
-    // An unmasked frame looks too large.
+    // Flipping the mask bit gives an unmasked frame a size above 127, which the size check refuses.
     const size_t size = static_cast<uint8_t>(input[1] ^ mask_bit);
     if ((opcode != Opcode::ping && opcode != Opcode::pong) || size > max_short_size)
       return {.is_closed = true};

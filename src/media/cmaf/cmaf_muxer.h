@@ -8,7 +8,7 @@
 
 namespace tracksplit {
 
-/// That of audio is its sample rate.
+/// The timescale of audio is its sample rate.
 inline constexpr int video_timescale = 90'000;
 
 struct TrackFormat {

@@ -18,7 +18,8 @@ const TrackHeader& get_black_video_header();
 
 /// Replaces each payload with its fragment. Returns the header if the frames start with a keyframe.
 std::optional<TrackHeader> convert_to_fragments(BundleVideo& video);
-/// The same, and empties captions that are not text. Returns the format of the fragments, if there are any.
+/// Replaces each packet's payload with its fragment, and empties captions that are not text. Returns the
+/// format of the fragments, if there are any.
 std::optional<AacFormat> convert_to_fragments(BundleAudio& audio);
 
 }  // namespace tracksplit

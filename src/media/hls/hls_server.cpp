@@ -44,7 +44,7 @@ struct HlsServer::Impl {
     });
   }
 
-  /// On the packaging thread, like the next.
+  /// On the packaging thread.
   std::unique_ptr<Connection> connect_to_edge() {
     std::array<int, 2> sockets{};
     check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, sockets.data()),
@@ -55,6 +55,7 @@ struct HlsServer::Impl {
     return packaging_loop.adopt_socket({UniqueDescriptor(sockets[1])});
   }
 
+  /// On the packaging thread.
   void notify_workers(const StreamCatalog::Entry& entry, const std::string& rendition_name) {
     for (uint64_t bits = entry.waiting_threads; bits != 0; bits &= bits - 1)
       workers[std::countr_zero(bits)]->post_stream_change(entry, rendition_name);

@@ -39,7 +39,7 @@ struct PackagedPart {
 };
 
 /// Turns one track of consecutive bundles into parts. Packagers that started at different bundles produce the
-/// same bytes once both have seen `max_memory` of media, unless they say otherwise.
+/// same bytes once both have seen `max_memory` of media, except in parts with is_reproducible=false.
 class Packager {
  public:
   static constexpr Duration max_memory = 4s;

@@ -38,6 +38,7 @@ Bytes encode_frame_prefix(BundleIndex index, const Bytes& audio, size_t video_si
 
 Bytes BundleCache::Entry::get_audio(size_t output_index) const {
   const Bytes& prefix = frame_prefixes[output_index];
+  TRACKSPLIT_CHECK(prefix.size() >= audio_offset);
   return prefix.slice(audio_offset, prefix.size() - audio_offset);
 }
 
@@ -58,7 +59,7 @@ bool BundleCache::add_video(const EncodedVideoPart& part, Instant now) {
                       .frame_prefixes = std::vector<Bytes>(outputs_.size())});
   byte_count_ += entries_.back().video.size();
   for (Output& output : outputs_) {
-    // The first one counts even before its release, because there is no earlier one to start at.
+    // The cache's first join point applies before its release, because new viewers have no earlier one.
     if (part.is_join_point && output.join_point == no_join_point) output.join_point = part.index;
   }
   return true;
@@ -85,6 +86,7 @@ bool BundleCache::add_audio(const EncodedAudioPart& part) {
 
 bool BundleCache::release_bundles(size_t output_index, Instant now) {
   Output& output = outputs_[output_index];
+  TRACKSPLIT_CHECK(first_index_ <= output.released_end && output.received_end <= get_video_end());
   const BundleIndex previous_end = output.released_end;
   for (; output.released_end < output.received_end; ++output.released_end) {
     Entry& entry = entries_[output.released_end - first_index_];
@@ -114,6 +116,7 @@ void BundleCache::evict_bundles(Instant now, Duration duration) {
     byte_count_ -= entry.video.size();
     for (const Bytes& prefix : entry.frame_prefixes) byte_count_ -= prefix.size();
   }
+  TRACKSPLIT_CHECK(!entries_.empty() || byte_count_ == 0);
 }
 
 SharedFramesPointer BundleCache::collect_frames(size_t output_index, BundleRange range) const {

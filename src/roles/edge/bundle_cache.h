@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/core/check.h"
 #include "base/net/shared_frames.h"
 #include "protocol/peer/stream_messages.h"
 
@@ -18,6 +19,8 @@ struct BundleRange {
 
 /// The consecutive bundles of one subscription, encoded once for all viewers. Parts may arrive again after a
 /// resubscription; each is kept once.
+///
+/// For each output: first_index <= released_end <= received_end <= video_end.
 class BundleCache {
  public:
   struct Entry {
@@ -54,9 +57,12 @@ class BundleCache {
   BundleIndex get_complete_end() const;
   /// Where a new viewer of the output starts; empty if the cache has no join point.
   std::optional<BundleIndex> find_join_point(size_t output_index) const;
-  /// Judges by the last cached audio packet of the output.
+  /// Whether the output's last cached audio packet has the flag `untranslated`.
   bool is_untranslated(size_t output_index) const;
-  const Entry& get_entry(BundleIndex index) const { return entries_[index - first_index_]; }
+  const Entry& get_entry(BundleIndex index) const {
+    TRACKSPLIT_CHECK(first_index_ <= index && index < get_video_end());
+    return entries_[index - first_index_];
+  }
   /// Returns the output's Bundle frames in the cached `range`, in two slices each.
   SharedFramesPointer collect_frames(size_t output_index, BundleRange range) const;
   size_t get_byte_count() const { return byte_count_; }

@@ -178,14 +178,14 @@ class Edge::Impl {
   void run_drain_step() {
     auto session = sessions_.lower_bound(drain_next_id_);
     for (size_t count = 0; count < drain_step_size_ && session != sessions_.end(); ++count, ++session) {
-      if (!session->second->advise_switch()) session->second->redirect_viewer("this edge is draining");
+      if (!session->second->send_switch_server()) session->second->redirect_viewer("this edge is draining");
       drain_next_id_ = session->first + 1;
     }
     // These viewers have found no other edge in time.
     if (runtime_.now() >= drain_deadline_ - drain_flush_timeout / 2) {
       for (const auto& [id, remaining] : sessions_) remaining->redirect_viewer("this edge is draining");
     }
-    // Later connections are refused, and do not hold the drain up.
+    // Sessions from drain_end_id_ on began after the drain. They are refused, so it does not wait for them.
     const bool is_empty = sessions_.empty() || sessions_.begin()->first >= drain_end_id_;
     if (!is_empty && runtime_.now() < drain_deadline_) return;
     if (on_drained_) std::exchange(on_drained_, nullptr)();

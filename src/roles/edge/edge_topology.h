@@ -28,7 +28,7 @@ class EdgeTopology {
   /// These choose at random, and return null if there is none.
   const NodeEntry* choose_child(const std::string& channel_name);
   const NodeEntry* choose_other_edge();
-  /// Returns those of up to `max_count` other edges, from a random one on.
+  /// Returns the HTTP addresses of up to `max_count` other edges, starting at a random one.
   std::vector<std::string> choose_http_addresses(size_t max_count);
 
  private:

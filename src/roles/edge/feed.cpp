@@ -92,6 +92,9 @@ void Feed::evict_bundles(Duration cache_duration) {
 
 SharedFramesPointer Feed::collect_frames(ViewerProtocol protocol, size_t output_index, BundleRange range,
                                          AnnouncedFormat& announced_format) {
+  // A viewer never receives video without its audio, or before the playout delay has passed.
+  TRACKSPLIT_CHECK(cache_->get_first_index() <= range.first &&
+                   range.end <= cache_->get_released_end(output_index));
   if (protocol == ViewerProtocol::native) return cache_->collect_frames(output_index, range);
   if (fragments_ == nullptr) fragments_ = std::make_unique<FragmentCache>(*cache_, format_);
   return fragments_->collect_frames(output_index, range, announced_format);

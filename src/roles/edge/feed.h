@@ -22,11 +22,12 @@ class FeedReader
 struct FeedStatus {
   /// The latest incarnation of the name, if that is a newer one.
   ChannelId successor = ChannelId::none;
-  /// There is a successor, and the rest of this incarnation is not worth waiting for.
+  /// There is a successor, and this incarnation has stalled, so viewers move on without its remaining
+  /// bundles.
   bool is_abandoned = false;
   /// This edge cannot reach the channel's mergers, so its viewers should try another edge.
   bool is_cut_off = false;
-  /// The same is suspected, so viewers that can hedge should do so.
+  /// This edge suspects that it cannot reach the mergers, so viewers should hedge at another edge.
   bool may_be_cut_off = false;
   /// The feed is incomplete, and no copy of its log remains.
   bool is_lost = false;
@@ -35,8 +36,8 @@ struct FeedStatus {
 };
 
 /// One channel's output on this edge, and its readers. A live feed follows the channel from its latest join
-/// point; a replay feed holds one range of older bundles. FeedPool supplies the messages, from whichever
-/// node.
+/// point; a replay feed holds one range of older bundles. FeedPool supplies the messages, from the
+/// channel leader or from another edge.
 class Feed {
  public:
   /// `range` is empty for a live feed, which adds the time between its bundles to `gaps`.
@@ -77,7 +78,7 @@ class Feed {
   /// The stream has ended, but its broadcast may continue in a later incarnation.
   bool is_interrupted() const { return is_interrupted_; }
   bool has_salvage() const { return has_salvage_; }
-  /// The feed needs a subscription.
+  /// More bundles are expected, so the feed needs a subscription.
   bool is_incomplete() const;
   const std::optional<Error>& get_error() const { return error_; }
   const FeedStatus& get_status() const { return status_; }

@@ -204,6 +204,8 @@ Link& FeedPool::dial_relay(const NodeEntry& relay) {
 
 void FeedPool::open_subscription(Route& route, Link& link) {
   if (route.link != LinkId::none || !route.feed->is_incomplete()) return;
+  // A feed has one source: the channel leader or a relay.
+  TRACKSPLIT_CHECK(route.is_tracking_leader == (route.relay == NodeId::none));
   route.link = link.get_id();
   route.serial = ++last_serial_;
   route.reported_viewer_count = 0;
@@ -269,6 +271,7 @@ void FeedPool::maintain_feeds() {
       continue;
     }
     stop_following(route);
+    TRACKSPLIT_CHECK(!feed.has_readers() && (!feed.get_range() || replay_feed_count_ > 0));
     if (feed.get_range()) --replay_feed_count_;
     item = routes_.erase(item);
   }
@@ -279,8 +282,10 @@ void FeedPool::maintain_feeds() {
   });
 }
 
-// Its viewers have moved to other edges. Catching up would read the whole outage from the leader's disk, and
-// new viewers would start at an old join point and wait for that read.
+// Without this:
+// 1. This edge is paused or cut off, and the feed's viewers move to other edges.
+// 2. The edge recovers, and the feed reads the whole outage from the leader's disk.
+// 3. A new viewer starts at the feed's old join point, and waits for that read.
 void FeedPool::discard_feed_if_stale(Route& route) {
   Feed& feed = *route.feed;
   if (runtime_.get_observed_time() >= route.stale_end_time || !feed.is_incomplete() ||
@@ -341,7 +346,7 @@ FeedStatus FeedPool::compute_status(Route& route) {
 void FeedPool::evaluate_outage(const Feed& feed, FeedStatus& status) const {
   ChannelOutage outage = leaders_.describe_outage(feed.get_channel(), feed.get_idle_time());
   const Timing& timing = links_.get_timing();
-  // A wrong verdict disconnects a whole audience, so it waits for a slow election, or else for the
+  // A false is_cut_off disconnects all viewers, so it waits for a slow election, or else for the
   // coordinator to mark the failed mergers as down.
   Duration resolution_time = 8 * timing.silence_timeout;
   if (outage.has_failed_majority()) resolution_time += 2 * control_link_options.silence_timeout;

@@ -32,8 +32,8 @@ class FeedPool {
   Feed& get_live_feed(const ChannelEntry& channel, bool has_cursor);
   /// Returns a replay feed whose range contains `index`, or null at max_replay_count.
   Feed* get_replay_feed(const ChannelEntry& channel, BundleIndex index);
-  /// The same for an `index` that the live feed has not reached yet. Null at half of max_replay_count,
-  /// because the caller can also wait.
+  /// Returns a replay feed for an `index` that the live feed has not reached yet. Null at half of
+  /// max_replay_count, because the caller can wait for the live feed instead.
   Feed* get_lookahead_feed(const ChannelEntry& channel, BundleIndex index);
   /// The process has just been paused, so the join points of its live feeds may be stale.
   bool is_recovering_from_pause() const;
@@ -69,8 +69,8 @@ class FeedPool {
     Instant last_use_time;
     /// Until then the feed may be behind, because this edge was paused or cut off from the channel.
     Instant stale_end_time;
-    /// Until then viewers may return for the bundles that the feed has missed. In real time, because requests
-    /// from before a pause prove nothing.
+    /// Until then viewers may return for the bundles that the feed has missed. In real time, so that it
+    /// expires during a pause of this process.
     Instant cursor_demand_end_time;
   };
   /// Ordered by channel, then by age.

@@ -41,7 +41,7 @@ SharedFramesPointer FragmentCache::collect_frames(size_t output_index, BundleRan
 void FragmentCache::evict_bundles() {
   for (; first_index_ < bundles_.get_first_index() && !entries_.empty(); ++first_index_) entries_.pop_front();
   if (first_index_ == bundles_.get_first_index()) return;
-  // The filler has missed the bundles that no browser needed.
+  // Bundles were evicted before any browser read them, so pause_filler_'s picture history has a gap.
   first_index_ = bundles_.get_first_index();
   pause_filler_ = {};
 }

@@ -21,7 +21,7 @@ class FragmentCache {
   /// Returns the output's messages for the released `range`, and updates `announced_format`.
   SharedFramesPointer collect_frames(size_t output_index, BundleRange range,
                                      AnnouncedFormat& announced_format);
-  /// Follows the evictions of the BundleCache.
+  /// Drops the entries whose bundles the BundleCache has evicted.
   void evict_bundles();
 
  private:
@@ -50,7 +50,7 @@ class FragmentCache {
   BundleIndex first_index_ = 0;
   std::deque<Entry> entries_;
   PauseFiller pause_filler_;
-  /// The last one of each output.
+  /// By output: the last audio format and its TrackHeader message.
   std::array<std::pair<AnnouncedFormat, Bytes>, max_output_count> audio_headers_;
 };
 

@@ -5,7 +5,7 @@
 namespace tracksplit {
 namespace {
 
-/// As many as a client follows: to the root, and then to a leaf of a tree of 585 edges.
+/// The redirects that a client follows: to the root, and then to a leaf of a tree of 585 edges.
 constexpr uint8_t max_redirect_count = 4;
 constexpr Duration lag_measurement_interval = 50ms;
 /// Utilization does not show overload: a saturated edge sends several bundles per write and keeps up.
@@ -31,7 +31,7 @@ ViewerAdmission::ViewerAdmission(Runtime& runtime, const FeedPool& feeds, EdgeTo
 std::optional<Error> ViewerAdmission::admit_viewer(const WatchRequest& request, ChannelId channel,
                                                    ViewerProtocol protocol) {
   if (is_draining_) return make_redirect(protocol, "this edge is draining");
-  if (const NodeEntry* edge = find_better_edge(request, channel)) {
+  if (const NodeEntry* edge = find_steering_target(request, channel)) {
     const std::string& address =
         protocol == ViewerProtocol::native ? edge->client_address : edge->http_address;
     if (!address.empty())
@@ -53,6 +53,7 @@ std::optional<Error> ViewerAdmission::admit_viewer(const WatchRequest& request, 
 }
 
 void ViewerAdmission::release_viewer(const std::string& channel_name) {
+  TRACKSPLIT_CHECK(viewer_count_ > 0 && viewer_counts_by_channel_.contains(channel_name));
   --viewer_count_;
   if (--viewer_counts_by_channel_.at(channel_name) == 0) viewer_counts_by_channel_.erase(channel_name);
 }
@@ -67,10 +68,10 @@ Error ViewerAdmission::make_redirect(ViewerProtocol protocol, std::string reason
   return error;
 }
 
-const NodeEntry* ViewerAdmission::find_better_edge(const WatchRequest& request, ChannelId channel) {
+const NodeEntry* ViewerAdmission::find_steering_target(const WatchRequest& request, ChannelId channel) {
   if (!topology_.has_trees() || (!is_first_request(request) && request.redirect_count >= max_redirect_count))
     return nullptr;
-  // A viewer that was redirected has either been sent down the tree or has failed to reach its target.
+  // Only a first request is redirected to the root. A later one has come from the root, or cannot reach it.
   if (is_first_request(request) && feeds_.find_live_feed(channel) == nullptr) {
     // The directory lists a failed root for seconds. Its viewers gather on the next edge, so that the leader
     // gains one subscriber instead of one per edge that they try.
@@ -78,18 +79,18 @@ const NodeEntry* ViewerAdmission::find_better_edge(const WatchRequest& request, 
     if (const NodeEntry* edge = topology_.find_ranked_edge(request.channel, rank)) return edge;
   }
   const auto found = viewer_counts_by_channel_.find(request.channel);
-  const bool is_hot =
+  const bool has_large_audience =
       found != viewer_counts_by_channel_.end() && found->second >= options_.spread_viewer_count;
   const bool is_busy =
       runtime_.get_utilization() > spread_utilization || viewer_count_ >= options_.max_viewer_count;
-  return is_hot || is_busy ? topology_.choose_child(request.channel) : nullptr;
+  return has_large_audience || is_busy ? topology_.choose_child(request.channel) : nullptr;
 }
 
 Error ViewerAdmission::refuse_for_capacity(const WatchRequest& request, ViewerProtocol protocol,
                                            std::string reason) {
   Error error = make_redirect(protocol, "this edge has reached its limit of " + std::move(reason));
   error.code = ErrorCode::capacity_exhausted;
-  // One more edge is worth a try. If that is full too, further redirects would only add load to all of them.
+  // A viewer is redirected for capacity only once, because more redirects would add load to full edges.
   if (error.redirect.empty() || !is_first_request(request)) {
     error.redirect.clear();
     // The random part keeps refused viewers from returning together.

@@ -21,7 +21,7 @@ class ViewerAdmission {
   size_t get_viewer_count() const { return viewer_count_; }
 
  private:
-  const NodeEntry* find_better_edge(const WatchRequest& request, ChannelId channel);
+  const NodeEntry* find_steering_target(const WatchRequest& request, ChannelId channel);
   Error refuse_for_capacity(const WatchRequest& request, ViewerProtocol protocol, std::string reason);
   void measure_loop_lag();
 

@@ -14,7 +14,8 @@ constexpr Duration handshake_timeout = 5s;
 /// A channel that its publisher has just opened may not be in this edge's directory view yet.
 constexpr Duration directory_timeout = 500ms;
 constexpr Duration channel_start_timeout = 5s;
-/// A viewer that joined near the oldest cached bundle is not blamed for its eviction.
+/// For this long after a viewer attaches to a feed, the eviction of its next bundle moves it to a replay feed
+/// instead of closing it with `too_slow`.
 constexpr Duration catch_up_timeout = 1s;
 /// In bundles ahead of the live feed. The maximum exceeds the longest group of pictures.
 constexpr BundleIndex min_lookahead_distance = 8;
@@ -55,6 +56,7 @@ void ViewerSession::handle_feed_change() {
 }
 
 void ViewerSession::handle_group_exit(BundleIndex next_bundle, Instant last_send_time) {
+  TRACKSPLIT_CHECK(write_group_ != nullptr && next_bundle >= next_bundle_);
   write_group_ = nullptr;
   next_bundle_ = next_bundle;
   last_send_time_ = last_send_time;
@@ -84,20 +86,21 @@ void ViewerSession::enforce_token_verdict() {
     close({.code = ErrorCode::unauthorized, .message = *refusal});
 }
 
-bool ViewerSession::advise_switch() {
+bool ViewerSession::send_switch_server() {
   if (!can_switch_ || state_ != State::watching) return false;
   send_message(SwitchServer{context_.admission.make_redirect(protocol_, {}).redirect});
   ++context_.counters.switch_advice_count;
   return true;
 }
 
-// The other edges may recover before this one. The backoff bounds the hedges during a long outage of all.
-void ViewerSession::repeat_advice() {
+// SwitchServer is repeated because another edge may reach the mergers again before this one does. The
+// exponential backoff bounds the number of hedges while no edge reaches them.
+void ViewerSession::repeat_switch_server() {
   const Instant now = context_.runtime.now();
-  if (!advice_backoff_) advice_backoff_ = {now, context_.options.links.silence_timeout};
-  if (now < advice_backoff_->next_time) return;
-  advice_backoff_ = {now + 2 * advice_backoff_->delay, 2 * advice_backoff_->delay};
-  advise_switch();
+  if (!switch_backoff_) switch_backoff_ = {now, context_.options.links.silence_timeout};
+  if (now < switch_backoff_->next_time) return;
+  switch_backoff_ = {now + 2 * switch_backoff_->delay, 2 * switch_backoff_->delay};
+  send_switch_server();
 }
 
 void ViewerSession::handle_frame(const Frame& frame) {
@@ -169,7 +172,7 @@ void ViewerSession::schedule_timer() {
   const Instant now = context_.runtime.now();
   Instant deadline = now + viewer_timer_resolution;
   if (state_ == State::closing && !is_accepted_) {
-    // The refused viewer keeps its socket until this side closes.
+    // A refused connection holds a descriptor on both sides until the edge closes it.
     return timer_->start_at(now);
   }
   if (state_ == State::awaiting_request) {
@@ -210,7 +213,8 @@ void ViewerSession::resolve_channel() {
   if (!request_.cursor && wait_time < directory_timeout && context_.feeds.is_recovering_from_pause()) return;
   if (channel == nullptr || is_starting) {
     if (wait_time < (is_starting ? channel_start_timeout : directory_timeout)) return;
-    // A cursor proves that the channel existed, and an empty view proves nothing.
+    // `unknown_channel` could be wrong here: a cursor shows that the incarnation has existed, and a directory
+    // view without nodes has not been received yet.
     if (requested != ChannelId::none || directory.get_nodes().empty()) {
       return redirect_viewer("this edge's directory view is out of date");
     }
@@ -234,7 +238,7 @@ void ViewerSession::start_incarnation(ChannelId channel, std::optional<BundleInd
   channel_ = channel;
   next_bundle_ = first_bundle;
   is_accepted_ = false;
-  attach_to(
+  attach_to_feed(
       context_.feeds.get_live_feed(*context_.directory.find_channel(channel), first_bundle.has_value()));
 }
 
@@ -254,8 +258,9 @@ bool ViewerSession::read_feed() {
     return false;
   }
   const bool may_be_cut_off = status.may_be_cut_off && can_switch_ && !has_successor;
-  may_be_cut_off ? repeat_advice() : advice_backoff_.reset();
-  // An acceptance would make a viewer that hedges leave an edge that is no worse.
+  may_be_cut_off ? repeat_switch_server() : switch_backoff_.reset();
+  // WatchAccepted would make a hedging viewer close its previous connection, although this edge has no
+  // output either.
   if (may_be_cut_off && !is_accepted_) return false;
   if (const BundleCache* cache = feed_->get_cache()) {
     if (next_bundle_ && select_feed()) return true;
@@ -265,7 +270,7 @@ bool ViewerSession::read_feed() {
     }
     const bool has_sent = send_bundles(cache->get_released_end(output_index_));
     if (is_blocked_) return false;
-    // Only after a write, so that a group never holds a viewer's first bundle.
+    // The session joins only after its own write, so that coalescing never delays a viewer's first bundle.
     if (has_sent && !is_internal_) join_write_group();
     if (write_group_ != nullptr) return false;
     if (feed_->get_range() && *next_bundle_ >= feed_->get_range()->end) return true;
@@ -321,7 +326,7 @@ bool ViewerSession::select_feed() {
            .retry_after = viewer_heartbeat_interval});
     return false;
   }
-  attach_to(*feed);
+  attach_to_feed(*feed);
   return true;
 }
 
@@ -334,7 +339,7 @@ bool ViewerSession::select_lookahead_feed() {
     return false;
   const ChannelEntry* channel = context_.directory.find_channel(channel_);
   Feed* feed = channel != nullptr ? context_.feeds.get_lookahead_feed(*channel, *next_bundle_) : nullptr;
-  if (feed != nullptr) attach_to(*feed);
+  if (feed != nullptr) attach_to_feed(*feed);
   return feed != nullptr;
 }
 
@@ -384,7 +389,7 @@ bool ViewerSession::accept_request() {
   if (!next_bundle_ && feed_->is_ended()) next_bundle_ = feed_->get_cache()->get_video_end();
   if (!next_bundle_) return false;
   is_accepted_ = true;
-  attach_to(*feed_);
+  attach_to_feed(*feed_);
   send_message(WatchAccepted{.cursor = {channel_, *next_bundle_},
                              .format = feed_->get_format(),
                              .write_interval = context_.options.write_interval});
@@ -418,6 +423,7 @@ void ViewerSession::send_feed_description() {
 }
 
 bool ViewerSession::send_bundles(BundleIndex end) {
+  TRACKSPLIT_CHECK(is_admitted_ && is_accepted_ && write_group_ == nullptr);
   BundleIndex& index = *next_bundle_;
   const BundleIndex first_index = index;
   if (is_internal_ && index < end) send_feed_description();
@@ -433,6 +439,7 @@ bool ViewerSession::send_bundles(BundleIndex end) {
 }
 
 void ViewerSession::join_write_group() {
+  TRACKSPLIT_CHECK(next_bundle_ == feed_->get_cache()->get_released_end(output_index_));
   write_group_ = context_.write_groups.add_member(*this, *connection_, *feed_, output_index_, protocol_);
   if (write_group_ == nullptr) return;
   announced_format_.reset();
@@ -444,7 +451,7 @@ void ViewerSession::leave_write_group() {
   if (write_group_ != nullptr) std::exchange(write_group_, nullptr)->remove_member(*this);
 }
 
-void ViewerSession::attach_to(Feed& feed) {
+void ViewerSession::attach_to_feed(Feed& feed) {
   feed_ = &feed;
   is_blocked_ = false;
   transition_time_ = context_.runtime.get_observed_time();

@@ -51,7 +51,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   /// Closes the session if its token was refused or has been revoked since.
   void enforce_token_verdict();
   /// Sends SwitchServer, or returns false if the viewer would not understand it.
-  bool advise_switch();
+  bool send_switch_server();
 
  private:
   enum class State : uint8_t { awaiting_request, awaiting_channel, watching, closing };
@@ -61,7 +61,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
     Duration delay;
   };
 
-  void repeat_advice();
+  void repeat_switch_server();
   template <class Message>
   void send_message(const Message& message) {
     send_to_viewer(*connection_, protocol_, message);
@@ -92,7 +92,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   bool send_bundles(BundleIndex end);
   void join_write_group();
   void leave_write_group();
-  void attach_to(Feed& feed);
+  void attach_to_feed(Feed& feed);
   void start_closing();
   void close_as_too_slow();
 
@@ -126,7 +126,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   ChannelId channel_ = ChannelId::none;
   /// When the state or the feed last changed, in observed time.
   Instant transition_time_;
-  std::optional<Backoff> advice_backoff_;
+  std::optional<Backoff> switch_backoff_;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -7,7 +7,7 @@
 namespace tracksplit {
 namespace {
 
-/// One group's write takes a few milliseconds, and sharing more saves nothing.
+/// Writing to this many sockets takes a few milliseconds. Larger groups cost no less per viewer.
 constexpr size_t max_member_count = 256;
 /// A larger backlog, as after a stall, is sent by the sessions in smaller parts.
 constexpr size_t max_write_size = 1024 * 1024;
@@ -47,12 +47,14 @@ void WriteGroup::handle_feed_change() {
 }
 
 void WriteGroup::remove_member(const Member& member) {
-  entries_.erase(std::ranges::find(entries_, &member, &Entry::member));
+  const auto entry = std::ranges::find(entries_, &member, &Entry::member);
+  TRACKSPLIT_CHECK(entry != entries_.end());
+  entries_.erase(entry);
   if (entries_.empty()) pool_.destroy_group(*this);
 }
 
 bool WriteGroup::hold_bundles(BundleIndex end) {
-  // A write leaves with the last bundle of a series, so it waits for the timer only if that bundle is late.
+  // Every bundles_per_write-th bundle triggers a write. The timer triggers it only if that bundle is late.
   const Duration interval = pool_.get_write_interval();
   const BundleIndex bundles_per_write = 1 + interval / feed_.get_frame_interval();
   if ((next_bundle_ + phase_) / bundles_per_write != (end + phase_) / bundles_per_write) return false;
@@ -78,6 +80,8 @@ void WriteGroup::send_bundles(BundleIndex end) {
     if (index + prefetch_distance < entries_.size())
       prefetch_object(*entries_[index + prefetch_distance].connection);
     Entry entry = entries_[index];
+    // Otherwise this write would skip or repeat a bundle for the member.
+    TRACKSPLIT_CHECK(next_bundle_ <= entry.next_bundle && entry.next_bundle <= end);
     if (has_backlog(*entry.connection)) {
       slow_entries.push_back(entry);
       continue;
@@ -112,7 +116,7 @@ void WriteGroup::send_heartbeats() {
 }
 
 void WriteGroup::release_members(const std::vector<Entry>& entries) {
-  // This comes first, because the members may join a group again.
+  // handle_group_exit may add its member to a group again, so an empty group is destroyed before those calls.
   const Instant last_send_time = last_send_time_;
   if (entries_.empty()) pool_.destroy_group(*this);
   for (const Entry& entry : entries) entry.member->handle_group_exit(entry.next_bundle, last_send_time);

@@ -21,7 +21,7 @@ class WriteGroup final : public FeedReader {
     virtual void handle_group_exit(BundleIndex next_bundle, Instant last_send_time) = 0;
   };
 
-  /// `phase` shifts the bundles with which writes leave, so that the groups of a feed take turns.
+  /// `phase` offsets the bundle indexes that trigger coalesced writes, so that a feed's groups alternate.
   WriteGroup(WriteGroupPool& pool, Feed& feed, size_t output_index, ViewerProtocol protocol, uint64_t phase);
 
   void handle_feed_change() override;
@@ -65,7 +65,7 @@ class WriteGroupPool {
       : runtime_(runtime), controller_(runtime, options) {}
 
   /// `connection` must have been sent all released bundles of the output. Returns null, and adds nothing, if
-  /// the state of the feed or the connection needs the member's own attention.
+  /// the feed is not live and healthy, or the connection has a backlog.
   WriteGroup* add_member(WriteGroup::Member& member, Connection& connection, Feed& feed, size_t output_index,
                          ViewerProtocol protocol);
 
