@@ -54,6 +54,11 @@ def read_output(*arguments: str) -> str:
     return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
 
+def create_credentials(program: str, directory: Path) -> None:
+    read_output(program, "credentials", f"--authority={directory}/authority",
+                f"--output={directory}/credentials", "--hosts=127.0.0.1")
+
+
 def pin_threads(process_id: int, cores: list[int]) -> None:
     for task in Path(f"/proc/{process_id}/task").iterdir():
         os.sched_setaffinity(int(task.name), cores)
@@ -153,8 +158,7 @@ def main() -> None:
 
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        read_output(options.program, "credentials", f"--authority={directory}/authority",
-                    f"--output={directory}/credentials", "--hosts=127.0.0.1")
+        create_credentials(options.program, directory)
         (directory / "config.toml").write_text(
             f"[edge]\nwrite_thread_count = {options.core_count}\n"
             f"request_thread_count = {options.core_count}\n"
