@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/client/client_messages.h"
+
 namespace tracksplit {
 namespace {
 
@@ -55,8 +57,10 @@ void ServerConnection::record_silence() {
 
 void ServerConnection::handle_frame(const Frame& frame) {
   record_silence();
-  if (is_suspected_) restart_silence();
-  handlers_.on_frame(*this, frame);
+  if (frame.type == ServerBusy::type)
+    busy_silence_ = std::clamp(decode<ServerBusy>(frame.body).extra_silence, 0us, max_extra_silence);
+  if (is_suspected_ || frame.type == ServerBusy::type) restart_silence();
+  if (frame.type != ServerBusy::type) handlers_.on_frame(*this, frame);
 }
 
 Duration ServerConnection::get_suspicion_timeout() const {
@@ -83,7 +87,7 @@ void ServerConnection::check_silence() {
     silence_start_ = std::min(receive_time - stall_total_, observed_time);
   }
   stall_total_ = runtime_.now() - observed_time;
-  const Duration silence = observed_time - silence_start_;
+  const Duration silence = observed_time - silence_start_ - busy_silence_;
   if (silence >= idle_timeout_)
     return handlers_.on_failure(*this, fmt::format("no data for {} ms", idle_timeout_ / 1ms), true);
 

@@ -45,6 +45,8 @@ class ServerConnection {
   std::string address_;
   Duration max_silence_;
   Duration idle_timeout_;
+  /// From the latest ServerBusy.
+  Duration busy_silence_{};
   /// Keeps the clients of one server from reacting in the same instant.
   Duration random_delay_;
   JitterEstimator& jitter_;

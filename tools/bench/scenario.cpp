@@ -178,6 +178,9 @@ void validate_fault(const ConfigTable& table, ScenarioFault& fault) {
   if (fault.selector == FaultSelector::leader && fault.role != Role::coordinator) {
     table.reject_key("select", "can be leader only for role coordinator");
   }
+  if (fault.disk_bandwidth && (fault.action != FaultAction::starve || fault.role != Role::merger)) {
+    table.reject_key("disk_mib_s", "applies only to action starve with role merger");
+  }
   if (fault.action == FaultAction::slow && fault.role && fault.role != Role::merger &&
       !get_processor_pool(fault.role)) {
     table.reject_key("role", "must be a processor or merger for action slow");
@@ -204,7 +207,12 @@ ScenarioFault read_fault(const ConfigTable& table, const Scenario& scenario) {
   table.read("factor", fault.factor, 0.001, 1e6);
   table.read("one_way", fault.is_one_way);
   read_mebibytes(table, "free_mib", fault.free_size, 0);
-  table.read("cores", fault.core_count, 0.001, 1024.0);
+  if (has_key(table, "disk_mib_s")) {
+    read_mebibytes(table, "disk_mib_s", fault.disk_bandwidth.emplace(), 1);
+  } else {
+    fault.core_count = 0.1;
+  }
+  read_optional(table, "cores", fault.core_count, 0.001, 1024.0);
   // A misspelt key explains more than the required key that it leaves out.
   table.reject_unknown_keys();
   if (!has_time) table.reject_key("at_s", "is required");

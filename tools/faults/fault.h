@@ -47,7 +47,9 @@ struct FaultSpec {
   /// The bytes that fill_disk leaves free.
   uint64_t free_size = 0;
   /// The CPU time per second that starve leaves.
-  double core_count = 0.1;
+  std::optional<double> core_count;
+  /// The bytes per second that it lets the node write to its data directory.
+  std::optional<uint64_t> disk_bandwidth;
 };
 
 }  // namespace tracksplit

@@ -138,11 +138,15 @@ void FaultActions::apply_conditions(Cluster& cluster, const NodeInfo& node) {
   double factor = 0;
   bool is_disk_filled = false;
   std::optional<double> core_count;
+  std::optional<uint64_t> disk_bandwidth;
   for (const FaultSpec* spec : conditions_[node.name]) {
     is_paused |= spec->action == FaultAction::pause;
     is_disk_filled |= spec->action == FaultAction::fill_disk;
-    if (spec->action == FaultAction::starve)
-      core_count = std::min(core_count.value_or(spec->core_count), spec->core_count);
+    if (spec->action == FaultAction::starve) {
+      if (spec->core_count) core_count = std::min(core_count.value_or(*spec->core_count), *spec->core_count);
+      if (spec->disk_bandwidth)
+        disk_bandwidth = std::min(disk_bandwidth.value_or(UINT64_MAX), *spec->disk_bandwidth);
+    }
     if (spec->action == FaultAction::slow) factor = std::max(factor, spec->factor);
     if (spec->action == FaultAction::partition) {
       partition_mode =
@@ -153,6 +157,7 @@ void FaultActions::apply_conditions(Cluster& cluster, const NodeInfo& node) {
   control.set_partition_mode(partition_mode);
   control.set_work_slowdown(factor);
   control.set_sync_duration(node.role == Role::merger ? std::chrono::round<Duration>(factor * 1ms) : 0us);
+  control.set_disk_bandwidth(disk_bandwidth.value_or(0));
   if (!is_disk_filled) control.restore_disk_space();
   throttles_.erase(node.name);
   if (is_paused) return cluster.pause_node(node.name);

@@ -27,6 +27,7 @@ class NodeControl {
 
   void set_partition_mode(PartitionMode mode) { shim_->partition_mode = mode; }
   void set_sync_duration(Duration duration) { shim_->sync_duration_us = duration.count(); }
+  void set_disk_bandwidth(uint64_t bytes_per_second) { shim_->disk_bandwidth = bytes_per_second; }
   void set_work_slowdown(double factor) { work_slowdown_->store(factor); }
   /// Acts as if another program's file took all but `free_size` bytes. What the node frees later stays free.
   void fill_disk(uint64_t free_size);

@@ -42,6 +42,8 @@ struct ShimHeader {
   std::atomic<PartitionMode> partition_mode;
   /// The minimum duration of each sync.
   std::atomic<int64_t> sync_duration_us;
+  /// The bytes per second that writes to the data directory may take. Zero is unlimited.
+  std::atomic<uint64_t> disk_bandwidth;
   /// The size that the data directory's file system reports, and how much of it the node's files may take, in
   /// bytes. Zero leaves each as it really is.
   std::atomic<uint64_t> disk_size;

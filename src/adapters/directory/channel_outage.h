@@ -20,7 +20,7 @@ struct ChannelOutage {
   /// The coordinator has not confirmed the failure of one of `unreachable_mergers`.
   bool has_unconfirmed_failure = false;
   bool is_coordinator_responsive = true;
-  /// See LinkPool::has_responsive_link.
+  /// This node exchanges messages with some peer, or with the coordinator.
   bool has_responsive_link = false;
 
   /// A restarted merger does not vote while another is away.

@@ -67,6 +67,8 @@ class Directory {
   virtual bool is_coordinator_reachable() const { return true; }
   /// In addition, it has not missed its last heartbeats.
   virtual bool is_coordinator_responsive() const { return is_coordinator_reachable(); }
+  /// Returns false if the coordinator does not answer within a round trip. Call it repeatedly.
+  virtual bool probe_coordinator() const { return false; }
   /// Admits the channel, or returns its live incarnation, with a reservation that covers `request`, unless
   /// that is `lost_incarnation`. `on_open` always runs once, with `unavailable` if no coordinator answers in
   /// time.

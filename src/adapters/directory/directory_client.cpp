@@ -60,6 +60,11 @@ class DirectoryClient::Impl {
     const Link* link = links_.find(coordinator_link_);
     return is_registered_ && link != nullptr && !link->is_suspected();
   }
+  bool probe_coordinator() {
+    Link* link = links_.find(coordinator_link_);
+    return is_registered_ && link != nullptr &&
+           links_.probe_link(*link) < 2 * link->get_round_trip_time() + Timing().get_min_jitter() / 2;
+  }
   const DirectoryView& get_view() const { return view_; }
 
   bool is_channel_removed(ChannelId channel) const {
@@ -364,6 +369,8 @@ uint64_t DirectoryClient::get_cluster_id() const { return impl_->get_view().get_
 bool DirectoryClient::is_coordinator_reachable() const { return impl_->is_registered(); }
 
 bool DirectoryClient::is_coordinator_responsive() const { return impl_->is_coordinator_responsive(); }
+
+bool DirectoryClient::probe_coordinator() const { return impl_->probe_coordinator(); }
 
 void DirectoryClient::open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
                                    OpenHandler on_open) {

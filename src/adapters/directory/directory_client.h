@@ -45,6 +45,7 @@ class DirectoryClient final : public Directory {
   uint64_t get_cluster_id() const override;
   bool is_coordinator_reachable() const override;
   bool is_coordinator_responsive() const override;
+  bool probe_coordinator() const override;
   void open_channel(const ChannelRequest& request, const LostIncarnation& lost_incarnation,
                     OpenHandler on_open) override;
   void raise_reservation(ChannelId channel, const ChannelRequest& request, OpenHandler on_raise) override;

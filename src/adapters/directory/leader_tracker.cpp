@@ -63,7 +63,7 @@ ChannelOutage LeaderTracker::describe_outage(ChannelId id, Duration stall_time) 
   const Instant now = runtime_.get_observed_time();
   ChannelOutage outage{.stall_time = std::min(stall_time, now - channel.tracking_start_time)};
   outage.is_coordinator_responsive = directory_.is_coordinator_responsive();
-  outage.has_responsive_link = links_.has_responsive_link();
+  outage.has_responsive_link = links_.has_responsive_link() || directory_.probe_coordinator();
   if (channel.leaderless_since) {
     outage.leaderless_time = std::min(now - *channel.leaderless_since, stall_time);
   } else if (!channel.leader_link->is_up_both_ways()) {
@@ -73,7 +73,7 @@ ChannelOutage LeaderTracker::describe_outage(ChannelId id, Duration stall_time) 
     const Member& member = members_.at(node);
     if (member.link != nullptr && member.link->is_up_both_ways()) {
       ++outage.reachable_count;
-      if (!member.link->is_suspected()) ++outage.responsive_count;
+      if (member.link->is_responsive()) ++outage.responsive_count;
       if (member.reconnect_time && now - *member.reconnect_time < links_.get_timing().close_timeout)
         ++outage.restarted_count;
       continue;

@@ -25,6 +25,7 @@ struct ManagedLink final : Link {
   using Link::is_dialed_;
   using Link::is_silent_to_peer_;
   using Link::is_suspected_;
+  using Link::is_suspected_by_peer_;
   using Link::is_up_;
   using Link::is_urgent_connection_up_;
   using Link::jitter_;
@@ -46,6 +47,7 @@ struct ManagedLink final : Link {
   Instant next_echo_time;
   Instant last_receive_time;
   /// Observed times.
+  std::optional<Instant> probe_time;
   Instant connect_time;
   Instant silence_start;
   Instant reconnect_time;
@@ -110,6 +112,15 @@ class LinkPool::Impl {
     removed_links_.push_back(std::move(entry.mapped()));
   }
 
+  Duration probe_link(ManagedLink& link) {
+    const Instant last_echo_time = link.next_echo_time - echo_interval;
+    if (!link.probe_time && runtime_.now() - last_echo_time >= min_check_interval) {
+      link.probe_time = runtime_.get_observed_time();
+      send_echo(link);
+    }
+    return link.probe_time ? runtime_.get_observed_time() - *link.probe_time : 0us;
+  }
+
   const Timing& get_timing() const { return timing_; }
 
   Link* find(LinkId id) const {
@@ -125,7 +136,7 @@ class LinkPool::Impl {
   bool has_responsive_link() const {
     return std::ranges::any_of(links_, [](const auto& item) {
       const ManagedLink& link = *item.second;
-      return !link.peer_.is_urgent && link.is_up_both_ways() && !link.is_suspected();
+      return !link.peer_.is_urgent && link.is_responsive();
     });
   }
 
@@ -190,7 +201,8 @@ class LinkPool::Impl {
   static void detach_connection(ManagedLink& link) {
     link.connection_.reset();
     close_urgent_connection(link);
-    link.is_identified = link.is_up_ = link.is_silent_to_peer_ = link.is_peer_lagging = false;
+    link.is_identified = link.is_up_ = link.is_silent_to_peer_ = link.is_suspected_by_peer_ =
+        link.is_peer_lagging = false;
   }
 
   void handle_frame(ManagedLink& link, const Frame& frame) {
@@ -207,7 +219,10 @@ class LinkPool::Impl {
     // A handler may have hung up.
     if (!link.is_up_ || frame.type == Heartbeat::type) return;
     if (frame.type == SilenceReport::type) {
-      link.is_silent_to_peer_ = decode<SilenceReport>(frame.body).is_silent;
+      const auto report = decode<SilenceReport>(frame.body);
+      link.is_silent_to_peer_ = report.is_silent;
+      link.is_suspected_by_peer_ = report.is_suspected;
+      if (report.is_suspected && handlers_.on_suspicion_change) handlers_.on_suspicion_change(link);
     } else if (frame.type == Echo::type) {
       handle_echo(link, decode<Echo>(frame.body));
     } else if (handlers_.on_frame) {
@@ -231,11 +246,18 @@ class LinkPool::Impl {
 
   void set_suspected(ManagedLink& link, bool is_suspected) const {
     link.is_suspected_ = is_suspected;
+    link.send(SilenceReport{.is_suspected = is_suspected});
     if (handlers_.on_suspicion_change) handlers_.on_suspicion_change(link);
+  }
+
+  void send_echo(ManagedLink& link) {
+    link.next_echo_time = runtime_.now() + echo_interval;
+    link.send(Echo{.send_time = runtime_.now().time_since_epoch()});
   }
 
   void handle_echo(ManagedLink& link, const Echo& echo) {
     if (!echo.is_reply) return link.send(Echo{.is_reply = true, .send_time = echo.send_time});
+    link.probe_time.reset();
     const Duration sample = runtime_.now() - std::clamp(Instant(echo.send_time), Instant(), runtime_.now());
     // Queueing only adds to a sample, so the estimate falls at once and rises gradually.
     const Duration limit = link.round_trip_time_ == 0us ? timing_.silence_timeout : 2 * link.round_trip_time_;
@@ -371,8 +393,7 @@ class LinkPool::Impl {
   /// Returns the time until the next heartbeat is due.
   Duration send_periodic_messages(ManagedLink& link, Instant now) {
     if (now >= link.next_echo_time && link.is_up_) {
-      link.next_echo_time = now + echo_interval;
-      link.send(Echo{.send_time = now.time_since_epoch()});
+      send_echo(link);
       if (link.has_urgent_messages && link.urgent_connection_ == nullptr) open_urgent_connection(link);
     }
     // Sending early lets idle links share one pass, and still leaves a link with 30 frames a second alone.
@@ -398,7 +419,8 @@ class LinkPool::Impl {
                                      observed_time - (now - receive_time)}));
     }
     const Duration silence =
-        observed_time - link.silence_start - (link.is_peer_lagging ? timing_.get_lag_allowance() : 0us);
+        observed_time - link.silence_start -
+        (link.is_peer_lagging || runtime_.is_starved() ? timing_.get_lag_allowance() : 0us);
     if (silence < timing_.get_suspicion_timeout()) return timing_.get_suspicion_timeout() - silence;
     // A false alarm is cheap only for a node with spare time. On a busy one it causes the next alarm.
     const Duration jitter = std::max(link.jitter_.get_jitter(observed_time),
@@ -470,6 +492,8 @@ void LinkPool::enable_urgent_messages(Link& link) {
 void LinkPool::set_peer_lagging(Link& link, bool is_lagging) {
   static_cast<ManagedLink&>(link).is_peer_lagging = is_lagging;
 }
+
+Duration LinkPool::probe_link(Link& link) { return impl_->probe_link(static_cast<ManagedLink&>(link)); }
 
 const Timing& LinkPool::get_timing() const { return impl_->get_timing(); }
 

@@ -25,6 +25,8 @@ class Link {
   bool is_suspected() const { return is_suspected_; }
   /// The link is up, and the peer has not reported this node as silent.
   bool is_up_both_ways() const { return is_up_ && !is_silent_to_peer_; }
+  /// Neither end suspects the other.
+  bool is_responsive() const { return is_up_both_ways() && !is_suspected_ && !is_suspected_by_peer_; }
   /// The recent round trip without queueing; zero before the first measurement.
   Duration get_round_trip_time() const { return round_trip_time_; }
   /// The peer's recent lateness, for the timeouts of Timing.
@@ -57,6 +59,7 @@ class Link {
   bool is_up_ = false;
   bool is_suspected_ = false;
   bool is_silent_to_peer_ = false;
+  bool is_suspected_by_peer_ = false;
   bool is_urgent_connection_up_ = false;
   Instant last_send_time_;
   std::unique_ptr<Connection> connection_;
@@ -88,7 +91,7 @@ class LinkPool {
     std::function<void(Link&, LinkLoss)> on_down;
     /// Returns the JSON for a StatusReply.
     std::function<std::string(const StatusRequest&)> on_status;
-    /// A link that is up has become quiet, or has ceased to be.
+    /// A link that is up has become suspected at either end, or has ceased to be at this one.
     std::function<void(Link&)> on_suspicion_change;
     /// Polled. The links of a fenced node are closed, and it cannot open new ones.
     std::function<bool(NodeId)> is_fenced;
@@ -106,6 +109,8 @@ class LinkPool {
   void enable_urgent_messages(Link& link);
   /// Extends the silence timeouts of `link` by Timing::get_lag_allowance(), until its connection closes.
   void set_peer_lagging(Link& link, bool is_lagging);
+  /// Tests `link` without waiting for a heartbeat. Returns how long the peer has owed an answer.
+  Duration probe_link(Link& link);
   /// Closes and destroys a link without a callback.
   void close_link(LinkId id);
 

@@ -14,6 +14,8 @@ constexpr size_t batch_buffer_size = AlignedBuffer::huge_page_size;
 constexpr size_t max_free_buffer_count = 3;
 constexpr Duration slow_commit_threshold = 250ms;
 constexpr Duration buffering_duration = 1s;
+/// Covers the next commit.
+constexpr Duration bandwidth_shortage_duration = 4 * slow_commit_threshold;
 
 Instant read_clock() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
 
@@ -167,6 +169,8 @@ bool BatchWriter::commit_batches(std::span<Batch> batches, bool is_last_of_round
 
   const Duration commit_time = end_time - start_time;
   last_commit_time_ = commit_time;
+  if (bandwidth_detector_.add_commit(end_address - batches.front().address, end_time - write_start_time))
+    bandwidth_shortage_end_time_ = end_time + bandwidth_shortage_duration;
   if (commit_time < min_commit_time_.load()) min_commit_time_ = commit_time;
   commit_start_time_ = Instant::max();
   commit_time_us_ += commit_time.count();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "adapters/storage/bandwidth_detector.h"
 #include "adapters/storage/segment_pool.h"
 
 namespace tracksplit::storage {
@@ -37,6 +38,7 @@ class BatchWriter {
   /// Returns the duration of the shortest commit since the previous call, so that a burst of writes does not
   /// make the disk look slow. Without one, that of the latest commit or the one in progress.
   Duration measure_sync_delay();
+  Instant get_bandwidth_shortage_end_time() const { return bandwidth_shortage_end_time_.load(); }
 
  private:
   struct Batch {
@@ -68,6 +70,7 @@ class BatchWriter {
   std::filesystem::path path_;
   File file_;
   bool is_file_buffered_ = false;
+  BandwidthDetector bandwidth_detector_;
 
   std::mutex mutex_;
   std::condition_variable condition_;
@@ -76,6 +79,7 @@ class BatchWriter {
   bool is_stopping_ = false;
 
   std::atomic<Instant> buffering_end_time_{Instant()};
+  std::atomic<Instant> bandwidth_shortage_end_time_{Instant()};
   std::atomic<LogAddress> synced_address_;
   std::atomic<uint64_t> synced_size_ = 0;
   std::atomic<uint64_t> sync_count_ = 0;

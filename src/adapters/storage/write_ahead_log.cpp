@@ -172,7 +172,8 @@ DiskLoad WriteAheadLog::measure_load() {
     write_empty_record();
   return {.sync_delay = sync_delay,
           .is_congested = is_congested(),
-          .capacity = policy_.compute_capacity(pool_.count_spare_segments())};
+          .capacity = policy_.compute_capacity(pool_.count_spare_segments()),
+          .lacks_bandwidth = lacks_bandwidth()};
 }
 
 WriteAheadLogStatistics WriteAheadLog::get_statistics() const {

@@ -9,6 +9,7 @@
 
 #include "base/core/process_usage.h"
 #include "base/net/handshake_pool.h"
+#include "base/net/loop_meter.h"
 #include "base/net/signal_router.h"
 #include "base/net/tcp_connection.h"
 #include "base/net/tcp_listener.h"
@@ -21,14 +22,19 @@ namespace {
 constexpr Duration stall_threshold = 20ms;
 /// Just below the default heartbeat interval.
 constexpr Duration overrun_interval = 2 * stall_threshold;
-constexpr Duration utilization_window = 100ms;
-/// One long pause must not look like lasting overload.
-constexpr Duration max_lag_sample = 40ms;
 /// An overloaded loop reads less per iteration, so that it still sends heartbeats and load reports.
 constexpr Duration max_busy_time = 150ms;
+/// Less per connection would starve the input by itself, unless many connections have input.
 constexpr size_t min_read_limit = 128 * 1024;
+constexpr size_t many_connection_count = 32;
 
 Instant read_clock() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+}
 
 std::mt19937_64 create_random_generator() {
   std::random_device device;
@@ -54,7 +60,7 @@ struct EventLoop::Impl {
 
     Duration planned_wait{};
     const Duration batch_wait = now + options.batch_interval - idle_start;
-    const bool is_batching = options.is_polling || utilization >= options.min_batch_utilization;
+    const bool is_batching = options.is_polling || meter.get_utilization() >= options.min_batch_utilization;
     if (batch_wait > 0us && is_batching && !tcp.has_unread_input) {
       std::this_thread::sleep_for(batch_wait);
       planned_wait = batch_wait;
@@ -67,7 +73,9 @@ struct EventLoop::Impl {
     advance_clocks(planned_wait + timeout);
 
     overrun_time = now + overrun_interval;
+    event_count = 0;
     poller.dispatch_events([&] {
+      ++event_count;
       check_overrun();
       core.yield_to_foreground();
     });
@@ -78,9 +86,10 @@ struct EventLoop::Impl {
 
   void check_overrun() {
     if (!on_overrun || read_clock() < overrun_time) return;
+    overrun_end_time = observed_time + max_busy_time;
     on_overrun();
     tcp.flush_connections();
-    overrun_time = read_clock() + overrun_interval;
+    overrun_time = read_clock() + max_busy_time;
   }
 
   std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept,
@@ -115,22 +124,12 @@ struct EventLoop::Impl {
 
   void record_busy_time(Instant idle_start) {
     const Duration busy_time = idle_start - now;
-    window_busy_time += busy_time;
-    // The events that arrive until the loop has read all input wait for half of that time on average.
-    backlog_time += busy_time;
-    window_wait_sum += busy_time.count() * std::min(backlog_time / 2, max_lag_sample);
-    if (!tcp.has_unread_input) backlog_time = {};
-    if (busy_time > max_busy_time) tcp.read_limit = std::max(tcp.read_limit / 2, min_read_limit);
+    meter.add_iteration(now, idle_start, tcp.has_unread_input);
+    if (busy_time > max_busy_time)
+      tcp.read_limit =
+          std::max(tcp.read_limit / 2, min_read_limit / (event_count < many_connection_count ? 1 : 4));
     if (busy_time < max_busy_time / 2)
       tcp.read_limit = std::min(tcp.read_limit * 2, TcpContext::max_read_limit);
-    const Duration window_length = idle_start - window_start;
-    if (window_length < utilization_window) return;
-    const float sample =
-        static_cast<float>(window_busy_time.count()) / static_cast<float>(window_length.count());
-    utilization = utilization + (sample - utilization) / 4;
-    lag += (window_wait_sum / window_length.count() - lag) / 4;
-    window_start = idle_start;
-    window_busy_time = window_wait_sum = {};
   }
 
   const EventLoopOptions options;
@@ -144,17 +143,16 @@ struct EventLoop::Impl {
 
   std::function<void()> on_overrun;
   Instant overrun_time;
+  /// In observed time.
+  Instant overrun_end_time;
+  /// Of the latest iteration.
+  size_t event_count = 0;
 
   bool is_running = false;
   std::atomic<bool> is_stopping = false;
   Instant now = read_clock();
   Instant observed_time = now;
-  Instant window_start = now;
-  Duration window_busy_time{};
-  Duration window_wait_sum{};
-  Duration backlog_time{};
-  Duration lag{};
-  std::atomic<float> utilization = 0;
+  LoopMeter meter{now, read_thread_cpu_time};
 };
 
 EventLoop::EventLoop(const EventLoopOptions& options) : impl_(std::make_unique<Impl>(*this, options)) {}
@@ -200,13 +198,19 @@ Instant EventLoop::get_observed_time() const {
 
 uint64_t EventLoop::generate_random() { return impl_->random_generator(); }
 
-float EventLoop::get_utilization() const { return impl_->utilization; }
+float EventLoop::get_utilization() const { return impl_->meter.get_utilization(); }
 
-Duration EventLoop::get_lag() const { return impl_->lag; }
+Duration EventLoop::get_lag() const { return impl_->meter.get_lag(); }
 
-bool EventLoop::has_unread_input() const { return impl_->tcp.has_unread_input; }
+bool EventLoop::is_starved() const { return impl_->meter.is_starved(); }
 
 void EventLoop::set_overrun_handler(const std::function<void()>& handler) { impl_->on_overrun = handler; }
+
+void EventLoop::check_overrun() { impl_->check_overrun(); }
+
+bool EventLoop::is_overrunning() const {
+  return impl_->observed_time < impl_->overrun_end_time || is_starved();
+}
 
 std::string EventLoop::get_process_status() const {
   const ProcessUsage usage = read_process_usage(getpid());

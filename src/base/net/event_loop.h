@@ -61,8 +61,10 @@ class EventLoop final : public Runtime {
   uint64_t generate_random() override;
   float get_utilization() const override;
   Duration get_lag() const override;
-  bool has_unread_input() const override;
+  bool is_starved() const override;
   void set_overrun_handler(const std::function<void()>& handler) override;
+  void check_overrun() override;
+  bool is_overrunning() const override;
   std::string get_process_status() const override;
   std::unique_ptr<Connection> connect(const std::string& address) override;
   std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept) override;

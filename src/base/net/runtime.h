@@ -115,11 +115,16 @@ class Runtime {
   /// How long a recent event waited, on average, for the iteration in progress. A busy loop fills its core
   /// with small batches long before it is overloaded, so only this shows that it falls behind.
   virtual Duration get_lag() const = 0;
-  /// This iteration has left input for the next one.
-  virtual bool has_unread_input() const { return false; }
+  /// The loop has work nearly all the time, but gets much less than a core. Unlike a lag, this shows that the
+  /// supply of CPU time has fallen, not that demand has risen. A single pause does not set it.
+  virtual bool is_starved() const { return false; }
   /// Runs `handler` repeatedly during an iteration that is long enough to delay heartbeats, and flushes
   /// output after it. It may only send. Simulated iterations take no time.
   virtual void set_overrun_handler(const std::function<void()>& /*handler*/) {}
+  /// Runs that handler if it is due. A callback that can take long calls it between its steps.
+  virtual void check_overrun() {}
+  /// That handler has run lately, or the loop is starved.
+  virtual bool is_overrunning() const { return false; }
   /// A JSON object with the resource usage of this process, for status replies.
   virtual std::string get_process_status() const { return "{}"; }
 

@@ -106,6 +106,8 @@ class LogStore {
   virtual bool is_congested() const = 0;
   /// True while the store can hardly grow. Replicas then expire their oldest entries early.
   virtual bool is_low_on_space() const { return false; }
+  /// True while commits are long because of their size, so that less input would shorten them.
+  virtual bool lacks_bandwidth() const { return false; }
   /// Call it at regular intervals; each call starts the next measurement.
   virtual DiskLoad measure_load() { return {.is_congested = is_congested()}; }
 };

@@ -25,6 +25,12 @@ struct SwitchServer {
   std::string redirect;
 };
 
+/// The server lacks CPU time, so its silences can be longer by `extra_silence`. Zero ends that.
+struct ServerBusy {
+  static constexpr MessageType type = 4;
+  Duration extra_silence{};
+};
+
 struct PublisherSession {
   /// Random and nonzero; constant across reconnects. A different value takes the channel over.
   uint64_t id = 0;

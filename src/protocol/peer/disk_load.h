@@ -14,6 +14,10 @@ struct DiskLoad {
   bool is_congested = false;
   /// The bytes of entries that the log can retain with the space that is free now; empty if unlimited.
   std::optional<uint64_t> capacity;
+  /// See LogStore::lacks_bandwidth.
+  bool lacks_bandwidth = false;
+  /// Replicas copy their history from or to the disk, which lengthens its syncs.
+  bool is_copying_history = false;
 };
 
 }  // namespace tracksplit

@@ -36,11 +36,12 @@ struct StatusReply {
   std::string json;
 };
 
-/// Sent when the peer falls silent and when that silence ends. A node that can receive but not send learns of
-/// its fault only from this.
+/// Sent when the peer is suspected, when it fails and when its silence ends. A node that can receive but not
+/// send learns of its fault only from this.
 struct SilenceReport {
   static constexpr MessageType type = 103;
   bool is_silent = false;
+  bool is_suspected = false;
 };
 
 /// Measures the round trip: the receiver returns it at once with `is_reply` set.

@@ -98,18 +98,17 @@ struct InputProgress {
   std::optional<Error> end_cause;
 };
 
-/// Sent to ingests and edges when `is_lagging` changes. While it is set, they tolerate a longer silence, and
-/// ingests limit their units in flight.
+/// Sent to ingests, edges and mergers when it changes. Ingests limit the units in flight of each channel
+/// whose commits wait for a merger whose loop or disk lags.
 struct MergerLag {
   static constexpr MessageType type = 317;
+  /// Its event loop lags, so ingests and edges tolerate a longer silence.
   bool is_lagging = false;
-  /// Answers a LagProbe.
-  bool is_reply = false;
-};
+  bool lacks_disk_bandwidth = false;
+  /// It lags so much that its heartbeats are late. Only then do other mergers delay their elections.
+  bool is_overrunning = false;
 
-/// Its answer shows that the merger has read the link's earlier units; see LagAnnouncer::add_probe.
-struct LagProbe {
-  static constexpr MessageType type = 318;
+  bool operator==(const MergerLag&) const = default;
 };
 
 /// Subscribes to all outputs of a channel. A link may hold several subscriptions to one channel.

@@ -184,6 +184,10 @@ struct ChannelReport {
 inline constexpr Duration load_report_interval = 250ms;
 /// A node whose events wait this long has nearly used up what batching can gain.
 inline constexpr Duration max_queueing_delay = 20ms;
+/// No viewer's gap or added delay may exceed this.
+inline constexpr Duration max_output_delay = 2s;
+/// How long a unit may queue on lagging mergers before its commit. Its result queues as long again.
+inline constexpr Duration max_commit_queue_time = max_output_delay / 6;
 
 struct ChannelProgress {
   ChannelId channel = ChannelId::none;
@@ -199,6 +203,8 @@ struct NodeLoad {
   float pressure = 0;
   /// Runtime::get_lag().
   Duration queueing_delay{};
+  /// Runtime::is_starved().
+  bool is_starved = false;
   /// Mergers only.
   DiskLoad disk;
   /// Ingests only: the channels whose units queue, in the ingest or after it.

@@ -208,7 +208,7 @@ void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel&
 
 void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportLoad& message) {
   registry_.handle_load(node, message.load);
-  shedder_.add_progress(node, message.load.delayed_channels);
+  shedder_.add_progress(node, message.load.delayed_channels, runtime_.now());
 }
 
 bool ActiveCoordinator::try_send_reply(LinkId link_id, OpenChannelReply& reply) {
@@ -348,7 +348,7 @@ void ActiveCoordinator::advance_time() {
 }
 
 void ActiveCoordinator::shed_load() {
-  const LoadShedder::Actions actions = shedder_.plan_actions();
+  const LoadShedder::Actions actions = shedder_.plan_actions(runtime_.now());
   for (const auto& [ingest, message] : actions.moves) {
     if (Link* link = links_.find(node_links_.at(ingest))) link->send(message);
   }

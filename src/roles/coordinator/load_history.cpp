@@ -39,23 +39,32 @@ bool SustainedCondition::has_lasted(Duration duration) const {
 void LoadHistory::add_report(Role role, const NodeLoad& load, int64_t channel_count, Instant now) {
   // With few channels, a delay is more likely the noise of a shared machine.
   const Duration limit = channel_count < initial_start_count ? max_queueing_delay : max_admission_delay;
+  const bool has_shortage = load.is_starved || load.disk.lacks_bandwidth;
+  // Otherwise a replica would leave each disk that it moves to, and start another copy.
+  const Duration sync_delay =
+      load.disk.sync_delay - (load.disk.is_copying_history ? stalled_sync_delay / 2 : 0us);
   const Duration interval = now - std::exchange(last_report_time_, now).value_or(now);
   for (auto count = std::clamp<int64_t>(interval / load_report_interval, 1, max_samples_per_report);
        count > 0; --count) {
     saturation_.add_sample(load.queueing_delay >= max_queueing_delay);
     overload_.add_sample(load.queueing_delay >= limit ||
+                         (has_shortage && channel_count >= initial_start_count) ||
                          (is_processor(role) && load.pressure >= max_processor_pressure));
-    slow_disk_.add_sample(load.disk.sync_delay >= max_sync_delay);
+    slow_disk_.add_sample(sync_delay >= max_sync_delay);
     congestion_.add_sample(load.disk.is_congested);
   }
-  is_disk_stalled_ = load.disk.is_congested || load.disk.sync_delay >= stalled_sync_delay;
-  headroom_ = std::clamp(1 - std::chrono::duration<double>(load.queueing_delay) / limit, 0.0, 1.0);
+  shortage_report_count_ = has_shortage ? shortage_report_count_ + 1 : 0;
+  is_disk_stalled_ = load.disk.is_congested || sync_delay >= stalled_sync_delay;
+  const double headroom =
+      std::clamp(1 - std::chrono::duration<double>(load.queueing_delay) / limit, 0.0, 1.0);
+  // It falls at once and rises gradually. Otherwise every lull on a full node would admit another channel.
+  headroom_ = std::min(headroom, headroom_ + (headroom - headroom_) / 2);
   std::shift_right(start_counts_.begin(), start_counts_.end(), 1);
   start_counts_.front() = 0;
 }
 
 int64_t LoadHistory::count_allowed_starts(int64_t channel_count) const {
-  if (overload_.is_sustained()) return 0;
+  if (overload_.is_sustained() || shortage_report_count_ > 0) return 0;
   const int64_t unmeasured_count = std::accumulate(start_counts_.begin(), start_counts_.end(), int64_t{0});
   const int64_t measured_count = std::max<int64_t>(channel_count - unmeasured_count, 0);
   const auto window = static_cast<double>(std::max(initial_start_count - measured_count, measured_count));

@@ -1,8 +1,6 @@
 #include "roles/coordinator/load_shedder.h"
 
-#include <fmt/format.h>
-
-#include <cmath>
+#include <spdlog/spdlog.h>
 
 #include "roles/coordinator/admission.h"
 #include "roles/coordinator/placement.h"
@@ -11,77 +9,69 @@
 namespace tracksplit {
 namespace {
 
-/// The speed of a channel is measured over this time.
-constexpr Duration speed_window = 6 * load_report_interval;
-/// Channels are ended only once they have lost this much on average, and are not catching up.
-constexpr Duration max_mean_lag = 1500ms;
+constexpr Duration speed_window = ProgressTracker::speed_window;
+/// From a measurement until the channels that stay gain from the end of the others.
+constexpr Duration reaction_time = 3 * load_report_interval;
+/// Channels end when their acknowledgements are about to be this late. The output is later still.
+constexpr Duration max_mean_lag = max_output_delay - 2 * max_commit_queue_time - load_report_interval / 2;
 constexpr double min_catch_up_speed = 1.05;
-/// One must also have lost this much, which is more than CPU steal on a shared host causes. Until then
-/// ingests serve the oldest channels first.
-constexpr Duration max_channel_lag = 15s;
-/// The number of channels to end follows from the mean speed over at least this time.
-constexpr Duration min_shortage_time = 4s;
+/// This many reports prove that a node has lost CPU time or disk bandwidth.
+constexpr int min_shortage_report_count = 3;
+/// A node that has lost neither is more likely busy with a failover, so it must be too slow for this long.
+constexpr Duration min_shortage_time = 2 * max_output_delay;
 /// The channels that stay need the rest of the capacity to catch up.
 constexpr double kept_capacity_share = 0.8;
-/// A node is less efficient the further it is behind, so one measurement does not end more than this.
-constexpr double max_shed_share = 0.9;
+/// A node is less efficient the further it is behind, so one measurement keeps at least this.
+constexpr double min_kept_share = 0.1;
 /// Channels that stand still at a congested disk would not gain from the end of others.
 constexpr double min_speed = 0.02;
 /// A merger that has just returned is busy with its recovery, as are its peers.
 constexpr Duration recovery_time = 15s;
 
-}  // namespace
-
-void LoadShedder::add_progress(NodeId ingest, const std::vector<ChannelProgress>& channels) {
-  const Instant now = state_.now();
-  for (const auto& [id, acknowledged_time] : channels) {
-    DelayedChannel& channel = delayed_channels_[id];
-    channel.ingest = ingest;
-    Duration step{};
-    if (acknowledged_time)
-      step = *acknowledged_time -
-             std::exchange(channel.acknowledged_time, acknowledged_time).value_or(*acknowledged_time);
-    auto& samples = channel.samples;
-    const Duration lag =
-        samples.empty() ? 0us : samples.back().lag + (now - samples.back().time) - std::max(step, 0us);
-    samples.push_back({now, std::max(lag, 0us)});
-    while (samples.size() > 2 && now - samples[1].time >= speed_window) samples.pop_front();
-  }
+bool lacks_cpu_time(const NodeStatus& status) {
+  return status.load.is_starved || status.history.get_saturation().has_lasted(speed_window);
 }
 
-LoadShedder::Actions LoadShedder::plan_actions() {
-  const Instant now = state_.now();
-  std::erase_if(delayed_channels_,
-                [&](const auto& item) { return now - item.second.samples.back().time > speed_window; });
-  std::erase_if(next_action_times_, [&](const auto& item) { return item.second <= now; });
-  std::erase_if(shortages_, [&](const auto& item) { return now - item.second.last_time > speed_window; });
+}  // namespace
+
+void LoadShedder::add_progress(NodeId ingest, const std::vector<ChannelProgress>& channels, Instant now) {
+  const NodeEntry* node = state_.get_view().find_node(ingest);
+  if (node != nullptr && node->role == Role::ingest) progress_.add_report(ingest, channels, now);
+}
+
+LoadShedder::Actions LoadShedder::plan_actions(Instant now) {
+  progress_.expire_reports(now);
+  std::erase_if(removals_,
+                [&](const auto& item) { return now - item.second.time > reaction_time + speed_window; });
+  std::erase_if(shortages_,
+                [&](const auto& item) { return state_.now() - item.second.last_time > speed_window; });
   Actions actions;
-  if (delayed_channels_.empty()) return actions;
-  // An overloaded leader takes a while to output the last units of a channel, and the others to recover.
-  for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    if (channel.shed_reason.empty() || channel.state != ChannelState::stopping ||
-        now - state_.get_status(id).state_time > recovery_time)
-      continue;
-    for (const NodeId merger : channel.replicas) next_action_times_[merger] = now + recovery_time / 2;
-  }
+  if (!progress_.has_delayed_channel()) return actions;
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
-    const bool carries_channels = node.role == Role::merger || node.role == Role::ingest;
-    if (carries_channels && is_saturated(id, speed_window) && !next_action_times_.contains(id))
-      reduce_node_load(node, actions);
+    if ((node.role != Role::merger && node.role != Role::ingest) || !is_saturated(id, speed_window)) continue;
+    Channels channels = list_limited_channels(node);
+    reduce_node_load(node, channels, actions);
+    if (node.role != Role::merger) continue;
+    // The channels that a merger leads can be much slower than the mean.
+    std::erase_if(channels,
+                  [merger = id](const ChannelEntry* channel) { return channel->replicas.front() != merger; });
+    reduce_node_load(node, std::move(channels), actions);
   }
+  for (const auto& [id, reason] : actions.ended_channels) removals_[id] = {progress_.find_ingest(id), now};
+  for (const auto& [ingest, message] : actions.moves) removals_[message.channel] = {ingest, now};
   return actions;
 }
 
-bool LoadShedder::is_saturated(NodeId node, Duration min_duration) const {
-  const NodeStatus& status = state_.get_status(node);
-  const SustainedCondition& congestion = status.history.get_congestion();
-  // A congested log with fast syncs is full. Expiry frees its space, and the end of a channel does not.
-  const bool lacks_disk_bandwidth = congestion.is_sustained() && congestion.has_lasted(min_duration) &&
-                                    status.load.disk.sync_delay >= max_queueing_delay;
-  return lacks_disk_bandwidth || status.history.get_saturation().has_lasted(min_duration);
+bool LoadShedder::has_lost_capacity(NodeId node) const {
+  return state_.get_status(node).history.has_shortage(min_shortage_report_count);
 }
 
-std::vector<const ChannelEntry*> LoadShedder::list_limited_channels(const NodeEntry& node) const {
+bool LoadShedder::is_saturated(NodeId node, Duration min_duration) const {
+  const LoadHistory& history = state_.get_status(node).history;
+  return history.has_shortage() || history.get_saturation().has_lasted(min_duration);
+}
+
+LoadShedder::Channels LoadShedder::list_limited_channels(const NodeEntry& node) const {
   const auto is_slow = [this](NodeId merger) {
     return state_.is_available(merger) && is_saturated(merger, load_report_interval);
   };
@@ -89,9 +79,9 @@ std::vector<const ChannelEntry*> LoadShedder::list_limited_channels(const NodeEn
   const auto is_recovering = [this](NodeId merger) {
     if (!state_.is_available(merger)) return false;
     const std::optional<Instant>& time = state_.get_status(merger).return_time;
-    return time && state_.now() - *time < recovery_time;
+    return time && state_.now() - *time < recovery_time && !has_lost_capacity(merger);
   };
-  const bool lacks_cpu = state_.get_status(node.id).history.get_saturation().has_lasted(speed_window);
+  const bool lacks_cpu = lacks_cpu_time(state_.get_status(node.id));
   const auto is_limited = [&](const ChannelEntry& channel) {
     if (node.role == Role::merger) {
       // Beside an absent merger, one congested disk is an outage and not a lack of capacity.
@@ -100,35 +90,17 @@ std::vector<const ChannelEntry*> LoadShedder::list_limited_channels(const NodeEn
              (std::ranges::count_if(replicas, is_slow) > 1 ||
               (lacks_cpu && std::ranges::any_of(replicas, is_absent)));
     }
-    const auto delayed = delayed_channels_.find(channel.id);
-    return delayed != delayed_channels_.end() && delayed->second.ingest == node.id;
+    const auto removal = removals_.find(channel.id);
+    return (removal == removals_.end() ? progress_.find_ingest(channel.id) : removal->second.ingest) ==
+           node.id;
   };
-  std::vector<const ChannelEntry*> channels;
+  Channels channels;
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
-    if (channel.state == ChannelState::live && is_limited(channel)) channels.push_back(&channel);
+    if ((channel.state == ChannelState::live || removals_.contains(id)) && is_limited(channel))
+      channels.push_back(&channel);
   }
   std::ranges::sort(channels, std::greater(), &ChannelEntry::timeline_start);
   return channels;
-}
-
-LoadShedder::Progress LoadShedder::measure_progress(const std::vector<const ChannelEntry*>& channels) const {
-  const auto channel_count = static_cast<double>(channels.size());
-  const auto compute_loss = [&](const Sample& first, const Sample& last) {
-    if (last.time == first.time) return 0.0;
-    return std::chrono::duration<double>(last.lag - first.lag) / (last.time - first.time) / channel_count;
-  };
-  Progress mean{.speed = 1, .half_speeds = {1, 1}};
-  for (const ChannelEntry* channel : channels) {
-    const auto delayed = delayed_channels_.find(channel->id);
-    if (delayed == delayed_channels_.end()) continue;
-    const auto& samples = delayed->second.samples;
-    mean.lag += samples.back().lag / std::ssize(channels);
-    mean.max_lag = std::max(mean.max_lag, samples.back().lag);
-    mean.speed -= compute_loss(samples.front(), samples.back());
-    mean.half_speeds[0] -= compute_loss(samples.front(), samples[samples.size() / 2]);
-    mean.half_speeds[1] -= compute_loss(samples[samples.size() / 2], samples.back());
-  }
-  return mean;
 }
 
 bool LoadShedder::can_move_replica(const ChannelEntry& channel, NodeId source) const {
@@ -143,54 +115,54 @@ bool LoadShedder::can_move_replica(const ChannelEntry& channel, NodeId source) c
   });
 }
 
-std::optional<double> LoadShedder::confirm_shortage(NodeId node, double speed) {
+bool LoadShedder::confirm_shortage(NodeId node) {
   Shortage& shortage = shortages_.try_emplace(node, Shortage{state_.now(), state_.now()}).first->second;
-  shortage.progress += speed * (state_.now() - std::exchange(shortage.last_time, state_.now()));
-  const Duration duration = shortage.last_time - shortage.start_time;
-  if (duration < min_shortage_time) return std::nullopt;
-  return shortage.progress / duration;
+  shortage.last_time = state_.now();
+  return has_lost_capacity(node) || shortage.last_time - shortage.start_time >= min_shortage_time;
 }
 
-void LoadShedder::reduce_node_load(const NodeEntry& node, Actions& actions) {
-  std::vector<const ChannelEntry*> channels = list_limited_channels(node);
+void LoadShedder::reduce_node_load(const NodeEntry& node, Channels channels, Actions& actions) {
+  const auto measured_count = static_cast<double>(channels.size());
+  const size_t removed_count = std::erase_if(
+      channels, [this](const ChannelEntry* channel) { return removals_.contains(channel->id); });
   if (channels.empty()) return;
-  const Progress progress = measure_progress(channels);
+  const auto [lag, mean_speed, recent_speed] = progress_.measure_progress(channels);
+  if (lag < load_report_interval) return;
+  spdlog::debug("channels are behind: node={:?} channel_count={} lag_ms={} speed={:.2f} recent_speed={:.2f}",
+                node.name, channels.size(), lag / 1ms, mean_speed, recent_speed);
+  if (std::max(mean_speed, recent_speed) >= min_catch_up_speed) return;
+  const bool is_confirmed = confirm_shortage(node.id);
+  const double speed = std::clamp(mean_speed, 0.0, 1.0);
   // A move costs a publisher one reconnect, so it needs less evidence than an end.
   const bool can_move_publishers = node.role == Role::ingest && find_spare_ingest(state_) != nullptr;
-  if (progress.lag < (can_move_publishers ? max_mean_lag / 3 : max_mean_lag) ||
-      std::ranges::max(progress.half_speeds) >= min_catch_up_speed)
-    return;
-  const auto count_excess_channels = [&](double speed, double max_share) {
-    const double share = std::clamp(1 - speed * kept_capacity_share, 0.0, max_share);
-    return static_cast<size_t>(std::ceil(static_cast<double>(channels.size()) * share));
-  };
+  if (lag + (1 - speed) * reaction_time < max_mean_lag / (can_move_publishers ? 2 : 1)) return;
+  // A removal itself costs time, so only an estimate that was far too high is corrected before it shows.
+  if (removed_count != 0 && 2 * speed * measured_count > static_cast<double>(channels.size())) return;
+  const double kept_share = std::max(speed * kept_capacity_share, can_move_publishers ? 0 : min_kept_share);
+  const size_t kept_count =
+      std::max<size_t>(static_cast<size_t>(measured_count * kept_share), can_move_publishers ? 0 : 1);
+  channels.resize(channels.size() - std::min(kept_count, channels.size()));
 
   if (can_move_publishers) {
-    channels.resize(count_excess_channels(progress.speed, 1));
     for (const ChannelEntry* channel : channels) {
       const NodeEntry* target = find_spare_ingest(state_);
       if (target == nullptr) break;
       count_start(state_, {target->id});
       actions.moves.push_back({node.id, {channel->id, target->client_address}});
     }
-    next_action_times_[node.id] = state_.now() + speed_window;
     return;
   }
   const auto can_move = [&](const ChannelEntry* channel) { return can_move_replica(*channel, node.id); };
   if (node.role == Role::merger && std::ranges::any_of(channels, can_move)) return;
-  // Mergers that lack CPU time can be too slow for any commit. An ingest cannot.
-  const bool may_stall = node.role == Role::merger &&
-                         state_.get_status(node.id).history.get_saturation().has_lasted(speed_window);
-  if (std::ranges::min(progress.half_speeds) < min_speed && !may_stall) return;
-  const std::optional<double> speed = confirm_shortage(node.id, progress.speed);
-  if (!speed || progress.max_lag < max_channel_lag) return;
-  next_action_times_[node.id] = state_.now() + 2 * speed_window;
-  channels.resize(std::min(count_excess_channels(*speed, max_shed_share), channels.size() - 1));
+  // Mergers that lack CPU time can be too slow for any commit. An ingest or a disk that stands still has
+  // failed.
+  const bool may_stall = node.role == Role::merger && lacks_cpu_time(state_.get_status(node.id));
+  if (!is_confirmed || (speed < min_speed && !may_stall)) return;
   for (const ChannelEntry* channel : channels) {
     actions.ended_channels.try_emplace(channel->id,
                                        fmt::format("the cluster has lost capacity and ends its newest "
                                                    "channels: node {:?} carries {:.0f}% of its load",
-                                                   node.name, std::clamp(*speed, 0.0, 1.0) * 100));
+                                                   node.name, speed * 100));
   }
 }
 

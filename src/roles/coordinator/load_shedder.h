@@ -1,6 +1,7 @@
 #pragma once
 
 #include "roles/coordinator/cluster_state.h"
+#include "roles/coordinator/progress_tracker.h"
 
 namespace tracksplit {
 
@@ -20,54 +21,36 @@ class LoadShedder {
 
   explicit LoadShedder(ClusterState& state) : state_(state) {}
 
-  void add_progress(NodeId ingest, const std::vector<ChannelProgress>& channels);
-  /// Call it a few times per second.
-  Actions plan_actions();
+  void add_progress(NodeId ingest, const std::vector<ChannelProgress>& channels, Instant now);
+  /// Call it a few times per second. Speeds need a finer `now` than that of ClusterState.
+  Actions plan_actions(Instant now);
 
  private:
-  struct Sample {
-    Instant time;
-    /// How much further behind its source the channel is than at its first sample.
-    Duration lag{};
-  };
-  struct DelayedChannel {
-    NodeId ingest = NodeId::none;
-    std::optional<SourceTime> acknowledged_time;
-    std::deque<Sample> samples;
-  };
-  /// Means over channels.
-  struct Progress {
-    Duration lag{};
-    /// Source time per time: below 1 a channel falls behind, above 1 it catches up.
-    double speed = 0;
-    /// The same for the older and the newer half of the measurement.
-    std::array<double, 2> half_speeds{};
-    /// Of the channel that is furthest behind.
-    Duration max_lag{};
-  };
-
+  using Channels = std::vector<const ChannelEntry*>;
   /// A period in which a node has been too slow for its channels.
   struct Shortage {
     Instant start_time;
     Instant last_time;
-    /// Source time that its channels have advanced since start_time, on average.
-    std::chrono::duration<double> progress{};
+  };
+  /// A channel that was ended or moved so recently that the speed of the others does not show it yet.
+  struct Removal {
+    NodeId ingest = NodeId::none;
+    Instant time;
   };
 
+  bool has_lost_capacity(NodeId node) const;
   bool is_saturated(NodeId node, Duration min_duration) const;
-  /// Returns the live channels that can be no faster than `node`, the newest first.
-  std::vector<const ChannelEntry*> list_limited_channels(const NodeEntry& node) const;
-  Progress measure_progress(const std::vector<const ChannelEntry*>& channels) const;
+  /// Returns the channels that can be no faster than `node`, the newest first, with those of removals_.
+  Channels list_limited_channels(const NodeEntry& node) const;
   bool can_move_replica(const ChannelEntry& channel, NodeId source) const;
-  /// Records that `node` is too slow now. Returns its mean speed once that has lasted long enough.
-  std::optional<double> confirm_shortage(NodeId node, double speed);
-  void reduce_node_load(const NodeEntry& node, Actions& actions);
+  /// Records that `node` is too slow now. Returns true if that is not a transient.
+  bool confirm_shortage(NodeId node);
+  void reduce_node_load(const NodeEntry& node, Channels channels, Actions& actions);
 
   ClusterState& state_;
-  std::map<ChannelId, DelayedChannel> delayed_channels_;
+  ProgressTracker progress_;
   std::map<NodeId, Shortage> shortages_;
-  /// Until then, the measurements of a node predate the work that left it.
-  std::map<NodeId, Instant> next_action_times_;
+  std::map<ChannelId, Removal> removals_;
 };
 
 }  // namespace tracksplit

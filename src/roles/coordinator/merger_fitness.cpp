@@ -10,11 +10,19 @@ namespace {
 /// Long enough for a move to show in the load reports.
 constexpr Duration decrease_interval = 4 * load_report_interval;
 
+/// Its channels would be late before an overload counts as sustained.
+bool is_starved(const NodeStatus& status) {
+  return status.history.has_shortage(2) &&
+         ((status.load.disk.lacks_bandwidth && !status.load.disk.is_copying_history) ||
+          status.load.queueing_delay >= max_queueing_delay / 2);
+}
+
 }  // namespace
 
 void MergerFitness::update_mergers() {
   std::erase_if(load_limits_, [this](const auto& item) {
-    return !state_.is_available(item.first) || !state_.is_overloaded(item.first);
+    return !state_.is_available(item.first) ||
+           !(state_.is_overloaded(item.first) || is_starved(state_.get_status(item.first)));
   });
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
     if (node.role != Role::merger) continue;
@@ -42,18 +50,20 @@ bool MergerFitness::exceeds_load_limit(NodeId merger) {
   const auto has_idle_time = [this](const auto& item) {
     const auto& [id, node] = item;
     return node.role == Role::merger && state_.is_available(id) && !state_.is_overloaded(id) &&
+           !state_.get_status(id).history.has_shortage() &&
            state_.get_status(id).load.queueing_delay < max_queueing_delay / 3;
   };
-  // A move costs both mergers time, so none starts among busy ones.
-  if (!state_.is_overloaded(merger) || std::ranges::none_of(state_.get_view().get_nodes(), has_idle_time))
-    return false;
   const NodeStatus& status = state_.get_status(merger);
+  // A move costs both mergers time, so none starts among busy ones.
+  if (!(state_.is_overloaded(merger) || is_starved(status)) ||
+      std::ranges::none_of(state_.get_view().get_nodes(), has_idle_time))
+    return false;
   // Leading a channel costs about three times as much as following it.
   const int64_t weight = status.usage.demand.weight + 2 * status.usage.leader_weight;
   LoadLimit& limit = load_limits_.try_emplace(merger, LoadLimit{weight, state_.now()}).first->second;
   if (state_.now() >= limit.next_decrease_time &&
       status.history.get_overload().has_lasted(load_report_interval))
-    limit = {weight / 4 * 3, state_.now() + decrease_interval};
+    limit = {weight / 4 * (is_starved(status) ? 1 : 3), state_.now() + decrease_interval};
   return weight > limit.weight;
 }
 

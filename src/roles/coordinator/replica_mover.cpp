@@ -285,7 +285,7 @@ NodeId ReplicaMover::find_least_leading_follower(const ChannelEntry& channel) co
   NodeId best = NodeId::none;
   for (const NodeId merger : std::span(channel.replicas).subspan(1)) {
     const bool is_catching_up = is_changing_member(channel) && merger == channel.replicas.back();
-    if (is_catching_up || !state_.is_fit(merger)) continue;
+    if (is_catching_up || !state_.is_fit(merger) || state_.get_status(merger).load.is_starved) continue;
     if (best == NodeId::none ||
         state_.get_status(merger).usage.leader_weight < state_.get_status(best).usage.leader_weight) {
       best = merger;

@@ -137,6 +137,8 @@ class Edge::Impl {
             .on_status = [this](const StatusRequest&) { return format_status(get_status()); },
             .on_suspicion_change =
                 [this](Link& link) {
+                  // The answer is then ready for LeaderTracker::describe_outage.
+                  directory_.probe_coordinator();
                   if (link.is_dialed() && link.is_suspected()) feeds_.handle_link_suspected(link);
                 },
             .is_fenced = [this](NodeId node) { return directory_.is_node_lost(node); }};

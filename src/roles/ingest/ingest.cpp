@@ -12,8 +12,6 @@ namespace {
 constexpr Duration tick_interval = max_ingest_silence - publisher_heartbeat_interval;
 /// Lets the redirects and the drain announcement leave before the process exits.
 constexpr Duration drain_delay = 200ms;
-/// Half of the delay that viewers tolerate; the merger's queues may add the rest.
-constexpr Duration max_shared_backlog = 1s;
 
 }  // namespace
 
@@ -27,6 +25,8 @@ class Ingest::Impl {
              .on_up = [this](Link& link) { leaders_.handle_link_up(link); },
              .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
              .on_status = [this](const StatusRequest& request) { return format_status(get_status(request)); },
+             // The answer is then ready for LeaderTracker::describe_outage.
+             .on_suspicion_change = [&directory](Link&) { directory.probe_coordinator(); },
              .is_fenced = [&directory](NodeId node) { return directory.is_node_lost(node); }},
             options_.links),
         leaders_(runtime, directory, links_,
@@ -54,12 +54,18 @@ class Ingest::Impl {
                      .client_address = client_address_,
                      .max_item_count = options_.max_connection_count},
                     {.on_node_change = [this](NodeId id) { handle_node_change(id); },
-                     .on_channel_change = [this](ChannelId id) { leaders_.handle_channel_change(id); },
+                     .on_channel_change = [this](ChannelId id) { handle_channel_change(id); },
                      .get_load = [this] { return measure_load(); },
                      .on_publisher_move = [this](ChannelId id,
                                                  const std::string& address) { move_publisher(id, address); },
                      .measure_activity = [this] { return measure_activity(); }});
+    runtime.set_overrun_handler([this] {
+      for (const auto& [id, publisher] : publishers_) publisher->send_heartbeat();
+    });
   }
+  ~Impl() { context_.runtime.set_overrun_handler(nullptr); }
+  Impl(const Impl&) = delete;
+  Impl& operator=(const Impl&) = delete;
 
   void start_drain(std::function<void()> on_drained) {
     context_.directory.announce_drain();
@@ -122,6 +128,11 @@ class Ingest::Impl {
     if (id == context_.directory.get_self_id() && is_draining()) drain_publishers();
   }
 
+  void handle_channel_change(ChannelId id) {
+    leaders_.handle_channel_change(id);
+    if (context_.pacer.has_lagging_merger()) pacing_timer_->start_at(context_.runtime.now());
+  }
+
   void handle_link_frame(Link& link, const Frame& frame) {
     if (!link.is_dialed()) return;
     const bool is_handled =
@@ -134,33 +145,20 @@ class Ingest::Impl {
     leaders_.handle_frame(link, frame);
   }
 
-  /// Shares the new budget of `link` equally while all channels can still be on time. Otherwise the oldest
-  /// come first, because the coordinator ends the newest.
   void handle_merger_lag(const Link& link, const MergerLag& message) {
-    absl::btree_multimap<ChannelId, LeaderStream*> streams_by_start;
-    for (const auto& [channel, connection] : context_.connections_by_channel) {
-      LeaderStream* stream = publishers_.at(connection)->find_stream(link);
-      if (stream == nullptr) continue;
-      const ChannelEntry* entry = context_.directory.find_channel(channel);
-      streams_by_start.emplace(entry == nullptr ? channel : entry->timeline_start, stream);
-    }
-    context_.pacer.handle_lag(link, message, streams_by_start.size(), context_.runtime.now());
-    std::deque<LeaderStream*> queue;
-    for (const auto& [start, stream] : streams_by_start) queue.push_back(stream);
-    const bool is_budget_shared = std::ranges::all_of(queue, [](const LeaderStream* stream) {
-      return stream->get_deferred_duration() < max_shared_backlog;
-    });
-    for (; !queue.empty(); queue.pop_front()) {
-      if (!is_budget_shared) {
-        queue.front()->send_deferred_units();
-      } else if (queue.front()->send_deferred_unit()) {
-        queue.push_back(queue.front());
-      }
-    }
+    if (context_.pacer.set_lag(link.get_peer(), message)) pacing_timer_->start_at(context_.runtime.now());
+  }
+
+  void update_pacing() {
+    context_.pacer.update_channels();
+    for (const auto& [id, publisher] : publishers_) publisher->update_pacing();
+    // Placements and the states of nodes change too.
+    if (context_.pacer.has_lagging_merger())
+      pacing_timer_->start_at(context_.runtime.now() + load_report_interval);
   }
 
   void handle_link_down(Link& link, LinkLoss loss) {
-    if (loss == LinkLoss::closed) context_.pacer.remove_link(link);
+    if (loss == LinkLoss::closed) handle_merger_lag(link, {});
     leaders_.handle_link_down(link, loss);
   }
 
@@ -184,9 +182,12 @@ class Ingest::Impl {
   NodeLoad measure_load() const {
     NodeLoad load{.item_count = count_publishers(),
                   .pressure = context_.runtime.get_utilization(),
-                  .queueing_delay = context_.runtime.get_lag()};
+                  .queueing_delay = context_.runtime.get_lag(),
+                  .is_starved = context_.runtime.is_starved()};
     // What an overloaded ingest has not read yet queues in its sockets.
-    const Duration min_backlog = load.queueing_delay >= max_queueing_delay ? 0us : load_report_interval;
+    const Duration min_backlog =
+        context_.runtime.is_overrunning() || load.queueing_delay >= max_queueing_delay ? 0us
+                                                                                       : load_report_interval;
     for (const auto& [id, publisher] : publishers_) {
       if (const auto progress = publisher->find_delayed_progress(min_backlog))
         load.delayed_channels.push_back(*progress);
@@ -216,6 +217,7 @@ class Ingest::Impl {
   std::unique_ptr<Listener> listener_;
   std::string client_address_;
   PeriodicTimer tick_timer_;
+  std::unique_ptr<Timer> pacing_timer_ = context_.runtime.create_timer([this] { update_pacing(); });
   std::unique_ptr<Timer> drain_timer_;
 };
 

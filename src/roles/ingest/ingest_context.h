@@ -38,7 +38,7 @@ struct IngestContext {
   const IngestOptions& options;
   IngestCounters counters;
   std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
-  InputPacer pacer;
+  InputPacer pacer{directory};
   ReferenceForwarder references{runtime, directory, leaders, options.links};
 
   /// Returns the client address of a random other ingest that is up, or an empty string.

@@ -11,7 +11,9 @@ void LeaderStream::open(Link& link, uint64_t serial) {
   deferred_units_.clear();
   window_.for_each([&](const Unit& unit) { deferred_units_.push_back(unit); });
   if (is_end_sent_) send_end();
-  send_deferred_units();
+  in_flight_count_ = 0;
+  send_window_.reset();
+  update_pacing();
 }
 
 void LeaderStream::close(bool should_notify) {
@@ -25,8 +27,8 @@ void LeaderStream::send_unit(Unit unit) {
   if (!acknowledged_time_) acknowledged_time_ = sent_time_;
   InputUnit message{key_, std::move(unit)};
   if (link_ != nullptr) {
-    if (deferred_units_.empty() && pacer_.can_send(*link_)) {
-      pacer_.send_unit(*link_, message);
+    if (deferred_units_.empty() && can_send()) {
+      send_to_leader(message);
     } else {
       deferred_units_.push_back(message.unit);
     }
@@ -39,16 +41,29 @@ void LeaderStream::send_end() {
   if (link_ != nullptr && deferred_units_.empty()) link_->send(EndInput{key_});
 }
 
-void LeaderStream::send_deferred_units() {
-  while (send_deferred_unit()) continue;
+void LeaderStream::update_pacing() {
+  if (link_ == nullptr) return;
+  if (const auto options = pacer_.find_window_options(key_.channel, *link_)) {
+    if (!send_window_) send_window_.emplace();
+    send_window_->set_options(*options);
+  } else {
+    send_window_.reset();
+  }
+  send_deferred_units();
 }
 
-bool LeaderStream::send_deferred_unit() {
-  if (deferred_units_.empty() || !pacer_.can_send(*link_)) return false;
-  pacer_.send_unit(*link_, {key_, std::move(deferred_units_.front())});
-  deferred_units_.pop_front();
-  if (is_end_sent_) send_end();
-  return true;
+void LeaderStream::send_to_leader(const InputUnit& message) {
+  link_->send(message);
+  ++in_flight_count_;
+  if (send_window_) send_window_->record_send(in_flight_count_, runtime_.now());
+}
+
+void LeaderStream::send_deferred_units() {
+  while (!deferred_units_.empty() && can_send()) {
+    send_to_leader({key_, std::move(deferred_units_.front())});
+    deferred_units_.pop_front();
+    if (is_end_sent_) send_end();
+  }
 }
 
 Duration LeaderStream::get_deferred_duration() const {
@@ -63,10 +78,18 @@ void LeaderStream::apply_progress(const PublishProgress& progress) {
   is_answered_ = true;
   // From now on a leader that does not know the session must refuse it instead of letting it take over.
   session_.resumed_incarnation = key_.channel;
+  const size_t previous_count = window_.size();
   for (const Source source : all_sources) {
     while (const auto unit = window_.pop_below(source, progress.next_sequence[source]))
       acknowledged_time_ = unit->timestamp;
   }
+  // An earlier leader or ingest may have delivered units that are deferred here.
+  const size_t unsent_count = std::erase_if(
+      deferred_units_, [&](const Unit& unit) { return unit.sequence < progress.next_sequence[unit.source]; });
+  in_flight_count_ -= std::min(previous_count - window_.size() - unsent_count, in_flight_count_);
+  if (unsent_count != 0 && is_end_sent_) send_end();
+  if (send_window_) send_window_->record_acknowledgement(in_flight_count_, runtime_.now());
+  send_deferred_units();
 }
 
 std::optional<ChannelProgress> LeaderStream::find_delayed_progress(Duration min_backlog) const {

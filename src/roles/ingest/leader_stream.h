@@ -11,9 +11,10 @@ namespace tracksplit {
 /// The merger side of one publisher connection: its unacknowledged units, resent to each new leader.
 class LeaderStream {
  public:
-  LeaderStream(InputPacer& pacer, ChannelId channel, const PublishRequest& request, bool is_backup,
-               bool is_continuation)
-      : pacer_(pacer),
+  LeaderStream(const Runtime& runtime, const InputPacer& pacer, ChannelId channel,
+               const PublishRequest& request, bool is_backup, bool is_continuation)
+      : runtime_(runtime),
+        pacer_(pacer),
         key_{channel},
         session_(request.session),
         has_timestamp_offset_(request.lost_incarnation != ChannelId::none),
@@ -29,10 +30,8 @@ class LeaderStream {
   void record_new_input() { has_new_input_ = true; }
   void send_unit(Unit unit);
   void send_end();
-  /// Sends as many of the units that the pacer has deferred as it now allows.
-  void send_deferred_units();
-  /// Sends one of them, or returns false.
-  bool send_deferred_unit();
+  /// Call it when the pacer's decision may have changed.
+  void update_pacing();
   /// The source time that the deferred units span.
   Duration get_deferred_duration() const;
   /// Lets the stream end after the units that the leader already has.
@@ -58,7 +57,12 @@ class LeaderStream {
   std::optional<ChannelProgress> find_delayed_progress(Duration min_backlog) const;
 
  private:
-  InputPacer& pacer_;
+  bool can_send() const { return !send_window_ || send_window_->can_send(in_flight_count_); }
+  void send_to_leader(const InputUnit& message);
+  void send_deferred_units();
+
+  const Runtime& runtime_;
+  const InputPacer& pacer_;
   StreamKey key_;
   PublisherSession session_;
   bool has_timestamp_offset_;
@@ -69,6 +73,10 @@ class LeaderStream {
   UnitWindow window_;
   /// The units of `window_` that `link_` has not been sent yet. EndInput waits behind them.
   std::deque<Unit> deferred_units_;
+  /// The units of `window_` that it has been sent.
+  size_t in_flight_count_ = 0;
+  /// Set while the stream is paced.
+  std::optional<SendWindow> send_window_;
   /// Starts at the first unit.
   std::optional<SourceTime> acknowledged_time_;
   SourceTime sent_time_;

@@ -26,6 +26,16 @@ OutageAction OutagePolicy::decide_action(const ChannelOutage& outage, Instant no
   return outage.may_be_cut_off(timing_) ? OutageAction::advise_switch : OutageAction::wait;
 }
 
+bool OutagePolicy::should_report_backlog(Duration backlog, Instant now) {
+  if (backlog < max_output_delay - 4 * max_commit_queue_time || is_request_pending_ ||
+      now < next_request_time_)
+    return false;
+  is_request_pending_ = true;
+  is_loss_confirmed_ = false;
+  next_request_time_ = now + load_report_interval;
+  return true;
+}
+
 void OutagePolicy::handle_answer(bool is_cluster_available, Instant now) {
   is_request_pending_ = false;
   if (is_loss_confirmed_ && !is_cluster_available) recovery_end_time_ = now + quorum_loss_timeout_;

@@ -24,6 +24,8 @@ class OutagePolicy {
 
   /// Call periodically. After request_successor and report_stall, call handle_answer.
   OutageAction decide_action(const ChannelOutage& outage, Instant now);
+  /// A log that commits too slowly counts as stalled. If it returns true, act as for report_stall.
+  bool should_report_backlog(Duration backlog, Instant now);
   /// `is_cluster_available` is false if the coordinator was away, lacked mergers or disputed a failure.
   void handle_answer(bool is_cluster_available, Instant now);
 

@@ -28,7 +28,7 @@ PublisherConnection::PublisherConnection(IngestContext& context, ConnectionId id
       connection_(std::move(connection)),
       outage_policy_(context.options.links, context.options.quorum_loss_timeout),
       state_start_time_(context.runtime.get_observed_time()),
-      last_send_time_(state_start_time_) {
+      last_send_time_(context.runtime.now()) {
   connection_->set_max_body_size(max_request_size);
   connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
                              .on_close = [this](const std::string&) { close(); }});
@@ -41,7 +41,7 @@ ConnectionId PublisherConnection::get_stream_owner(const StreamKey& key) {
 template <class Message>
 void PublisherConnection::send(const Message& message) {
   connection_->send(message);
-  last_send_time_ = context_.runtime.get_observed_time();
+  last_send_time_ = context_.runtime.now();
 }
 
 void PublisherConnection::handle_frame(const Frame& frame) {
@@ -153,7 +153,7 @@ void PublisherConnection::attach_channel(ChannelId channel) {
       return close_with_error(*error);
   }
   set_state(State::awaiting_leader);
-  stream_.emplace(context_.pacer, channel, request_, is_backup_, is_continuation_);
+  stream_.emplace(context_.runtime, context_.pacer, channel, request_, is_backup_, is_continuation_);
   last_progress_time_ = context_.runtime.get_observed_time();
   context_.connections_by_channel.emplace(channel, id_);
   context_.leaders.track_channel(channel);
@@ -269,8 +269,19 @@ void PublisherConnection::handle_tick() {
     close_with_error(
         {.code = ErrorCode::too_slow,
          .message = fmt::format("over {} bytes of acknowledgements are unread", max_output_size)});
-  } else if (state_ != State::awaiting_request &&
-             context_.runtime.get_observed_time() - last_send_time_ >= publisher_heartbeat_interval) {
+  }
+  send_heartbeat();
+}
+
+void PublisherConnection::send_heartbeat() {
+  if (is_closed() || state_ == State::awaiting_request || state_ == State::leaving) return;
+  const Timing& timing = context_.options.links;
+  const bool is_busy = can_switch_ && context_.runtime.is_overrunning();
+  // Publishers that hedged would cost this ingest time, and the others may be as busy.
+  if (std::exchange(is_busy_announced_, is_busy) != is_busy) {
+    send(ServerBusy{is_busy ? timing.get_lag_allowance() : 0us});
+  } else if (context_.runtime.now() - last_send_time_ >=
+             (is_busy ? timing.get_lag_allowance() / 2 : publisher_heartbeat_interval)) {
     pending_ack_ ? flush_ack() : send(Heartbeat{});
   }
 }
@@ -297,6 +308,12 @@ void PublisherConnection::check_state_timeout() {
     close_with_error(
         {.code = ErrorCode::unavailable, .message = fmt::format("no message for {} s", idle_timeout / 1s)});
   }
+}
+
+void PublisherConnection::update_pacing() {
+  // A channel that is being ended must not get the larger window of those that stay.
+  if (stream_ && state_ == State::accepted && !pending_error_) check_rates();
+  if (stream_) stream_->update_pacing();
 }
 
 void PublisherConnection::check_rates() {
@@ -342,6 +359,8 @@ void PublisherConnection::check_leader() {
 
   const Instant now = context_.runtime.get_observed_time();
   if (!stream_->is_awaiting_progress()) last_progress_time_ = now;
+  if (outage_policy_.should_report_backlog(stream_->get_deferred_duration(), now))
+    return request_successor({.id = channel, .is_only_stalled = true});
   if (now - last_progress_time_ < context_.options.links.heartbeat_interval) {
     is_switch_advised_ = false;
     return;

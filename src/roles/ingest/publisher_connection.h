@@ -30,10 +30,9 @@ class PublisherConnection {
   std::optional<ChannelProgress> find_delayed_progress(Duration min_backlog) const {
     return stream_ ? stream_->find_delayed_progress(min_backlog) : std::nullopt;
   }
-  /// Returns null unless the connection's stream is open on `link`.
-  LeaderStream* find_stream(const Link& link) {
-    return stream_ && stream_->get_link() == &link ? &*stream_ : nullptr;
-  }
+  void update_pacing();
+  /// Sends ServerBusy or a heartbeat if one is due. It only sends, so it may interrupt an iteration.
+  void send_heartbeat();
   /// Like redirect, but a publisher that can hedge first gets time to be accepted elsewhere.
   void start_drain();
 
@@ -124,9 +123,10 @@ class PublisherConnection {
   std::optional<Error> end_cause_;
   bool is_reading_paused_ = false;
   bool can_switch_ = false;
+  bool is_busy_announced_ = false;
   bool is_switch_advised_ = false;
 
-  // All in observed time.
+  // All but last_send_time_ in observed time.
   Instant state_start_time_;
   Instant last_send_time_;
   /// The maximum while a request for a higher reservation is unanswered.

@@ -85,6 +85,7 @@ void ChannelScheduler::flush_channels() {
 }
 
 void ChannelScheduler::flush_channel(Slot& slot) {
+  runtime_.check_overrun();
   slot.is_flush_pending = false;
   const auto [ticket, is_throttled, tick_interval] = slot.channel.flush();
   slot.tick_interval = tick_interval;

@@ -1,13 +1,13 @@
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "adapters/links/link_pool.h"
+#include "protocol/peer/stream_messages.h"
 
 namespace tracksplit {
 
-/// Tells ingests and edges whether this merger's event loop lags; see MergerLag.
+/// Tells ingests, edges and mergers whether this merger's event loop or disk lags; see MergerLag.
 class LagAnnouncer {
  public:
   LagAnnouncer(Runtime& runtime, LinkPool& links);
@@ -16,21 +16,16 @@ class LagAnnouncer {
   LagAnnouncer& operator=(const LagAnnouncer&) = delete;
 
   void add_link(Link& link);
-  /// Answers once all links are read, because entries and results can queue while units do not.
-  void add_probe(const Link& link);
-  void handle_tick();
+  void handle_tick(bool lacks_disk_bandwidth);
 
  private:
-  void announce_lag(bool is_lagging);
-  void answer_probes();
+  void announce_lag();
 
   Runtime& runtime_;
   LinkPool& links_;
   std::set<LinkId> link_ids_;
-  std::map<LinkId, Instant> probe_deadlines_;
-  std::unique_ptr<Timer> answer_timer_ = runtime_.create_timer([this] { answer_probes(); });
   Instant lag_end_time_;
-  bool is_lagging_ = false;
+  MergerLag announcement_;
 };
 
 }  // namespace tracksplit

@@ -131,7 +131,7 @@ class Merger::Impl {
  private:
   void handle_tick() {
     batch_.handle_messages();
-    lag_announcer_.handle_tick();
+    lag_announcer_.handle_tick(store_.lacks_bandwidth());
     video_pool_.handle_tick();
     audio_pool_.handle_tick();
     peers_.close_unused_links();
@@ -190,7 +190,7 @@ class Merger::Impl {
 
   void handle_link_up(Link& link) {
     if (ProcessorPool* pool = find_pool(link)) pool->handle_link_up(link.get_peer());
-    if (link.get_peer_role() == Role::ingest || link.get_peer_role() == Role::edge)
+    if (find_pool(link) == nullptr && link.get_peer_role() != Role::coordinator)
       lag_announcer_.add_link(link);
     if (link.get_peer_role() != Role::merger) return;
     if (!link.is_dialed()) return peers_.add_accepted_link(link);
@@ -233,7 +233,9 @@ class Merger::Impl {
     if (link.get_peer_role() == Role::merger) {
       is_known = dispatch_frame<VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
                                 RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply>(
-          frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); });
+                     frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); }) ||
+                 dispatch_frame<MergerLag>(
+                     frame, [&](const MergerLag& lag) { links_.set_peer_lagging(link, lag.is_overrunning); });
     } else if (ProcessorPool* pool = find_pool(link)) {
       is_known =
           dispatch_frame<LeaseAccepted, LeaseRefused, LeaseWarm>(
@@ -241,7 +243,7 @@ class Merger::Impl {
           dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
     } else {
       is_known = dispatch_frame<OpenInput, ReferenceFrame, EndInput, Subscribe, ReportAudience, CloseStream,
-                                WatchLeader, UnwatchLeader, LagProbe>(
+                                WatchLeader, UnwatchLeader>(
           frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
     if (!is_known && !directory_.serve_cached_view(link, frame)) link.handle_unknown_frame(frame);
@@ -249,6 +251,8 @@ class Merger::Impl {
 
   template <class Message>
   void handle_replication(NodeId peer, Message message) {
+    if constexpr (std::is_same_v<Message, HistoryRequest> || std::is_same_v<Message, HistoryReply>)
+      history_copy_end_time_ = runtime_.now() + replica_context_.environment.timing.get_stall_timeout();
     if (HostedChannel* channel = channels_.touch_channel(message.channel)) {
       channel->handle_replication(peer, std::move(message));
     } else if constexpr (std::is_same_v<Message, HistoryRequest>) {
@@ -305,8 +309,6 @@ class Merger::Impl {
     leader_watches_.erase({message.channel, link.get_id()});
   }
 
-  void handle_stream(Link& link, LagProbe /*message*/) { lag_announcer_.add_probe(link); }
-
   void announce_leadership(ChannelId id) {
     ++leadership_count_;
     for (auto watch = leader_watches_.lower_bound({id, LinkId::none});
@@ -335,10 +337,13 @@ class Merger::Impl {
   }
 
   NodeLoad measure_load() {
+    DiskLoad disk = store_.measure_load();
+    disk.is_copying_history = runtime_.now() < history_copy_end_time_;
     return {.item_count = count_led_channels(),
             .pressure = store_.is_congested() ? 1.0F : runtime_.get_utilization(),
             .queueing_delay = runtime_.get_lag(),
-            .disk = store_.measure_load()};
+            .is_starved = runtime_.is_starved(),
+            .disk = disk};
   }
 
   Runtime& runtime_;
@@ -358,6 +363,7 @@ class Merger::Impl {
   MessageBatch batch_;
   std::set<std::pair<ChannelId, LinkId>> leader_watches_;
   uint64_t leadership_count_ = 0;
+  Instant history_copy_end_time_;
 
   std::function<void()> on_drained_;
   std::optional<DrainPolicy> drain_policy_;

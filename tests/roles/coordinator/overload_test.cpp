@@ -28,7 +28,11 @@ class OverloadTest : public ControlPlaneTest {
     }
     // The delay reaches the limit of admission at 70% of the capacity.
     const Duration delay = lag > 0us ? 40ms : 8000us * std::ssize(channels) * 10 / (7 * capacity);
-    for (TestNode* node : limited) node->load.queueing_delay = delay;
+    for (TestNode* node : limited) {
+      node->load.queueing_delay = delay;
+      node->load.is_starved = is_cpu_time_lost && lag > 0us;
+    }
+    max_lag = std::max(max_lag, lag);
   }
 
   void start_loaded_cluster(int merger_count, int channel_count) {
@@ -50,6 +54,8 @@ class OverloadTest : public ControlPlaneTest {
   int64_t capacity = 100'000;
   SourceTime source_time;
   Duration lag{};
+  Duration max_lag{};
+  bool is_cpu_time_lost = false;
   std::optional<PeriodicTimer> timer;
 };
 
@@ -82,18 +88,35 @@ TEST_F(OverloadTest, ShortDelayPostponesAStartWithoutRefusingIt) {
   EXPECT_EQ(mergers_[0]->load.queueing_delay, 0ms);
 }
 
-TEST_F(OverloadTest, LostCapacityEndsTheNewestChannelsUntilTheRestCatchUp) {
+struct CapacityLoss {
+  Role role;
+  int64_t remaining_capacity;
+  bool is_measured;
+};
+
+class CapacityLossTest : public OverloadTest, public testing::WithParamInterface<CapacityLoss> {};
+
+TEST_P(CapacityLossTest, EndsTheNewestChannelsBeforeAnyIsLate) {
   start_loaded_cluster(3, 100);
-  capacity = 50;
-  ASSERT_TRUE(simulation_.run_until([&] { return list_live_channels().size() < 100; }, 40s));
-  EXPECT_THAT(lag, AllOf(Ge(15s), Le(16s)));
-  simulation_.run_for(70s);
+  if (GetParam().role == Role::ingest) limited = {ingest_};
+  is_cpu_time_lost = GetParam().is_measured;
+  capacity = GetParam().remaining_capacity;
+  simulation_.run_for(40s);
   const std::vector<ChannelId> channels = list_live_channels();
-  EXPECT_THAT(channels.size(), AllOf(Ge(30), Le(45)));
+  EXPECT_THAT(channels.size(), AllOf(Ge(capacity * 6 / 10), Le(capacity * 9 / 10)));
   EXPECT_EQ(channels.back(), ChannelId{channels.size()});
+  EXPECT_LT(max_lag, 1500ms);
   EXPECT_EQ(lag, 0us);
   EXPECT_THAT(get_entry(ChannelId{100}).shed_reason, HasSubstr("lost capacity"));
 }
+
+INSTANTIATE_TEST_SUITE_P(Losses, CapacityLossTest,
+                         testing::Values(CapacityLoss{Role::merger, 20, true},
+                                         CapacityLoss{Role::merger, 50, true},
+                                         CapacityLoss{Role::merger, 90, true},
+                                         CapacityLoss{Role::merger, 80, false},
+                                         CapacityLoss{Role::ingest, 30, true}),
+                         [](const auto& item) { return std::to_string(item.param.remaining_capacity); });
 
 TEST_F(OverloadTest, ShortPauseAndItsBacklogEndNoChannel) {
   start_loaded_cluster(3, 100);
@@ -104,16 +127,26 @@ TEST_F(OverloadTest, ShortPauseAndItsBacklogEndNoChannel) {
   EXPECT_EQ(list_live_channels().size(), 100);
 }
 
-TEST_F(OverloadTest, RepeatedCpuStealOfTenSecondsEndsNoChannel) {
+TEST_F(OverloadTest, RepeatedCpuStealThatMakesNoChannelLateEndsNone) {
   start_loaded_cluster(3, 100);
   limited.push_back(ingest_);
-  for (const int64_t remaining_capacity : {0, 20, 50}) {
+  is_cpu_time_lost = true;
+  for (const auto& [remaining_capacity, duration] : {std::pair(0, 500ms), {50, 1000ms}, {90, 8000ms}}) {
     capacity = remaining_capacity;
-    simulation_.run_for(10s);
+    simulation_.run_for(duration);
     capacity = 200;
     simulation_.run_for(15s);
     EXPECT_EQ(list_live_channels().size(), 100) << "remaining_capacity=" << remaining_capacity;
   }
+}
+
+TEST_F(OverloadTest, BurstOfWorkWithoutLostCpuTimeEndsNoChannel) {
+  start_loaded_cluster(3, 100);
+  capacity = 20;
+  simulation_.run_for(4s);
+  capacity = 200;
+  simulation_.run_for(15s);
+  EXPECT_EQ(list_live_channels().size(), 100);
 }
 
 TEST_F(OverloadTest, RecoveryOfAMergerEndsNoChannel) {
@@ -132,7 +165,9 @@ TEST_F(OverloadTest, DisksEndChannelsOnlyForLackOfBandwidth) {
   start_loaded_cluster(3, 100);
   limited.clear();
   const auto run_with_disks = [this](Duration sync_delay, int64_t channel_capacity) {
-    for (TestNode* merger : mergers_) merger->load.disk = {.sync_delay = sync_delay, .is_congested = true};
+    for (TestNode* merger : mergers_)
+      merger->load.disk = {
+          .sync_delay = sync_delay, .is_congested = true, .lacks_bandwidth = sync_delay == 150ms};
     capacity = channel_capacity;
     simulation_.run_for(30s);
     return list_live_channels().size();

@@ -40,7 +40,7 @@ FakeMerger::FakeMerger(SimulatedRuntime& host, FakeClusterState& state, NodeId i
       links_(host, {id, Role::merger},
              {.on_frame =
                   [this](Link& link, const Frame& frame) {
-                    dispatch_frame<WatchLeader, OpenInput, InputUnit, EndInput, LagProbe>(
+                    dispatch_frame<WatchLeader, OpenInput, InputUnit, EndInput>(
                         frame, [&](const auto& message) { handle_message(link, message); });
                   },
               .on_up = [](Link&) {},
@@ -55,24 +55,19 @@ void FakeMerger::announce_leadership() {
   }
 }
 
-void FakeMerger::announce_lag(bool is_lagging) {
-  is_lagging_ = is_lagging;
+void FakeMerger::announce_lag(const MergerLag& lag) {
+  is_lagging_ = lag != MergerLag{};
+  if (!is_lagging_) process_units(queue_.size());
   for (const auto& [link_id, channel] : watches_) {
-    if (Link* link = links_.find(link_id)) link->send(MergerLag{.is_lagging = is_lagging});
+    if (Link* link = links_.find(link_id)) link->send(lag);
   }
 }
 
 void FakeMerger::process_units(size_t unit_count) {
-  for (; !queue_.empty(); queue_.pop_front()) {
-    if (Link* link = links_.find(queue_.front())) {
-      link->send(MergerLag{.is_lagging = is_lagging_, .is_reply = true});
-    } else if (unit_count-- == 0) {
-      return;
-    }
+  for (; unit_count > 0 && !queue_.empty(); --unit_count, queue_.pop_front()) {
+    if (Link* link = links_.find(queue_.front().first)) link->send(queue_.front().second);
   }
 }
-
-void FakeMerger::handle_message(Link& link, const LagProbe& /*message*/) { queue_.push_back(link.get_id()); }
 
 void FakeMerger::handle_message(Link& link, const WatchLeader& message) {
   watches_.emplace_back(link.get_id(), message.channel);
@@ -96,7 +91,6 @@ void FakeMerger::handle_message(Link& link, const OpenInput& message) {
 }
 
 void FakeMerger::handle_message(Link& link, const InputUnit& message) {
-  if (is_lagging_) queue_.push_back(LinkId::none);
   FakeLog* log = find_log(link, message.stream);
   const Unit& unit = message.unit;
   if (log == nullptr || unit.sequence < log->progress.next_sequence[unit.source]) return;
@@ -106,6 +100,7 @@ void FakeMerger::handle_message(Link& link, const InputUnit& message) {
   } else {
     log->units.push_back(unit);
   }
+  if (is_lagging_) return queue_.push_back({link.get_id(), {message.stream, log->progress}});
   if (!state_.is_withholding_acks) link.send(InputProgress{message.stream, log->progress});
 }
 

@@ -68,8 +68,12 @@ class FakeMerger {
  public:
   FakeMerger(SimulatedRuntime& host, FakeClusterState& state, NodeId id);
   void announce_leadership();
-  void announce_lag(bool is_lagging);
-  /// Answers the probes that follow the next `unit_count` units in the queue of a lagging merger.
+  /// From now on, acknowledgements wait for process_units unless `lag` is empty.
+  void announce_lag(const MergerLag& lag);
+  /// The same for a leader that waits for its followers.
+  void queue_acknowledgements() { is_lagging_ = true; }
+  size_t count_queued_units() const { return queue_.size(); }
+  /// Acknowledges the next `unit_count` units in the queue of a lagging merger.
   void process_units(size_t unit_count);
 
  private:
@@ -80,15 +84,14 @@ class FakeMerger {
   void handle_message(Link& link, const OpenInput& message);
   void handle_message(Link& link, const InputUnit& message);
   void handle_message(Link& link, const EndInput& message);
-  void handle_message(Link& link, const LagProbe& message);
   FakeLog* find_log(Link& link, const StreamKey& stream);
 
   FakeClusterState& state_;
   NodeId id_;
   LinkPool links_;
   bool is_lagging_ = false;
-  /// While lagging: the link of each probe, and LinkId::none for each unit.
-  std::deque<LinkId> queue_;
+  /// While lagging: the acknowledgement of each unit.
+  std::deque<std::pair<LinkId, InputProgress>> queue_;
   std::vector<std::pair<LinkId, ChannelId>> watches_;
   std::map<std::pair<LinkId, uint64_t>, PublisherSession> sessions_;
 };

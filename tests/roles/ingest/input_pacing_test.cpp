@@ -24,7 +24,7 @@ class InputPacingTest : public FakeClusterTest {
         for (Publisher& publisher : publishers) EXPECT_TRUE(publisher.publish(published.back()));
       }
     });
-    mergers[0]->announce_lag(true);
+    mergers[0]->announce_lag({.is_lagging = true});
   }
 
   void run_merger(size_t units_per_second, Duration duration) {
@@ -56,7 +56,9 @@ class InputPacingTest : public FakeClusterTest {
   std::optional<PeriodicTimer> source_timer;
 };
 
-TEST_F(InputPacingTest, OldestChannelsKeepUpAndEndsFollowDeferredUnits) {
+TEST_F(InputPacingTest, WithoutCoordinatorOldestChannelsKeepUpAndEndsFollowDeferredUnits) {
+  state.is_coordinator_reachable = false;
+  for (auto& [id, channel] : state.channels) channel.timeline_start = id;
   run_merger(300, 8s);
   EXPECT_LT(get_backlog(ChannelId{1}), 400ms);
   EXPECT_LT(get_backlog(ChannelId{2}), 400ms);
@@ -77,10 +79,21 @@ TEST_F(InputPacingTest, MergerThatKeepsUpDelaysNoChannel) {
   EXPECT_LE(get_backlog(ChannelId{channel_count}), 20ms);
 }
 
+TEST_F(InputPacingTest, BacklogWaitsInTheIngestOnlyIfTheQuorumNeedsALaggingFollower) {
+  mergers[0]->announce_lag({});
+  mergers[0]->queue_acknowledgements();
+  mergers[1]->announce_lag({.lacks_disk_bandwidth = true});
+  run_merger(300, 1s);
+  EXPECT_LE(get_backlog(ChannelId{1}), 20ms);
+  mergers[2]->announce_lag({.is_lagging = true});
+  run_merger(300, 3s);
+  EXPECT_LT(mergers[0]->count_queued_units(), 150);
+}
+
 TEST_F(InputPacingTest, EndOfLagReleasesDeferredUnits) {
   run_merger(0, 1s);
   finish_publishers();
-  mergers[0]->announce_lag(false);
+  mergers[0]->announce_lag({});
   simulation.run_for(100ms);
   expect_complete_streams();
 }

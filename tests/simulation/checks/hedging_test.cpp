@@ -67,6 +67,53 @@ TEST_P(ServerFaultTest, ServerThatReachesOnlyItsClients) {
   expect_gaps_below(170ms);
 }
 
+TEST_P(ServerFaultTest, ServerThatCannotSendToOtherNodes) {
+  start_observed_run();
+  const SimulatedNode& server = get_server(GetParam());
+  for (const SimulatedNode& node : get_cluster().get_nodes()) get_network().block(server.host, node.host);
+  expect_gaps_below(170ms);
+}
+
+TEST_F(HedgingTest, LeaderThatCannotSend) {
+  start_observed_run();
+  const SimulatedNode& leader = *list_replicas().front();
+  for (const SimulatedNode& node : get_cluster().get_nodes()) get_network().block(leader.host, node.host);
+  expect_gaps_below(200ms);
+}
+
+TEST_F(HedgingTest, LeaderThatCannotReceive) {
+  start_observed_run();
+  const SimulatedNode& leader = *list_replicas().front();
+  for (const SimulatedNode& node : get_cluster().get_nodes()) get_network().block(node.host, leader.host);
+  expect_gaps_below(200ms);
+}
+
+TEST_F(HedgingTest, MergersThatStallTogetherCauseNoRequest) {
+  start_observed_run();
+  for (SimulatedNode* merger : get_cluster().list_nodes(Role::merger)) merger->host.pause();
+  run_for(200ms);
+  for (SimulatedNode* merger : get_cluster().list_nodes(Role::merger)) merger->host.resume();
+  run_for(1s);
+  EXPECT_EQ(request_count, 0);
+  finish_run();
+}
+
+TEST_F(HedgingTest, LongLinksWithJitterCauseNoRequestAndNoElection) {
+  plan.network.min_delay = 40ms;
+  plan.network.max_delay = 70ms;
+  start_observed_run();
+  run_for(10s);
+  request_count = 0;
+  const NodeId first_leader = leader_id;
+  for (int second = 0; second < 60; ++second) {
+    run_for(1s);
+    ASSERT_EQ(leader_id, first_leader);
+  }
+  EXPECT_EQ(request_count, 0);
+  EXPECT_GT(get_workload().get_viewers().front().last_bundle_time, run->get_simulation().get_time() - 200ms);
+  finish_run();
+}
+
 // A new connection takes over 100 ms here, which would show in the gap if the old one ended first.
 TEST_P(ServerFaultTest, DrainOverLongLinks) {
   plan.network.min_delay = plan.network.max_delay = 20ms;

@@ -17,6 +17,7 @@ namespace {
 std::mutex mutex;
 /// By inode. Never destroyed, because other threads may write while the process exits.
 auto& write_end_offsets = *new std::unordered_map<uint64_t, uint64_t>;
+int64_t disk_idle_time_ns = 0;
 
 int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
 
@@ -133,6 +134,18 @@ void PendingSync::complete() const {
   for (const UndoRecord& record : entry_records) {
     if (record.kind == UndoKind::rename_entry) unlink(record.data.c_str());
   }
+}
+
+void wait_for_bandwidth(uint64_t size) {
+  const uint64_t bandwidth = control->disk_bandwidth;
+  if (bandwidth == 0) return;
+  std::unique_lock lock(mutex);
+  const int64_t now_ns = get_time_ns();
+  disk_idle_time_ns =
+      std::max(disk_idle_time_ns, now_ns) + static_cast<int64_t>(size * 1'000'000'000 / bandwidth);
+  const std::chrono::nanoseconds delay(disk_idle_time_ns - now_ns);
+  lock.unlock();
+  std::this_thread::sleep_for(delay);
 }
 
 void record_write_end(uint64_t inode, uint64_t end_offset) {

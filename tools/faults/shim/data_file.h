@@ -49,6 +49,8 @@ class PendingSync {
 };
 
 bool are_changes_recorded();
+/// Blocks until a disk with the injected bandwidth would have written `size` bytes.
+void wait_for_bandwidth(uint64_t size);
 void record_write_end(uint64_t inode, uint64_t end_offset);
 /// Forgets the state of an earlier file that had the same inode.
 void record_creation(uint64_t inode);

@@ -45,6 +45,7 @@ ssize_t intercept_write(int descriptor, off_t offset, size_t size, int flags, Fu
   space = {};
   if (!file || result <= 0) return result;
   const PassThroughScope scope;
+  wait_for_bandwidth(result);
   record_write_end(file->inode, offset + result);
   if (is_synchronous) PendingSync(*file).complete();
   return result;

@@ -1,0 +1,39 @@
+#include "base/net/loop_meter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration min_window_length = 100ms;
+/// One long pause must not look like lasting overload.
+constexpr Duration max_lag_sample = 40ms;
+/// A starved loop is busy for more than this share of a window, and runs for less than this share of that.
+constexpr double starvation_share = 2.0 / 3;
+
+}  // namespace
+
+void LoopMeter::add_iteration(Instant start, Instant end, bool has_unread_input) {
+  const Duration busy_time = end - start;
+  window_busy_time_ += busy_time;
+  // The events that arrive until the loop has read all input wait for half of that time on average.
+  backlog_time_ += busy_time;
+  window_wait_sum_ += busy_time.count() * std::min(backlog_time_ / 2, max_lag_sample);
+  if (!has_unread_input) backlog_time_ = {};
+  const Duration window_length = end - window_start_;
+  if (window_length < min_window_length) return;
+
+  const float busy_share =
+      static_cast<float>(window_busy_time_.count()) / static_cast<float>(window_length.count());
+  utilization_ = utilization_ + (busy_share - utilization_) / 4;
+  lag_ += (window_wait_sum_ / window_length.count() - lag_) / 4;
+  const Duration previous_cpu_time = std::exchange(window_start_cpu_time_, read_cpu_time_());
+  const bool is_window_starved = busy_share > starvation_share && window_start_cpu_time_ - previous_cpu_time <
+                                                                      starvation_share * window_busy_time_;
+  starved_window_count_ = std::clamp(starved_window_count_ + (is_window_starved ? 1 : -1), 0, 4);
+  window_start_ = end;
+  window_busy_time_ = window_wait_sum_ = {};
+}
+
+}  // namespace tracksplit

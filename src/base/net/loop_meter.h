@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "base/core/time.h"
+
+namespace tracksplit {
+
+/// Measures the load of an event loop. Runtime documents the figures.
+class LoopMeter {
+ public:
+  /// `read_cpu_time` returns the CPU time of the loop's thread.
+  LoopMeter(Instant now, std::function<Duration()> read_cpu_time)
+      : read_cpu_time_(std::move(read_cpu_time)), window_start_(now) {}
+
+  /// The loop was busy from `start` to `end`.
+  void add_iteration(Instant start, Instant end, bool has_unread_input);
+
+  /// Any thread may call it.
+  float get_utilization() const { return utilization_; }
+  Duration get_lag() const { return lag_; }
+  bool is_starved() const { return starved_window_count_ >= 2; }
+
+ private:
+  std::function<Duration()> read_cpu_time_;
+  Instant window_start_;
+  Duration window_start_cpu_time_{};
+  Duration window_busy_time_{};
+  Duration window_wait_sum_{};
+  /// The busy time since the loop last read all input.
+  Duration backlog_time_{};
+  Duration lag_{};
+  std::atomic<float> utilization_ = 0;
+  /// Counts up for a starved window and down for any other, within small bounds.
+  int starved_window_count_ = 0;
+};
+
+}  // namespace tracksplit
