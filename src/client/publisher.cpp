@@ -12,7 +12,7 @@ namespace tracksplit {
 namespace {
 
 /// Keeps the connection of a silent source within the ingest's idle timeout.
-constexpr Duration heartbeat_interval = 5s;
+constexpr Duration heartbeat_interval = default_timing.close_timeout;
 /// Bounds the buffer when payloads are tiny.
 constexpr size_t max_buffered_unit_count = size_t{1} << 18;
 

@@ -9,14 +9,14 @@ namespace {
 
 /// It doubles with each timeout of an address, so that the clients of a server that
 /// is merely overloaded do not keep it busy with reconnects.
-constexpr Duration min_idle_timeout = 400ms;
+constexpr Duration min_idle_timeout = 5 * max_edge_silence;
 constexpr uint32_t max_idle_timeout_doubling_count = 3;
-constexpr Duration min_backoff = 20ms;
-constexpr Duration max_backoff = 500ms;
+constexpr Duration min_backoff = default_timing.get_min_jitter();
+constexpr Duration max_backoff = default_timing.get_reply_timeout();
 constexpr Duration max_retry_after = 60s;
 /// A connection that was accepted for this long resets the backoff and the idle timeout.
-constexpr Duration stable_connection_age = 2s;
-constexpr Duration failed_address_expiry = 5s;
+constexpr Duration stable_connection_age = default_timing.get_operation_timeout();
+constexpr Duration failed_address_expiry = default_timing.close_timeout;
 constexpr uint8_t max_redirect_count = 4;
 /// Per silence or advice.
 constexpr size_t max_hedge_count = 4;

@@ -7,7 +7,7 @@
 namespace tracksplit {
 namespace {
 
-constexpr Duration max_extra_silence = 10s;
+constexpr Duration max_extra_silence = 2 * default_timing.close_timeout;
 /// TCP's minimum retransmission timeout; after a longer silence it acknowledges every segment.
 constexpr Duration min_burst_interval = 200ms;
 

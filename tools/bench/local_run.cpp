@@ -201,6 +201,9 @@ class LocalRun {
     names.reserve(event.nodes.size());
     for (const NodeInfo& node : event.nodes) names.push_back(node.name);
     if (action == FaultAction::drain && is_start) drained_names_.insert(names.begin(), names.end());
+    if (action == FaultAction::drain && !is_start) {
+      for (const std::string& name : names) drained_names_.erase(name);
+    }
     if (action == FaultAction::add || action == FaultAction::drain) {
       add_mergers_to_audit();
       load_->set_endpoints(get_endpoints());

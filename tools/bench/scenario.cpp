@@ -178,6 +178,8 @@ void validate_fault(const ConfigTable& table, ScenarioFault& fault) {
   if (fault.selector == FaultSelector::leader && fault.role != Role::coordinator) {
     table.reject_key("select", "can be leader only for role coordinator");
   }
+  if (fault.is_restart && fault.action != FaultAction::drain)
+    table.reject_key("restart", "applies only to action drain");
   if (fault.disk_bandwidth && (fault.action != FaultAction::starve || fault.role != Role::merger)) {
     table.reject_key("disk_mib_s", "applies only to action starve with role merger");
   }
@@ -205,6 +207,7 @@ ScenarioFault read_fault(const ConfigTable& table, const Scenario& scenario) {
   read_optional(table, "duration_s", fault.duration);
   read_optional(table, "repeat_every_s", fault.repeat_interval, 10ms);
   table.read("factor", fault.factor, 0.001, 1e6);
+  table.read("restart", fault.is_restart);
   table.read("one_way", fault.is_one_way);
   read_mebibytes(table, "free_mib", fault.free_size, 0);
   if (has_key(table, "disk_mib_s")) {

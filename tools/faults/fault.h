@@ -44,6 +44,8 @@ struct FaultSpec {
   std::optional<Duration> repeat_interval;
   double factor = 10;
   bool is_one_way = false;
+  /// A drained node starts again with its disk, instead of a fresh one.
+  bool is_restart = false;
   /// The bytes that fill_disk leaves free.
   uint64_t free_size = 0;
   /// The CPU time per second that starve leaves.

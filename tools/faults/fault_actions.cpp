@@ -86,7 +86,9 @@ std::vector<NodeInfo> FaultActions::end_fault(Cluster& cluster, const FaultSpec&
                                               const std::vector<NodeInfo>& targets) {
   std::vector<NodeInfo> nodes = targets;
   for (NodeInfo& node : nodes) {
-    switch (spec.action) {
+    // Like systemd, this kills a node whose drain takes too long.
+    if (spec.is_restart) cluster.kill_nodes({node.name});
+    switch (spec.is_restart ? FaultAction::kill : spec.action) {
       case FaultAction::add:
         break;
       case FaultAction::drain:

@@ -9,16 +9,16 @@
 namespace tracksplit {
 namespace {
 
-constexpr Duration min_connect_timeout = 150ms;
-constexpr Duration max_connect_timeout = 600ms;
+constexpr Duration min_connect_timeout = control_timing.silence_timeout / 10;
+constexpr Duration max_connect_timeout = 4 * min_connect_timeout;
 /// A standby coordinator holds a registration until it knows the leader, which takes about a second.
-constexpr Duration registration_timeout = 3s;
-constexpr Duration redirect_delay = 10ms;
-constexpr Duration retry_delay = 200ms;
-constexpr Duration open_timeout = 5s;
+constexpr Duration registration_timeout = control_timing.get_reply_timeout();
+constexpr Duration redirect_delay = default_timing.get_min_jitter() / 2;
+constexpr Duration retry_delay = control_timing.heartbeat_interval;
+constexpr Duration open_timeout = control_timing.close_timeout;
 /// How often a node that has no coordinator asks a merger for a view: without one, and with one.
-constexpr Duration first_fetch_interval = 200ms;
-constexpr Duration refresh_interval = 2s;
+constexpr Duration first_fetch_interval = retry_delay;
+constexpr Duration refresh_interval = 10 * first_fetch_interval;
 
 }  // namespace
 
@@ -32,7 +32,7 @@ class DirectoryClient::Impl {
                {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
                 .on_up = [this](Link& link) { handle_link_up(link); },
                 .on_down = [this](Link& link, LinkLoss) { handle_link_down(link); }},
-               control_link_options),
+               control_timing),
         dial_timer_(runtime.create_timer([this] { dial_coordinator(); })),
         fetch_timer_(runtime.create_timer([this] { fetch_view(); })),
         open_timer_(runtime.create_timer([this] { expire_opens(); })) {}
@@ -63,7 +63,7 @@ class DirectoryClient::Impl {
   bool probe_coordinator() {
     Link* link = links_.find(coordinator_link_);
     return is_registered_ && link != nullptr &&
-           links_.probe_link(*link) < 2 * link->get_round_trip_time() + Timing().get_min_jitter() / 2;
+           links_.probe_link(*link) < 2 * link->get_round_trip_time() + default_timing.get_min_jitter() / 2;
   }
   const DirectoryView& get_view() const { return view_; }
 

@@ -3,14 +3,6 @@
 #include <algorithm>
 
 namespace tracksplit {
-namespace {
-
-constexpr Duration min_retry_delay = 10ms;
-constexpr Duration max_retry_delay = 160ms;
-/// An unused link stays open for this long, so that short-lived users do not reconnect each time.
-constexpr Duration unused_link_timeout = 5s;
-
-}  // namespace
 
 LeaderTracker::LeaderTracker(Runtime& runtime, const Directory& directory, LinkPool& links, Handlers handlers)
     : runtime_(runtime),
@@ -53,7 +45,8 @@ void LeaderTracker::confirm_leader(ChannelId channel) {
 void LeaderTracker::report_unavailable(ChannelId channel) {
   Channel* state = find_channel(channel);
   if (state == nullptr || state->leader_link == nullptr) return;
-  state->retry_delay = std::clamp(state->retry_delay * 2, min_retry_delay, max_retry_delay);
+  state->retry_delay = std::clamp(state->retry_delay * 2, links_.get_timing().get_min_jitter() / 2,
+                                  8 * links_.get_timing().get_min_jitter());
   state->retry_timer->start_at(runtime_.now() + state->retry_delay);
   withdraw_leader(channel, state->leader_link);
 }
@@ -181,7 +174,8 @@ void LeaderTracker::dial_member(NodeId node, Member& member) {
 void LeaderTracker::close_unused_links() {
   std::erase_if(members_, [this](const auto& item) {
     const Member& member = item.second;
-    if (!member.channels.empty() || runtime_.now() - member.unused_since < unused_link_timeout) return false;
+    if (!member.channels.empty() || runtime_.now() - member.unused_since < links_.get_timing().close_timeout)
+      return false;
     if (member.link != nullptr) links_.close_link(member.link->get_id());
     return true;
   });

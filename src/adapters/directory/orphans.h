@@ -6,7 +6,7 @@
 
 namespace tracksplit {
 
-inline constexpr Duration orphan_report_interval = 250ms;
+inline constexpr Duration orphan_report_interval = load_report_interval;
 
 /// The mergers of `channel` that are not lost.
 inline std::vector<NodeId> list_remaining_holders(const ChannelEntry& channel,

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "adapters/etcd/etcd_metadata.h"
+#include "base/core/timing.h"
 
 namespace tracksplit {
 namespace {
@@ -16,11 +17,11 @@ using Clock = std::chrono::steady_clock;
 
 /// A request that is in flight when etcd's leader fails blocks for seconds, so it is abandoned early. The
 /// timeout grows with each failure, so that a slow disk still makes progress.
-constexpr Duration min_timeout = 250ms;
-constexpr Duration max_timeout = 1s;
+constexpr Duration min_timeout = default_timing.silence_timeout;
+constexpr Duration max_timeout = default_timing.get_stall_timeout();
 constexpr Duration timeout_per_write = 1ms;
 /// Keeps a caller that retries at once from spinning while the member is down.
-constexpr Duration failure_delay = 20ms;
+constexpr Duration failure_delay = default_timing.get_min_jitter();
 constexpr Duration warning_interval = 10s;
 
 }  // namespace

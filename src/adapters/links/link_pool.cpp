@@ -11,11 +11,11 @@
 namespace tracksplit {
 namespace {
 
-constexpr Duration min_reconnect_delay = 20ms;
-constexpr Duration max_reconnect_delay = 250ms;
+constexpr Duration min_reconnect_delay = default_timing.get_min_jitter();
+constexpr Duration max_reconnect_delay = default_timing.silence_timeout;
 /// Deadlines that are closer together than this share one pass over the links.
-constexpr Duration min_check_interval = 5ms;
-constexpr Duration echo_interval = 2s;
+constexpr Duration min_check_interval = default_timing.get_min_jitter() / 4;
+constexpr Duration echo_interval = default_timing.get_operation_timeout();
 constexpr size_t max_handshake_body_size = 4096;
 constexpr size_t max_unidentified_connection_count = 4096;
 

@@ -6,14 +6,15 @@
 #include <algorithm>
 
 #include "base/core/check.h"
+#include "base/core/timing.h"
 
 namespace tracksplit::storage {
 namespace {
 
 constexpr size_t batch_buffer_size = AlignedBuffer::huge_page_size;
 constexpr size_t max_free_buffer_count = 3;
-constexpr Duration slow_commit_threshold = 250ms;
-constexpr Duration buffering_duration = 1s;
+constexpr Duration slow_commit_threshold = default_timing.silence_timeout;
+constexpr Duration buffering_duration = default_timing.get_stall_timeout();
 /// Covers the next commit.
 constexpr Duration bandwidth_shortage_duration = 4 * slow_commit_threshold;
 

@@ -6,15 +6,16 @@
 #include "adapters/links/status_query.h"
 #include "app/admin/channel_diagnosis.h"
 #include "app/admin/event_json.h"
+#include "base/core/timing.h"
 
 namespace tracksplit {
 namespace {
 
 using nlohmann::json;
 
-constexpr Duration status_timeout = 2s;
-constexpr Duration standby_timeout = 100ms;
-constexpr Duration request_timeout = 10s;
+constexpr Duration status_timeout = default_timing.get_operation_timeout();
+constexpr Duration standby_timeout = default_timing.get_retry_delay();
+constexpr Duration request_timeout = 2 * control_timing.close_timeout;
 
 bool is_leader(const json& status) { return status.is_object() && status.value("is_leader", false); }
 
@@ -243,7 +244,7 @@ void ClusterClient::send_request_to(const std::string& address, const Request& r
                              },
                          .on_up = [request](Link& link) { link.send(request); },
                          .on_down = [=](Link& link, LinkLoss) { finish(link); }},
-      control_link_options);
+      control_timing);
   operation->links->dial_peer(NodeId::none, address);
 }
 

@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/core/timing.h"
+
 namespace tracksplit {
 namespace {
 
-constexpr Duration expected_join_time = 3s;
-constexpr Duration status_timeout = 2s;
+constexpr Duration expected_join_time = control_timing.get_reply_timeout();
+constexpr Duration status_timeout = default_timing.get_operation_timeout();
 
 }  // namespace
 

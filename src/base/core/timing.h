@@ -31,7 +31,20 @@ struct Timing {
   constexpr Duration get_lag_allowance() const { return 3 * silence_timeout; }
   /// Covers the round trips of TCP, TLS and Hello, each of which is shorter than silence_timeout.
   constexpr Duration get_handshake_timeout() const { return std::min(4 * silence_timeout, close_timeout); }
+  /// After a refusal that should not last.
+  constexpr Duration get_retry_delay() const { return 2 * heartbeat_interval; }
+  /// By then, every peer has noticed a failure or answered a request.
+  constexpr Duration get_reply_timeout() const { return 2 * silence_timeout; }
+  /// Ends a state that makes no progress although no link reports a failure.
+  constexpr Duration get_stall_timeout() const { return 4 * silence_timeout; }
+  /// Covers an operation during which a failover happens.
+  constexpr Duration get_operation_timeout() const { return 2 * get_stall_timeout(); }
 };
+
+/// For clients and tools, which cannot know a node's configuration, and for what nodes promise them.
+inline constexpr Timing default_timing;
+/// The control plane is off the data path. Slow heartbeats let one coordinator serve 1,000 nodes.
+inline constexpr Timing control_timing{.heartbeat_interval = 200ms, .silence_timeout = 1500ms};
 
 /// Estimates how late a peer's messages may be although it is healthy. It follows the second largest recent
 /// lateness, so that a noisy machine gets more time and a single outage does not delay the next detection.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/core/process_usage.h"
+#include "base/core/timing.h"
 #include "base/net/handshake_pool.h"
 #include "base/net/loop_meter.h"
 #include "base/net/signal_router.h"
@@ -19,11 +20,13 @@ namespace tracksplit {
 namespace {
 
 /// The time beyond its wait that an iteration may take before the excess counts as a stall.
-constexpr Duration stall_threshold = 20ms;
+constexpr Duration stall_threshold = default_timing.get_min_jitter();
 /// Just below the default heartbeat interval.
 constexpr Duration overrun_interval = 2 * stall_threshold;
 /// An overloaded loop reads less per iteration, so that it still sends heartbeats and load reports.
-constexpr Duration max_busy_time = 150ms;
+constexpr Duration max_busy_time = default_timing.silence_timeout * 3 / 5;
+/// No CPU quota stops a thread for this long.
+constexpr Duration min_pause = 2 * max_busy_time;
 /// Less per connection would starve the input by itself, unless many connections have input.
 constexpr size_t min_read_limit = 128 * 1024;
 constexpr size_t many_connection_count = 32;
@@ -86,6 +89,7 @@ struct EventLoop::Impl {
 
   void check_overrun() {
     if (!on_overrun || read_clock() < overrun_time) return;
+    if (read_clock() - overrun_time > min_pause) meter.add_pause();
     overrun_end_time = observed_time + max_busy_time;
     on_overrun();
     tcp.flush_connections();
@@ -119,6 +123,7 @@ struct EventLoop::Impl {
 
   void advance_clocks(Duration planned_wait) {
     const Instant previous = std::exchange(now, read_clock());
+    if (now - std::max(previous, overrun_time) > planned_wait + min_pause) meter.add_pause();
     observed_time += std::min(now - previous, planned_wait + stall_threshold);
   }
 

@@ -2,13 +2,14 @@
 
 #include <map>
 
+#include "base/core/timing.h"
 #include "base/net/loop_thread.h"
 #include "base/net/poller.h"
 
 namespace tracksplit {
 namespace {
 
-constexpr Duration handshake_timeout = 5s;
+constexpr Duration handshake_timeout = default_timing.close_timeout;
 /// For all threads together, so that silent connections cannot use up the descriptors.
 constexpr size_t max_handshake_count = 8192;
 

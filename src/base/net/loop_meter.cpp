@@ -31,7 +31,11 @@ void LoopMeter::add_iteration(Instant start, Instant end, bool has_unread_input)
   const Duration previous_cpu_time = std::exchange(window_start_cpu_time_, read_cpu_time_());
   const bool is_window_starved = busy_share > starvation_share && window_start_cpu_time_ - previous_cpu_time <
                                                                       starvation_share * window_busy_time_;
-  starved_window_count_ = std::clamp(starved_window_count_ + (is_window_starved ? 1 : -1), 0, 4);
+  if (is_window_starved || starved_window_count_ < 0) {
+    starved_window_count_ = std::min(starved_window_count_ + 1, max_window_count);
+  } else if (starved_window_count_ > 0) {
+    --starved_window_count_;
+  }
   window_start_ = end;
   window_busy_time_ = window_wait_sum_ = {};
 }

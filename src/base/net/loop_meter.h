@@ -16,6 +16,8 @@ class LoopMeter {
 
   /// The loop was busy from `start` to `end`.
   void add_iteration(Instant start, Instant end, bool has_unread_input);
+  /// The loop has not run at all for a long time. The backlog of a pause is no sign of starvation.
+  void add_pause() { starved_window_count_ = -max_window_count; }
 
   /// Any thread may call it.
   float get_utilization() const { return utilization_; }
@@ -23,6 +25,8 @@ class LoopMeter {
   bool is_starved() const { return starved_window_count_ >= 2; }
 
  private:
+  static constexpr int max_window_count = 4;
+
   std::function<Duration()> read_cpu_time_;
   Instant window_start_;
   Duration window_start_cpu_time_{};
@@ -32,7 +36,7 @@ class LoopMeter {
   Duration backlog_time_{};
   Duration lag_{};
   std::atomic<float> utilization_ = 0;
-  /// Counts up for a starved window and down for any other, within small bounds.
+  /// Counts up for a starved window and down for any other.
   int starved_window_count_ = 0;
 };
 

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/core/load_level.h"
+
 namespace tracksplit {
 namespace {
 
-constexpr float max_utilization_to_start = 0.4F;
-constexpr float max_utilization_to_keep = 0.6F;
 /// Each start replays a group of pictures.
 constexpr size_t max_start_count = 8;
 
@@ -25,11 +25,11 @@ std::vector<bool> select_duplicates(std::span<const ChannelAudience> channels,
   }
   std::ranges::sort(ranking, std::greater());
   size_t max_count = options.max_count;
-  if (loop_utilization > max_utilization_to_keep) {
+  if (is_loop_busy(loop_utilization)) {
     max_count =
         std::min<size_t>(max_count, std::ranges::count_if(channels, &ChannelAudience::has_duplicate) / 2);
   }
-  size_t start_budget = loop_utilization < max_utilization_to_start ? max_start_count : 0;
+  size_t start_budget = is_loop_idle(loop_utilization) ? max_start_count : 0;
   std::vector<bool> selection(channels.size());
   for (const auto& [weight, index] : std::span(ranking).first(std::min(ranking.size(), max_count))) {
     selection[index] = channels[index].has_duplicate || start_budget > 0;

@@ -25,12 +25,12 @@ struct LeaseTiming {
   /// An output resumes within 2 s. The rest is for the downstream margins, the commit and the delivery.
   static constexpr Duration max_stall = 1400ms;
   /// Between two offers if no processor has room.
-  static constexpr Duration offer_interval = 100ms;
+  static constexpr Duration offer_interval = default_timing.get_retry_delay();
   /// Between two leases that a track may not need: hedges on weak evidence, standbys and duplicates.
-  static constexpr Duration speculation_interval = 1s;
+  static constexpr Duration speculation_interval = default_timing.get_stall_timeout();
   /// The wait after a failed lease doubles between these limits.
-  static constexpr Duration min_retry_delay = 500ms;
-  static constexpr Duration max_retry_delay = 8s;
+  static constexpr Duration min_retry_delay = default_timing.get_reply_timeout();
+  static constexpr Duration max_retry_delay = 16 * min_retry_delay;
 };
 
 }  // namespace tracksplit

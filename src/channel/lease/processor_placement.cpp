@@ -3,14 +3,15 @@
 #include <algorithm>
 
 #include "base/core/hash.h"
+#include "base/core/timing.h"
 
 namespace tracksplit {
 namespace {
 
-constexpr Duration connect_timeout = 500ms;
-constexpr Duration penalty_duration = 10s;
+constexpr Duration connect_timeout = default_timing.get_reply_timeout();
+constexpr Duration penalty_duration = 2 * default_timing.close_timeout;
 /// A processor that has just joined or woken must stay up this long before tracks move to it.
-constexpr Duration min_uptime_for_moves = 1s;
+constexpr Duration min_uptime_for_moves = default_timing.get_stall_timeout();
 /// The leadership often returns when the failed merger does, and its leases then need not move.
 constexpr Duration inherited_lease_move_delay = 30s;
 /// Moves start when a processor is this far, relatively, from the mean utilization.

@@ -1,15 +1,14 @@
 #include "channel/replication/leadership.h"
 
+#include "base/core/load_level.h"
 #include "channel/replication/quorum.h"
 
 namespace tracksplit {
 namespace {
 
 /// Gives the coordinator time to adopt a newly elected leader as the preferred one, which saves a transfer.
-constexpr Duration min_leadership_duration = 2s;
-/// The least time between batched commits grows from zero to the maximum over this range of loop utilization.
-constexpr float min_batching_utilization = 0.65F;
-constexpr float batching_utilization_range = 0.2F;
+constexpr Duration min_leadership_duration = 10 * control_timing.heartbeat_interval;
+/// The least time between batched commits from load level 0.5 on.
 constexpr Duration max_batching_interval = 40ms;
 
 }  // namespace
@@ -55,7 +54,7 @@ NodeId Leadership::find_lagging_voter() const {
 }
 
 void Leadership::request_batched_commit() {
-  const float excess = (environment_.utilization - min_batching_utilization) / batching_utilization_range;
+  const float excess = 2 * compute_load_level(environment_.utilization);
   const auto interval = std::chrono::duration_cast<Duration>(std::min(excess, 1.0F) * max_batching_interval);
   if (environment_.now - last_write_time_ >= interval) request_commit();
 }

@@ -15,10 +15,8 @@ struct ReplicationTiming {
   /// After a refusal that should not last, as when a peer notices a failure slightly later.
   constexpr Duration get_fast_retry_delay() const { return links.get_min_jitter(); }
   constexpr Duration get_slow_retry_delay() const { return 3 * links.heartbeat_interval; }
-  /// By then, every peer has noticed a failure or answered a request.
-  constexpr Duration get_reply_timeout() const { return 2 * links.silence_timeout; }
-  /// Ends a state that makes no progress although no link reports a failure.
-  constexpr Duration get_stall_timeout() const { return 4 * links.silence_timeout; }
+  constexpr Duration get_reply_timeout() const { return links.get_reply_timeout(); }
+  constexpr Duration get_stall_timeout() const { return links.get_stall_timeout(); }
   /// Covers the disk syncs of an election. It grows while elections fail, so that slow disks can finish one.
   constexpr Duration get_election_timeout(Duration leaderless_time = {}) const {
     return std::max(std::min(leaderless_time / 2, 4 * get_stall_timeout()), 4 * links.heartbeat_interval);

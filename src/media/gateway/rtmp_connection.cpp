@@ -2,6 +2,7 @@
 
 #include <openssl/ssl.h>
 
+#include "base/core/timing.h"
 #include "media/gateway/stream_name.h"
 
 namespace tracksplit {
@@ -11,7 +12,7 @@ constexpr size_t read_size = 64 * 1024;
 /// Replies that the encoder has not read.
 constexpr size_t max_output_size = 64 * 1024;
 /// Closing a socket with unread input resets it, and the encoder would never see why it was refused.
-constexpr Duration linger_timeout = 2s;
+constexpr Duration linger_timeout = default_timing.get_operation_timeout();
 
 }  // namespace
 

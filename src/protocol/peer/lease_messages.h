@@ -5,6 +5,7 @@
 // leader resumes it within lease_resume_timeout.
 
 #include "base/core/channel_config.h"
+#include "base/core/timing.h"
 #include "base/wire/frame.h"
 
 namespace tracksplit {
@@ -26,7 +27,7 @@ inline constexpr double failover_utilization_limit = 0.99;
 /// Cores that are this busy hardly reduce a backlog.
 inline constexpr double saturation_utilization = 0.98;
 
-inline constexpr Duration lease_resume_timeout = 2s;
+inline constexpr Duration lease_resume_timeout = default_timing.get_operation_timeout();
 
 /// A lease's claim to its processor's capacity.
 enum class Reservation : uint8_t {

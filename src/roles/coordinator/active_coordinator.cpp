@@ -17,7 +17,7 @@ namespace {
 constexpr size_t max_batch_entry_count = 512;
 static_assert(max_batch_entry_count + ClusterMonitor::max_write_count < max_transaction_write_count);
 /// One commit advances the time by at most this much. A longer stall of the event loop is an outage.
-constexpr Duration max_commit_gap = 700ms;
+constexpr Duration max_commit_gap = control_timing.heartbeat_interval * 7 / 2;
 /// A node that falls this far behind the directory reconnects, and gets a snapshot.
 constexpr size_t max_queued_size = 256 * 1024 * 1024;
 
@@ -146,7 +146,7 @@ void ActiveCoordinator::handle_link_down(LinkId link, LinkLoss loss) {
   const auto subscriber = publisher_.get_subscribers().find(link);
   if (subscriber == publisher_.get_subscribers().end()) return;
   registry_.handle_disconnect(subscriber->second.node,
-                              loss == LinkLoss::silent ? control_link_options.silence_timeout : 0us);
+                              loss == LinkLoss::silent ? control_timing.silence_timeout : 0us);
   node_links_.erase(subscriber->second.node);
   publisher_.remove_subscriber(link);
 }

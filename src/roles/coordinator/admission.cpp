@@ -2,13 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "base/core/timing.h"
 #include "roles/coordinator/start_pacing.h"
 
 namespace tracksplit {
 namespace {
 
 constexpr Duration capacity_retry_delay = 5s;
-constexpr Duration unavailable_retry_delay = 200ms;
+constexpr Duration unavailable_retry_delay = control_timing.heartbeat_interval;
 
 using NodeList = std::vector<const NodeEntry*>;
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/core/reservation.h"
+#include "base/core/timing.h"
 #include "roles/coordinator/access_control.h"
 #include "roles/coordinator/admission.h"
 #include "roles/coordinator/lanes.h"
@@ -19,7 +20,7 @@ constexpr size_t max_concurrent_start_count = 256;
 constexpr size_t max_queued_start_count = 20'000;
 constexpr size_t max_handler_count = 64;
 constexpr size_t max_channel_count = 100'000;
-constexpr Duration start_timeout = 2s;
+constexpr Duration start_timeout = default_timing.get_operation_timeout();
 constexpr int max_attempt_count = 2;
 
 }  // namespace

@@ -21,7 +21,7 @@ class Coordinator::Impl {
                 .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link.get_id(), loss); },
                 .on_status =
                     [this](const StatusRequest& request) { return format_status(get_status(request)); }},
-               control_link_options),
+               control_timing),
         address_(options_.node.get_advertised_address(links_.listen(options_.node.listen_address))),
         election_(
             runtime, store, address_,

@@ -1,9 +1,11 @@
 #include "roles/coordinator/directory_recovery.h"
 
+#include "base/core/timing.h"
+
 namespace tracksplit {
 namespace {
 
-constexpr Duration collection_time = 2s;
+constexpr Duration collection_time = 10 * control_timing.heartbeat_interval;
 
 }  // namespace
 

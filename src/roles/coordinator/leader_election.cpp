@@ -2,19 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/core/timing.h"
+
 namespace tracksplit {
 namespace {
 
-constexpr Duration poll_interval = 50ms;
-constexpr Duration renewal_interval = 200ms;
+constexpr Duration poll_interval = control_timing.heartbeat_interval / 4;
+constexpr Duration renewal_interval = control_timing.heartbeat_interval;
 /// A standby takes over once the record has not changed for takeover_timeout, and the store has answered for
 /// min_reachable_time, so that a store outage alone does not depose the leader.
-constexpr Duration takeover_timeout = 800ms;
-constexpr Duration min_reachable_time = 400ms;
+constexpr Duration takeover_timeout = 4 * renewal_interval;
+constexpr Duration min_reachable_time = takeover_timeout / 2;
 /// A standby redirects nodes only to a leader that has renewed the record this recently.
-constexpr Duration redirect_timeout = 400ms;
+constexpr Duration redirect_timeout = 2 * renewal_interval;
 /// A coordinator whose store has not answered for this long sends its nodes to the other coordinators.
-constexpr Duration store_timeout = 2s;
+constexpr Duration store_timeout = 10 * renewal_interval;
 
 std::string get_holder_address(const LeaderRecord& record) {
   return record.value.substr(0, record.value.find(' '));

@@ -17,9 +17,9 @@ constexpr Duration max_admission_delay = max_queueing_delay * 2 / 5;
 /// Work threads that are this busy have a queue that does not empty.
 constexpr float max_processor_pressure = 0.95F;
 /// A unit and its result are synced one after the other, so viewers notice a slower disk.
-constexpr Duration max_sync_delay = 200ms;
+constexpr Duration max_sync_delay = max_output_delay / 10;
 /// A few syncs of this length add up to a stall, so one report is enough.
-constexpr Duration stalled_sync_delay = 500ms;
+constexpr Duration stalled_sync_delay = max_output_delay / 4;
 /// A starved node reports less often. One pause must still not count as a sustained condition.
 constexpr int64_t max_samples_per_report = 3;
 

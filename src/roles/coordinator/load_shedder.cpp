@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/core/timing.h"
 #include "roles/coordinator/admission.h"
 #include "roles/coordinator/placement.h"
 #include "roles/coordinator/start_pacing.h"
@@ -11,7 +12,7 @@ namespace {
 
 constexpr Duration speed_window = ProgressTracker::speed_window;
 /// From a measurement until the channels that stay gain from the end of the others.
-constexpr Duration reaction_time = 3 * load_report_interval;
+constexpr Duration reaction_time = 2 * load_report_interval;
 /// Channels end when their acknowledgements are about to be this late. The output is later still.
 constexpr Duration max_mean_lag = max_output_delay - 2 * max_commit_queue_time - load_report_interval / 2;
 constexpr double min_catch_up_speed = 1.05;
@@ -26,7 +27,7 @@ constexpr double min_kept_share = 0.1;
 /// Channels that stand still at a congested disk would not gain from the end of others.
 constexpr double min_speed = 0.02;
 /// A merger that has just returned is busy with its recovery, as are its peers.
-constexpr Duration recovery_time = 15s;
+constexpr Duration recovery_time = 3 * control_timing.close_timeout;
 
 bool lacks_cpu_time(const NodeStatus& status) {
   return status.load.is_starved || status.history.get_saturation().has_lasted(speed_window);
@@ -42,7 +43,7 @@ void LoadShedder::add_progress(NodeId ingest, const std::vector<ChannelProgress>
 LoadShedder::Actions LoadShedder::plan_actions(Instant now) {
   progress_.expire_reports(now);
   std::erase_if(removals_,
-                [&](const auto& item) { return now - item.second.time > reaction_time + speed_window; });
+                [&](const auto& item) { return now - item.second.time > 2 * reaction_time + speed_window; });
   std::erase_if(shortages_,
                 [&](const auto& item) { return state_.now() - item.second.last_time > speed_window; });
   Actions actions;
@@ -63,7 +64,9 @@ LoadShedder::Actions LoadShedder::plan_actions(Instant now) {
 }
 
 bool LoadShedder::has_lost_capacity(NodeId node) const {
-  return state_.get_status(node).history.has_shortage(min_shortage_report_count);
+  const NodeStatus& status = state_.get_status(node);
+  // The reports of a node that has paused or failed since are outdated.
+  return status.history.has_shortage(min_shortage_report_count) && !status.is_suspected;
 }
 
 bool LoadShedder::is_saturated(NodeId node, Duration min_duration) const {

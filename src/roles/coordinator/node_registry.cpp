@@ -2,13 +2,15 @@
 
 #include <fmt/format.h>
 
+#include "base/core/timing.h"
+
 namespace tracksplit {
 namespace {
 
 /// A node whose link was reset reconnects well within this time.
-constexpr Duration down_delay = 1s;
+constexpr Duration down_delay = 5 * control_timing.heartbeat_interval;
 /// Covers the silence timeout after which nodes leave a paused coordinator, and their search for this one.
-constexpr Duration grace_period = 3s;
+constexpr Duration grace_period = control_timing.get_reply_timeout();
 /// A lost merger's entry stays this long, so that operators and other nodes see it.
 constexpr Duration lost_entry_lifetime = 1min;
 constexpr size_t max_node_count = 10'000;

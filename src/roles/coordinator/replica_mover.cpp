@@ -3,23 +3,24 @@
 #include <spdlog/spdlog.h>
 
 #include "adapters/directory/orphans.h"
+#include "base/core/timing.h"
 #include "roles/coordinator/admission.h"
 
 namespace tracksplit {
 namespace {
 
-constexpr Duration evacuation_interval = 150ms;
+constexpr Duration evacuation_interval = control_timing.heartbeat_interval * 3 / 4;
 /// Per draining merger and evacuation interval.
 constexpr int max_leader_move_count = 32;
 /// A former member keeps its copy until this many voters hold the history.
 constexpr size_t min_history_copy_count = 2;
-constexpr Duration handover_timeout = 5s;
+constexpr Duration handover_timeout = control_timing.close_timeout;
 /// An unsettled placement that is this old no longer blocks the repair of another member.
-constexpr Duration settle_timeout = 30s;
+constexpr Duration settle_timeout = 6 * handover_timeout;
 
 /// Rebalancing involves only mergers and placements that have been stable for this long.
-constexpr Duration stability_delay = 10s;
-constexpr Duration rebalance_interval = 500ms;
+constexpr Duration stability_delay = 2 * handover_timeout;
+constexpr Duration rebalance_interval = 2 * load_report_interval;
 /// A leadership move costs the channel's viewers a short gap, so it needs a merger this far above the mean,
 /// and two channels more.
 constexpr int64_t leader_imbalance_percent = 20;

@@ -11,7 +11,7 @@ constexpr Duration drain_step_interval = 10ms;
 /// A small audience leaves faster than drain_duration.
 constexpr size_t min_drain_step_size = 4;
 /// Slow viewers may need longer than this for their last bytes; they resume at their cursors anyway.
-constexpr Duration drain_flush_timeout = 1s;
+constexpr Duration drain_flush_timeout = default_timing.get_stall_timeout();
 /// Connections beyond max_viewer_count, which are in their handshake or receiving a refusal.
 constexpr size_t max_extra_connection_count = 1024;
 

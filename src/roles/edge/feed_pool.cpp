@@ -8,24 +8,22 @@
 namespace tracksplit {
 namespace {
 
-constexpr Duration maintenance_interval = 50ms;
+constexpr Duration maintenance_interval = default_timing.heartbeat_interval;
 constexpr BundleIndex replay_bundle_count = 64;
 /// Viewers that left another edge together have nearly equal cursors, and share a feed that starts at a
 /// multiple of this.
 constexpr BundleIndex lookahead_alignment = 8;
 /// A maintenance tick that is this late means that the process was paused.
-constexpr Duration min_pause_duration = 1s;
+constexpr Duration min_pause_duration = default_timing.get_stall_timeout();
 /// Time to close the connections that viewers left during a pause, and to discard their feeds.
 constexpr Duration pause_recovery_duration = 3 * maintenance_interval;
 /// How long after an outage a feed may still be behind.
-constexpr Duration stale_feed_duration = 1s;
+constexpr Duration stale_feed_duration = default_timing.get_stall_timeout();
 /// Longer than a client's backoff: viewers that found no other edge keep asking.
-constexpr Duration cursor_request_timeout = 1500ms;
+constexpr Duration cursor_request_timeout = 3 * default_timing.get_reply_timeout();
 /// Feeds without readers are kept for this long, because viewers of a channel tend to arrive together.
 constexpr Duration unused_live_feed_timeout = 5s;
 constexpr Duration unused_replay_feed_timeout = 500ms;
-constexpr Duration unused_relay_timeout = 10s;
-constexpr Duration relay_check_interval = 2s;
 
 }  // namespace
 
@@ -138,10 +136,11 @@ void FeedPool::handle_link_suspected(const Link& link) {
 Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange> range) {
   const Instant now = runtime_.get_observed_time();
   auto& route = routes_[{channel.id, ++last_serial_}];
-  route = std::make_unique<Route>(Route{.feed = std::make_unique<Feed>(runtime_, channel.id, range, gaps_),
-                                        .channel_name = channel.name,
-                                        .next_relay_check_time = now + relay_check_interval,
-                                        .last_use_time = now});
+  route = std::make_unique<Route>(
+      Route{.feed = std::make_unique<Feed>(runtime_, channel.id, range, gaps_),
+            .channel_name = channel.name,
+            .next_relay_check_time = now + links_.get_timing().get_operation_timeout(),
+            .last_use_time = now});
   const NodeEntry* parent = range ? nullptr : topology_.find_parent(channel.name);
   Link* parent_link = parent != nullptr ? &dial_relay(*parent) : nullptr;
   if (parent_link != nullptr && parent_link->is_up() && !parent_link->is_suspected()) {
@@ -186,7 +185,7 @@ void FeedPool::follow_relay(Route& route, Link& link) {
 
 void FeedPool::bypass_relay(Route& route) {
   ++counters_.relay_failure_count;
-  route.next_relay_check_time = runtime_.get_observed_time() + relay_check_interval;
+  route.next_relay_check_time = runtime_.get_observed_time() + links_.get_timing().get_operation_timeout();
   follow_leader(route);
 }
 
@@ -276,7 +275,7 @@ void FeedPool::maintain_feeds() {
     item = routes_.erase(item);
   }
   std::erase_if(relay_use_times_, [&](const auto& item) {
-    if (now - item.second < unused_relay_timeout) return false;
+    if (now - item.second < 2 * links_.get_timing().close_timeout) return false;
     if (const Link* link = links_.find_dialed(item.first)) links_.close_link(link->get_id());
     return true;
   });
@@ -311,7 +310,7 @@ void FeedPool::maintain_relay(Route& route) {
   if (route.relay != NodeId::none) relay_use_times_[route.relay] = now;
   if (route.relay_accept_deadline && now >= *route.relay_accept_deadline) bypass_relay(route);
   if (route.feed->get_range() || now < route.next_relay_check_time) return;
-  route.next_relay_check_time = now + relay_check_interval;
+  route.next_relay_check_time = now + links_.get_timing().get_operation_timeout();
   const NodeEntry* parent = topology_.find_parent(route.channel_name);
   if (parent == nullptr) {
     if (route.relay != NodeId::none) follow_leader(route);
@@ -349,7 +348,7 @@ void FeedPool::evaluate_outage(const Feed& feed, FeedStatus& status) const {
   // A false is_cut_off disconnects all viewers, so it waits for a slow election, or else for the
   // coordinator to mark the failed mergers as down.
   Duration resolution_time = 8 * timing.silence_timeout;
-  if (outage.has_failed_majority()) resolution_time += 2 * control_link_options.silence_timeout;
+  if (outage.has_failed_majority()) resolution_time += 2 * control_timing.silence_timeout;
   if (outage.is_partitioned()) {
     outage.leaderless_time = outage.stall_time;
     resolution_time /= 2;

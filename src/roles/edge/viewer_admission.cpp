@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/core/load_level.h"
+
 namespace tracksplit {
 namespace {
 
@@ -10,7 +12,6 @@ constexpr uint8_t max_redirect_count = 4;
 constexpr Duration lag_measurement_interval = 50ms;
 /// Utilization does not show overload: a saturated edge sends several bundles per write and keeps up.
 constexpr Duration max_loop_lag = 150ms;
-constexpr float spread_utilization = 0.7F;
 constexpr Duration min_retry_delay = 500ms;
 
 bool is_first_request(const WatchRequest& request) {
@@ -81,8 +82,7 @@ const NodeEntry* ViewerAdmission::find_steering_target(const WatchRequest& reque
   const auto found = viewer_counts_by_channel_.find(request.channel);
   const bool has_large_audience =
       found != viewer_counts_by_channel_.end() && found->second >= options_.spread_viewer_count;
-  const bool is_busy =
-      runtime_.get_utilization() > spread_utilization || viewer_count_ >= options_.max_viewer_count;
+  const bool is_busy = is_loop_busy(runtime_.get_utilization()) || viewer_count_ >= options_.max_viewer_count;
   return has_large_audience || is_busy ? topology_.choose_child(request.channel) : nullptr;
 }
 

@@ -10,18 +10,18 @@ namespace tracksplit {
 namespace {
 
 constexpr size_t max_request_size = 16 * 1024;
-constexpr Duration handshake_timeout = 5s;
+constexpr Duration handshake_timeout = default_timing.close_timeout;
 /// A channel that its publisher has just opened may not be in this edge's directory view yet.
-constexpr Duration directory_timeout = 500ms;
-constexpr Duration channel_start_timeout = 5s;
+constexpr Duration directory_timeout = default_timing.get_reply_timeout();
+constexpr Duration channel_start_timeout = control_timing.close_timeout;
 /// For this long after a viewer attaches to a feed, the eviction of its next bundle moves it to a replay feed
 /// instead of closing it with `too_slow`.
-constexpr Duration catch_up_timeout = 1s;
+constexpr Duration catch_up_timeout = default_timing.get_stall_timeout();
 /// In bundles ahead of the live feed. The maximum exceeds the longest group of pictures.
 constexpr BundleIndex min_lookahead_distance = 8;
 constexpr BundleIndex max_lookahead_distance = 2048;
-constexpr Duration stall_timeout = 10s;
-constexpr Duration closing_timeout = 10s;
+constexpr Duration stall_timeout = 2 * default_timing.close_timeout;
+constexpr Duration closing_timeout = stall_timeout;
 constexpr size_t max_listed_edge_count = 8;
 
 }  // namespace

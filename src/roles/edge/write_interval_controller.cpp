@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/core/load_level.h"
+
 namespace tracksplit {
 namespace {
 
@@ -10,11 +12,8 @@ constexpr Duration interval_step = 35ms;
 constexpr Duration sampling_interval = 100ms;
 /// The loop's utilization takes about this long to follow a step, or to forget a burst.
 constexpr Duration settling_time = 500ms;
-constexpr float high_utilization = 0.8F;
 /// With less lag, a step would add more delay than it removes.
 constexpr Duration high_lag = 8ms;
-/// A step at most doubles the number of writes, so from here it cannot saturate the loop.
-constexpr float low_utilization = 0.35F;
 constexpr Duration min_probe_delay = settling_time;
 constexpr Duration max_probe_delay = 16s;
 /// Saturation this soon after a probe counts as its failure.
@@ -35,7 +34,7 @@ void WriteIntervalController::adjust_interval() {
   const Instant now = runtime_.now();
   const float utilization = runtime_.get_utilization();
   const Duration change_age = now - last_change_time_;
-  if (utilization > high_utilization && runtime_.get_lag() > high_lag) {
+  if (is_loop_busy(utilization) && runtime_.get_lag() > high_lag) {
     // Bundles are late already, so holding them costs little.
     if (runtime_.get_lag() > interval_step / 2)
       return increase_interval(options_.max_adaptive_write_interval);
@@ -43,7 +42,7 @@ void WriteIntervalController::adjust_interval() {
     return;
   }
   last_unsaturated_time_ = now;
-  const bool is_idle = utilization < low_utilization;
+  const bool is_idle = is_loop_idle(utilization);
   if (is_idle || (interval_ == options_.write_interval && change_age >= probe_duration))
     probe_delay_ = min_probe_delay;
   // The remaining utilization may not come from writes at all, so only a probe shows whether they need

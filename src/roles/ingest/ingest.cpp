@@ -10,8 +10,6 @@ namespace tracksplit {
 namespace {
 
 constexpr Duration tick_interval = max_ingest_silence - publisher_heartbeat_interval;
-/// Lets the redirects and the drain announcement leave before the process exits.
-constexpr Duration drain_delay = 200ms;
 
 }  // namespace
 
@@ -71,7 +69,9 @@ class Ingest::Impl {
     context_.directory.announce_drain();
     drain_publishers();
     drain_timer_ = context_.runtime.create_timer(std::move(on_drained));
-    drain_timer_->start_at(context_.runtime.now() + get_switch_timeout(options_.links) + drain_delay);
+    // The redirects and the drain announcement must leave before the process exits.
+    drain_timer_->start_at(context_.runtime.now() + get_switch_timeout(options_.links) +
+                           4 * options_.links.heartbeat_interval);
   }
 
   const std::string& get_client_address() const { return client_address_; }

@@ -5,6 +5,7 @@
 #include "adapters/directory/directory.h"
 #include "adapters/directory/service.h"
 #include "adapters/links/link_pool.h"
+#include "base/core/load_level.h"
 #include "roles/ingest/publisher_access.h"
 
 namespace tracksplit {
@@ -27,7 +28,7 @@ struct IngestOptions {
   /// From this loop utilization on, a publisher gets one acknowledgement per 40 ms instead of one per commit.
   /// That saves most of the sends, but only a busy ingest should trade acknowledgement latency for it
   /// (journal/ingest-cost.md). The viewers' delay does not change.
-  double ack_batching_utilization = 0.6;
+  double ack_batching_utilization = busy_utilization;
   LinkOptions links;
   /// Applies if `node` checks tokens.
   PublishPolicy publish_policy;

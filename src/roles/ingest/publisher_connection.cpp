@@ -12,12 +12,8 @@ constexpr size_t unit_header_size = 34;
 constexpr size_t max_output_size = 1024 * 1024;
 constexpr int stream_counter_bit_count = 24;
 
-constexpr Duration request_timeout = 5s;
-constexpr Duration idle_timeout = 30s;
-constexpr Duration directory_timeout = 1s;
-/// How long an error waits for the acknowledgement of the valid units before it.
-constexpr Duration pending_error_timeout = 2s;
-constexpr Duration ending_channel_retry_delay = 100ms;
+constexpr Duration request_timeout = default_timing.close_timeout;
+constexpr Duration idle_timeout = 6 * default_timing.close_timeout;
 
 }  // namespace
 
@@ -243,7 +239,7 @@ void PublisherConnection::handle_channel_end(const Error& error) {
   // The directory still lists the previous stream as live; a new publisher gets a new incarnation after it.
   close_with_error({.code = ErrorCode::unavailable,
                     .message = "the previous stream of this channel is still ending",
-                    .retry_after = ending_channel_retry_delay});
+                    .retry_after = context_.options.links.get_retry_delay()});
 }
 
 void PublisherConnection::handle_tick() {
@@ -290,12 +286,13 @@ void PublisherConnection::check_state_timeout() {
   const Instant now = context_.runtime.get_observed_time();
   const Duration state_age = now - state_start_time_;
   if (pending_error_) {
-    if (now - last_frame_time_ >= pending_error_timeout) close_with_error(*pending_error_);
+    if (now - last_frame_time_ >= context_.options.links.get_operation_timeout())
+      close_with_error(*pending_error_);
   } else if (state_ == State::awaiting_request && state_age >= request_timeout) {
     // Not final: the publisher of a live channel may just have been paused while it reconnected.
     close_with_error({.code = ErrorCode::unavailable,
                       .message = fmt::format("no PublishRequest within {} s", request_timeout / 1s)});
-  } else if (state_ == State::awaiting_directory && state_age >= directory_timeout) {
+  } else if (state_ == State::awaiting_directory && state_age >= context_.options.links.get_stall_timeout()) {
     redirect_publisher(fmt::format("this ingest does not know incarnation={}",
                                    to_integer(request_.session.resumed_incarnation)));
   } else if (state_ == State::awaiting_admission && lost_incarnation_ != ChannelId::none &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/timing.h"
 #include "roles/merger/channel_scheduler.h"
 
 namespace tracksplit {
@@ -24,7 +25,7 @@ DrainView describe_drain(const ChannelScheduler& channels, const Directory& dire
 class DrainPolicy {
  public:
   /// Ends a drain whose replicas have found no other node.
-  static constexpr Duration timeout = 20s;
+  static constexpr Duration timeout = 4 * control_timing.close_timeout;
 
   explicit DrainPolicy(Instant start_time) : start_time_(start_time), progress_time_(start_time) {}
 

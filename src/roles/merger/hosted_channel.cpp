@@ -9,8 +9,8 @@ namespace tracksplit {
 namespace {
 
 /// Most replicas are followers with nothing to do, and visiting one costs several cache misses.
-constexpr Duration follower_tick_interval = 100ms;
-constexpr Duration leader_tick_interval = 30ms;
+constexpr Duration follower_tick_interval = 2 * default_timing.heartbeat_interval;
+constexpr Duration leader_tick_interval = default_timing.get_min_jitter() * 3 / 2;
 
 }  // namespace
 

@@ -14,7 +14,7 @@
 namespace tracksplit {
 namespace {
 
-constexpr Duration tick_interval = 20ms;
+constexpr Duration tick_interval = default_timing.get_min_jitter();
 
 }  // namespace
 

@@ -1,11 +1,13 @@
 #include "roles/merger/peer_table.h"
 
+#include <cmath>
+
+#include "base/core/load_level.h"
+
 namespace tracksplit {
 namespace {
 
-constexpr float busy_utilization = 0.75F;
 constexpr Duration max_chunk_spacing = 60ms;
-constexpr Duration unused_link_timeout = 10s;
 
 }  // namespace
 
@@ -51,9 +53,9 @@ void PeerTable::send_replica_message(NodeId node, const ReplicaMessage& message)
 
 bool PeerTable::try_start_history_chunk() {
   if (runtime_.now() < next_chunk_time_) return false;
-  const float excess = (runtime_.get_utilization() - busy_utilization) / (1 - busy_utilization);
-  next_chunk_time_ =
-      runtime_.now() + std::chrono::duration_cast<Duration>(excess * excess * excess * max_chunk_spacing);
+  // History should be slow only on a loop that is nearly saturated.
+  const double spacing_share = std::pow(compute_load_level(runtime_.get_utilization()), 5);
+  next_chunk_time_ = runtime_.now() + std::chrono::duration_cast<Duration>(spacing_share * max_chunk_spacing);
   return true;
 }
 
@@ -65,7 +67,8 @@ void PeerTable::update_address(NodeId node) {
 void PeerTable::close_unused_links() {
   std::erase_if(accepted_links_, [&](const auto& item) { return links_.find(item.second) == nullptr; });
   std::erase_if(peers_, [&](const auto& item) {
-    if (runtime_.get_observed_time() - item.second.last_use_time < unused_link_timeout) return false;
+    if (runtime_.get_observed_time() - item.second.last_use_time < 2 * links_.get_timing().close_timeout)
+      return false;
     links_.close_link(item.second.link->get_id());
     return true;
   });

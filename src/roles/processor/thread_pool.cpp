@@ -5,6 +5,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/core/check.h"
+#include "base/core/load_level.h"
 
 namespace tracksplit {
 namespace {
@@ -12,8 +13,6 @@ namespace {
 /// A worker takes this much work at once. It is also the longest that a task waits while a thread is idle.
 constexpr Duration max_batch_cost = 500us;
 constexpr Duration max_inline_task_cost = 200us;
-/// The rest of the runtime's thread is headroom for bursts of input.
-constexpr float max_inline_utilization = 0.6F;
 
 Duration get_limited_cost(const Task& task) { return std::clamp(task.cost, 1us, max_batch_cost); }
 
@@ -63,7 +62,7 @@ float ThreadPool::measure_utilization() {
 
 void ThreadPool::hand_over_submitted_tasks() {
   std::unique_lock lock(mutex_);
-  const bool allows_inline = run_queue_.empty() && runtime_.get_utilization() < max_inline_utilization;
+  const bool allows_inline = run_queue_.empty() && !is_loop_busy(runtime_.get_utilization());
   Duration inline_budget = allows_inline ? options_.inline_budget : 0us;
   for (auto& task : submitted_tasks_) {
     const Duration cost = std::max(task->cost, 1us);

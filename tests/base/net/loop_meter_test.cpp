@@ -38,6 +38,13 @@ TEST_F(LoopMeterTest, PreemptedLoopWithSpareTimeIsNotStarved) {
   EXPECT_FALSE(run_iterations(100, 10ms, 10ms, 1ms));
 }
 
+TEST_F(LoopMeterTest, PauseOfAStarvedLoopRestartsTheMeasurement) {
+  EXPECT_TRUE(run_iterations(50, 0ms, 20ms, 10ms));
+  meter.add_pause();
+  EXPECT_FALSE(run_iterations(25, 0ms, 20ms, 10ms));
+  EXPECT_TRUE(run_iterations(10, 0ms, 20ms, 10ms));
+}
+
 TEST_F(LoopMeterTest, StarvationStartsAndEndsWithTheShortage) {
   EXPECT_TRUE(run_iterations(10, 0ms, 20ms, 2ms));
   run_iterations(20, 0ms, 20ms, 20ms);
