@@ -246,7 +246,9 @@ class LinkPool::Impl {
 
   void set_suspected(ManagedLink& link, bool is_suspected) const {
     link.is_suspected_ = is_suspected;
-    link.send(SilenceReport{.is_suspected = is_suspected});
+    // Only nodes with clients act on it.
+    if (link.get_peer_role() == Role::ingest || link.get_peer_role() == Role::edge)
+      link.send(SilenceReport{.is_suspected = is_suspected});
     if (handlers_.on_suspicion_change) handlers_.on_suspicion_change(link);
   }
 

@@ -34,7 +34,7 @@ void WriteIntervalController::adjust_interval() {
   const Instant now = runtime_.now();
   const float utilization = runtime_.get_utilization();
   const Duration change_age = now - last_change_time_;
-  if (is_loop_busy(utilization) && runtime_.get_lag() > high_lag) {
+  if (compute_load_level(utilization) > 0.5F && runtime_.get_lag() > high_lag) {
     // Bundles are late already, so holding them costs little.
     if (runtime_.get_lag() > interval_step / 2)
       return increase_interval(options_.max_adaptive_write_interval);
