@@ -37,6 +37,7 @@ void Replica::observe_term(Term term) {
   // A recovering replica may have voted in this term before it restarted.
   log_.set_term(term, is_recovering() ? environment_.self : NodeId::none);
   unsent_vote_ = NodeId::none;
+  overdue_election_.reset();
   become_leaderless(environment_.timing.get_slow_retry_delay());
 }
 
@@ -47,6 +48,7 @@ void Replica::become_leaderless(Duration campaign_delay) {
 }
 
 void Replica::abandon_leader() {
+  if (get_role() == ReplicaRole::candidate) overdue_election_.emplace(std::get<Campaign>(state_));
   become_leaderless(0us);
   if (can_campaign()) start_campaign(Campaign::Kind::pre_vote);
 }
@@ -69,6 +71,7 @@ void Replica::handle_message(NodeId peer, Append message) {
     return send_append_reply(peer, {.round = message.round, .status = AppendStatus::not_ready});
   observe_term(message.term);
   TRACKSPLIT_CHECK(!is_leader());
+  overdue_election_.reset();
   Following* following = find_following(peer);
   if (following == nullptr) following = &state_.emplace<Following>(environment_, log_, peer);
   // This timeout detects a leader that has resigned. A failed leader is detected sooner, through its link.
@@ -122,7 +125,8 @@ void Replica::handle_tick() {
     if (!leadership->handle_tick()) become_leaderless(environment_.timing.get_election_timeout());
     return;
   }
-  if (environment_.now >= campaign_time_) abandon_leader();
+  // A new term would void the vote that is being synced.
+  if (environment_.now >= campaign_time_ && (log_.is_state_synced() || has_live_leader())) abandon_leader();
   if (is_recovering()) {
     recovery_->handle_tick(has_live_leader());
     adopt_recovered_term(recovery_->evaluate_answers());
@@ -145,6 +149,7 @@ bool Replica::flush() {
   if (unsent_vote_ != NodeId::none && log_.is_state_synced()) {
     environment_.send(std::exchange(unsent_vote_, NodeId::none),
                       VoteReply{.channel = log_.get_channel(), .term = get_term(), .is_granted = true});
+    if (!has_live_leader()) delay_campaign(environment_.timing.get_election_timeout(get_leaderless_time()));
   }
   if (auto* following = std::get_if<Following>(&state_)) {
     if (const auto reply = following->take_acknowledgement())
@@ -175,6 +180,7 @@ void Replica::start_campaign(Campaign::Kind kind) {
   const ReplicationTiming& timing = environment_.timing;
   if (kind == Campaign::Kind::election) {
     unsent_vote_ = NodeId::none;
+    overdue_election_.reset();
     delay_campaign(timing.get_election_timeout(get_leaderless_time()));
   } else {
     delay_campaign(get_leaderless_time() < timing.get_reply_timeout() ? timing.get_fast_retry_delay()
@@ -184,14 +190,16 @@ void Replica::start_campaign(Campaign::Kind kind) {
 }
 
 void Replica::count_votes() {
-  const auto* campaign = std::get_if<Campaign>(&state_);
+  const auto* campaign =
+      overdue_election_ && overdue_election_->is_won() ? &*overdue_election_ : std::get_if<Campaign>(&state_);
   if (campaign == nullptr || !campaign->is_won() || !can_campaign()) return;
   if (campaign->get_kind() == Campaign::Kind::pre_vote) return start_campaign(Campaign::Kind::election);
+  overdue_election_.reset();
   state_.emplace<Leadership>(environment_, log_, placement_);
 }
 
 bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) const {
-  if (has_live_leader() || request.term <= get_term() ||
+  if (has_live_leader() || request.term <= get_term() || !log_.is_state_synced() ||
       !is_candidate_current(log_, environment_.self, request.last_entry))
     return false;
   // Two followers that campaign together would split the vote, so at first the lower-ranked one yields.
@@ -234,6 +242,7 @@ void Replica::handle_message(NodeId peer, const VoteReply& message) {
   if (is_recovering()) return;
   if (!message.is_granted) return observe_term(message.term);
   if (auto* campaign = std::get_if<Campaign>(&state_)) campaign->handle_grant(peer, message);
+  if (overdue_election_) overdue_election_->handle_grant(peer, message);
   count_votes();
 }
 

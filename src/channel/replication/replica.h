@@ -104,6 +104,9 @@ class Replica {
   ReplicaLog& log_;
   Placement placement_;
   std::variant<Leaderless, Following, Campaign, Leadership> state_;
+  /// An election that has timed out. It can still be won until the term changes, so a voter with a slow disk
+  /// need not sync a second vote.
+  std::optional<Campaign> overdue_election_;
   std::unique_ptr<Recovery> recovery_;
   std::unique_ptr<Backfill> backfill_;
   /// The candidate that learns of this replica's vote once the vote is synced.

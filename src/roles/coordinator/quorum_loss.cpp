@@ -3,6 +3,20 @@
 #include "roles/coordinator/admission.h"
 
 namespace tracksplit {
+namespace {
+
+/// A failover needs several syncs in sequence on each remaining disk.
+constexpr Duration max_failover_sync_delay = 100ms;
+
+/// Whether a running merger explains why its log is stalled after the failure of another. One that has just
+/// restarted does not vote while that other is away, and the ingest may not know of the restart.
+bool may_delay_failover(const ClusterState& state, const NodeStatus& status) {
+  const bool has_restarted = status.disconnect_time != Instant() &&
+                             state.now() - status.disconnect_time < 2 * state.get_policy().repair_delay;
+  return has_restarted || status.load.disk.sync_delay >= max_failover_sync_delay;
+}
+
+}  // namespace
 
 std::optional<Error> check_quorum_loss(const ClusterState& state, const LostIncarnation& lost,
                                        bool is_link_state_known) {
@@ -16,7 +30,7 @@ std::optional<Error> check_quorum_loss(const ClusterState& state, const LostInca
   if (is_report_confirmed && !lost.is_only_stalled) return std::nullopt;
 
   size_t failing_count = 0;
-  size_t restarted_count = 0;
+  size_t delaying_count = 0;
   const ChannelEntry* channel = state.get_view().find_channel(lost.id);
   if (channel == nullptr || channel->state != ChannelState::live)
     return make_unavailable_error("the channel is not live");
@@ -25,14 +39,12 @@ std::optional<Error> check_quorum_loss(const ClusterState& state, const LostInca
     for (const NodeId merger : *mergers) {
       if (!may_be_running(merger) || state.get_status(merger).ineligibility_reason != nullptr) {
         ++failing_count;
-      } else if (const Instant time = state.get_status(merger).disconnect_time;
-                 time != Instant() && state.now() - time < 2 * state.get_policy().repair_delay) {
-        ++restarted_count;
+      } else if (may_delay_failover(state, state.get_status(merger))) {
+        ++delaying_count;
       }
     }
   }
-  // A restarted merger does not vote while another is away, even if the ingest has not noticed its return.
-  if (restarted_count > 0 && !std::ranges::all_of(lost.unreachable_mergers, may_be_running))
+  if (delaying_count > 0 && !std::ranges::all_of(lost.unreachable_mergers, may_be_running))
     return std::nullopt;
   if (!is_report_confirmed)
     return make_unavailable_error("a merger that the ingest cannot reach may be running");
