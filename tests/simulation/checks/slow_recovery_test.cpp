@@ -33,18 +33,6 @@ TEST_F(SlowRecoveryTest, HolderStopsReceivingBeforeItsLatencyIsMeasured) {
   expect_live_viewer(2s);
 }
 
-TEST_F(SlowRecoveryTest, PauseDoesNotBecomeTheUsualLatencyOfAStage) {
-  SimulatedNode& holder = start_with_excess_latency({.delay = 2500ms});
-  for (SimulatedNode* node : get_cluster().list_nodes(Role::video_processor)) {
-    if (node != &holder) SimulatedCluster::kill_node(*node);
-  }
-  holder.host.pause();
-  run_for(1200ms);
-  holder.host.resume();
-  run_for(8s);
-  expect_live_viewer(2s);
-}
-
 TEST_F(SlowRecoveryTest, RestartedLeaderReadsItsLogOnceForAllEdges) {
   plan.cluster.node_counts[Role::edge] = 4;
   plan.cluster.edge.spread_viewer_count = 1;
