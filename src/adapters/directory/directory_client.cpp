@@ -146,7 +146,9 @@ class DirectoryClient::Impl {
     dial_timer_->start_at(runtime_.now() + delay);
   }
 
-  void send_registration() { send(RegisterNode{self_, get_known_version(), view_.is_initialized()}); }
+  void send_registration() {
+    send(RegisterNode{self_, get_known_version(), view_.is_initialized(), has_configs_});
+  }
 
   /// Asks the next merger, and abandons the previous request.
   void fetch_view() {
@@ -194,8 +196,10 @@ class DirectoryClient::Impl {
         if (channel.state == ChannelState::starting) channel.config.reset();
       }
       // While registered, the view must stay at the version to which the coordinator's next delta applies.
-      if (!is_registered_ && update.is_snapshot && is_acceptable(update.version))
+      if (!is_registered_ && update.is_snapshot && is_acceptable(update.version)) {
+        has_configs_ = false;
         apply_update(std::move(update));
+      }
     }
   }
 
@@ -236,6 +240,7 @@ class DirectoryClient::Impl {
       if (auto config = pending_configs_.extract(channel.id)) channel.config = std::move(config.mapped());
     }
     if (!is_registered_) complete_registration();
+    has_configs_ = true;
     apply_update(std::move(update));
   }
 
@@ -314,6 +319,7 @@ class DirectoryClient::Impl {
   LinkId merger_link_ = LinkId::none;
   /// The coordinator link has delivered the directory.
   bool is_registered_ = false;
+  bool has_configs_ = false;
   std::string leader_address_;
   std::string last_rejection_;
   uint64_t next_coordinator_index_ = 0;

@@ -81,7 +81,7 @@ bool DirectoryView::put_channel(ChannelEntry channel) {
   if (is_new) {
     incarnations_[channel.name].insert(channel.id);
   } else {
-    // The name and the configuration of an incarnation never change.
+    // The name never changes, and an update omits a configuration that is unchanged.
     channel.name = stored.name;
     if (!channel.config) channel.config = stored.config;
     if (stored == channel) return false;

@@ -24,6 +24,8 @@ struct RegisterNode {
   ViewVersion version;
   /// The node holds the whole directory of `version`.
   bool has_view = false;
+  /// Its view came from a coordinator, and so has every configuration that the node needs.
+  bool has_configs = false;
 };
 
 /// The coordinator does not serve this node. The node continues at `leader_address`, or at the next

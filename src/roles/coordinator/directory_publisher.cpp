@@ -11,12 +11,10 @@ Bytes encode_without_configs(DirectoryUpdate update) {
   return encode_to_bytes(update);
 }
 
-void send_config_if_needed(Link& link, const DirectoryPublisher::Subscriber& subscriber,
-                           const ChannelEntry& channel) {
-  const bool is_needed = subscriber.role == Role::ingest ||
-                         contains_node(channel.replicas, subscriber.node) ||
-                         contains_node(channel.retiring, subscriber.node);
-  if (is_needed && channel.config) link.send(ChannelConfigNotice{channel.id, *channel.config});
+bool needs_config(const DirectoryPublisher::Subscriber& subscriber, const ChannelEntry& channel) {
+  return channel.config &&
+         (subscriber.role == Role::ingest || contains_node(channel.replicas, subscriber.node) ||
+          contains_node(channel.retiring, subscriber.node));
 }
 
 /// A processor needs its own entry, and those of the mergers that it must fence.
@@ -26,7 +24,8 @@ bool is_needed_by_processor(NodeId processor, const NodeEntry& node) {
 
 }  // namespace
 
-DirectoryPublisher::DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot) : links_(links) {
+DirectoryPublisher::DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot)
+    : links_(links), changes_(Changes{snapshot.version}) {
   view_.apply_update(std::move(snapshot));
 }
 
@@ -41,11 +40,15 @@ void DirectoryPublisher::add_subscriber(Link& link, const RegisterNode& registra
     }
     return link.send(update);
   }
-  // Only edges skip the snapshot: a view that came from a merger may lack configurations.
-  if (subscriber.role == Role::edge && registration.has_view && registration.version == view_.get_version()) {
-    return link.send(make_empty_update());
+  const auto send_config = [&](const ChannelEntry& channel) {
+    if (needs_config(subscriber, channel)) link.send(ChannelConfigNotice{channel.id, *channel.config});
+  };
+  if (registration.has_configs && changes_ && registration.version == changes_->base_version) {
+    DirectoryUpdate update = make_update(*changes_);
+    std::ranges::for_each(update.channels, send_config);
+    return link.send(EncodedDirectoryUpdate{{encode_without_configs(std::move(update))}});
   }
-  for (const auto& [id, channel] : view_.get_channels()) send_config_if_needed(link, subscriber, channel);
+  for (const auto& [id, channel] : view_.get_channels()) send_config(channel);
   if (encoded_snapshot_.empty()) encoded_snapshot_ = encode_without_configs(view_.make_snapshot());
   link.send(EncodedDirectoryUpdate{{encoded_snapshot_}});
 }
@@ -56,6 +59,14 @@ void DirectoryPublisher::publish(const DirectoryUpdate& update) {
     const NodeEntry* node = view_.find_node(id);
     if (node != nullptr && node->state == NodeState::lost) processor_update.removed_nodes.push_back(id);
   }
+  // A node keeps a configuration that it has, so only a changed one is sent again.
+  std::map<ChannelId, ChannelEntry> previous_entries;
+  for (const ChannelEntry& channel : update.channels) {
+    const ChannelEntry* previous = view_.find_channel(channel.id);
+    if (previous != nullptr && previous->config == channel.config)
+      previous_entries.emplace(channel.id, *previous);
+  }
+  record_changes(update);
   view_.apply_update(update);
   encoded_snapshot_ = {};
   const EncodedDirectoryUpdate encoded{{encode_without_configs(update)}};
@@ -63,7 +74,12 @@ void DirectoryPublisher::publish(const DirectoryUpdate& update) {
     Link* link = links_.find(link_id);
     if (link == nullptr) continue;
     if (!is_processor(subscriber.role)) {
-      for (const ChannelEntry& channel : update.channels) send_config_if_needed(*link, subscriber, channel);
+      for (const ChannelEntry& channel : update.channels) {
+        if (!needs_config(subscriber, channel)) continue;
+        const auto previous = previous_entries.find(channel.id);
+        if (previous == previous_entries.end() || !needs_config(subscriber, previous->second))
+          link->send(ChannelConfigNotice{channel.id, *channel.config});
+      }
       link->send(encoded);
     } else {
       processor_update.nodes.clear();
@@ -74,6 +90,32 @@ void DirectoryPublisher::publish(const DirectoryUpdate& update) {
         link->send(processor_update);
     }
   }
+}
+
+void DirectoryPublisher::record_changes(const DirectoryUpdate& update) {
+  if (!changes_) return;
+  for (const NodeEntry& node : update.nodes) changes_->nodes.insert(node.id);
+  for (const ChannelEntry& channel : update.channels) changes_->channels.insert(channel.id);
+  changes_->nodes.insert(update.removed_nodes.begin(), update.removed_nodes.end());
+  changes_->channels.insert(update.removed_channels.begin(), update.removed_channels.end());
+  const bool is_larger_than_snapshot = changes_->nodes.size() + changes_->channels.size() >
+                                       view_.get_nodes().size() + view_.get_channels().size();
+  if (is_larger_than_snapshot || update.is_snapshot || !update.blocks.empty() ||
+      !update.removed_blocks.empty())
+    changes_.reset();
+}
+
+DirectoryUpdate DirectoryPublisher::make_update(const Changes& changes) const {
+  DirectoryUpdate update = make_empty_update();
+  for (const NodeId id : changes.nodes) {
+    const NodeEntry* node = view_.find_node(id);
+    node != nullptr ? update.nodes.push_back(*node) : update.removed_nodes.push_back(id);
+  }
+  for (const ChannelId id : changes.channels) {
+    const ChannelEntry* channel = view_.find_channel(id);
+    channel != nullptr ? update.channels.push_back(*channel) : update.removed_channels.push_back(id);
+  }
+  return update;
 }
 
 DirectoryUpdate DirectoryPublisher::make_empty_update() const {

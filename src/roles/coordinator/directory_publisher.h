@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "adapters/directory/directory_view.h"
 #include "adapters/links/link_pool.h"
 
@@ -25,6 +27,15 @@ class DirectoryPublisher {
   void publish(const DirectoryUpdate& update);
 
  private:
+  /// The entries that have changed since this coordinator took over.
+  struct Changes {
+    ViewVersion base_version;
+    std::set<NodeId> nodes;
+    std::set<ChannelId> channels;
+  };
+
+  void record_changes(const DirectoryUpdate& update);
+  DirectoryUpdate make_update(const Changes& changes) const;
   /// Returns an update of the current version without entries.
   DirectoryUpdate make_empty_update() const;
 
@@ -32,6 +43,8 @@ class DirectoryPublisher {
   DirectoryView view_;
   /// The encoded snapshot of `view_`, or empty until a subscriber needs it.
   Bytes encoded_snapshot_;
+  /// Spares every node a snapshot after a failover. Dropped once it saves nothing.
+  std::optional<Changes> changes_;
   std::map<LinkId, Subscriber> subscribers_;
 };
 

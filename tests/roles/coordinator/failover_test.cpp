@@ -42,6 +42,29 @@ TEST_F(FailoverTest, StandbyTakesOverAndKeepsTheReservations) {
   expect_unchanged_views(10s);
 }
 
+TEST_F(FailoverTest, NodesReceiveOnlyWhatChangedAfterAFailover) {
+  TestNode& late_merger = *mergers_.back();
+  const auto sent_channels = std::make_shared<std::set<ChannelId>>();
+  simulation_.get_network().add_frame_observer(
+      [=](const SimulatedRuntime&, const SimulatedRuntime&, const Frame& frame) {
+        if (frame.type == ChannelConfigNotice::type)
+          sent_channels->insert(decode<ChannelConfigNotice>(frame.body).channel);
+        if (frame.type != DirectoryUpdate::type) return;
+        for (const ChannelEntry& channel : decode<DirectoryUpdate>(frame.body).channels)
+          sent_channels->insert(channel.id);
+      });
+  kill_coordinator(get_leader());
+  for (TestCoordinator& node : coordinators_)
+    simulation_.get_network().partition(node.host, late_merger.host);
+  for (TestNode* node : mergers_) simulation_.get_network().partition(node->host, late_merger.host);
+  const ChannelId next = start_channel("next");
+  ASSERT_EQ(late_merger.directory->find_channel(next), nullptr);
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(2s);
+  EXPECT_NE(late_merger.directory->find_channel(next), nullptr);
+  EXPECT_EQ(*sent_channels, std::set{next});
+}
+
 TEST_F(FailoverTest, PausedLeaderIsFenced) {
   TestCoordinator& old_leader = get_leader();
   old_leader.host.pause();
