@@ -15,8 +15,9 @@ namespace {
 
 /// Live units that arrive up to this much later than a replay task still start before it.
 constexpr Duration replay_rank_offset = 5ms;
-/// A replay task holds its thread for this long, or for as long as one live unit of its track does.
-constexpr Duration replay_task_cost = 1ms;
+/// Shorter replays compete as if they were this long, so that concurrent ones end together. Equal shares
+/// would delay the longest, which sets the gap.
+constexpr Duration min_replay_duration = 2s;
 /// A backlog competes with other tracks at this multiple of the track's reserved rate.
 constexpr int catch_up_rate = 2;
 /// A renderer's frames have already queued in their lanes, so they go before the work of any lane.
@@ -34,35 +35,39 @@ struct StageHandle {
   alignas(64) std::atomic<bool> is_cancelled = false;
 };
 
-/// Processes one live unit.
-struct UnitTask final : Task {
-  void run() override;
+/// Computation that a task of an earlier rank can interrupt.
+struct SlicedTask : Task {
   bool is_finished() const override { return cpu == 0us; }
-  void complete() override;
+  /// Returns true after the last slice, unless the stage is gone.
+  bool spend_slice();
 
   std::shared_ptr<StageHandle> handle;
-  Unit input;
-  /// Empty if `result` already has its payload.
-  std::optional<uint64_t> result_key;
   /// What remains to be spent.
   Duration cpu{};
   bool is_simulated = false;
-  StageResult result;
   std::chrono::nanoseconds spent_cpu{};
   bool is_input_valid = false;
 };
 
-/// Consumes consecutive decode-only units.
-struct ReplayTask final : Task {
+/// Processes one live unit.
+struct UnitTask final : SlicedTask {
   void run() override;
   void complete() override;
 
-  std::shared_ptr<StageHandle> handle;
+  Unit input;
+  /// Empty if `result` already has its payload.
+  std::optional<uint64_t> result_key;
+  StageResult result;
+};
+
+/// Consumes consecutive decode-only units.
+struct ReplayTask final : SlicedTask {
+  void run() override;
+  void complete() override;
+
   std::vector<Unit> inputs;
-  Duration cpu{};
-  bool is_simulated = false;
-  std::chrono::nanoseconds spent_cpu{};
-  bool is_input_valid = false;
+  /// Added to the rank after each slice.
+  Duration rank_step{};
 };
 
 bool has_valid_checksum(const Unit& unit) { return compute_checksum(unit.payload) == unit.checksum; }
@@ -133,8 +138,7 @@ class SyntheticStage final : public Stage {
 
   void finish_replay_task(const ReplayTask& task) {
     if (!task.is_input_valid) return listener_.handle_failure("checksum mismatch in a decode-only unit");
-    // The first frame has waited for the replay, so it must neither queue again nor pay for the replay's
-    // work.
+    // The first frame has waited for the replay, so it must not queue again.
     if (replay_inputs_.empty() && !blocked_tasks_.empty())
       first_rank_ = std::min(task.rank, environment_.runtime.now());
     start_blocked_work();
@@ -186,16 +190,17 @@ class SyntheticStage final : public Stage {
     auto task = std::make_unique<ReplayTask>();
     task->handle = handle_;
     task->is_simulated = environment_.executor.is_simulated();
+    task->inputs = std::exchange(replay_inputs_, {});
     Duration media_duration{};
-    auto next = replay_inputs_.begin();
-    for (; next != replay_inputs_.end() && task->cost < std::max(replay_task_cost, work_.cpu); ++next) {
+    for (const Unit& unit : task->inputs) {
       task->cpu += cpu_per_unit;
-      task->cost += estimate_cost(cpu_per_unit, *next);
-      media_duration += next->get_duration();
-      task->inputs.push_back(std::move(*next));
+      task->cost += estimate_cost(cpu_per_unit, unit);
+      media_duration += unit.get_duration();
     }
-    replay_inputs_.erase(replay_inputs_.begin(), next);
-    task->rank = advance_rank(task->cost, media_duration) + replay_rank_offset;
+    const Duration rank_span = compute_rank_span(task->cost, std::max(media_duration, min_replay_duration));
+    task->rank_step = rank_span * Task::slice_cost.count() / task->cost.count();
+    task->rank = apply_priority(environment_.runtime.now()) + replay_rank_offset;
+    if (task->cpu > Task::slice_cost) task->rank += task->rank_step;
     is_blocked_ = true;
     environment_.executor.submit(std::move(task));
   }
@@ -205,9 +210,16 @@ class SyntheticStage final : public Stage {
   Instant advance_rank(Duration cost, Duration media_duration) {
     const Instant rank =
         std::exchange(first_rank_, std::nullopt).value_or(std::max(next_rank_, environment_.runtime.now()));
-    const double step_us =
-        std::min<double>(cost.count() * rank_per_cost_, (media_duration / catch_up_rate).count());
-    next_rank_ = rank + Duration(static_cast<int64_t>(step_us));
+    next_rank_ = rank + compute_rank_span(cost, media_duration);
+    return apply_priority(rank);
+  }
+
+  Duration compute_rank_span(Duration cost, Duration media_duration) const {
+    return Duration(static_cast<int64_t>(
+        std::min<double>(cost.count() * rank_per_cost_, (media_duration / catch_up_rate).count())));
+  }
+
+  Instant apply_priority(Instant rank) const {
     return has_annotations_ && !is_analyser_ ? rank - renderer_rank_lead : rank;
   }
 
@@ -236,15 +248,19 @@ class SyntheticStage final : public Stage {
   std::vector<std::unique_ptr<UnitTask>> blocked_tasks_;
 };
 
-void UnitTask::run() {
+bool SlicedTask::spend_slice() {
   if (handle->is_cancelled.load(std::memory_order_relaxed)) {
-    cpu = delay = 0us;
-    return;
+    cpu = delay = cost = 0us;
+    return false;
   }
   const Duration slice = std::min(cpu, slice_cost);
   spent_cpu += is_simulated ? slice : spend_cpu(slice, handle->is_cancelled);
   cpu -= slice;
-  if (!is_finished()) return;
+  return is_finished();
+}
+
+void UnitTask::run() {
+  if (!spend_slice()) return;
   // The input shares a receive buffer, which must not stay allocated during the delay.
   const Unit unit = std::move(input);
   is_input_valid = has_valid_checksum(unit);
@@ -258,9 +274,8 @@ void UnitTask::complete() {
 }
 
 void ReplayTask::run() {
-  if (handle->is_cancelled.load(std::memory_order_relaxed)) return;
-  is_input_valid = std::ranges::all_of(inputs, has_valid_checksum);
-  spent_cpu = is_simulated ? cpu : spend_cpu(cpu, handle->is_cancelled);
+  if (spend_slice()) is_input_valid = std::ranges::all_of(inputs, has_valid_checksum);
+  if (!is_finished()) rank += rank_step;
 }
 
 void ReplayTask::complete() {
