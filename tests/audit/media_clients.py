@@ -36,6 +36,7 @@ class Encoder:
         self.protocol = protocol
         self.ports = ports
         self.sessions = sessions
+        self.extra_arguments: list[str] = []
         self.stop_request = asyncio.Event()
         self.is_finished = False
 
@@ -43,7 +44,7 @@ class Encoder:
         process = await asyncio.create_subprocess_exec(
             *"setpriv --pdeathsig KILL ffmpeg -v error -progress pipe:1 -stats_period 1000".split(),
             "-re", "-f", "lavfi", "-i", VIDEO_SOURCE, "-re", "-f", "lavfi", "-i", AUDIO_SOURCE,
-            *"-c:v libx264 -preset veryfast -threads 1 -c:a aac".split(),
+            *"-c:v libx264 -preset veryfast -threads 1 -c:a aac".split(), *self.extra_arguments,
             *OUTPUT_ARGUMENTS[self.protocol].format(port=port, channel=self.channel).split(),
             stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.DEVNULL)
 

@@ -31,6 +31,8 @@ class LatencyEstimator {
   Duration get_stage_latency() const {
     return sample_count_ < min_sample_count ? declared_latency_ : stage_peak_;
   }
+  Duration get_recent_latency() const { return noise_peak_; }
+  Duration get_peak_latency() const { return std::max(get_stage_latency(), noise_peak_); }
   /// A result that takes longer was delayed by the machine or the network.
   Duration get_stage_threshold() const {
     return std::min(get_stage_latency() + declared_tolerance, declared_latency_);

@@ -269,11 +269,13 @@ void Track::maintain_standby(Instant now) {
     return candidate_->reserve_capacity(Reservation::duplicate, std::bit_floor(viewer_count_),
                                         config_.cost_microcores);
   }
-  if (candidate_ || now < next_standby_time_) return;
+  // A standby gives way to a duplicate once the audience or the capacity for one is there.
+  const bool is_replaceable = !candidate_ || candidate_->get_phase() == Lease::Phase::idle;
+  if (!is_replaceable || now < next_standby_time_) return;
   next_standby_time_ = now + LeaseTiming::speculation_interval;
   if (viewer_count_ > 0 && offer_candidate(Reservation::duplicate, now)) {
     candidate_->start_processing(get_watermark());
-  } else if (is_slow_to_start_) {
+  } else if (is_slow_to_start_ && !candidate_) {
     offer_candidate(Reservation::standby, now);
   }
 }

@@ -9,8 +9,9 @@ Duration Track::get_hedge_margin() const {
   // ahead of the video, a duplicate has its results ready, and a needless hedge of a lane costs much of a
   // core.
   const Duration jitter = holder_->get_processor().jitter;
-  return is_renderer() && !has_duplicate() ? context_.timing.get_hedge_margin(jitter)
-                                           : context_.timing.links.get_suspicion_timeout(jitter);
+  const bool is_urgent = is_renderer() && (!has_duplicate() || !holder_->get_processor().is_responsive());
+  return is_urgent ? context_.timing.get_hedge_margin(jitter)
+                   : context_.timing.links.get_suspicion_timeout(jitter);
 }
 
 Duration Track::get_result_interval() const {
@@ -21,6 +22,10 @@ Instant Track::get_late_time(const Lease& lease, Instant now) const {
   const std::optional<Instant> send_time = lease.find_oldest_send_time();
   if (!send_time) return Instant::max();
   Duration threshold = latency_.get_outlier_threshold();
+  // A duplicate takes over only with its own result, which shows that the delay was not the stage's.
+  if (has_duplicate())
+    threshold =
+        lease.get_processor().is_responsive() ? latency_.get_peak_latency() : latency_.get_recent_latency();
   // A stage that looks ahead holds its last results back while the publisher stalls.
   const Duration unit_interval = context_.state.get_config().request.rates[source_].unit_interval;
   if (now - lease.get_last_send_time() > 2 * unit_interval) {
