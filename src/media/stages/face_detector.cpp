@@ -36,8 +36,25 @@ constexpr float min_confirmable_score = 0.45F;
 /// Dark regions are amplified towards this mean brightness, which a scan takes over squares of
 /// `metering_size`.
 constexpr double target_brightness = 0.43;
-constexpr double max_gain = 8;
+constexpr double max_gain = 10;
 constexpr int metering_size = 27;
+/// A bright ground raises that mean around a backlit head. So the first level also meters by the highlights,
+/// which follow the head's outline, and subtracts most of the flare, which is the darkest level nearby.
+constexpr int highlight_size = 9;
+constexpr double highlight_to_mean_ratio = 0.48;
+constexpr int flare_size = 7;
+constexpr double subtracted_flare_share = 0.85;
+/// That fades in over this range of highlights below the maximum, because it lowers the scores of bright
+/// faces.
+constexpr double max_dark_highlight = 110;
+constexpr double dark_highlight_range = 30;
+constexpr double max_dark_luma = 70;
+constexpr float max_indistinct_face_size = 100;
+/// A dark proposal ranks like another with this multiple of its score, and needs less for its confirmation.
+constexpr float dark_rank_factor = 2;
+constexpr float dark_confirmation_bonus = 0.15F;
+/// Against the noise that the gain amplifies in a dark crop, by plane.
+constexpr std::array dark_blur_sigmas{0.5, 2.0, 2.0};
 
 struct ConfirmationView {
   float size_ratio = 1;
@@ -103,6 +120,24 @@ std::vector<Face> predict_faces(NeuralNetwork& network, const Planes& planes, AV
   return faces;
 }
 
+/// Inside dark shapes, removes the flare from `luma` and lowers `mean_luma`.
+void normalize_dark_shapes(cv::Mat& luma, cv::Mat& mean_luma, float black_level) {
+  cv::Mat highlights;
+  cv::morphologyEx(luma, highlights, cv::MORPH_CLOSE, cv::Mat::ones(highlight_size, highlight_size, CV_8U));
+  cv::blur(highlights, highlights, {3, 3});
+  const cv::Mat weight = (max_dark_highlight - highlights) * (255 / dark_highlight_range);
+  cv::Mat flare;
+  cv::erode(luma, flare, cv::Mat::ones(flare_size, flare_size, CV_8U));
+  cv::blur(flare, flare, {flare_size, flare_size});
+  flare = cv::Mat(flare - black_level).mul(weight, subtracted_flare_share / 255);
+  const cv::Mat dark_mean =
+      (cv::Mat(highlights - flare) - black_level) * highlight_to_mean_ratio + black_level;
+  mean_luma -= flare;
+  mean_luma -= cv::Mat(mean_luma - dark_mean).mul(weight, 1.0 / 255);
+  // A new matrix, because the further levels need the plane as it is.
+  luma = cv::Mat(luma - flare);
+}
+
 /// Reduces `planes`, which show `region` of a picture, to `size`, and adds what `network` finds in them to
 /// `faces`.
 void add_proposals(NeuralNetwork& network, Planes& planes, AVColorRange range, const cv::Rect& region,
@@ -110,18 +145,23 @@ void add_proposals(NeuralNetwork& network, Planes& planes, AVColorRange range, c
   for (cv::Mat& plane : planes) plane = reduce_plane(plane, size);
   cv::Mat mean_luma;
   cv::blur(planes[0], mean_luma, {metering_size, metering_size});
+  Planes input = planes;
+  if (is_first_level) normalize_dark_shapes(input[0], mean_luma, get_black_level(range));
   const float scale = std::sqrt(static_cast<float>(region.area()) / size.area());
-  for (Face& face : predict_faces(network, planes, range, mean_luma)) {
+  for (Face& face : predict_faces(network, input, range, mean_luma)) {
     if (is_first_level ? face.size > max_small_face_size : face.score < min_large_face_score) continue;
+    const cv::Point center(face.center);
+    face.is_dark = cv::Rect({}, size).contains(center) && planes[0].at<uint8_t>(center) < max_dark_luma;
     face.center = cv::Point2f(region.tl()) + face.center * scale;
     face.size *= scale;
     faces.push_back(face);
   }
 }
 
-/// Returns the best of each group of overlapping faces, by descending score.
+/// Returns the best of each group of overlapping faces, the likeliest first.
 std::vector<Face> select_distinct_faces(std::vector<Face> candidates) {
-  std::ranges::sort(candidates, std::greater(), &Face::score);
+  std::ranges::sort(candidates, std::greater(),
+                    [](const Face& face) { return face.score * (face.is_dark ? dark_rank_factor : 1); });
   std::vector<Face> faces;
   for (const Face& candidate : candidates) {
     if (faces.size() == max_proposal_count) break;
@@ -137,6 +177,8 @@ bool Face::overlaps(const Face& other) const {
   const auto [smaller_size, larger_size] = std::minmax(size, other.size);
   return larger_size < 2 * smaller_size && cv::norm(center - other.center) < smaller_size / 2;
 }
+
+bool Face::is_small_and_dark() const { return is_dark && size < max_indistinct_face_size; }
 
 FaceDetector::FaceDetector(int scan_size)
     : scan_size_(scan_size),
@@ -195,12 +237,15 @@ Face FaceDetector::examine_face(const AVFrame& picture, const Face& expected) {
                    cv::BORDER_REPLICATE);
     planes[index] = reduce_plane(planes[index], {crop_size, crop_size});
   }
+  const cv::Range middle(crop_size / 3, 2 * crop_size / 3);
+  const bool is_dark = cv::mean(planes[0](middle, middle))[0] < max_dark_luma;
   // Backlight veils a face with flare, which the gain would otherwise amplify.
   double darkest_luma = 0;
   cv::minMaxLoc(planes[0], &darkest_luma);
   planes[0] -= std::max(darkest_luma - get_black_level(picture.color_range), 0.0);
-  const cv::Range middle(crop_size / 3, 2 * crop_size / 3);
   const cv::Mat mean_luma(planes[0].size(), CV_8UC1, cv::mean(planes[0](middle, middle)));
+  for (int index = 0; is_dark && index < color_plane_count; ++index)
+    cv::GaussianBlur(planes[index], planes[index], {}, dark_blur_sigmas[index]);
   Face best = expected;
   best.score = 0;
   for (const Face& face : predict_faces(crop_network_, planes, picture.color_range, mean_luma)) {
@@ -210,7 +255,8 @@ Face FaceDetector::examine_face(const AVFrame& picture, const Face& expected) {
     best = {.center = center,
             .size = face.size * scale,
             .angle = expected.angle + face.angle,
-            .score = face.score};
+            .score = face.score,
+            .is_dark = is_dark};
   }
   return best;
 }
@@ -219,7 +265,8 @@ bool FaceDetector::confirm_face(const AVFrame& picture, const Face& face) {
   const auto is_confirmed_by = [&](const ConfirmationView& view) {
     Face expected = face;
     expected.size *= view.size_ratio;
-    return (face.score + examine_face(picture, expected).score) / 2 >= view.min_mean_score;
+    return (face.score + examine_face(picture, expected).score) / 2 >=
+           view.min_mean_score - (face.is_small_and_dark() ? dark_confirmation_bonus : 0);
   };
   return face.score >= min_confirmable_score && std::ranges::any_of(confirmation_views, is_confirmed_by);
 }

@@ -13,7 +13,10 @@ struct Face {
   float angle = 0;
   /// From 0 to 1.
   float score = 0;
+  bool is_dark = false;
 
+  /// Noise and compression then lower the score, and make the position less exact.
+  bool is_small_and_dark() const;
   bool overlaps(const Face& other) const;
 };
 
@@ -24,7 +27,7 @@ class FaceDetector {
   /// pixels.
   explicit FaceDetector(int scan_size);
 
-  /// Returns what may be faces in the whole picture, by descending score.
+  /// Returns what may be faces in the whole picture, the likeliest first.
   std::vector<Face> scan_picture(const AVFrame& picture);
   /// Returns the region of the last scanned picture, around `center`, that scan_window takes.
   cv::Rect get_window(cv::Point center) const;

@@ -10,6 +10,8 @@ namespace {
 // journal/face-detector.md has the measurements behind these values.
 constexpr float confident_detection_score = 0.6F;
 constexpr float min_detection_score = 0.3F;
+/// For a small, dark face a scan is as reliable as a crop, so this score of its proposal confirms it.
+constexpr float dark_confirming_scan_score = 0.25F;
 constexpr float min_refinable_score = 0.08F;
 constexpr float min_refinement_gain = 0.05F;
 /// A scan ends when it has rejected this many more proposals than it has confirmed.
@@ -29,6 +31,7 @@ constexpr float region_height = 1.55F;
 constexpr float region_rise = 0.1F;
 /// The error of a position, in pixels.
 constexpr float region_margin = 4;
+constexpr float dark_region_margin = 10;
 /// In face sizes, by the end of the hold time.
 constexpr float max_region_growth = 0.6F;
 /// In face sizes. A face that appears this near to one that was just lost is the same face.
@@ -54,7 +57,8 @@ std::vector<cv::RotatedRect> FaceTracker::locate_faces(const AVFrame& picture, S
     if (!track.is_confirmed) continue;
     const Face& face = track.face;
     const float age = 1.0F * (timestamp - track.last_detection_time) / hold_time;
-    const float padding = 2 * region_margin + face.size * max_region_growth * std::sqrt(std::abs(age));
+    const float margin = face.is_small_and_dark() ? dark_region_margin : region_margin;
+    const float padding = 2 * margin + face.size * max_region_growth * std::sqrt(std::abs(age));
     const cv::Point2f up(std::sin(face.angle), -std::cos(face.angle));
     regions.emplace_back(face.center + up * face.size * region_rise,
                          cv::Size2f(face.size * region_width + padding, face.size * region_height + padding),
@@ -137,8 +141,13 @@ void FaceTracker::examine_proposals(const AVFrame& picture, const std::vector<Fa
     };
     if (std::ranges::any_of(tracks_, contains_proposal)) continue;
     const Face face = refine_face(picture, detector_.examine_face(picture, proposal));
-    const bool is_confirmed =
-        face.score >= min_detection_score && record_detection(picture, face, select_track(face));
+    bool is_confirmed = false;
+    if (face.score >= min_detection_score) {
+      Track& track = select_track(face);
+      track.is_confirmed |=
+          face.is_small_and_dark() && proposal.is_dark && proposal.score >= dark_confirming_scan_score;
+      is_confirmed = record_detection(picture, face, track);
+    }
     rejection_count += is_confirmed ? -1 : 1;
     if (rejection_count == max_rejection_count) return;
   }
@@ -155,9 +164,11 @@ Face FaceTracker::refine_face(const AVFrame& picture, Face face) {
 
 FaceTracker::Track& FaceTracker::select_track(const Face& face) {
   auto match = std::ranges::find_if(tracks_, [&](const Track& track) { return track.face.overlaps(face); });
-  if (match == tracks_.end() && face.score >= confident_detection_score) {
+  if (match == tracks_.end()) {
     match = std::ranges::find_if(tracks_, [&](const Track& track) {
-      return is_newly_lost(track) &&
+      const bool is_confident = face.score >= confident_detection_score ||
+                                (face.is_small_and_dark() && track.face.is_small_and_dark());
+      return is_confident && is_newly_lost(track) &&
              cv::norm(track.face.center - face.center) < max_step * std::min(track.face.size, face.size);
     });
   }
