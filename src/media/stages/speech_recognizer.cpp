@@ -11,7 +11,7 @@ namespace {
 constexpr int model_sample_rate = 16000;
 constexpr size_t chunk_sample_count = model_sample_rate / 10;
 /// Twice the default `max_lag_ms`, so that audio in real time never fills the queue.
-constexpr size_t max_queued_chunk_count = 100;
+constexpr int default_max_lead_s = 10;
 /// A recognizer that skips ahead continues this far behind.
 constexpr size_t resumption_chunk_count = 10;
 constexpr int chunks_per_partial_text = 10;
@@ -42,6 +42,8 @@ Decoder load_decoder(const std::string& model_directory) {
 SpeechRecognizer::SpeechRecognizer(StageParameters& parameters)
     : model_directory_(parameters.take_text("model_directory", "/usr/share/pocketsphinx/model/en-us")),
       max_lag_(take_max_lag(parameters)),
+      max_queued_chunk_count_(take_max_lead_s(parameters, default_max_lead_s) * model_sample_rate /
+                              chunk_sample_count),
       thread_([this](const std::stop_token& stop) {
         try {
           recognize_until_stopped(stop);
@@ -72,10 +74,10 @@ void SpeechRecognizer::add_audio(const AudioBlock& block) {
 
 void SpeechRecognizer::queue_chunk(std::vector<int16_t> samples) {
   std::unique_lock lock(mutex_);
-  if (chunks_.size() >= max_queued_chunk_count) {
+  if (chunks_.size() >= max_queued_chunk_count_) {
     const auto deadline = chunks_.front().deadline;
     change_signal_.wait_until(lock, deadline,
-                              [this] { return error_ || chunks_.size() < max_queued_chunk_count; });
+                              [this] { return error_ || chunks_.size() < max_queued_chunk_count_; });
   }
   if (error_) std::rethrow_exception(error_);
   const auto now = std::chrono::steady_clock::now();

@@ -41,6 +41,7 @@ class SpeechRecognizer {
 
   const std::string model_directory_;
   const std::chrono::milliseconds max_lag_;
+  const size_t max_queued_chunk_count_;
   Resampler resampler_;
   std::vector<int16_t> partial_chunk_;
   std::mutex mutex_;

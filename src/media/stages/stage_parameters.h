@@ -29,4 +29,10 @@ class StageParameters {
 /// Returns how long a speech model may fall behind before its stage stops waiting for it.
 std::chrono::milliseconds take_max_lag(StageParameters& parameters);
 
+/// The seconds of audio by which a stage may get ahead of its model before it waits, for at most
+/// `max_lag_ms`.
+inline int take_max_lead_s(StageParameters& parameters, int default_value) {
+  return parameters.take_integer("max_lead_s", default_value, 1, 60);
+}
+
 }  // namespace tracksplit

@@ -13,7 +13,7 @@ class TranslateStage final : public AudioFilterStage {
   TranslateStage(StageStart& start, ResultWriter write_result, TranslatorConfig config, int suppression_db)
       : AudioFilterStage(start, std::move(write_result),
                          suppression_db == 0 ? 0 : NoiseSuppressor::delay_block_count),
-        voice_over_(std::move(config), take_max_lag(start.parameters)) {
+        voice_over_(std::move(config), start.parameters) {
     if (suppression_db != 0) suppressor_.emplace(suppression_db);
   }
 

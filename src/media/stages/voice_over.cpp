@@ -12,8 +12,8 @@ constexpr float gain_ramp_seconds = 0.05F;
 /// An utterance is skipped while this much speech still waits, which bounds the lag of the translation.
 constexpr size_t max_queued_speech_seconds = 10;
 constexpr size_t max_queued_utterance_count = 8;
-/// Of audio. Above the default `max_lag`, so that audio in real time does not wait.
-constexpr int max_translation_seconds = 8;
+/// Above the default `max_lag_ms`, so that audio in real time does not wait.
+constexpr int default_max_lead_s = 8;
 /// The audio then waits without a limit, so that the lease moves away from a translator that hangs.
 constexpr Duration translator_timeout = 60s;
 /// No AAC stream has this rate, so the speech of the first translation is discarded.
@@ -21,8 +21,10 @@ constexpr int self_test_sample_rate = 4000;
 
 }  // namespace
 
-VoiceOver::VoiceOver(TranslatorConfig config, std::chrono::milliseconds max_lag)
-    : max_lag_(max_lag), translator_(std::move(config)) {
+VoiceOver::VoiceOver(TranslatorConfig config, StageParameters& parameters)
+    : max_lag_(take_max_lag(parameters)),
+      max_lead_s_(take_max_lead_s(parameters, default_max_lead_s)),
+      translator_(std::move(config)) {
   // Fails the lease at once if the mode or the voice is not installed, instead of at the first utterance.
   start_translation("hello", self_test_sample_rate);
 }
@@ -59,7 +61,7 @@ void VoiceOver::start_translation(std::string text, int sample_rate) {
 void VoiceOver::advance_translations(int sample_rate) {
   if (translation_.valid()) {
     translation_delay_sample_count_ += samples_per_packet;
-    const bool is_overdue = translation_delay_sample_count_ > max_translation_seconds * sample_rate;
+    const bool is_overdue = translation_delay_sample_count_ > max_lead_s_ * sample_rate;
     if (translation_.wait_until(translation_start_time_ + (is_overdue ? max_lag_ : 0ms)) !=
             std::future_status::ready &&
         std::chrono::steady_clock::now() - translation_start_time_ < translator_timeout) {

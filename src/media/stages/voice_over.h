@@ -5,6 +5,7 @@
 
 #include "media/stages/audio_block.h"
 #include "media/stages/speech_translator.h"
+#include "media/stages/stage_parameters.h"
 
 namespace tracksplit {
 
@@ -12,11 +13,11 @@ namespace tracksplit {
 /// another thread, so it does not delay the audio.
 class VoiceOver {
  public:
-  VoiceOver(TranslatorConfig config, std::chrono::milliseconds max_lag);
+  VoiceOver(TranslatorConfig config, StageParameters& parameters);
 
   /// Skips `text` if too many utterances are waiting.
   void add_utterance(std::string text);
-  /// Audio that is far ahead of real time waits for a translation until that is `max_lag` old; other audio
+  /// Audio that is far ahead of real time waits for a translation until that is `max_lag_ms` old; other audio
   /// never waits. Throws if a translation has failed.
   void mix_speech(AudioBlock& block);
   /// Waits for the translation in progress, and throws if it fails.
@@ -27,6 +28,7 @@ class VoiceOver {
   void advance_translations(int sample_rate);
 
   const std::chrono::milliseconds max_lag_;
+  const int max_lead_s_;
   SpeechTranslator translator_;
   std::deque<std::string> utterances_;
   std::future<std::vector<float>> translation_;

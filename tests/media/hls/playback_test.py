@@ -391,7 +391,7 @@ class PlaybackTest(unittest.TestCase):
             browsers.wait_for_page(browser, expected_expression)
 
     def test_privacy_holds_and_audio_continues_without_video_processors(self) -> None:
-        self.start_cluster()
+        self.start_cluster(f"--config={Path(__file__).parents[1]}/data/long_deadlines.toml")
         self.start_encoder()
         video_url = self.wait_for_playlist(self.edge_addresses[0], 1)
 
@@ -412,13 +412,8 @@ class PlaybackTest(unittest.TestCase):
                 self.assertIn('X-CONTENT="withheld"', entry)
 
         picture_arguments = "-fps_mode passthrough -s 32x18 -pix_fmt gray -f rawvideo"
-        # On a busy machine the first frames may miss their deadline. They must then be marked as withheld.
-        for number in range(FIRST_SEGMENT_NUMBER, FIRST_SEGMENT_NUMBER + 10, 2):
-            if max(decode_segments("video", range(number, number + 2), picture_arguments)) > 100:
-                break
-            assert_marked_as_withheld(range(number, number + 2))
-        else:
-            self.fail("no picture was processed before the outage")
+        first_numbers = range(FIRST_SEGMENT_NUMBER, FIRST_SEGMENT_NUMBER + 2)
+        self.assertGreater(max(decode_segments("video", first_numbers, picture_arguments)), 100)
         self.kill_node("video-processor-0")
         self.kill_node("video-processor-1")
         # No frame that is published from now on can be blurred, whatever the playlist says about it.

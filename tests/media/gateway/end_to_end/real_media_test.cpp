@@ -1,5 +1,6 @@
 // ffmpeg publishes to a cluster of real processes with the real stages, and decodes what viewers receive.
 
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include <csignal>
@@ -65,6 +66,8 @@ struct Recording {
 
 class RealMediaTest : public testing::Test {
  protected:
+  explicit RealMediaTest(std::string text = "") : config_text(std::move(text)) {}
+
   void SetUp() override {
     ASSERT_TRUE(cluster.wait_until_ready());
     for (const char* language : {"original", "es", "fr", "de", "ja"})
@@ -75,10 +78,10 @@ class RealMediaTest : public testing::Test {
   FfmpegProcess& start_encoder(std::string_view protocol, const ClipOptions& clip, size_t ingest_index = 0) {
     const auto addresses = cluster.get_nodes(Role::ingest).at(ingest_index).other_addresses;
     // The SRT latency lets a busy machine retransmit instead of dropping frames.
-    const std::string url =
-        protocol == "rtmp" ? fmt::format("rtmp://{}/live/{}", addresses.at("--rtmp-listen"), channel_name)
-                           : fmt::format("srt://{}?linger=5&latency=500000&streamid={}",
-                                         addresses.at("--srt-listen"), channel_name);
+    const std::string url = protocol == "rtmp"
+                                ? fmt::format("rtmp://{}/live/{}", addresses.at("--rtmp-listen"), stream_key)
+                                : fmt::format("srt://{}?linger=5&latency=500000&streamid={}",
+                                              addresses.at("--srt-listen"), channel_name);
     return encoders.emplace_back(format_clip_arguments(clip, url));
   }
 
@@ -171,8 +174,11 @@ class RealMediaTest : public testing::Test {
     }
   }
 
+  const std::string config_text;
+  std::string stream_key = channel_name;
   Cluster cluster{
       {.executable = std::filesystem::read_symlink("/proc/self/exe").replace_filename("tracksplit"),
+       .config_text = config_text,
        .node_counts = {{Role::coordinator, 1},
                        {Role::ingest, 2},
                        {Role::merger, 3},
@@ -234,7 +240,20 @@ bool has_voice_over(const ClipAnalysis& translated, const ClipAnalysis& untransl
          std::ranges::min(translated.beep_amplitudes) < std::ranges::min(untranslated.beep_amplitudes) / 2;
 }
 
-TEST_F(RealMediaTest, VoiceOverDoesNotShiftTheOriginalAudio) {
+/// The audio waits for each speech model after 2 s, however slow the machine is, so the first voice-over
+/// starts within 8 s of source time. The playout delay lets it wait without a fallback.
+class VoiceOverTest : public RealMediaTest {
+ protected:
+  VoiceOverTest() : RealMediaTest(make_config_text()) { stream_key += "?playout_delay_ms=15000"; }
+
+  static std::string make_config_text() {
+    std::ostringstream text;
+    text << std::ifstream(DATA_DIRECTORY "/long_deadlines.toml").rdbuf();
+    return absl::StrReplaceAll(text.str(), {{"max_lag_ms = 5000", "max_lag_ms = 120000, max_lead_s = 2"}});
+  }
+};
+
+TEST_F(VoiceOverTest, DoesNotShiftTheOriginalAudio) {
   constexpr size_t duration_s = 14;
   // The recognizer cannot hear the beep, so only speech makes the Spanish output mix in a translation.
   start_encoder("rtmp", {.duration_s = duration_s,
