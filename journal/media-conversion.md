@@ -53,3 +53,28 @@ Other encoders published a clip with a flash and a beep every 2 s. The skew is t
 
 Each skew was constant throughout its stream. GStreamer's exceed ffmpeg's 6 ms by about the delay of each audio encoder
 (21, 25 and 6.5 ms), which its timestamps apparently leave out.
+
+FFmpeg 9 published Enhanced RTMP with HEVC, AV1, VP9, Opus in stereo and 5.1, AC-3, E-AC-3, FLAC and two tracks of each source,
+all within 18 ms.
+
+## Late video and still pictures
+
+Until its next frame, late video looks like a still picture. Holding the audio back for it would stall every screen share by
+that timeout, and any timeout leaves the same choice after it. So the gateway repeats the picture, and marks what it repeats
+before it knows. Three defects showed on the way:
+
+- With B-frames, the first timeout of 900 ms counted from the latest presentation time. The merger's 1 s ran out first, and it
+  rejected the repetitions with their keyframe. The timeout is now 750 ms from the decode time.
+- Late video passed unchanged again from a keyframe that the repetitions had covered, and lost that group of pictures.
+- Without audio, MPEG-TS showed each slide only when the next one began. A pause of 200 ms now ends a packet.
+
+Repetitions also kept a hanging encoder on air. A timeout on real frames would make two healthy encoders of slides evict
+each other, and ffmpeg answers no RTMP ping between frames. The evidence is therefore the backup's own input. A backup also
+starts to decode after 150 ms of the primary's silence; decoding all the time would reserve 0.5 cores for each backup.
+
+## HE-AAC from native publishers
+
+A unit is one frame of 2,048 samples, and AAC-LC has 1,024. Two frames for a unit would break viewers, and would change the
+format at each fallback. Refusing it would end the translation that such channels have. So the stages cut the band replication
+data out of the frame, filter the core, and append the data again. With samples from `fdkaac`, the band above 9 kHz keeps
+its level within 20%, and parametric stereo survives. That band is neither denoised nor attenuated under a voice-over.

@@ -16,9 +16,6 @@ at each deviation over 10 ms, so 30 ms of jitter turned 12 to 47% of the packets
 | Timestamps from arrival times | Not built. Network jitter would become skew. |
 | Hold an irregular frame until later ones explain it | Chosen. Regular frames never wait; a pause costs at most 100 ms, and a jump 400 ms, once. |
 
-A step is an outlier if a later frame returns to the old clock, and a real gap if the other source or the local clock has
-advanced as far. Otherwise it is a jump. While the offsets differ, a source that is irregular or falls behind tries the other's.
-
 ## What the property test found
 
 It draws 40 s streams with about twelve outliers, jumps and resets each, a 32-bit wrap, up to 30 ms of jitter on one source
@@ -30,6 +27,40 @@ and up to 200 ms of lag. The first version failed 43 of 1,000 seeds.
 - Audio anchored on its first packet, jitter included, and re-anchored on any 200 ms that lay to one side. It now
   starts at the middle of the first 200 ms, and tolerates three times the jitter that it has measured.
 
-The other failures were inputs without a right answer, and the generator now leaves them out: lasting steps under 700 ms,
-which may be a loss or the encoder's own offset, and jumps of one clock under jitter, whose size is known only to within
-that jitter. The timeline follows the encoder for steps up to 500 ms. After these changes 5,000 seeds pass; CI runs 300.
+That version followed the encoder for steps of up to 500 ms, and the generator left out lasting steps under 700 ms and jumps
+of one clock under jitter. So one clock that stepped by 300 ms gave 300 ms of unmarked skew.
+
+## Small steps
+
+Two measurements now decide. The *cadence* is a line fitted through a source's last 64 timestamps; for audio its slope is the
+sample count. It gives the size of a step. The *distance* is how far video timestamps are ahead of the audio that arrives next
+to them. A loss leaves it unchanged, a step of one clock moves it by the step, and a network stall delays neighbours alike.
+
+The generator now draws steps from 40 ms plus the jitter, in one clock or both, and network stalls of up to 300 ms. A second
+test has only correct timestamps, with losses, stalls and packed audio, and allows no change: a wrong correction would
+create skew where there was none.
+
+| Version | Failing seeds with faults, and with correct timestamps, of 2,000 |
+| --- | --- |
+| Every distance must have moved; no decision in the first 16 distances | 163, 2 |
+| Two thirds must; neighbours that arrive over 40 ms apart are ignored | 36, 182 |
+| A gap restarts the fit's phase but not its slope; an unsettled slope proves no step back | 17, 4 |
+| Six distances, or fewer in a stall; a rare equal timestamp is jitter, not a coarse clock | 1, 0 |
+| The same with a wait of 300 ms instead of 400 ms | 14, 0 |
+
+Of 5,000 seeds, 6 and 0 fail; CI runs 300. Four reach 40 to 41 ms, of which 30 ms is the jitter of the video itself. In two, a
+common step of over 500 ms stays, without skew.
+
+## What cannot be decided
+
+In each case two histories give the same timestamps at the same arrival times, and the timeline follows the encoder.
+
+| Input | The other history |
+| --- | --- |
+| One clock steps forward, and the muxer sorts or paces by timestamp, as ffmpeg's does. It holds that source back by the step. | The source lost that many frames. |
+| A step returns the distance towards its initial value. | The encoder corrected a drift, or dropped frames to catch up. Removing those would add them up without bound. |
+| Both clocks step forward by up to 500 ms. This causes no skew. | A congested encoder dropped its queue. |
+| A step is within the jitter, or the clocks differ from the first frame on. | Jitter, or an intended offset. |
+
+A forward step of up to 500 ms also stays if the 400 ms after it have too few distances: with audio in bursts of over about
+130 ms, or with slides. A longer wait could decide those, but would stall the output at every lost frame.

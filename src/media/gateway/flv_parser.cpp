@@ -16,19 +16,57 @@ constexpr uint8_t command_frame_type = 5;
 constexpr uint8_t sequence_header_packet_type = 0;
 constexpr uint8_t media_packet_type = 1;
 constexpr uint8_t media_without_offset_packet_type = 3;
+constexpr uint8_t modifier_packet_type = 7;
+constexpr PerSource<uint8_t> multitrack_packet_types{.video = 6, .audio = 5};
+enum class TrackLayout : uint8_t { one_track, many_tracks, many_codecs };
 
-Codec read_fourcc(BigEndianReader& reader, Source source) {
+Codec find_codec(std::string_view fourcc, Source source) {
   static const PerSource<std::map<std::string_view, Codec>> codecs{
-      .video = {{"avc1", Codec::h264}, {"hvc1", Codec::hevc}},
+      .video = {{"avc1", Codec::h264}, {"hvc1", Codec::hevc}, {"av01", Codec::av1}, {"vp09", Codec::vp9}},
       .audio = {{"mp4a", Codec::aac},
                 {".mp3", Codec::mpeg_audio},
                 {"ac-3", Codec::ac3},
                 {"ec-3", Codec::ac3},
-                {"Opus", Codec::opus}}};
-  const std::string_view fourcc = as_text(reader.read_bytes(4));
+                {"Opus", Codec::opus},
+                {"fLaC", Codec::flac}}};
   if (const auto found = codecs[source].find(fourcc); found != codecs[source].end()) return found->second;
-  throw MediaError(fmt::format("unsupported codec with FourCC {:?}: expected {}", fourcc,
-                               source == Source::video ? "H.264 or HEVC" : "AAC, MP3, AC-3 or Opus"));
+  throw MediaError(
+      fmt::format("unsupported codec with FourCC {:?}: expected {}", fourcc,
+                  source == Source::video ? "H.264, HEVC, AV1 or VP9" : "AAC, MP3, AC-3, Opus or FLAC"));
+}
+
+struct EnhancedPacket {
+  Codec codec = Codec::h264;
+  uint8_t type = 0;
+  ByteSpan data;
+};
+
+/// Returns the configuration or the media of track 0, if the Enhanced RTMP tag with `header` has that.
+std::optional<EnhancedPacket> read_enhanced_packet(uint8_t header, BigEndianReader& reader, Source source) {
+  while ((header & 0xf) == modifier_packet_type) {
+    const size_t size = reader.read_integer(1);
+    reader.read_bytes((size == UINT8_MAX ? reader.read_integer(2) : size) + 1);
+    header = reader.read_integer(1);
+  }
+  const bool is_multitrack = (header & 0xf) == multitrack_packet_types[source];
+  if (is_multitrack) header = reader.read_integer(1);
+  const auto layout = is_multitrack ? static_cast<TrackLayout>(header >> 4) : TrackLayout::one_track;
+  const uint8_t type = header & 0xf;
+  if (type > (source == Source::video ? media_without_offset_packet_type : media_packet_type))
+    return std::nullopt;
+  for (std::string_view fourcc; !reader.empty();) {
+    if (fourcc.empty() || layout == TrackLayout::many_codecs) fourcc = as_text(reader.read_bytes(4));
+    const bool is_first_track = !is_multitrack || reader.read_integer(1) == 0;
+    const ByteSpan data = reader.read_bytes(
+        layout == TrackLayout::one_track ? reader.get_remaining_bytes().size() : reader.read_integer(3));
+    if (is_first_track) return EnhancedPacket{find_codec(fourcc, source), type, data};
+  }
+  return std::nullopt;
+}
+
+/// For the codecs whose keyframes need no configuration.
+MediaFrame make_self_describing_frame(Codec codec, uint8_t header, ByteSpan data) {
+  return {.codec = codec, .is_recovery_point = (header >> 4 & 7) == 1, .payload = Bytes::copy_from(data)};
 }
 
 /// Returns a frame with the codec and the sample format that the first byte of an audio tag declares.
@@ -62,18 +100,19 @@ std::optional<MediaFrame> FlvParser::parse_video_tag(ByteSpan body) {
   const uint8_t header = reader.read_integer(1);
   if ((header >> 4 & 7) == command_frame_type) return std::nullopt;
   if ((header & extended_video_header_bit) != 0) {
-    const uint8_t packet_type = header & 0xf;
-    // Metadata, or further tracks.
-    if (packet_type > media_without_offset_packet_type) return std::nullopt;
-    const Codec codec = read_fourcc(reader, Source::video);
-    return parse_nal_packet(codec, packet_type, packet_type == media_packet_type, reader);
+    const std::optional<EnhancedPacket> packet = read_enhanced_packet(header, reader, Source::video);
+    if (!packet) return std::nullopt;
+    if (packet->codec == Codec::h264 || packet->codec == Codec::hevc) {
+      BigEndianReader packet_reader(packet->data, "FLV video tag");
+      return parse_nal_packet(packet->codec, packet->type, packet->type == media_packet_type, packet_reader);
+    }
+    if (packet->type != media_packet_type && packet->type != media_without_offset_packet_type)
+      return std::nullopt;
+    return make_self_describing_frame(packet->codec, header, packet->data);
   }
   const uint8_t codec_id = header & 0xf;
-  if (codec_id == sorenson_codec_id) {
-    return MediaFrame{.codec = Codec::sorenson_h263,
-                      .is_recovery_point = header >> 4 == 1,
-                      .payload = Bytes::copy_from(reader.get_remaining_bytes())};
-  }
+  if (codec_id == sorenson_codec_id)
+    return make_self_describing_frame(Codec::sorenson_h263, header, reader.get_remaining_bytes());
   if (codec_id != h264_codec_id && codec_id != hevc_codec_id) {
     throw MediaError(fmt::format("unsupported FLV video codec id {}: expected H.264 or HEVC", codec_id));
   }
@@ -127,11 +166,9 @@ std::optional<MediaFrame> FlvParser::parse_audio_tag(ByteSpan body) {
   BigEndianReader reader(body, "FLV audio tag");
   const uint8_t header = reader.read_integer(1);
   if (header >> 4 == extended_audio_codec_id) {
-    const uint8_t packet_type = header & 0xf;
-    if (packet_type > media_packet_type) return std::nullopt;
-    const Codec codec = read_fourcc(reader, Source::audio);
-    return parse_audio_packet({.source = Source::audio, .codec = codec}, packet_type,
-                              reader.get_remaining_bytes());
+    const std::optional<EnhancedPacket> packet = read_enhanced_packet(header, reader, Source::audio);
+    if (!packet) return std::nullopt;
+    return parse_audio_packet({.source = Source::audio, .codec = packet->codec}, packet->type, packet->data);
   }
   const MediaFrame frame = parse_audio_header(header);
   const uint8_t packet_type = frame.codec == Codec::aac ? reader.read_integer(1) : media_packet_type;

@@ -22,6 +22,8 @@ enum class Codec : uint8_t {
   /// These two in Annex B.
   h264,
   hevc,
+  av1,
+  vp9,
   mpeg2_video,
   mpeg4_video,
   sorenson_h263,
@@ -32,6 +34,7 @@ enum class Codec : uint8_t {
   ac3,
   dts,
   opus,
+  flac,
   smpte_302m,
   pcm_u8,
   pcm_s16,

@@ -25,6 +25,10 @@ class SrtConnection final : public EncoderConnection {
   void handle_data(const std::string& data) {
     run_or_refuse([&] { parser_.add_input(as_bytes(data)); });
   }
+  void handle_tick() override {
+    run_or_refuse([&] { parser_.handle_tick(); });
+    EncoderConnection::handle_tick();
+  }
   void handle_close() {
     run_or_refuse([&] { parser_.finish_stream(); });
     interrupt_stream();

@@ -123,7 +123,11 @@ void apply_path(PublisherOptions& options, std::string path) {
   const std::vector<std::string> segments = split_text(path, "/");
   if (segments.empty() || (segments.back() == "live" && path.ends_with('/')))
     throw MediaError("the stream name has no channel");
-  options.channel.name = check_name("channel", segments.back(), max_channel_name_size);
+  // Flash Media Server's convention, which ffmpeg applies by itself to a key that ends in ".mp4".
+  const auto [prefix, name] = split_once(segments.back(), ":");
+  const bool has_container_prefix = !name.empty() && (prefix == "mp4" || prefix == "flv");
+  options.channel.name =
+      check_name("channel", has_container_prefix ? name : segments.back(), max_channel_name_size);
 }
 
 }  // namespace

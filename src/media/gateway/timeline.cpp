@@ -141,7 +141,10 @@ std::optional<Duration> Timeline::resolve_jump(const std::vector<Duration>& time
 
   const Duration earliness = times[0] - arrivals_.front().time.time_since_epoch() - clock.max_lead;
   const Duration max_distance = other.get_lag() + other.cadence.get_interval() + max_skew;
-  const bool is_ahead_of_other = other.last_time < times[0] - max_distance;
+  // A lone source without a cadence may be slides, of which the first few arrive at once.
+  const bool is_ahead_of_other = other.last_time
+                                     ? *other.last_time < times[0] - max_distance
+                                     : clock.cadence.is_established() || step.size > max_initial_distance;
   const bool is_too_early = earliness > max_delay_change && is_ahead_of_other;
   const bool goes_back = is_step_back(times[0], step.size);
   const bool is_jump = is_too_early || (goes_back && !is_correction) || (parts_sources && is_measured);

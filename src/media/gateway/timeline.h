@@ -27,7 +27,6 @@ class Timeline {
   void flush();
   /// How far the recent frames of `source` were behind the other source when they arrived, at most.
   Duration get_lag(Source source) const { return clocks_[source].get_lag(); }
-  bool has_waiting_frames() const { return !arrivals_.empty(); }
 
  private:
   struct Arrival {

@@ -85,6 +85,12 @@ void TransportStreamParser::finish_stream() {
   if (streams_.video.is_last_packet_padded) parse_pes_packet(Source::video);
 }
 
+void TransportStreamParser::handle_tick() {
+  // One picture in 184 fills its last packet.
+  if (++ticks_since_video_ == (streams_.video.is_last_packet_padded ? 2 : 10))
+    parse_pes_packet(Source::video);
+}
+
 void TransportStreamParser::parse_packet(ByteSpan packet) {
   const uint8_t* header = packet.data();
   if (!ts_validate(header)) {
@@ -163,7 +169,10 @@ void TransportStreamParser::parse_program_map(uint8_t* section) {
 void TransportStreamParser::assemble_pes_packet(Source source, ByteSpan packet, ByteSpan payload) {
   ElementaryStream& stream = streams_[source];
   const uint8_t* header = packet.data();
-  if (source == Source::video) video_silence_.reset();
+  if (source == Source::video) {
+    video_silence_.reset();
+    ticks_since_video_ = 0;
+  }
   const uint8_t counter = ts_get_cc(header);
   const auto last_counter = std::exchange(stream.continuity_counter, counter);
   const bool is_counter_reset =

@@ -14,6 +14,9 @@ class TransportStreamParser {
   void add_input(ByteSpan input);
   /// Emits the last video frame, if it looks complete.
   void finish_stream();
+  /// Does the same once video has paused for a few calls. Without audio, nothing else shows that a
+  /// still picture is complete before the next one starts.
+  void handle_tick();
 
  private:
   struct Table {
@@ -46,6 +49,7 @@ class TransportStreamParser {
   PerSource<ElementaryStream> streams_;
   TimestampUnwrapper timestamps_{33};
   AccessUnitBuilder access_units_;
+  uint64_t ticks_since_video_ = 0;
   bool has_lost_video_ = false;
   /// The audio that has arrived since the last packet of video.
   std::optional<Duration> video_silence_;

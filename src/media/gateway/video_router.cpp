@@ -15,9 +15,10 @@ constexpr size_t measured_frame_count = 30;
 constexpr size_t max_fast_frame_count = 10;
 /// Repetitions stay this far behind the stream, so that they leave room for a frame that arrives late.
 constexpr Duration repeat_margin = min_video_pause / 2;
-/// Video that has never had a pause is more likely late, and repetitions would displace its frames. This is
-/// just below the time after which a merger takes a source for silent.
-constexpr Duration first_pause_timeout = 900ms;
+/// Video that has never had a pause is more likely late, and repetitions would displace its frames. With the
+/// converter's start, this must stay below the 1 s after which a merger takes video for silent and rejects
+/// them.
+constexpr Duration first_pause_timeout = 750ms;
 
 }  // namespace
 
@@ -51,6 +52,11 @@ void VideoRouter::measure_frame(const MediaFrame& frame) {
     has_paused_ |= is_pause;
     group_.is_irregular |= is_pause || step < -max_skew / 2;
   }
+  // The converter adds up to half as many repetitions while late video catches up with them.
+  if (frame.decode_time <= repeat_end_time_) {
+    const Duration time = *repeat_end_time_ + (*repeat_end_time_ - frame.decode_time) / 2 + repeat_interval;
+    catch_up_time_ = std::max(catch_up_time_, time);
+  }
   decode_times_.push_back(frame.decode_time);
   if (decode_times_.size() > measured_frame_count) decode_times_.pop_front();
   fast_frame_count_ = is_too_fast() ? fast_frame_count_ + 1 : 0;
@@ -59,7 +65,7 @@ void VideoRouter::measure_frame(const MediaFrame& frame) {
 void VideoRouter::start_group() {
   // Late video can pass again only from a keyframe after the repetitions.
   const bool needs_conversion =
-      group_.is_irregular || decode_times_.back() <= repeat_end_time_ || is_too_large() || is_too_fast();
+      group_.is_irregular || decode_times_.back() <= catch_up_time_ || is_too_large() || is_too_fast();
   if (state_ < State::warming_up || !(needs_conversion || is_group_too_long())) {
     // The last picture before a pause is in the group that ends here.
     if (state_ == State::passing && group_.is_irregular) start_converter();
@@ -96,9 +102,9 @@ void VideoRouter::choose_state(const MediaFrame& frame) {
 
 void VideoRouter::advance_time(Duration time) {
   if (state_ == State::awaiting_recovery_point) return;
-  const Duration video_time = state_ == State::converting ? decode_times_.back() : *passed_time_;
   const Duration timeout = is_sparse() ? min_video_pause : first_pause_timeout;
-  if (time - video_time <= timeout || time - repeat_margin - repeat_interval < repeat_end_time_) return;
+  if (time - decode_times_.back() <= timeout || time - repeat_margin - repeat_interval < repeat_end_time_)
+    return;
   if (state_ == State::passing && !start_converter()) return;
   state_ = State::converting;
   group_.is_irregular = true;

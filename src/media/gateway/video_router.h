@@ -98,6 +98,8 @@ class VideoRouter {
   /// The latest presentation time that has passed, and the latest up to which a picture was repeated.
   std::optional<Duration> passed_time_;
   std::optional<Duration> repeat_end_time_;
+  /// By this time, late video has passed the repetitions.
+  Duration catch_up_time_ = Duration::min();
   bool needs_keyframe_ = false;
   bool has_paused_ = false;
   bool lacks_capacity_ = false;

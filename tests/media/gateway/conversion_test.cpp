@@ -220,9 +220,10 @@ TEST_F(ConversionTest, RepetitionsThatDisplaceLateVideoAreMarked) {
     const Duration time = unit.timestamp.time_since_epoch() - delay_start_time;
     const bool is_repeated = unit.has_flag(unit_flags::repeated);
     repeated_count += is_repeated ? 1 : 0;
-    EXPECT_TRUE(is_repeated ? time > 0s && time < 2s : time <= 0s || time > 1500ms) << time.count();
+    EXPECT_TRUE(is_repeated ? time > 0s && time < 2300ms : time <= 0s || time > 1500ms) << time.count();
   }
-  EXPECT_GE(repeated_count, 20);
+  // 27 cover the wait for the video, and more follow while it catches up with them.
+  EXPECT_GE(repeated_count, 35);
   expect_synchronized_output(7);
 }
 
@@ -233,6 +234,13 @@ TEST_F(ConversionTest, StillPictureWithoutAudioIsRepeatedByTheLocalClock) {
   ASSERT_TRUE(run_until([&] { return units.video.size() > 60; }));
   EXPECT_TRUE(units.video.back().has_flag(unit_flags::repeated));
   EXPECT_EQ(analyze_clip(units).errors, "");
+}
+
+TEST_F(ConversionTest, SlideOverSrtDoesNotWaitForTheNext) {
+  const FfmpegProcess encoder(format_clip_arguments(
+      {.duration_s = 200, .extra_arguments = "-an -vf select='not(n)' -fps_mode vfr -flush_packets 1"},
+      get_srt_url()));
+  EXPECT_TRUE(run_until([&] { return units.video.size() > 10; }));
 }
 
 TEST_F(ConversionTest, OutlierInAPresentationTimeIsRemoved) {

@@ -93,7 +93,7 @@ TEST(RtmpSessionTest, CompressedHeadersAddDeltas) {
 
 TEST(RtmpSessionTest, RefusalNamesItsCause) {
   const std::pair<std::string, std::string> cases[] = {
-      {encode_message(RtmpMessageType::video, 0, "\x90vp09"), "vp09"},
+      {encode_message(RtmpMessageType::video, 0, "\x90vp08"), "vp08"},
       {encode_message(RtmpMessageType::video, 0, "\x14"), "video codec id 4"},
       {encode_message(RtmpMessageType::audio, 0, "\xffx"), "audio codec id 15"},
       {encode_message(RtmpMessageType::video, 0, encode_keyframe_tag(9).substr(0, 12)),

@@ -12,9 +12,10 @@ using testing::ElementsAre;
 TEST(StreamNameTest, AcceptsEachSpellingOfTheChannel) {
   for (const char* name :
        {"news", " news\r\n", "live/news", "/live/news/?", "app/instance/news", "news?backup=1",
-        "publish:news", "publish/live/news", "example.com/live/news", "srt://example.com:9000/live/news",
-        "#!::m=publish,r=live/news", "#!::u=news,bmd_uuid=0-0,bmd_name=encoder", "#!::u=ann,r=news",
-        "#!::h=live/news,m=publish", "%23%21%3A%3Ar%3Dnews%2Cm%3Dpublish"}) {
+        "live/mp4:news", "publish:news", "publish/live/news", "example.com/live/news",
+        "srt://example.com:9000/live/news", "#!::m=publish,r=live/news",
+        "#!::u=news,bmd_uuid=0-0,bmd_name=encoder", "#!::u=ann,r=news", "#!::h=live/news,m=publish",
+        "%23%21%3A%3Ar%3Dnews%2Cm%3Dpublish"}) {
     EXPECT_EQ(parse_stream_name(name).channel.name, "news") << name;
   }
 }

@@ -18,6 +18,8 @@ struct CodecInfo {
 CodecInfo get_codec_info(Codec codec) {
   static const std::map<Codec, CodecInfo> codecs{{Codec::h264, {AV_CODEC_ID_H264}},
                                                  {Codec::hevc, {AV_CODEC_ID_HEVC}},
+                                                 {Codec::av1, {AV_CODEC_ID_AV1}},
+                                                 {Codec::vp9, {AV_CODEC_ID_VP9}},
                                                  {Codec::mpeg2_video, {AV_CODEC_ID_MPEG2VIDEO}},
                                                  {Codec::mpeg4_video, {AV_CODEC_ID_MPEG4}},
                                                  {Codec::sorenson_h263, {AV_CODEC_ID_FLV1}},
@@ -27,6 +29,7 @@ CodecInfo get_codec_info(Codec codec) {
                                                  {Codec::ac3, {AV_CODEC_ID_EAC3, true}},
                                                  {Codec::dts, {AV_CODEC_ID_DTS, true}},
                                                  {Codec::opus, {AV_CODEC_ID_OPUS, true}},
+                                                 {Codec::flac, {AV_CODEC_ID_FLAC}},
                                                  {Codec::smpte_302m, {AV_CODEC_ID_S302M}},
                                                  {Codec::pcm_u8, {AV_CODEC_ID_PCM_U8}},
                                                  {Codec::pcm_s16, {AV_CODEC_ID_PCM_S16LE}},

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration keyframe_interval = 1990ms;
 /// Bounds the work for one request. The start of a longer pause stays a gap.
 constexpr Duration max_repeat_span = 10s;
+constexpr Duration late_picture_interval = min_video_pause / 2;
 constexpr uint32_t max_kbps = 100'000;
 
 }  // namespace
@@ -28,11 +29,7 @@ ConversionResult VideoConverter::convert_frame(const ConversionRequest& request)
   if (request.is_last) decoder_.flush();
   if (early_picture_ && (request.is_last || Duration(early_picture_->pts) <= settings_.repeat_end_time))
     present_picture(std::move(early_picture_));
-  if (settings_.repeat_end_time) {
-    const size_t first_index = result_.frames.size();
-    repeat_picture(*settings_.repeat_end_time);
-    for (MediaFrame& frame : std::span(result_.frames).subspan(first_index)) frame.is_repeated = true;
-  }
+  if (settings_.repeat_end_time) repeat_picture(*settings_.repeat_end_time, Content::substitute);
   return std::exchange(result_, {});
 }
 
@@ -56,24 +53,31 @@ void VideoConverter::handle_decoded_picture(FfmpegPointer<AVFrame> picture) {
 void VideoConverter::present_picture(FfmpegPointer<AVFrame> picture) {
   const Duration time(picture->pts);
   if (picture_ && time - Duration(picture_->pts) > min_video_pause)
-    repeat_picture(time - repeat_interval / 2);
+    repeat_picture(time - repeat_interval / 2, Content::own);
   picture_ = std::move(picture);
   converted_picture_.reset();
-  if (!last_output_time_ || time <= last_output_time_) return;
+  if (!last_output_time_) return;
+  if (time <= *last_output_time_) {
+    // Until late video has passed its substitutes, a few more keep the cluster from taking it for silent.
+    if (time > last_substitute_time_ || time < next_late_picture_time_) return;
+    next_late_picture_time_ = time + late_picture_interval;
+    return encode_picture(*last_output_time_ + settings_.frame_interval, Content::substitute);
+  }
   const Duration interval = settings_.frame_interval;
   if (settings_.limits_frame_rate && time < due_time_ - interval / 4) return;
   due_time_ = std::clamp(due_time_, time - interval / 2, time + interval / 4) + interval;
-  encode_picture(time);
+  encode_picture(time, Content::own);
 }
 
-void VideoConverter::repeat_picture(Duration end_time) {
+void VideoConverter::repeat_picture(Duration end_time, Content content) {
   if (!last_output_time_ || picture_ == nullptr) return;
   const Duration interval = std::max(repeat_interval, settings_.frame_interval);
   const Duration start_time = std::max(*last_output_time_, end_time - max_repeat_span);
-  for (Duration time = start_time + interval; time <= end_time; time += interval) encode_picture(time);
+  for (Duration time = start_time + interval; time <= end_time; time += interval)
+    encode_picture(time, content);
 }
 
-void VideoConverter::encode_picture(Duration time) {
+void VideoConverter::encode_picture(Duration time, Content content) {
   if (converted_picture_ == nullptr) converted_picture_ = picture_converter_->convert_picture(*picture_);
   AVFrame& picture = *converted_picture_;
   // Captions are a stream of commands, so each is sent once.
@@ -84,6 +88,7 @@ void VideoConverter::encode_picture(Duration time) {
   picture.pts = time.count();
   picture.pict_type = is_keyframe ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
   last_output_time_ = time;
+  if (content == Content::substitute) last_substitute_time_ = time;
 
   if (!encoder_) {
     StageParameters parameters(nlohmann::json{{"max_kbps", std::min(settings_.max_kbps, max_kbps)}});
@@ -93,6 +98,7 @@ void VideoConverter::encode_picture(Duration time) {
       picture, static_cast<int>(std::max<int64_t>(1s / settings_.frame_interval, 1)),
       [&](const AVPacket& packet) {
         result_.frames.push_back({.is_keyframe = (packet.flags & AV_PKT_FLAG_KEY) != 0,
+                                  .is_repeated = content == Content::substitute,
                                   .decode_time = time,
                                   .payload = Bytes::copy_from(ByteSpan(packet.data, packet.size))});
       });

@@ -14,10 +14,13 @@ class VideoConverter {
   ConversionResult convert_frame(const ConversionRequest& request);
 
  private:
+  /// A substitute stands at a time for which the source may still send another picture.
+  enum class Content : uint8_t { own, substitute };
+
   void handle_decoded_picture(FfmpegPointer<AVFrame> picture);
   void present_picture(FfmpegPointer<AVFrame> picture);
-  void repeat_picture(Duration end_time);
-  void encode_picture(Duration time);
+  void repeat_picture(Duration end_time, Content content);
+  void encode_picture(Duration time, Content content);
 
   SourceDecoder decoder_{
       [this](FfmpegPointer<AVFrame> picture) { handle_decoded_picture(std::move(picture)); }};
@@ -35,6 +38,8 @@ class VideoConverter {
   /// Empty while frames are only decoded.
   std::optional<Duration> last_output_time_;
   std::optional<Duration> last_keyframe_time_;
+  std::optional<Duration> last_substitute_time_;
+  std::optional<Duration> next_late_picture_time_;
   /// When a limited frame rate allows the next picture.
   Duration due_time_ = -max_timestamp_magnitude;
   ConversionResult result_;
