@@ -38,7 +38,7 @@ MediaPublisher::MediaPublisher(GatewayContext& context, PublisherOptions options
       reservation_(context, {.channel = options_.channel, .token = options_.token}, normalizer_.get_video(),
                    [this] { run_step(); }),
       builder_([this](Unit unit) {
-        if (publisher_->publish(std::move(unit)) || refusal_) return;
+        if (state_ == State::discarding || publisher_->publish(std::move(unit)) || refusal_) return;
         refusal_ = fmt::format("{} bytes are waiting for the cluster's acknowledgement",
                                publisher_->get_buffered_size());
       }),
@@ -102,7 +102,12 @@ void MediaPublisher::process_frames() {
 
 void MediaPublisher::handle_normalized_frame(MediaFrame frame) {
   if (frame.source == Source::video) last_picture_time_ = context_.loop.get_observed_time();
-  if (state_ != State::discarding) output_.push(std::move(frame));
+  if (state_ != State::discarding) {
+    output_.push(std::move(frame));
+  } else if (frame.source == Source::audio) {
+    // Its audio clock would otherwise hold the first packets back at a takeover.
+    builder_.add_frame(std::move(frame));
+  }
   if (state_ == State::measuring && has_measured_video()) request_channel();
 }
 

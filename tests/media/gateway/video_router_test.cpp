@@ -54,7 +54,7 @@ TEST_F(VideoRouterTest, StartAtARecoveryPointConvertsUntilAKeyframe) {
 
 TEST_F(VideoRouterTest, PauseConvertsUntilAGroupHasHadNone) {
   EXPECT_EQ(run_events("K._."), "ppp");
-  EXPECT_EQ(run_events("_____.K.K."), "(dddrrccc)pp");
+  EXPECT_EQ(run_events("_____.K.K."), "(dddrrrccc)pp");
   EXPECT_EQ(run_events("__"), "(ddr") << "a source that has paused before gets a shorter timeout";
 }
 
