@@ -1,13 +1,13 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
-import { DelayController } from '../../web/player/delay_controller.js';
+import { DelayController, STALL_LEVELS_S } from '../../web/player/delay_controller.js';
 
 const FRAME_DURATION_S = 1 / 30;
 
 // Returns the final buffer. Frames that are due within an outage, [start, duration], arrive at its end.
-function simulateStream({ delay = 'default', duration, outages = [], timestampStep = [0, 0] }) {
-  const controller = new DelayController(delay);
+function simulateStream({ delay = 'default', stallLevel, duration, outages = [], timestampStep = [0, 0] }) {
+  const controller = new DelayController(delay, stallLevel);
   for (let time = 0; time < duration; time += FRAME_DURATION_S) {
     const [start, length] = outages.find(([start, length]) => start <= time && time < start + length) ?? [time, 0];
     controller.addArrival(start + length, time - (time < timestampStep[0] ? timestampStep[1] : 0));
@@ -50,4 +50,10 @@ test('a position that advances in steps does not change the rate', () => {
     const now = 10 + index * FRAME_DURATION_S;
     assert.equal(controller.planCorrection(now, controller.getTargetPosition(now) + [0, 0.03, -0.03][index % 3]).rate, 1);
   }
+});
+
+test('a higher stall level raises the lowest buffer, but not the default one', () => {
+  const stream = { duration: 10, stallLevel: STALL_LEVELS_S.firefox };
+  assert.equal(simulateStream(stream).buffer, steadyBuffer);
+  assert.ok(simulateStream({ ...stream, delay: 'lowest' }).buffer > STALL_LEVELS_S.firefox + FRAME_DURATION_S);
 });

@@ -1,14 +1,13 @@
-// Adapts hls.js to a long or lossy path: its distance from the live edge, and its concurrent requests.
+// Adapts the distance of hls.js from the live edge to a long or lossy path.
 
-/** @import { default as Hls } from 'hls.js' */
+/** @import { default as Hls, Loader, LoaderContext, PlaylistLoaderConstructor } from 'hls.js' */
 
 const MIN_LATENCY_S = 1;
-// A playlist lists at least 16 s.
-const MAX_LATENCY_S = 11;
+// A playlist lists at least 16 s. hls.js seeks if its first segment leaves the playlist while it loads.
+const MAX_LATENCY_S = 9;
 const LATENCY_IN_ROUND_TRIPS = 40;
 const ROUND_TRIP_SAMPLE_COUNT = 9;
 const LATENCY_GROWTH_PER_STALL = 0.15;
-const PREFETCH_SEGMENT_COUNT = 2;
 const STALL_EXPIRY_MS = 30_000;
 // hls.js requests one part at a time, which cannot keep up on a path that needs more latency than this.
 const MAX_PART_LATENCY_S = 3;
@@ -56,27 +55,17 @@ export function adaptLatency(hls, { Events, ErrorDetails }) {
 }
 
 /**
- * Loads the next video segments into the browser's cache. One request at a time spends most of it in slow start.
- * @param {Hls} hls @param {typeof Hls} HlsClass @param {AbortSignal} signal
+ * While it loads whole segments, hls.js 1.7.5 still reloads playlists as for parts. It waits for the highest part index
+ * that it has seen, which an edge refuses as too far ahead, and times out before a long segment has ended.
+ * @param {typeof Hls} HlsClass @param {() => boolean} isLoadingParts
  */
-export function prefetchSegments(hls, { Events }, signal) {
-  let lastRequestedNumber = 0;
-  hls.on(Events.FRAG_LOADING, (_, { frag }) => {
-    if (hls.lowLatencyMode || frag.type !== 'main' || frag.sn === 'initSegment') return;
-    for (const { sn, url } of hls.levels[0].details?.fragments ?? []) {
-      if (sn <= Math.max(frag.sn, lastRequestedNumber) || sn > frag.sn + PREFETCH_SEGMENT_COUNT) continue;
-      lastRequestedNumber = sn;
-      // hls.js repeats the request, and handles its failure.
-      fetch(url, { signal }).then((response) => response.arrayBuffer()).catch(() => {});
+export function makePlaylistLoader({ DefaultConfig }, isLoadingParts) {
+  return /** @type {PlaylistLoaderConstructor} */ (class extends DefaultConfig.loader {
+    /** @type {Loader<LoaderContext>['load']} */
+    load(context, config, callbacks) {
+      if (isLoadingParts()) return super.load(context, config, callbacks);
+      context.url = context.url.replace(/&_HLS_part=\d+/, '');
+      super.load(context, { ...config, loadPolicy: DefaultConfig.playlistLoadPolicy.default }, callbacks);
     }
   });
-}
-
-/**
- * Without parts, hls.js 1.7.5 waits for the highest part index that it has seen, which an edge refuses as too far
- * ahead. The request then waits for the whole segment instead.
- * @param {XMLHttpRequest} request @param {string} url
- */
-export function openSegmentRequest(request, url) {
-  request.open('GET', url.replace(/&_HLS_part=\d+/, ''));
 }

@@ -1,6 +1,7 @@
 // Plays a channel's HLS: with hls.js, or natively in a browser without MSE.
 
-import { adaptLatency, getLatencyOptions, measureRoundTrip, openSegmentRequest, prefetchSegments } from './hls_latency.js';
+import { adaptLatency, getLatencyOptions, makePlaylistLoader, measureRoundTrip } from './hls_latency.js';
+import { SegmentPrefetcher } from './segment_prefetcher.js';
 import { getTokenProblem, makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } from './source.js';
 
 /**
@@ -110,10 +111,12 @@ export class HlsSource {
     const { Events } = HlsClass;
     const hls = (this.hls = new HlsClass({
       backBufferLength: 30, liveSyncOnStallIncrease: 0, maxLiveSyncPlaybackRate: 1.1, ...getLatencyOptions(roundTrip, 0),
-      xhrSetup: (request, url) => { if (!this.hls?.lowLatencyMode) openSegmentRequest(request, url); },
+      xhrSetup: (request, url) => prefetcher.openRequest(request, url),
+      pLoader: makePlaylistLoader(HlsClass, () => this.hls?.lowLatencyMode ?? true),
     }));
     adaptLatency(hls, HlsClass);
-    prefetchSegments(hls, HlsClass, this.#loading.signal);
+    /** @type {SegmentPrefetcher} */
+    const prefetcher = new SegmentPrefetcher(hls, HlsClass, this.#loading.signal);
     hls.on(Events.AUDIO_TRACKS_UPDATED, (_, { audioTracks }) => {
       this.languages = audioTracks.map((track) => ({ name: getOutputName(track), spokenLanguage: track.lang }));
       this.applySettings();
