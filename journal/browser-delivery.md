@@ -43,8 +43,18 @@ The cipher explains a third of the time outside the kernel. The rest is spread o
 cache misses. A record layer of our own would avoid them, but is not worth its risk.
 
 On an idle machine, `browser_fanout` cut to 24 s (9,680 viewers, 20 channels, two edges with 16 write threads each) **misses** the target:
-1,136, 1,204 and 1,147 viewers per core, at a p99 of 44, 41 and 45 ms, with a generator lag of 13 to 14 ms. Whether more sockets or more
-threads cost the difference was not separated.
+1,136, 1,204 and 1,147 viewers per core, at a p99 of 44, 41 and 45 ms, with a generator lag of 13 to 14 ms.
+
+The same edge on cores of its own does about 1,570, so most of the difference is that its threads move among the load generator's. A
+profile has 53% in the kernel, 17% in AES-GCM and 20% in the rest of OpenSSL. None of these closed the gap:
+
+| Variant | Viewers per core |
+| --- | --- |
+| Unchanged | 1,117; 1,102; 1,151 |
+| Prefetching the next session's whole `SSL` and `BIO` objects (`92dbe25`, reverted) | 1,147; 1,093; 1,117 |
+| Eight write threads instead of 16 | 1,137 |
+| Huge pages for the heap | 1,093 |
+| CUBIC instead of BBR | 1,187 |
 
 ## Against WHEP
 

@@ -29,11 +29,32 @@ and the write threads encrypt. The packager is a viewer on a socket pair, and ge
 Both of the first two rows are at the utilization at which writes begin to coalesce. No run had a violation.
 
 - **Separate threads were not enough.** At equal priority, the flood of handshakes gave a p99 of 922 and 2,621 ms on a shared machine;
-  ten nice levels lower, 200 and 276 ms, with violations in one run of each. The threads run five levels lower, so that other processes
-  on the machine cannot starve a hedge's handshake. As the last row shows, a flood still costs delay.
+  ten nice levels lower, 200 and 276 ms, with violations in one run of each. The last row is at five levels lower.
+  [Yielding](#yielding-to-live-writes) replaced that as the main mechanism.
 - **A JWT check takes 5.1 µs,** an eighth of a request. A thread keeps verdicts for the current second, which is exact and takes 0.04 µs.
   The token row has one token, so it shows what remains: 12 to 22%, for longer URLs and for adding the token to each playlist.
 - **Threads cost efficiency at low load.** 900 plaintext HLS viewers on 16 threads give 1,189 to 1,398 viewers per used core (load 22 to
   29), where the single loop gave 2,100 to 2,300 on another day. Filling threads one by one was not built: it would queue a failover's handshakes on few threads.
 - **Native viewers,** `fanout` cut to 24 s, before and after: 2,534, 2,623 and 2,679 against 2,579, 2,620 and 2,568 viewers per core.
   The p99 rose from 27 or 28 ms to 30 or 31, probably because four edges with 16 write threads each, instead of 8, share the machine.
+
+## Yielding to live writes
+
+At five nice levels, a flood of handshakes kept a quarter of each core. The loop then looked saturated and began to coalesce.
+
+| Option | Outcome |
+| --- | --- |
+| `SCHED_IDLE` | Not built: it also yields to every other process, so a busy machine would starve HLS and the handshakes of a failover |
+| A rate limit on handshakes | Not built: the right rate depends on the viewers and the processor |
+| Background threads sleep between two events while the writes need their cores, for at most 10 ms | Chosen |
+
+2,000 browser viewers on two cores of an idle machine, alternately (`measure_scaling.py --handshakes`):
+
+| | Handshakes a second | Added p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| No flood | | 10; 11 | 37; 40 |
+| Nice levels alone | 2,402; 2,466; 2,059 | 40; 48; 18 | 148; 134; 119 |
+| With yielding | 912; 944; 1,035 | 12; 13; 13 | 59; 52; 48 |
+
+The remaining 2 ms at the median and 15 ms at the p99 were not traced. A handshake in progress, and the caches that it evicts, are
+the likely causes.

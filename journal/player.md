@@ -9,11 +9,14 @@ single runs on a busy machine, unless they say otherwise.
 | Part | ms |
 | --- | --- |
 | Capture to the browser's append | 130 to 165, of which 64 are the look-ahead of `denoise` |
-| The buffer at which Chromium already stalls | About 110 |
-| The reserve for a failover; at the lowest setting | 250; 50 |
+| The buffer at which Chromium; Firefox already stalls | About 100; 170 |
+| The whole buffer by default; at the lowest setting | 350; 50 above the stall |
 
-The stages and the gateway were not changed. The look-ahead is the largest known part that is ours. The browser's 110 ms
+The stages and the gateway were not changed. The look-ahead is the largest known part that is ours. The browser's part
 would need WebCodecs, which iPhones have for audio only from iOS 26.
+
+Firefox cannot reach 300 ms through a media element. With targets from 200 ms of buffer down to none, by rate or by seeks, its delay never
+fell below 346 ms. It fires no `waiting` event when its sound runs out, so the player could not learn the level, and is now given it.
 
 ## What failed
 
@@ -30,7 +33,15 @@ would need WebCodecs, which iPhones have for audio only from iOS 26.
 
 The first guess for HLS was throughput, but two prefetched segments (24%) and 4 s more buffer (36%) did not help. Without
 parts, hls.js still asks for the highest part index that it has seen; after one long segment the edge answers 400, and
-playback restarted. Without `_HLS_part`, 1.3% was frozen. The prefetch stayed; its gain alone is unmeasured.
+playback restarted. Without `_HLS_part`, 1.3% was frozen.
+
+On an idle machine over TLS, HLS at 300 ms was then still 12% and 21% frozen. Traces of single requests showed three causes, which were
+fixed together:
+
+- hls.js gives a blocking reload 3.2 s, less than a long segment. A timeout also discarded the segments in flight.
+- One connection sometimes took 8 to 10 s for a segment that the others loaded in 1 s. A second request after 1.5 segment durations bounds
+  that at about 4 s. The player now keeps prefetched segments itself, because a browser need not cache them.
+- At 11 s behind the live edge, the first segment left the playlist while it loaded, and hls.js started again. The limit is now 9 s.
 
 ## Congestion control
 
