@@ -8,6 +8,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <regex>
+#include "base/core/host_port.h"
 
 namespace tracksplit {
 
@@ -37,10 +38,8 @@ struct EtcdClient::Impl {
                                                  Duration timeout) {
     const auto deadline = std::chrono::steady_clock::now() + timeout;
     if (!socket.is_open()) {
-      const size_t colon = address.rfind(':');
-      std::string host = address.substr(0, colon);
-      if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
-      const auto endpoints = asio::ip::tcp::resolver(context).resolve(host, address.substr(colon + 1));
+      const auto [host, port] = split_address(address);
+      const auto endpoints = asio::ip::tcp::resolver(context).resolve(host, std::to_string(port));
       run_operation(deadline, [&](auto on_done) { asio::async_connect(socket, endpoints, on_done); });
       socket.set_option(asio::ip::tcp::no_delay(true));
       if (tls_context) {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "adapters/etcd/child_process.h"
 #include "adapters/etcd/etcd_member.h"
 #include "adapters/etcd/etcd_membership.h"
+#include "base/process/child_process.h"
 
 namespace tracksplit {
 

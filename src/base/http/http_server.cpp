@@ -4,6 +4,7 @@
 
 #include <boost/beast/http/status.hpp>
 
+#include "base/core/host_port.h"
 #include "base/http/request_parser.h"
 #include "base/net/tcp_listener.h"
 #include "base/net/tls.h"
@@ -53,7 +54,7 @@ class HttpServer::Session {
   const std::string& get_client_host() {
     if (client_host_.empty()) {
       const std::string address = get_remote_address(socket_.get());
-      client_host_ = address.substr(0, address.rfind(':'));
+      client_host_ = parse_host_port(address).value_or(HostPort{}).host;
     }
     return client_host_;
   }

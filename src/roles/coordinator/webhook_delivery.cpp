@@ -33,9 +33,7 @@ void WebhookDelivery::send_next_page() {
 }
 
 void WebhookDelivery::send_page() {
-  send_events_(*page_, [this, lifetime = std::weak_ptr(lifetime_)](const std::string& error) {
-    if (!lifetime.expired()) handle_result(error);
-  });
+  send_events_(*page_, lifetime_.guard_callback([this](const std::string& error) { handle_result(error); }));
 }
 
 void WebhookDelivery::handle_result(const std::string& error) {

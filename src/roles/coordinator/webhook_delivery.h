@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/lifetime.h"
 #include "base/net/runtime.h"
 #include "roles/coordinator/event_log.h"
 
@@ -39,7 +40,7 @@ class WebhookDelivery {
   Duration retry_delay_{};
   uint64_t failure_count_ = 0;
   std::unique_ptr<Timer> retry_timer_;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace tracksplit

@@ -24,8 +24,7 @@ void LastCopyReader::read_next_chunk() {
   is_reading_ = true;
   next_index_ = std::max(next_index_, log_.get_base_index() + 1);
   log_.read(next_index_, history_chunk_size, ReadPriority::urgent,
-            [this, lifetime = std::weak_ptr(lifetime_)](const LogSuffix& suffix) {
-              if (lifetime.expired()) return;
+            lifetime_.guard_callback([this](const LogSuffix& suffix) {
               is_reading_ = false;
               next_index_ += suffix.entries.count;
               for (const LogEntry& entry : decode_entries(suffix.entries)) {
@@ -36,7 +35,7 @@ void LastCopyReader::read_next_chunk() {
               }
               // A failed read is repeated at the next tick.
               if (suffix.entries.count != 0) request_flush_();
-            });
+            }));
 }
 
 bool LastCopyReader::publish(bool is_final, bool is_interrupted) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/lifetime.h"
 #include "roles/merger/output_streams.h"
 
 namespace tracksplit {
@@ -29,7 +30,7 @@ class LastCopyReader {
   bool has_stream_end_ = false;
   std::vector<Unit> units_;
   std::optional<std::vector<Release>> salvage_;
-  std::shared_ptr<void> lifetime_ = std::make_shared<char>();
+  Lifetime lifetime_;
 };
 
 }  // namespace tracksplit

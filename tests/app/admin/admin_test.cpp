@@ -2,9 +2,9 @@
 
 #include <regex>
 
-#include "adapters/etcd/child_process.h"
 #include "adapters/status/duration_histogram.h"
 #include "app/admin/metrics_server.h"
+#include "base/process/child_process.h"
 #include "cluster/command.h"
 
 namespace tracksplit {

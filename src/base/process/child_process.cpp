@@ -1,4 +1,4 @@
-#include "adapters/etcd/child_process.h"
+#include "base/process/child_process.h"
 
 #include <sys/prctl.h>
 #include <sys/wait.h>
