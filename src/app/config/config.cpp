@@ -4,6 +4,7 @@
 
 #include "app/config/pipeline_config.h"
 #include "base/core/process_usage.h"
+#include "roles/coordinator/builtin_pipelines.h"
 
 namespace tracksplit {
 namespace {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include "adapters/stage/media_stage_configs.h"
+#include "roles/coordinator/builtin_pipelines.h"
+#include "roles/coordinator/pipeline_validation.h"
 
 namespace tracksplit {
 namespace {

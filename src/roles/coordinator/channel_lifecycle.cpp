@@ -9,6 +9,7 @@
 #include "roles/coordinator/lanes.h"
 #include "roles/coordinator/parameter_changes.h"
 #include "roles/coordinator/placement.h"
+#include "roles/coordinator/request_expansion.h"
 #include "roles/coordinator/reservation_change.h"
 #include "roles/coordinator/start_pacing.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "roles/coordinator/pipeline.h"
+#include "roles/coordinator/builtin_pipelines.h"
 #include "roles/coordinator/processor_capacity.h"
 
 namespace tracksplit {

@@ -7,6 +7,7 @@
 #include "roles/coordinator/active_coordinator.h"
 #include "roles/coordinator/cluster_status.h"
 #include "roles/coordinator/leader_election.h"
+#include "roles/coordinator/pipeline_validation.h"
 #include "roles/coordinator/stored_directory.h"
 
 namespace tracksplit {

@@ -48,35 +48,12 @@ struct PipelineConfig {
   std::string source_language;
 };
 
-/// The stages of the default graph: video; denoise -> captions; denoise -> translate.<language>.
-struct DefaultStages {
-  StageConfig video;
-  StageConfig denoise;
-  StageConfig captions;
-  StageConfig translate;
-};
-
-/// The default graph, named "synthetic".
-PipelineConfig make_synthetic_pipeline(const DefaultStages& stages);
-/// The same with the default synthetic work.
-PipelineConfig make_synthetic_pipeline();
-
-/// The bundled stages for H.264 and AAC, named "media": the default graph with "transcribe" after "denoise".
-PipelineConfig make_media_pipeline();
-
-/// If the bundled translator gives `pipeline` its audio, offers the English audio that it reads as the
-/// original.
-void add_default_original_output(PipelineConfig& pipeline);
-
-/// The video stage is the bundled blur, and its fallback is withheld.
-bool blurs_faces(const PipelineConfig& pipeline);
-
-/// Throws std::invalid_argument that names the defective stage or field.
-void validate_pipeline(const PipelineConfig& pipeline);
-
-/// Builds the tracks and outputs of a channel from valid `pipelines`, with one lane for each analyser. Throws
-/// std::invalid_argument that names the field of `request` that is invalid or exceeds its limit.
-ChannelConfig expand_request(const ChannelRequest& request, const std::vector<PipelineConfig>& pipelines,
-                             Duration retention);
+/// Returns null if `pipeline` has no stage of that name.
+const PipelineStage* find_stage(const PipelineConfig& pipeline, const std::string& name);
+/// Whether `stage` is a video stage whose results another one reads.
+bool is_analyser(const PipelineConfig& pipeline, const PipelineStage& stage);
+bool reads_transcribe_stage(const PipelineConfig& pipeline, const PipelineStage& stage);
+/// Returns the name of the stage whose audio `stage` passes on for a language that it does not support.
+const std::string& get_untranslated_input(const PipelineConfig& pipeline, const PipelineStage& stage);
 
 }  // namespace tracksplit

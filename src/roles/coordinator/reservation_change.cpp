@@ -5,6 +5,7 @@
 #include "base/core/reservation.h"
 #include "roles/coordinator/admission.h"
 #include "roles/coordinator/lanes.h"
+#include "roles/coordinator/request_expansion.h"
 
 namespace tracksplit {
 

@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "roles/coordinator/builtin_pipelines.h"
 #include "roles/coordinator/control_plane_fixture.h"
+#include "roles/coordinator/pipeline_validation.h"
+#include "roles/coordinator/request_expansion.h"
 
 namespace tracksplit {
 namespace {

@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "adapters/stage/synthetic_work.h"
+#include "roles/coordinator/builtin_pipelines.h"
 #include "roles/coordinator/lanes.h"
-#include "roles/coordinator/pipeline.h"
+#include "roles/coordinator/pipeline_validation.h"
+#include "roles/coordinator/request_expansion.h"
 
 namespace tracksplit {
 namespace {

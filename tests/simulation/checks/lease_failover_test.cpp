@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "adapters/stage/synthetic_work.h"
+#include "roles/coordinator/builtin_pipelines.h"
 #include "simulation/cluster/cluster_run.h"
 
 namespace tracksplit {

@@ -2,6 +2,7 @@
 
 #include "adapters/stage/synthetic_work.h"
 #include "protocol/peer/lease_messages.h"
+#include "roles/coordinator/builtin_pipelines.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {

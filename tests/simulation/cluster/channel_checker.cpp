@@ -4,6 +4,7 @@
 #include "adapters/stage/synthetic_work.h"
 #include "base/core/checksum.h"
 #include "roles/coordinator/lanes.h"
+#include "roles/coordinator/request_expansion.h"
 
 namespace tracksplit {
 

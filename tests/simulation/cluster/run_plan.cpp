@@ -1,6 +1,7 @@
 #include "simulation/cluster/run_plan.h"
 
 #include "adapters/stage/synthetic_work.h"
+#include "roles/coordinator/builtin_pipelines.h"
 
 namespace tracksplit {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "client/publisher.h"
 #include "client/viewer.h"
-#include "roles/coordinator/pipeline.h"
+#include "roles/coordinator/builtin_pipelines.h"
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace tracksplit {

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "roles/coordinator/pipeline.h"
+
+namespace tracksplit {
+
+/// Builds the tracks and outputs of a channel from valid `pipelines`, with one lane for each analyser. Throws
+/// std::invalid_argument that names the field of `request` that is invalid or exceeds its limit.
+ChannelConfig expand_request(const ChannelRequest& request, const std::vector<PipelineConfig>& pipelines,
+                             Duration retention);
+
+}  // namespace tracksplit
