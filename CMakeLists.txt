@@ -7,7 +7,15 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION VERSION_GREATER_EQUAL 13)
+  # CI does not run these compilers, so their warnings must not stop a user's build. The first three have false
+  # positives, and the replacements of deprecated library functions do not exist on Debian 12.
+  add_compile_options(-Wno-dangling-pointer -Wno-dangling-reference -Wno-maybe-uninitialized
+                      -Wno-deprecated-declarations)
+else()
+  add_compile_options(-Werror)
+endif()
 
 include(CTest)
 include(GNUInstallDirs)

@@ -115,6 +115,10 @@ FfmpegPointer<AVFrame> PictureConverter::run_graph(const AVFrame& source) {
     // The deinterlacer waits for the next picture, which may be seconds away. A repetition stands in for it,
     // and as a progressive picture it is passed on at no cost, before the next call's result.
     input->interlaced_frame = 0;
+#ifdef AV_FRAME_FLAG_INTERLACED
+    // From FFmpeg 6.1 on, filters read this copy of the field.
+    input->flags &= ~AV_FRAME_FLAG_INTERLACED;
+#endif
     check_ffmpeg_call(av_buffersrc_write_frame(input_, input.get()), "deinterlace a picture");
   }
   FfmpegPointer<AVFrame> result;
