@@ -54,7 +54,7 @@ def main() -> None:
     replace_pattern(protocol / "stored/format_version.h", " stored_format_version = ", r"\g<0>1 + ")
     replace_pattern(protocol / "stored/log_records.h", r"(using Record = .*?)>;",
                     r"struct NextRecord { uint64_t value = 1; };\n\1, NextRecord>;")
-    replace_pattern(source / "roles/merger/channel_leader.cpp", r"append\(state_.create_checkpoint\(\)\)",
+    replace_pattern(source / "roles/merger/channel_leader.cpp", r"append\(state_.create_checkpoint[^;]*",
                     r"\g<0>, append(NextRecord{})")
     replace_pattern(protocol / "peer/link_messages.h", r"namespace tracksplit \{",
                     r"\g<0>\nstruct NextMessage { static constexpr MessageType type = 199; };")
