@@ -1,4 +1,5 @@
 #include "roles/ingest/leader_stream.h"
+#include "base/core/check.h"
 
 namespace tracksplit {
 
@@ -23,6 +24,7 @@ void LeaderStream::close(bool should_notify) {
 }
 
 void LeaderStream::send_unit(Unit unit) {
+  TRACKSPLIT_CHECK(!is_end_sent_);
   sent_time_ = unit.timestamp;
   if (!acknowledged_time_) acknowledged_time_ = sent_time_;
   InputUnit message{key_, std::move(unit)};

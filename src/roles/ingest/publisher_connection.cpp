@@ -1,6 +1,7 @@
 #include "roles/ingest/publisher_connection.h"
 
 #include <spdlog/spdlog.h>
+#include "base/core/check.h"
 
 namespace tracksplit {
 namespace {
@@ -36,6 +37,7 @@ ConnectionId PublisherConnection::get_stream_owner(const StreamKey& key) {
 
 template <class Message>
 void PublisherConnection::send(const Message& message) {
+  TRACKSPLIT_CHECK(!is_closed());
   connection_->send(message);
   last_send_time_ = context_.runtime.now();
 }
@@ -141,6 +143,8 @@ void PublisherConnection::handle_channel_removal(ChannelId channel) {
 }
 
 void PublisherConnection::attach_channel(ChannelId channel) {
+  // Replacing a stream would drop its unacknowledged units.
+  TRACKSPLIT_CHECK(!stream_ && !is_closed());
   const ChannelEntry* entry = context_.directory.find_channel(channel);
   if (entry != nullptr && entry->config) {
     if (const auto error = validate_takeover(request_.channel, entry->config->request))
@@ -159,7 +163,8 @@ void PublisherConnection::attach_channel(ChannelId channel) {
 void PublisherConnection::detach_channel() {
   if (!stream_) return;
   stream_->close(true);
-  context_.connections_by_channel.erase({stream_->get_key().channel, id_});
+  const size_t erased_count = context_.connections_by_channel.erase({stream_->get_key().channel, id_});
+  TRACKSPLIT_CHECK(erased_count == 1);
   context_.leaders.untrack_channel(stream_->get_key().channel);
   stream_.reset();
 }
@@ -442,6 +447,7 @@ bool PublisherConnection::advise_switch() {
 }
 
 void PublisherConnection::set_state(State state) {
+  TRACKSPLIT_CHECK(state_ != State::leaving && state != State::awaiting_request);
   state_ = state;
   state_start_time_ = context_.runtime.get_observed_time();
 }
@@ -455,6 +461,10 @@ void PublisherConnection::update_reading() {
 }
 
 void PublisherConnection::queue_ack(const PublishProgress& progress) {
+  // Only the progress that a leader has reported on the current stream is acknowledged.
+  TRACKSPLIT_CHECK(state_ == State::accepted && stream_ && stream_->is_answered());
+  // The acknowledgement that this one replaces must not hold a rejection, which would be lost.
+  TRACKSPLIT_CHECK(!pending_ack_ || pending_ack_->progress.rejected.empty());
   pending_ack_ = PublishAck{progress};
   // A later acknowledgement covers an earlier one, but does not repeat its rejections.
   if (progress.is_ended || !progress.rejected.empty() ||
