@@ -9,7 +9,7 @@
 #include "channel/lease/duplicate_selection.h"
 #include "roles/coordinator/cluster_policy.h"
 #include "roles/edge/edge_options.h"
-#include "roles/ingest/ingest.h"
+#include "roles/ingest/ingest_options.h"
 #include "roles/processor/thread_pool_options.h"
 
 namespace tracksplit {

@@ -4,37 +4,9 @@
 
 #include "adapters/directory/directory.h"
 #include "adapters/directory/service.h"
-#include "adapters/links/link_pool.h"
-#include "base/core/load_level.h"
-#include "roles/ingest/publisher_access.h"
+#include "roles/ingest/ingest_options.h"
 
 namespace tracksplit {
-
-/// What the gateway knows of the RTMP or SRT encoder of a channel. Either field may be empty.
-struct EncoderStatus {
-  std::string address;
-  std::string problem;
-};
-
-struct IngestOptions {
-  NodeOptions node;
-  /// "host:port" for publishers; port 0 picks a free one.
-  std::string client_listen_address = "127.0.0.1:0";
-  /// Further connections are refused with `unavailable`.
-  uint32_t max_connection_count = 4096;
-  /// How long a channel may lack a leader, although most of its mergers run, before it moves to a new
-  /// incarnation.
-  Duration quorum_loss_timeout = 5s;
-  /// From this loop utilization on, a publisher gets one acknowledgement per 40 ms instead of one per commit.
-  /// That saves most of the sends, but only a busy ingest should trade acknowledgement latency for it
-  /// (journal/ingest-cost.md). The viewers' delay does not change.
-  double ack_batching_utilization = busy_utilization;
-  LinkOptions links;
-  /// Applies if `node` checks tokens.
-  PublishPolicy publish_policy;
-  /// Null without a gateway.
-  std::function<EncoderStatus(const std::string& channel)> describe_encoder;
-};
 
 /// Validates the units of publishers and forwards them to their channels' leaders, across leader changes.
 /// It holds nothing that a publisher cannot resend.

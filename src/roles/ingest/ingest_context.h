@@ -3,7 +3,7 @@
 #include <set>
 
 #include "adapters/directory/leader_tracker.h"
-#include "roles/ingest/ingest.h"
+#include "roles/ingest/ingest_options.h"
 #include "roles/ingest/input_pacer.h"
 #include "roles/ingest/reference_forwarder.h"
 
