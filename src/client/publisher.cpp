@@ -121,7 +121,11 @@ class Publisher::Impl {
       throw ProtocolError(
           fmt::format("unexpected PublishAccepted for incarnation={}", to_integer(accepted.incarnation)));
     }
-    // After a change of leader, the previous connection may have overtaken this hedge.
+    // The progress in the acceptance of a hedge can be stale:
+    // 1. The leader accepts the hedge.
+    // 2. The leader changes, and the new one acknowledges more units on the previous connection.
+    // 3. The acceptance arrives, with less progress than is acknowledged.
+    // No unit is lost, so the publisher only asks again.
     if (std::exchange(is_request_hedged_, false) && is_behind(accepted.progress)) return reconnect_after(0us);
     session_.resumed_incarnation = accepted.incarnation;
     lost_incarnation_ = ChannelId::none;
@@ -173,7 +177,8 @@ class Publisher::Impl {
     if (is_retryable(cause)) {
       if (is_incarnation_lost(cause.code) && session_.resumed_incarnation != ChannelId::none) {
         leave_incarnation();
-        // This ingest knows the successor, whereas the next one may be cut off together with the old log.
+        // It reconnects to the same ingest, which knows the next incarnation. Another ingest may be in a
+        // partition with the lost log.
         connection_.reconnect_after(0us);
       } else {
         connection_.retry_connection(cause);

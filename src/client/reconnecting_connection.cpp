@@ -60,7 +60,7 @@ void ReconnectingConnection::retry_connection(const Error& cause) {
   close();
   if (follow_redirect(cause.redirect)) return backoff_timer_->start_at(runtime_.now());
 
-  // A server that refuses to serve the client itself may know a better one next time.
+  // After a server has declined to serve the client, redirects are allowed again.
   if (redirect_count_ == redirect_counts::declined && !has_failed_recently(address_)) redirect_count_ = 0;
   advance_address();
   Duration delay{};
@@ -68,7 +68,7 @@ void ReconnectingConnection::retry_connection(const Error& cause) {
     delay = std::min(min_backoff * (1 << std::min(failure_count_ - 1, 8U)), max_backoff);
     delay = add_jitter(delay / 2, delay / 2);
   }
-  // retry_after speaks for one server only, so it applies once every address has had its turn.
+  // retry_after concerns only the server that sent it, so it applies only after every address has been tried.
   if (++failure_count_ % addresses_.size() == 0) {
     const Duration retry_after = std::clamp(cause.retry_after, Duration{}, max_retry_after);
     delay = std::max(delay, add_jitter(retry_after, retry_after / 4));
@@ -202,7 +202,8 @@ void ReconnectingConnection::handle_frame(ServerConnection& server, const Frame&
   }
   if (frame.type != Error::type) return handlers_.on_frame(frame);
   auto error = decode<Error>(frame.body);
-  // If it was not this client's own hedge, the next request is refused in the same way.
+  // This client's own hedge may have replaced the connection, so the error is not final. If another publisher
+  // did, the next request is refused with `replaced` again.
   if (error.code == ErrorCode::replaced && is_superseded_) error.code = ErrorCode::unavailable;
   drop_connection();
   handlers_.on_loss(error, true);

@@ -30,7 +30,8 @@ ServerConnection::ServerConnection(Runtime& runtime, std::string address, Durati
   restart_silence();
 }
 
-// A client whose hedges keep winning would otherwise never learn that its servers are merely late.
+// A connection that loses to a hedge still contributes its silence to the jitter estimate. Otherwise a client
+// with slow but healthy servers would hedge forever.
 ServerConnection::~ServerConnection() {
   if (is_suspected_) record_silence();
 }

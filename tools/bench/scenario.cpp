@@ -216,7 +216,7 @@ ScenarioFault read_fault(const ConfigTable& table, const Scenario& scenario) {
     fault.core_count = 0.1;
   }
   read_optional(table, "cores", fault.core_count, 0.001, 1024.0);
-  // A misspelt key explains more than the required key that it leaves out.
+  // An unknown key is reported first: if it is a misspelling, it is also the cause of the missing key.
   table.reject_unknown_keys();
   if (!has_time) table.reject_key("at_s", "is required");
   if (!action) table.reject_key("action", "is required");

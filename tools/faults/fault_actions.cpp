@@ -40,8 +40,7 @@ Snapshots FaultActions::take_snapshots(Cluster& cluster, const FaultSpec& spec) 
   Snapshots snapshots;
   for (const NodeInfo& node : cluster.get_nodes(spec.role)) {
     if (spec.zone_index.value_or(node.zone_index) != node.zone_index) continue;
-    // etcd updates its database in place, so only a copy of a stopped member is a state that its disk ever
-    // had.
+    // etcd updates its database in place, so a copy is consistent only if the member is stopped.
     stop_etcd_member(cluster, node);
     NodeControl& control = get_control(node);
     snapshots[&control] = control.take_snapshot();

@@ -29,7 +29,8 @@ struct ChannelOutage {
            unreachable_mergers.size() + restarted_count > replication_factor / 2;
   }
 
-  /// The signs of a partition, beyond which an idle leader may have been replaced.
+  /// True if this node reaches neither the coordinator nor a merger that may still run. Beyond such a
+  /// partition a new leader may have been elected, which an idle stream would not reveal.
   bool is_partitioned() const { return has_unconfirmed_failure && !is_coordinator_responsive; }
 
   /// A node is cut off if it has no leader while a merger that it cannot reach may be leading. The mergers
@@ -40,10 +41,11 @@ struct ChannelOutage {
            leaderless_time >= (reachable_count == 0 ? timing.silence_timeout * 3 / 2 : resolution_time);
   }
 
-  /// Weaker evidence suffices to tell clients to try another node as well, because they keep their
-  /// connections.
+  /// Like is_cut_off, with shorter timeouts. A false positive costs little here: clients only open a second
+  /// connection to another node, and keep the current one.
   bool may_be_cut_off(const Timing& timing) const {
-    // Mergers that lose CPU time are quiet together too, and clients that moved would add to their load.
+    // Mergers that are starved of CPU time also fall silent together. Moving clients would add to their load,
+    // so any other responsive link counts as evidence that this node is not cut off.
     if (responsive_count == 0 && (reachable_count == 0 || !has_responsive_link))
       return stall_time >= timing.get_suspicion_timeout();
     if (is_partitioned()) return stall_time >= 2 * timing.silence_timeout;

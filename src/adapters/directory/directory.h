@@ -22,8 +22,8 @@ inline std::optional<std::string> find_token_refusal(const TokenVerdict& verdict
   return verdict.refusal;
 }
 
-/// A node's view of the cluster and its line to the coordinator. The view never goes back in time while the
-/// process runs, and stays usable while no coordinator is reachable.
+/// A node's view of the cluster, and its connection to the coordinator. The view's version never decreases
+/// while the process runs, and the view stays usable while no coordinator is reachable.
 class Directory {
  public:
   /// Handlers run after the view has changed, and never inside a call.

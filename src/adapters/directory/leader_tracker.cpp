@@ -79,7 +79,8 @@ ChannelOutage LeaderTracker::describe_outage(ChannelId id, Duration stall_time) 
   return outage;
 }
 
-// Clients that moved because a lagging merger looked cut off would cost it resent units and replays.
+// A lagging merger gets longer timeouts. Otherwise its clients would reconnect, and their resent units and
+// replays would add to its load.
 bool LeaderTracker::handle_frame(Link& link, const Frame& frame) {
   return dispatch_frame<LeaderNotice>(frame, [this](const LeaderNotice& notice) { handle_notice(notice); }) ||
          dispatch_frame<MergerLag>(

@@ -20,7 +20,7 @@ class LeaderTracker {
   struct Handlers {
     /// Open the channel's streams on this link, each with a fresh serial.
     std::function<void(ChannelId, Link&)> on_leader;
-    /// The channel's streams are void. The link is null if it closed; otherwise send CloseStream on it.
+    /// The channel's streams have ended. The link is null if it closed; otherwise send CloseStream on it.
     std::function<void(ChannelId, Link*)> on_leader_lost;
   };
 

@@ -350,7 +350,8 @@ class LinkPool::Impl {
     if (was_reported_up) report_loss(link, LinkLoss::closed);
   }
 
-  /// They carry no heartbeats, so they end with the link that they accompany.
+  /// Urgent links carry no heartbeats and cannot detect a failure, so they are removed with the peer's main
+  /// link.
   void remove_urgent_links(NodeId peer) {
     std::vector<LinkId> ids;
     for (const auto& [id, link] : links_) {
@@ -398,7 +399,8 @@ class LinkPool::Impl {
       send_echo(link);
       if (link.has_urgent_messages && link.urgent_connection_ == nullptr) open_urgent_connection(link);
     }
-    // Sending early lets idle links share one pass, and still leaves a link with 30 frames a second alone.
+    // Heartbeats are sent at 4/5 of their interval, so that one pass serves many idle links. A link that
+    // carries 30 frames a second is never idle for that long.
     if (now - link.last_send_time_ >= timing_.heartbeat_interval * 4 / 5) {
       if (link.get_queued_size() == 0) link.send(Heartbeat{});
       link.last_send_time_ = now;
@@ -424,7 +426,8 @@ class LinkPool::Impl {
         observed_time - link.silence_start -
         (link.is_peer_lagging || runtime_.is_starved() ? timing_.get_lag_allowance() : 0us);
     if (silence < timing_.get_suspicion_timeout()) return timing_.get_suspicion_timeout() - silence;
-    // A false alarm is cheap only for a node with spare time. On a busy one it causes the next alarm.
+    // The timeout grows with the event loop's lag. Handling a false alarm takes CPU time, which on a busy
+    // node delays more input and causes further false alarms.
     const Duration jitter = std::max(link.jitter_.get_jitter(observed_time),
                                      16 * runtime_.get_lag() - timing_.heartbeat_interval);
     const Duration suspicion_timeout = timing_.get_suspicion_timeout(jitter);

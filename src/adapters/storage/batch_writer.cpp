@@ -153,7 +153,7 @@ bool BatchWriter::commit_batches(std::span<Batch> batches, bool is_last_of_round
   }
   const Instant sync_start_time = read_clock();
   const LogAddress end_address = batches.back().address + batches.back().size;
-  // On a slow disk, a round that reaches into the next segment must not take two syncs in a row.
+  // A commit that spans two segments needs two syncs. On a slow disk they run in parallel.
   if (!is_last_of_round && !overlapping_sync_.joinable() &&
       last_commit_time_.load() > slow_commit_threshold) {
     overlapping_sync_ =

@@ -167,7 +167,8 @@ bool WriteAheadLog::is_congested() const {
 
 DiskLoad WriteAheadLog::measure_load() {
   const Duration sync_delay = writer_.measure_sync_delay();
-  // A disk that has lost its replicas for being slow must be able to show that it has recovered.
+  // A slow disk loses its replicas, and then has no commits that could show its recovery. An empty record
+  // provides a new measurement.
   if (sync_delay > reclaim_interval && writer_.get_unsynced_size() == 0 && !is_congested())
     write_empty_record();
   return {.sync_delay = sync_delay,

@@ -17,7 +17,7 @@ struct Timing {
   Duration silence_timeout = 250ms;
   Duration close_timeout = 5s;
 
-  /// The lateness that is tolerated even from a peer that has always been punctual.
+  /// The lateness that is tolerated even from a peer with no measured jitter.
   constexpr Duration get_min_jitter() const { return heartbeat_interval * 2 / 5; }
   /// `jitter` is the measured lateness of the peer.
   constexpr Duration get_suspicion_timeout(Duration jitter = {}) const {

@@ -106,8 +106,8 @@ class Runtime {
 
   /// The time at which the current loop iteration started.
   virtual Instant now() const = 0;
-  /// Like now(), but it stands still while this loop is stalled (paused, swapped out or blocked). Timeouts
-  /// that judge other nodes use it, so that a node never blames a peer for its own pause.
+  /// Like now(), but it does not advance while this loop is stalled (paused, swapped out or blocked). Failure
+  /// timeouts use it, so that a pause of this node is never taken for the silence of a peer.
   virtual Instant get_observed_time() const = 0;
   virtual uint64_t generate_random() = 0;
   /// Recent share of time that this loop was busy, from 0 to 1.

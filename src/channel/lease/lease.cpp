@@ -9,7 +9,7 @@ namespace {
 constexpr uint64_t max_live_backlog = 4;
 constexpr size_t max_queued_size_for_replay = 512 * 1024;
 constexpr size_t max_queued_size = 32 * 1024 * 1024;
-/// A stage must reduce the backlog of its start-up by one second in this many.
+/// A stage must reduce its start-up backlog by at least one second in every max_catch_up_ratio seconds.
 constexpr int max_catch_up_ratio = 20;
 
 }  // namespace

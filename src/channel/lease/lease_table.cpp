@@ -35,9 +35,10 @@ LeaseTable::LeaseTable(const LeaseEnvironment& environment, ChannelId channel, T
   }
   pending_tracks_ = get_all_tracks();
 
-  // An inherited unit is as old as its distance from the latest one, or a failure during the election would
-  // stall the output for a slow stage's whole latency. Each track that awaits it keeps a full failover
-  // budget.
+  // The log does not say when the previous leader admitted a unit, so its age is estimated from its distance
+  // to the latest unit in source time. If its deadline started now instead, a processor failure during the
+  // election would stall the output for the stage's whole latency. The age is limited so that each track that
+  // waits for the unit keeps a full failover budget.
   for (const Source source : all_sources) {
     const auto& units = buffers.get_units()[source];
     auto& times = context_.admission_times[source] =

@@ -41,7 +41,8 @@ class LeaseTable {
   /// A channel with viewers runs a duplicate of its video track where capacity is idle.
   void set_viewer_count(uint32_t viewer_count) { tracks_[video_track].set_viewer_count(viewer_count); }
 
-  /// A tick is due at this time, however soon after the previous one: the video is about to be late.
+  /// The time at which the video becomes late. The caller must call handle_tick() then, even between its
+  /// regular ticks.
   Instant get_hedge_time() const { return hedge_time_; }
   const std::vector<Track>& get_tracks() const { return tracks_; }
   const std::deque<LeaseMove>& get_recent_moves() const { return context_.recent_moves; }

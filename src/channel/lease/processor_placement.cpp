@@ -12,7 +12,8 @@ constexpr Duration connect_timeout = default_timing.get_reply_timeout();
 constexpr Duration penalty_duration = 2 * default_timing.close_timeout;
 /// A processor that has just joined or woken must stay up this long before tracks move to it.
 constexpr Duration min_uptime_for_moves = default_timing.get_stall_timeout();
-/// The leadership often returns when the failed merger does, and its leases then need not move.
+/// How long an inherited lease stays on a processor outside this merger's window. The previous leader often
+/// restarts and takes the channel back within this time, which makes the move unnecessary.
 constexpr Duration inherited_lease_move_delay = 30s;
 /// Moves start when a processor is this far, relatively, from the mean utilization.
 constexpr double imbalance_threshold = 0.2;
@@ -58,8 +59,8 @@ double compute_utilization(const ProcessorView& processor, LeaseUsage added = {}
                    max_track_count == 0 ? 0.0 : static_cast<double>(usage.track_count) / max_track_count});
 }
 
-/// Judges by the reported load alone; the processor itself has the last word. Only a duplicate yields to the
-/// measured load: any other track is better off on a busy processor than on none.
+/// An estimate from the reported load; the processor may still refuse the offer. Measured utilization
+/// excludes only duplicates, because any other track is better on a busy processor than on none.
 bool has_capacity(const ProcessorView& processor, const PlacementRequest& request) {
   const ProcessorLoad& load = *processor.load;
   // A standby is of use only where its failover would fit.
@@ -163,7 +164,8 @@ void ProcessorPlacement::update_move_budget(double sharing_merger_count, double 
         now - processor->up_time < min_uptime_for_moves) {
       continue;
     }
-    // Half of the calls, so that a lease that finds no room does not block the balancing.
+    // Inherited leases get only half of the calls, so that one that fits nowhere does not block the
+    // balancing.
     if (must_move_lease(*processor, now) && rounding < 0.5) {
       shedding_processor_ = processor.get();
       move_budget_ = 1;
@@ -185,7 +187,8 @@ void ProcessorPlacement::update_move_budget(double sharing_merger_count, double 
                           highest <= std::min(mean * (1 + imbalance_threshold), 1.0))) {
     return;
   }
-  // Every merger sees the same imbalance, so each corrects a fraction of its share and rounds at random.
+  // All mergers see the same imbalance and would overcorrect together. Each therefore moves only a fraction
+  // of its share of the leases, rounded at random.
   const double surplus_count =
       (highest - lowest) / (2 * highest) * shedding_processor_->load->reserved.track_count;
   move_budget_ =

@@ -173,7 +173,7 @@ void Track::handle_tick(Instant now) {
 
 void Track::supervise_candidate(Instant now) {
   ProcessorView& processor = candidate_->get_processor();
-  // A lease that takes seconds to replace is worth the wait for a short silence to end.
+  // If the replacement needs seconds to start, waiting for a silent holder to recover is likely to be faster.
   const bool is_costly = is_slow_to_start_ || (candidate_->is_accepted() && !candidate_->is_ready()) ||
                          std::min(latency_.get_stage_latency(), schedule_.get_current_delay()) >
                              context_.timing.get_failover_budget();
@@ -238,8 +238,8 @@ void Track::start_hedge(Symptom symptom, Instant now) {
 void Track::cancel_hedge() {
   ++context_.counters.cancelled_hedge_count;
   state_ = TrackState::serving;
-  // A stage that has consumed input cannot be idle again. If a failure during the start of a new standby
-  // would cause a fallback, this one keeps running.
+  // A standby that has consumed input cannot become idle again, so it is normally replaced by a new one. It
+  // runs on as a duplicate if a failure during the new standby's start-up would cause a fallback.
   if (viewer_count_ == 0 && startup_time_ <= context_.timing.get_failover_budget()) return end_candidate();
   candidate_->reserve_capacity(Reservation::duplicate, std::bit_floor(viewer_count_),
                                config_.cost_microcores);
@@ -265,7 +265,7 @@ void Track::start_move(MoveReason reason, Instant now) {
 void Track::maintain_standby(Instant now) {
   if (viewer_count_ == 0 && !is_slow_to_start_) return end_candidate();
   if (has_duplicate()) {
-    // Rounded, so that only a large change of the audience sends a message.
+    // The viewer count is rounded down to a power of two, so that small changes send no message.
     return candidate_->reserve_capacity(Reservation::duplicate, std::bit_floor(viewer_count_),
                                         config_.cost_microcores);
   }
@@ -360,7 +360,7 @@ void Track::end_holder(std::string cause, Instant now) {
   std::exchange(holder_, nullptr)->send_end<ReleaseLease>();
   last_lease_end_ = std::move(cause);
   state_ = candidate_ ? TrackState::starting : TrackState::unassigned;
-  // Only a failed lease may delay the successor, not the pacing of hedges and moves.
+  // The pacing of hedges and moves must not delay a failover. Only the backoff after a failed lease does.
   if (retry_delay_ == 0us) next_offer_time_ = now;
   find_processor(now);
   decide_results(now);

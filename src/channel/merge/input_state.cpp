@@ -37,7 +37,8 @@ void InputState::apply_record(const UnitRecord& record) {
   const Unit& unit = record.unit;
   SourceState& source = sources[unit.source];
   if (unit.has_flag(unit_flags::decode_only)) {
-    // A leader may fail after it has replicated only some references, so they count from the last one on.
+    // The reference frames count as a group of pictures only once the last of them is logged, because a
+    // leader may fail after it has replicated only some.
     if (unit.sequence + 1 == source.next_sequence) gop_frame_count = to_integer(record.position) + 1;
     gop_size += unit.payload.size();
     return;

@@ -129,7 +129,8 @@ NodeId Leadership::choose_successor() const {
   const Membership& membership = log_.get_membership();
   const bool is_placement_current =
       placement_.version >= membership.placement_version && !placement_.replicas.empty();
-  // Otherwise the successor would wait for this disk or a lagging one, first for a vote and then to commit.
+  // A handover waits until the other caught-up voters form a quorum. Otherwise the successor would depend on
+  // this disk or a lagging one, first for a vote and then for each commit.
   const auto has_quorum_without_self = [&] {
     return environment_.is_quorum(membership, [&](NodeId node) { return replicator_.is_caught_up(node); });
   };

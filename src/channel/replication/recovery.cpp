@@ -25,7 +25,8 @@ void Recovery::start_round() {
 void Recovery::handle_tick(bool has_leader) {
   const Instant now = environment_.now;
   if (has_leader) last_progress_time_ = now;
-  // The required entry may be unreachable, because the peer that reported it has crashed before syncing it.
+  // Without progress, a new round starts: the peer that reported the required entry may have crashed before
+  // syncing it.
   if (!is_round_open_ && now - last_progress_time_ > environment_.timing.get_stall_timeout()) start_round();
 
   if (is_round_open_ && now >= next_query_time_) {
@@ -135,7 +136,7 @@ std::optional<Term> Recovery::evaluate_answers() {
 
   is_round_open_ = false;
   last_progress_time_ = environment_.now;
-  // A leader is probably about to send the same entries to a new member.
+  // A learner delays its first fetch, because a leader is probably about to send it the same entries.
   next_fetch_time_ =
       environment_.now +
       (is_voter(membership, environment_.self) ? 0us : environment_.timing.get_reply_timeout());
@@ -166,7 +167,8 @@ NodeId Recovery::choose_fetch_peer() {
 }
 
 void Recovery::handle_entries(RecoveryEntries message) {
-  // Only a more current log is certain to hold every committed entry that merging it could truncate.
+  // Merging may truncate the local log. That is safe only if the sender's log is more current, because it
+  // then holds every committed entry.
   if (!has_adopted_term() || message.nonce != nonce_ || message.last_entry <= log_.get_last_entry()) return;
   if (message.suffix.entries.count == 0 || environment_.is_store_congested) return;
   last_progress_time_ = environment_.now;

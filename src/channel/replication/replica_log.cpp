@@ -10,13 +10,13 @@ namespace {
 
 /// Bounds the log when checkpoints accumulate while the output time stands still.
 constexpr size_t max_checkpoints_per_second = 16;
-/// On a disk that is low on space, a log shrinks ten times faster than it grows, down to what the viewers of
-/// a failed edge need.
+/// On a disk that is low on space, a log expires entries ten times faster than it appends them. It keeps at
+/// least those that the viewers of a failed edge need to resume.
 constexpr Duration early_expiry_interval = 100ms;
 constexpr Duration min_retention = 3s;
 /// After a failover, edges resume slightly before the latest checkpoint.
 constexpr size_t resume_checkpoint_count = 2;
-/// The store would decode a much larger append in order to split it.
+/// Appends are written in chunks of about this size, because the store must decode a larger one to split it.
 constexpr size_t write_chunk_size = 64 * 1024;
 
 }  // namespace
@@ -135,7 +135,7 @@ bool ReplicaLog::merge_suffix(LogSuffix suffix) {
     skip_to({suffix.previous, *suffix.base_membership});
   } else if (suffix.base_membership && previous_index == LogIndex{} &&
              state_.base.membership.voters.empty()) {
-    // A replica that was added to a running channel has not learned the founding membership yet.
+    // A replica that was added to a running channel has not learned the initial membership yet.
     outline_.prepend(LogOutline({.membership = *suffix.base_membership}));
     state_write_count_ = write_state();
   }
@@ -213,7 +213,8 @@ void ReplicaLog::expire_oldest_checkpoint(Instant now) {
   const CheckpointRecord& first_kept = std::ranges::find_if(checkpoints, [&](const auto& item) {
                                          return item.value.replay_from > get_base_index() + 1;
                                        })->value;
-  // The age also grows while the channel stands still, as it does on a full disk.
+  // The age includes the time since the last commit, so entries also expire while a full disk stalls the
+  // channel.
   const Duration age = get_checkpoint(trimmed_checkpoint_index_).output_time - first_kept.output_time +
                        (now - commit_times_.back().value);
   if (age >= config_.request.playout_delay + min_retention) advance_base(first_kept.replay_from - 1);

@@ -182,7 +182,7 @@ struct ChannelReport {
 };
 
 inline constexpr Duration load_report_interval = 250ms;
-/// A node whose events wait this long has nearly used up what batching can gain.
+/// The event loop's queueing delay at which larger batches can hardly raise a node's throughput any more.
 inline constexpr Duration max_queueing_delay = 20ms;
 /// No viewer's gap or added delay may exceed this.
 inline constexpr Duration max_output_delay = 2s;

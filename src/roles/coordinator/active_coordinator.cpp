@@ -91,7 +91,8 @@ bool ActiveCoordinator::check_version(Link& link, const RegisterNode& registrati
                                get_committed_view().get_next_channel_id() == ChannelId{1};
   const bool can_contribute = registration.has_view && !is_processor(registration.node.role);
   if (!recovery_ && is_serving_ && can_contribute && (is_same_cluster || is_store_unused)) {
-    // A deposed coordinator also gets here, but its time stands still, so it never completes the recovery.
+    // A coordinator that has lost the leadership also gets here. It cannot commit, so state_.now() does not
+    // advance and the recovery never completes.
     recovery_.emplace(seen.cluster_id, state_.now());
   }
   if (recovery_ && recovery_->get_cluster_id() == seen.cluster_id) {
@@ -295,8 +296,8 @@ std::vector<StoreWrite> ActiveCoordinator::take_writes() {
   DirectoryUpdate& update = update_in_flight_.emplace(state_.take_changes(max_batch_entry_count));
   is_complete_update_in_flight_ = !state_.has_changes();
   if (is_complete_update_in_flight_) committing_admin_replies_ = std::exchange(admin_replies_, {});
-  // A restored directory reaches its nodes' version only with its last batch, so a crash repeats the
-  // recovery.
+  // A restored directory is committed in batches, and only the last one gets a version above the nodes'
+  // views. After a crash in between, the store is still older than those views, so the recovery runs again.
   const uint64_t min_number = is_complete_update_in_flight_ ? base_version_.number : 0;
   update.version = {base_version_.cluster_id,
                     std::max(get_committed_view().get_version().number, min_number) + 1};
@@ -325,7 +326,8 @@ void ActiveCoordinator::advance_time() {
   last_commit_time_ = runtime_.now();
   const Instant observed_time = runtime_.get_observed_time();
   const Duration stall = gap - (observed_time - std::exchange(last_commit_observed_time_, observed_time));
-  // A slow store is no outage: the nodes stay connected, so a silent one has failed and needs repair.
+  // Only a stall of this event loop starts a grace period. While merely the store is slow, the nodes stay
+  // connected, so a silent node has really failed.
   stall > max_commit_gap ? registry_.start_grace_period()
                          : state_.advance_time(std::min(gap, max_commit_gap));
 

@@ -95,7 +95,8 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
     if (!channel.is_interrupted) cancel_successor(channel);
     return;
   }
-  // A predecessor may hold the processors until it is interrupted.
+  // A successor goes live even if its pool is full, because its predecessor may hold the processors until the
+  // successor interrupts it.
   if (report.is_started || (report.exhausted_pool && channel.follows_interruption)) {
     state_.set_channel_state(report.channel, report.is_ended ? ChannelState::ended : ChannelState::live);
     ++counters_.admitted_channel_count;
@@ -120,7 +121,8 @@ void ChannelLifecycle::extend_timeline(ChannelEntry channel, const ChannelReport
   state_.put_channel(std::move(channel));
 }
 
-// A report proves a quorum, so the publisher can stay and lose no unit.
+// Withdraws a pending successor of `channel`, whose leader has reported and therefore has a quorum. The
+// publisher stays on `channel` and loses no unit.
 void ChannelLifecycle::cancel_successor(const ChannelEntry& channel) {
   const auto start = starts_.find(channel.name);
   if (start == starts_.end() || start->second.lost_incarnation != channel.id) return;
@@ -137,7 +139,7 @@ void ChannelLifecycle::end_broadcast(const ChannelEntry& channel) {
     state_.put_channel(std::move(latest));
 }
 
-// Only a successor that has started replaces an incarnation, so a failed start costs it nothing.
+// Predecessors are interrupted only once `successor` has started, so a failed start leaves them running.
 void ChannelLifecycle::interrupt_predecessors(const ChannelEntry& successor) {
   const auto& channels = state_.get_view().get_channels();
   for (auto item = channels.lower_bound(successor.timeline_start); item->first < successor.id; ++item) {

@@ -80,8 +80,8 @@ class ClusterState {
  public:
   ClusterState(ClusterPolicy policy, DirectoryUpdate committed_snapshot);
 
-  /// Time as the active coordinator's decisions see it: it starts at zero with the election, and stands still
-  /// while the coordinator cannot commit, so that its own outage never counts against a node or a channel.
+  /// The clock for the active coordinator's decisions. It starts at zero with the election, and does not
+  /// advance while the coordinator cannot commit, so its own outage causes no timeout of a node or a channel.
   Instant now() const { return now_; }
   void advance_time(Duration duration) { now_ += duration; }
 

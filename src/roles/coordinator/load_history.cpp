@@ -10,7 +10,7 @@
 namespace tracksplit {
 namespace {
 
-/// A tenth of a core carries this many channels, so any node may get them unmeasured.
+/// Any node may get this many channels before it reports their load. They need about a tenth of a core.
 constexpr int64_t initial_start_count = 24;
 /// Leaves room for the bursts of a failover.
 constexpr Duration max_admission_delay = max_queueing_delay * 2 / 5;

@@ -24,7 +24,7 @@ constexpr Duration min_shortage_time = 2 * max_output_delay;
 constexpr double kept_capacity_share = 0.8;
 /// A node is less efficient the further it is behind, so one measurement keeps at least this.
 constexpr double min_kept_share = 0.1;
-/// Channels that stand still at a congested disk would not gain from the end of others.
+/// Below this speed, channels are stalled by a congested disk, and ending other channels would not help them.
 constexpr double min_speed = 0.02;
 /// A merger that has just returned is busy with its recovery, as are its peers.
 constexpr Duration recovery_time = 3 * control_timing.close_timeout;
@@ -136,7 +136,7 @@ void LoadShedder::reduce_node_load(const NodeEntry& node, Channels channels, Act
   if (std::max(mean_speed, recent_speed) >= min_catch_up_speed) return;
   const bool is_confirmed = confirm_shortage(node.id);
   const double speed = std::clamp(mean_speed, 0.0, 1.0);
-  // A move costs a publisher one reconnect, so it needs less evidence than an end.
+  // A move costs a publisher only one reconnect, so its threshold is lower than that for ending a channel.
   const bool can_move_publishers = node.role == Role::ingest && find_spare_ingest(state_) != nullptr;
   if (lag + (1 - speed) * reaction_time < max_mean_lag / (can_move_publishers ? 2 : 1)) return;
   // A removal itself costs time, so only an estimate that was far too high is corrected before it shows.

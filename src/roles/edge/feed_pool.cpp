@@ -67,7 +67,8 @@ Feed* FeedPool::find_or_add_replay_feed(const ChannelEntry& channel, BundleIndex
   for (const auto& [key, route] : get_routes(channel.id)) {
     Feed& feed = *route->feed;
     if (!feed.get_range() || !feed.get_range()->contains(index) || feed.get_error()) continue;
-    // A subscription that starts earlier could still be refused as expired, although `index` is not.
+    // A pending feed that starts before `first_index` is not shared: it may be refused as expired although
+    // `index` is retained.
     if (feed.get_cache() != nullptr || feed.get_range()->first >= first_index) return &feed;
   }
   if (replay_feed_count_ >= max_feed_count) return nullptr;
@@ -146,7 +147,8 @@ Feed& FeedPool::add_feed(const ChannelEntry& channel, std::optional<BundleRange>
   if (parent_link != nullptr && parent_link->is_up() && !parent_link->is_suspected()) {
     follow_relay(*route, *parent_link);
   } else {
-    // A live parent answers one round trip before the leader does, and a dead one costs no timeout.
+    // The feed tries the leader and the parent at once. A running parent answers one round trip earlier, and
+    // a failed one then costs no timeout.
     follow_leader(*route);
     if (parent != nullptr) route->awaited_relay = parent->id;
   }

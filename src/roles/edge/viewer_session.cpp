@@ -351,7 +351,7 @@ bool ViewerSession::handle_feed_error() {
     return true;
   }
   if (find_successor() != nullptr) return move_to_successor();
-  // A live feed's position is not this viewer's cursor, which may still be valid on another connection.
+  // The error of a live feed is not final for the viewer, whose cursor may still be valid at another edge.
   close(feed_->get_range() ? *feed_->get_error()
                            : context_.admission.make_redirect(protocol_, feed_->get_error()->message));
   return false;

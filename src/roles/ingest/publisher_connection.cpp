@@ -191,7 +191,7 @@ void PublisherConnection::handle_message(const InputProgress& message) {
 
   if (message.end_cause) end_cause_ = message.end_cause;
   if (end_cause_ && progress.is_ended && (state_ == State::accepted || is_resuming())) {
-    // A publisher takes is_ended as the last word, so the cause replaces it.
+    // A publisher stops reading at is_ended, so the flag is cleared and the error ends the stream instead.
     PublishProgress last_progress = progress;
     last_progress.is_ended = false;
     state_ == State::accepted ? queue_ack(last_progress)
@@ -377,7 +377,7 @@ void PublisherConnection::check_leader() {
     case OutageAction::redirect_publisher:
       return redirect_publisher("this ingest cannot reach the channel's leader");
     case OutageAction::request_successor:
-      // The last acknowledgement of an ended stream waits for the quorum.
+      // An ended stream needs no successor. Its last acknowledgement is sent when the log has a quorum again.
       if (entry != nullptr && entry->state == ChannelState::ended)
         return outage_policy_.handle_answer(true, now);
       // An operator's stop is final, even if no leader is left to end the stream.

@@ -133,7 +133,7 @@ class PublisherConnection {
   Instant next_raise_time_;
   std::optional<Instant> drain_deadline_;
   Instant last_frame_time_;
-  /// The last moment at which the leader owed nothing or made progress.
+  /// The last time at which the leader made progress or had nothing to acknowledge.
   Instant last_progress_time_;
   Lifetime lifetime_;
 };

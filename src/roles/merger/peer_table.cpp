@@ -28,7 +28,8 @@ PeerState PeerTable::get_state(NodeId node) {
   if (link == nullptr || !link->is_up()) return {.is_lost = directory_.is_node_lost(node)};
   PeerState state{
       .is_up = true, .is_suspected = !link->is_up_both_ways(), .queued_size = link->get_queued_size()};
-  // The dialed link carries only the peer's heartbeats, so a much shorter stall can make it quiet.
+  // The dialed link carries only the peer's heartbeats, so a short stall makes it suspected. The peer counts
+  // as suspected only if the link that it dialed is too.
   if (link->is_suspected()) {
     const auto found = accepted_links_.find(node);
     const Link* accepted = found == accepted_links_.end() ? nullptr : links_.find(found->second);

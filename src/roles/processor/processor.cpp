@@ -352,7 +352,7 @@ class Processor::Impl {
 
   void handle_link_down(Link& link, LinkLoss loss) {
     schedule_load_report();
-    // A silent link loses no message, so keeping its leases makes a false suspicion free.
+    // A silent link loses no message, so its leases are kept and a false suspicion has no effect.
     if (loss == LinkLoss::silent) return;
     merger_links_.erase(link.get_id());
     for (auto& [id, channel] : terms_) channel.shared_payloads.erase(link.get_id());
