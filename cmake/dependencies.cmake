@@ -1,5 +1,5 @@
 find_package(absl REQUIRED)
-find_package(Boost 1.81 REQUIRED)
+find_package(Boost 1.81 CONFIG REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(cpp-jwt REQUIRED)
 find_package(CURL REQUIRED)

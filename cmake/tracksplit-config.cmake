@@ -1,6 +1,6 @@
 include(CMakeFindDependencyMacro)
 find_dependency(absl)
-find_dependency(Boost 1.81)
+find_dependency(Boost 1.81 CONFIG)
 find_dependency(nlohmann_json)
 find_dependency(OpenSSL 3)
 find_dependency(PkgConfig)
