@@ -35,13 +35,12 @@ The first guess for HLS was throughput, but two prefetched segments (24%) and 4 
 parts, hls.js still asks for the highest part index that it has seen; after one long segment the edge answers 400, and
 playback restarted. Without `_HLS_part`, 1.3% was frozen.
 
-On an idle machine over TLS, HLS at 300 ms was then still 12% and 21% frozen. Traces of single requests showed three causes, which were
+On an idle machine over TLS, HLS at 300 ms was then still 12% and 21% frozen. Traces of single requests showed two causes, which were
 fixed together:
 
 - hls.js gives a blocking reload 3.2 s, less than a long segment. A timeout also discarded the segments in flight.
 - One connection sometimes took 8 to 10 s for a segment that the others loaded in 1 s. A second request after 1.5 segment durations bounds
   that at about 4 s. The player now keeps prefetched segments itself, because a browser need not cache them.
-- At 11 s behind the live edge, the first segment left the playlist while it loaded, and hls.js started again. The limit is now 9 s.
 
 ## Congestion control
 

@@ -144,7 +144,7 @@ def measure_network(session: ViewingSession, options: argparse.Namespace) -> Non
     ports = [int(address.split(":")[1]) for address in session.cluster.get_addresses("http").values()]
     with closing(LossyLink(ports, options.round_trip_ms / 1000, options.loss_percent / 100)):
         encoder = session.start_encoder()
-        # HLS starts up to 9 s behind the live edge.
+        # HLS starts up to 11 s behind the live edge.
         time.sleep(3 * WARMUP_S if options.transport == "hls" else WARMUP_S)
         session.open_player(f"transport={options.transport}")
         time.sleep(WARMUP_S)

@@ -3,8 +3,8 @@
 /** @import { default as Hls, Loader, LoaderContext, PlaylistLoaderConstructor } from 'hls.js' */
 
 const MIN_LATENCY_S = 1;
-// A playlist lists at least 16 s. hls.js seeks if its first segment leaves the playlist while it loads.
-const MAX_LATENCY_S = 9;
+// A playlist lists at least 16 s.
+const MAX_LATENCY_S = 11;
 const LATENCY_IN_ROUND_TRIPS = 40;
 const ROUND_TRIP_SAMPLE_COUNT = 9;
 const LATENCY_GROWTH_PER_STALL = 0.15;
