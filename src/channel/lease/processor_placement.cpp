@@ -236,6 +236,8 @@ ProcessorHandle ProcessorPlacement::choose_processor(const PlacementRequest& req
 ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& holder, PlacementRequest request,
                                                        Instant now) {
   request.allows_suspect = holder.is_draining();
+  // Balancing leaves the headroom free.
+  if (request.reservation == Reservation::optional_move) request.reservation = Reservation::planned;
   const ProcessorHandle target = find_best(request, now);
   if (target == nullptr || target.get() == &holder ||
       target->warming_count >= max_warming_count_per_processor) {

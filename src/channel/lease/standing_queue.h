@@ -13,7 +13,7 @@ class StandingQueue {
   /// `wait_time` is the latency beyond that of the stage itself, and `interval` is the nominal time between
   /// two results.
   void add_result(Duration wait_time, Duration max_wait_time, Duration interval) {
-    claim_delay_ = std::max(interval - wait_time, 0us);
+    claim_delay_ = std::max(2 * interval - 4 * wait_time, 0us);
     if (wait_time > max_wait_time) {
       delayed_count_ = std::min(delayed_count_ + 1, min_delayed_count);
     } else {

@@ -229,7 +229,10 @@ void Track::start_hedge(Symptom symptom, Instant now) {
   if (symptom < Symptom::lagging ? now < next_hedge_time_ : now < next_offer_time_ && !candidate_) return;
   // A duplicate is running anyway, so its false alarms are free.
   if (!has_duplicate()) next_hedge_time_ = now + LeaseTiming::speculation_interval;
-  if (!start_successor(now)) return;
+  if (!start_successor(now)) {
+    next_hedge_time_ = std::min(next_hedge_time_, now + context_.timing.get_hedge_margin());
+    return;
+  }
   next_offer_time_ = now + LeaseTiming::offer_interval;
   ++context_.counters.hedge_count;
   state_ = TrackState::hedging;
@@ -249,10 +252,9 @@ void Track::start_move(MoveReason reason, Instant now) {
   if (now < next_offer_time_) return;
   // A draining node is about to leave, so its tracks may use the headroom as after a failure.
   const bool is_drain = holder_->get_processor().is_draining();
-  const bool uses_headroom = is_drain || reason == MoveReason::queueing;
   if (is_drain && is_slow_to_start_ && candidate_) {
     candidate_->reserve_capacity(Reservation::failover, 0, config_.cost_microcores);
-  } else if (!offer_candidate(uses_headroom ? Reservation::failover : Reservation::planned, now, reason)) {
+  } else if (!offer_candidate(is_drain ? Reservation::failover : Reservation::optional_move, now, reason)) {
     return;
   }
   if (candidate_->get_phase() == Lease::Phase::idle) {
@@ -290,7 +292,8 @@ bool Track::start_successor(Instant now) {
   if (!candidate_ && !offer_candidate(is_new() ? Reservation::planned : Reservation::failover, now)) {
     return false;
   }
-  if (candidate_->get_reservation() == Reservation::standby) {
+  if (candidate_->get_reservation() == Reservation::standby ||
+      candidate_->get_reservation() == Reservation::optional_move) {
     candidate_->reserve_capacity(Reservation::failover, 0, config_.cost_microcores);
   }
   if (candidate_->get_phase() != Lease::Phase::processing) {

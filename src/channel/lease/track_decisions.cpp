@@ -194,7 +194,8 @@ void Track::grant_candidate(Position start, Instant now) {
     grant.reference_frames.push_back({result.flags, result.checksum, std::move(result.payload)});
   }
   context_.effects.records.emplace_back(std::move(grant));
-  if (has_duplicate()) candidate_->reserve_capacity(Reservation::failover, 0, config_.cost_microcores);
+  if (has_duplicate() || candidate_->get_reservation() == Reservation::optional_move)
+    candidate_->reserve_capacity(Reservation::failover, 0, config_.cost_microcores);
   // The results that the old epoch still holds go with it.
   if (holder_) holder_->send_end<ReleaseLease>();
   holder_ = std::move(candidate_);

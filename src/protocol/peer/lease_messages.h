@@ -35,6 +35,9 @@ enum class Reservation : uint8_t {
   planned,
   /// The track is live and has no working processor, so it may use the headroom.
   failover,
+  /// The target of a move that can be abandoned, until its grant. It may use the headroom, but a failover
+  /// preempts it.
+  optional_move,
   /// A second copy of a track, on idle capacity. Any other lease preempts it, as does one with more viewers.
   duplicate,
   /// The stage is started, but it receives no input and reserves no processor time.
@@ -156,7 +159,8 @@ struct ProcessorLoad {
   static constexpr MessageType type = 409;
   /// The planned and failover reservations.
   LeaseUsage reserved;
-  /// The part of `reserved` whose leader is silent or gone, which a failover may take.
+  /// The part of `reserved` that a failover may take: optional moves, and leases whose leader is silent or
+  /// gone.
   LeaseUsage reclaimable;
   LeaseUsage duplicates;
   /// Of the duplicate that is preempted first.
@@ -206,7 +210,8 @@ inline bool is_preemptible(Reservation reservation) { return reservation >= Rese
 
 inline uint64_t get_limit_microcores(Reservation reservation, uint64_t capacity_microcores) {
   double share = is_preemptible(reservation) ? duplicate_utilization_limit : planned_utilization_limit;
-  if (reservation == Reservation::failover) share = failover_utilization_limit;
+  if (reservation == Reservation::failover || reservation == Reservation::optional_move)
+    share = failover_utilization_limit;
   return static_cast<uint64_t>(share * static_cast<double>(capacity_microcores));
 }
 

@@ -275,7 +275,7 @@ class Processor::Impl {
     for (const LeaseKey& key : outcome.preempted) {
       abandon_lease({.lease = key,
                      .reason = is_orphan(key) ? "the lease was not renewed and its capacity is needed"
-                                              : "the duplicate was preempted"});
+                                              : "the lease was preempted"});
     }
     schedule_load_report();
     return std::move(outcome.refusal);

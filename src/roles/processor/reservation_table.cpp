@@ -71,9 +71,14 @@ std::vector<const ReserveLease*> ReservationTable::list_preemptible(const Reserv
   if (request.reservation != Reservation::failover) return leases;
   // The leases of a failed merger can be preempted too, because its channels' new leaders need that capacity.
   for (const auto& [key, other] : reservations_) {
-    if (!is_preemptible(other.reservation) && is_orphan_(key)) leases.push_back(&other);
+    if (is_reclaimable(other)) leases.push_back(&other);
   }
   return leases;
+}
+
+bool ReservationTable::is_reclaimable(const ReserveLease& lease) const {
+  return lease.reservation == Reservation::optional_move ||
+         (!is_preemptible(lease.reservation) && is_orphan_(lease.lease));
 }
 
 ProcessorLoad ReservationTable::compute_load() const {
@@ -85,7 +90,7 @@ ProcessorLoad ReservationTable::compute_load() const {
         load.min_duplicate_viewer_count = lease.viewer_count;
       }
       load.duplicates = load.duplicates + get_usage(lease);
-    } else if (lease.reservation != Reservation::standby && is_orphan_(key)) {
+    } else if (is_reclaimable(lease)) {
       load.reclaimable = load.reclaimable + get_usage(lease);
     }
   }

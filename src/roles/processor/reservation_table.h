@@ -35,6 +35,8 @@ class ReservationTable {
 
  private:
   std::optional<std::string> check_capacity(const ReserveLease& request, LeaseUsage usage) const;
+  /// True if a failover, and only that, may preempt `lease`.
+  bool is_reclaimable(const ReserveLease& lease) const;
   /// Returns the leases that `request` may preempt, in that order.
   std::vector<const ReserveLease*> list_preemptible(const ReserveLease& request) const;
   LeaseUsage& get_total(Reservation reservation) {

@@ -12,7 +12,8 @@ constexpr Duration tick_interval = 10ms;
 std::string format_epoch(Epoch epoch) { return fmt::format("{}.{}", epoch.term, epoch.counter); }
 
 const char* get_reservation_name(Reservation reservation) {
-  return std::array{"planned", "failover", "duplicate", "standby"}.at(to_integer(reservation));
+  return std::array{"planned", "failover", "optional_move", "duplicate", "standby"}.at(
+      to_integer(reservation));
 }
 
 }  // namespace

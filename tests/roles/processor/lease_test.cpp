@@ -172,6 +172,18 @@ TEST(ProcessorLease, DuplicatesYieldInTheOrderOfTheirAudiences) {
   EXPECT_EQ(cluster.merger.load->reserved.track_count, 2);
 }
 
+TEST(ProcessorLease, OnlyAFailoverPreemptsAnOptionalMove) {
+  ProcessorCluster cluster(1, Source::video, 1);
+  OfferLease move = make_offer(1);
+  move.reservation = Reservation::optional_move;
+  ASSERT_EQ(cluster.merger.offer_lease(move), "accepted");
+  EXPECT_THAT(cluster.merger.offer_lease(make_offer(2)), HasSubstr("max_track_count"));
+  OfferLease failover = make_offer(3);
+  failover.reservation = Reservation::failover;
+  EXPECT_EQ(cluster.merger.offer_lease(failover), "accepted");
+  EXPECT_THAT(cluster.merger.answers[move.lease], HasSubstr("preempted"));
+}
+
 TEST(ProcessorLease, SilentMergerKeepsItsLeaseUntilAFailoverNeedsTheCapacity) {
   ProcessorCluster cluster(1, Source::video, 1);
   RecordingMerger other(cluster.simulation, 3);

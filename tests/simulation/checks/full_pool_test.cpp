@@ -12,6 +12,8 @@ struct PoolLoad {
   SyntheticWork work;
   /// The part of `work.cpu` that the stage does not declare.
   Duration undeclared_cpu{};
+  /// If not empty, each processor has a machine of its own, where work takes longer by one of these.
+  std::vector<double> cost_factors;
 };
 
 /// Processors of two cores carry as many channels as admission allows.
@@ -22,6 +24,8 @@ class FullPoolTest : public ScriptedRunTest, public testing::WithParamInterface<
     plan.cluster.policy.pipelines = {make_synthetic_pipeline()};
     plan.cluster.policy.pipelines.front().stages.front().config = make_synthetic_stage_config(load.work);
     plan.cluster.policy.pipelines.front().stages.front().config.cpu_per_unit -= load.undeclared_cpu;
+    plan.cluster.has_dedicated_processors = !load.cost_factors.empty();
+    if (!load.cost_factors.empty()) plan.cluster.processor_cost_factors = load.cost_factors;
     plan.cluster.node_counts[Role::video_processor] = load.node_count;
     plan.workloads.front().request.languages = {"es"};
     plan.workloads.front().source.keyframe_interval = 2s;
@@ -57,9 +61,11 @@ TEST_P(FullPoolTest, CatchesUpOnTheBacklogOfAllChannelsWithoutFallback) {
 
 INSTANTIATE_TEST_SUITE_P(
     Loads, FullPoolTest,
-    testing::Values(PoolLoad{"LargeLanes", 12, 4, {.cpu = 150ms, .decode_cpu = 1ms}},
-                    PoolLoad{"SmallLanes", 12, 17, {.cpu = 40ms, .decode_cpu = 200us}},
-                    PoolLoad{"WholeTracks", 4, 36, {.cpu = 5ms, .delay = 145ms, .decode_cpu = 10us}}),
+    testing::Values(
+        PoolLoad{"LargeLanes", 12, 4, {.cpu = 150ms, .decode_cpu = 1ms}},
+        PoolLoad{"SmallLanes", 12, 17, {.cpu = 40ms, .decode_cpu = 200us}},
+        PoolLoad{"DedicatedMachines", 23, 8, {.cpu = 150ms, .decode_cpu = 1ms}, 0ms, {1.06, 1.08, 1.1}},
+        PoolLoad{"WholeTracks", 4, 36, {.cpu = 5ms, .delay = 145ms, .decode_cpu = 10us}}),
     [](const auto& test) { return test.param.name; });
 
 /// After a failure the pool has enough time in total, but its fullest processors do not.
