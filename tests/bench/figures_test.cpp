@@ -19,7 +19,7 @@ std::shared_ptr<FaultNotice> make_notice(const std::string& track_name) {
   auto notice = std::make_shared<FaultNotice>();
   notice->time = 2s;
   notice->applied_time = 2s;
-  notice->channels[0].held_tracks[track_name] = {1, 1};
+  notice->channels[0].held_tracks[track_name] = {Term{1}, 1};
   return notice;
 }
 

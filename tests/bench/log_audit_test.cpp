@@ -47,20 +47,28 @@ TEST(LogAuditCheckerTest, RequiresTwoDisksAtTheTimeOfTheAck) {
   const std::vector first_term{make_term_start(Term{1}), make_unit(Term{1}, 0)};
   const std::vector second_term{make_term_start(Term{2}), make_unit(Term{2}, 0)};
   const std::vector<AuditCase> cases{
-      {"two disks", {{0, 10, 1, first_term}, {1, 100, 1, first_term}}, 0},
+      {"two disks", {{0, 10, LogIndex{1}, first_term}, {1, 100, LogIndex{1}, first_term}}, 0},
       {"no disk", {}, 1},
-      {"one disk", {{0, 10, 1, first_term}}, 1},
-      {"second disk too late", {{0, 10, 1, first_term}, {1, 101, 1, first_term}}, 1},
-      {"one node twice, around a wipe", {{0, 10, 1, first_term}, {0, 20, 1, first_term}}, 1},
-      {"two different entries", {{0, 10, 1, first_term}, {1, 20, 1, second_term}}, 1},
+      {"one disk", {{0, 10, LogIndex{1}, first_term}}, 1},
+      {"second disk too late", {{0, 10, LogIndex{1}, first_term}, {1, 101, LogIndex{1}, first_term}}, 1},
+      {"one node twice, around a wipe",
+       {{0, 10, LogIndex{1}, first_term}, {0, 20, LogIndex{1}, first_term}},
+       1},
+      {"two different entries", {{0, 10, LogIndex{1}, first_term}, {1, 20, LogIndex{1}, second_term}}, 1},
       {"truncated before",
-       {{0, 10, 1, first_term}, {0, 20, 2, {make_term_start(Term{2})}}, {1, 30, 1, first_term}},
+       {{0, 10, LogIndex{1}, first_term},
+        {0, 20, LogIndex{2}, {make_term_start(Term{2})}},
+        {1, 30, LogIndex{1}, first_term}},
        1},
       {"resent in a later term",
-       {{0, 10, 1, first_term}, {0, 20, 1, second_term}, {1, 20, 1, second_term}},
+       {{0, 10, LogIndex{1}, first_term},
+        {0, 20, LogIndex{1}, second_term},
+        {1, 20, LogIndex{1}, second_term}},
        0},
       {"repair after a rollback",
-       {{0, 10, 1, first_term}, {1, 10, 1, first_term}, {0, 50, 1, {make_term_start(Term{1})}}},
+       {{0, 10, LogIndex{1}, first_term},
+        {1, 10, LogIndex{1}, first_term},
+        {0, 50, LogIndex{1}, {make_term_start(Term{1})}}},
        0},
   };
   for (const auto& [name, syncs, expected_count] : cases) {
@@ -73,55 +81,66 @@ TEST(LogAuditCheckerTest, RequiresTwoDisksAtTheTimeOfTheAck) {
 }
 
 TEST(LogAuditCheckerTest, RequiresTheEpochOfTheLatestGrant) {
-  const Sync granted{0, 0, LogIndex{1}, {make_term_start(Term{1}), make_grant(Term{1}, {1, 2})}};
+  const Sync granted{0, 0, LogIndex{1}, {make_term_start(Term{1}), make_grant(Term{1}, {Term{1}, 2})}};
   const LogEntry fallback{Term{1}, DecisionRecord{.fallback_reason = FallbackReason::deadline}};
   const std::vector<AuditCase> cases{
-      {"current epoch and fallback", {granted, {0, 0, 3, {make_decision(Term{1}, {1, 2}), fallback}}}, 0},
+      {"current epoch and fallback",
+       {granted, {0, 0, LogIndex{3}, {make_decision(Term{1}, {Term{1}, 2}), fallback}}},
+       0},
       {"replaced epoch",
-       {granted, {0, 0, 3, {make_grant(Term{1}, {1, 3}), make_decision(Term{1}, {1, 2})}}},
+       {granted,
+        {0, 0, LogIndex{3}, {make_grant(Term{1}, {Term{1}, 3}), make_decision(Term{1}, {Term{1}, 2})}}},
        1},
-      {"epoch before its grant", {granted, {0, 0, 3, {make_decision(Term{1}, {1, 3})}}}, 1},
+      {"epoch before its grant", {granted, {0, 0, LogIndex{3}, {make_decision(Term{1}, {Term{1}, 3})}}}, 1},
       {"grant of another track",
-       {granted, {0, 0, 3, {{1, DecisionRecord{.track = 1, .epoch = {Term{1}, 2}}}}}},
+       {granted, {0, 0, LogIndex{3}, {{Term{1}, DecisionRecord{.track = 1, .epoch = {Term{1}, 2}}}}}},
        1},
       {"resumed lease",
        {granted,
-        {0, 0, 3, {make_term_start(Term{2}), make_term_start(Term{3}), make_decision(Term{3}, {1, 2})}}},
+        {0,
+         0,
+         LogIndex{3},
+         {make_term_start(Term{2}), make_term_start(Term{3}), make_decision(Term{3}, {Term{1}, 2})}}},
        0},
       {"resumed lease whose grant was discarded",
-       {granted, {1, 0, 2, {make_term_start(Term{2}), make_decision(Term{2}, {1, 2})}}},
+       {granted, {1, 0, LogIndex{2}, {make_term_start(Term{2}), make_decision(Term{2}, {Term{1}, 2})}}},
        1},
       {"resumed lease that was replaced",
        {granted,
-        {0, 0, 3, {make_grant(Term{1}, {1, 3}), make_term_start(Term{2}), make_decision(Term{2}, {1, 2})}}},
+        {0,
+         0,
+         LogIndex{3},
+         {make_grant(Term{1}, {Term{1}, 3}), make_term_start(Term{2}),
+          make_decision(Term{2}, {Term{1}, 2})}}},
        1},
       {"resumed lease that fell back",
-       {granted, {0, 0, 3, {fallback, make_term_start(Term{2}), make_decision(Term{2}, {1, 2})}}},
+       {granted,
+        {0, 0, LogIndex{3}, {fallback, make_term_start(Term{2}), make_decision(Term{2}, {Term{1}, 2})}}},
        1},
       {"grant of an inherited candidate",
        {granted,
         {0,
          0,
-         3,
-         {{1, CandidateRecord{.epoch = {Term{1}, 3}}},
+         LogIndex{3},
+         {{Term{1}, CandidateRecord{.epoch = {Term{1}, 3}}},
           make_term_start(Term{2}),
-          make_grant(Term{2}, {1, 3})}}},
+          make_grant(Term{2}, {Term{1}, 3})}}},
        0},
-      {"result without an epoch", {granted, {0, 0, 3, {make_decision(Term{1}, {})}}}, 1},
-      {"decreasing grant", {granted, {0, 0, 3, {make_grant(Term{1}, {1, 1})}}}, 1},
-      {"reused epoch", {granted, {0, 0, 3, {make_grant(Term{1}, {1, 2})}}}, 1},
+      {"result without an epoch", {granted, {0, 0, LogIndex{3}, {make_decision(Term{1}, {})}}}, 1},
+      {"decreasing grant", {granted, {0, 0, LogIndex{3}, {make_grant(Term{1}, {Term{1}, 1})}}}, 1},
+      {"reused epoch", {granted, {0, 0, LogIndex{3}, {make_grant(Term{1}, {Term{1}, 2})}}}, 1},
       {"grant for an earlier term",
-       {granted, {0, 0, 3, {make_term_start(Term{2}), make_grant(Term{2}, {1, 3})}}},
+       {granted, {0, 0, LogIndex{3}, {make_term_start(Term{2}), make_grant(Term{2}, {Term{1}, 3})}}},
        1},
       {"a replica repeats old entries",
        {granted,
-        {0, 0, 3, {make_decision(Term{1}, {1, 2}), make_grant(Term{1}, {1, 3})}},
-        {1, 0, 3, {make_decision(Term{1}, {1, 2})}}},
+        {0, 0, LogIndex{3}, {make_decision(Term{1}, {Term{1}, 2}), make_grant(Term{1}, {Term{1}, 3})}},
+        {1, 0, LogIndex{3}, {make_decision(Term{1}, {Term{1}, 2})}}},
        0},
       {"a deposed leader continues its term",
        {granted,
-        {1, 0, 3, {make_term_start(Term{2}), make_grant(Term{2}, {2, 1})}},
-        {0, 0, 3, {make_decision(Term{1}, {1, 2})}}},
+        {1, 0, LogIndex{3}, {make_term_start(Term{2}), make_grant(Term{2}, {Term{2}, 1})}},
+        {0, 0, LogIndex{3}, {make_decision(Term{1}, {Term{1}, 2})}}},
        0},
   };
   for (const auto& [name, syncs, expected_count] : cases) {
@@ -163,13 +182,13 @@ class LogAuditTest : public storage::LogFixture {
 TEST_F(LogAuditTest, FindsBothViolationsInRealLogsAcrossSegmentsAndAWipe) {
   for (const char* name : {"first", "second"}) {
     open_node(name);
-    append_and_sync(LogIndex{1}, {make_term_start(Term{1}), make_grant(Term{1}, {1, 1})}, 0);
+    append_and_sync(LogIndex{1}, {make_term_start(Term{1}), make_grant(Term{1}, {Term{1}, 1})}, 0);
     for (uint64_t sequence = 0; sequence < 40; ++sequence) {
       append_and_sync(LogIndex{3} + 2 * sequence,
-                      {make_unit(Term{1}, sequence), make_decision(Term{1}, {1, 1})}, sequence);
+                      {make_unit(Term{1}, sequence), make_decision(Term{1}, {Term{1}, 1})}, sequence);
       if (sequence == 35) audit.catch_up();
     }
-    append_and_sync(LogIndex{83}, {make_decision(Term{1}, {1, 9})}, 40);
+    append_and_sync(LogIndex{83}, {make_decision(Term{1}, {Term{1}, 9})}, 40);
     // Written, but not reported as synced.
     log->append(channel, LogIndex{84}, encode_entries(std::vector{make_unit(Term{1}, 40)}));
     log.reset();
