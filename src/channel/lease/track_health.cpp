@@ -95,9 +95,12 @@ Instant Track::get_fallback_time(Instant now) const {
   const bool is_usual =
       holder_->get_processor().is_responsive() && now - holder_->find_oldest_send_time().value_or(now) <=
                                                       latency_.get_stage_threshold() + get_hedge_margin();
+  // The time in which a candidate's stage was still starting does not count.
   const bool is_reproduced = state_ == TrackState::hedging && candidate_->get_processor().is_up() &&
                              (candidate_->is_ready() || !is_slow_to_start_) &&
-                             now - candidate_->find_oldest_send_time().value_or(now) > threshold;
+                             now - std::max(candidate_->find_oldest_send_time().value_or(now),
+                                            candidate_->get_last_progress_time()) >
+                                 threshold;
   return is_usual || is_reproduced ? admission_time + schedule_.get_deadline() : stall_deadline;
 }
 

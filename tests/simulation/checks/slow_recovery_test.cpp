@@ -11,7 +11,7 @@ namespace {
 class SlowRecoveryTest : public ScriptedRunTest {
  protected:
   /// Starts a channel whose video stage declares three seconds more than it needs, and returns its holder.
-  SimulatedNode& start_with_excess_latency(const SyntheticWork& work) {
+  SimulatedNode& start_with_excess_latency(const SyntheticWork& work, Duration extra_time = {}) {
     StageConfig video = make_synthetic_stage_config(work);
     video.max_latency += 3s;
     const StageConfig audio = make_synthetic_stage_config({.delay = 20ms});
@@ -20,6 +20,7 @@ class SlowRecoveryTest : public ScriptedRunTest {
       if (frame.type == WorkResult::type && sender.get_name().starts_with("video"))
         holder_name = sender.get_name();
     });
+    run_for(extra_time);
     return *std::ranges::find(get_cluster().get_nodes(), holder_name,
                               [](const SimulatedNode& node) { return node.host.get_name(); });
   }
@@ -31,6 +32,21 @@ TEST_F(SlowRecoveryTest, HolderStopsReceivingBeforeItsLatencyIsMeasured) {
   const SimulatedNode& holder = start_with_excess_latency({.delay = 150ms, .startup = 3700ms});
   get_network().block(list_replicas().front()->host, holder.host);
   run_for(5s);
+  expect_live_viewer(2s);
+}
+
+TEST_F(SlowRecoveryTest, StartupOfACandidateDoesNotExcuseTheHolder) {
+  SimulatedNode& holder = start_with_excess_latency({.delay = 2500ms, .startup = 3s}, 10s);
+  for (SimulatedNode* node : get_cluster().list_nodes(Role::video_processor)) {
+    if (node == &holder) continue;
+    SimulatedCluster::kill_node(*node);
+    get_cluster().start_node(*node);
+  }
+  const SimulatedRuntime& leader = list_replicas().front()->host;
+  get_network().block(leader, holder.host);
+  run_for(2400ms);
+  get_network().unblock(leader, holder.host);
+  run_for(12s);
   expect_live_viewer(2s);
 }
 

@@ -218,12 +218,30 @@ void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) 
 void ChannelWorkload::handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error) {
   record.is_finished = true;
   if (!error) return;
-  record.has_expired = (error->code == ErrorCode::cursor_expired && may_have_expired(record.cursor_time)) ||
+  record.has_expired = (error->code == ErrorCode::cursor_expired &&
+                        (may_have_expired(record.cursor_time) ||
+                         is_bundle_lost(record.viewer->get_cursor().value_or(Cursor{})))) ||
                        (error->code == ErrorCode::unknown_channel && may_channel_be_removed());
   if (record.has_expired) return;
   violations_.add("viewer_failed", "name={} channel={} is_pinned={} code={} message={}",
                   options_.request.name, to_integer(record.history.incarnation), record.is_pinned,
                   to_integer(error->code), error->message);
+}
+
+bool ChannelWorkload::is_bundle_lost(const Cursor& cursor) const {
+  const auto can_replay = [&](const SimulatedNode& node) {
+    const auto found = node.data.disk.replicas.find(cursor.incarnation);
+    if (found == node.data.disk.replicas.end()) return false;
+    const SimulatedDisk::Replica& replica = found->second;
+    return replica.find_entry(LogIndex{1}) != nullptr ||
+           std::ranges::any_of(replica.entries, [&](const LogEntry& entry) {
+             const auto* checkpoint = std::get_if<CheckpointRecord>(&entry.record);
+             return checkpoint != nullptr && checkpoint->next_bundle <= cursor.next_bundle &&
+                    checkpoint->replay_from >= replica.get_first_index();
+           });
+  };
+  return cluster_.count_wiped_replicas(cursor.incarnation) >= 2 &&
+         std::ranges::none_of(cluster_.get_nodes(), can_replay);
 }
 
 bool ChannelWorkload::may_have_expired(Duration start_time) const {

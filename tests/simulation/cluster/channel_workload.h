@@ -69,6 +69,8 @@ class ChannelWorkload {
   void read_salvage(const ViewerRecord& record, const Cursor& cursor);
   void handle_bundle(ViewerRecord& record, const Bundle& bundle);
   void handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error);
+  /// Every disk that held the bundle was wiped before a new member had fetched it.
+  bool is_bundle_lost(const Cursor& cursor) const;
   /// True if the retention time has passed since `start_time` on the fastest clock of the cluster.
   bool may_have_expired(Duration start_time) const;
   bool may_channel_be_removed() const { return stream_end_time_ && may_have_expired(*stream_end_time_); }

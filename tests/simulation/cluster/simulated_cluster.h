@@ -86,6 +86,7 @@ class SimulatedCluster {
   }
 
   size_t get_wiped_merger_count() const { return wiped_merger_count_; }
+  size_t count_wiped_replicas(ChannelId channel) const { return wiped_replicas_.count(channel); }
 
   /// Creates and starts a node.
   SimulatedNode& add_node(Role role);
@@ -109,6 +110,7 @@ class SimulatedCluster {
   std::vector<EntryObserver> entry_observers_;
   std::function<void(const SimulatedNode&, bool is_rollback)> disk_loss_observer_;
   size_t wiped_merger_count_ = 0;
+  std::multiset<ChannelId> wiped_replicas_;
   std::deque<SimulatedNode> nodes_;
 };
 
