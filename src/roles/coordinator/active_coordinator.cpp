@@ -144,6 +144,7 @@ void ActiveCoordinator::handle_frame(Link& link, const Frame& frame) {
 
 void ActiveCoordinator::handle_link_down(LinkId link, LinkLoss loss) {
   view_requests_.erase(link);
+  admin_links_.erase(link);
   const auto subscriber = publisher_.get_subscribers().find(link);
   if (subscriber == publisher_.get_subscribers().end()) return;
   registry_.handle_disconnect(subscriber->second.node,
@@ -160,6 +161,7 @@ void ActiveCoordinator::disconnect_link(LinkId link) {
 void ActiveCoordinator::disconnect_all() {
   while (!node_links_.empty()) disconnect_link(node_links_.begin()->second);
   while (!view_requests_.empty()) disconnect_link(view_requests_.begin()->first);
+  while (!admin_links_.empty()) disconnect_link(*admin_links_.begin());
 }
 
 void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChannel& message) {
@@ -227,6 +229,7 @@ bool ActiveCoordinator::try_send_reply(LinkId link_id, OpenChannelReply& reply) 
 }
 
 void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& request) {
+  admin_links_.insert(link);
   const auto send_reply = [this, link](AdminReply reply) {
     admin_replies_.emplace_back(link, std::move(reply));
   };

@@ -87,6 +87,8 @@ class ActiveCoordinator {
   /// Admin replies that wait for the next transaction, and for the one in flight.
   std::vector<std::pair<LinkId, AdminReply>> admin_replies_;
   std::vector<std::pair<LinkId, AdminReply>> committing_admin_replies_;
+  /// Closed when this coordinator is deposed, so that no command waits for a reply that cannot come.
+  std::set<LinkId> admin_links_;
   std::optional<DirectoryRecovery> recovery_;
   /// The links on which a node has been asked for its view.
   std::map<LinkId, NodeId> view_requests_;

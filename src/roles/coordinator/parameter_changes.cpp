@@ -40,6 +40,8 @@ std::vector<TrackIndex> find_stage_tracks(const ChannelConfig& config, const std
     if (name.substr(0, name.find('.')) == stage && track.stage.kind != untranslated_stage_kind)
       tracks.push_back(static_cast<TrackIndex>(index));
   }
+  // A synthetic stage in lanes leaves its name to a renderer, which has parameters of its own.
+  if (!tracks.empty() && config.tracks[tracks.back()].lane) std::erase(tracks, video_track);
   return tracks;
 }
 

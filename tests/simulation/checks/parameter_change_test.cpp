@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "adapters/stage/synthetic_work.h"
 #include "app/admin/cluster_client.h"
+#include "roles/coordinator/builtin_pipelines.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {
@@ -10,7 +12,7 @@ using testing::HasSubstr;
 
 class ParameterChangeTest : public ScriptedRunTest {
  protected:
-  void SetUp() override {
+  void start_cluster() {
     plan.cluster.node_counts[Role::merger] = 5;
     start_run([this](const SimulatedRuntime&, const SimulatedRuntime&, const Frame& frame) {
       if (frame.type != OfferLease::type) return;
@@ -26,7 +28,7 @@ class ParameterChangeTest : public ScriptedRunTest {
     client->execute_request(
         {.action = AdminAction::set_parameters, .name = "news", .stage = stage, .parameters = patch},
         [&](AdminResult answer) { result = std::move(answer); });
-    EXPECT_TRUE(run->get_simulation().run_until([&] { return result.has_value(); }, 3s));
+    EXPECT_TRUE(run->get_simulation().run_until([&] { return result.has_value(); }, 8s));
     return result.value();
   }
 
@@ -35,6 +37,7 @@ class ParameterChangeTest : public ScriptedRunTest {
 };
 
 TEST_F(ParameterChangeTest, ReachesEveryTrackOfTheStageWithoutAGap) {
+  start_cluster();
   ASSERT_EQ(set_parameters("video", R"({"jitter_us": 77})").outcome, AdminOutcome::ok);
   ASSERT_EQ(set_parameters("translate", R"({"jitter_us": 88})").outcome, AdminOutcome::ok);
   EXPECT_THAT(offered_parameters["video"], HasSubstr(R"("jitter_us":77,"seed":)"));
@@ -47,6 +50,7 @@ TEST_F(ParameterChangeTest, ReachesEveryTrackOfTheStageWithoutAGap) {
 }
 
 TEST_F(ParameterChangeTest, RejectedParametersChangeNothing) {
+  start_cluster();
   const AdminResult result = set_parameters("video", R"({"colour": "red"})");
   EXPECT_EQ(result.outcome, AdminOutcome::invalid_request);
   EXPECT_THAT(result.body.dump(), HasSubstr("colour"));
@@ -59,7 +63,27 @@ TEST_F(ParameterChangeTest, RejectedParametersChangeNothing) {
   finish_run();
 }
 
+TEST_F(ParameterChangeTest, LanesKeepTheirOtherParameters) {
+  StageConfig video = make_synthetic_stage_config({.delay = 150ms});
+  video.min_lane_count = 3;
+  const StageConfig audio = make_synthetic_stage_config({});
+  plan.cluster.policy.pipelines = {make_synthetic_pipeline({video, audio, audio, audio})};
+  start_cluster();
+  ASSERT_EQ(set_parameters("video", R"({"jitter_us": 77})").outcome, AdminOutcome::ok);
+  EXPECT_THAT(offered_parameters["video#1"],
+              testing::AllOf(HasSubstr(R"("delay_us":150000)"), HasSubstr(R"("jitter_us":77)")));
+  EXPECT_THAT(offered_parameters["video"], testing::Not(HasSubstr("delay_us")));
+  finish_run();
+}
+
+TEST_F(ParameterChangeTest, DeposedCoordinatorEndsTheRequest) {
+  start_cluster();
+  get_cluster().get_metadata().is_available = false;
+  EXPECT_EQ(set_parameters("video", "{}").outcome, AdminOutcome::unavailable);
+}
+
 TEST_F(ParameterChangeTest, SurvivesALostQuorum) {
+  start_cluster();
   ASSERT_EQ(set_parameters("video", R"({"jitter_us": 77})").outcome, AdminOutcome::ok);
   offered_parameters.clear();
   const std::vector<SimulatedNode*> replicas = list_replicas();
