@@ -74,7 +74,7 @@ class HlsTruncationTest(unittest.TestCase):
                          {"hls_wrong_picture"})
         self.assertEqual(find_violation_kinds(truncate_audio(make_lost_record(50), 1.48)), {"content_skew"})
 
-    def test_excuses_only_open_part_of_unended_playlist(self) -> None:
+    def test_allows_only_open_part_of_unended_playlist(self) -> None:
         for released_count, expected_kinds in ((68, set()), (69, {"hls_wrong_picture"})):
             record = make_lost_record(released_count, playlist=PLAYLIST)
             self.assertEqual(find_violation_kinds(truncate_video(record, 60)), expected_kinds)

@@ -139,7 +139,7 @@ TEST(Checker, ReportsUnitsWithoutAnswer) {
   EXPECT_THAT(count_violations(run.finish().violations), ElementsAre(Pair("unacked_unit", 180 + 300)));
 }
 
-TEST(Checker, ExcusesRejectionOnlyForUnitsThatTheScenarioSendsLate) {
+TEST(Checker, AllowsRejectionOnlyForUnitsThatTheScenarioSendsLate) {
   for (const bool is_sent_late : {false, true}) {
     VerifiedRun run(is_sent_late ? "audio_send_lag_ms = 900" : "");
     run.answer_units([](Source source, uint64_t sequence) {
@@ -263,7 +263,7 @@ TEST(Checker, ReportsTrackThatStaysRawOnlyIfCapacityExists) {
   }
 }
 
-TEST(Checker, ExcusesFramesBeforeTheFirstKeyframeOfANewIncarnation) {
+TEST(Checker, AllowsFramesBeforeTheFirstKeyframeOfANewIncarnation) {
   for (const bool has_changed_incarnation : {false, true}) {
     VerifiedRun run;
     run.ledger.record_outcome(Source::video, 0, UnitOutcome::acknowledged, std::nullopt);
@@ -274,7 +274,7 @@ TEST(Checker, ExcusesFramesBeforeTheFirstKeyframeOfANewIncarnation) {
   }
 }
 
-TEST(Checker, ExcusesOnlyTheLastCaptionsOfAStreamThatStaysOpen) {
+TEST(Checker, AllowsOnlyTheLastCaptionsOfAStreamThatStaysOpen) {
   for (const size_t bundle_count : {10, 90}) {
     VerifiedRun run;
     run.plan.channels.front().add_outage({.start = 6s, .end = unbounded_time});

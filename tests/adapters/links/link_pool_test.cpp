@@ -174,7 +174,7 @@ TEST_F(LinkPoolTest, NewAddressReportsTheCloseOutsideTheCall) {
   EXPECT_THAT(dialer.take_events(), ElementsAre("closed", "up"));
 }
 
-TEST_F(LinkPoolTest, HangUpDeliversQueuedMessagesWithoutALocalCallback) {
+TEST_F(LinkPoolTest, CloseLinkDeliversQueuedMessagesWithoutALocalCallback) {
   Link& link = establish_link();
   link.send(StatusReply{"last"});
   dialer.pool.close_link(link.get_id());

@@ -7,7 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 
-TEST(DuplicateSelection, TakesTheMostWatchedChannelsThatAreWorthTheirCost) {
+TEST(DuplicateSelection, TakesTheMostWatchedChannelsWithEnoughViewersPerCore) {
   const std::vector<ChannelAudience> channels{{4}, {30}, {10}, {20}, {400, 4'500'000}, {50, 450'000}};
   EXPECT_THAT(select_duplicates(channels, {}, 0), ElementsAre(false, true, true, true, false, true));
   EXPECT_THAT(select_duplicates(channels, {.max_count = 2}, 0),

@@ -53,7 +53,7 @@ TEST_F(ChannelHealthTest, FailoversBurstsAndClockDriftAreNoProblem) {
   EXPECT_THAT(seen_problems_, IsEmpty());
 }
 
-TEST_F(ChannelHealthTest, LostUplinkIsBlamedOnThePublisherAlone) {
+TEST_F(ChannelHealthTest, LostUplinkIsAttributedToThePublisherAlone) {
   output_.declared_delay = 3s;
   report_for(2500ms, 0, false);
   EXPECT_THAT(explain_worst_problem(), HasSubstr("no output for 2.5 s: nothing usable arrives"));

@@ -177,7 +177,7 @@ TEST_F(OverloadTest, DisksEndChannelsOnlyForLackOfBandwidth) {
   EXPECT_LT(run_with_disks(150ms, 50), 50);
 }
 
-TEST_F(OverloadTest, ChannelsMoveInsteadOfEndingWhileOtherMergersHaveRoom) {
+TEST_F(OverloadTest, ChannelsMoveInsteadOfEndingWhileOtherMergersHaveCapacity) {
   start_loaded_cluster(3, 40);
   for (int zone = 0; zone < 3; ++zone) add_merger(zone);
   capacity = 10;
@@ -185,7 +185,7 @@ TEST_F(OverloadTest, ChannelsMoveInsteadOfEndingWhileOtherMergersHaveRoom) {
   EXPECT_EQ(list_live_channels().size(), 40);
 }
 
-TEST_F(OverloadTest, PublishersMoveToAnIngestWithRoom) {
+TEST_F(OverloadTest, PublishersMoveToAnIngestWithCapacity) {
   start_loaded_cluster(3, 20);
   add_node({.role = Role::ingest, .client_address = "spare:2"});
   limited = {ingest_};

@@ -108,7 +108,7 @@ TEST(ProcessorCapacity, MeasuredLoadBeyondTheDeclaredCostsIsNotAdmitted) {
   EXPECT_NEAR(ProcessorCapacity(nodes, {}).get_usable_microcores(), 78e6, 100);
 }
 
-TEST(ProcessorCapacity, SmallTracksCannotTakeTheFailoverRoomOfALargeOne) {
+TEST(ProcessorCapacity, SmallTracksCannotTakeTheFailoverCapacityOfALargeOne) {
   const ProcessorCapacity pool(make_nodes(4, 8), {});
   PoolUsage usage;
   usage.count_track({.cost_microcores = 6'000'000}, 1);

@@ -52,7 +52,7 @@ TEST_F(ReservationChangeTest, LargerPictureIsReservedOnlyIfItFits) {
   EXPECT_EQ(get_entry(channel).config.value().request.picture_size, (PictureSize{1920, 1080}));
 }
 
-TEST_F(ReservationChangeTest, HigherBitRateNeedsRoomOnEveryMerger) {
+TEST_F(ReservationChangeTest, HigherBitRateNeedsCapacityOnEveryMerger) {
   mergers_[2]->load.disk.capacity = 100'000'000;
   simulation_.run_for(1s);
   request.rates.video.kbps = 24'000;

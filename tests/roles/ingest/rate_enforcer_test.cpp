@@ -44,7 +44,7 @@ TEST_F(RateEnforcerTest, BacklogIsNoExcessButUnendingSpeedIsThrottled) {
   EXPECT_TRUE(enforcer.is_throttled(now));
 }
 
-TEST_F(RateEnforcerTest, MeasuresAHigherBitRateAfterAQuietHour) {
+TEST_F(RateEnforcerTest, MeasuresAHigherBitRateAfterAnHourAtALowRate) {
   EXPECT_FALSE(send_video(60min, 40ms, 100));
   const PerSource<SourceRate> rates = send_video(3s, 40ms, 6000).value();
   EXPECT_EQ(rates.video.unit_interval, 40ms);

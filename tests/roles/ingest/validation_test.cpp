@@ -48,7 +48,7 @@ class IngestValidationTest : public FakeClusterTest {
   std::deque<RawClient> clients;
 };
 
-TEST_F(IngestValidationTest, ExcessBytesWithoutRoomAreRefusedAfterEarlierUnitsAreAcknowledged) {
+TEST_F(IngestValidationTest, ExcessBytesWithoutCapacityAreRefusedAfterEarlierUnitsAreAcknowledged) {
   const RawClient& client = open_channel("news");
   state.admission_refusal = {ErrorCode::capacity_exhausted, "merger disk exhausted", 5s};
   uint64_t frame_count = 0;

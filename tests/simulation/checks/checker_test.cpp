@@ -94,7 +94,7 @@ TEST_F(CheckerTest, ReportsAMissingUnitUnlessAllItsDisksAreLost) {
   EXPECT_THAT(watch(), ElementsAre("missing_unit"));
 }
 
-TEST_F(CheckerTest, ExcusesNothingIfASurvivingDiskHasTheWholeLog) {
+TEST_F(CheckerTest, AllowsNothingIfASurvivingDiskHasTheWholeLog) {
   log.record_disk_loss(channel, {Term{1}, last_index});
   bundles[1].audio.packets.clear();
   EXPECT_THAT(watch(), ElementsAre("missing_unit"));
