@@ -190,8 +190,8 @@ class DirectoryClient::Impl {
     } else if (frame.type == DirectoryUpdate::type) {
       auto update = decode<DirectoryUpdate>(frame.body);
       close_link(merger_link_);
-      // The channel may be live by now. Without its configuration, a merger cannot create a second, empty
-      // log.
+      // This view may be stale, and a channel that it lists as starting may be live by now. A merger would
+      // then create a second, empty log for it. Removing the configuration prevents that.
       for (ChannelEntry& channel : update.channels) {
         if (channel.state == ChannelState::starting) channel.config.reset();
       }
@@ -285,7 +285,7 @@ class DirectoryClient::Impl {
     for (const auto& [id, node] : view_.get_nodes()) {
       if (node.role == Role::merger) cache.mergers.push_back({id, node.peer_address});
     }
-    // Storing costs two disk syncs, so a removed merger alone is not worth it.
+    // Storing the cache costs two disk syncs, so it is skipped if the only change is a removed merger.
     const auto is_cached = [this](const DirectoryCache::Merger& merger) {
       return std::find(cache_.mergers.begin(), cache_.mergers.end(), merger) != cache_.mergers.end();
     };

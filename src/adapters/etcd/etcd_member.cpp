@@ -167,8 +167,10 @@ class EtcdMember::Supervisor {
     const StartAction action = choose_action(survey);
     if (action == StartAction::read_disk) read_disk();
     if (action != StartAction::bootstrap) return false;
-    // A disk may have changed since the survey, so that its member bootstraps too. Each announces its phase
-    // and then surveys again, so at least one of the two sees the other.
+    // Two members must not both bootstrap:
+    // 1. This member surveys its peers and finds its own revision the highest.
+    // 2. A peer's disk changes, and that peer reaches the same conclusion.
+    // Each therefore announces its phase and then surveys again, so at least one of them sees the other.
     set_phase(MemberPhase::bootstrapping);
     if (choose_action(survey_peers()) != StartAction::bootstrap) return false;
     bootstrap_cluster();
@@ -198,8 +200,8 @@ class EtcdMember::Supervisor {
 
   /// Returns nothing if etcd cannot open `directory`.
   std::optional<StoreContents> read_directory(const std::filesystem::path& directory) {
-    // A voter's data is never skipped for being slow. A learner's may never open, because it cannot elect
-    // itself.
+    // Only a voter's data gets further attempts, because it must not be skipped for opening slowly. A
+    // learner's may never open, because a learner cannot elect itself.
     const bool is_voter = MemberDisk::is_voter_directory(directory);
     for (int attempt = 0; attempt < (is_voter ? max_read_attempt_count : 1); ++attempt) {
       try {

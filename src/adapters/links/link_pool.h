@@ -109,7 +109,7 @@ class LinkPool {
   void enable_urgent_messages(Link& link);
   /// Extends the silence timeouts of `link` by Timing::get_lag_allowance(), until its connection closes.
   void set_peer_lagging(Link& link, bool is_lagging);
-  /// Tests `link` without waiting for a heartbeat. Returns how long the peer has owed an answer.
+  /// Tests `link` without waiting for a heartbeat. Returns how long the probe has been unanswered.
   Duration probe_link(Link& link);
   /// Closes and destroys a link without a callback.
   void close_link(LinkId id);

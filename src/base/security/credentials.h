@@ -17,8 +17,8 @@ class Credentials {
   TlsFiles get_tls_files() const {
     return {directory_ / "ca.crt", directory_ / "node.crt", directory_ / "node.key"};
   }
-  /// etcd has an authority of its own, because it admits every certificate of that. Only coordinators have
-  /// these.
+  /// etcd has its own certificate authority, because it accepts every certificate that its authority has
+  /// signed. Only coordinators have these files.
   TlsFiles get_etcd_tls_files() const {
     return {directory_ / "etcd-ca.crt", directory_ / "etcd.crt", directory_ / "etcd.key"};
   }

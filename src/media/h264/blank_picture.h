@@ -5,7 +5,8 @@
 namespace tracksplit::h264 {
 
 /// Recognizes a picture of one colour without decoding it: its slices are barely larger than the syntax of
-/// their macroblocks. Colour bars, or two words on black, are at least 10% above the limit. Noise hides it.
+/// their macroblocks. Colour bars, or two words on black, are at least 10% above the limit. A blank picture
+/// with noise is not recognized.
 class BlankPictureDetector {
  public:
   /// Frames are in Annex B.

@@ -239,7 +239,7 @@ Face FaceDetector::examine_face(const AVFrame& picture, const Face& expected) {
   }
   const cv::Range middle(crop_size / 3, 2 * crop_size / 3);
   const bool is_dark = cv::mean(planes[0](middle, middle))[0] < max_dark_luma;
-  // Backlight veils a face with flare, which the gain would otherwise amplify.
+  // Backlight adds flare to a face, which the gain would otherwise amplify.
   double darkest_luma = 0;
   cv::minMaxLoc(planes[0], &darkest_luma);
   planes[0] -= std::max(darkest_luma - get_black_level(picture.color_range), 0.0);

@@ -30,7 +30,8 @@ EventLog::EventLog(const std::vector<StoreWrite>& stored_entries) {
 }
 
 void EventLog::append_event(ClusterEvent event) {
-  // Following the clock keeps a reader's cursor valid even if the store is erased or rolled back.
+  // Event ids follow the wall clock, so a reader's cursor stays valid even if the store is erased or rolled
+  // back.
   event.id = last_id_ = std::max<uint64_t>(last_id_ + 1, std::max(event.time, 0us) / 1us);
   for (std::string* field : {&event.channel, &event.reason, &event.text})
     field->resize(std::min(field->size(), max_field_size));

@@ -81,8 +81,8 @@ void add_video_tracks(ChannelConfig& config, const PipelineConfig& pipeline, Pic
       config.tracks[video_track] = std::move(track);
       continue;
     }
-    // A new lane starts behind, by its program's start-up and its replay, and only its own threads can catch
-    // up. At this load, each second of backlog takes three.
+    // A new lane starts with a backlog from its program's start-up and its replay, and only its own threads
+    // can reduce that. At this load, each second of backlog takes three seconds to clear.
     constexpr uint64_t max_microcores_per_thread = 750'000;
     const uint64_t max_cost = stage.thread_count * max_microcores_per_thread;
     uint8_t& min_count = track.stage.min_lane_count;

@@ -28,9 +28,9 @@ class TakeoverPolicy {
     if (now - last_input_time_ >= timeout) ++backup_input_count_;
   }
 
-  /// A session that only repeats a picture has a still source, or an encoder that hangs. It counts as hanging
-  /// once the pause is its longest, and a backup has had input twice in it. Once would not do, because two
-  /// encoders need not send at the same moments.
+  /// A session that only repeats a picture has either a still source or a hung encoder. It counts as hung
+  /// once this pause is its longest so far, and a backup has had input twice during it. One input is not
+  /// enough, because two encoders need not send at the same moments.
   bool allows_takeover(Instant now) const {
     return now - last_unit_time_ >= timeout ||
            (backup_input_count_ >= 2 && now - last_input_time_ >= longest_pause_ + timeout);

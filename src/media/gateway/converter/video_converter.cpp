@@ -58,7 +58,8 @@ void VideoConverter::present_picture(FfmpegPointer<AVFrame> picture) {
   converted_picture_.reset();
   if (!last_output_time_) return;
   if (time <= *last_output_time_) {
-    // Until late video has passed its substitutes, a few more keep the cluster from taking it for silent.
+    // While late video is still behind the substitute frames, further substitutes are added, so that the
+    // merger does not declare the video silent.
     if (time > last_substitute_time_ || time < next_late_picture_time_) return;
     next_late_picture_time_ = time + late_picture_interval;
     return encode_picture(*last_output_time_ + settings_.frame_interval, Content::substitute);

@@ -14,7 +14,7 @@ class VideoConverter {
   ConversionResult convert_frame(const ConversionRequest& request);
 
  private:
-  /// A substitute stands at a time for which the source may still send another picture.
+  /// A substitute frame has a timestamp for which the source may still send a picture.
   enum class Content : uint8_t { own, substitute };
 
   void handle_decoded_picture(FfmpegPointer<AVFrame> picture);
