@@ -24,7 +24,8 @@ gives each token one spelling, which a revocation by hash needs.
 They are directory entries, so they get its durability, its recovery from the nodes and its distribution. A stop blocks the
 name and not the token in use: a cluster without credentials has no token, and a seller may hold several. Each incarnation
 also gets a flag, so that `channel allow` does not uncover what the playout delay held. HLS first ended its playlists and answered 410
-only 4 s later, so that players would not retry. That left the stopped content downloadable, so now every file is 410 at once.
+only 4 s later, so that players would not retry. That left the stopped content downloadable, so now every file that needs a token is 410 at once.
+Public files keep one target duration: without it, a recorder never saw the end of the playlist, and lost the last segment.
 
 The admin API asks the active coordinator about the token before each request. A cached list would be cheaper, but a
 revoked token could then undo its own revocation.

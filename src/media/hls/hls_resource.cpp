@@ -126,6 +126,13 @@ std::optional<HttpResponse> get_media_file(const NamedRendition& named, const Hl
 }
 
 std::optional<HttpResponse> read_resource(const HlsStream& stream, const HlsResource& resource) {
+  // A stop ends the playlists at once. Public ones stay for one reload, so that players and recorders see
+  // that.
+  if (const std::optional<Duration> time = stream.get_time_since_stop(); time || resource.is_stopped) {
+    if (!time || *time >= Rendition::target_duration || resource.is_protected ||
+        resource.type == Type::multivariant_playlist)
+      return make_text_response(410, stopped_channel_message);
+  }
   if (stream.get_error()) return convert_error(*stream.get_error());
   if (stream.get_incarnation() == ChannelId::none) return std::nullopt;
   if (resource.type == Type::multivariant_playlist) return get_multivariant_playlist(stream, resource);

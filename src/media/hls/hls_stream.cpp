@@ -32,6 +32,7 @@ void HlsStream::start_packaging() {
 
 void HlsStream::advance_time(Duration elapsed_time) {
   const std::lock_guard lock(mutex_);
+  if (time_since_stop_) *time_since_stop_ += elapsed_time;
   for (NamedRendition& named : renditions_) named.rendition.extend_gap_budget(elapsed_time);
 }
 
@@ -174,6 +175,11 @@ void HlsStream::handle_error(const Error& error) {
     // The retention is shorter than the backfill.
     first_index_ += (live_index_ - first_index_) / 4 + 1;
     return start_outputs();
+  }
+  if (error.code == ErrorCode::channel_ended && !renditions_.empty()) {
+    time_since_stop_ = 0us;
+    for (size_t index = 0; index < connections_.size(); ++index) finish_output(index);
+    return;
   }
   connections_.clear();
   error_ = error;

@@ -33,6 +33,8 @@ class HlsStream {
   /// Part of the URLs of media, because every new cluster has the same incarnations again.
   const std::string& get_cluster_tag() const { return cluster_tag_; }
   const std::string& get_source_language() const { return description_.source_language; }
+  /// Empty unless an operator has stopped the channel.
+  std::optional<Duration> get_time_since_stop() const { return time_since_stop_; }
   const std::vector<NamedRendition>& get_renditions() const { return renditions_; }
   /// The rendition has caught up with the live output and has a complete segment, or has finished.
   bool is_ready(const NamedRendition& named) const;
@@ -80,6 +82,7 @@ class HlsStream {
   /// For each output, the indices of its audio and its captions in `renditions_`.
   std::vector<std::vector<size_t>> output_renditions_;
   std::optional<Error> error_;
+  std::optional<Duration> time_since_stop_;
 };
 
 }  // namespace tracksplit

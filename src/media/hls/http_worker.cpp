@@ -63,9 +63,10 @@ std::optional<HttpResponse> HttpWorker::route_request(HttpServer::RequestId id, 
   if (!resource) return make_text_response(400, "not the URL of an HLS playlist or media file");
   if (const auto refusal = authorize_request(id, request, *resource))
     return make_text_response(403, *refusal);
-  if (const auto rules = catalog_.get_access_rules();
-      rules->blocks.contains({BlockKind::channel, channel_name}) ||
-      rules->stopped_incarnations.contains(resource->incarnation))
+  const auto rules = catalog_.get_access_rules();
+  resource->is_stopped = rules->blocks.contains({BlockKind::channel, channel_name}) ||
+                         rules->stopped_incarnations.contains(resource->incarnation);
+  if (resource->is_stopped && (resource->is_protected || resource->incarnation == ChannelId::none))
     return make_text_response(is_access_query ? 403 : 410, stopped_channel_message);
   if (is_access_query) return make_text_response(200, "allowed");
   return read_or_wait(id, channel_name, std::move(*resource));
