@@ -23,6 +23,11 @@ committed. The cost: the last units are never processed, and a recorder must ask
 A log with two voters is different: each voter is in every quorum. If one is lost, the other may lead, and it commits once a new
 learner has synced. That needs no commit on one disk.
 
+## Related timing
+
+With a stage of 2.5 s and a disk of 4 MB/s, copying the head took up to 1.8 s, so about one churn run in 2,000 missed the 3 s for
+a repair. The copy is bound by bandwidth. Answering a new member's first query saved 190 ms, and `repair_delay_s` went from 1.5 to 1.
+
 ## Completed searches
 
 | Model | Switches | States |

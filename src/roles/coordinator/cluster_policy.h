@@ -10,8 +10,9 @@ struct ClusterPolicy {
   std::vector<PipelineConfig> pipelines{make_synthetic_pipeline()};
   Duration retention = 60s;
   HeadroomPolicy headroom;
-  /// The replicas of a merger that has been silent for this long move to other mergers.
-  Duration repair_delay = 1500ms;
+  /// The replicas of a merger that has been silent for this long move to other mergers. Of the 3 s that a
+  /// repair may take, the rest is for copying the head of each log.
+  Duration repair_delay = 1s;
   /// A merger that has been silent for this long is declared lost; any other node is removed.
   Duration lost_timeout = 10min;
 };

@@ -12,7 +12,7 @@ constexpr Duration max_failover_sync_delay = 100ms;
 /// restarted does not vote while that other is away, and the ingest may not know of the restart.
 bool may_delay_failover(const ClusterState& state, const NodeStatus& status) {
   const bool has_restarted = status.disconnect_time != Instant() &&
-                             state.now() - status.disconnect_time < 2 * state.get_policy().repair_delay;
+                             state.now() - status.disconnect_time < 3 * state.get_policy().repair_delay;
   return has_restarted || status.load.disk.sync_delay >= max_failover_sync_delay;
 }
 

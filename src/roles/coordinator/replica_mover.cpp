@@ -143,10 +143,12 @@ void ReplicaMover::add_replica(const ChannelEntry& channel) {
 
 void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   const ChannelStatus& status = state_.get_status(channel.id);
-  // A merger may reach the coordinator, and yet not the leader or its own disk.
+  // A merger may reach the coordinator, and yet not the leader or its own disk. It gets longer than a silent
+  // one, because load also makes a voter lag.
   const auto is_inactive = [&](NodeId merger) {
-    return has_failed(merger) || (merger == status.lagging_voter && is_running(status.leader) &&
-                                  state_.now() - status.lagging_since >= state_.get_policy().repair_delay);
+    return has_failed(merger) ||
+           (merger == status.lagging_voter && is_running(status.leader) &&
+            state_.now() - status.lagging_since >= state_.get_policy().repair_delay * 3 / 2);
   };
   // A backfill can make a merger look unfit. Its replacement would start the same backfill again, so a voter
   // that keeps up with the leader stays until it has the history.

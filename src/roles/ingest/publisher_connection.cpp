@@ -73,6 +73,7 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
   validator_ = UnitValidator(request_.channel.rates);
   rates_.set_reserved_rates(request_.channel.rates);
   connection_->set_max_body_size(unit_header_size + max_payload_size);
+  if (delay_takeover()) return;
   if (!is_resuming()) return resolve_channel();
   set_state(State::awaiting_directory);
   resume_channel();
@@ -103,6 +104,19 @@ void PublisherConnection::keep_reference(const Unit& unit) {
 void PublisherConnection::handle_message(PublishEnd&&) {
   if (state_ != State::accepted) throw ProtocolError("received PublishEnd before PublishAccepted was sent");
   if (!stream_->is_end_sent()) stream_->send_end();
+}
+
+// A takeover is final for the session that it replaces, so the connection must first stay open for a moment:
+//   1. An encoder sends its request to an ingest that is paused or cut off.
+//   2. The encoder restarts, and publishes through another ingest.
+//   3. The first request arrives, directly followed by the close of its connection.
+bool PublisherConnection::delay_takeover() {
+  const ChannelEntry* entry = context_.directory.find_channel_by_name(request_.channel.name);
+  if (is_resuming() || is_backup_ || is_continuation_ || lost_incarnation_ != ChannelId::none ||
+      entry == nullptr || entry->state != ChannelState::live)
+    return false;
+  set_state(State::delaying_takeover);
+  return true;
 }
 
 void PublisherConnection::resolve_channel() {
@@ -259,6 +273,9 @@ void PublisherConnection::handle_tick() {
   if (drain_deadline_ && context_.runtime.get_observed_time() >= *drain_deadline_)
     redirect_publisher("this ingest is draining");
   if (state_ == State::awaiting_directory && !is_closed()) resume_channel();
+  if (state_ == State::delaying_takeover && !is_closed() &&
+      context_.runtime.get_observed_time() - state_start_time_ >= context_.options.links.heartbeat_interval)
+    resolve_channel();
   if (state_ == State::awaiting_takeover && stream_ && stream_->get_link() == nullptr) {
     if (Link* link = context_.leaders.find_leader_link(stream_->get_key().channel)) handle_leader(*link);
   }

@@ -45,6 +45,8 @@ class PublisherConnection {
     awaiting_request,
     /// The directory view lacks the incarnation that the session resumes.
     awaiting_directory,
+    /// A new session for a live channel; see delay_takeover.
+    delaying_takeover,
     awaiting_admission,
     awaiting_leader,
     /// A backup, while another session is sending units.
@@ -65,6 +67,8 @@ class PublisherConnection {
   void handle_message(PublishEnd&&);
   void handle_message(Heartbeat&&) { can_switch_ |= state_ == State::awaiting_request; }
 
+  /// Returns false if the request takes no channel over.
+  bool delay_takeover();
   void resolve_channel();
   void resume_channel();
   void attach_channel(ChannelId channel);

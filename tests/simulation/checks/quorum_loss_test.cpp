@@ -319,6 +319,25 @@ TEST_P(DoubleFailureTest, RemainingCopyIsReadableWhileTheMajorityIsAway) {
   finish_run();
 }
 
+TEST_F(QuorumLossTest, DelayedRequestOfAStoppedEncoderTakesNothingOver) {
+  start_run();
+  bool has_request = false;
+  get_network().add_frame_observer([&](const auto&, const auto&, const Frame& frame) {
+    has_request |= frame.type == PublishRequest::type;
+  });
+  {
+    const Publisher publisher(get_workload().get_publisher_host(),
+                              {.addresses = get_cluster().list_client_addresses(Role::ingest),
+                               .channel = plan.workloads.front().request},
+                              {});
+    ASSERT_TRUE(run->get_simulation().run_until([&] { return has_request; }, 1s));
+    run_for(20ms);
+  }
+  run_for(1s);
+  expect_live_viewer(100ms);
+  finish_run();
+}
+
 TEST_F(QuorumLossTest, NothingIsAbandonedIfNoSuccessorCanBePlaced) {
   plan.cluster.node_counts[Role::merger] = 3;
   start_run();
