@@ -71,7 +71,8 @@ std::optional<TlsFiles> find_node_tls_files(const NodeFlags& flags, Role role) {
   if (flags.credentials_directory.empty()) return std::nullopt;
   const Credentials given(flags.credentials_directory);
   const Credentials own(given.get_directory() / get_credentials_holder(role));
-  return (std::filesystem::is_directory(own.get_directory()) ? own : given).get_tls_files();
+  std::error_code ignored;
+  return (std::filesystem::is_directory(own.get_directory(), ignored) ? own : given).get_tls_files();
 }
 
 EventLoopOptions make_loop_options(const NodeFlags& flags, const Config& config, Role role) {

@@ -76,16 +76,25 @@ class Ruleset {
   UniqueDescriptor descriptor_;
 };
 
+void hide_link_target(const fs::path& path) {
+  std::error_code error;
+  const fs::path target = fs::weakly_canonical(fs::absolute(path), error);
+  // The shared configuration also names other roles' secrets. A program runs as the node's user, so it cannot
+  // reach a path that the node cannot.
+  if (error == std::errc::permission_denied) return;
+  if (error) throw std::system_error(error, "cannot resolve " + path.string());
+  const std::scoped_lock lock(hidden_paths_mutex);
+  hidden_paths.insert(target);
+}
+
 }  // namespace
 
 void hide_from_sandboxes(const fs::path& path) {
-  std::vector<fs::path> targets{fs::weakly_canonical(fs::absolute(path))};
+  hide_link_target(path);
   std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(targets[0], error)) {
-    if (entry.is_symlink()) targets.push_back(fs::weakly_canonical(entry));
+  for (const fs::directory_entry& entry : fs::directory_iterator(path, error)) {
+    if (entry.is_symlink()) hide_link_target(entry);
   }
-  const std::scoped_lock lock(hidden_paths_mutex);
-  hidden_paths.insert(targets.begin(), targets.end());
 }
 
 bool is_sandbox_supported() { return get_landlock_version() >= 1; }

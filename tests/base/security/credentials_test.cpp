@@ -1,6 +1,7 @@
 #include "base/security/credentials.h"
 
 #include <gmock/gmock.h>
+#include <sys/fsuid.h>
 #include <sys/wait.h>
 
 #include <fstream>
@@ -89,6 +90,16 @@ TEST_F(CredentialsTest, SandboxedProgramReadsEverythingButHiddenPaths) {
   EXPECT_TRUE(
       run_sandboxed("cp authority/ca.crt work/file && mv work/file work/nested && cat work/nested/file"));
   EXPECT_NE(read_key(output_ / "token.key").secret, "");
+}
+
+TEST_F(CredentialsTest, SecretInAnotherUsersDirectoryIsNoError) {
+  fs::permissions(output_, fs::perms::none);
+  // Root would pass any permission check.
+  const int previous_user = setfsuid(65534);
+  EXPECT_THROW(std::ignore = fs::exists(output_ / "token.key"), fs::filesystem_error);
+  EXPECT_NO_THROW(hide_from_sandboxes(output_ / "token.key"));
+  setfsuid(previous_user);
+  fs::permissions(output_, fs::perms::owner_all);
 }
 
 }  // namespace
