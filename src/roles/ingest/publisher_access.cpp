@@ -42,7 +42,9 @@ std::optional<Error> PublisherAccess::check_blocks(const std::string& channel_na
 
 std::optional<Error> PublisherAccess::check_settings(const ChannelRequest& request,
                                                      ChannelConfig live_config) const {
-  // Version 0.1.0 stored no defaults.
+  // Version 0.1.0 stored no defaults. A synthetic channel has nothing to blur, so its publisher names them.
+  if (live_config.defaults.pipeline.empty() && live_config.request.format == MediaFormat::synthetic)
+    live_config.defaults.pipeline = request.pipeline;
   if (live_config.defaults.pipeline.empty() && !live_config.tracks.empty() &&
       live_config.tracks[video_track].stage.privacy)
     live_config.defaults = policy_.settings;

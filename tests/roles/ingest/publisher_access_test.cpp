@@ -119,5 +119,15 @@ TEST_F(PublisherAccessTest, ReconnectWithOtherSettingsIsRefused) {
   EXPECT_EQ(check_settings(default_channel), "");
 }
 
+TEST_F(PublisherAccessTest, GrantContinuesASyntheticChannelWithoutStoredDefaults) {
+  request = {.channel = make_request()};
+  ChannelConfig channel = expand_channel();
+  channel.defaults = {};
+  ASSERT_EQ(authorize_request(TokenVerdict{.grant = {.settings = {"synthetic"}}}), "");
+  EXPECT_EQ(check_settings(channel), "");
+  channel.request.pipeline = "other";
+  EXPECT_THAT(check_settings(channel), HasSubstr("pipeline=synthetic cannot be applied"));
+}
+
 }  // namespace
 }  // namespace tracksplit
