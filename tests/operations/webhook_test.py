@@ -5,6 +5,8 @@ import hmac
 import json
 import os
 import signal
+import ssl
+import subprocess
 import threading
 import time
 import unittest
@@ -15,7 +17,7 @@ from urllib.error import HTTPError
 from urllib.request import urlopen
 
 from local_cluster import wait_until
-from operated_cluster import ClusterTestCase
+from operated_cluster import PROGRAM, ClusterTestCase
 
 KEY = os.urandom(32)
 SECRET = base64.b64encode(KEY).decode()
@@ -65,12 +67,19 @@ class WebhookTest(ClusterTestCase):
 
     def test_every_event_arrives_signed_and_in_order(self) -> None:
         server = self.enterContext(HTTPServer(("127.0.0.1", 0), Receiver))
+        credentials = self.directory / "receiver"
+        subprocess.check_output(
+            [PROGRAM, "credentials", f"--authority={self.directory}/authority", f"--output={credentials}"])
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(credentials / "node.crt", credentials / "node.key")
+        server.socket = context.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.shutdown)
         (self.directory / "secret").write_text(f"\ufeffwhsec_{SECRET}\r\n")
         (self.directory / "config.toml").write_text(f"""
             [webhook]
-            url = "http://127.0.0.1:{server.server_port}/private-path"
+            url = "https://127.0.0.1:{server.server_port}/private-path"
+            ca_file = "{credentials}/ca.crt"
             secret_file = "{self.directory}/secret"
             """)
         self.start_cluster(f"--config={self.directory}/config.toml",

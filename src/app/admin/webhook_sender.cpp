@@ -13,6 +13,7 @@
 #include <nlohmann/json.hpp>
 
 #include "app/admin/event_json.h"
+#include "base/net/tls.h"
 
 namespace tracksplit {
 namespace {
@@ -60,7 +61,7 @@ int check_cancellation(void* is_cancelled, curl_off_t, curl_off_t, curl_off_t, c
 
 class WebhookSender::Impl {
  public:
-  Impl(Runtime& runtime, const std::string& url, std::string_view secret)
+  Impl(Runtime& runtime, const std::string& url, std::string_view secret, const std::string& ca_file)
       : runtime_(runtime), key_(decode_secret(secret)) {
     validate_url(url);
     CURL* handle = handle_.get();
@@ -73,6 +74,12 @@ class WebhookSender::Impl {
     curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
     curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, check_cancellation);
     curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &is_cancelled_);
+    curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text_.data());
+    if (ca_file.empty()) return;
+    // libcurl would report an unusable file only at the first request.
+    const TlsContext validated_context(TlsUsage::client, {.authority = ca_file});
+    curl_easy_setopt(handle, CURLOPT_CAINFO, ca_file.c_str());
+    curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
   }
   ~Impl() { is_cancelled_ = true; }
   Impl(const Impl&) = delete;
@@ -100,7 +107,7 @@ class WebhookSender::Impl {
     curl_easy_setopt(handle_.get(), CURLOPT_HTTPHEADER, headers.get());
     curl_easy_setopt(handle_.get(), CURLOPT_POSTFIELDS, body.c_str());
     if (const CURLcode code = curl_easy_perform(handle_.get()); code != CURLE_OK)
-      return curl_easy_strerror(code);
+      return error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code);
     long status = 0;
     curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status);
     return status / 100 == 2 ? "" : fmt::format("the receiver answered with status {}", status);
@@ -108,14 +115,16 @@ class WebhookSender::Impl {
 
   Runtime& runtime_;
   std::string key_;
+  std::array<char, CURL_ERROR_SIZE> error_text_{};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), curl_easy_cleanup};
   std::atomic<bool> is_cancelled_ = false;
   /// Last, so that it is joined before the members that it uses are destroyed.
   boost::asio::thread_pool thread_{1};
 };
 
-WebhookSender::WebhookSender(Runtime& runtime, const std::string& url, std::string_view secret)
-    : impl_(std::make_unique<Impl>(runtime, url, secret)) {}
+WebhookSender::WebhookSender(Runtime& runtime, const std::string& url, std::string_view secret,
+                             const std::string& ca_file)
+    : impl_(std::make_unique<Impl>(runtime, url, secret, ca_file)) {}
 
 WebhookSender::~WebhookSender() = default;
 

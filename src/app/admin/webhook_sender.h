@@ -9,8 +9,10 @@ namespace tracksplit {
 /// Neither the secret nor the URL, which may hold one, appears in an error.
 class WebhookSender {
  public:
-  /// `secret` is the content of the secret file. Throws std::invalid_argument for an unusable URL or secret.
-  WebhookSender(Runtime& runtime, const std::string& url, std::string_view secret);
+  /// `secret` is the content of the secret file. `ca_file` replaces the system's certificate authorities
+  /// unless it is empty. Throws for an unusable URL, secret or `ca_file`.
+  WebhookSender(Runtime& runtime, const std::string& url, std::string_view secret,
+                const std::string& ca_file);
   /// Abandons a request in flight.
   ~WebhookSender();
 

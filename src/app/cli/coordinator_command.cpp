@@ -75,7 +75,7 @@ void run_coordinator(const CoordinatorFlags& flags) {
   }};
   std::optional<WebhookSender> webhook;
   if (const WebhookConfig& config = runner.get_config().webhook; !config.url.empty()) {
-    webhook.emplace(runner.get_loop(), config.url, read_config_file(config.secret_file));
+    webhook.emplace(runner.get_loop(), config.url, read_config_file(config.secret_file), config.ca_file);
     monitor.send_events = std::bind_front(&WebhookSender::send_events, &*webhook);
   }
   // The peer port is bound first, so that a second process on the same ports fails before it touches etcd.

@@ -122,6 +122,7 @@ void read_duplicates(const ConfigTable& table, DuplicateOptions& options) {
 void read_webhook(const ConfigTable& table, WebhookConfig& webhook) {
   if (table.read("url", webhook.url) != table.read("secret_file", webhook.secret_file))
     table.reject_key("", "url and secret_file must be given together");
+  table.read("ca_file", webhook.ca_file);
 }
 
 void read_links(const ConfigTable& table, LinkOptions& options) {

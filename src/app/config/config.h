@@ -27,6 +27,8 @@ struct WebhookConfig {
   /// Empty disables webhooks.
   std::string url;
   std::string secret_file;
+  /// Empty selects the system's certificate authorities.
+  std::string ca_file;
 };
 
 /// The cluster configuration; docs/operating/configuration.md describes its keys. All nodes can share one
