@@ -44,6 +44,8 @@ struct ManagedLink final : Link {
   bool has_unreported_close = false;
   bool has_urgent_messages = false;
   bool is_peer_lagging = false;
+  /// Added to the heartbeat interval and the silence timeouts; see LinkIdleness.
+  Duration idle_allowance{};
   Instant next_echo_time;
   Instant last_receive_time;
   /// Observed times.
@@ -136,7 +138,7 @@ class LinkPool::Impl {
   bool has_responsive_link() const {
     return std::ranges::any_of(links_, [](const auto& item) {
       const ManagedLink& link = *item.second;
-      return !link.peer_.is_urgent && link.is_responsive();
+      return !link.peer_.is_urgent && link.idle_allowance == 0us && link.is_responsive();
     });
   }
 
@@ -203,6 +205,7 @@ class LinkPool::Impl {
     close_urgent_connection(link);
     link.is_identified = link.is_up_ = link.is_silent_to_peer_ = link.is_suspected_by_peer_ =
         link.is_peer_lagging = false;
+    link.idle_allowance = 0us;
   }
 
   void handle_frame(ManagedLink& link, const Frame& frame) {
@@ -225,6 +228,10 @@ class LinkPool::Impl {
       if (report.is_suspected && handlers_.on_suspicion_change) handlers_.on_suspicion_change(link);
     } else if (frame.type == Echo::type) {
       handle_echo(link, decode<Echo>(frame.body));
+    } else if (frame.type == LinkIdleness::type) {
+      const auto idleness = decode<LinkIdleness>(frame.body);
+      link.idle_allowance = idleness.is_idle ? timing_.silence_timeout : 0us;
+      if (!link.is_dialed_) link.send(idleness);
     } else if (handlers_.on_frame) {
       link.permissions_.require_message_type(frame.type);
       handlers_.on_frame(link, frame);
@@ -232,7 +239,7 @@ class LinkPool::Impl {
   }
 
   void record_arrival(ManagedLink& link, Instant arrival_time) {
-    const Duration gap = arrival_time - std::exchange(link.silence_start, arrival_time);
+    const Duration gap = arrival_time - std::exchange(link.silence_start, arrival_time) - link.idle_allowance;
     if (gap > timing_.heartbeat_interval)
       link.jitter_.add_sample(arrival_time,
                               std::min(gap, timing_.silence_timeout) - timing_.heartbeat_interval);
@@ -401,11 +408,11 @@ class LinkPool::Impl {
     }
     // Heartbeats are sent at 4/5 of their interval, so that one pass serves many idle links. A link that
     // carries 30 frames a second is never idle for that long.
-    if (now - link.last_send_time_ >= timing_.heartbeat_interval * 4 / 5) {
+    if (now - link.last_send_time_ >= link.idle_allowance + timing_.heartbeat_interval * 4 / 5) {
       if (link.get_queued_size() == 0) link.send(Heartbeat{});
       link.last_send_time_ = now;
     }
-    return link.last_send_time_ + timing_.heartbeat_interval - now;
+    return link.last_send_time_ + link.idle_allowance + timing_.heartbeat_interval - now;
   }
 
   /// Returns the time until the link needs another check.
@@ -423,7 +430,7 @@ class LinkPool::Impl {
                                      observed_time - (now - receive_time)}));
     }
     const Duration silence =
-        observed_time - link.silence_start -
+        observed_time - link.silence_start - link.idle_allowance -
         (link.is_peer_lagging || runtime_.is_starved() ? timing_.get_lag_allowance() : 0us);
     if (silence < timing_.get_suspicion_timeout()) return timing_.get_suspicion_timeout() - silence;
     // The timeout grows with the event loop's lag. Handling a false alarm takes CPU time, which on a busy

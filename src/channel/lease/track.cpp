@@ -143,7 +143,13 @@ bool Track::send_input(Instant now) {
                            .watermark = get_watermark(),
                            .end = end,
                            .is_final = context_.state.get_input().is_ended && end == units.get_end()};
-  const bool is_holder_complete = !holder_ || holder_->send_input(input, now);
+  Lease::Input holder_input = input;
+  if (const std::optional<Position> holder_end = find_holder_input_end(now);
+      holder_end && *holder_end < end) {
+    holder_input.end = *holder_end;
+    holder_input.is_final = false;
+  }
+  const bool is_holder_complete = !holder_ || holder_->send_input(holder_input, now);
   // An inherited candidate waits for this term's first commit. Otherwise:
   //   1. This leader commits nothing, but sends the candidate a unit of its own log.
   //   2. The next leader has an older log, with another unit there and a later watermark.
@@ -203,7 +209,8 @@ void Track::supervise_holder(Instant now) {
   holder_->reserve_capacity(holder_->get_reservation(), 0, config_.cost_microcores);
   const Symptom symptom = diagnose_holder(now);
   if (state_ == TrackState::hedging) {
-    if (is_holder_on_time(now) || is_candidate_passed()) cancel_hedge();
+    const bool has_recovered = is_movable_lane() ? symptom == Symptom::none : is_holder_on_time(now);
+    if (has_recovered || is_candidate_passed()) cancel_hedge();
   } else if (symptom != Symptom::none) {
     start_hedge(symptom, now);
   } else if (state_ == TrackState::moving) {
@@ -219,8 +226,7 @@ void Track::supervise_holder(Instant now) {
   } else if (get_placement().should_shed(holder_->get_processor())) {
     start_move(MoveReason::shedding, now);
   } else {
-    // Starting a slow stage costs more than its frames lose in a queue.
-    if (queue_.should_move(now) && !is_slow_to_start_) start_move(MoveReason::queueing, now);
+    if (is_movable_lane() && queue_.should_move(now)) start_move(MoveReason::queueing, now);
     if (state_ == TrackState::serving) maintain_standby(now);
   }
 }

@@ -129,6 +129,8 @@ class Track {
   Position get_resume_position() const;
   /// Its results are one bitstream, which another lease can continue only from a keyframe.
   bool is_renderer() const { return index_ == video_track; }
+  /// Starting a slow stage costs more than its frames lose in a queue.
+  bool is_movable_lane() const { return config_.lane && !is_slow_to_start_; }
   Instant get_admission_time(Position position) const { return context_.admission_times[source_][position]; }
   Lease* find_lease(NodeId processor, const LeaseKey& key) const;
 
@@ -139,6 +141,9 @@ class Track {
   Instant get_late_time(const Lease& lease, Instant now) const;
   bool is_connecting(const ProcessorView& processor, Instant now) const;
   Symptom diagnose_holder(Instant now) const;
+  /// Returns where the holder's input stops while an optional move is on time, so that no frame is analysed
+  /// twice.
+  std::optional<Position> find_holder_input_end(Instant now) const;
   /// It has no symptom, and no backlog either.
   bool is_holder_on_time(Instant now) const;
   bool is_lagging(const Lease& lease, Instant now) const;

@@ -61,11 +61,24 @@ Track::Symptom Track::diagnose_holder(Instant now) const {
   const ProcessorView& processor = holder_->get_processor();
   if (!processor.is_up()) return is_connecting(processor, now) ? Symptom::none : Symptom::silent;
   if (is_lagging(*holder_, now)) return Symptom::lagging;
-  const bool is_late =
-      now >= get_late_time(*holder_, now) || (config_.lane && deficit_.get_duration() > get_hedge_margin());
+  // A lane that only falls behind is moved if possible: a hedge doubles its work, in a pool that may be full.
+  const bool is_late = now >= get_late_time(*holder_, now) ||
+                       (!is_movable_lane() && deficit_.get_duration() > get_hedge_margin());
   if (processor.is_responsive()) return is_late ? Symptom::late : Symptom::none;
   return is_late || (holder_->find_oldest_send_time() && !has_duplicate()) ? Symptom::suspected
                                                                            : Symptom::none;
+}
+
+std::optional<Position> Track::find_holder_input_end(Instant now) const {
+  // The holder's last frame may be answered only after this many more, which must be of other lanes.
+  constexpr uint8_t max_reorder_depth = 3;
+  if (state_ != TrackState::moving || lane_.count <= max_reorder_depth || !is_movable_lane() ||
+      candidate_->get_reservation() != Reservation::optional_move ||
+      candidate_->get_phase() != Lease::Phase::processing ||
+      get_watermark() > candidate_->get_first_position() || now >= get_late_time(*candidate_, now)) {
+    return std::nullopt;
+  }
+  return candidate_->get_first_position();
 }
 
 bool Track::is_holder_on_time(Instant now) const {
