@@ -58,3 +58,19 @@ failed or lost a unit.
 - **A new leader moves most of its channel's tracks.** It regrants every track anyway, and it prefers the previous
   holder only if that processor is in its own window. This keeps connections bounded at the price of the moves.
 - **A new merger fills slowly:** rebalancing waits 10 s, then moved 16 replicas in the next 10 s.
+
+## Sending less instead of subscribing
+
+Most of the bytes above were repetition, not breadth: a new coordinator sent whole snapshots, and every change of an entry
+repeated its configuration to all ingests. A coordinator now sends a node that holds the version at which it took over only the
+entries changed since, and a configuration only when it is new to the node. One run each at 1,000 nodes and 10,000 channels, on a
+saturated machine:
+
+| Step | Control traffic, before and after | Coordinator cores |
+| --- | --- | --- |
+| Kill the active coordinator (8 s) | 586 MB, 20 MB; an idle 8 s take 20 MB | 1.18, 0.53 |
+| Start all channels (8.8 s) | 1,779 MB, 1,171 MB | 1.95, 1.71 |
+
+Each change acts on one row. Entries still go to every merger, ingest and edge, so a start costs 117 kB of control traffic at this
+size. That matters only when thousands start at once. In return any edge can serve any channel, and any ingest can resume it, while
+all coordinators are down; subscriptions by name would need a second lookup path for that.
