@@ -8,16 +8,19 @@ from typing import Any
 
 from checker import Checker
 from clients import make_unit
-from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, LANGUAGES, VIDEO, Bundle, Cursor,
-                      EndOfStream, Epoch, Error, ErrorCode, OutputUnit, Progress, PublishRequest, Rejection,
-                      Unit, WatchAccepted, WatchRequest, compute_crc32c)
-from record import Client, Event, Interval, Record, TimedFault
+from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, FIRST_SALVAGE_BUNDLE, LANGUAGES,
+                      SALVAGE_REASON, VIDEO, Bundle, ChannelDescription, Cursor, EndOfStream, Epoch, Error,
+                      ErrorCode, OutputUnit, Progress, PublishRequest, Rejection, SalvageAvailable, Unit,
+                      WatchAccepted, WatchRequest, compute_crc32c)
+from record import Client, ClusterEvent, Event, Interval, ParameterChange, Record, TimedFault
 
 CHANNEL = "demo"
 INCARNATION = 7
 BUNDLE_COUNT = 9
 FIRST_BUNDLE_EVENT = 2
 FALLBACK_INDEX = 6
+SALVAGE_INDEX = 4
+BOTH_KEYS = '{"a": 2, "b": 3}'
 EPOCH = (2, 5)
 SOURCE_UNITS = [[make_unit(CHANNEL, 0, source, index)._replace(timestamp_us=index * 33_333)
                  for index in range(BUNDLE_COUNT)] for source in (VIDEO, AUDIO)]
@@ -98,10 +101,11 @@ def extend_fault(record: Record, end: float, has_spare_processor: bool) -> None:
     record.timed_faults[0] = TimedFault("fault", Interval(0.1, end), VIDEO, has_spare_processor)
 
 
-def add_refusal(record: Record, retry_after_us: int) -> None:
+def add_refusal(record: Record, retry_after_us: int) -> Record:
     record.publishers.append(make_client("extra", [
         PublishRequest("extra", 2), Error(ErrorCode.CAPACITY_EXHAUSTED, "tracks", retry_after_us)]))
     record.publishers[-1].may_be_refused = True
+    return record
 
 
 def add_publisher(record: Record, channel: str, incarnation: int) -> None:
@@ -114,6 +118,56 @@ def delay_bundles(record: Record) -> None:
     """The live viewer gets a bundle every 0.4 s, so it falls behind without a long gap."""
     record.viewers[4].events = [Event(4 * time, message) for time, message in record.viewers[4].events]
     record.continuous_intervals.append(Interval(0.1, 4.1))
+
+
+def add_browser_viewer(record: Record) -> Client:
+    messages = [event.message for event in record.viewers[4].events]
+    messages.insert(FIRST_BUNDLE_EVENT,
+                    ChannelDescription(LANGUAGES[0], "en", tuple((each, 0) for each in LANGUAGES), ()))
+    record.viewers.append(make_client("browser", messages))
+    record.viewers[-1].is_browser = True
+    return record.viewers[-1]
+
+
+def make_salvage_bundle(index: int, reason: int = SALVAGE_REASON, **packet_fields: Any) -> Bundle:
+    frame, packet = (OutputUnit(unit._replace(flags=FALLBACK), (FALLBACK_EPOCH,) * (1 + unit.source), reason)
+                     for unit in (SOURCE_UNITS[VIDEO][index],
+                                  SOURCE_UNITS[AUDIO][index]._replace(**packet_fields)))
+    return Bundle(FIRST_SALVAGE_BUNDLE + index, (packet,), (), (frame,))
+
+
+def lose_two_disks(record: Record, last_bundles: tuple[Bundle, ...] = (make_salvage_bundle(8),)) -> Record:
+    """The outputs end at SALVAGE_INDEX, and the salvage overlaps them."""
+    record.double_disk_loss_time = 0.5
+    for client in record.viewers:
+        client.events[FIRST_BUNDLE_EVENT + SALVAGE_INDEX:-1] = [Event(1, SalvageAvailable())]
+    start = Cursor(INCARNATION, FIRST_SALVAGE_BUNDLE)
+    record.viewers += [make_client("salvage", [
+        WatchRequest(CHANNEL, language, start, True), WatchAccepted(start),
+        *map(make_salvage_bundle, range(8)), *last_bundles, EndOfStream()]) for language in LANGUAGES]
+    return record
+
+
+def end_before_salvage(record: Record) -> None:
+    """One viewer's output ends a bundle earlier than the others', and the salvage lacks that bundle."""
+    lose_two_disks(record).viewers[4].events.pop(-3)
+    alter_message(record.viewers[5], FIRST_BUNDLE_EVENT + SALVAGE_INDEX - 1, audio_packets=())
+
+
+def add_events(record: Record, names: str = "started ended") -> list[ClusterEvent]:
+    record.followed_events = [{"id": str(index), "type": f"channel.{name}", "channel": CHANNEL,
+                               "incarnation": INCARNATION} for index, name in enumerate(names.split())]
+    record.final_events = list(record.followed_events)
+    return record.final_events
+
+
+def add_changes(record: Record, first_reply: str, second_reply: str, start: float = 5,
+                configured_keys: str = '"delay_us": 1, ') -> None:
+    """Sets a=2, and then b=3."""
+    record.parameter_changes = [
+        ParameterChange(CHANNEL, "denoise", key, value, Interval(start, start + 0.1), "{" in reply,
+                        reply.replace("{", "{" + configured_keys))
+        for key, value, reply in (("a", 2, first_reply), ("b", 3, second_reply))]
 
 
 ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
@@ -172,6 +226,28 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("stall", lambda record: record.continuous_intervals.append(Interval(0.1, 3.05))),
     ("stall", delay_bundles),
     ("bystander_fallback", lambda record: record.timed_faults.append(TimedFault("f", Interval(0, 1), AUDIO))),
+    ("divergent_bundle", lambda record: alter_message(add_browser_viewer(record), 5, captions=())),
+    ("wrong_cursor", lambda record: add_browser_viewer(record).events.pop(5)),
+    ("unjustified_salvage", lambda record: setattr(lose_two_disks(record), "double_disk_loss_time", 1.1)),
+    ("missing_unit", lambda record: lose_two_disks(record, ())),
+    ("missing_unit", lambda record: lose_two_disks(record).viewers[1].events.pop(-2)),
+    ("missing_unit", end_before_salvage),
+    ("duplicate_unit", lambda record: lose_two_disks(record, (make_salvage_bundle(8, sequence=7),))),
+    ("wrong_fallback_mark", lambda record: lose_two_disks(record, (make_salvage_bundle(8, reason=1),))),
+    ("wrong_payload", lambda record: lose_two_disks(record, (make_salvage_bundle(8, payload=b"other"),))),
+    ("skew", lambda record: lose_two_disks(record, (make_salvage_bundle(8, timestamp_us=400_000),))),
+    ("lost_event", lambda record: add_events(record, "started recovered ended").pop(1)),
+    ("wrong_event", lambda record: add_events(record).reverse()),
+    ("wrong_event", lambda record: add_events(record, "ended")),
+    ("wrong_event", lambda record: add_events(record, "started")),
+    ("wrong_event", lambda record: add_events(record, "started started ended")),
+    ("wrong_event", lambda record: add_events(record, "started ended ended")),
+    ("wrong_event", lambda record: add_events(add_refusal(record, 1_000_000))),
+    ("wrong_parameters", lambda record: add_changes(record, '{"a": 2}', '{"b": 3}')),
+    ("wrong_parameters", lambda record: add_changes(record, '{"a": 1}', '{"a": 2, "b": 3}')),
+    ("wrong_parameters", lambda record: add_changes(record, "the parameters are unchanged", BOTH_KEYS)),
+    ("wrong_parameters", lambda record: add_changes(record, '{"a": 2}', BOTH_KEYS, configured_keys="")),
+    ("stale_parameters", lambda record: add_changes(record, '{"a": 2}', BOTH_KEYS, start=1)),
 ]
 
 
@@ -186,6 +262,21 @@ class CheckerTest(unittest.TestCase):
         extend_fault(record, 2.95, False)
         record.continuous_intervals.append(Interval(0.1, 2.95))
         self.assertEqual(find_violation_kinds(record), set())
+
+    def test_accepts_browser_viewer_and_events(self) -> None:
+        record = make_record()
+        add_browser_viewer(record)
+        add_events(record)
+        self.assertEqual(find_violation_kinds(record), set())
+
+    def test_accepts_salvage_after_two_lost_disks(self) -> None:
+        self.assertEqual(find_violation_kinds(lose_two_disks(make_record())), set())
+
+    def test_accepts_either_outcome_of_unanswered_change(self) -> None:
+        for replies in (('{"a": 2}', BOTH_KEYS), ("timeout", BOTH_KEYS), ("timeout", '{"a": 1, "b": 3}')):
+            record = make_record()
+            add_changes(record, *replies)
+            self.assertEqual(find_violation_kinds(record), set())
 
     def test_accepts_frame_without_analysis(self) -> None:
         record = make_record()
@@ -208,8 +299,8 @@ class CheckerTest(unittest.TestCase):
                 self.assertIn(expected_kind, find_violation_kinds(record))
 
     def test_every_kind_has_an_alteration(self) -> None:
-        source = "".join(Path(__file__).with_name(name).read_text()
-                         for name in ("checker.py", "check_publishers.py", "check_stalls.py"))
+        source = "".join(Path(__file__).with_name(name).read_text() for name in (
+            "checker.py", "check_publishers.py", "check_stalls.py", "check_admin.py"))
         self.assertEqual(set(re.findall(r'Violation\("(\w+)"', source)), {kind for kind, _ in ALTERATIONS})
 
 

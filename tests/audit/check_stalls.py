@@ -43,7 +43,8 @@ def check_stalls(record: Record, client: Client, interval: Interval,
                  longest_s: dict[str, float]) -> Iterator[Violation]:
     """Reports the viewer's longest wait of each kind, and raises `longest_s` to it."""
     request = client.get_request()
-    if not isinstance(request, WatchRequest) or request.is_pinned or client.events[0].time > interval.start:
+    if (not isinstance(request, WatchRequest) or request.is_pinned or client.is_abandoned
+            or client.events[0].time > interval.start):
         return
     longest: dict[str, tuple[float, float]] = {}
     for name, wait in list_waits(record, client, interval):

@@ -5,15 +5,17 @@ from collections.abc import Hashable, Iterator
 from itertools import pairwise, product
 
 import media_decoder
+from check_admin import check_events, check_parameter_changes
+from check_browser import check_descriptions, check_fragments
 from check_hls import HlsHistory
 from check_media import check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
 from check_stalls import MAX_RESUME_S, check_stalls
 from fallback_marks import has_consistent_marks, is_fallback, lacks_analysis
-from protocol import (AUDIO, DECODE_ONLY, FALLBACK_EPOCH, KEYFRAME, LANGUAGES, MAX_SKEW_US, VIDEO,
-                      Bundle, Cursor, EndOfStream, Epoch, OutputUnit, Progress, Unit, WatchAccepted,
-                      WatchRequest, compute_crc32c)
+from protocol import (AUDIO, DECODE_ONLY, FALLBACK_EPOCH, FIRST_SALVAGE_BUNDLE, KEYFRAME, LANGUAGES,
+                      MAX_SKEW_US, SALVAGE_REASON, VIDEO, Bundle, Cursor, EndOfStream, Epoch, OutputUnit,
+                      Progress, SalvageAvailable, Unit, WatchAccepted, WatchRequest, compute_crc32c)
 from quorum_loss import find_lost_incarnation
 from record import Client, EncoderSession, Interval, Record, TimedFault
 
@@ -36,6 +38,10 @@ class Checker:
         self.hls = HlsHistory()
         # For each (channel, incarnation, language), the first version seen of each bundle.
         self.outputs: dict[tuple[str, int, str], dict[int, Bundle]] = {}
+        # Likewise for the salvage, and for browser viewers of real channels.
+        self.salvages: dict[tuple[str, int, str], dict[int, Bundle]] = {}
+        self.fragment_outputs: dict[tuple[str, int, str], dict[int, Bundle]] = {}
+        self.announced_salvages: set[tuple[str, int, str]] = set()
         self.end_indexes: dict[tuple[str, int, str], int] = {}
         self.results_by_input: dict[Hashable, bytes] = {}
         self.inputs_by_result: dict[bytes, Hashable] = {}
@@ -66,6 +72,8 @@ class Checker:
             is_real = key[0] in self.record.real_channels
             add_violations(key, self.check_real_output(*key) if is_real else self.check_output(*key))
         add_violations("admission", self.check_admission())
+        add_violations("events", check_events(self.record, self.history))
+        add_violations("channel set", check_parameter_changes(self.record))
         return violations
 
     def check_viewer(self, client: Client) -> Iterator[Violation]:
@@ -75,27 +83,42 @@ class Checker:
             return
         cursor = request.cursor
         last_timestamps_us: dict[int, int] = {}
-        for _, message in client.events:
+        has_fragments = client.is_browser and client.channel in self.record.real_channels
+        is_salvage = cursor is not None and cursor.next_bundle >= FIRST_SALVAGE_BUNDLE
+        outputs = self.salvages if is_salvage else self.fragment_outputs if has_fragments else self.outputs
+        if client.is_browser:
+            yield from check_descriptions(client, request.language)
+        for time, message in client.events:
             if isinstance(message, WatchAccepted):
                 if cursor and message.cursor != cursor and (
                         request.is_pinned or message.cursor.incarnation <= cursor.incarnation):
                     yield Violation("wrong_cursor", f"accepted={message.cursor} expected={cursor}")
                 cursor = message.cursor
-            if cursor is None or not isinstance(message, (Bundle, EndOfStream)):
+            if cursor is None or not isinstance(message, (Bundle, EndOfStream, SalvageAvailable)):
                 continue
             key = (client.channel, cursor.incarnation, request.language)
+            if isinstance(message, SalvageAvailable):
+                self.announced_salvages.add(key)
+                if time < self.record.double_disk_loss_time:
+                    yield Violation("unjustified_salvage", f"{cursor}, although at most one disk is lost")
+                continue
             if isinstance(message, EndOfStream):
-                if self.end_indexes.setdefault(key, cursor.next_bundle) != cursor.next_bundle:
-                    yield Violation("divergent_end", f"{cursor} other_end={self.end_indexes[key]}")
+                if is_salvage:
+                    continue
+                other_end = self.end_indexes.get(key, cursor.next_bundle)
+                self.end_indexes[key] = min(other_end, cursor.next_bundle)
+                # A lost leader may have released bundles that the last copy does not know to be committed.
+                if other_end != cursor.next_bundle and key not in self.announced_salvages:
+                    yield Violation("divergent_end", f"{cursor} {other_end=}")
                 # For a real channel, the encoder's frame count shows an early end.
                 if not (request.is_pinned or client.channel in self.record.real_channels
                         or cursor.incarnation in self.history.ended_incarnations):
                     yield Violation("early_end", f"{cursor} is in no incarnation that its publisher ended")
                 continue
-            self.counts["received_bundles"] += 1
+            self.counts["browser_bundles" if client.is_browser else "native_bundles"] += 1
             if message.bundle_index != cursor.next_bundle:
                 yield Violation("wrong_cursor", f"bundle_index={message.bundle_index} expected={cursor}")
-            if self.outputs.setdefault(key, {}).setdefault(message.bundle_index, message) != message:
+            if outputs.setdefault(key, {}).setdefault(message.bundle_index, message) != message:
                 yield Violation("divergent_bundle", f"{cursor} differs from another viewer's")
             for unit, _, _ in list_shown_units(message):
                 previous_us = last_timestamps_us.get(unit.source)
@@ -108,17 +131,17 @@ class Checker:
         """The checks that need no knowledge of the source."""
         key = (channel, incarnation, language)
         bundles = self.outputs.get(key, {})
-        if key not in self.end_indexes or sorted(bundles) != list(range(self.end_indexes[key])):
-            yield Violation("incomplete_output", f"{len(bundles)=} end_index={self.end_indexes.get(key)}")
+        end_index = self.end_indexes.get(key)
+        if end_index is None or list(range(end_index)) != sorted(bundles)[
+                :end_index if key in self.announced_salvages else None]:
+            yield Violation("incomplete_output", f"{len(bundles)=} {end_index=}")
         reference_bundles = self.outputs.get((channel, incarnation, LANGUAGES[0]), {})
         last_epochs: dict[tuple[str, int], Epoch] = {}
         for index, bundle in sorted(bundles.items()):
             found: list[Violation] = []
             if reference_bundles.get(index, bundle).video_frames != bundle.video_frames:
                 found.append(Violation("divergent_video", f"differs from language={LANGUAGES[0]}"))
-            for frame, packet in product(bundle.video_frames[-1:], bundle.audio_packets):
-                if abs(skew_us := packet.unit.timestamp_us - frame.unit.timestamp_us) > MAX_SKEW_US:
-                    found.append(Violation("skew", f"{skew_us=}"))
+            found += check_skew(bundle)
             for track, output in list_track_units(bundle, language):
                 found += check_epochs(track, output, 1 if track == "video" else 2, last_epochs)
             yield from (Violation(kind, f"bundle {index}: {evidence}") for kind, evidence in found)
@@ -135,6 +158,10 @@ class Checker:
         yield from check_media_output(language, bundles, content, sessions or [EncoderSession(channel, None)],
                                       incarnation == min(incarnations), incarnation == max(incarnations),
                                       lost is not None)
+        for client in self.record.viewers:
+            request = client.get_request()
+            if client.is_browser and request and request[:2] == (channel, language):
+                yield from check_fragments(client, incarnation, output, content)
         root = f"/live/{channel}/{incarnation}/"
         yield from self.hls.check_audio(f"{root}audio-{language}/", frames, lost)
         if language == LANGUAGES[0]:
@@ -145,7 +172,8 @@ class Checker:
                                                      for unit, _, _ in bundle.video_frames[:-1]))
 
     def check_output(self, channel: str, incarnation: int, language: str) -> Iterator[Violation]:
-        bundles = self.outputs.get((channel, incarnation, language), {})
+        key = (channel, incarnation, language)
+        bundles = self.outputs.get(key, {})
         sent_units = self.history.units.get((channel, incarnation), {})
         occurrences: Counter[UnitKey] = Counter()
         caption_occurrences: Counter[UnitKey] = Counter()
@@ -155,6 +183,7 @@ class Checker:
             for frame in bundle.video_frames[-1:]:
                 found += check_frame(bundle, previous_frame, sent_units)
                 previous_frame = frame
+                self.counts["duplicate_takeovers"] += len(bundle.video_frames) > 1 and not is_fallback(frame)
             occurrences.update(get_unit_key(output.unit) for output in list_shown_units(bundle))
             for caption in bundle.captions:
                 # A caption has the key of its audio unit, and does not precede it.
@@ -165,12 +194,35 @@ class Checker:
             for track, output in list_track_units(bundle, language):
                 found += self.check_unit(track, channel, output, sent_units.get(get_unit_key(output.unit)))
             yield from (Violation(kind, f"bundle {index}: {evidence}") for kind, evidence in found)
+        for bundle in self.salvages.get(key, {}).values():
+            yield from self.check_salvage_bundle(channel, language, bundle, sent_units)
+        if key in self.announced_salvages:
+            occurrences = self.count_units_with_salvage(key)
         for unit_key, sent in sent_units.items():
             self.counts["acknowledged_unit_checks"] += sent.outcome == ACKNOWLEDGED
             if sent.outcome == ACKNOWLEDGED and not occurrences[unit_key]:
                 yield Violation("missing_unit", f"{sent.unit[:6]}")
             if occurrences[unit_key] > 1:
                 yield Violation("duplicate_unit", f"{sent.unit[:6]} count={occurrences[unit_key]}")
+
+    def count_units_with_salvage(self, key: tuple[str, int, str]) -> Counter[UnitKey]:
+        """For the viewer whose output ended first. It skips the timestamps of the salvage that it has."""
+        units = [unit for _, bundle in sorted(self.outputs.get(key, {}).items())[:self.end_indexes.get(key)]
+                 for unit, _, _ in list_shown_units(bundle)]
+        ends_us = {unit.source: unit.timestamp_us for unit in units}
+        salvaged = [unit for bundle in self.salvages.get(key, {}).values()
+                    for unit, _, _ in list_shown_units(bundle)
+                    if unit.timestamp_us > ends_us.get(unit.source, float("-inf"))]
+        self.counts["salvaged_units"] += len(salvaged)
+        return Counter(map(get_unit_key, units + salvaged))
+
+    def check_salvage_bundle(self, channel: str, language: str, bundle: Bundle,
+                             sent_units: dict[UnitKey, SourceUnit]) -> Iterator[Violation]:
+        yield from check_skew(bundle)
+        for track, output in list_track_units(bundle, language):
+            yield from self.check_unit(track, channel, output, sent_units.get(get_unit_key(output.unit)))
+            if output.fallback_reason != SALVAGE_REASON or set(output.epochs) != {FALLBACK_EPOCH}:
+                yield Violation("wrong_fallback_mark", f"salvage {track} {output.unit[:4]} {output[1:]}")
 
     def check_unit(self, track: str, channel: str, output: OutputUnit,
                    sent: SourceUnit | None) -> Iterator[Violation]:
@@ -207,7 +259,7 @@ class Checker:
     def check_resume(self, client: Client, fault: TimedFault) -> Iterator[Violation]:
         """Limits the time between a live viewer's bundles; between processed ones if there is a spare."""
         request = client.get_request()
-        if not isinstance(request, WatchRequest) or request.is_pinned:
+        if not isinstance(request, WatchRequest) or request.is_pinned or client.is_abandoned:
             return
         if client.events[0].time > fault.interval.start:
             return
@@ -236,6 +288,12 @@ class Checker:
                         for event in client.events)}
             if len(channels) > self.channel_capacity:
                 yield Violation("excess_admission", f"count={len(channels)} capacity={self.channel_capacity}")
+
+
+def check_skew(bundle: Bundle) -> Iterator[Violation]:
+    for frame, packet in product(bundle.video_frames[-1:], bundle.audio_packets):
+        if abs(skew_us := packet.unit.timestamp_us - frame.unit.timestamp_us) > MAX_SKEW_US:
+            yield Violation("skew", f"{skew_us=}")
 
 
 def check_epochs(track: str, output: OutputUnit, stage_count: int,

@@ -3,14 +3,14 @@
 import asyncio
 import random
 import time
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import suppress
+from dataclasses import replace
 from functools import cache
 
-from protocol import (AUDIO, FALLBACK, FRAME_HEADER, KEYFRAME, UNIT_INTERVALS_US, VIDEO, Bundle,
-                      ClientMessage, Cursor, EndOfStream, Error, ErrorCode, Progress, PublishRequest,
-                      ServerMessage, Unit, WatchAccepted, WatchRequest, compute_crc32c, decode_message,
-                      encode_message)
+from connections import CONNECTION_FAILURES, Connection, Endpoint, open_connection
+from protocol import (AUDIO, FALLBACK, KEYFRAME, UNIT_INTERVALS_US, VIDEO, Bundle, ClientMessage, Cursor,
+                      EndOfStream, Error, ErrorCode, Progress, PublishRequest, SalvageAvailable, SwitchServer,
+                      Unit, WatchAccepted, WatchRequest, compute_crc32c)
 from record import Client, Event
 
 GOP_FRAME_COUNT = 30
@@ -26,7 +26,8 @@ RETRIED_VIEWER_ERRORS = (ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN_CHANNEL, Error
                          ErrorCode.TOO_SLOW)
 # Longer than the 500 ms for which units on the earlier connection may count.
 HEDGE_OVERLAP_S = 0.7
-CONNECTION_FAILURES = (OSError, asyncio.IncompleteReadError)
+# Channels with this prefix use the pipeline of this name.
+LANES_PIPELINE = "lanes"
 
 
 @cache
@@ -46,66 +47,36 @@ def make_unit(channel: str, session_index: int, source: int, sequence: int) -> U
                 compute_crc32c(payload), payload)
 
 
-class Connection:
-    def __init__(self, client: Client, reader: asyncio.StreamReader, writer: asyncio.StreamWriter,
-                 silence_timeout_s: float) -> None:
-        self.client = client
-        self.reader = reader
-        self.writer = writer
-        self.silence_timeout_s = silence_timeout_s
-        self.close_delay_s = 0.0
-
-    def send_message(self, message: ClientMessage) -> None:
-        if not self.writer.is_closing():
-            self.client.events.append(Event(time.monotonic(), message))
-            self.writer.write(encode_message(message))
-
-    async def receive_message(self) -> ServerMessage:
-        while True:
-            async with asyncio.timeout(self.silence_timeout_s):
-                header = await self.reader.readexactly(FRAME_HEADER.size)
-                body_size, version, message_type = FRAME_HEADER.unpack(header)
-                message = decode_message(version, message_type, await self.reader.readexactly(body_size))
-            if message is not None:
-                self.client.events.append(Event(time.monotonic(), message))
-                return message
-
-
-@asynccontextmanager
-async def open_connection(client: Client, port: int, silence_timeout_s: float) -> AsyncIterator[Connection]:
-    reader, writer = await asyncio.open_connection("127.0.0.1", port)
-    connection = Connection(client, reader, writer, silence_timeout_s)
-    try:
-        yield connection
-    finally:
-        asyncio.get_running_loop().call_later(connection.close_delay_s, writer.transport.abort)
-
-
 class ReconnectingClient:
     """Ignores redirects: it knows every server, and tries them in turn."""
 
-    def __init__(self, client: Client, ports: list[int], seed: int) -> None:
+    def __init__(self, client: Client, endpoints: list[Endpoint], seed: int) -> None:
         self.client = client
-        self.ports = ports
+        self.endpoints = endpoints
         self.random = random.Random(f"{seed}/{client.name}")
         self.connection: Connection | None = None
         self.is_finished = False
+        self.is_hedge_requested = False
 
     async def exchange_messages(self, connection: Connection) -> None:
         raise NotImplementedError
+
+    def start_hedge(self) -> None:
+        """Resumes at the next server, and meanwhile uses the current connection too."""
+        self.is_hedge_requested = True
 
     def drop_connection(self) -> None:
         if self.connection:
             self.connection.writer.transport.abort()
 
     async def run_until_finished(self) -> None:
-        port_index = self.random.randrange(len(self.ports))
+        index = self.random.randrange(len(self.endpoints))
         silence_timeout_s = 0.45
         while not self.is_finished:
-            port_index = (port_index + 1) % len(self.ports)
+            index = (index + 1) % len(self.endpoints)
             start = time.monotonic()
             try:
-                async with open_connection(self.client, self.ports[port_index], silence_timeout_s) as opened:
+                async with open_connection(self.client, self.endpoints[index], silence_timeout_s) as opened:
                     self.connection = opened
                     await self.exchange_messages(opened)
             except TimeoutError:
@@ -119,18 +90,19 @@ class ReconnectingClient:
 
 
 class Publisher(ReconnectingClient):
-    def __init__(self, client: Client, ports: list[int], seed: int, session_index: int) -> None:
-        super().__init__(client, ports, seed)
+    def __init__(self, client: Client, endpoints: list[Endpoint], seed: int, session_index: int) -> None:
+        super().__init__(client, endpoints, seed)
         self.session_index = session_index
         self.request = PublishRequest(client.channel, self.random.getrandbits(63) + 1, attempt=0)
         if client.channel.startswith(FULL_RATE_PREFIX):
             self.request = self.request._replace(video_kbps=FULL_RATE_KBPS)
+        if client.channel.startswith(LANES_PIPELINE):
+            self.request = self.request._replace(pipeline=LANES_PIPELINE)
         self.first_unsent = [0, 0]
         self.timestamp_offset_us = 0
         self.start_time: float | None = None
         self.end_time = float("inf")
         self.is_acknowledged = False
-        self.is_hedge_requested = False
         self.senders: list[asyncio.Task[None]] = []
 
     def get_output_timestamp_us(self) -> float:
@@ -140,10 +112,6 @@ class Publisher(ReconnectingClient):
 
     def end_stream(self) -> None:
         self.end_time = min(self.end_time, time.monotonic())
-
-    def start_hedge(self) -> None:
-        """Resumes at the next ingest, and meanwhile sends every unit on the current connection too."""
-        self.is_hedge_requested = True
 
     def abandon_session(self) -> None:
         self.is_finished = self.client.is_abandoned = True
@@ -205,35 +173,59 @@ class Publisher(ReconnectingClient):
 
 
 class Viewer(ReconnectingClient):
-    def __init__(self, client: Client, ports: list[int], seed: int, request: WatchRequest) -> None:
-        super().__init__(client, ports, seed)
+    def __init__(self, client: Client, endpoints: list[Endpoint], seed: int, request: WatchRequest,
+                 recorded_viewers: list[Client], tasks: asyncio.TaskGroup) -> None:
+        super().__init__(client, endpoints, seed)
         self.request = request
+        self.recorded_viewers = recorded_viewers
+        self.tasks = tasks
+        self.has_salvage = False
         # The latest timestamp of a processed unit and of a fallback unit, for each source.
         self.processed_timestamps_us = [-1, -1]
         self.fallback_timestamps_us = [-1, -1]
 
+    def detach_connection(self, connection: Connection) -> None:
+        """Records the rest of a hedged connection as another viewer, so that both copies are compared."""
+        async def read_until_closed() -> None:
+            with suppress(*CONNECTION_FAILURES):
+                while True:
+                    await connection.receive_message()
+
+        connection.close_delay_s = HEDGE_OVERLAP_S
+        connection.client = replace(self.client, name=f"{self.client.name}/hedged", is_abandoned=True,
+                                    events=[Event(time.monotonic(), self.request)])
+        self.recorded_viewers.append(connection.client)
+        self.tasks.create_task(read_until_closed())
+
+    def handle_bundle(self, bundle: Bundle) -> None:
+        assert self.request.cursor is not None
+        self.request = self.request._replace(
+            cursor=Cursor(self.request.cursor.incarnation, bundle.bundle_index + 1))
+        for unit, _, _ in bundle.audio_packets + bundle.video_frames[-1:]:
+            if unit.flags & FALLBACK:
+                self.fallback_timestamps_us[unit.source] = unit.timestamp_us
+            else:
+                self.processed_timestamps_us[unit.source] = unit.timestamp_us
+
     async def exchange_messages(self, connection: Connection) -> None:
         connection.send_message(self.request)
-        while isinstance(message := await connection.receive_message(), (WatchAccepted, Bundle)):
+        while not isinstance(message := await connection.receive_message(), (Error, EndOfStream)):
+            self.has_salvage |= isinstance(message, SalvageAvailable)
             if isinstance(message, WatchAccepted):
                 self.request = self.request._replace(cursor=message.cursor)
-                continue
-            assert self.request.cursor is not None
-            self.request = self.request._replace(
-                cursor=Cursor(self.request.cursor.incarnation, message.bundle_index + 1))
-            for unit, _, _ in message.audio_packets + message.video_frames[-1:]:
-                if unit.flags & FALLBACK:
-                    self.fallback_timestamps_us[unit.source] = unit.timestamp_us
-                else:
-                    self.processed_timestamps_us[unit.source] = unit.timestamp_us
+            elif isinstance(message, Bundle):
+                self.handle_bundle(message)
+            if isinstance(message, SwitchServer) or (self.is_hedge_requested and isinstance(message, Bundle)):
+                self.is_hedge_requested = False
+                return self.detach_connection(connection)
         self.is_finished = not isinstance(message, Error) or message.code not in RETRIED_VIEWER_ERRORS
 
 
-async def send_invalid_input(client: Client, port: int, request: ClientMessage,
+async def send_invalid_input(client: Client, endpoint: Endpoint, request: ClientMessage,
                              messages: list[ClientMessage]) -> None:
     """Sends `request`, then `messages` once it is accepted, and records the answers up to an Error."""
     with suppress(*CONNECTION_FAILURES):
-        async with open_connection(client, port, 30) as connection:
+        async with open_connection(client, endpoint, 30) as connection:
             connection.send_message(request)
             while not isinstance(answer := await connection.receive_message(), Error):
                 if isinstance(answer, Progress) and answer.incarnation is not None:

@@ -9,7 +9,10 @@ import socket
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
+from connections import Endpoint
+from credentials import Credentials
 from shim import CONNECTED, Shim
 
 VIDEO_PROCESSOR_COUNT = 3
@@ -98,40 +101,62 @@ class Node:
 
 class Cluster:
     def __init__(self, program: Path, directory: Path, merger_count: int, cleanup: ExitStack,
-                 has_default_settings: bool = False) -> None:
+                 config: str, has_credentials: bool) -> None:
         self.program = program
         self.directory = directory
         self.cleanup = cleanup
         self.nodes: dict[str, list[Node]] = {}
         self.config_path = directory / "config.toml"
-        self.config_path.write_text("" if has_default_settings else CONFIG)
+        self.config_path.write_text(config)
+        self.credentials = Credentials(program, directory) if has_credentials else None
         coordinator_addresses = [self.reserve_address() for _ in range(3)]
         self.coordinator_flags = ["--coordinators", ",".join(coordinator_addresses)]
-        self.list_command = [str(program), "channel", "list", "--json", *self.coordinator_flags]
+        self.operator_flags = [*self.coordinator_flags, *self.list_credentials_flags("")]
+        self.admin_ports = [self.reserve_port() for _ in coordinator_addresses]
         self.ingest_ports = [self.reserve_port() for _ in range(2)]
         self.edge_ports = [self.reserve_port() for _ in range(2)]
         self.encoder_ports: dict[str, list[int]] = {}
-        self.http_ports: list[int] = []
+        self.http_ports = [self.reserve_port() for _ in self.edge_ports]
         self.replaced_nodes: list[Node] = []
 
-        for address in coordinator_addresses:
+        for address, port in zip(coordinator_addresses, self.admin_ports):
             self.add_node("coordinator", "coordinator", "--etcd-client-listen", self.reserve_address(),
-                          "--etcd-peer-listen", self.reserve_address(), address=address)
+                          "--etcd-peer-listen", self.reserve_address(), f"--admin-listen=127.0.0.1:{port}",
+                          address=address)
         for _ in range(merger_count):
             self.add_node("merger", "merger")
-        video_flags = [] if has_default_settings else [f"--max-tracks={MAX_VIDEO_TRACKS}"]
+        video_flags = [f"--max-tracks={MAX_VIDEO_TRACKS}"] if config == CONFIG else []
         for _ in range(VIDEO_PROCESSOR_COUNT):
             self.add_node("video", "processor", "--pool=video", "--cores=1", *video_flags)
             self.add_node("audio", "processor", "--pool=audio", "--cores=1")
-        for role, ports in (("ingest", self.ingest_ports), ("edge", self.edge_ports)):
-            for port in ports:
-                self.add_node(role, role, f"--client-listen=127.0.0.1:{port}")
+        for port in self.ingest_ports:
+            self.add_node("ingest", "ingest", f"--client-listen=127.0.0.1:{port}")
+        for port, http_port in zip(self.edge_ports, self.http_ports):
+            self.add_node("edge", "edge", f"--client-listen=127.0.0.1:{port}",
+                          f"--http-listen=127.0.0.1:{http_port}")
+
+    def list_credentials_flags(self, group: str) -> list[str]:
+        return [f"--credentials={self.credentials.directory / group}"] if self.credentials else []
+
+    def list_endpoints(self, ports: list[int]) -> list[Endpoint]:
+        return [Endpoint(port, self.credentials) for port in ports]
+
+    async def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        return await asyncio.to_thread(lambda: subprocess.run(
+            [self.program, *arguments, *self.operator_flags], capture_output=True, text=True))
+
+    async def query_json(self, *arguments: str) -> Any:
+        """Repeats the command until it succeeds."""
+        while (result := await self.run_command(*arguments, "--json")).returncode != 0:
+            await asyncio.sleep(0.2)
+        return json.loads(result.stdout)
 
     def add_node(self, group: str, role: str, *flags: str, address: str = "") -> None:
         nodes = self.nodes.setdefault(group, [])
         nodes.append(Node(f"{group}-{len(nodes)}", [
             str(self.program), role, "--zone", f"zone-{len(nodes)}", "--config", str(self.config_path),
-            "--listen", address or self.reserve_address(), *self.coordinator_flags, *flags], self.directory))
+            "--listen", address or self.reserve_address(), *self.coordinator_flags,
+            *self.list_credentials_flags(group), *flags], self.directory))
 
     def create_successor(self, group: str, node: Node) -> Node:
         """Replaces `node` with one that has a new name and peer address, and the same client address."""
@@ -145,19 +170,15 @@ class Cluster:
     async def remove_replaced_nodes(self) -> None:
         """Declares them lost, as the cluster does by itself only after ten minutes."""
         for node in self.replaced_nodes:
-            command = [str(self.program), "node", "remove", node.name, *self.coordinator_flags]
-            await asyncio.to_thread(lambda: subprocess.run(command, capture_output=True))
+            await self.run_command("node", "remove", node.name)
 
     def enable_media(self) -> None:
-        """Adds the RTMP, SRT and HTTP ports, and loads the fault shim into every node."""
+        """Adds the RTMP and SRT ports, and loads the fault shim into every node."""
         for node in self.nodes["ingest"]:
             for protocol in ("rtmp", "srt"):
                 port = self.reserve_port()
                 self.encoder_ports.setdefault(protocol, []).append(port)
                 node.command.append(f"--{protocol}-listen=127.0.0.1:{port}")
-        for node in self.nodes["edge"]:
-            self.http_ports.append(self.reserve_port())
-            node.command.append(f"--http-listen=127.0.0.1:{self.http_ports[-1]}")
         # One edge writes each bundle at once, and the other holds several for each write.
         edge = self.nodes["edge"][-1]
         config_path = edge.data_directory.with_suffix(".toml")
@@ -183,8 +204,7 @@ class Cluster:
         """Returns the mergers of every incarnation, once none of those of `incarnation` is changing."""
         mergers = {node.name: node for node in self.nodes["merger"]}
         while True:
-            result = await asyncio.to_thread(lambda: subprocess.run(self.list_command, capture_output=True))
-            entries = json.loads(result.stdout)["channels"] if result.returncode == 0 else []
+            entries = (await self.query_json("channel", "list"))["channels"]
             for entry in entries:
                 if entry["incarnation"] == incarnation and all(entry["replicas"]) and not entry["retiring"]:
                     return {each["incarnation"]: [mergers[name] for name in each["replicas"]

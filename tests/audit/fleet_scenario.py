@@ -5,6 +5,7 @@ import signal
 import subprocess
 import time
 
+from admin_clients import change_parameters
 from clients import FULL_RATE_PREFIX
 from cluster import Node
 from protocol import LANGUAGES, Cursor, WatchRequest
@@ -13,7 +14,8 @@ from scenario import PROGRESS_TIMEOUT_S, Scenario
 from shim import CONNECTED, TWO_WAY
 
 MERGER_COUNT = 7
-DISK_SIZE = 2 << 30
+# The 90 replicas fit on seven of these disks, but not on the five that a double failure leaves.
+DISK_SIZE = 1100 << 20
 RETENTION_S = 60
 LOAD_CHANNEL_COUNT = 24
 SLOW_SYNC_S = 0.8
@@ -60,7 +62,7 @@ class FleetScenario(Scenario):
         with (self.cluster.directory / "load.log").open("wb") as log:
             process = await asyncio.create_subprocess_exec(
                 "setpriv", "--pdeathsig", "KILL", self.cluster.program, "bench-shard", scenario_path,
-                *self.cluster.coordinator_flags, f"--start-time={time.time() + 3}", f"--record={record_path}",
+                *self.cluster.operator_flags, f"--start-time={time.time() + 3}", f"--record={record_path}",
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         return await process.wait()
 
@@ -89,11 +91,6 @@ class FleetScenario(Scenario):
             node = self.random.choice(self.cluster.nodes[group])
             await self.fail_node(action, group, node, self.random.choice((0.1, 0.3, 3)))
 
-    async def hedge_publishers(self, stop_request: asyncio.Event) -> None:
-        while not stop_request.is_set():
-            self.publishers[self.random.choice(self.channels)].start_hedge()
-            await asyncio.sleep(self.random.uniform(0, 0.5))
-
     async def churn_mergers(self) -> None:
         for _ in range(REPLACEMENT_COUNT):
             node = self.random.choice(self.cluster.nodes["merger"])
@@ -119,7 +116,9 @@ class FleetScenario(Scenario):
         stop_request = asyncio.Event()
         churns = [self.tasks.create_task(self.churn_group(group, stop_request))
                   for group in ("ingest", "video", "audio", "edge")]
-        churns.append(self.tasks.create_task(self.hedge_publishers(stop_request)))
+        churns.append(self.tasks.create_task(self.hedge_clients(stop_request)))
+        churns.append(self.tasks.create_task(change_parameters(
+            self.cluster, self.channels[:3], self.seed, self.record.parameter_changes, stop_request)))
         for _ in range(round_count):
             await self.churn_mergers()
         stop_request.set()

@@ -8,11 +8,12 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
+from check_browser import ADTS_HEADER_SIZE
 from checker import Checker
 from media_clients import AUDIO_SOURCE, VIDEO_SOURCE
 from protocol import (AUDIO, FALLBACK, FALLBACK_EPOCH, KEYFRAME, LANGUAGES, UNTRANSLATED, VIDEO, WITHHELD,
-                      Bundle, Cursor, EndOfStream, OutputUnit, Unit, WatchAccepted, WatchRequest,
-                      compute_crc32c)
+                      Bundle, ChannelDescription, Cursor, EndOfStream, OutputUnit, TrackHeader, Unit,
+                      WatchAccepted, WatchRequest, compute_crc32c)
 from record import Client, EncoderSession, Event, HttpResponse, Record
 
 CHANNEL = "real"
@@ -123,6 +124,27 @@ def replace_session(record: Record, frame_count: int | None) -> None:
     record.encoder_sessions = [EncoderSession(CHANNEL, frame_count)]
 
 
+def add_browser_viewer(record: Record, video_arguments: str = "", audio_prefix: bytes = b"mdat") -> Client:
+    """Its events 2 to 4 are the description and the two headers. It leaves before the withheld frame."""
+    def set_payload(output: OutputUnit, payload: bytes) -> OutputUnit:
+        return output._replace(unit=output.unit._replace(payload=payload))
+
+    output_format = FRAGMENT_FORMAT.replace("+frag_discont", "+frag_discont+frag_every_frame")
+    header, *fragments = re.split(b"(?s)(?=....moof)", encode_video(f"{output_format} {video_arguments}"))
+    messages: list[Any] = [WatchRequest(CHANNEL, "es"), WatchAccepted(START),
+                           ChannelDescription("es", "en", tuple((each, 0) for each in LANGUAGES), ()),
+                           TrackHeader(AUDIO, "mp4a.40.2", b"")]
+    for bundle, fragment in zip(make_bundles("es"), fragments):
+        messages += [TrackHeader(VIDEO, "avc3", header)] * (bundle.video_frames[0].unit.flags & KEYFRAME)
+        messages.append(bundle._replace(
+            video_frames=(set_payload(bundle.video_frames[0], fragment),),
+            audio_packets=tuple(set_payload(each, audio_prefix + each.unit.payload[ADTS_HEADER_SIZE:])
+                                for each in bundle.audio_packets)))
+    record.viewers.append(Client("browser", CHANNEL, [Event(0, message) for message in messages],
+                                 is_abandoned=True, is_browser=True))
+    return record.viewers[-1]
+
+
 ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("content_skew", lambda record: replace_viewer(record, make_bundles("es", audio_delay_ms=45))),
     ("content_skew", lambda record: replace_file(record, "audio-ja/segment-4.m4s",
@@ -158,6 +180,12 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("hls_wrong_duration", lambda record: alter_playlist(record, ":2.5", ":4.6")),
     ("hls_wrong_duration", lambda record: alter_playlist(record, "0.26667", "0.28")),
     ("hls_unmarked_fallback", lambda record: alter_playlist(record, DATE_RANGE, "")),
+    ("browser_wrong_description", lambda record: add_browser_viewer(record).events.pop(2)),
+    ("browser_missing_header", lambda record: add_browser_viewer(record).events.pop(3)),
+    ("browser_missing_header", lambda record: add_browser_viewer(record).events.pop(35)),
+    ("browser_divergent_bundle", lambda record: add_browser_viewer(record, audio_prefix=b"mdat0")),
+    ("browser_wrong_picture", lambda record: add_browser_viewer(record, "-vf loop=1:1:40")),
+    ("browser_wrong_picture", lambda record: add_browser_viewer(record, "-output_ts_offset 10.1")),
     # One picture too few, and then the withheld one too many.
     ("hls_wrong_picture", lambda record: replace_file(record, "video/segment-4.m4s",
                                                       encode_video(FRAGMENT_FORMAT, WITHHELD_INDEX - 1))),
@@ -168,7 +196,9 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
 
 class MediaCheckerTest(unittest.TestCase):
     def test_accepts_valid_record(self) -> None:
-        self.assertEqual(Checker(make_record(), channel_capacity=1).find_violations(), [])
+        record = make_record()
+        add_browser_viewer(record)
+        self.assertEqual(Checker(record, channel_capacity=1).find_violations(), [])
 
     def test_reports_each_alteration(self) -> None:
         for index, (expected_kind, alter_record) in enumerate(ALTERATIONS):
@@ -180,7 +210,7 @@ class MediaCheckerTest(unittest.TestCase):
 
     def test_every_kind_has_an_alteration(self) -> None:
         source = "".join(Path(__file__).with_name(name).read_text()
-                         for name in ("check_media.py", "check_hls.py"))
+                         for name in ("check_media.py", "check_hls.py", "check_browser.py"))
         self.assertEqual(set(re.findall(r'Violation\("(\w+)"', source)), {kind for kind, _ in ALTERATIONS})
 
 

@@ -115,6 +115,8 @@ class MediaScenario(Scenario):
             self.tasks.create_task(encoder.run_until_finished())
             self.media_viewers += [self.start_viewer(WatchRequest(encoder.channel, language))
                                    for language in LANGUAGES]
+            self.media_viewers += [self.start_viewer(WatchRequest(encoder.channel, LANGUAGES[0]), True)
+                                   for _ in self.cluster.http_ports]
         await self.wait_for_processed_output()
         if round_count:
             await self.run_timed_faults()

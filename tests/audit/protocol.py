@@ -1,4 +1,4 @@
-"""The client protocol, implemented from docs/integrating/protocol.md alone."""
+"""The client protocol, implemented from docs/integrating/protocol.md and browser-protocol.md alone."""
 
 import struct
 from dataclasses import dataclass
@@ -13,6 +13,9 @@ MISSING_KEYFRAME = 2
 UNIT_INTERVALS_US = (33_333, 20_000)
 LANGUAGES = ("es", "fr", "de", "ja")
 FRAME_HEADER = struct.Struct("<IHH")
+HEARTBEAT_FRAME = FRAME_HEADER.pack(0, 1, 2)
+FIRST_SALVAGE_BUNDLE = 1 << 48
+SALVAGE_REASON = 4
 
 Epoch = tuple[int, int]
 FALLBACK_EPOCH: Epoch = (0, 0)
@@ -80,6 +83,8 @@ class PublishRequest(NamedTuple):
     timestamp_offset_us: int = 0
     lost_incarnation: int = 0
     video_kbps: int = 300
+    pipeline: str = "synthetic"
+    token: str = ""
 
 
 class Progress(NamedTuple):
@@ -117,8 +122,37 @@ class EndOfStream:
     """PublishEnd or WatchEnded, depending on the direction."""
 
 
+@dataclass(frozen=True)
+class SalvageAvailable:
+    pass
+
+
+class SwitchServer(NamedTuple):
+    redirect: str
+
+
+class ChannelDescription(NamedTuple):
+    language: str
+    source_language: str
+    outputs: tuple[tuple[str, int], ...]
+    edges: tuple[str, ...]
+
+
+class TrackHeader(NamedTuple):
+    source: int
+    codec: str
+    header: bytes
+    silence: bytes = b""
+    sample_rate: int = 0
+
+
+class VideoFiller(NamedTuple):
+    fragment: bytes
+
+
 ClientMessage = PublishRequest | WatchRequest | Unit | EndOfStream | bytes
-ServerMessage = Error | Progress | WatchAccepted | Bundle | EndOfStream
+ServerMessage = (Error | Progress | WatchAccepted | Bundle | EndOfStream | SalvageAvailable | SwitchServer
+                 | ChannelDescription | TrackHeader | VideoFiller)
 
 
 @cache
@@ -156,9 +190,9 @@ def encode_message(message: ClientMessage) -> bytes:
     match message:
         case PublishRequest():
             return encode_frame(10, b"".join([
-                encode_bytes(message.channel.encode()), empty, b"\0", empty,
+                encode_bytes(message.channel.encode()), encode_bytes(message.pipeline.encode()), b"\0", empty,
                 struct.pack("<qIqIq", UNIT_INTERVALS_US[VIDEO], message.video_kbps, UNIT_INTERVALS_US[AUDIO],
-                            64, 0), empty,
+                            64, 0), encode_bytes(message.token.encode()),
                 struct.pack("<QIQQQqQ", message.session_id, message.attempt, message.resumed_incarnation,
                             *message.first_sequences, message.timestamp_offset_us,
                             message.lost_incarnation)]))
@@ -193,6 +227,9 @@ class BodyReader:
         self.offset += size
         return self.body[self.offset - size:self.offset]
 
+    def read_string(self) -> str:
+        return self.read_bytes().decode()
+
     def read_output_unit(self) -> OutputUnit:
         unit = Unit._make((*self.read_fields("<BBQqiII"), intern_payload(self.read_bytes())))
         epochs = tuple((self.read_integer(), self.read_integer()) for _ in range(self.read_integer()))
@@ -207,16 +244,19 @@ class BodyReader:
         return Progress(incarnation, next_sequences, rejections, *self.read_fields("<q?"))
 
 
-def decode_message(version: int, message_type: int, body: bytes) -> ServerMessage | None:
+def decode_message(frame: bytes) -> ServerMessage | None:
     """Returns None for a Heartbeat. Raises an exception for anything that the document does not define."""
-    reader = BodyReader(body)
+    body_size, version, message_type = FRAME_HEADER.unpack_from(frame)
+    reader = BodyReader(frame[FRAME_HEADER.size:])
     message: ServerMessage | None
     match version, message_type:
         case 1, 1:
-            message = Error(reader.read_integer("<H"), reader.read_bytes().decode(),
-                            reader.read_integer("<q"), reader.read_bytes().decode())
+            message = Error(reader.read_integer("<H"), reader.read_string(), reader.read_integer("<q"),
+                            reader.read_string())
         case 1, 2:
             message = None
+        case 1, 3:
+            message = SwitchServer(reader.read_string())
         case 1, 11:
             message = reader.read_progress(reader.read_integer("<Q"))
         case 1, 13:
@@ -228,8 +268,21 @@ def decode_message(version: int, message_type: int, body: bytes) -> ServerMessag
                              reader.read_output_units(), reader.read_output_units())
         case 1, 23:
             message = EndOfStream()
+        case 1, 24:
+            message = SalvageAvailable()
+        case 1, 30:
+            message = ChannelDescription(
+                reader.read_string(), reader.read_string(),
+                tuple((reader.read_string(), reader.read_integer("<B"))
+                      for _ in range(reader.read_integer())),
+                tuple(reader.read_string() for _ in range(reader.read_integer())))
+        case 1, 31:
+            message = TrackHeader(reader.read_integer("<B"), reader.read_string(), reader.read_bytes(),
+                                  reader.read_bytes(), reader.read_integer())
+        case 1, 32:
+            message = VideoFiller(reader.read_bytes())
         case _:
             raise ValueError(f"undocumented frame: {version=} {message_type=}")
-    if reader.offset != len(body):
-        raise ValueError(f"wrong body size: {message_type=} body_size={len(body)} expected={reader.offset}")
+    if not reader.offset == body_size == len(reader.body):
+        raise ValueError(f"wrong size: {message_type=} {body_size=} {len(reader.body)=} {reader.offset=}")
     return message

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from protocol import Bundle, WatchAccepted
+from protocol import Bundle, WatchAccepted, WatchRequest
 from record import Event, Record
 
 QUORUM_TIMEOUT_S = 0.7
@@ -20,7 +20,7 @@ def list_viewer_events(record: Record, channel: str) -> Iterator[tuple[int, Even
     for client in record.viewers:
         incarnation = 0
         for event in client.events if client.channel == channel else []:
-            if isinstance(event.message, WatchAccepted):
+            if isinstance(event.message, (WatchRequest, WatchAccepted)) and event.message.cursor:
                 incarnation = event.message.cursor.incarnation
             yield incarnation, event
 

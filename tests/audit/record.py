@@ -2,9 +2,11 @@
 
 from bisect import bisect_left
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from protocol import ClientMessage, PublishRequest, ServerMessage, WatchRequest
+
+ClusterEvent = dict[str, Any]
 
 
 class Event(NamedTuple):
@@ -22,6 +24,7 @@ class Client:
     expected_error: int | None = None
     may_be_refused: bool = False
     is_abandoned: bool = False
+    is_browser: bool = False
 
     def get_request(self) -> PublishRequest | WatchRequest | None:
         message = self.events[0].message if self.events else None
@@ -64,6 +67,18 @@ class HttpResponse(NamedTuple):
     body: bytes
 
 
+class ParameterChange(NamedTuple):
+    """One run of `channel set`."""
+
+    channel: str
+    stage: str
+    key: str
+    value: int
+    interval: Interval
+    is_confirmed: bool
+    reply: str
+
+
 @dataclass
 class Record:
     publishers: list[Client] = field(default_factory=list)
@@ -76,6 +91,11 @@ class Record:
     real_channels: set[str] = field(default_factory=set)
     encoder_sessions: list[EncoderSession] = field(default_factory=list)
     http_responses: list[HttpResponse] = field(default_factory=list)
+    double_disk_loss_time: float = float("inf")
+    parameter_changes: list[ParameterChange] = field(default_factory=list)
+    # What a cursor returned during the faults, and what a new one returns after them.
+    followed_events: list[ClusterEvent] = field(default_factory=list)
+    final_events: list[ClusterEvent] | None = None
 
     def measure_duration_s(self, interval: Interval) -> float:
         """Excludes the time during which the clients' event loop did not run."""

@@ -12,9 +12,12 @@ from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
+import failover_scenario
+import fleet_scenario
 from checker import Checker
-from cluster import CHANNEL_CAPACITY, Cluster
-from fleet_scenario import MERGER_COUNT, FleetScenario
+from cluster import CHANNEL_CAPACITY, CONFIG, Cluster
+from failover_scenario import FailoverScenario
+from fleet_scenario import FleetScenario
 from media_scenario import MediaScenario
 from record import Record
 from scenario import Scenario
@@ -28,7 +31,7 @@ async def run_scenario(scenario_class: type[Scenario], cluster: Cluster, record:
         async with asyncio.TaskGroup() as tasks:
             scenario = scenario_class(cluster, record, seed, tasks)
             stall_recorder = tasks.create_task(scenario.record_client_stalls())
-            await scenario.run_steps(round_count)
+            await scenario.run_with_events(round_count)
             stall_recorder.cancel()
         cluster.check_processes()
     finally:
@@ -45,6 +48,8 @@ def report_violations(record: Record) -> int:
     print(f"incarnation_count={len({key[:2] for key in checker.outputs})} {dict(checker.counts)}")
     print(f"encoder_session_count={len(record.encoder_sessions)} hls_file_count={len(checker.hls.files)} "
           f"http_statuses={dict(Counter(response.status for response in record.http_responses))}")
+    print(f"event_count={len(record.followed_events)} parameter_change_count={len(record.parameter_changes)} "
+          f"confirmed_count={sum(change.is_confirmed for change in record.parameter_changes)}")
     print(f"longest_gaps_s={checker.longest_gaps_s}")
     print(f"violations={dict(kinds)}")
     return kinds.total()
@@ -60,17 +65,25 @@ def main() -> int:
                         help="adds real channels, partitions and power loss")
     parser.add_argument("--fleet", action="store_const", dest="scenario_class", const=FleetScenario,
                         help="replaces nodes continuously under load, with default settings")
+    parser.add_argument("--failover", action="store_const", dest="scenario_class", const=FailoverScenario,
+                        help="adds lanes, fails leaders together with lease holders, and loses two disks")
+    parser.add_argument("--credentials", action="store_true", help="uses TLS, tokens and role certificates")
     parser.add_argument("--output-directory", type=Path, help="receives the nodes' logs and record.pickle")
     arguments = parser.parse_args()
+    if arguments.credentials and arguments.scenario_class is MediaScenario:
+        parser.error("--media does not support --credentials")
+    merger_count, config = {
+        FleetScenario: (fleet_scenario.MERGER_COUNT, ""),
+        FailoverScenario: (failover_scenario.MERGER_COUNT, failover_scenario.LANES_CONFIG),
+    }.get(arguments.scenario_class, ((4, 5, 3)[arguments.seed % 3], CONFIG))
     # The record only grows, and collections over it would stall the clients.
     gc.disable()
     record = Record()
     is_complete = False
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="tracksplit-audit-")))
-        is_fleet = arguments.scenario_class is FleetScenario
-        merger_count = MERGER_COUNT if is_fleet else (4, 5, 3)[arguments.seed % 3]
-        cluster = Cluster(arguments.program.resolve(), directory, merger_count, cleanup, is_fleet)
+        cluster = Cluster(arguments.program.resolve(), directory, merger_count, cleanup, config,
+                          arguments.credentials)
         if arguments.scenario_class is MediaScenario:
             cluster.enable_media()
         try:

@@ -6,10 +6,12 @@ import signal
 import time
 from collections.abc import Callable, Coroutine, Sequence
 
+from admin_clients import read_events
 from clients import Publisher, Viewer, make_unit, send_invalid_input
 from cluster import CHANNEL_CAPACITY, Cluster, Node
-from protocol import (AUDIO, FRAME_HEADER, LANGUAGES, VIDEO, ClientMessage, Cursor, Error, ErrorCode,
-                      Progress, PublishRequest, WatchRequest, encode_frame, encode_message)
+from connections import Endpoint
+from protocol import (AUDIO, FIRST_SALVAGE_BUNDLE, FRAME_HEADER, LANGUAGES, VIDEO, ClientMessage, Cursor,
+                      Error, ErrorCode, Progress, PublishRequest, WatchRequest, encode_frame, encode_message)
 from record import Client, Interval, Record, TimedFault
 
 # Detects a hang; it is not a speed limit.
@@ -30,6 +32,8 @@ class Scenario:
         self.seed = seed
         self.tasks = tasks
         self.random = random.Random(seed)
+        self.ingests = cluster.list_endpoints(cluster.ingest_ports)
+        self.edges = cluster.list_endpoints(cluster.edge_ports)
         self.publishers: dict[str, Publisher] = {}
         self.viewers: list[Viewer] = []
         self.live_viewers: list[Viewer] = []
@@ -71,15 +75,18 @@ class Scenario:
         session_index = previous.session_index + 1 if previous else 0
         client = Client(f"{channel}/session-{session_index}", channel, may_be_refused=may_be_refused)
         self.record.publishers.append(client)
-        publisher = Publisher(client, self.cluster.ingest_ports, self.seed, session_index)
+        publisher = Publisher(client, self.ingests, self.seed, session_index)
         self.publishers[channel] = publisher
         self.tasks.create_task(publisher.run_until_finished())
         return publisher
 
-    def start_viewer(self, request: WatchRequest) -> Viewer:
-        client = Client(f"{request.channel}/{request.language}/viewer-{len(self.viewers)}", request.channel)
+    def start_viewer(self, request: WatchRequest, is_browser: bool = False) -> Viewer:
+        name = f"{'browser' if is_browser else 'viewer'}-{len(self.viewers)}"
+        client = Client(f"{request.channel}/{request.language}/{name}", request.channel,
+                        is_browser=is_browser)
         self.record.viewers.append(client)
-        self.viewers.append(Viewer(client, self.cluster.edge_ports, self.seed, request))
+        endpoints = self.cluster.list_endpoints(self.cluster.http_ports) if is_browser else self.edges
+        self.viewers.append(Viewer(client, endpoints, self.seed, request, self.record.viewers, self.tasks))
         self.tasks.create_task(self.viewers[-1].run_until_finished())
         return self.viewers[-1]
 
@@ -129,25 +136,25 @@ class Scenario:
 
     async def send_invalid_inputs(self) -> None:
         """Each channel gets valid units and an invalid one. A second session then ends it."""
-        ingest_port, edge_port = self.cluster.ingest_ports[0], self.cluster.edge_ports[0]
+        ingest, edge = self.ingests[0], self.edges[0]
 
-        async def expect_error(name: str, code: ErrorCode, request: ClientMessage, port: int,
+        async def expect_error(name: str, code: ErrorCode, request: ClientMessage, endpoint: Endpoint,
                                messages: Sequence[ClientMessage] = ()) -> None:
             while True:
                 client = Client(name, name, expected_error=code)
-                await send_invalid_input(client, port, request, list(messages))
+                await send_invalid_input(client, endpoint, request, list(messages))
                 answer = client.events[-1].message
                 if len(client.events) > 2 or not isinstance(answer, Error) or answer.code not in (
                         ErrorCode.UNAVAILABLE, ErrorCode.CAPACITY_EXHAUSTED):
                     break
                 await asyncio.sleep(0.1)
-            (self.record.publishers if port == ingest_port else self.record.viewers).append(client)
+            (self.record.publishers if endpoint == ingest else self.record.viewers).append(client)
 
         async def publish_invalid_unit(code: ErrorCode, **fields: int) -> None:
             channel = f"invalid-{code.name.lower()}"
             units = [make_unit(channel, 9, source, sequence) for sequence in range(4) for source in (0, 1)]
             units[-2] = units[-2]._replace(**fields)  # type: ignore[arg-type]
-            await expect_error(channel, code, PublishRequest(channel, 1), ingest_port, units)
+            await expect_error(channel, code, PublishRequest(channel, 1), ingest, units)
             publisher = self.start_publisher(channel)
             await self.wait_until_empty("takeover", lambda: [] if publisher.is_acknowledged else [channel])
             publisher.end_stream()
@@ -159,14 +166,14 @@ class Scenario:
                 publish_invalid_unit(ErrorCode.TIMESTAMP_REGRESSION, timestamp_us=5),
                 publish_invalid_unit(ErrorCode.SEQUENCE_GAP, sequence=4),
                 publish_invalid_unit(ErrorCode.MALFORMED_MESSAGE, source=2),
-                expect_error("name", ErrorCode.INVALID_REQUEST, PublishRequest("../a b", 1), ingest_port),
-                expect_error("session", ErrorCode.INVALID_REQUEST, PublishRequest("a", 0), ingest_port),
+                expect_error("name", ErrorCode.INVALID_REQUEST, PublishRequest("../a b", 1), ingest),
+                expect_error("session", ErrorCode.INVALID_REQUEST, PublishRequest("a", 0), ingest),
                 expect_error("channel", ErrorCode.UNKNOWN_CHANNEL,
-                             encode_message(WatchRequest("absent", "es")), edge_port),
+                             encode_message(WatchRequest("absent", "es")), edge),
                 expect_error("language", ErrorCode.UNKNOWN_LANGUAGE,
-                             encode_message(WatchRequest(self.channels[0], "xx")), edge_port),
-                *(expect_error(f"{name}/{port}", code, frame, port)
-                  for port, request_type in ((ingest_port, 10), (edge_port, 20))
+                             encode_message(WatchRequest(self.channels[0], "xx")), edge),
+                *(expect_error(f"{name}/{endpoint.port}", code, frame, endpoint)
+                  for endpoint, request_type in ((ingest, 10), (edge, 20))
                   for name, code, frame in (
                       ("type", ErrorCode.MALFORMED_MESSAGE, encode_frame(999, b"")),
                       ("body", ErrorCode.MALFORMED_MESSAGE, encode_frame(request_type, b"\xff" * 9)),
@@ -288,8 +295,40 @@ class Scenario:
         for channel, incarnation in self.list_incarnations():
             for language in LANGUAGES:
                 self.start_viewer(WatchRequest(channel, language, Cursor(incarnation, 0), True))
+        await self.wait_for_clients()
+        for request in {viewer.request for viewer in self.viewers if viewer.has_salvage}:
+            assert request.cursor
+            self.start_viewer(request._replace(
+                cursor=Cursor(request.cursor.incarnation, FIRST_SALVAGE_BUNDLE), is_pinned=True))
+        await self.wait_for_clients()
+
+    async def wait_for_clients(self) -> None:
         await self.wait_until_empty("end of stream", lambda: [
             each.client.name for each in [*self.publishers.values(), *self.viewers] if not each.is_finished])
+
+    async def hedge_clients(self, stop_request: asyncio.Event) -> None:
+        generator = random.Random(self.seed)
+        while not stop_request.is_set():
+            self.publishers[generator.choice(self.channels)].start_hedge()
+            generator.choice(self.live_viewers).start_hedge()
+            await asyncio.sleep(generator.uniform(0, 0.5))
+
+    async def run_with_events(self, round_count: int) -> None:
+        """Follows the events during run_steps, and then reads them again."""
+        def list_channels_without_end_event() -> list[str]:
+            ended = {0, *(event["incarnation"] for event in self.record.followed_events
+                          if event["type"] == "channel.ended")}
+            return [channel for channel, publisher in self.publishers.items()
+                    if publisher.request.resumed_incarnation not in ended]
+
+        endpoints = self.cluster.list_endpoints(self.cluster.admin_ports)
+        follower = self.tasks.create_task(read_events(endpoints, self.record.followed_events, True))
+        await self.run_steps(round_count)
+        await self.wait_until_empty("channel.ended event", list_channels_without_end_event)
+        follower.cancel()
+        self.record.final_events = []
+        async with asyncio.timeout(PROGRESS_TIMEOUT_S):
+            await read_events(endpoints, self.record.final_events, False)
 
     async def start_workload(self) -> None:
         for node in self.cluster.list_nodes():
@@ -297,6 +336,8 @@ class Scenario:
         for channel in self.channels:
             self.start_publisher(channel)
             self.live_viewers += [self.start_viewer(WatchRequest(channel, each)) for each in LANGUAGES]
+            self.live_viewers += [self.start_viewer(WatchRequest(channel, each), is_browser=True)
+                                  for each in LANGUAGES[:2]]
         await self.wait_for_processed_output()
 
     async def run_steps(self, round_count: int) -> None:
