@@ -50,6 +50,15 @@ void OutputVerifier::handle_error(size_t incarnation_index, const Error& cause, 
   if (is_newest(incarnation_index)) meter_.handle_error(cause, is_final);
 }
 
+void OutputVerifier::expect_salvage(size_t incarnation_index) {
+  incarnations_[incarnation_index].has_salvage = true;
+  if (recorder_.cluster.may_lose_majority()) return;
+  recorder_.measurements.violations.add(
+      Violation::premature_end, meter_.get_subject(),
+      "incarnation={} ends with a salvage, although each merger failure could be repaired before the next",
+      to_integer(incarnations_[incarnation_index].stream.get_cursor().incarnation));
+}
+
 void OutputVerifier::handle_salvage(const Bundle& bundle) {
   SourceChecker source(channel_, language_index_, meter_.get_subject(), recorder_.measurements.violations);
   if (source.check_bundle(bundle)) ledger_.record_salvage(language_index_, bundle);

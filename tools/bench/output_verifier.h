@@ -19,7 +19,7 @@ class OutputVerifier {
   void handle_bundle(size_t incarnation_index, const Bundle& bundle, Duration now);
   void handle_error(size_t incarnation_index, const Error& cause, bool is_final);
   /// The output of the incarnation stops early.
-  void expect_salvage(size_t incarnation_index) { incarnations_[incarnation_index].has_salvage = true; }
+  void expect_salvage(size_t incarnation_index);
   void handle_salvage(const Bundle& bundle);
   void handle_end(size_t incarnation_index);
   void handle_fault(const std::shared_ptr<const FaultNotice>& notice);
