@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from check_publishers import SourceHistory, Violation, get_unit_key
+from clients import LANES_PIPELINE
 from protocol import AUDIO, FALLBACK_EPOCH, VIDEO, Bundle, Epoch, Error, ErrorCode, Unit
 from quorum_loss import list_viewer_events
 from record import ParameterChange, Record
@@ -80,7 +81,9 @@ def check_parameter_leases(record: Record, channel: str) -> Iterator[Violation]:
                 first_time, last_time = leases.get(key, (time, send_time))
                 leases[key] = (min(first_time, time), max(last_time, send_time))
     for change in record.parameter_changes:
-        if change.channel != channel or not change.is_confirmed:
+        # Viewers see no epoch of a lane.
+        has_lanes = channel.startswith(LANES_PIPELINE) and change.stage == "video"
+        if change.channel != channel or not change.is_confirmed or has_lanes:
             continue
         for (position, incarnation, epoch), (first_time, last_time) in leases.items():
             if (position == STAGE_POSITIONS[change.stage] and epoch != FALLBACK_EPOCH
