@@ -65,6 +65,28 @@ TEST_F(FailoverTest, NodesReceiveOnlyWhatChangedAfterAFailover) {
   EXPECT_EQ(*sent_channels, std::set{next});
 }
 
+TEST_F(FailoverTest, DeposedLeaderClosesTheLinkOfAPendingAdminRequest) {
+  TestCoordinator& old_leader = get_leader();
+  // The fixture's mergers never report the result of a parameter change.
+  const AdminRequest request{
+      .action = AdminAction::set_parameters, .name = "channel-0", .stage = "video", .parameters = "{}"};
+  bool is_closed = false;
+  LinkPool links(simulation_.add_host("operator"), Hello{NodeId{99}, Role::coordinator},
+                 {.on_up =
+                      [&, is_sent = false](Link& link) mutable {
+                        if (!std::exchange(is_sent, true)) link.send(request);
+                      },
+                  .on_down = [&](Link&, LinkLoss loss) { is_closed |= loss == LinkLoss::closed; }},
+                 control_timing);
+  links.dial_peer(NodeId::none, get_status()["leader_address"]);
+  simulation_.run_for(200ms);
+  old_leader.host.pause();
+  start_channel("next");
+  old_leader.host.resume();
+  EXPECT_FALSE(is_closed);
+  EXPECT_TRUE(simulation_.run_until([&] { return is_closed; }, 1s));
+}
+
 TEST_F(FailoverTest, PausedLeaderIsFenced) {
   TestCoordinator& old_leader = get_leader();
   old_leader.host.pause();
