@@ -218,7 +218,7 @@ TEST(Checker, ReportsResultOfDecoderThatSkippedTheReplay) {
   VerifiedRun run;
   auto bundles = run.make_bundles(get_handover_epoch);
   const Unit source = ReferenceOutput(run.channel, 0).make_source_unit(Source::video, 70).unit;
-  const uint64_t key = derive_result_key(run.channel.get_track_key(Stage::video, 0), {1, 2},
+  const uint64_t key = derive_result_key(run.channel.get_track_key(Stage::video, 0), {Term{1}, 2},
                                          advance_decoder_state(0, false, source.checksum));
   set_payload(bundles[70].video.frames[0].unit, generate_payload(key, source.payload.size()));
   EXPECT_THAT(run.check_bundles(bundles), ElementsAre(Pair("undecodable_frame", 1)));
