@@ -47,8 +47,8 @@ async def measure_failovers(program: Path, name: str) -> bool:
     record = Record()
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="tracksplit-audit-")))
-        cluster = Cluster(program, directory, 3, cleanup, has_default_settings=True)
-        cluster.config_path.write_text(f"[duplicates]\n{DUPLICATE_SETTINGS[name]}\n")
+        cluster = Cluster(program, directory, 3, cleanup, f"[duplicates]\n{DUPLICATE_SETTINGS[name]}\n",
+                          has_credentials=False)
         cluster.enable_media()
         # The last edge coalesces its writes.
         cluster.edge_ports.pop()
