@@ -27,9 +27,8 @@ constexpr Duration overrun_interval = 2 * stall_threshold;
 constexpr Duration max_busy_time = default_timing.silence_timeout * 3 / 5;
 /// No CPU quota stops a thread for this long.
 constexpr Duration min_pause = 2 * max_busy_time;
-/// Less per connection would starve the input by itself, unless many connections have input.
+/// Less per connection would starve the input by itself.
 constexpr size_t min_read_limit = 128 * 1024;
-constexpr size_t many_connection_count = 32;
 
 Instant read_clock() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
 
@@ -76,9 +75,7 @@ struct EventLoop::Impl {
     advance_clocks(planned_wait + timeout);
 
     overrun_time = now + overrun_interval;
-    event_count = 0;
     poller.dispatch_events([&] {
-      ++event_count;
       check_overrun();
       core.yield_to_foreground();
     });
@@ -130,9 +127,7 @@ struct EventLoop::Impl {
   void record_busy_time(Instant idle_start) {
     const Duration busy_time = idle_start - now;
     meter.add_iteration(now, idle_start, tcp.has_unread_input);
-    if (busy_time > max_busy_time)
-      tcp.read_limit =
-          std::max(tcp.read_limit / 2, min_read_limit / (event_count < many_connection_count ? 1 : 4));
+    if (busy_time > max_busy_time) tcp.read_limit = std::max(tcp.read_limit / 2, min_read_limit);
     if (busy_time < max_busy_time / 2)
       tcp.read_limit = std::min(tcp.read_limit * 2, TcpContext::max_read_limit);
   }
@@ -150,8 +145,6 @@ struct EventLoop::Impl {
   Instant overrun_time;
   /// In observed time.
   Instant overrun_end_time;
-  /// Of the latest iteration.
-  size_t event_count = 0;
 
   bool is_running = false;
   std::atomic<bool> is_stopping = false;

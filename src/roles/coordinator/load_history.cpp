@@ -40,6 +40,9 @@ void LoadHistory::add_report(Role role, const NodeLoad& load, int64_t channel_co
   // With few channels, a delay is more likely the noise of a shared machine.
   const Duration limit = channel_count < initial_start_count ? max_queueing_delay : max_admission_delay;
   const bool has_shortage = load.is_starved || load.disk.lacks_bandwidth;
+  // A starved loop whose events hardly wait still has room, in larger batches.
+  is_full_ = channel_count >= initial_start_count &&
+             (load.disk.lacks_bandwidth || (load.is_starved && load.queueing_delay >= limit / 2));
   // Otherwise a replica would leave each disk that it moves to, and start another copy.
   const Duration sync_delay =
       load.disk.sync_delay - (load.disk.is_copying_history ? stalled_sync_delay / 2 : 0us);
@@ -47,12 +50,13 @@ void LoadHistory::add_report(Role role, const NodeLoad& load, int64_t channel_co
   for (auto count = std::clamp<int64_t>(interval / load_report_interval, 1, max_samples_per_report);
        count > 0; --count) {
     saturation_.add_sample(load.queueing_delay >= max_queueing_delay);
-    overload_.add_sample(load.queueing_delay >= limit ||
-                         (has_shortage && channel_count >= initial_start_count) ||
+    overload_.add_sample(load.queueing_delay >= limit || is_full_ ||
                          (is_processor(role) && load.pressure >= max_processor_pressure));
     slow_disk_.add_sample(sync_delay >= max_sync_delay);
     congestion_.add_sample(load.disk.is_congested);
   }
+  recent_shortages_ <<= 1;
+  recent_shortages_[0] = has_shortage;
   shortage_report_count_ = has_shortage ? shortage_report_count_ + 1 : 0;
   is_disk_stalled_ = load.disk.is_congested || sync_delay >= stalled_sync_delay;
   const double headroom =
@@ -64,7 +68,7 @@ void LoadHistory::add_report(Role role, const NodeLoad& load, int64_t channel_co
 }
 
 int64_t LoadHistory::count_allowed_starts(int64_t channel_count) const {
-  if (overload_.is_sustained() || shortage_report_count_ > 0) return 0;
+  if (overload_.is_sustained() || is_full_) return 0;
   const int64_t unmeasured_count = std::accumulate(start_counts_.begin(), start_counts_.end(), int64_t{0});
   const int64_t measured_count = std::max<int64_t>(channel_count - unmeasured_count, 0);
   const auto window = static_cast<double>(std::max(initial_start_count - measured_count, measured_count));

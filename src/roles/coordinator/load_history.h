@@ -40,6 +40,8 @@ class LoadHistory {
   /// In each of its last `report_count` reports, the node got less CPU time or disk bandwidth than it needed.
   /// A paused node sends no reports.
   bool has_shortage(int report_count = 1) const { return shortage_report_count_ >= report_count; }
+  /// It had one in the last 10 s, so it may have one again with a little more work.
+  bool has_recent_shortage() const { return recent_shortages_.any(); }
   /// The disk holds its channels back, so they should leave it now.
   bool has_disk_delay() const { return is_disk_stalled_ || has_sustained_disk_delay(); }
   bool has_sustained_disk_delay() const { return slow_disk_.is_sustained() || congestion_.is_sustained(); }
@@ -49,6 +51,8 @@ class LoadHistory {
   /// The unused share of the tolerated queueing delay.
   double headroom_ = 1;
   bool is_disk_stalled_ = false;
+  std::bitset<10s / load_report_interval> recent_shortages_;
+  bool is_full_ = false;
   int shortage_report_count_ = 0;
   /// Per report interval, the latest first. A channel's load shows in the third report after its admission.
   std::array<int64_t, 3> start_counts_{};

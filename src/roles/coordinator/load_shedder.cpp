@@ -14,18 +14,17 @@ constexpr Duration speed_window = ProgressTracker::speed_window;
 /// From a measurement until the channels that stay gain from the end of the others.
 constexpr Duration reaction_time = 2 * load_report_interval;
 /// Channels end when their acknowledgements are about to be this late. The output is later still.
-constexpr Duration max_mean_lag = max_output_delay - 2 * max_commit_queue_time - load_report_interval / 2;
+constexpr Duration max_lag = max_output_delay - 2 * max_commit_queue_time - load_report_interval / 2;
 constexpr double min_catch_up_speed = 1.05;
 /// This many reports prove that a node has lost CPU time or disk bandwidth.
 constexpr int min_shortage_report_count = 3;
-/// A node that has lost neither is more likely busy with a failover, so it must be too slow for this long.
+/// After a failure, a node that has lost neither is busy with the failover. It must be too slow for this
+/// long.
 constexpr Duration min_shortage_time = 2 * max_output_delay;
 /// The channels that stay need the rest of the capacity to catch up.
 constexpr double kept_capacity_share = 0.8;
 /// A node is less efficient the further it is behind, so one measurement keeps at least this.
 constexpr double min_kept_share = 0.1;
-/// Below this speed, channels are stalled by a congested disk, and ending other channels would not help them.
-constexpr double min_speed = 0.02;
 /// A merger that has just returned is busy with its recovery, as are its peers.
 constexpr Duration recovery_time = 3 * control_timing.close_timeout;
 
@@ -78,6 +77,9 @@ LoadShedder::Channels LoadShedder::list_limited_channels(const NodeEntry& node) 
   const auto is_slow = [this](NodeId merger) {
     return state_.is_available(merger) && is_saturated(merger, load_report_interval);
   };
+  const auto has_recent_shortage = [this](NodeId merger) {
+    return state_.get_status(merger).history.has_recent_shortage();
+  };
   const auto is_absent = [this](NodeId merger) { return state_.get_node_state(merger) >= NodeState::down; };
   const auto is_recovering = [this](NodeId merger) {
     if (!state_.is_available(merger)) return false;
@@ -91,7 +93,9 @@ LoadShedder::Channels LoadShedder::list_limited_channels(const NodeEntry& node) 
       const auto& replicas = channel.replicas;
       return contains_node(replicas, node.id) && std::ranges::none_of(replicas, is_recovering) &&
              (std::ranges::count_if(replicas, is_slow) > 1 ||
-              (lacks_cpu && std::ranges::any_of(replicas, is_absent)));
+              (lacks_cpu &&
+               (std::ranges::any_of(replicas, is_absent) ||
+                (replicas.front() == node.id && std::ranges::all_of(replicas, has_recent_shortage)))));
     }
     const auto removal = removals_.find(channel.id);
     return (removal == removals_.end() ? progress_.find_ingest(channel.id) : removal->second.ingest) ==
@@ -118,10 +122,20 @@ bool LoadShedder::can_move_replica(const ChannelEntry& channel, NodeId source) c
   });
 }
 
-bool LoadShedder::confirm_shortage(NodeId node) {
+bool LoadShedder::confirm_shortage(NodeId node, double speed) {
   Shortage& shortage = shortages_.try_emplace(node, Shortage{state_.now(), state_.now()}).first->second;
   shortage.last_time = state_.now();
-  return has_lost_capacity(node) || shortage.last_time - shortage.start_time >= min_shortage_time;
+  const auto has_failed_recently = [this](const auto& item) {
+    const NodeStatus& status = state_.get_status(item.first);
+    const std::optional<Instant> time = status.is_connected ? status.return_time : status.disconnect_time;
+    return status.is_suspected || (time && state_.now() - *time < recovery_time);
+  };
+  // Its cores may have become slower, which its CPU time does not show. A stall is no evidence of that.
+  const bool is_unexplained = speed >= min_kept_share &&
+                              state_.get_status(node).history.get_saturation().has_lasted(speed_window) &&
+                              std::ranges::none_of(state_.get_view().get_nodes(), has_failed_recently);
+  return has_lost_capacity(node) || is_unexplained ||
+         shortage.last_time - shortage.start_time >= min_shortage_time;
 }
 
 void LoadShedder::reduce_node_load(const NodeEntry& node, Channels channels, Actions& actions) {
@@ -129,16 +143,19 @@ void LoadShedder::reduce_node_load(const NodeEntry& node, Channels channels, Act
   const size_t removed_count = std::erase_if(
       channels, [this](const ChannelEntry* channel) { return removals_.contains(channel->id); });
   if (channels.empty()) return;
-  const auto [lag, mean_speed, recent_speed] = progress_.measure_progress(channels);
+  const auto [mean_speed, lag, slowest_speed, recent_speed] = progress_.measure_progress(channels);
   if (lag < load_report_interval) return;
   spdlog::debug("channels are behind: node={:?} channel_count={} lag_ms={} speed={:.2f} recent_speed={:.2f}",
                 node.name, channels.size(), lag / 1ms, mean_speed, recent_speed);
-  if (std::max(mean_speed, recent_speed) >= min_catch_up_speed) return;
-  const bool is_confirmed = confirm_shortage(node.id);
+  if (std::max(slowest_speed, recent_speed) >= min_catch_up_speed) return;
+  const double earlier_speed = 2 * slowest_speed - recent_speed;
+  const bool is_confirmed = confirm_shortage(node.id, std::min(earlier_speed, recent_speed));
   const double speed = std::clamp(mean_speed, 0.0, 1.0);
   // A move costs a publisher only one reconnect, so its threshold is lower than that for ending a channel.
   const bool can_move_publishers = node.role == Role::ingest && find_spare_ingest(state_) != nullptr;
-  if (lag + (1 - speed) * reaction_time < max_mean_lag / (can_move_publishers ? 2 : 1)) return;
+  if (lag + (1 - std::clamp(slowest_speed, 0.0, 1.0)) * reaction_time <
+      max_lag / (can_move_publishers ? 2 : 1))
+    return;
   // A removal itself costs time, so only an estimate that was far too high is corrected before it shows.
   if (removed_count != 0 && 2 * speed * measured_count > static_cast<double>(channels.size())) return;
   const double kept_share = std::max(speed * kept_capacity_share, can_move_publishers ? 0 : min_kept_share);
@@ -160,7 +177,7 @@ void LoadShedder::reduce_node_load(const NodeEntry& node, Channels channels, Act
   // Mergers that lack CPU time can be too slow for any commit. An ingest or a disk that stands still has
   // failed.
   const bool may_stall = node.role == Role::merger && lacks_cpu_time(state_.get_status(node.id));
-  if (!is_confirmed || (speed < min_speed && !may_stall)) return;
+  if (!is_confirmed || (speed < ProgressTracker::min_speed && !may_stall)) return;
   for (const ChannelEntry* channel : channels) {
     actions.ended_channels.try_emplace(channel->id,
                                        fmt::format("the cluster has lost capacity and ends its newest "

@@ -44,7 +44,7 @@ class LoadShedder {
   Channels list_limited_channels(const NodeEntry& node) const;
   bool can_move_replica(const ChannelEntry& channel, NodeId source) const;
   /// Records that `node` is too slow now. Returns true if that is not a transient.
-  bool confirm_shortage(NodeId node);
+  bool confirm_shortage(NodeId node, double speed);
   void reduce_node_load(const NodeEntry& node, Channels channels, Actions& actions);
 
   ClusterState& state_;

@@ -14,7 +14,7 @@ constexpr Duration decrease_interval = 4 * load_report_interval;
 bool is_starved(const NodeStatus& status) {
   return status.history.has_shortage(2) &&
          ((status.load.disk.lacks_bandwidth && !status.load.disk.is_copying_history) ||
-          status.load.queueing_delay >= max_queueing_delay / 2);
+          status.load.queueing_delay >= max_queueing_delay);
 }
 
 }  // namespace
@@ -50,7 +50,7 @@ bool MergerFitness::exceeds_load_limit(NodeId merger) {
   const auto has_idle_time = [this](const auto& item) {
     const auto& [id, node] = item;
     return node.role == Role::merger && state_.is_available(id) && !state_.is_overloaded(id) &&
-           !state_.get_status(id).history.has_shortage() &&
+           !state_.get_status(id).history.has_recent_shortage() &&
            state_.get_status(id).load.queueing_delay < max_queueing_delay / 3;
   };
   const NodeStatus& status = state_.get_status(merger);

@@ -44,23 +44,32 @@ ProgressTracker::Progress ProgressTracker::measure_progress(
     return std::chrono::duration<double>(last.lag - first.lag) /
            std::max(last.time - first.time, load_report_interval);
   };
-  Duration lag_sum{};
-  double loss_sum = 0;
-  double recent_loss_sum = 0;
-  int measured_count = 0;
+  std::vector<Progress> items;
   for (const ChannelEntry* channel : channels) {
     const auto delayed = channels_.find(channel->id);
     if (delayed == channels_.end() || delayed->second.is_omitted) {
-      ++measured_count;
+      items.emplace_back();
     } else if (const auto& samples = delayed->second.samples; samples.size() > 1) {
-      ++measured_count;
-      lag_sum += samples.back().lag;
-      loss_sum += compute_loss(samples.front(), samples.back());
-      recent_loss_sum += compute_loss(samples[(samples.size() - 1) / 2], samples.back());
+      items.push_back({.lag = samples.back().lag,
+                       .speed = 1 - compute_loss(samples.front(), samples.back()),
+                       .recent_speed = 1 - compute_loss(samples[(samples.size() - 1) / 2], samples.back())});
     }
   }
-  if (measured_count == 0) return {};
-  return {lag_sum / measured_count, 1 - loss_sum / measured_count, 1 - recent_loss_sum / measured_count};
+  // A few channels that stand still beside running ones have an outage, or an idle publisher.
+  const auto is_stalled = [](const Progress& item) { return item.speed < min_speed; };
+  if (2 * std::ranges::count_if(items, is_stalled) <= std::ssize(items)) std::erase_if(items, is_stalled);
+  if (items.empty()) return {};
+
+  std::ranges::sort(items, std::greater(), &Progress::lag);
+  const int64_t slowest_count = (std::ssize(items) + 9) / 10;
+  Progress mean{.mean_speed = 0, .speed = 0, .recent_speed = 0};
+  for (const Progress& item : items) mean.mean_speed += item.speed / static_cast<double>(items.size());
+  for (const Progress& item : std::span(items).first(slowest_count)) {
+    mean.lag += item.lag / slowest_count;
+    mean.speed += item.speed / static_cast<double>(slowest_count);
+    mean.recent_speed += item.recent_speed / static_cast<double>(slowest_count);
+  }
+  return mean;
 }
 
 }  // namespace tracksplit

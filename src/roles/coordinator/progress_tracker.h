@@ -12,14 +12,17 @@ namespace tracksplit {
 class ProgressTracker {
  public:
   static constexpr Duration speed_window = 4 * load_report_interval;
+  /// A slower channel stands still.
+  static constexpr double min_speed = 0.02;
 
-  /// Means over channels.
+  /// A speed is source time per time over speed_window: below 1 a channel falls behind.
   struct Progress {
-    /// How far the acknowledgements are behind the source.
+    /// The mean of all channels.
+    double mean_speed = 1;
+    /// The rest are means of the tenth of the channels whose acknowledgements are furthest behind.
     Duration lag{};
-    /// Source time per time over speed_window: below 1 a channel falls behind, above 1 it catches up.
     double speed = 1;
-    /// The same over the newer half of that window.
+    /// Over the newer half of the window.
     double recent_speed = 1;
   };
 

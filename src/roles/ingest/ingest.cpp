@@ -179,15 +179,16 @@ class Ingest::Impl {
 
   uint32_t count_publishers() const { return context_.connections_by_channel.size(); }
 
-  NodeLoad measure_load() const {
+  NodeLoad measure_load() {
     NodeLoad load{.item_count = count_publishers(),
                   .pressure = context_.runtime.get_utilization(),
                   .queueing_delay = context_.runtime.get_lag(),
                   .is_starved = context_.runtime.is_starved()};
     // What an overloaded ingest has not read yet queues in its sockets.
-    const Duration min_backlog =
-        context_.runtime.is_overrunning() || load.queueing_delay >= max_queueing_delay ? 0us
-                                                                                       : load_report_interval;
+    const Instant now = context_.runtime.now();
+    if (context_.runtime.is_overrunning() || load.queueing_delay >= max_queueing_delay / 2)
+      overload_end_time_ = now + max_output_delay;
+    const Duration min_backlog = now < overload_end_time_ ? 0us : load_report_interval;
     for (const auto& [id, publisher] : publishers_) {
       if (const auto progress = publisher->find_delayed_progress(min_backlog))
         load.delayed_channels.push_back(*progress);
@@ -216,6 +217,7 @@ class Ingest::Impl {
   absl::btree_map<ConnectionId, std::unique_ptr<PublisherConnection>> publishers_;
   std::unique_ptr<Listener> listener_;
   std::string client_address_;
+  Instant overload_end_time_;
   PeriodicTimer tick_timer_;
   std::unique_ptr<Timer> pacing_timer_ = context_.runtime.create_timer([this] { update_pacing(); });
   std::unique_ptr<Timer> drain_timer_;

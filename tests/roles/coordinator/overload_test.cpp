@@ -110,13 +110,13 @@ TEST_P(CapacityLossTest, EndsTheNewestChannelsBeforeAnyIsLate) {
   EXPECT_THAT(get_entry(ChannelId{100}).shed_reason, HasSubstr("lost capacity"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Losses, CapacityLossTest,
-                         testing::Values(CapacityLoss{Role::merger, 20, true},
-                                         CapacityLoss{Role::merger, 50, true},
-                                         CapacityLoss{Role::merger, 90, true},
-                                         CapacityLoss{Role::merger, 80, false},
-                                         CapacityLoss{Role::ingest, 30, true}),
-                         [](const auto& item) { return std::to_string(item.param.remaining_capacity); });
+INSTANTIATE_TEST_SUITE_P(
+    Losses, CapacityLossTest,
+    testing::Values(CapacityLoss{Role::merger, 20, true}, CapacityLoss{Role::merger, 50, true},
+                    CapacityLoss{Role::merger, 90, true}, CapacityLoss{Role::merger, 80, false},
+                    CapacityLoss{Role::merger, 49, false}, CapacityLoss{Role::merger, 21, false},
+                    CapacityLoss{Role::ingest, 30, true}),
+    [](const auto& item) { return std::to_string(item.param.remaining_capacity); });
 
 TEST_F(OverloadTest, ShortPauseAndItsBacklogEndNoChannel) {
   start_loaded_cluster(3, 100);
@@ -140,8 +140,11 @@ TEST_F(OverloadTest, RepeatedCpuStealThatMakesNoChannelLateEndsNone) {
   }
 }
 
-TEST_F(OverloadTest, BurstOfWorkWithoutLostCpuTimeEndsNoChannel) {
+TEST_F(OverloadTest, BurstOfWorkAfterAFailureEndsNoChannel) {
   start_loaded_cluster(3, 100);
+  TestNode& edge = add_node({.role = Role::edge});
+  simulation_.run_for(2s);
+  kill_node(edge);
   capacity = 20;
   simulation_.run_for(4s);
   capacity = 200;
@@ -183,6 +186,19 @@ TEST_F(OverloadTest, ChannelsMoveInsteadOfEndingWhileOtherMergersHaveCapacity) {
   capacity = 10;
   ASSERT_TRUE(simulation_.run_until([&] { return count_replicas(*mergers_[0]) <= 20; }, 10s));
   EXPECT_EQ(list_live_channels().size(), 40);
+}
+
+TEST_F(OverloadTest, WorkDoesNotMoveToMergersThatWereJustStarved) {
+  start_loaded_cluster(3, 30);
+  limited.clear();
+  for (TestNode* merger : mergers_) merger->load.is_starved = true;
+  simulation_.run_for(1s);
+  mergers_[1]->load.is_starved = mergers_[2]->load.is_starved = false;
+  mergers_[0]->load.queueing_delay = 40ms;
+  simulation_.run_for(8s);
+  EXPECT_EQ(get_status()["counters"]["leader_move_count"], 0);
+  simulation_.run_for(4s);
+  EXPECT_GT(get_status()["counters"]["leader_move_count"], 0);
 }
 
 TEST_F(OverloadTest, PublishersMoveToAnIngestWithCapacity) {
