@@ -173,7 +173,10 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   const bool has_sole_voter =
       list_remaining_holders(channel, state_.get_view().get_nodes()) == std::vector{channel.last_copy};
   if (count_running(channel.replicas) + count_running(channel.retiring) < 2 && !has_sole_voter) return;
-  const bool is_failed_target = leaving == channel.replicas.back() && !is_running(leaving);
+  // A log with two voters may be adding two members, and its placement never settles while one has failed.
+  const bool is_failed_target =
+      (leaving == channel.replicas.back() || channel.has_two_voters || has_sole_voter) &&
+      !is_running(leaving);
   if (is_changing_member(channel) && !is_failed_target &&
       state_.now() - status.placement_time < settle_timeout)
     return;
