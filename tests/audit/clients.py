@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from collections import deque
 from contextlib import suppress
 from dataclasses import replace
 from functools import cache
@@ -11,7 +12,7 @@ from connections import CONNECTION_FAILURES, Connection, Endpoint, open_connecti
 from protocol import (AUDIO, FALLBACK, KEYFRAME, UNIT_INTERVALS_US, VIDEO, Bundle, ClientMessage, Cursor,
                       EndOfStream, Error, ErrorCode, Progress, PublishRequest, SalvageAvailable, SwitchServer,
                       Unit, WatchAccepted, WatchRequest, compute_crc32c)
-from record import Client, Event
+from record import Client
 
 GOP_FRAME_COUNT = 30
 # Payloads repeat with these periods, so that the checker can compare the results for equal inputs.
@@ -52,31 +53,27 @@ class ReconnectingClient:
 
     def __init__(self, client: Client, endpoints: list[Endpoint], seed: int) -> None:
         self.client = client
-        self.endpoints = endpoints
+        # The first is in use, and the last is the next.
+        self.endpoints = deque(endpoints)
         self.random = random.Random(f"{seed}/{client.name}")
         self.connection: Connection | None = None
         self.is_finished = False
-        self.is_hedge_requested = False
 
     async def exchange_messages(self, connection: Connection) -> None:
         raise NotImplementedError
-
-    def start_hedge(self) -> None:
-        """Resumes at the next server, and meanwhile uses the current connection too."""
-        self.is_hedge_requested = True
 
     def drop_connection(self) -> None:
         if self.connection:
             self.connection.writer.transport.abort()
 
     async def run_until_finished(self) -> None:
-        index = self.random.randrange(len(self.endpoints))
+        self.endpoints.rotate(self.random.randrange(len(self.endpoints)))
         silence_timeout_s = 0.45
         while not self.is_finished:
-            index = (index + 1) % len(self.endpoints)
+            self.endpoints.rotate()
             start = time.monotonic()
             try:
-                async with open_connection(self.client, self.endpoints[index], silence_timeout_s) as opened:
+                async with open_connection(self.client, self.endpoints[0], silence_timeout_s) as opened:
                     self.connection = opened
                     await self.exchange_messages(opened)
             except TimeoutError:
@@ -103,6 +100,7 @@ class Publisher(ReconnectingClient):
         self.start_time: float | None = None
         self.end_time = float("inf")
         self.is_acknowledged = False
+        self.is_hedge_requested = False
         self.senders: list[asyncio.Task[None]] = []
 
     def get_output_timestamp_us(self) -> float:
@@ -112,6 +110,10 @@ class Publisher(ReconnectingClient):
 
     def end_stream(self) -> None:
         self.end_time = min(self.end_time, time.monotonic())
+
+    def start_hedge(self) -> None:
+        """Resumes at the next ingest, and meanwhile sends every unit on the current connection too."""
+        self.is_hedge_requested = True
 
     def abandon_session(self) -> None:
         self.is_finished = self.client.is_abandoned = True
@@ -184,18 +186,22 @@ class Viewer(ReconnectingClient):
         self.processed_timestamps_us = [-1, -1]
         self.fallback_timestamps_us = [-1, -1]
 
-    def detach_connection(self, connection: Connection) -> None:
-        """Records the rest of a hedged connection as another viewer, so that both copies are compared."""
-        async def read_until_closed() -> None:
-            with suppress(*CONNECTION_FAILURES):
-                while True:
-                    await connection.receive_message()
+    def start_hedge(self) -> None:
+        self.tasks.create_task(self.run_hedge())
 
-        connection.close_delay_s = HEDGE_OVERLAP_S
-        connection.client = replace(self.client, name=f"{self.client.name}/hedged", is_abandoned=True,
-                                    events=[Event(time.monotonic(), self.request)])
-        self.recorded_viewers.append(connection.client)
-        self.tasks.create_task(read_until_closed())
+    async def run_hedge(self) -> None:
+        """Moves to the next edge once that accepts. The hedge is recorded as a viewer, so it is compared."""
+        hedged_connection = self.connection
+        client = replace(self.client, name=f"{self.client.name}/hedge", is_abandoned=True, events=[])
+        self.recorded_viewers.append(client)
+        with suppress(*CONNECTION_FAILURES):
+            async with (asyncio.timeout(HEDGE_OVERLAP_S),
+                        open_connection(client, self.endpoints[-1], HEDGE_OVERLAP_S) as connection):
+                connection.send_message(self.request)
+                while True:
+                    message = await connection.receive_message()
+                    if isinstance(message, WatchAccepted) and self.connection is hedged_connection:
+                        self.drop_connection()
 
     def handle_bundle(self, bundle: Bundle) -> None:
         assert self.request.cursor is not None
@@ -215,9 +221,8 @@ class Viewer(ReconnectingClient):
                 self.request = self.request._replace(cursor=message.cursor)
             elif isinstance(message, Bundle):
                 self.handle_bundle(message)
-            if isinstance(message, SwitchServer) or (self.is_hedge_requested and isinstance(message, Bundle)):
-                self.is_hedge_requested = False
-                return self.detach_connection(connection)
+            elif isinstance(message, SwitchServer):
+                self.start_hedge()
         self.is_finished = not isinstance(message, Error) or message.code not in RETRIED_VIEWER_ERRORS
 
 
