@@ -24,6 +24,7 @@ ClusterRun::ClusterRun(RunPlan plan)
       cluster_(simulation_, plan_.cluster),
       faults_(simulation_, cluster_, workloads_, plan_.faults) {
   cluster_.add_entry_observer(std::bind_front(&LogChecker::record_synced_entry, &log_checker_));
+  if (plan_.profile == FaultProfile::churn) cluster_.require_repair_between_wipes();
   if (plan_.faults.exceeds_durability_promise) {
     cluster_.set_disk_loss_observer([this](const SimulatedNode& node, bool is_rollback) {
       if (is_rollback) log_checker_.record_rollback();

@@ -96,8 +96,10 @@ void SimulatedCluster::roll_back_node(SimulatedNode& node, const SimulatedData& 
 
 void SimulatedCluster::wipe_node(SimulatedNode& node) {
   if (disk_loss_observer_) disk_loss_observer_(node, false);
-  if (node.role == Role::merger && node.data.id != NodeId::none) ++wiped_merger_count_;
-  for (const auto& [channel, replica] : node.data.disk.replicas) wiped_replicas_.insert(channel);
+  if (!is_repair_required_) {
+    if (node.role == Role::merger && node.data.id != NodeId::none) ++wiped_merger_count_;
+    for (const auto& [channel, replica] : node.data.disk.replicas) wiped_replicas_.insert(channel);
+  }
   node.data = {.id = NodeId{simulation_.get_random().generate() | 1}};
 }
 

@@ -85,6 +85,9 @@ class SimulatedCluster {
     disk_loss_observer_ = std::move(observer);
   }
 
+  /// For a run that leaves time for a repair between faults. Its wipes are not counted, so that no number of
+  /// them excuses a salvage or a lost bundle.
+  void require_repair_between_wipes() { is_repair_required_ = true; }
   size_t get_wiped_merger_count() const { return wiped_merger_count_; }
   size_t count_wiped_replicas(ChannelId channel) const { return wiped_replicas_.count(channel); }
 
@@ -109,6 +112,7 @@ class SimulatedCluster {
   MemoryStoreState metadata_;
   std::vector<EntryObserver> entry_observers_;
   std::function<void(const SimulatedNode&, bool is_rollback)> disk_loss_observer_;
+  bool is_repair_required_ = false;
   size_t wiped_merger_count_ = 0;
   std::multiset<ChannelId> wiped_replicas_;
   std::deque<SimulatedNode> nodes_;
