@@ -368,6 +368,12 @@ class PlaybackTest(unittest.TestCase):
         evaluate("live.click()", has_gesture=True)
         wait_for_status("Live")
 
+        self.run_secured_command("token", "revoke", token)
+        wait_for_page("player.state == 'token-revoked' && video.readyState == 0")
+        token = self.issue_token("playback", "news")
+        open_page(token)
+        wait_for_status("Live")
+
         self.run_secured_command("channel", "stop", "news")
         wait_for_page("player.state == 'stopped' && video.readyState == 0")
         self.run_secured_command("token", "revoke", token)
