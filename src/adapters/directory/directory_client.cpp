@@ -147,7 +147,7 @@ class DirectoryClient::Impl {
   }
 
   void send_registration() {
-    send(RegisterNode{self_, get_known_version(), view_.is_initialized(), has_configs_});
+    send(RegisterNode{self_, get_known_version(), view_.is_initialized(), has_configs_, start_time_});
   }
 
   /// Asks the next merger, and abandons the previous request.
@@ -320,6 +320,7 @@ class DirectoryClient::Impl {
   /// The coordinator link has delivered the directory.
   bool is_registered_ = false;
   bool has_configs_ = false;
+  Duration start_time_ = runtime_.now().time_since_epoch();
   std::string leader_address_;
   std::string last_rejection_;
   uint64_t next_coordinator_index_ = 0;

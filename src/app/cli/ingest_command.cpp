@@ -105,6 +105,9 @@ class IngestNode final : public Service {
       return;
     gateway_options.ingest_address = ingest_.get_client_address();
     gateway_options.max_connection_count = options.max_connection_count;
+    gateway_options.on_refusal = [this, &runner](const std::string& channel, RefusalCause cause) {
+      runner.get_loop().post([this, channel, cause] { ingest_.record_refusal(channel, cause); });
+    };
     gateway_.emplace(std::move(gateway_options));
   }
 

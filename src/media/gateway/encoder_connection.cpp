@@ -50,6 +50,12 @@ void EncoderConnection::update_warning() {
 }
 
 void EncoderConnection::refuse_stream(const std::string& reason) {
+  if (const auto cause = publisher_ && !is_stream_closed_ ? publisher_->classify_refusal() : std::nullopt)
+    context_.options.on_refusal(publisher_->get_channel_name(), *cause);
+  abort_stream(reason);
+}
+
+void EncoderConnection::abort_stream(const std::string& reason) {
   if (is_stream_closed_) return;
   const std::string channel = publisher_ ? publisher_->get_channel_name() : "";
   spdlog::warn("refused encoder: channel={:?} cause={:?}", channel, reason);
@@ -64,7 +70,10 @@ bool EncoderConnection::is_finished() const {
 
 void EncoderConnection::start_stream(PublisherOptions options) {
   if (const auto& check_token = context_.options.check_token) {
-    if (const auto refusal = check_token(options.channel.name, options.token)) throw MediaError(*refusal);
+    if (const auto refusal = check_token(options.channel.name, options.token)) {
+      context_.options.on_refusal("", RefusalCause::invalid_token);
+      throw MediaError(*refusal);
+    }
   }
   context_.problems.set_problem(options.channel.name, "", context_.loop.now());
   options.addresses = {context_.options.ingest_address};

@@ -12,6 +12,8 @@ class EncoderConnection {
   /// Applies the timeouts, and passes refusals and warnings on to the encoder.
   virtual void handle_tick();
   /// Closes the connection, with `reason` where the protocol can carry it. The encoder may reconnect.
+  void abort_stream(const std::string& reason);
+  /// The same if the cause lies with the encoder, which is then reported.
   void refuse_stream(const std::string& reason);
   /// Nothing is left to receive or to deliver.
   virtual bool is_finished() const;

@@ -24,6 +24,8 @@ std::optional<std::string> find_passphrase(const MediaGatewayOptions& options, c
     return resolve_srt_access(options, stream_id).passphrase;
   } catch (const MediaError& error) {
     spdlog::warn("refused SRT caller: cause={:?}", std::string_view(error.what()));
+    options.on_refusal(
+        "", options.compute_token_signature ? RefusalCause::invalid_token : RefusalCause::unusable_stream);
     return std::nullopt;
   }
 }
@@ -55,7 +57,7 @@ class MediaGateway::Impl {
     loop_.post([this] {
       is_draining_ = true;
       visit_connections(
-          [](EncoderConnection& connection) { connection.refuse_stream("this ingest is draining"); });
+          [](EncoderConnection& connection) { connection.abort_stream("this ingest is draining"); });
     });
   }
 

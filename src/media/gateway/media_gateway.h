@@ -5,6 +5,7 @@
 
 #include "base/net/event_loop.h"
 #include "protocol/client/client_messages.h"
+#include "protocol/peer/activity_messages.h"
 
 namespace tracksplit {
 
@@ -34,6 +35,8 @@ struct MediaGatewayOptions {
   EventLoopOptions loop;
   std::shared_ptr<const TlsContext> rtmps_tls;
   ReservationUpdate update_reservation;
+  /// An encoder was refused before its request reached an ingest. Any thread may call it.
+  std::function<void(const std::string& channel, RefusalCause)> on_refusal = [](const auto&...) {};
 
   /// Any thread may call one. Null on a cluster without credentials.
   using TokenFunction =

@@ -73,6 +73,11 @@ std::string MediaPublisher::explain_missing_picture() {
   return normalizer_.get_video().explain_missing_picture();
 }
 
+std::optional<RefusalCause> MediaPublisher::classify_refusal() const {
+  if (state_ != State::measuring) return std::nullopt;
+  return reservation_.get_refusal() ? RefusalCause::unauthorized : RefusalCause::unusable_stream;
+}
+
 void MediaPublisher::run_step(const std::function<void()>& action) {
   try {
     if (!refusal_ && state_ < State::ending) {

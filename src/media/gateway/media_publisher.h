@@ -25,6 +25,8 @@ class MediaPublisher {
   const std::optional<std::string>& get_refusal() const { return refusal_; }
   /// Why the connection has produced no picture for a while, or an empty string.
   std::string explain_missing_picture();
+  /// Classifies a refusal at this time. Empty once an ingest has the request, and reports refusals itself.
+  std::optional<RefusalCause> classify_refusal() const;
   bool has_only_video() const { return normalizer_.has_only_video(); }
   bool is_publishing() const { return state_ == State::publishing; }
   bool is_finished() const { return state_ == State::finished; }

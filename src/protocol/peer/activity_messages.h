@@ -55,6 +55,18 @@ struct PublisherActivity {
   Duration backlog{};
 };
 
+enum class RefusalCause : uint8_t { invalid_token, unauthorized, conflicting_settings, unusable_stream };
+
+/// Publishers that an ingest has refused without asking the coordinator.
+struct PublisherRefusal {
+  /// Empty for an invalid token, whose sender must not choose any text of an event.
+  std::string channel;
+  RefusalCause cause = RefusalCause::invalid_token;
+  uint32_t count = 1;
+
+  bool operator==(const PublisherRefusal&) const = default;
+};
+
 /// A track's change of processor.
 struct TrackMove {
   ChannelId channel = ChannelId::none;
@@ -80,6 +92,8 @@ struct ReportActivity {
   std::vector<TrackMove> moves;
   /// Mergers only.
   std::optional<StorageActivity> storage;
+  /// Since the previous report.
+  std::vector<PublisherRefusal> refusals;
 };
 
 }  // namespace tracksplit

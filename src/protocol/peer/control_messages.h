@@ -26,6 +26,8 @@ struct RegisterNode {
   bool has_view = false;
   /// Its view came from a coordinator, and so has every configuration that the node needs.
   bool has_configs = false;
+  /// On the node's own clock. It distinguishes a restart from a reconnect.
+  Duration start_time{};
 };
 
 /// The coordinator does not serve this node. The node continues at `leader_address`, or at the next

@@ -74,7 +74,7 @@ void ActiveCoordinator::handle_registration(Link& link, const RegisterNode& regi
   // The node has restarted or reconnected before its old link timed out.
   const auto old_link = node_links_.find(registration.node.id);
   if (!is_subscribed && old_link != node_links_.end()) disconnect_link(old_link->second);
-  if (auto rejection = registry_.register_node(registration.node))
+  if (auto rejection = registry_.register_node(registration.node, registration.start_time))
     return reject_link(link, std::move(*rejection));
   if (is_subscribed) return;
   node_links_[registration.node.id] = link.get_id();

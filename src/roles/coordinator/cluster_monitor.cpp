@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "roles/coordinator/request_expansion.h"
+
 namespace tracksplit {
 namespace {
 
@@ -9,6 +11,22 @@ const char* find_refusal_reason(ErrorCode code) {
   if (code == ErrorCode::capacity_exhausted) return "capacity_exhausted";
   if (code == ErrorCode::invalid_request) return "invalid_request";
   return code == ErrorCode::unauthorized ? "unauthorized" : nullptr;
+}
+
+/// The reason and the explanation of each RefusalCause.
+constexpr std::pair<const char*, const char*> refusal_texts[] = {
+    {"invalid_token", "its token is missing, invalid, expired or not encrypted"},
+    {"unauthorized", "its token is revoked or does not allow the request, or the channel is stopped"},
+    {"invalid_request", "its settings differ from those of the live channel"},
+    {"unusable_stream", "its encoder's stream is unusable; the ingest's log has the cause"}};
+
+bool is_valid_channel_name(const std::string& name) {
+  try {
+    validate_channel_name(name);
+    return true;
+  } catch (const std::invalid_argument&) {
+    return false;
+  }
 }
 
 }  // namespace
@@ -34,17 +52,30 @@ Duration ClusterMonitor::get_unix_time() const {
 void ClusterMonitor::add_report(NodeId node, const ReportActivity& report) {
   channels_.add_report(node, report, runtime_.get_observed_time());
   for (const TrackMove& move : report.moves) moves_.add_move(move, get_unix_time() - move.age);
+  for (const PublisherRefusal& refusal : report.refusals) {
+    if (to_integer(refusal.cause) >= std::size(refusal_texts)) continue;
+    const auto [reason, explanation] = refusal_texts[to_integer(refusal.cause)];
+    record_refusals(refusal.channel, reason, explanation, refusal.count);
+  }
 }
 
 void ClusterMonitor::record_refusal(const std::string& channel, const Error& error) {
-  const char* reason = find_refusal_reason(error.code);
-  if (reason == nullptr) return;
-  ClusterEvent event{.time = get_unix_time(),
-                     .type = event_types::channel_refused,
-                     .channel = channel,
-                     .reason = reason,
-                     .text = fmt::format("channel {:?} was refused: {}", channel, error.message)};
-  if (refusal_limiter_.admit_event(event, channel, state_.now())) state_.record_event(std::move(event));
+  if (const char* reason = find_refusal_reason(error.code))
+    record_refusals(channel, reason, error.message, 1);
+}
+
+void ClusterMonitor::record_refusals(const std::string& channel, const char* reason,
+                                     std::string_view explanation, uint32_t count) {
+  const bool has_name = is_valid_channel_name(channel);
+  ClusterEvent event{
+      .time = get_unix_time(),
+      .type = event_types::channel_refused,
+      .channel = has_name ? channel : "",
+      .reason = reason,
+      .text = fmt::format("{} was refused: {}",
+                          has_name ? fmt::format("channel {:?}", channel) : "a publisher", explanation)};
+  event.count = count;
+  if (refusal_limiter_.admit_event(event, event.channel, state_.now())) state_.record_event(std::move(event));
 }
 
 void ClusterMonitor::check_cluster() {

@@ -40,6 +40,10 @@ class ClusterMonitor {
   const std::optional<WebhookDelivery>& get_webhook() const { return webhook_; }
 
  private:
+  /// Omits `channel` unless it is a valid name.
+  void record_refusals(const std::string& channel, const char* reason, std::string_view explanation,
+                       uint32_t count);
+
   Runtime& runtime_;
   ClusterState& state_;
   std::function<Duration()> get_unix_time_;

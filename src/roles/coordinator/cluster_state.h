@@ -44,6 +44,8 @@ struct NodeStatus {
   const char* ineligibility_reason = nullptr;
   /// When it last registered after it had been down.
   std::optional<Instant> return_time;
+  /// That of its latest RegisterNode.
+  std::optional<Duration> start_time;
   NodeLoad load;
   LoadHistory history;
   /// Mergers: empty until one has reported on its current connection.

@@ -42,7 +42,7 @@ std::optional<std::string> validate_entry(const NodeEntry& node) {
 
 NodeRegistry::NodeRegistry(ClusterState& state) : state_(state) { start_grace_period(); }
 
-std::optional<std::string> NodeRegistry::register_node(NodeEntry node) {
+std::optional<std::string> NodeRegistry::register_node(NodeEntry node, Duration start_time) {
   if (auto rejection = validate_entry(node)) return rejection;
   const auto& nodes = state_.get_view().get_nodes();
   const NodeEntry* previous = state_.get_view().find_node(node.id);
@@ -67,7 +67,12 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node) {
     retire_node(other.id, "a node with its name and a new data directory has registered");
   }
 
-  if (previous == nullptr || previous->state != node.state) {
+  // check_timeouts does not see a restart that takes less than down_delay.
+  const bool has_restarted = previous != nullptr && previous->state < NodeState::down &&
+                             state_.get_status(node.id).start_time.value_or(start_time) != start_time;
+  if (has_restarted && !previous->is_drained)
+    state_.record_event(make_node_event(event_types::node_failed, node, "has restarted without a drain"));
+  if (previous == nullptr || previous->state != node.state || has_restarted) {
     state_.record_event(
         node.state == NodeState::draining
             ? make_node_event(event_types::node_draining, node, "is draining")
@@ -79,6 +84,7 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node) {
     state_.get_status(node.id).return_time = state_.now();
   state_.put_node(node);
   state_.get_status(node.id).is_connected = true;
+  state_.get_status(node.id).start_time = start_time;
   return std::nullopt;
 }
 

@@ -10,7 +10,7 @@ class NodeRegistry {
   explicit NodeRegistry(ClusterState& state);
 
   /// Returns the reason if `node` is rejected.
-  std::optional<std::string> register_node(NodeEntry node);
+  std::optional<std::string> register_node(NodeEntry node, Duration start_time);
   /// `silence` has passed since the node was last heard.
   void handle_disconnect(NodeId id, Duration silence);
   void handle_load(NodeId id, const NodeLoad& load);

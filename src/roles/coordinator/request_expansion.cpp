@@ -128,9 +128,13 @@ std::optional<TrackIndex> add_source_language_track(ChannelConfig& config, const
 
 }  // namespace
 
+void validate_channel_name(std::string_view name) {
+  validate_name("channel name", name, max_channel_name_size, "-_.");
+}
+
 ChannelConfig expand_request(const ChannelRequest& request, const std::vector<PipelineConfig>& pipelines,
                              Duration retention) {
-  validate_name("channel name", request.name, max_channel_name_size, "-_.");
+  validate_channel_name(request.name);
   validate_rates(request);
   require_condition(request.get_picture_size().get_pixel_count() > 0, "picture_size={} is empty",
                     request.get_picture_size().format());

@@ -4,6 +4,9 @@
 
 namespace tracksplit {
 
+/// Throws std::invalid_argument.
+void validate_channel_name(std::string_view name);
+
 /// Builds the tracks and outputs of a channel from valid `pipelines`, with one lane for each analyser. Throws
 /// std::invalid_argument that names the field of `request` that is invalid or exceeds its limit.
 ChannelConfig expand_request(const ChannelRequest& request, const std::vector<PipelineConfig>& pipelines,

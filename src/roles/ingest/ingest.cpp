@@ -75,6 +75,7 @@ class Ingest::Impl {
   }
 
   const std::string& get_client_address() const { return client_address_; }
+  RefusalCounter& get_refusals() { return context_.refusals; }
 
   StatusDocument get_status(const StatusRequest& request) const {
     const IngestCounters& counters = context_.counters;
@@ -196,8 +197,8 @@ class Ingest::Impl {
     return load;
   }
 
-  ReportActivity measure_activity() const {
-    ReportActivity report;
+  ReportActivity measure_activity() {
+    ReportActivity report{.refusals = context_.refusals.take_refusals()};
     for (const auto& [id, publisher] : publishers_) {
       if (auto activity = publisher->describe_activity()) report.publishers.push_back(std::move(*activity));
     }
@@ -231,5 +232,9 @@ void Ingest::start_drain(std::function<void()> on_drained) { impl_->start_drain(
 
 StatusDocument Ingest::get_status() const { return impl_->get_status({}); }
 const std::string& Ingest::get_client_address() const { return impl_->get_client_address(); }
+
+void Ingest::record_refusal(const std::string& channel, RefusalCause cause) {
+  impl_->get_refusals().add_refusal(channel, cause);
+}
 
 }  // namespace tracksplit

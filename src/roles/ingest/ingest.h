@@ -21,6 +21,8 @@ class Ingest final : public Service {
 
   /// The advertised "host:port" for publishers.
   const std::string& get_client_address() const;
+  /// Reports an encoder that the gateway has refused.
+  void record_refusal(const std::string& channel, RefusalCause cause);
 
  private:
   class Impl;

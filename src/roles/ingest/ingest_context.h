@@ -6,6 +6,7 @@
 #include "roles/ingest/ingest_options.h"
 #include "roles/ingest/input_pacer.h"
 #include "roles/ingest/reference_forwarder.h"
+#include "roles/ingest/refusal_counter.h"
 
 namespace tracksplit {
 
@@ -37,6 +38,7 @@ struct IngestContext {
   LeaderTracker& leaders;
   const IngestOptions& options;
   IngestCounters counters;
+  RefusalCounter refusals;
   std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
   InputPacer pacer{directory};
   ReferenceForwarder references{runtime, directory, leaders, options.links};

@@ -65,9 +65,13 @@ void PublisherConnection::handle_frame(const Frame& frame) {
 void PublisherConnection::handle_message(PublishRequest&& request) {
   if (state_ != State::awaiting_request) throw ProtocolError("a connection carries only one PublishRequest");
   if (const auto error = validate_request(request)) return close_with_error(*error);
-  if (const auto error = access_.authorize_request(
-          request, context_.options.node.evaluate_token(request.channel.name, request.token)))
+  const auto verdict = context_.options.node.evaluate_token(request.channel.name, request.token);
+  if (const auto error = access_.authorize_request(request, verdict)) {
+    const bool is_invalid = verdict && verdict->refusal;
+    context_.refusals.add_refusal(request.channel.name,
+                                  is_invalid ? RefusalCause::invalid_token : RefusalCause::unauthorized);
     return close_with_error(*error);
+  }
   request_ = std::move(request);
   lost_incarnation_ = request_.lost_incarnation;
   validator_ = UnitValidator(request_.channel.rates);
@@ -161,10 +165,12 @@ void PublisherConnection::attach_channel(ChannelId channel) {
   TRACKSPLIT_CHECK(!stream_ && !is_closed());
   const ChannelEntry* entry = context_.directory.find_channel(channel);
   if (entry != nullptr && entry->config) {
-    if (const auto error = validate_takeover(request_.channel, entry->config->request))
+    std::optional<Error> error = validate_takeover(request_.channel, entry->config->request);
+    if (!error) error = access_.check_settings(request_.channel, *entry->config);
+    if (error) {
+      context_.refusals.add_refusal(request_.channel.name, RefusalCause::conflicting_settings);
       return close_with_error(*error);
-    if (const auto error = access_.check_settings(request_.channel, *entry->config))
-      return close_with_error(*error);
+    }
   }
   set_state(State::awaiting_leader);
   stream_.emplace(context_.runtime, context_.pacer, channel, request_, is_backup_, is_continuation_);

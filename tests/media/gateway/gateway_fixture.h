@@ -73,16 +73,21 @@ class MediaGatewayTest : public testing::Test {
       .srt_listen_address = "127.0.0.1:0",
       .ingest_address = listener->get_address(),
       .conversion_cores = 8,
-      .update_reservation = [this](const PublishRequest& raised, ChannelId incarnation,
-                                   const ReservationHandler& on_result) {
-        loop.post([this, raised, incarnation, on_result] {
-          if (incarnation != ChannelId::none && can_raise) reservation = raised.channel;
-          on_result({reservation, revocation});
-        });
-      }};
+      .update_reservation =
+          [this](const PublishRequest& raised, ChannelId incarnation, const ReservationHandler& on_result) {
+            loop.post([this, raised, incarnation, on_result] {
+              if (incarnation != ChannelId::none && can_raise) reservation = raised.channel;
+              on_result({reservation, revocation});
+            });
+          },
+      .on_refusal =
+          [this](const std::string& channel, RefusalCause cause) {
+            loop.post([this, channel, cause] { reported_refusals.push_back({channel, cause}); });
+          }};
   std::optional<MediaGateway> gateway;
   std::optional<ChannelRequest> reservation;
   std::optional<std::string> revocation;
+  std::vector<PublisherRefusal> reported_refusals;
   bool can_raise = true;
   /// Another publisher has the channel.
   bool is_occupied = false;

@@ -99,6 +99,8 @@ TEST_F(MediaGatewayTest, CodecWithoutConversionCapacityIsRefused) {
   EXPECT_THAT(publish_clip({.duration_s = 60, .extra_arguments = "-c:a libmp3lame"}, get_rtmp_url()),
               HasSubstr("no capacity to convert the audio"));
   EXPECT_THAT(gateway->find_encoder_problem("news"), HasSubstr("was refused: this ingest has no capacity"));
+  EXPECT_THAT(reported_refusals,
+              testing::ElementsAre(PublisherRefusal{"news", RefusalCause::unusable_stream}));
   EXPECT_TRUE(connections.empty());
 }
 
@@ -173,6 +175,10 @@ TEST_F(SecuredGatewayTest, RtmpIsRefusedBeforePublishStart) {
     EXPECT_THAT(publish_clip({.duration_s = 60}, get_rtmp_url(name)),
                 HasSubstr("\n" + get_rtmp_url(name) + ": "));
   }
+  const PublisherRefusal revoked{"news", RefusalCause::unauthorized};
+  const PublisherRefusal invalid{"", RefusalCause::invalid_token};
+  EXPECT_THAT(reported_refusals, testing::IsSupersetOf({revoked, invalid}));
+  EXPECT_THAT(reported_refusals, testing::Each(testing::AnyOf(revoked, invalid)));
   EXPECT_TRUE(connections.empty());
 }
 

@@ -103,7 +103,7 @@ void ControlPlaneTest::start_node(TestNode& node) {
 }
 
 ReportActivity ControlPlaneTest::measure_activity(TestNode& node) const {
-  ReportActivity report{.moves = std::exchange(node.moves, {})};
+  ReportActivity report{.moves = std::exchange(node.moves, {}), .refusals = std::exchange(node.refusals, {})};
   for (const auto& [id, leader] : leaders_) {
     if (leader.second == node.entry.id) report.outputs.emplace_back(output_activity_).channel = id;
   }

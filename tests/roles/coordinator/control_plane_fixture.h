@@ -31,6 +31,7 @@ struct TestNode {
   std::unique_ptr<DirectoryClient> directory;
   /// For the next activity report.
   std::vector<TrackMove> moves;
+  std::vector<PublisherRefusal> refusals;
 };
 
 struct TestCoordinator {

@@ -98,6 +98,34 @@ TEST_F(EventsTest, OnlyAnUnfinishedDrainIsAFailure) {
   EXPECT_THAT(list_events(node_drained), SizeIs(1));
 }
 
+TEST_F(EventsTest, ImmediateRestartIsAFailureButANewRegistrationIsNot) {
+  start_cluster(3);
+  replace_leader();
+  mergers_[1]->directory->announce_drain();
+  const size_t join_count = list_events(node_joined).size();
+  kill_node(*mergers_[0]);
+  start_node(*mergers_[0]);
+  simulation_.run_for(2s);
+  ASSERT_THAT(list_events(node_failed), SizeIs(1));
+  EXPECT_EQ(list_events(node_failed).front().node, mergers_[0]->entry.name);
+  EXPECT_THAT(list_events(node_joined), SizeIs(join_count + 1));
+}
+
+TEST_F(EventsTest, RefusalsOfAnIngestAreLimitedAndCarryOnlyValidNames) {
+  start_cluster(3);
+  ingest_->refusals = {{"<b>", RefusalCause::unauthorized},
+                       {"", RefusalCause::invalid_token, 900},
+                       {"news", RefusalCause::unusable_stream},
+                       {"news", RefusalCause::unusable_stream, 2}};
+  simulation_.run_for(EventLimiter::window_duration + 2s);
+  const std::vector<ClusterEvent> events = list_events(channel_refused);
+  ASSERT_THAT(events, SizeIs(3));
+  EXPECT_THAT(events[0].channel + events[0].text, testing::StartsWith("a publisher was refused"));
+  EXPECT_EQ(events[1].channel, "news");
+  EXPECT_EQ(events[1].reason, "unusable_stream");
+  EXPECT_EQ(events[2].count, 902);
+}
+
 TEST_F(EventsTest, StormOfRefusalsIsCountedInFewEventsAndNoExtraTransaction) {
   start_cluster(3, false);
   simulation_.run_for(4s);
