@@ -50,6 +50,8 @@ class ReplicaLog {
   const Membership& get_membership() const { return outline_.get_membership_at(get_last_index()); }
   /// Returns the index after which a replica needs every entry in order to lead: the start of the head.
   LogIndex find_head_base() const { return find_replay_base(commit_index_, 1); }
+  /// The highest index that the checkpoints prove committed.
+  LogIndex get_recorded_commit_index() const;
   /// Like find_head_base, but a function of the entries alone, so a restart does not change it.
   LogIndex find_salvage_base() const { return find_replay_base(get_recorded_commit_index(), 1); }
   /// Lets the receiver start its log with `suffix`, unless that omits part of the head.
@@ -127,8 +129,6 @@ class ReplicaLog {
   /// Returns the index before the entries that the last `checkpoint_count` checkpoints up to `max_index`
   /// need.
   LogIndex find_replay_base(LogIndex max_index, size_t checkpoint_count) const;
-  /// The highest index that the checkpoints prove committed.
-  LogIndex get_recorded_commit_index() const;
   size_t count_checkpoints(LogIndex max_index) const;
   void truncate_from(LogIndex index);
   /// Retention has expired the entries up to `last_removed_index`, which completes the history.

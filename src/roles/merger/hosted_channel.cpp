@@ -156,6 +156,8 @@ OutputStreams* HostedChannel::get_outputs() {
 void HostedChannel::publish_last_copy() {
   const ChannelEntry* entry = directory_.find_channel(get_id());
   if (entry == nullptr) return;
+  // A recovery fetches entries without a commit index.
+  driver_.get_log().advance_commit_index(driver_.get_log().get_recorded_commit_index());
   if (last_copy_ == nullptr) {
     last_copy_ = std::make_unique<LastCopyReader>(replica_context_.runtime, driver_.get_log(), clock_,
                                                   handlers_.request_flush);
