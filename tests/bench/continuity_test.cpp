@@ -26,7 +26,7 @@ TEST(Continuity, ReportsGapOfOverTwoSecondsWithoutAnyFault) {
   }
 }
 
-TEST(Continuity, ExcusesSalvageOnlyIfAMergerFailsBeforeTheRepairOfAnother) {
+TEST(Continuity, AllowsSalvageOnlyIfAMergerFailsBeforeTheRepairOfAnother) {
   struct Case {
     int merger_count;
     std::optional<Duration> second_failure_time;
@@ -45,7 +45,7 @@ TEST(Continuity, ExcusesSalvageOnlyIfAMergerFailsBeforeTheRepairOfAnother) {
   }
 }
 
-TEST(Continuity, ExcusesStallOnlyIfTooFewNodesAreLeft) {
+TEST(Continuity, AllowsStallOnlyIfTooFewNodesAreLeft) {
   struct Case {
     std::map<Role, int> failed_counts;
     bool is_allowed;
@@ -125,7 +125,7 @@ TEST(Continuity, ReportsViewerWithoutAFirstFrameUnlessTheEdgesAreFull) {
   }
 }
 
-TEST(Continuity, ExcusesTheGapsOfTheIdealSystem) {
+TEST(Continuity, AllowsTheGapsOfTheIdealSystem) {
   for (const char* settings :
        {"frame_rate = '1/3'", "[work.translate]\ndelay_ms = 2500",
         "[work.video]\nburst_delay_ms = 2500\nburst_duration_ms = 100\nburst_mean_interval_s = 2"}) {

@@ -49,8 +49,8 @@ bool would_saturate(const ProcessorView& processor, LeaseUsage added = {}) {
   return predict_busy_share(processor, added) >= saturation_utilization;
 }
 
-/// The measured load counts the more, the closer it is to saturation. On an idle processor it is mostly the
-/// replays of earlier moves, so balancing it would cause further ones.
+/// The weight of the measured load rises as it nears saturation. On an idle processor that load is mostly the
+/// replays of earlier moves, so balancing it would cause further moves.
 double compute_utilization(const ProcessorView& processor, LeaseUsage added = {}) {
   const LeaseUsage usage = predict_usage(processor) + added;
   const uint32_t max_track_count = processor.entry.max_item_count;
@@ -252,7 +252,8 @@ ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& hold
     const bool improves_balance =
         holder.load &&
         compute_utilization(*target, {2 * request.cost_microcores, 2}) <= compute_utilization(holder);
-    // A renderer frees too little, and takes the capacity that one of the lanes needs for its move.
+    // Only the move of a lane can end the saturation. That of a renderer would free too little, and use up
+    // the capacity that a lane needs for its move.
     const bool ends_saturation = request.cost_microcores >= request.lane_microcores && holder.load &&
                                  would_saturate(holder) &&
                                  !would_saturate(*target, {request.cost_microcores, 1});

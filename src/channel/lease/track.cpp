@@ -277,7 +277,7 @@ void Track::maintain_standby(Instant now) {
     return candidate_->reserve_capacity(Reservation::duplicate, std::bit_floor(viewer_count_),
                                         config_.cost_microcores);
   }
-  // A standby gives way to a duplicate once the audience or the capacity for one is there.
+  // A duplicate replaces the standby once there are enough viewers and capacity for it.
   const bool is_replaceable = !candidate_ || candidate_->get_phase() == Lease::Phase::idle;
   if (!is_replaceable || now < next_standby_time_) return;
   next_standby_time_ = now + LeaseTiming::speculation_interval;

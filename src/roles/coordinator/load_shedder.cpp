@@ -174,8 +174,8 @@ void LoadShedder::reduce_node_load(const NodeEntry& node, Channels channels, Act
   }
   const auto can_move = [&](const ChannelEntry* channel) { return can_move_replica(*channel, node.id); };
   if (node.role == Role::merger && std::ranges::any_of(channels, can_move)) return;
-  // Mergers that lack CPU time can be too slow for any commit. An ingest or a disk that stands still has
-  // failed.
+  // Only a merger that lacks CPU time can be so overloaded that it commits nothing. An ingest or a disk
+  // without any progress has failed.
   const bool may_stall = node.role == Role::merger && lacks_cpu_time(state_.get_status(node.id));
   if (!is_confirmed || (speed < ProgressTracker::min_speed && !may_stall)) return;
   for (const ChannelEntry* channel : channels) {

@@ -157,7 +157,7 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
            !(state_.is_available(merger) && state_.get_status(merger).history.has_disk_delay() &&
              contains_node(status.backfilling_voters, merger));
   };
-  // An inactive member goes before an evacuating one, which still votes.
+  // An inactive member is replaced before an evacuating one, which still votes.
   auto member = std::ranges::find_if(channel.replicas, is_inactive);
   if (member == channel.replicas.end()) {
     member = std::find_if(channel.replicas.begin() + 1, channel.replicas.end(), may_leave);

@@ -159,10 +159,10 @@ TEST(VideoTranscode, FollowsEveryChangeOfThePictureDescription) {
   const std::vector<Part> parts{
       {},
       {.arguments = "-vf setsar=4/3", .sample_shape = {4, 3}},
-      {.arguments = "-colorspace bt709 -color_trc bt709",
+      {.arguments = "-colorspace bt709 -vf setparams=color_trc=bt709",
        .matrix = AVCOL_SPC_BT709,
        .transfer = AVCOL_TRC_BT709},
-      {.arguments = "-pix_fmt yuv420p10le -colorspace bt2020nc -color_trc arib-std-b67",
+      {.arguments = "-pix_fmt yuv420p10le -colorspace bt2020nc -vf setparams=color_trc=arib-std-b67",
        .matrix = AVCOL_SPC_BT2020_NCL,
        .transfer = AVCOL_TRC_ARIB_STD_B67},
       {.arguments = "-pix_fmt yuvj420p -colorspace bt470bg",
