@@ -104,3 +104,17 @@ utilization, units therefore wait up to 40 ms for a shared commit. The price is 
 `all_channels`; `steady` stays below the threshold.
 
 **What remains.** A merger is one event loop, so it uses about one core however many the machine has. Run more mergers.
+
+## Against 0.1.0
+
+An idle 32-core machine, alternating, without faults:
+
+| Figure | 0.1.0 | `9cc5b04` |
+| --- | --- | --- |
+| `steady` cut to 20 s: ingest cores | 0.54, 0.50, 0.48 | 0.57, 0.50, 0.50 |
+| Merger cores | 2.03, 1.91, 1.87 | 2.20, 1.95, 1.92 |
+| Loopback traffic, GB | 20.88 | 20.90 |
+| `all_channels` cut to 27 s: added delay p50, ms | 56 (CPU steal), 16.5, 12.6 | 26.4, 20.2, 19.8 |
+
+The six mergers of `all_channels` fill their cores, so 3% more work shows as delay. The profile of `steady` is flat: no function
+in user space has over 5%.

@@ -57,11 +57,30 @@ Now a merger announces its lag, and its backlog waits in the ingests. All runs w
 Strict priority turned a deficit of 1 s in `starved_mergers` into a stall of 4 s for the newest channels, so channels share
 equally until one is 1 s behind. That scenario still failed once, with a gap of 4.5 s at a load average of 100.
 
-Ending channels 1.5 s behind ended 906 of 2,000 during CPU steal, so one must now be 15 s behind. The channels that wait
-stall for that long, which `capacity_loss` counts as violations.
+Ending channels 1.5 s behind ended 906 of 2,000 during CPU steal. Waiting for 15 s avoided that, and broke the promise.
+
+## Ending channels in time
+
+A shortage that lasts cannot be told from one that is about to end, so the rule is a deadline: channels end when they are about
+to be late. What can be told apart is a shortage from a pause or a failover. A loop compares its thread's CPU time with its busy
+time, and a log detects commits whose duration follows their size. `capacity_loss` leaves about a tenth of the CPU time.
+
+| Step | Result, one run each on a contended machine |
+| --- | --- |
+| End on three such reports; pace each stream by its acknowledgements, which also covers followers and disks | Gap of 3.9 s. Elections, moved clients and replays took the CPU time |
+| Hold back further ends while the first take effect; mergers tell each other that they overrun; a node probes the coordinator before it judges itself cut off | Passed: gap 0.8 s, 108 ended |
+| Starved ingests | 307 publishers hedged between the two. With `ServerBusy`, 18 |
+| 32 KiB instead of 128 KiB per read on a busy ingest (dropped) | Shorter iterations but less capacity: `starved_ingests` ended 67 to 86 channels |
+| Three of six mergers starved | Moves alone gave 3.6 s of delay. With a new incarnation for a channel whose backlog reaches 0.7 s, under 2 s |
+| Move three quarters of a starved merger's work at once | In `starved_mergers`, 120 to 185 leader changes gathered 32 of 34 channels on one merger. A merger that was starved in the last 10 s now gets none |
+| Judge by the mean lag (dropped) | It can hide a few channels that are far behind; the slowest tenth decides now |
+
+Priority by age is used only without a coordinator. With one, it would make the newest survivor wait while the others catch up.
+The price of the deadline is that a second of heavy CPU steal on a full cluster ends channels.
 
 ## Slow disks
 
 Waiting 2.5 s for a slow disk gave `slow_disks` 2.4 s of added delay. Moving at the first 0.5 s sync, and syncing two
 segments at once, gave gaps of 1.0, 1.0 and 1.8 s. A report holds the shortest sync of its interval, so that copying history
 does not make the receiving disk look slow.
+On a simulated disk of 1 MB/s one chunk outlasts the interval, and replicas kept moving; a merger that copies history now gets 250 ms more.

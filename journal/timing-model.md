@@ -14,5 +14,11 @@ In the simulator, a peer that stalls for 100 ms twice a second is suspected in a
 The changed timing exposed an older race: after a coordinator's failover, an ingest that registered before the mergers got a
 refusal. Refusals now wait for the grace period.
 
-Links, leases, elections and client hedges derive their timeouts from `Timing`. The coordinator's, and many in the edge and the
-gateway, are still constants.
+Failure timeouts derive from the configured `Timing`, or from its two fixed instances for clients and for the control plane.
+
+**One-way cuts.** A node that can receive but not send learned of it only at the failure timeout. Mergers now report their suspicion
+to ingests and edges, and no fault of `ingest_faults` gives a gap over 130 ms.
+
+**False alarms.** `steady` with 40 channels for 34 s, at a load average of 130 on 32 cores, had no election, no moved track and no
+moved publisher; its longest gap was 198 ms. Suspicions, pre-votes and cancelled hedges were not counted. In the simulator, round
+trips of 80 to 140 ms cause no election and no client request in a minute, but a video track moved twice.

@@ -53,3 +53,5 @@ add_scenario_test(translation_failure 12 fault_scenario)
 # These saturate their processors or use most of the cores that they declare, so a neighbor would make them miss the
 # promise to resume within 2 s.
 set_tests_properties(scenario.smoke scenario.cpu_bound scenario.overload scenario.rebalance PROPERTIES RUN_SERIAL ON)
+# These leave nodes a fixed CPU time, which does much less work beside a neighbor, or need most of a disk's bandwidth.
+set_tests_properties(scenario.capacity_loss scenario.disk_capacity_loss scenario.ingest_capacity_loss PROPERTIES RUN_SERIAL ON)

@@ -298,14 +298,16 @@ void PublisherConnection::handle_tick() {
 }
 
 void PublisherConnection::send_heartbeat() {
-  if (is_closed() || state_ == State::awaiting_request || state_ == State::leaving) return;
+  if (is_closed() || state_ == State::leaving) return;
   const Timing& timing = context_.options.links;
-  const bool is_busy = can_switch_ && context_.runtime.is_overrunning();
+  // Reading the request takes another iteration, during which the publisher would time out.
+  const bool is_new = state_ == State::awaiting_request;
+  const bool is_busy = (can_switch_ || is_new) && context_.runtime.is_overrunning();
   // Publishers that hedged would cost this ingest time, and the others may be as busy.
   if (std::exchange(is_busy_announced_, is_busy) != is_busy) {
     send(ServerBusy{is_busy ? timing.get_lag_allowance() : 0us});
-  } else if (context_.runtime.now() - last_send_time_ >=
-             (is_busy ? timing.get_lag_allowance() / 2 : publisher_heartbeat_interval)) {
+  } else if (!is_new && context_.runtime.now() - last_send_time_ >=
+                            (is_busy ? timing.get_lag_allowance() / 2 : publisher_heartbeat_interval)) {
     pending_ack_ ? flush_ack() : send(Heartbeat{});
   }
 }
