@@ -173,7 +173,8 @@ TEST_F(SecuredGatewayTest, RtmpIsRefusedBeforePublishStart) {
                            "news?token=claims.secret-signature", "news?video_kbps=secret"}) {
     // ffmpeg prints the URL only if it cannot open its output, which waits for Publish.Start.
     EXPECT_THAT(publish_clip({.duration_s = 60}, get_rtmp_url(name)),
-                HasSubstr("\n" + get_rtmp_url(name) + ": "));
+                testing::AnyOf(HasSubstr("\n" + get_rtmp_url(name) + ": "),
+                               HasSubstr("Error opening output " + get_rtmp_url(name) + ": ")));
   }
   const PublisherRefusal revoked{"news", RefusalCause::unauthorized};
   const PublisherRefusal invalid{"", RefusalCause::invalid_token};
