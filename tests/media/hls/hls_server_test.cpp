@@ -169,7 +169,13 @@ TEST_F(HlsServerTest, StopEndsThePlaylistsAndThenRemovesEveryFile) {
     EXPECT_THAT(fetch_url("/live/news/" + file), StartsWith("HTTP/1.1 410 "));
   EXPECT_THAT(fetch_url("/live/news/access"), StartsWith("HTTP/1.1 403 "));
   for (Viewer& viewer : viewers) viewer.connection->send(Error{ErrorCode::channel_ended});
-  EXPECT_THAT(receive_response(playlist), HasSubstr("#EXT-X-ENDLIST"));
+  // The server may have read the blocking request only after the new rules; a player then asks again.
+  std::string response = receive_response(playlist);
+  for (int count = 0; count < 3000 && response.starts_with("HTTP/1.1 410 "); ++count) {
+    std::this_thread::sleep_for(10ms);
+    response = fetch_url("/live/news/7/video/playlist.m3u8");
+  }
+  EXPECT_THAT(response, HasSubstr("#EXT-X-ENDLIST"));
   EXPECT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 410 "));
   server.set_access_rules({.stopped_incarnations = {incarnation}});
   for (int count = 0;
