@@ -11,6 +11,7 @@ import ssl
 import struct
 import subprocess
 import sys
+import time
 import unittest
 from pathlib import Path
 
@@ -109,6 +110,20 @@ class AccessTest(LeakFixture):
             self.assert_refused(self.start_client("watch", "news", "--token", token), "no channel")
             wait_until(lambda: self.start_encoder(key, 1).wait() == 0, "a stream with the allowed name")
             self.assertIn(self.fetch_path(segment_path).status, (404, 410))
+
+    def test_stop_withholds_the_playout_delay(self) -> None:
+        self.start_secured_cluster()
+        token, start_time = self.issue_token("publish", "news", "--unrestricted"), time.monotonic()
+        publisher = self.start_client("publish", "news", "--playout-delay-ms=4000", "--token", token)
+        viewer = self.start_client("watch", "news", "--wait", "--json",
+                                   "--token", self.issue_token("playback", "news"))
+        self.wait_for_output(viewer, "frame_count")
+        self.assertEqual(self.run_operator_command("channel", "stop", "news"), 0)
+        self.assertNotEqual(viewer.wait(TIMEOUT_S), 0)
+        max_timestamp_us = (time.monotonic() - start_time - 4) * 1e6
+        for timestamp_us in re.findall(r'"timestamp_us":(\d+)', "".join(viewer.stdout or [])):
+            self.assertLess(int(timestamp_us), max_timestamp_us)
+        self.assert_refused(publisher, "")
 
     def test_revocation_ends_one_token(self) -> None:
         self.start_secured_cluster()
