@@ -67,8 +67,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", help="the tracksplit executable")
     parser.add_argument("mediamtx", help="the MediaMTX executable")
-    parser.add_argument("--edge-viewer-counts", nargs="+", default=["1500", "2000", "3000"])
-    parser.add_argument("--whep-viewer-counts", nargs="+", default=["150", "250", "350", "500"])
+    parser.add_argument("--edge-viewer-counts", nargs="+", default=["1500", "2500"])
+    parser.add_argument("--whep-viewer-counts", nargs="+", default=["150", "200", "250", "300"])
     options = parser.parse_args()
     # The second core may be the first one's sibling hardware thread.
     server_core, _, *other_cores = sorted(os.sched_getaffinity(0))

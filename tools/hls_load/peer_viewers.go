@@ -27,6 +27,8 @@ import (
 
 const settlingTime = 2 * time.Second
 const measurementTime = 3 * time.Second
+const joinInterval = 2 * time.Millisecond
+const joinTimeout = 15 * time.Second
 const bundleMessageType = 22
 
 // A frame's spread is the time from its arrival at the first viewer to its arrival at another.
@@ -109,6 +111,10 @@ func startWebSocketViewer(target *url.URL, authorities *x509.CertPool) {
 	}
 	go func() {
 		for {
+			// A viewer that the edge refuses or drops lowers frames_per_s.
+			if _, err := reader.Peek(2); err != nil {
+				return
+			}
 			size := readNumber(2) & 0x7f
 			if size == 126 {
 				size = readNumber(2)
@@ -151,13 +157,19 @@ func main() {
 	statistics.firstArrivals = map[uint64]time.Time{}
 	viewerCount := 0
 	for _, argument := range os.Args[4:] {
+		joinTimer := time.AfterFunc(joinTimeout, func() {
+			fmt.Printf("viewer_count=%s did not join within timeout=%s\n", argument, joinTimeout)
+			os.Exit(0)
+		})
 		for ; viewerCount < requireValue(strconv.Atoi(argument)); viewerCount++ {
+			time.Sleep(joinInterval)
 			if target.Scheme == "wss" {
 				startWebSocketViewer(target, authorities)
 			} else {
 				startWhepViewer(target)
 			}
 		}
+		joinTimer.Stop()
 		time.Sleep(settlingTime)
 		takeStatistics()
 		startCpuTime := readCpuTime(serverID)
