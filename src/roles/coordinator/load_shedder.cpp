@@ -87,7 +87,19 @@ LoadShedder::Channels LoadShedder::list_limited_channels(const NodeEntry& node) 
     return time && state_.now() - *time < recovery_time && !has_lost_capacity(merger);
   };
   const bool lacks_cpu = lacks_cpu_time(state_.get_status(node.id));
+  // A high sync latency or a failure delays a channel whatever the load, so ending others would not help.
+  const auto explains_delay = [this](NodeId merger) {
+    if (state_.get_view().find_node(merger) == nullptr) return false;
+    const NodeStatus& status = state_.get_status(merger);
+    if (!status.is_connected) return state_.now() - status.disconnect_time < max_output_delay;
+    const NodeLoad& load = status.load;
+    return status.history.has_disk_delay() && !load.disk.lacks_bandwidth && !load.disk.is_congested &&
+           load.queueing_delay < max_queueing_delay;
+  };
   const auto is_limited = [&](const ChannelEntry& channel) {
+    if (std::ranges::any_of(channel.replicas, explains_delay) ||
+        std::ranges::any_of(channel.retiring, explains_delay))
+      return false;
     if (node.role == Role::merger) {
       // Beside an absent merger, one congested disk is an outage and not a lack of capacity.
       const auto& replicas = channel.replicas;

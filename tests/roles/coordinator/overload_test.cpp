@@ -188,6 +188,16 @@ TEST_F(OverloadTest, ChannelsMoveInsteadOfEndingWhileOtherMergersHaveCapacity) {
   EXPECT_EQ(list_live_channels().size(), 40);
 }
 
+TEST_F(OverloadTest, SyncLatencyEndsNoChannelOfStarvedMergers) {
+  start_loaded_cluster(3, 40);
+  limited.pop_back();
+  is_cpu_time_lost = true;
+  mergers_.back()->load.disk.sync_delay = 800ms;
+  capacity = 20;
+  simulation_.run_for(4s);
+  EXPECT_EQ(list_live_channels().size(), 40);
+}
+
 TEST_F(OverloadTest, WorkDoesNotMoveToMergersThatWereJustStarved) {
   start_loaded_cluster(3, 30);
   limited.clear();
