@@ -35,10 +35,10 @@ Commit f6fcd7b on 32 idle cores, with 12 processors of two work threads; three r
 | `heavy_video` | 4, 5 | 75%; a fifth channel would not survive a failure | 11 / 114, 10 / 42, 10 / 67 | 202, 208, 270 |
 | `packed_processors` | 17, 7 | 85% | 28 / **184**, 28 / **204**, 27 / **205** | 275, 310, 287 |
 
-`packed_processors` **misses its p99 of 150 ms.** While a node is away, nine of eleven are reserved to 97.6% (92.7% without
+`packed_processors` **missed its p99 of 150 ms** there. While a node is away, nine of eleven are reserved to 97.6% (92.7% without
 the repeated decoding), and interrupts add a measured 1.9% to synthetic work, so their queues do not drain. With 2.2% added, the
 simulator shows the same drift. Fewer lanes decode less but pack worse: two, three and four admit 16, 14 and 16 channels.
-Not tried: rotating lanes through the two free slots, and placing lanes by their phase.
+[full-pools.md](full-pools.md) has the cure, and the figures for machines of their own.
 
 ## What failed
 

@@ -18,13 +18,10 @@ log's input has matched everything that the stage consumed.
 
 **Covering video.** Both ways are built: a cold replay, and a duplicate on idle capacity (`duplicates.max_count = 0` leaves only the
 first). A duplicate's delta frames cannot follow the holder's, so its grant carries its own frames since its keyframe as references.
-The decode-only standby of [warm-standby.md](warm-standby.md) is gone. The two were not timed side by side on an idle machine.
+The decode-only standby of [warm-standby.md](warm-standby.md) is gone. [video-failover.md](video-failover.md) compares the two.
 
 `silent_nodes` at dcc50a2 on 32 idle cores, longest gap in ms:
 
 | Audio pause | Merger pause | Ingest pause | Edge pause | Edge partition | Merger kill | Ingest partition |
 | --- | --- | --- | --- | --- | --- | --- |
 | 59 | 119 | 128 | 140 | 172 | 131 | 146 |
-
-**Not tried to the end.** All mergers pick the least loaded processor, so the replays of one failure queue on one node. Taking
-processors with idle cores in turn was drafted but not measured, and is not in the code.

@@ -4,8 +4,8 @@
 
 **Who names the model.** A parameter with a path would let a peer choose what a processor executes. Instead the model is
 the stage program, and `tracksplit-analyser` is its interpreter. That forks and leaves the original process to the model,
-because a processor measures and kills only the process that it started. The decoder's CPU time, 2.9 ms per frame and lane
-at 720p, is therefore reserved but not measured.
+because a processor kills only the process that it started. It measures that process's descendants too, so the decoder's CPU
+time, 2.9 ms per frame and lane at 720p, counts.
 
 **The format.** Answers use descriptor 3, because libraries print to standard output. They repeat the timestamp, because
 one surplus line would shift all regions by a frame. Regions are fractions: pixels sent by mistake are then out of range
@@ -23,4 +23,4 @@ machine was shared, and its load differed between the runs, so the comparison is
 | 8 | 1,500 | 74, 26% idle CPU | 0 |
 
 Six lanes are 87% busy. A lane that falls behind is replaced, and its successor pays for Python's start and for decoding
-from the keyframe, and falls behind again. The example therefore asks for eight.
+from the keyframe, and falls behind again. Admission therefore plans a lane at no more than 75% of its threads, which gives seven.

@@ -7,7 +7,7 @@
 namespace tracksplit {
 
 /// A duplicate halves the gap of a video failover, and doubles the track's work and processor traffic. See
-/// journal/warm-standby.md.
+/// journal/video-failover.md.
 struct DuplicateOptions {
   /// Per merger; zero leaves every failover to a cold replay.
   uint32_t max_count = 32;
