@@ -160,7 +160,7 @@ TEST_F(HlsServerTest, EachLanguageHasItsOwnCaptions) {
   }
 }
 
-TEST_F(HlsServerTest, StopEndsThePlaylistsAndThenRemovesEveryFile) {
+TEST_F(HlsServerTest, StopRemovesEveryProtectedFileAtOnce) {
   ASSERT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 200 "));
   ASSERT_THAT(fetch_url("/live/news/access"), StartsWith("HTTP/1.1 200 "));
   const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=12");
@@ -169,18 +169,8 @@ TEST_F(HlsServerTest, StopEndsThePlaylistsAndThenRemovesEveryFile) {
     EXPECT_THAT(fetch_url("/live/news/" + file), StartsWith("HTTP/1.1 410 "));
   EXPECT_THAT(fetch_url("/live/news/access"), StartsWith("HTTP/1.1 403 "));
   for (Viewer& viewer : viewers) viewer.connection->send(Error{ErrorCode::channel_ended});
-  // The server may have read the blocking request only after the new rules; a player then asks again.
-  std::string response = receive_response(playlist);
-  for (int count = 0; count < 3000 && response.starts_with("HTTP/1.1 410 "); ++count) {
-    std::this_thread::sleep_for(10ms);
-    response = fetch_url("/live/news/7/video/playlist.m3u8");
-  }
-  EXPECT_THAT(response, HasSubstr("#EXT-X-ENDLIST"));
-  EXPECT_THAT(fetch_url("/live/news/index.m3u8"), StartsWith("HTTP/1.1 410 "));
+  EXPECT_THAT(receive_response(playlist), StartsWith("HTTP/1.1 410 "));
   server.set_access_rules({.stopped_incarnations = {incarnation}});
-  for (int count = 0;
-       count < 300 && fetch_url("/live/news/7/video/playlist.m3u8").starts_with("HTTP/1.1 200 "); ++count)
-    std::this_thread::sleep_for(100ms);
   EXPECT_THAT(fetch_url("/live/news/7/video/segment-6.m4s"), StartsWith("HTTP/1.1 410 "));
 }
 
