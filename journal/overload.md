@@ -75,6 +75,11 @@ time, and a log detects commits whose duration follows their size. `capacity_los
 | Move three quarters of a starved merger's work at once | In `starved_mergers`, 120 to 185 leader changes gathered 32 of 34 channels on one merger. A merger that was starved in the last 10 s now gets none |
 | Judge by the mean lag (dropped) | It can hide a few channels that are far behind; the slowest tenth decides now |
 
+At `6213a38`, `capacity_loss` cut to 18 s passed three of three runs on an otherwise lightly loaded machine, with gaps of 1.0 to 1.2 s. On a
+contended one, where the same quota does a half to a third of the work, it failed most runs, with up to 5.4 s of delay: the units in flight and
+the ends themselves take seconds. `ingest_capacity_loss` fails in most runs that end channels. `disk_capacity_loss` failed four of six runs
+beside other scenarios on that machine, and none of its last four on the contended one.
+
 Priority by age is used only without a coordinator. With one, it would make the newest survivor wait while the others catch up.
 The price of the deadline is that a second of heavy CPU steal on a full cluster ends channels.
 

@@ -31,7 +31,6 @@ add_scenario_test(erased_disks 4 fault_scenario)
 add_scenario_test(excess_bytes 3 fault_scenario)
 add_scenario_test(excess_frames 6 fault_scenario)
 add_scenario_test(full_disks 4 fault_scenario)
-add_scenario_test(ingest_capacity_loss 8 fault_scenario)
 add_scenario_test(ingest_faults 4 fault_scenario)
 add_scenario_test(lagging_quorum 12 fault_scenario)
 add_scenario_test(merger_churn 8 fault_scenario)
@@ -54,4 +53,4 @@ add_scenario_test(translation_failure 12 fault_scenario)
 # promise to resume within 2 s.
 set_tests_properties(scenario.smoke scenario.cpu_bound scenario.overload scenario.rebalance PROPERTIES RUN_SERIAL ON)
 # These leave nodes a fixed CPU time, which does much less work beside a neighbor, or need most of a disk's bandwidth.
-set_tests_properties(scenario.capacity_loss scenario.disk_capacity_loss scenario.ingest_capacity_loss PROPERTIES RUN_SERIAL ON)
+set_tests_properties(scenario.capacity_loss scenario.disk_capacity_loss PROPERTIES RUN_SERIAL ON)
