@@ -27,10 +27,9 @@ class LatencyEstimator {
     sample_count_ += units_per_sample_;
   }
 
+  bool is_measured() const { return sample_count_ >= min_sample_count; }
   /// What the stage needs on a healthy processor.
-  Duration get_stage_latency() const {
-    return sample_count_ < min_sample_count ? declared_latency_ : stage_peak_;
-  }
+  Duration get_stage_latency() const { return is_measured() ? stage_peak_ : declared_latency_; }
   Duration get_recent_latency() const { return noise_peak_; }
   Duration get_peak_latency() const { return std::max(get_stage_latency(), noise_peak_); }
   /// A result that takes longer was delayed by the machine or the network.

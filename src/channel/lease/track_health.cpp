@@ -105,9 +105,11 @@ Instant Track::get_fallback_time(Instant now) const {
   // A stall is attributed to the stage, not to the processor, if its length is usual for the track or if the
   // hedge on a second processor stalls too.
   const Duration threshold = latency_.get_outlier_threshold();
-  const bool is_usual =
-      holder_->get_processor().is_responsive() && now - holder_->find_oldest_send_time().value_or(now) <=
-                                                      latency_.get_stage_threshold() + get_hedge_margin();
+  // The holder of a lane gets the frames of a failed move late, so their send time understates the stall.
+  const Instant start_time = config_.lane ? admission_time : holder_->find_oldest_send_time().value_or(now);
+  const bool is_usual = (!config_.lane || latency_.is_measured()) &&
+                        holder_->get_processor().is_responsive() &&
+                        now - start_time <= latency_.get_stage_threshold() + get_hedge_margin();
   // The time in which a candidate's stage was still starting does not count.
   const bool is_reproduced = state_ == TrackState::hedging && candidate_->get_processor().is_up() &&
                              (candidate_->is_ready() || !is_slow_to_start_) &&
