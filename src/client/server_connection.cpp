@@ -10,6 +10,8 @@ namespace {
 constexpr Duration max_extra_silence = 2 * default_timing.close_timeout;
 /// TCP's minimum retransmission timeout; after a longer silence it acknowledges every segment.
 constexpr Duration min_burst_interval = 200ms;
+/// Limits the effect of a handshake that was slow for another reason than the length of the path.
+constexpr Duration max_path_jitter = 2 * default_timing.get_min_jitter();
 
 }  // namespace
 
@@ -57,6 +59,9 @@ void ServerConnection::record_silence() {
 }
 
 void ServerConnection::handle_frame(const Frame& frame) {
+  // The first frame arrives after at least four one-way delays.
+  if (!path_jitter_)
+    path_jitter_ = std::min((runtime_.get_observed_time() - silence_start_) / 4, max_path_jitter);
   record_silence();
   if (frame.type == ServerBusy::type)
     busy_silence_ = std::clamp(decode<ServerBusy>(frame.body).extra_silence, 0us, max_extra_silence);
@@ -68,7 +73,9 @@ Duration ServerConnection::get_suspicion_timeout() const {
   // A handshake takes several round trips of unknown length.
   if (!is_accepted_) return idle_timeout_ / 2;
   const Timing timing{.heartbeat_interval = max_silence_, .silence_timeout = idle_timeout_};
-  return timing.get_suspicion_timeout(jitter_.get_jitter(runtime_.get_observed_time())) + random_delay_;
+  const Duration jitter =
+      std::max(jitter_.get_jitter(runtime_.get_observed_time()), path_jitter_.value_or(0us));
+  return timing.get_suspicion_timeout(jitter) + random_delay_;
 }
 
 void ServerConnection::restart_silence() {

@@ -50,6 +50,9 @@ class ServerConnection {
   /// Keeps the clients of one server from reacting in the same instant.
   Duration random_delay_;
   JitterEstimator& jitter_;
+  /// The jitter that is assumed from the length of the path. `jitter_` misses most of it, because it measures
+  /// only silences above `max_silence_`, and a server usually sends well before that.
+  std::optional<Duration> path_jitter_;
   const Handlers& handlers_;
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Timer> timer_;
