@@ -68,3 +68,7 @@ its published figure is about 480.
 | Tracksplit, WebSocket over TLS | 1,000 | 2,960 | 1,832; 1,743; 1,823 |
 
 WebRTC sends about ten datagrams where TCP makes one write. Loopback does not segment that write, which favours TCP as a NIC's offload would.
+
+`tools/hls_load/compare_whep.py` repeats this on an idle machine. Two runs were cut short and gave one point each: MediaMTX served 200
+viewers with 0.76 cores, and the edge 1,500 with 0.77. A frame reached 99% of the viewers within 30 and 129 ms of the first. Viewers
+that join one after another were slow on that busy core, under 100 a second, probably because each handshake step yields to the writes.
