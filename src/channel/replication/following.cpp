@@ -22,7 +22,8 @@ std::optional<AppendReply> Following::handle_append(Append message) {
   }
   is_reply_requested_ |=
       last_index == previous.index || round_ != message.round || last_index <= acknowledged_index_;
-  if (last_index < message.commit_index) environment_.extend_head_copy();
+  is_catching_up_ = last_index < message.commit_index;
+  if (is_catching_up_) environment_.extend_head_copy();
   round_ = message.round;
   matched_index_ = std::max(matched_index_, last_index);
   log_.advance_commit_index(std::min(message.commit_index, matched_index_));

@@ -14,6 +14,8 @@ class Following {
   NodeId get_leader() const { return leader_; }
   /// The leader could not commit without this follower, because another voter is down or lags.
   bool is_needed() const { return is_needed_; }
+  /// The latest Append ended before the leader's commit index.
+  bool is_catching_up() const { return is_catching_up_; }
   /// Each append resets the suspicion.
   bool is_leader_suspected() const { return is_leader_suspected_; }
   void set_leader_suspected(bool is_suspected) { is_leader_suspected_ = is_suspected; }
@@ -33,6 +35,7 @@ class Following {
   LogIndex acknowledged_index_{};
   bool is_reply_requested_ = false;
   bool is_needed_ = true;
+  bool is_catching_up_ = false;
   bool is_leader_suspected_ = false;
 };
 

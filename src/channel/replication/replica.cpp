@@ -136,7 +136,9 @@ void Replica::handle_tick() {
 bool Replica::flush() {
   if (log_.get_state().is_history_missing) {
     if (backfill_ == nullptr) backfill_ = std::make_unique<Backfill>(environment_, log_, placement_);
-    backfill_->request_next_chunk(is_leader());
+    // On a slow link, is_copying_head() expires between two chunks of the head, and history would delay them.
+    const auto* following = std::get_if<Following>(&state_);
+    if (following == nullptr || !following->is_catching_up()) backfill_->request_next_chunk(is_leader());
   } else {
     backfill_.reset();
   }
