@@ -22,8 +22,18 @@ void Recovery::start_round() {
   next_query_time_ = {};
 }
 
+bool Recovery::may_receive_entries() const {
+  return std::ranges::any_of(list_possible_holders(log_.get_membership(), placement_), [&](NodeId peer) {
+    if (peer == environment_.self || environment_.is_lost(peer)) return false;
+    const auto found = peer_last_entries_.find(peer);
+    if (found == peer_last_entries_.end()) return environment_.now < first_answer_deadline_;
+    return found->second > log_.get_last_entry() && environment_.is_up(peer);
+  });
+}
+
 void Recovery::handle_tick(bool has_leader) {
   const Instant now = environment_.now;
+  first_answer_deadline_ = std::min(first_answer_deadline_, now + environment_.timing.get_stall_timeout());
   if (has_leader) last_progress_time_ = now;
   // Without progress, a new round starts: the peer that reported the required entry may have crashed before
   // syncing it.
@@ -48,6 +58,7 @@ void Recovery::repeat_query(NodeId peer) {
 std::optional<Term> Recovery::handle_answer(NodeId peer, const RecoveryAnswer& answer) {
   if (!is_round_open_ || answer.nonce != nonce_) return std::nullopt;
   answers_[peer] = answer;
+  peer_last_entries_[peer] = answer.last_entry;
   return evaluate_answers();
 }
 

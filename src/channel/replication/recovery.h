@@ -21,6 +21,8 @@ class Recovery {
   /// The replica has adopted the highest term, so it may follow a leader.
   bool has_adopted_term() const { return required_entry_.has_value(); }
   bool is_complete() const { return required_entry_ && log_.get_last_entry() >= *required_entry_; }
+  /// A reachable peer has a more current log, or some peer has had no time to answer yet.
+  bool may_receive_entries() const;
 
   void handle_tick(bool has_leader);
   /// `peer` evidently has a replica now, so an unanswered query is worth repeating at once.
@@ -46,6 +48,9 @@ class Recovery {
   uint64_t nonce_ = 0;
   bool is_round_open_ = false;
   std::map<NodeId, RecoveryAnswer> answers_;
+  /// From each peer's latest answer in any round.
+  std::map<NodeId, EntryId> peer_last_entries_;
+  Instant first_answer_deadline_ = Instant::max();
   /// Those whose loss was known when the round started.
   std::set<NodeId> lost_members_;
   std::optional<EntryId> required_entry_;

@@ -18,6 +18,7 @@ LastCopyReader::LastCopyReader(Runtime& runtime, const StoredLog& log, const Pla
     : log_(log),
       request_flush_(std::move(request_flush)),
       outputs_(runtime, log, clock, find_join_bundle(log), request_flush_),
+      last_entry_(log.get_last_entry()),
       next_index_(log.find_salvage_base() + 1) {}
 
 void LastCopyReader::read_next_chunk() {

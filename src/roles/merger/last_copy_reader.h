@@ -18,6 +18,8 @@ class LastCopyReader {
   bool publish(bool is_final, bool is_interrupted);
   /// The log holds the regular end of its stream, so no later incarnation continues it.
   bool has_stream_end() const { return has_stream_end_; }
+  /// The log has changed since this reader was created, so its salvage may lack units.
+  bool is_outdated() const { return log_.get_last_entry() != last_entry_; }
 
  private:
   void read_next_chunk();
@@ -25,6 +27,7 @@ class LastCopyReader {
   const StoredLog& log_;
   std::function<void()> request_flush_;
   OutputStreams outputs_;
+  EntryId last_entry_;
   LogIndex next_index_;
   bool is_reading_ = false;
   bool has_stream_end_ = false;
