@@ -163,7 +163,7 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
       TrackConfig& track = config.tracks.emplace_back();
       track.name = stage.is_per_language ? stage.name + "." + languages[index] : stage.name;
       track.source = Source::audio;
-      const bool is_supported = supports_language(stage, languages[index]);
+      const bool is_supported = !stage.is_per_language || supports_language(stage, languages[index]);
       track.stage = is_supported ? stage.config : get_untranslated_config();
       const std::string& input = is_supported ? stage.input : get_untranslated_input(pipeline, stage);
       if (!input.empty()) track.input = get_track(input, index);
