@@ -167,3 +167,27 @@ do not show failed connects. The repeat had 190 nodes, where the network has no 
 - **Tracks that move with their leader.** Keeping them would make the new leader dial processors during the failover.
 - **`late_resume` in `bench-shard`** still counts any silence over 2 s. That is stricter than `bench`, and it is what bounds the
   recovery from the 5% loss.
+
+## Default settings, TLS, and every role replaced at once
+
+`tools/fleet/full_scale.toml`, scaled down. A node of each data role was replaced every 6 s and a coordinator every 45 s. The crowd
+joined at 65 s, and 5% of the nodes, all in one zone, were partitioned at 110 s. Each row is one run. Steal time peaked at 16 to 37% on the
+median machine of each role. The 720 machines for the full size were not available.
+
+| Nodes, channels, crowd | Commit | Violations | Added p50 / p99 / p99.9, ms | Gap before the partition; after, ms | Fallback |
+| --- | --- | --- | --- | --- | --- |
+| 100, 333, 16,000; mergers of two cores, 68% busy | 4e05842 | 0 | 44 / 188 / 530 | 1,401; 1,236 | 0 |
+| 300, 1,000, 50,000; mergers of three cores | 5cc1c7d | **139 `stall`** | 47 / 145 / 545 | 922; 2,290 | 0.0005% |
+
+No unit was lost, and the crowd caused no violation. All stalls began 1.5 s after the partition was ordered. The logs show that it took effect in steps:
+a merger lost its edges and audio processors at 111.5 s, its video processors at 112.9 s, and the other mergers and its ingests at 113.2 s.
+For 1.7 s it therefore had a quorum and input, so no follower replaced it, and nothing reached viewers. No rule covered that, and a
+partition that stayed that way would have stalled its channels for good. The simulator blocks single links or isolates whole nodes, so it
+had not drawn this case.
+
+A merger now hands its leaderships over when most of its edges, or of one pool, are silent while the directory lists them as up
+(`Reachability`). A follower in the same state declines, so a real loss of those nodes moves nothing for long. `PartialPartitionTest`
+keeps the gap under 600 ms. The 300-node run was not repeated. A leader that loses only its ingests is not covered by this rule.
+
+`fleet_churn.toml` on 7b4cf45 had no violation and no fallback: added 17 / 51 / 102 ms, longest gap 377 ms. Gaps of 305 ms also occurred 10 s after the last failure.
+`heavy_video.toml` gave 0.04 to 0.07% fallback and a median of 509 ms on 363fdc3, and 0.0033% and 68 ms on 7b4cf45.

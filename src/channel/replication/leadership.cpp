@@ -134,12 +134,13 @@ NodeId Leadership::choose_successor() const {
   const auto has_quorum_without_self = [&] {
     return environment_.is_quorum(membership, [&](NodeId node) { return replicator_.is_caught_up(node); });
   };
-  // A leader whose store stays congested admits nothing.
-  const bool is_blocking_input =
-      environment_.now - last_uncongested_time_ > environment_.timing.get_slow_retry_delay() &&
+  // A leader whose store stays congested admits nothing, and one that is cut off delivers nothing.
+  const bool is_blocking_channel =
+      (environment_.is_cut_off ||
+       environment_.now - last_uncongested_time_ > environment_.timing.get_slow_retry_delay()) &&
       has_quorum_without_self();
   const bool must_leave =
-      environment_.is_draining || is_blocking_input || !contains_node(membership.voters, environment_.self);
+      environment_.is_draining || is_blocking_channel || !contains_node(membership.voters, environment_.self);
   if (must_leave || (is_placement_current && !contains_node(placement_.replicas, environment_.self))) {
     for (const NodeId node :
          must_leave ? merge_nodes(placement_.replicas, membership.voters) : placement_.replicas) {

@@ -61,7 +61,8 @@ void Replica::append(const LogEntry& entry) {
 void Replica::send_append_reply(NodeId peer, AppendReply reply) {
   reply.channel = log_.get_channel();
   reply.term = get_term();
-  reply.can_lead = !is_recovering() && !environment_.is_draining && !environment_.is_store_congested;
+  reply.can_lead = !is_recovering() && !environment_.is_draining && !environment_.is_cut_off &&
+                   !environment_.is_store_congested;
   reply.is_complete = is_complete();
   environment_.send(peer, reply);
 }

@@ -61,6 +61,8 @@ struct ReplicaEnvironment {
   bool is_store_congested = false;
   bool is_low_on_space = false;
   bool is_draining = false;
+  /// This node can replicate, but its output would reach few viewers.
+  bool is_cut_off = false;
   ReplicaEffects effects;
   TransferSlots transfer_slots;
   Instant head_copy_end_time;

@@ -10,6 +10,7 @@
 #include "roles/merger/drain_policy.h"
 #include "roles/merger/lag_announcer.h"
 #include "roles/merger/message_batch.h"
+#include "roles/merger/reachability.h"
 
 namespace tracksplit {
 namespace {
@@ -135,6 +136,7 @@ class Merger::Impl {
     video_pool_.handle_tick();
     audio_pool_.handle_tick();
     peers_.close_unused_links();
+    replica_context_.environment.is_cut_off = reachability_.check_cut_off(directory_);
     // A hedge should start at once, not at its channel's next regular tick.
     channels_.tick_channels(video_pool_.has_suspected_processor() || audio_pool_.has_suspected_processor());
     if (on_drained_ && drain_policy_->may_leave(describe_drain(channels_, directory_), runtime_.now())) {
@@ -189,6 +191,7 @@ class Merger::Impl {
   }
 
   void handle_link_up(Link& link) {
+    reachability_.handle_link_up(link);
     if (ProcessorPool* pool = find_pool(link)) pool->handle_link_up(link.get_peer());
     if (find_pool(link) == nullptr && link.get_peer_role() != Role::coordinator)
       lag_announcer_.add_link(link);
@@ -206,6 +209,7 @@ class Merger::Impl {
   }
 
   void handle_link_down(Link& link, LinkLoss loss) {
+    reachability_.handle_link_down(link, loss);
     batch_.handle_messages();
     ProcessorPool* pool = find_pool(link);
     if (pool != nullptr) pool->handle_link_down(link.get_peer(), loss);
@@ -367,6 +371,7 @@ class Merger::Impl {
 
   std::function<void()> on_drained_;
   std::optional<DrainPolicy> drain_policy_;
+  Reachability reachability_;
   PeriodicTimer tick_timer_;
 };
 

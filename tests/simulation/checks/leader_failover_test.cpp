@@ -34,6 +34,21 @@ TEST_F(LeaderFailoverTest, LeaderThatCanOnlySendIsReplacedBeforeItsLinksFail) {
   expect_failover(200ms);
 }
 
+class PartialPartitionTest : public LeaderFailoverTest, public testing::WithParamInterface<Role> {};
+
+TEST_P(PartialPartitionTest, LeaderThatLosesOneRoleHandsOver) {
+  const SimulatedNode& leader = *list_replicas().front();
+  for (const SimulatedNode* node : get_cluster().list_nodes(GetParam()))
+    get_network().partition(node->host, leader.host);
+  expect_failover(600ms);
+  run_for(30s);
+  expect_live_viewer(600ms);
+  EXPECT_EQ(get_live_viewer().raw_bundle_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, PartialPartitionTest,
+                         testing::Values(Role::edge, Role::video_processor, Role::audio_processor));
+
 TEST_F(LeaderFailoverTest, PlannedMoveCostsLessThanOneFrame) {
   const Duration normal_gap = get_live_viewer().longest_gap;
   SimulatedNode& leader = *list_replicas().front();
