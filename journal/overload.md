@@ -83,6 +83,13 @@ beside other scenarios on that machine, and none of its last four on the contend
 Priority by age is used only without a coordinator. With one, it would make the newest survivor wait while the others catch up.
 The price of the deadline is that a second of heavy CPU steal on a full cluster ends channels.
 
+## Disks that fill while the logs are short
+
+A replica expires entries only up to the keyframe before its second latest checkpoint, and writes the next checkpoint only after
+more entries. A log smaller than that, about 4 s of its channels, stayed full forever: two channels of 20 Mbit/s in 80 MiB stalled at 13 s.
+Ending channels once they lag is too late here, because an ended channel holds its space for 3 s more. The coordinator therefore compares
+reservations with the size of each log, and ends the newest at once. `disk_space_loss` then has a longest gap of 46 ms.
+
 ## Slow disks
 
 Waiting 2.5 s for a slow disk gave `slow_disks` 2.4 s of added delay. Moving at the first 0.5 s sync, and syncing two

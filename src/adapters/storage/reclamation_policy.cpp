@@ -18,8 +18,16 @@ bool ReclamationPolicy::is_low_on_space(int64_t spare_count) const {
 }
 
 uint64_t ReclamationPolicy::compute_capacity(int64_t spare_count) const {
+  return compute_entry_size(spare_count - SegmentPool::min_prepared_count);
+}
+
+uint64_t ReclamationPolicy::compute_max_size(int64_t spare_count) const {
+  return compute_entry_size(spare_count - 1);
+}
+
+uint64_t ReclamationPolicy::compute_entry_size(int64_t added_count) const {
   // The oldest and the open segment are partly empty.
-  const int64_t count = std::ssize(table_.get_segments()) + spare_count - SegmentPool::min_prepared_count - 2;
+  const int64_t count = std::ssize(table_.get_segments()) + added_count - 2;
   return std::max<int64_t>(count, 0) * options_.segment_size / 100 * capacity_percent;
 }
 

@@ -165,16 +165,24 @@ bool WriteAheadLog::is_congested() const {
          writer_.get_unsynced_size() > options_.max_unsynced_size;
 }
 
+bool WriteAheadLog::has_reserve() const {
+  return ReclamationPolicy::has_reserve(pool_.count_spare_segments()) &&
+         writer_.get_unsynced_size() <= options_.max_unsynced_size;
+}
+
 DiskLoad WriteAheadLog::measure_load() {
   const Duration sync_delay = writer_.measure_sync_delay();
   // A slow disk loses its replicas, and then has no commits that could show its recovery. An empty record
   // provides a new measurement.
   if (sync_delay > reclaim_interval && writer_.get_unsynced_size() == 0 && !is_congested())
     write_empty_record();
+  const int64_t spare_count = pool_.count_spare_segments();
   return {.sync_delay = sync_delay,
           .is_congested = is_congested(),
-          .capacity = policy_.compute_capacity(pool_.count_spare_segments()),
-          .lacks_bandwidth = lacks_bandwidth()};
+          .capacity = policy_.compute_capacity(spare_count),
+          .lacks_bandwidth = lacks_bandwidth(),
+          .max_size = policy_.compute_max_size(spare_count),
+          .is_full = ReclamationPolicy::is_full(spare_count)};
 }
 
 WriteAheadLogStatistics WriteAheadLog::get_statistics() const {

@@ -53,6 +53,7 @@ class WriteAheadLog : public LogStore {
   WriteTicket get_synced_ticket() const override { return synced_ticket_; }
   void set_sync_handler(std::function<void()> on_synced) override { on_synced_ = std::move(on_synced); }
   bool is_congested() const override;
+  bool has_reserve() const override;
   bool is_low_on_space() const override { return policy_.is_low_on_space(pool_.count_spare_segments()); }
   bool lacks_bandwidth() const override { return runtime_.now() < writer_.get_bandwidth_shortage_end_time(); }
   DiskLoad measure_load() override;

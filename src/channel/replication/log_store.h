@@ -104,6 +104,8 @@ class LogStore {
   virtual void set_sync_handler(std::function<void()> on_synced) = 0;
   /// True while the disk is nearly full or too many bytes await a sync. The caller then takes no new input.
   virtual bool is_congested() const = 0;
+  /// True while the store, even if congested, can take the last entries of channels that end to free space.
+  virtual bool has_reserve() const { return !is_congested(); }
   /// True while the store can hardly grow. Replicas then expire their oldest entries early.
   virtual bool is_low_on_space() const { return false; }
   /// True while commits are long because of their size, so that less input would shorten them.

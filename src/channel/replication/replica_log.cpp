@@ -4,16 +4,15 @@
 #include <ranges>
 
 #include "base/core/check.h"
+#include "protocol/peer/disk_load.h"
 
 namespace tracksplit {
 namespace {
 
 /// Bounds the log when checkpoints accumulate while the output time stands still.
 constexpr size_t max_checkpoints_per_second = 16;
-/// On a disk that is low on space, a log expires entries ten times faster than it appends them. It keeps at
-/// least those that the viewers of a failed edge need to resume.
+/// On a disk that is low on space, a log expires entries ten times faster than it appends them.
 constexpr Duration early_expiry_interval = 100ms;
-constexpr Duration min_retention = 3s;
 /// After a failover, edges resume slightly before the latest checkpoint.
 constexpr size_t resume_checkpoint_count = 2;
 /// Appends are written in chunks of about this size, because the store must decode a larger one to split it.

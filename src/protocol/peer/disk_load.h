@@ -18,6 +18,14 @@ struct DiskLoad {
   bool lacks_bandwidth = false;
   /// Replicas copy their history from or to the disk, which lengthens its syncs.
   bool is_copying_history = false;
+  /// The bytes of entries that the log can hold before it is full, which exceeds `capacity`; empty if
+  /// unlimited.
+  std::optional<uint64_t> max_size;
+  /// It is congested for lack of space.
+  bool is_full = false;
 };
+
+/// A log that is low on space still keeps what the viewers of a failed edge need to resume.
+inline constexpr Duration min_retention = 3s;
 
 }  // namespace tracksplit

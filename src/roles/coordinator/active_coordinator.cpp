@@ -358,6 +358,9 @@ void ActiveCoordinator::shed_load() {
     if (Link* link = links_.find(node_links_.at(ingest))) link->send(message);
   }
   for (const auto& [id, reason] : actions.ended_channels) lifecycle_->shed_channel(id, reason);
+  const DiskSpaceShedder::Actions disk_actions = disk_space_shedder_.plan_actions();
+  for (const auto& [id, reason] : disk_actions.ended_channels) lifecycle_->shed_channel(id, reason);
+  for (const ChannelId id : disk_actions.expired_channels) lifecycle_->remove_expired_channel(id);
 }
 
 void ActiveCoordinator::complete_recovery() {

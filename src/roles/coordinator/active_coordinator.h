@@ -5,6 +5,7 @@
 #include "roles/coordinator/cluster_monitor.h"
 #include "roles/coordinator/directory_publisher.h"
 #include "roles/coordinator/directory_recovery.h"
+#include "roles/coordinator/disk_space_shedder.h"
 #include "roles/coordinator/load_shedder.h"
 #include "roles/coordinator/merger_fitness.h"
 #include "roles/coordinator/node_registry.h"
@@ -73,6 +74,7 @@ class ActiveCoordinator {
   ParameterChanges parameter_changes_{state_};
   ReplicaMover mover_;
   LoadShedder shedder_{state_};
+  DiskSpaceShedder disk_space_shedder_{state_};
   DirectoryPublisher publisher_;
 
   bool is_serving_;

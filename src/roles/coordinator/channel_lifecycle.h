@@ -29,6 +29,8 @@ class ChannelLifecycle {
   void stop_channel(ChannelId id, std::string_view reason);
   /// Like stop_channel, but the publisher gets `reason` with capacity_exhausted.
   void shed_channel(ChannelId id, const std::string& reason);
+  /// `id` must have ended.
+  void remove_expired_channel(ChannelId id);
   /// Withdraws overdue starts and removes expired channels. `is_link_state_known` is false while nodes are
   /// still reconnecting to this coordinator.
   void check_timeouts(bool is_link_state_known);
@@ -44,7 +46,6 @@ class ChannelLifecycle {
     std::vector<OpenHandler> handlers;
   };
 
-  void remove_expired_channel(ChannelId id);
   void admit_queued_starts();
   std::optional<Error> admit_start(Start& start);
   /// Returns the latest incarnation of the name, if `start` continues its timeline.

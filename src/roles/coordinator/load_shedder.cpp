@@ -32,7 +32,24 @@ bool lacks_cpu_time(const NodeStatus& status) {
   return status.load.is_starved || status.history.get_saturation().has_lasted(speed_window);
 }
 
+bool is_saturated(const ClusterState& state, NodeId node, Duration min_duration) {
+  const LoadHistory& history = state.get_status(node).history;
+  return history.has_shortage() || history.get_saturation().has_lasted(min_duration);
+}
+
 }  // namespace
+
+bool can_move_replica(const ClusterState& state, const ChannelEntry& channel, NodeId source) {
+  if (!channel.config) return false;
+  const ReplicaDemand demand = compute_replica_demand(*channel.config);
+  return std::ranges::any_of(state.get_view().get_nodes(), [&](const auto& item) {
+    const auto& [id, node] = item;
+    return node.role == Role::merger && state.is_available(id) && !contains_node(channel.replicas, id) &&
+           !is_saturated(state, id, load_report_interval) &&
+           !is_machine_taken(state, channel.replicas, source, node) &&
+           find_exhausted_resource(state, node, demand) == nullptr;
+  });
+}
 
 void LoadShedder::add_progress(NodeId ingest, const std::vector<ChannelProgress>& channels, Instant now) {
   const NodeEntry* node = state_.get_view().find_node(ingest);
@@ -48,7 +65,8 @@ LoadShedder::Actions LoadShedder::plan_actions(Instant now) {
   Actions actions;
   if (!progress_.has_delayed_channel()) return actions;
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
-    if ((node.role != Role::merger && node.role != Role::ingest) || !is_saturated(id, speed_window)) continue;
+    if ((node.role != Role::merger && node.role != Role::ingest) || !is_saturated(state_, id, speed_window))
+      continue;
     Channels channels = list_limited_channels(node);
     reduce_node_load(node, channels, actions);
     if (node.role != Role::merger) continue;
@@ -68,14 +86,9 @@ bool LoadShedder::has_lost_capacity(NodeId node) const {
   return status.history.has_shortage(min_shortage_report_count) && !status.is_suspected;
 }
 
-bool LoadShedder::is_saturated(NodeId node, Duration min_duration) const {
-  const LoadHistory& history = state_.get_status(node).history;
-  return history.has_shortage() || history.get_saturation().has_lasted(min_duration);
-}
-
 LoadShedder::Channels LoadShedder::list_limited_channels(const NodeEntry& node) const {
   const auto is_slow = [this](NodeId merger) {
-    return state_.is_available(merger) && is_saturated(merger, load_report_interval);
+    return state_.is_available(merger) && is_saturated(state_, merger, load_report_interval);
   };
   const auto has_recent_shortage = [this](NodeId merger) {
     return state_.get_status(merger).history.has_recent_shortage();
@@ -120,18 +133,6 @@ LoadShedder::Channels LoadShedder::list_limited_channels(const NodeEntry& node) 
   }
   std::ranges::sort(channels, std::greater(), &ChannelEntry::timeline_start);
   return channels;
-}
-
-bool LoadShedder::can_move_replica(const ChannelEntry& channel, NodeId source) const {
-  if (!channel.config) return false;
-  const ReplicaDemand demand = compute_replica_demand(*channel.config);
-  return std::ranges::any_of(state_.get_view().get_nodes(), [&](const auto& item) {
-    const auto& [id, node] = item;
-    return node.role == Role::merger && state_.is_available(id) && !contains_node(channel.replicas, id) &&
-           !is_saturated(id, load_report_interval) &&
-           !is_machine_taken(state_, channel.replicas, source, node) &&
-           find_exhausted_resource(state_, node, demand) == nullptr;
-  });
 }
 
 bool LoadShedder::confirm_shortage(NodeId node, double speed) {
@@ -184,7 +185,9 @@ void LoadShedder::reduce_node_load(const NodeEntry& node, Channels channels, Act
     }
     return;
   }
-  const auto can_move = [&](const ChannelEntry* channel) { return can_move_replica(*channel, node.id); };
+  const auto can_move = [&](const ChannelEntry* channel) {
+    return can_move_replica(state_, *channel, node.id);
+  };
   if (node.role == Role::merger && std::ranges::any_of(channels, can_move)) return;
   // Only a merger that lacks CPU time can be so overloaded that it commits nothing. An ingest or a disk
   // without any progress has failed.

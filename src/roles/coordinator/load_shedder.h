@@ -5,6 +5,9 @@
 
 namespace tracksplit {
 
+/// Whether another merger has room for the replica of `channel` on `source`.
+bool can_move_replica(const ClusterState& state, const ChannelEntry& channel, NodeId source);
+
 /// Finds the channels that fall behind because of an overloaded node, and chooses those that must leave it:
 /// the newest. A channel is ended only if it cannot move.
 class LoadShedder {
@@ -39,10 +42,8 @@ class LoadShedder {
   };
 
   bool has_lost_capacity(NodeId node) const;
-  bool is_saturated(NodeId node, Duration min_duration) const;
   /// Returns the channels that can be no faster than `node`, the newest first, with those of removals_.
   Channels list_limited_channels(const NodeEntry& node) const;
-  bool can_move_replica(const ChannelEntry& channel, NodeId source) const;
   /// Records that `node` is too slow now. Returns true if that is not a transient.
   bool confirm_shortage(NodeId node, double speed);
   void reduce_node_load(const NodeEntry& node, Channels channels, Actions& actions);

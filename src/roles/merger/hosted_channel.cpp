@@ -42,6 +42,7 @@ bool HostedChannel::needs_repair() const {
 void HostedChannel::update_entry(const ChannelEntry& entry) {
   replica_.set_placement({entry.placement_version, entry.replicas, entry.retiring});
   if (entry.config) driver_.update_config(*entry.config);
+  if (!entry.shed_reason.empty()) driver_.allow_store_reserve();
   // After a rollback, the log of an ended channel may lack its EndRecord.
   is_stopping_ = entry.state >= ChannelState::stopping;
   is_last_copy_ = entry.last_copy == directory_.get_self_id();

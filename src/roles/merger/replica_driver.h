@@ -15,6 +15,9 @@ class ReplicaDriver {
   const StoredLog& get_log() const { return log_; }
   StoredLog& get_log() { return log_; }
   void update_config(const ChannelConfig& config) { log_.update_config(config); }
+  /// A channel that the cluster ends frees its space only after its end has committed, so that must be
+  /// possible on full disks.
+  void allow_store_reserve() { may_use_store_reserve_ = true; }
   /// Any call that has effects must run inside run_step.
   Replica& get_replica() { return replica_; }
 
@@ -45,6 +48,7 @@ class ReplicaDriver {
   Replica replica_;
   uint64_t served_entry_count_ = 0;
   Instant next_link_check_time_;
+  bool may_use_store_reserve_ = false;
 };
 
 }  // namespace tracksplit

@@ -274,6 +274,16 @@ TEST_F(WriteAheadLogTest, RunsInItsOwnSegmentsBelowMinFreeSize) {
     wait_for_sync(append_entries(first_channel, LogIndex{last_index}, make_entries(last_index, 1, 10'000)));
   }
   EXPECT_TRUE(log->is_low_on_space());
+  EXPECT_TRUE(log->measure_load().is_full);
+  EXPECT_GT(log->measure_load().max_size, options.segment_size);
+  EXPECT_LT(log->measure_load().max_size, 3 * options.segment_size);
+
+  const uint32_t full_index = last_index;
+  while (log->has_reserve()) {
+    ASSERT_LT(++last_index, 50);
+    wait_for_sync(append_entries(first_channel, LogIndex{last_index}, make_entries(last_index, 1, 10'000)));
+  }
+  EXPECT_GT(last_index, full_index + 1);
 
   log->write_state(first_channel, make_state(Term{1}, LogIndex{last_index}));
   wait_until([&] { return !log->is_congested() && !log->is_low_on_space(); });

@@ -237,5 +237,67 @@ TEST_F(OverloadTest, ReplicasLeaveSlowAndFullDisksButNotAfterABurstOfWrites) {
   EXPECT_EQ(count_replicas(*mergers_[2]), 0);
 }
 
+/// A channel needs about 4.7 MB on a disk that is low on space.
+class DiskSpaceTest : public OverloadTest {
+ protected:
+  void set_disks(size_t merger_count, const DiskLoad& disk) {
+    for (TestNode* merger : std::span(mergers_).first(merger_count)) merger->load.disk = disk;
+  }
+
+  void finish_stopping_channels() {
+    edit_report_ = [live_channels = list_live_channels()](ChannelReport& report) {
+      report.is_ended = !std::ranges::binary_search(live_channels, report.channel);
+    };
+    refresh_reports();
+  }
+};
+
+TEST_F(DiskSpaceTest, NewestChannelsEndAndExpireEarlyWhenTwoDisksCannotHoldAll) {
+  start_loaded_cluster(3, 20);
+  set_disks(3, {.capacity = 0, .max_size = 120'000'000});
+  set_disks(1, {.capacity = 0, .max_size = 50'000'000});
+  simulation_.run_for(10s);
+  EXPECT_EQ(list_live_channels().size(), 20);
+
+  set_disks(2, {.capacity = 0, .max_size = 50'000'000});
+  simulation_.run_for(1s);
+  const std::vector<ChannelId> channels = list_live_channels();
+  EXPECT_THAT(channels.size(), AllOf(Ge(9), Le(12)));
+  EXPECT_EQ(channels.back(), ChannelId{channels.size()});
+  EXPECT_THAT(get_entry(ChannelId{20}).shed_reason, HasSubstr("is full"));
+
+  finish_stopping_channels();
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_view().get_channels().size(), 20);
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_view().get_channels().size(), channels.size());
+  EXPECT_EQ(list_live_channels(), channels);
+}
+
+TEST_F(DiskSpaceTest, LogsThatStayFullEndChannelsUntilTheyRecover) {
+  start_loaded_cluster(3, 20);
+  set_disks(3, {.is_congested = true, .capacity = 0, .max_size = 120'000'000, .is_full = true});
+  simulation_.run_for(2s);
+  EXPECT_EQ(list_live_channels().size(), 20);
+  simulation_.run_for(2s);
+  EXPECT_EQ(list_live_channels().size(), 10);
+  finish_stopping_channels();
+  simulation_.run_for(5s);
+  EXPECT_EQ(list_live_channels().size(), 10);
+  simulation_.run_for(2s);
+  EXPECT_EQ(list_live_channels().size(), 5);
+  set_disks(3, {.capacity = 0, .max_size = 120'000'000});
+  simulation_.run_for(20s);
+  EXPECT_EQ(list_live_channels().size(), 5);
+}
+
+TEST_F(DiskSpaceTest, ChannelsMoveInsteadOfEndingWhileOtherDisksHaveSpace) {
+  start_loaded_cluster(6, 20);
+  set_disks(3, {.capacity = 0, .max_size = 10'000'000});
+  simulation_.run_for(10s);
+  EXPECT_EQ(count_replicas(*mergers_[0]), 0);
+  EXPECT_EQ(list_live_channels().size(), 20);
+}
+
 }  // namespace
 }  // namespace tracksplit
