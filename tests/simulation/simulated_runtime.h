@@ -34,6 +34,7 @@ class SimulatedRuntime final : public Runtime {
   void resume();
   bool is_paused() const { return is_paused_; }
   void set_utilization(float utilization) { utilization_ = utilization; }
+  void set_overrunning(bool is_overrunning) { is_overrunning_ = is_overrunning; }
   void set_lag(Duration lag) { lag_ = lag; }
   void start_measuring_cpu_time() { measures_cpu_time_ = true; }
   /// Real processor time of this host's iterations. It never affects the simulation.
@@ -42,6 +43,7 @@ class SimulatedRuntime final : public Runtime {
   Instant now() const override;
   Instant get_observed_time() const override { return now() - stalled_time_; }
   uint64_t generate_random() override { return random_.generate(); }
+  bool is_overrunning() const override { return is_overrunning_; }
   float get_utilization() const override { return utilization_; }
   Duration get_lag() const override { return lag_; }
   std::unique_ptr<Connection> connect(const std::string& address) override;
@@ -80,6 +82,7 @@ class SimulatedRuntime final : public Runtime {
   Instant pause_time_;
   Duration stalled_time_{};
   float utilization_ = 0;
+  bool is_overrunning_ = false;
   Duration lag_{};
   bool measures_cpu_time_ = false;
   std::chrono::nanoseconds cpu_time_{};

@@ -126,6 +126,14 @@ void ChannelLifecycle::extend_timeline(ChannelEntry channel, const ChannelReport
 void ChannelLifecycle::cancel_successor(const ChannelEntry& channel) {
   const auto start = starts_.find(channel.name);
   if (start == starts_.end() || start->second.lost_incarnation != channel.id) return;
+  // A starved quorum also reports, but commits too slowly.
+  const auto was_evacuated = [this](NodeId merger) {
+    return state_.is_available(merger) && state_.get_status(merger).was_evacuated;
+  };
+  if (std::ranges::count_if(channel.replicas, was_evacuated) +
+          std::ranges::count_if(channel.retiring, was_evacuated) >
+      1)
+    return;
   constexpr const char* reason = "the previous incarnation has a quorum again";
   const ChannelEntry& latest = *state_.get_view().find_channel_by_name(channel.name);
   if (latest.state == ChannelState::starting) withdraw_start(latest.id, reason);

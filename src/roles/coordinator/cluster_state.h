@@ -42,6 +42,8 @@ struct NodeStatus {
   Instant repair_time;
   /// Mergers: why leaderships and replicas must move elsewhere although it runs, or null.
   const char* ineligibility_reason = nullptr;
+  /// Channels have left this merger because of a recent shortage, so it looks more idle than it is.
+  bool was_evacuated = false;
   /// When it last registered after it had been down.
   std::optional<Instant> return_time;
   /// That of its latest RegisterNode.

@@ -49,8 +49,8 @@ void LoadHistory::add_report(Role role, const NodeLoad& load, int64_t channel_co
   const Duration sync_delay =
       load.disk.sync_delay - (load.disk.is_copying_history ? stalled_sync_delay / 2 : 0us);
   const Duration interval = now - std::exchange(last_report_time_, now).value_or(now);
-  for (auto count = std::clamp<int64_t>(interval / load_report_interval, 1, max_samples_per_report);
-       count > 0; --count) {
+  const auto sample_count = std::clamp<int64_t>(interval / load_report_interval, 1, max_samples_per_report);
+  for (int64_t index = 0; index < sample_count; ++index) {
     saturation_.add_sample(load.queueing_delay >= max_queueing_delay);
     overload_.add_sample(load.queueing_delay >= limit || is_full_ ||
                          (is_processor(role) && load.pressure >= max_processor_pressure));
@@ -59,7 +59,9 @@ void LoadHistory::add_report(Role role, const NodeLoad& load, int64_t channel_co
   }
   recent_shortages_ <<= 1;
   recent_shortages_[0] = has_shortage;
-  shortage_report_count_ = has_shortage ? shortage_report_count_ + 1 : 0;
+  // A shortage that two consecutive reports show has also lasted through the reports that it prevented.
+  shortage_report_count_ =
+      has_shortage ? shortage_report_count_ + (shortage_report_count_ == 0 ? 1 : sample_count) : 0;
   is_disk_stalled_ = load.disk.is_congested || sync_delay >= stalled_sync_delay;
   const double headroom =
       std::clamp(1 - std::chrono::duration<double>(load.queueing_delay) / limit, 0.0, 1.0);

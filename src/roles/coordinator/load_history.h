@@ -53,7 +53,7 @@ class LoadHistory {
   bool is_disk_stalled_ = false;
   std::bitset<10s / load_report_interval> recent_shortages_;
   bool is_full_ = false;
-  int shortage_report_count_ = 0;
+  int64_t shortage_report_count_ = 0;
   /// Per report interval, the latest first. A channel's load shows in the third report after its admission.
   std::array<int64_t, 3> start_counts_{};
   SustainedCondition overload_;

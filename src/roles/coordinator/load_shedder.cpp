@@ -45,7 +45,7 @@ bool can_move_replica(const ClusterState& state, const ChannelEntry& channel, No
   return std::ranges::any_of(state.get_view().get_nodes(), [&](const auto& item) {
     const auto& [id, node] = item;
     return node.role == Role::merger && state.is_available(id) && !contains_node(channel.replicas, id) &&
-           !is_saturated(state, id, load_report_interval) &&
+           !is_saturated(state, id, load_report_interval) && !state.get_status(id).was_evacuated &&
            !is_machine_taken(state, channel.replicas, source, node) &&
            find_exhausted_resource(state, node, demand) == nullptr;
   });
@@ -192,7 +192,9 @@ void LoadShedder::reduce_node_load(const NodeEntry& node, Channels channels, Act
   // Only a merger that lacks CPU time can be so overloaded that it commits nothing. An ingest or a disk
   // without any progress has failed.
   const bool may_stall = node.role == Role::merger && lacks_cpu_time(state_.get_status(node.id));
-  if (!is_confirmed || (speed < ProgressTracker::min_speed && !may_stall)) return;
+  // When an outage ends, the first channel that resumes raises the mean while the others still stand still.
+  const bool is_stalled = std::min(speed, std::max(slowest_speed, recent_speed)) < ProgressTracker::min_speed;
+  if (!is_confirmed || (is_stalled && !may_stall)) return;
   for (const ChannelEntry* channel : channels) {
     actions.ended_channels.try_emplace(channel->id,
                                        fmt::format("the cluster has lost capacity and ends its newest "

@@ -27,7 +27,10 @@ void MergerFitness::update_mergers() {
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
     if (node.role != Role::merger) continue;
     const char* reason = find_ineligibility_reason(id);
-    if (std::exchange(state_.get_status(id).ineligibility_reason, reason) == nullptr && reason != nullptr) {
+    NodeStatus& status = state_.get_status(id);
+    status.was_evacuated = status.history.has_recent_shortage() &&
+                           (status.was_evacuated || (reason != nullptr && is_starved(status)));
+    if (std::exchange(status.ineligibility_reason, reason) == nullptr && reason != nullptr) {
       state_.record_event(
           fmt::format("channels leave merger {:?} if others have room: {} exhausted", node.name, reason));
     }

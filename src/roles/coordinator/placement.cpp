@@ -52,12 +52,13 @@ int compute_peer_set_cost(const ClusterState& state, const Candidate& candidate,
   return cost;
 }
 
-/// Chooses the candidate that joins `members`: by machine and zone, then pacing, then balance within a slack,
-/// then locality.
+/// Chooses the candidate that joins `members`: by machine, recent evacuation and zone, then pacing, then
+/// balance within a slack, then locality.
 const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>& candidates,
                                const std::vector<NodeId>& members, int64_t weight) {
   keep_minimal(candidates, [&](const Candidate& candidate) {
     return std::tuple(shares_machine(state, members, NodeId::none, *candidate.node),
+                      state.get_status(candidate.node->id).was_evacuated,
                       candidate.incoming_count / max_zone_incoming_count,
                       count_members_in_zone(state, members, NodeId::none, candidate.node->zone),
                       candidate.incoming_count / incoming_batch_size);
@@ -151,9 +152,10 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
                     eligible.size(), available_count, demand.kbps, demand.disk_bytes, replica_count));
   }
 
-  std::vector<NodeId> replicas{std::ranges::min(eligible, {}, [](const Candidate& candidate) {
-                                 return std::pair(candidate.usage->leader_weight,
-                                                  candidate.usage->demand.weight);
+  std::vector<NodeId> replicas{std::ranges::min(eligible, {}, [&](const Candidate& candidate) {
+                                 return std::tuple(state.get_status(candidate.node->id).was_evacuated,
+                                                   candidate.usage->leader_weight,
+                                                   candidate.usage->demand.weight);
                                }).node->id};
   while (replicas.size() < replication_factor) {
     std::erase_if(eligible, [&](const Candidate& candidate) {
@@ -178,7 +180,7 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
                           const IncomingCounts& incoming_counts) {
   // A retiring merger still has the data, so restoring it copies nothing.
   for (const NodeId merger : channel.retiring) {
-    if (state.is_fit(merger) &&
+    if (state.is_fit(merger) && !state.get_status(merger).was_evacuated &&
         !is_machine_taken(state, channel.replicas, leaving, *state.get_view().find_node(merger)))
       return merger;
   }
@@ -202,7 +204,9 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
   std::vector<NodeId> members = channel.replicas;
   std::erase(members, leaving);
   const Candidate& chosen = choose_member(state, candidates, members, demand.weight);
-  return can_wait && chosen.incoming_count >= max_planned_incoming_count ? NodeId::none : chosen.node->id;
+  const bool is_busy =
+      chosen.incoming_count >= max_planned_incoming_count || state.get_status(chosen.node->id).was_evacuated;
+  return can_wait && is_busy ? NodeId::none : chosen.node->id;
 }
 
 }  // namespace tracksplit

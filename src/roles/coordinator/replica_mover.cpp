@@ -288,14 +288,15 @@ bool ReplicaMover::should_move(const ChannelEntry& channel, NodeId source, const
 }
 
 NodeId ReplicaMover::find_least_leading_follower(const ChannelEntry& channel) const {
+  const auto get_rank = [this](NodeId merger) {
+    const NodeStatus& status = state_.get_status(merger);
+    return std::pair(status.was_evacuated, status.usage.leader_weight);
+  };
   NodeId best = NodeId::none;
   for (const NodeId merger : std::span(channel.replicas).subspan(1)) {
     const bool is_catching_up = is_changing_member(channel) && merger == channel.replicas.back();
     if (is_catching_up || !state_.is_fit(merger) || state_.get_status(merger).load.is_starved) continue;
-    if (best == NodeId::none ||
-        state_.get_status(merger).usage.leader_weight < state_.get_status(best).usage.leader_weight) {
-      best = merger;
-    }
+    if (best == NodeId::none || get_rank(merger) < get_rank(best)) best = merger;
   }
   return best;
 }

@@ -69,7 +69,8 @@ const NodeEntry* find_spare_ingest(const ClusterState& state) {
   const NodeEntry* best = nullptr;
   int64_t best_count = 0;
   for (const auto& [id, node] : state.get_view().get_nodes()) {
-    if (node.role != Role::ingest || !state.is_available(id) || state.get_status(id).history.has_shortage())
+    if (node.role != Role::ingest || !state.is_available(id) ||
+        state.get_status(id).history.has_recent_shortage())
       continue;
     if (const int64_t count = count_allowed_starts(state, node); count > best_count) {
       best = &node;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "adapters/directory/leader_tracker.h"
@@ -42,7 +43,12 @@ struct IngestContext {
   std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
   InputPacer pacer{directory};
   ReferenceForwarder references{runtime, directory, leaders, options.links};
+  /// When should_refuse_resumption last returned true for each channel.
+  std::map<ChannelId, Instant> refused_resumptions;
 
+  /// An ingest that lacks CPU time refuses the first request to resume a channel. A publisher that only
+  /// hedges then stays with its ingest and resends nothing. One that has lost its ingest asks again at once.
+  bool should_refuse_resumption(ChannelId channel);
   /// Returns the client address of a random other ingest that is up, or an empty string.
   std::string choose_other_ingest();
 };

@@ -79,6 +79,8 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
   connection_->set_max_body_size(unit_header_size + max_payload_size);
   if (delay_takeover()) return;
   if (!is_resuming()) return resolve_channel();
+  if (can_switch_ && context_.should_refuse_resumption(request_.session.resumed_incarnation))
+    return close_with_error({.code = ErrorCode::unavailable, .message = "this ingest lacks CPU time"});
   set_state(State::awaiting_directory);
   resume_channel();
 }

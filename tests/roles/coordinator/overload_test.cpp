@@ -211,6 +211,21 @@ TEST_F(OverloadTest, WorkDoesNotMoveToMergersThatWereJustStarved) {
   EXPECT_GT(get_status()["counters"]["leader_move_count"], 0);
 }
 
+TEST_F(OverloadTest, EvacuatedMergerGetsNoChannelUntilItsShortageIsOld) {
+  start_loaded_cluster(4, 30);
+  limited.clear();
+  mergers_[0]->load = {.queueing_delay = 40ms, .is_starved = true};
+  simulation_.run_for(1500ms);
+  mergers_[0]->load = {};
+  simulation_.run_for(2s);
+  const size_t replica_count = count_replicas(*mergers_[0]);
+  ASSERT_TRUE(open_channels(10).empty());
+  EXPECT_EQ(count_replicas(*mergers_[0]), replica_count);
+  simulation_.run_for(10s);
+  ASSERT_TRUE(open_channels(10).empty());
+  EXPECT_GT(count_replicas(*mergers_[0]), replica_count);
+}
+
 TEST_F(OverloadTest, PublishersMoveToAnIngestWithCapacity) {
   start_loaded_cluster(3, 20);
   add_node({.role = Role::ingest, .client_address = "spare:2"});

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "adapters/status/status_document.h"
 #include "client/publisher.h"
 #include "roles/ingest/fake_cluster.h"
 
@@ -88,6 +89,21 @@ class IngestFailoverTest : public FakeClusterTest {
   std::optional<Error> final_error;
   bool is_finished = false;
 };
+
+TEST_F(IngestFailoverTest, BusyIngestRefusesAHedgeButTakesAPublisherThatHasLostItsIngest) {
+  start_publisher(addresses);
+  ingest_hosts[1]->set_overrunning(true);
+  ingest_hosts[0]->pause();
+  simulation.run_for(200ms);
+  ingest_hosts[0]->resume();
+  simulation.run_for(3s);
+  EXPECT_EQ(ingests[1]->get_status().counters["error_count"], 1);
+  EXPECT_THAT(accepted_addresses, ElementsAre(addresses[0]));
+
+  crash_ingest(0);
+  expect_complete_stream(300ms);
+  EXPECT_THAT(accepted_addresses, ElementsAre(addresses[0], addresses[1]));
+}
 
 TEST_F(IngestFailoverTest, NewLeaderReceivesUnacknowledgedUnitsAtOnce) {
   start_publisher(addresses);
