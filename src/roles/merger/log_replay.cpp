@@ -3,7 +3,9 @@
 namespace tracksplit {
 namespace {
 
-constexpr size_t chunk_size = 512 * 1024;
+constexpr size_t rebuild_chunk_size = 512 * 1024;
+/// A replay for an edge ends after a few seconds of bundles, and discards the rest of its last chunk.
+constexpr size_t subscription_chunk_size = rebuild_chunk_size / 2;
 
 }  // namespace
 
@@ -25,8 +27,8 @@ LogReplay::Status LogReplay::replay_through(LogIndex last_index, std::vector<Rel
 
   if (chunk_.count == 0 && !log_.is_cached(first_index)) {
     is_reading_ = true;
-    log_.read(first_index, chunk_size, ReadPriority::urgent,
-              lifetime_.guard_callback([this](LogSuffix suffix) {
+    log_.read(first_index, cached_log_ != nullptr ? rebuild_chunk_size : subscription_chunk_size,
+              ReadPriority::urgent, lifetime_.guard_callback([this](LogSuffix suffix) {
                 is_reading_ = false;
                 has_failed_ = suffix.entries.count == 0;
                 chunk_ = std::move(suffix.entries);
