@@ -169,7 +169,8 @@ DiskLoad SimulatedLogStore::measure_load() {
       std::max(last_sync_time_, syncing_count_ == 0 ? 0us : runtime_.now() - sync_start_time_);
   return {.sync_delay = std::exchange(min_sync_time_, std::nullopt).value_or(latest_time),
           .is_congested = is_congested(),
-          .capacity = options_.capacity / 8 * 7};
+          .capacity = options_.capacity / 8 * 7,
+          .is_full = is_congested()};
 }
 
 void SimulatedLogStore::advance_sync() {

@@ -39,8 +39,9 @@ bool SustainedCondition::has_lasted(Duration duration) const {
 void LoadHistory::add_report(Role role, const NodeLoad& load, int64_t channel_count, Instant now) {
   // With few channels, a delay is more likely the noise of a shared machine.
   const Duration limit = channel_count < initial_start_count ? max_queueing_delay : max_admission_delay;
-  // A disk that writes in bursts has no steady rate. A congested log with fast syncs is full instead.
-  const bool has_write_backlog = load.disk.is_congested && load.disk.sync_delay >= max_queueing_delay;
+  // A disk that writes in bursts has no steady rate.
+  const bool has_write_backlog =
+      load.disk.is_congested && !load.disk.is_full && load.disk.sync_delay >= max_queueing_delay;
   const bool has_shortage = load.is_starved || load.disk.lacks_bandwidth || has_write_backlog;
   // A starved loop whose events hardly wait still has room, in larger batches.
   is_full_ = channel_count >= initial_start_count &&

@@ -223,6 +223,7 @@ void ReplicaMover::rebalance_leaders(const std::vector<NodeId>& mergers) {
       continue;
     const int64_t weight = get_weight(channel);
     const NodeId target = find_least_leading_follower(channel);
+    if (target == NodeId::none) continue;
     const bool is_imbalanced = get_leader_weight(source) - 2 * weight >= max_weight &&
                                get_leader_weight(target) + 2 * weight <= get_leader_weight(source);
     if (!is_imbalanced || involved.contains(target)) continue;

@@ -226,6 +226,30 @@ TEST_F(OverloadTest, EvacuatedMergerGetsNoChannelUntilItsShortageIsOld) {
   EXPECT_GT(count_replicas(*mergers_[0]), replica_count);
 }
 
+TEST_F(OverloadTest, RebalancingKeepsALeaderWhoseFollowersAreStarved) {
+  start_loaded_cluster(3, 60);
+  limited.clear();
+  mergers_[1]->load.queueing_delay = mergers_[2]->load.queueing_delay = 40ms;
+  mergers_[1]->load.is_starved = mergers_[2]->load.is_starved = true;
+  simulation_.run_for(5s);
+  mergers_[1]->load.queueing_delay = mergers_[2]->load.queueing_delay = 0ms;
+  simulation_.run_for(30s);
+  EXPECT_GT(count_leaders(*mergers_[0]), 40);
+}
+
+TEST_F(OverloadTest, ChannelsEndIfTheOtherMergersWereJustStarved) {
+  start_loaded_cluster(3, 40);
+  TestNode& spare = add_merger(0);
+  spare.load.is_starved = true;
+  simulation_.run_for(2s);
+  spare.load.is_starved = false;
+  is_cpu_time_lost = true;
+  capacity = 20;
+  simulation_.run_for(5s);
+  EXPECT_LT(list_live_channels().size(), 20);
+  EXPECT_LT(max_lag, 1500ms);
+}
+
 TEST_F(OverloadTest, PublishersMoveToAnIngestWithCapacity) {
   start_loaded_cluster(3, 20);
   add_node({.role = Role::ingest, .client_address = "spare:2"});
