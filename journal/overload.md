@@ -83,12 +83,23 @@ beside other scenarios on that machine, and none of its last four on the contend
 Priority by age is used only without a coordinator. With one, it would make the newest survivor wait while the others catch up.
 The price of the deadline is that a second of heavy CPU steal on a full cluster ends channels.
 
+## Work that moved onto starved nodes
+
+A starved ingest first misses a heartbeat and only then announces that it is busy, so all 120 publishers hedged to the other starved ingest
+and resent their backlogs: throughput fell to 7%. A busy ingest now refuses the first request to resume a channel. In five runs of
+`ingest_capacity_loss` at load averages of 59 to 111, one had a channel over the limit, at 2.4 s. Three ended no channel, because they had admitted only 54 to 87.
+With half that quota an iteration takes a second, publishers time out, and the delay reaches 8 s.
+
+An evacuated merger looked idle and led the fewest channels, so it got the successors, which then stayed up to 3.5 s late for 10 s. It is now the
+last choice until its shortage is 10 s old. `partial_capacity_loss` has not passed since, at load averages of 57 to 106 on 32 cores, and has not run on an idle machine.
+
 ## Disks that fill while the logs are short
 
 A replica expires entries only up to the keyframe before its second latest checkpoint, and writes the next checkpoint only after
 more entries. A log smaller than that, about 4 s of its channels, stayed full forever: two channels of 20 Mbit/s in 80 MiB stalled at 13 s.
 Ending channels once they lag is too late here, because an ended channel holds its space for 3 s more. The coordinator therefore compares
 reservations with the size of each log, and ends the newest at once. `disk_space_loss` then has a longest gap of 46 ms.
+With twelve such channels the logs fill first, and recover after 2.5 s.
 
 ## Slow disks
 
