@@ -185,9 +185,11 @@ For 1.7 s it therefore had a quorum and input, so no follower replaced it, and n
 partition that stayed that way would have stalled its channels for good. The simulator blocks single links or isolates whole nodes, so it
 had not drawn this case.
 
-A merger now hands its leaderships over when most of its edges, or of one pool, are silent while the directory lists them as up
+A merger now hands its leaderships over when most of its ingests, its edges or one pool are silent while the directory lists them as up
 (`Reachability`). A follower in the same state declines, so a real loss of those nodes moves nothing for long. `PartialPartitionTest`
-keeps the gap under 600 ms. The 300-node run was not repeated. A leader that loses only its ingests is not covered by this rule.
+keeps the gap under 600 ms. The 300-node run was not repeated. On 21 separate machines, cutting a merger from its edges
+and audio processors, and another from its edges, gave gaps of at most 380 ms, and 656 ms when the second healed. That version left ingests out,
+and cutting those stalled for the whole 8 s; the rule for them is tested only in the simulator.
 
 `fleet_churn.toml` on 7b4cf45 had no violation and no fallback: added 17 / 51 / 102 ms, longest gap 377 ms. Gaps of 305 ms also occurred 10 s after the last failure.
 `heavy_video.toml` gave 0.04 to 0.07% fallback and a median of 509 ms on 363fdc3, and 0.0033% and 68 ms on 7b4cf45.

@@ -61,7 +61,7 @@ struct ReplicaEnvironment {
   bool is_store_congested = false;
   bool is_low_on_space = false;
   bool is_draining = false;
-  /// This node can replicate, but its output would reach few viewers.
+  /// This node can replicate, but it has lost most nodes of another role.
   bool is_cut_off = false;
   ReplicaEffects effects;
   TransferSlots transfer_slots;

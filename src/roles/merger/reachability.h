@@ -2,19 +2,18 @@
 
 #include <map>
 
-#include "adapters/directory/control_link.h"
 #include "adapters/directory/directory.h"
 #include "adapters/links/link_pool.h"
 
 namespace tracksplit {
 
 /// Detects a partial partition: a merger that still has its quorums, so that no follower replaces it, but has
-/// lost the nodes through which its output reaches viewers.
+/// lost its ingests, its edges or a pool of processors.
 class Reachability {
  public:
   void handle_link_up(const Link& link) {
     const Role role = link.get_peer_role();
-    if (role == Role::edge || is_processor(role)) peers_[link.get_peer()] = {role};
+    if (role != Role::merger && role != Role::coordinator) peers_[link.get_peer()] = {role};
   }
 
   void handle_link_down(const Link& link, LinkLoss loss) {
@@ -27,7 +26,7 @@ class Reachability {
     }
   }
 
-  /// True if most peers of one role, and at least two, are silent although the directory lists them as up.
+  /// True if most peers of one role are silent although the directory lists them as up.
   bool check_cut_off(const Directory& directory) {
     if (!std::exchange(has_silent_peer_, false)) return false;
     std::erase_if(peers_, [&](const auto& item) {
@@ -43,7 +42,7 @@ class Reachability {
     }
     return std::ranges::any_of(counts, [](const auto& item) {
       const auto [silent_count, up_count] = item.second;
-      return silent_count > std::max(up_count, 1);
+      return silent_count > up_count;
     });
   }
 

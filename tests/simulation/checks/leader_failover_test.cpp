@@ -47,7 +47,8 @@ TEST_P(PartialPartitionTest, LeaderThatLosesOneRoleHandsOver) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Roles, PartialPartitionTest,
-                         testing::Values(Role::edge, Role::video_processor, Role::audio_processor));
+                         testing::Values(Role::ingest, Role::edge, Role::video_processor,
+                                         Role::audio_processor));
 
 TEST_F(LeaderFailoverTest, PlannedMoveCostsLessThanOneFrame) {
   const Duration normal_gap = get_live_viewer().longest_gap;
