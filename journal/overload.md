@@ -91,7 +91,8 @@ and resent their backlogs: throughput fell to 7%. A busy ingest now refuses the 
 With half that quota an iteration takes a second, publishers time out, and the delay reaches 8 s.
 
 An evacuated merger looked idle and led the fewest channels, so it got the successors, which then stayed up to 3.5 s late for 10 s. It is now the
-last choice until its shortage is 10 s old. `partial_capacity_loss` has not passed since, at load averages of 57 to 106 on 32 cores, and has not run on an idle machine.
+last choice until its shortage is 10 s old. Side by side at a load average of 130 on 32 cores, `partial_capacity_loss` cut to 60 channels had 119 to 169
+stall violations before and 0 to 36 after, in four runs of which one passed. It has not run on an idle machine since.
 
 ## Disks that fill while the logs are short
 
