@@ -459,3 +459,40 @@ Median response times, including about 10 ms to start the command or `curl`. The
 | `channel inspect` | 9 to 13 ms | 24 to 25 ms |
 | `channel list` | 10 to 14 ms | 42 to 44 ms |
 
+
+# fc5012e against release 0.1.0
+
+Three alternating rounds on an idle machine with 32 cores. Scenarios other than `silent_*` ran two or three at a time.
+
+| Round | Code | Scenario | Verdict | Added p50 / p99 / p99.9, ms | Gap, ms | Fallback |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.1.0 | `silent_nodes` | FAIL | 6.32 / 107.52 / 419.84 | 595.35 | 0 |
+| 1 | 0.1.0 | `silent_video` | FAIL | 6.08 / 11.36 / 550.4 | 776.61 | 0 |
+| 1 | 0.1.0 | `silent_video_full` | FAIL | 5.76 / 10.08 / 394.24 | 813.74 | 0 |
+| 1 | fc5012e | `double_failure` | PASS | 6.08 / 9.88 / 48 | 1000.4 | 0 |
+| 1 | fc5012e | `merger_churn` | PASS | 10.48 / 24 / 49.28 | 111.94 | 0 |
+| 1 | fc5012e | `silent_nodes` | PASS | 6.96 / 12.48 / 69.76 | 156.55 | 0 |
+| 1 | fc5012e | `silent_video` | PASS | 6.44 / 10.4 / 13.84 | 129.39 | 0 |
+| 1 | fc5012e | `silent_video_full` | PASS | 6.04 / 10.2 / 77.44 | 307.01 | 0 |
+| 1 | fc5012e | `slow_disks` | PASS | 6.64 / 12.96 / 27.52 | 1014.5 | 0 |
+| 1 | fc5012e | `slow_translation` | PASS | 5.28 / 218.88 / 640 | 1092.5 | 0.0060644 |
+| 2 | 0.1.0 | `silent_nodes` | FAIL | 6.04 / 117.12 / 445.44 | 615.16 | 0 |
+| 2 | 0.1.0 | `silent_video` | FAIL | 5.92 / 10.4 / 499.2 | 763.05 | 0 |
+| 2 | 0.1.0 | `silent_video_full` | FAIL | 5.84 / 10.88 / 576 | 730.28 | 0 |
+| 2 | fc5012e | `double_failure` | PASS | 5.84 / 9.24 / 12.32 | 1067.8 | 0 |
+| 2 | fc5012e | `merger_churn` | PASS | 9.76 / 20 / 53.76 | 113.5 | 0 |
+| 2 | fc5012e | `silent_nodes` | PASS | 7.2 / 13.44 / 71.04 | 157.82 | 0 |
+| 2 | fc5012e | `silent_video` | PASS | 6.6 / 10.96 / 24.64 | 270.73 | 0 |
+| 2 | fc5012e | `silent_video_full` | PASS | 6.2 / 10.32 / 75.84 | 317.08 | 0 |
+| 2 | fc5012e | `slow_disks` | PASS | 6.12 / 11.12 / 32.96 | 1003.6 | 0 |
+| 2 | fc5012e | `slow_translation` | PASS | 5.24 / 218.88 / 640 | 1110 | 0.0060525 |
+| 3 | 0.1.0 | `silent_nodes` | FAIL | 6.12 / 146.56 / 448 | 664.75 | 0 |
+| 3 | 0.1.0 | `silent_video` | FAIL | 6.08 / 11.12 / 458.24 | 790.33 | 0 |
+| 3 | 0.1.0 | `silent_video_full` | FAIL | 5.96 / 10.4 / 427.52 | 798.61 | 0 |
+| 3 | fc5012e | `double_failure` | PASS | 6.36 / 10.8 / 15.12 | 1034.7 | 0 |
+| 3 | fc5012e | `merger_churn` | PASS | 10.32 / 19.44 / 46.08 | 319.47 | 0 |
+| 3 | fc5012e | `silent_nodes` | PASS | 7.12 / 14.08 / 73.28 | 189.4 | 0 |
+| 3 | fc5012e | `silent_video` | PASS | 6.48 / 10.96 / 22.24 | 223.05 | 0 |
+| 3 | fc5012e | `silent_video_full` | PASS | 6.68 / 11.52 / 101.12 | 328.33 | 0 |
+| 3 | fc5012e | `slow_disks` | PASS | 7.2 / 12.64 / 23.68 | 1764.6 | 0 |
+| 3 | fc5012e | `slow_translation` | PASS | 5.56 / 224 / 640 | 1120 | 0.0060644 |
