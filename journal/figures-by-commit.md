@@ -496,3 +496,23 @@ Three alternating rounds on an idle machine with 32 cores. Scenarios other than 
 | 3 | fc5012e | `silent_video_full` | PASS | 6.68 / 11.52 / 101.12 | 328.33 | 0 |
 | 3 | fc5012e | `slow_disks` | PASS | 7.2 / 12.64 / 23.68 | 1764.6 | 0 |
 | 3 | fc5012e | `slow_translation` | PASS | 5.56 / 224 / 640 | 1120 | 0.0060644 |
+
+# 95c0272 against the baseline ff428bd7b662
+
+| Round | Code | Scenario | Verdict | Added p50 / p99 / p99.9, ms | Gap, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 | baseline | `peak_churn` | FAIL | 16.48 / 167.68 / 314.88 | 612.63 |
+| 1 | baseline | `steady` | FAIL | 3.8 / 209.92 / 243.2 | 132.21 |
+| 1 | 95c0272 | `packed_processors` | PASS | 17.52 / 67.2 / 92.16 | 167.47 |
+| 1 | 95c0272 | `peak_churn` | FAIL | 8.2 / 37.92 / 87.04 | 293.82 |
+| 1 | 95c0272 | `steady` | FAIL | 6.32 / 114.56 / 156.8 | 111.16 |
+| 2 | baseline | `peak_churn` | FAIL | 7.28 / 35.52 / 200.96 | 478.63 |
+| 2 | baseline | `steady` | FAIL | 3.62 / 243.2 / 286.72 | 137.32 |
+| 2 | 95c0272 | `packed_processors` | PASS | 16.96 / 65.28 / 91.52 | 167.48 |
+| 2 | 95c0272 | `peak_churn` | FAIL | 8.24 / 25.28 / 65.92 | 292.64 |
+| 2 | 95c0272 | `steady` | FAIL | 6.32 / 122.24 / 180.48 | 135.06 |
+| 3 | baseline | `peak_churn` | FAIL | 7.6 / 38.24 / 119.68 | 458.32 |
+| 3 | baseline | `steady` | FAIL | 3.8 / 256 / 298.24 | 147.51 |
+| 3 | 95c0272 | `packed_processors` | PASS | 15.36 / 59.52 / 88.32 | 148.12 |
+| 3 | 95c0272 | `peak_churn` | FAIL | 7.76 / 27.68 / 44.48 | 301.46 |
+| 3 | 95c0272 | `steady` | FAIL | 5.92 / 128.64 / 158.08 | 125.91 |
