@@ -108,3 +108,17 @@ Waiting 2.5 s for a slow disk gave `slow_disks` 2.4 s of added delay. Moving at 
 segments at once, gave gaps of 1.0, 1.0 and 1.8 s. A report holds the shortest sync of its interval, so that copying history
 does not make the receiving disk look slow.
 On a simulated disk of 1 MB/s one chunk outlasts the interval, and replicas kept moving; a merger that copies history now gets 250 ms more.
+
+## Still failing at 95c0272
+
+On an idle machine, `starved_ingests`, `capacity_loss` and `disk_capacity_loss` each passed once at 7b4cf45 and failed at 95c0272.
+They are unchanged, and out of CTest until the product passes them.
+
+| Scenario | Result |
+| --- | --- |
+| `starved_ingests` | Admission holds at 48 channels until 15 s, then reaches 100 to 175 within 10 s, and the newest end. Eight of nine runs failed, all but one of them four at a time |
+| `capacity_loss` | No output for 2.6 s from the fault on; all channels but one end |
+| `disk_capacity_loss` | A channel is 2.27 s late |
+
+Neither turning `Reachability` off nor growing a recently starved node by a quarter instead of doubling it helped `starved_ingests`.
+fe319cd is the main change of this logic between the two commits; it has not been bisected.
