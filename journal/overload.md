@@ -116,9 +116,10 @@ They are unchanged, and out of CTest until the product passes them.
 
 | Scenario | Result |
 | --- | --- |
-| `starved_ingests` | Admission holds at 48 channels until 15 s, then reaches 100 to 175 within 10 s, and the newest end. Eight of nine runs failed, all but one of them four at a time |
+| `starved_ingests` | Admission holds at 48 channels until 15 s, then reaches 100 to 175 within 10 s, and the newest end. Most runs failed; all but the first ran four at a time |
 | `capacity_loss` | No output for 2.6 s from the fault on; all channels but one end |
 | `disk_capacity_loss` | A channel is 2.27 s late |
 
 Neither turning `Reachability` off nor growing a recently starved node by a quarter instead of doubling it helped `starved_ingests`.
-fe319cd is the main change of this logic between the two commits; it has not been bisected.
+Nor did refusing the starts of a disconnected ingest. b796b7f, before fe319cd, also failed 4 of 4, so the earlier pass was probably luck.
+The likely cause, not traced, is that an ingest's queueing delay stays low until its CPU quota is exhausted. The other two are not bisected.
