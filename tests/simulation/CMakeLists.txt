@@ -1,4 +1,4 @@
-add_component(simulation tracksplit_links)
+add_component(simulation tracksplit_links tracksplit_storage)
 target_include_directories(tracksplit_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 add_subdirectory(runtime)

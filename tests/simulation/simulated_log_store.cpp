@@ -3,6 +3,12 @@
 #include "base/core/check.h"
 
 namespace tracksplit {
+namespace {
+
+/// As in BatchWriter.
+constexpr Duration bandwidth_shortage_duration = 1s;
+
+}  // namespace
 
 uint64_t SimulatedDisk::get_used_size() const {
   uint64_t size = 0;
@@ -170,6 +176,7 @@ DiskLoad SimulatedLogStore::measure_load() {
   return {.sync_delay = std::exchange(min_sync_time_, std::nullopt).value_or(latest_time),
           .is_congested = is_congested(),
           .capacity = options_.capacity / 8 * 7,
+          .lacks_bandwidth = lacks_bandwidth(),
           .is_full = is_congested()};
 }
 
@@ -177,15 +184,22 @@ void SimulatedLogStore::advance_sync() {
   if (syncing_count_ > 0) {
     last_sync_time_ = runtime_.now() - sync_start_time_;
     min_sync_time_ = std::min(min_sync_time_.value_or(last_sync_time_), last_sync_time_);
+    if (bandwidth_detector_.add_commit(syncing_size_, planned_sync_time_) && syncing_size_ > 0)
+      bandwidth_shortage_end_time_ = runtime_.now() + bandwidth_shortage_duration;
   }
   sync_start_time_ = runtime_.now();
   persist_writes(syncing_count_);
   syncing_count_ = unsynced_writes_.size();
   if (syncing_count_ > 0) {
     Duration transfer_time{};
-    for (const Write& write : unsynced_writes_) transfer_time = add_transfer(Transfer::write, write.entries);
-    sync_timer_->start_at(runtime_.now() + transfer_time +
-                          random_.draw_duration(options_.min_sync_latency, options_.max_sync_latency));
+    syncing_size_ = 0;
+    for (const Write& write : unsynced_writes_) {
+      transfer_time = add_transfer(Transfer::write, write.entries);
+      if (options_.bytes_per_second != 0) syncing_size_ += get_encoded_size(write.entries);
+    }
+    planned_sync_time_ =
+        transfer_time + random_.draw_duration(options_.min_sync_latency, options_.max_sync_latency);
+    sync_timer_->start_at(runtime_.now() + planned_sync_time_);
   }
   report_sync(last_ticket_ - syncing_count_);
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "adapters/storage/bandwidth_detector.h"
 #include "base/net/runtime.h"
 #include "channel/replication/log_store.h"
 #include "simulation/random.h"
@@ -83,6 +84,7 @@ class SimulatedLogStore final : public LogStore {
     return options_.is_congested || disk_.get_used_size() >= options_.capacity;
   }
   bool is_low_on_space() const override { return disk_.get_used_size() >= options_.capacity / 16 * 15; }
+  bool lacks_bandwidth() const override { return runtime_.now() < bandwidth_shortage_end_time_; }
   DiskLoad measure_load() override;
 
  private:
@@ -125,7 +127,11 @@ class SimulatedLogStore final : public LogStore {
   /// The first `syncing_count_` belong to the sync in progress.
   std::deque<Write> unsynced_writes_;
   size_t syncing_count_ = 0;
+  size_t syncing_size_ = 0;
+  storage::BandwidthDetector bandwidth_detector_;
+  Instant bandwidth_shortage_end_time_;
   Instant sync_start_time_;
+  Duration planned_sync_time_{};
   Duration last_sync_time_{};
   std::optional<Duration> min_sync_time_;
   WriteTicket last_ticket_ = 0;

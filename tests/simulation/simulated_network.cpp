@@ -11,7 +11,7 @@ namespace {
 
 /// After a partition heals, each stream waits for its next retransmission.
 constexpr Duration max_retransmission_delay = 50ms;
-/// With limited bandwidth, a large write arrives in parts, so that its receiver sees progress.
+/// With limited bandwidth or CPU time, a large write arrives in parts, so that its receiver sees progress.
 constexpr size_t max_segment_size = 32 * 1024;
 
 }  // namespace
@@ -66,13 +66,21 @@ class SimulatedNetwork::SimulatedConnection final : public FramedConnection {
 
   void read_input() {
     if (!deliver_frames()) return;
-    while (!is_paused_ && socket_->arrived_count > 0) {
+    SimulatedRuntime& host = *socket_->host;
+    host.charge_cpu_time(&CpuCosts::read);
+    for (size_t read_size = 0; !is_paused_ && socket_->arrived_count > 0;) {
+      if (read_size >= host.get_read_limit()) {
+        host.report_unread_input();
+        return network_.request_read(*socket_);
+      }
       Segment segment = std::move(socket_->input.front());
       socket_->input.pop_front();
       --socket_->arrived_count;
       if (segment.kind == Segment::Kind::end) return close_and_notify(segment.end_reason);
 
       socket_->input_size -= segment.data.size();
+      read_size += segment.data.size();
+      charge_transfer(segment.data.size());
       SimulatedConnection* sender = socket_->peer->connection;
       if (sender != nullptr && !sender->output_.empty()) sender->schedule_flush();
       last_receive_time_ = socket_->host->now();
@@ -92,12 +100,18 @@ class SimulatedNetwork::SimulatedConnection final : public FramedConnection {
     });
   }
 
+  void charge_transfer(size_t size) {
+    socket_->host->charge_cpu_time(&CpuCosts::transferred_kibibyte, static_cast<double>(size) / 1024);
+  }
+
   void flush() {
     is_dirty_ = false;
     Socket& receiver = *socket_->peer;
     const size_t window_size = network_.options_.window_size;
     const size_t size = std::min(output_.size(), window_size - std::min(window_size, receiver.input_size));
     if (size == 0) return;
+    socket_->host->charge_cpu_time(&CpuCosts::write);
+    charge_transfer(size);
     Bytes data = output_.take_all();
     output_.append_shared(data.slice(size, data.size() - size));
     network_.send_data(receiver, data.slice(0, size));
@@ -249,7 +263,8 @@ bool SimulatedNetwork::is_blocked(const Socket& receiver) const {
 
 void SimulatedNetwork::send_data(Socket& receiver, const Bytes& data) {
   Random& random = simulation_.get_random();
-  const size_t step = options_.bytes_per_second == 0 ? data.size() : std::min(data.size(), max_segment_size);
+  const bool is_segmented = options_.bytes_per_second != 0 || receiver.host->has_cpu_costs();
+  const size_t step = is_segmented ? std::min(data.size(), max_segment_size) : data.size();
   const size_t split_size = random.draw_boolean(options_.split_probability) ? random.draw_index(step) : 0;
   if (split_size > 0) send_segment(receiver, {.data = data.slice(0, split_size)});
   for (size_t offset = split_size; offset < data.size(); offset += step)
@@ -354,10 +369,11 @@ void SimulatedNetwork::observe_data(Socket& receiver, const Bytes& data) {
       Random(trace_hash_ ^ receiver.id ^ (static_cast<uint64_t>(simulation_.get_time().count()) << 20))
           .generate() +
       compute_checksum(data);
-  if (frame_observers_.empty() || !receiver.is_observable) return;
+  if ((frame_observers_.empty() && !receiver.host->has_cpu_costs()) || !receiver.is_observable) return;
   receiver.observer_splitter.add_input(data);
   try {
     while (const auto frame = receiver.observer_splitter.take_frame(max_frame_body_size)) {
+      receiver.host->charge_cpu_time(&CpuCosts::received_message);
       for (const FrameObserver& observer : frame_observers_)
         observer(*receiver.peer->host, *receiver.host, *frame);
     }

@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "base/core/check.h"
+#include "base/core/timing.h"
 #include "simulation/simulation.h"
 
 namespace tracksplit {
@@ -10,6 +11,16 @@ namespace {
 
 /// EventLoop cannot tell the start of a pause from an idle wait, so this much of a pause may be observed.
 constexpr Duration max_observed_pause = 45ms;
+/// Within an iteration, callbacks may run this long before the CPU would reach them.
+constexpr Duration max_step_lead = 1ms;
+/// As in EventLoop.
+constexpr Duration stall_threshold = default_timing.get_min_jitter();
+constexpr Duration max_busy_time = default_timing.silence_timeout * 3 / 5;
+constexpr Duration min_pause = 2 * max_busy_time;
+constexpr Duration batch_interval = 500us;
+constexpr float min_batch_utilization = 0.1F;
+constexpr size_t min_read_limit = 128 * 1024;
+constexpr size_t max_read_limit = 1024 * 1024;
 constexpr int64_t million = 1'000'000;
 
 std::chrono::nanoseconds read_thread_cpu_time() {
@@ -43,7 +54,9 @@ SimulatedRuntime::SimulatedRuntime(Simulation& simulation, std::string name, Hos
       name_(std::move(name)),
       options_(options),
       random_(simulation.get_random().generate()),
-      clock_origin_(random_.draw_duration(1min, 1000h)) {}
+      clock_origin_(random_.draw_duration(1min, 1000h)) {
+  if (has_cpu_costs()) read_limit_ = max_read_limit;
+}
 
 void SimulatedRuntime::crash() {
   discard_process_state();
@@ -63,21 +76,40 @@ void SimulatedRuntime::restore_power() {
 void SimulatedRuntime::discard_process_state() {
   TRACKSPLIT_CHECK(!is_iterating_);
   is_paused_ = false;
+  phase_ = Phase::idle;
+  std::exchange(running_tasks_, {});
   std::exchange(tasks_, {});
   flush_tasks_.clear();
 }
 
 void SimulatedRuntime::pause() {
-  if (!std::exchange(is_paused_, true)) pause_time_ = now();
+  if (!std::exchange(is_paused_, true)) pause_time_ = read_clock();
 }
 
 void SimulatedRuntime::resume() {
   if (!std::exchange(is_paused_, false)) return;
-  stalled_time_ += std::max(now() - pause_time_ - random_.draw_duration(0us, max_observed_pause), 0us);
+  const Duration duration = read_clock() - pause_time_;
+  // finish_iteration accounts for a pause within an iteration.
+  if (phase_ == Phase::idle)
+    stalled_time_ += std::max(duration - random_.draw_duration(0us, max_observed_pause), 0us);
+  if (duration > min_pause) meter_.add_pause();
   schedule_iteration({});
 }
 
-Instant SimulatedRuntime::now() const {
+void SimulatedRuntime::set_cpu_quota(std::optional<CpuQuota> quota) {
+  TRACKSPLIT_CHECK(has_cpu_costs());
+  cpu_.set_quota(simulation_.get_time(), quota);
+}
+
+void SimulatedRuntime::charge_cpu_time(CpuTime CpuCosts::*operation, double count) {
+  if (options_.cpu_costs)
+    cpu_.add_work(simulation_.get_time(),
+                  std::chrono::round<CpuTime>((*options_.cpu_costs).*operation * count));
+}
+
+Instant SimulatedRuntime::now() const { return phase_ == Phase::idle ? read_clock() : iteration_start_time_; }
+
+Instant SimulatedRuntime::read_clock() const {
   const Duration time = simulation_.get_time();
   return clock_origin_ + time + time * options_.clock_drift_ppm / million;
 }
@@ -105,6 +137,11 @@ void SimulatedRuntime::post_flush(std::function<void()> task) {
 }
 
 void SimulatedRuntime::schedule_iteration(Duration delay) {
+  if (has_cpu_costs()) {
+    delay = std::max(delay, cpu_.get_end_time() - simulation_.get_time());
+    if (phase_ == Phase::idle && meter_.get_utilization() >= min_batch_utilization)
+      delay = std::max(delay, iteration_start_time_ + batch_interval - read_clock());
+  }
   const Duration time = simulation_.get_time() + delay;
   if (is_iterating_ || is_paused_ || time >= wake_time_) return;
   wake_time_ = time;
@@ -128,19 +165,77 @@ void SimulatedRuntime::run_iteration() {
   is_iterating_ = true;
   simulation_.running_host_ = this;
 
-  running_tasks_.swap(tasks_);
-  for (const auto& task : running_tasks_) task();
-  running_tasks_.clear();
-  timers_.run_expired(now());
-  running_tasks_.swap(flush_tasks_);
-  for (const auto& task : running_tasks_) task();
-  running_tasks_.clear();
+  // The quota may have stopped the process while it was idle.
+  cpu_.add_work(simulation_.get_time(), {});
+  bool is_finished = false;
+  while (!is_finished &&
+         cpu_.get_end_time() <= simulation_.get_time() + (phase_ == Phase::input ? max_step_lead : 0us)) {
+    run_step();
+    is_finished = phase_ == Phase::idle;
+  }
 
   simulation_.running_host_ = nullptr;
   is_iterating_ = false;
   if (measures_cpu_time_) cpu_time_ += read_thread_cpu_time();
+  if (!is_finished || !flush_tasks_.empty()) return schedule_iteration({});
   if (!tasks_.empty()) schedule_iteration(1us);
   if (const auto deadline = timers_.get_next_deadline()) schedule_iteration_at(*deadline);
+}
+
+void SimulatedRuntime::run_step() {
+  switch (phase_) {
+    case Phase::idle:
+      return start_iteration();
+    case Phase::input:
+      run_overrun_handler();
+      if (next_task_index_ < running_tasks_.size()) return running_tasks_[next_task_index_++]();
+      running_tasks_.clear();
+      timers_.run_expired(now());
+      phase_ = Phase::output;
+      return;
+    case Phase::output:
+      flush_output();
+      phase_ = Phase::end;
+      return;
+    case Phase::end:
+      return finish_iteration();
+  }
+}
+
+void SimulatedRuntime::start_iteration() {
+  phase_ = Phase::input;
+  iteration_start_time_ = read_clock();
+  overrun_time_ = iteration_start_time_ + 2 * stall_threshold;
+  has_unread_input_ = false;
+  running_tasks_.swap(tasks_);
+  next_task_index_ = 0;
+  charge_cpu_time(&CpuCosts::iteration);
+}
+
+void SimulatedRuntime::finish_iteration() {
+  phase_ = Phase::idle;
+  if (!has_cpu_costs()) return;
+  const Duration busy_time = read_clock() - iteration_start_time_;
+  stalled_time_ += std::max(busy_time - stall_threshold, 0us);
+  meter_.add_iteration(iteration_start_time_, read_clock(), has_unread_input_);
+  utilization_ = meter_.get_utilization();
+  lag_ = meter_.get_lag();
+  if (busy_time > max_busy_time) read_limit_ = std::max(read_limit_ / 2, min_read_limit);
+  if (busy_time < max_busy_time / 2) read_limit_ = std::min(read_limit_ * 2, max_read_limit);
+}
+
+void SimulatedRuntime::run_overrun_handler() {
+  if (!has_cpu_costs() || !on_overrun_ || read_clock() < overrun_time_) return;
+  overrun_end_time_ = get_observed_time() + max_busy_time;
+  on_overrun_();
+  flush_output();
+  overrun_time_ = read_clock() + max_busy_time;
+}
+
+void SimulatedRuntime::flush_output() {
+  running_flush_tasks_.swap(flush_tasks_);
+  for (const auto& task : running_flush_tasks_) task();
+  running_flush_tasks_.clear();
 }
 
 }  // namespace tracksplit

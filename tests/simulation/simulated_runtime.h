@@ -1,7 +1,9 @@
 #pragma once
 
+#include "base/net/loop_meter.h"
 #include "base/net/timer_queue.h"
 #include "simulation/random.h"
+#include "simulation/simulated_cpu.h"
 
 namespace tracksplit {
 
@@ -12,10 +14,12 @@ struct HostOptions {
   int64_t clock_drift_ppm = 0;
   /// Input waits a random time up to this for the next iteration, so that iterations see batches.
   Duration max_wake_delay{};
+  /// With them, iterations take time and the host measures its load. Without, a test sets the load.
+  std::optional<CpuCosts> cpu_costs;
 };
 
-/// One machine with one event loop. It outlives the processes that a test runs on it. Callbacks take no
-/// simulated time, and must not crash or pause their own host.
+/// One machine with one event loop. It outlives the processes that a test runs on it. Callbacks must not
+/// crash or pause their own host.
 class SimulatedRuntime final : public Runtime {
  public:
   SimulatedRuntime(Simulation& simulation, std::string name, HostOptions options);
@@ -33,6 +37,15 @@ class SimulatedRuntime final : public Runtime {
   void pause();
   void resume();
   bool is_paused() const { return is_paused_; }
+  /// Requires HostOptions::cpu_costs.
+  void set_cpu_quota(std::optional<CpuQuota> quota);
+  bool has_cpu_costs() const { return options_.cpu_costs.has_value(); }
+  /// Extends the current iteration by `count` times the cost of `operation`.
+  void charge_cpu_time(CpuTime CpuCosts::*operation, double count = 1);
+  Duration get_charged_cpu_time() const { return cpu_.get_used_time(); }
+  /// The bytes that one connection may read in an iteration.
+  size_t get_read_limit() const { return read_limit_; }
+  void report_unread_input() { has_unread_input_ = true; }
   void set_utilization(float utilization) { utilization_ = utilization; }
   void set_overrunning(bool is_overrunning) { is_overrunning_ = is_overrunning; }
   void set_lag(Duration lag) { lag_ = lag; }
@@ -43,7 +56,11 @@ class SimulatedRuntime final : public Runtime {
   Instant now() const override;
   Instant get_observed_time() const override { return now() - stalled_time_; }
   uint64_t generate_random() override { return random_.generate(); }
-  bool is_overrunning() const override { return is_overrunning_; }
+  bool is_starved() const override { return meter_.is_starved(); }
+  void set_overrun_handler(const std::function<void()>& handler) override { on_overrun_ = handler; }
+  bool is_overrunning() const override {
+    return is_overrunning_ || get_observed_time() < overrun_end_time_ || is_starved();
+  }
   float get_utilization() const override { return utilization_; }
   Duration get_lag() const override { return lag_; }
   std::unique_ptr<Connection> connect(const std::string& address) override;
@@ -57,11 +74,19 @@ class SimulatedRuntime final : public Runtime {
 
  private:
   class WakingTimer;
+  enum class Phase : uint8_t { idle, input, output, end };
 
   void discard_process_state();
   void schedule_iteration(Duration delay);
   void schedule_iteration_at(Instant deadline);
+  Instant read_clock() const;
+  /// Runs the steps of an iteration until it ends or must wait for the CPU.
   void run_iteration();
+  void run_step();
+  void start_iteration();
+  void finish_iteration();
+  void run_overrun_handler();
+  void flush_output();
 
   Simulation& simulation_;
   const std::string name_;
@@ -72,10 +97,23 @@ class SimulatedRuntime final : public Runtime {
   TimerQueue timers_;
   std::vector<std::function<void()>> tasks_;
   std::vector<std::function<void()>> running_tasks_;
+  size_t next_task_index_ = 0;
   std::vector<std::function<void()>> flush_tasks_;
+  std::vector<std::function<void()>> running_flush_tasks_;
   /// True time of the next iteration. Events for any other time are obsolete.
   Duration wake_time_ = Duration::max();
   bool is_iterating_ = false;
+  Phase phase_ = Phase::idle;
+  Instant iteration_start_time_;
+
+  SimulatedCpu cpu_;
+  LoopMeter meter_{read_clock(), [this] { return cpu_.get_used_time(); }};
+  size_t read_limit_ = SIZE_MAX;
+  bool has_unread_input_ = false;
+  std::function<void()> on_overrun_;
+  Instant overrun_time_;
+  /// In observed time.
+  Instant overrun_end_time_;
 
   bool has_power_ = true;
   bool is_paused_ = false;

@@ -23,7 +23,11 @@ ChannelWorkload::ChannelWorkload(Simulation& simulation, SimulatedCluster& clust
       publisher_host_(simulation.add_host(options_.request.name + ".publisher")),
       viewer_host_(simulation.add_host(options_.request.name + ".viewers")),
       admission_retry_timer_(publisher_host_.create_timer([this] { start_publisher(); })) {
-  start_publisher();
+  if (options_.start_delay == 0us) {
+    start_publisher();
+  } else {
+    admission_retry_timer_->start_at(publisher_host_.now() + options_.start_delay);
+  }
 }
 
 void ChannelWorkload::add_live_viewer() {
@@ -123,16 +127,23 @@ void ChannelWorkload::handle_accepted(ChannelId incarnation) {
   for (size_t output_index = 0; output_index < get_config().outputs.size(); ++output_index) {
     add_viewer(output_index, Cursor{incarnation, 0});
   }
+  if (options_.has_live_viewer && incarnations_.size() == 1) add_live_viewer();
 }
 
 void ChannelWorkload::handle_publisher_end(const std::optional<Error>& error) {
+  const bool is_exhausted = error && error->code == ErrorCode::capacity_exhausted;
   // Admission may refuse a new channel while nodes are down.
-  if (error && error->code == ErrorCode::capacity_exhausted && !generator_ && !is_stream_ended()) {
+  if (is_exhausted && !options_.may_be_refused && !generator_ && !is_stream_ended()) {
     spdlog::debug("publisher refused: {}", error->message);
     return admission_retry_timer_->start_at(publisher_host_.now() + 200ms);
   }
   is_publisher_finished_ = true;
   generator_.reset();
+  if (is_exhausted && (incarnations_.empty() ? options_.may_be_refused : options_.may_be_ended)) {
+    lacks_capacity_ = true;
+    stream_end_time_ = simulation_.get_time();
+    return;
+  }
   // With all units settled, the publisher may miss the end of its stream, and come back after its removal.
   if (error && !(may_channel_be_removed() && error->code == ErrorCode::channel_ended)) {
     violations_.add("publisher_failed", "name={} code={} message={}", options_.request.name,

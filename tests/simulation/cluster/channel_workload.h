@@ -10,6 +10,13 @@ namespace tracksplit {
 struct WorkloadOptions {
   ChannelRequest request;
   SourceOptions source;
+  Duration start_delay{};
+  /// The publisher does not retry after a refusal.
+  bool may_be_refused = false;
+  /// A shortage may end the channel.
+  bool may_be_ended = false;
+  /// A viewer joins the live stream as soon as the channel is admitted.
+  bool has_live_viewer = false;
 };
 
 /// The publisher and viewers of one channel. Every incarnation gets one viewer per output that reads it from
@@ -57,6 +64,8 @@ class ChannelWorkload {
   /// Does nothing while no publisher is accepted.
   void end_stream();
   bool is_stream_ended() const { return stream_end_time_.has_value(); }
+  /// The cluster has refused or ended the channel for lack of capacity.
+  bool lacks_capacity() const { return lacks_capacity_; }
   bool is_finished() const;
   /// Reports the clients that have not finished, or else the units that are missing from an output.
   void check_end_state();
@@ -95,6 +104,7 @@ class ChannelWorkload {
   std::map<UnitKey, Duration> publish_times_;
   std::optional<Duration> stream_end_time_;
   bool is_publisher_finished_ = false;
+  bool lacks_capacity_ = false;
   std::deque<ViewerRecord> viewers_;
 };
 

@@ -1,7 +1,9 @@
 #include "simulation/cluster/cluster_run.h"
 
 #include "adapters/stage/synthetic_work.h"
+#include "bench/scenario.h"
 #include "protocol/peer/lease_messages.h"
+#include "simulation/cluster/scripted_faults.h"
 
 namespace tracksplit {
 namespace {
@@ -65,11 +67,13 @@ void ClusterRun::run_faults() {
                            [&workload] { workload.add_live_viewer(); });
     }
   }
+  for (const FaultSpec& fault : plan_.scripted_faults)
+    schedule_scripted_fault(simulation_, cluster_, fault, plan_.fault_end_time);
   simulation_.run_for(plan_.fault_start_time);
   if (plan_.forbids_stalls) {
     for (ChannelWorkload& workload : workloads_) workload.add_live_viewer();
   }
-  faults_.start();
+  if (!plan_.faults.kinds.empty()) faults_.start();
   wait_until([] { return false; }, plan_.fault_end_time - plan_.fault_start_time);
   faults_.stop();
   // Some streams end in the middle of the faults.
@@ -104,7 +108,8 @@ RunStatistics ClusterRun::get_statistics() const {
                            {"faults", faults_.get_fault_count()},
                            {"terms", log_checker_.get_term_count()}};
   for (const ChannelWorkload& workload : workloads_) {
-    statistics["channels"] += 1;
+    statistics[workload.get_incarnation_count() == 0 ? "refused_channels" : "channels"] += 1;
+    if (workload.lacks_capacity() && workload.get_incarnation_count() > 0) statistics["ended_channels"] += 1;
     statistics["incarnations"] += workload.get_incarnation_count();
     statistics["sessions"] += workload.get_session_count();
     statistics["acknowledged_units"] += workload.get_outcome_count(UnitOutcome::acknowledged);
@@ -117,6 +122,12 @@ RunStatistics ClusterRun::get_statistics() const {
       statistics["expired_viewers"] += viewer.has_expired ? 1 : 0;
       statistics["bundles"] += viewer.bundle_count;
       statistics["raw_bundles"] += viewer.raw_bundle_count;
+    }
+  }
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.host.has_cpu_costs()) {
+      statistics[fmt::format("{}_cpu_ms", bench::role_names.at(to_integer(node.role)))] +=
+          node.host.get_charged_cpu_time() / 1ms;
     }
   }
   return statistics;

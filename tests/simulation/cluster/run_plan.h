@@ -1,5 +1,6 @@
 #pragma once
 
+#include "faults/fault.h"
 #include "simulation/cluster/fault_schedule.h"
 
 namespace tracksplit {
@@ -34,6 +35,7 @@ struct RunPlan {
   SimulatedClusterOptions cluster;
   std::vector<WorkloadOptions> workloads;
   FaultOptions faults;
+  std::vector<FaultSpec> scripted_faults;
   /// From the start of the publishers to the first and the last possible fault.
   Duration fault_start_time{};
   Duration fault_end_time{};

@@ -13,6 +13,16 @@ namespace {
 
 constexpr std::array host_name_prefixes{"coordinator", "ingest", "merger", "video", "audio", "edge"};
 
+/// Fitted to real runs; see journal/simulated-cpu.md. A merger's costs include those of its log.
+CpuCosts get_cpu_costs(Role role, uint32_t scale) {
+  const bool is_merger = role == Role::merger;
+  return {.iteration = is_merger ? 25us : 8us,
+          .read = 3us,
+          .write = is_merger ? 12us : 7us,
+          .received_message = (is_merger ? 4500ns : 1500ns) * scale,
+          .transferred_kibibyte = (is_merger ? 600ns : 250ns) * scale};
+}
+
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(Simulation& simulation, SimulatedClusterOptions options)
@@ -89,6 +99,11 @@ void SimulatedCluster::stop_node(SimulatedNode& node) {
   node.host.crash();
 }
 
+void SimulatedCluster::set_disk_bandwidth(SimulatedNode& node, uint64_t bytes_per_second) {
+  if (node.process != nullptr && node.process->log_store)
+    node.process->log_store->get_options().bytes_per_second = bytes_per_second;
+}
+
 void SimulatedCluster::roll_back_node(SimulatedNode& node, const SimulatedData& earlier_data) {
   if (disk_loss_observer_) disk_loss_observer_(node, true);
   node.data = earlier_data;
@@ -108,6 +123,7 @@ SimulatedNode& SimulatedCluster::create_node(Role role) {
   HostOptions host_options = options_.host;
   host_options.clock_drift_ppm =
       simulation_.get_random().draw_integer(-options_.host.clock_drift_ppm, options_.host.clock_drift_ppm);
+  if (options_.cpu_cost_scale != 0) host_options.cpu_costs = get_cpu_costs(role, options_.cpu_cost_scale);
   SimulatedRuntime& host =
       simulation_.add_host(fmt::format("{}{}", host_name_prefixes.at(to_integer(role)), index), host_options);
   SimulatedNode& node =

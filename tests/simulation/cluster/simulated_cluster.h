@@ -31,6 +31,8 @@ struct SimulatedClusterOptions {
   DiskOptions disk;
   /// Each host draws its drift between plus and minus `host.clock_drift_ppm`.
   HostOptions host;
+  /// If not zero, nodes pay CPU time for their traffic, as if each channel were this many.
+  uint32_t cpu_cost_scale = 0;
 };
 
 /// A node's data directory.
@@ -73,6 +75,7 @@ class SimulatedCluster {
 
   const SimulatedClusterOptions& get_options() const { return options_; }
   std::deque<SimulatedNode>& get_nodes() { return nodes_; }
+  const std::deque<SimulatedNode>& get_nodes() const { return nodes_; }
   std::vector<SimulatedNode*> list_nodes(Role role);
   SimulatedNode* find_node(NodeId id);
   std::vector<std::string> list_client_addresses(Role role);
@@ -99,6 +102,8 @@ class SimulatedCluster {
   static void cut_power(SimulatedNode& node);
   /// Like a normal exit: connections close gracefully.
   static void stop_node(SimulatedNode& node);
+  /// Has no effect on a node without a log.
+  static void set_disk_bandwidth(SimulatedNode& node, uint64_t bytes_per_second);
   /// Gives a node that is down an empty data directory, and so a new identity.
   void wipe_node(SimulatedNode& node);
   void roll_back_node(SimulatedNode& node, const SimulatedData& earlier_data);

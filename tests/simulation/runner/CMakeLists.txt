@@ -4,8 +4,10 @@ target_link_libraries(simulation_runner PUBLIC tracksplit_simulated_cluster CLI1
 add_executable(simulate)
 target_link_libraries(simulate PRIVATE simulation_runner)
 add_test(NAME simulation.seeds COMMAND simulate --first-seed 1 --seed-count 300)
+# Only seeds above 1,000 have duplicates, lanes, and wipes together with rollbacks.
+add_test(NAME simulation.extended_seeds COMMAND simulate --first-seed 1001 --seed-count 150)
 add_test(NAME simulation.churn_seeds COMMAND simulate --profile churn --seed-count 20)
 add_test(NAME simulation.double_failure_seeds COMMAND simulate --profile double_failures --seed-count 20)
 # COST starts them first: under the sanitizers they are the longest tests.
-set_tests_properties(simulation.seeds simulation.churn_seeds simulation.double_failure_seeds
-                     PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 100)
+set_tests_properties(simulation.seeds simulation.extended_seeds simulation.churn_seeds
+                     simulation.double_failure_seeds PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 100)

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/net/socket.h"
+#include "simulation/cluster/scenario_plan.h"
 #include "simulation/runner/replay_log.h"
 
 namespace tracksplit {
@@ -28,6 +29,13 @@ struct Arguments {
   bool logs_frames = false;
   bool runs_only_disk_losses = false;
   std::optional<FaultProfile> profile;
+  std::string scenario_path;
+  uint32_t scale = 4;
+
+  RunPlan create_plan(uint64_t seed) const {
+    return scenario_path.empty() ? create_run_plan(seed, profile)
+                                 : read_scenario_plan(scenario_path, seed, scale);
+  }
 };
 
 struct SeedResult {
@@ -90,7 +98,7 @@ int run_seeds(const Arguments& arguments) {
   while (true) {
     while (jobs.size() < arguments.job_count && started_count < arguments.seed_count &&
            failure_count < arguments.max_failure_count) {
-      const RunPlan plan = create_run_plan(arguments.first_seed + started_count++, arguments.profile);
+      const RunPlan plan = arguments.create_plan(arguments.first_seed + started_count++);
       if (!arguments.runs_only_disk_losses || plan.faults.exceeds_durability_promise)
         jobs.insert(start_job(plan));
     }
@@ -105,7 +113,7 @@ int run_seeds(const Arguments& arguments) {
     const Violation& violation = result.violations.front();
     ++failure_counts[violation.kind];
     fmt::print("seed {} failed: {}: {} [{}]\n", job.mapped().seed, violation.kind, violation.detail,
-               describe_run_plan(create_run_plan(job.mapped().seed, arguments.profile)));
+               describe_run_plan(arguments.create_plan(job.mapped().seed)));
     std::fflush(stdout);
   }
   fmt::print("totals: {}\n{} seeds, {} failed {}\n", totals, started_count, failure_count, failure_counts);
@@ -129,7 +137,7 @@ int replay_plan(const RunPlan& plan, bool logs_frames) {
 }  // namespace
 }  // namespace tracksplit
 
-int main(int argument_count, char** argument_values) {
+int main(int argument_count, char** argument_values) try {
   tracksplit::Arguments arguments;
   CLI::App app(
       "Runs the cluster in a deterministic simulation with seeded faults, and checks its invariants.");
@@ -149,12 +157,22 @@ int main(int argument_count, char** argument_values) {
          "--profile", [&](const std::string& name) { arguments.profile = profiles.at(name); },
          "Use this fault profile instead of the seed's own")
       ->check(CLI::IsMember(profiles));
+  auto* scenario = app.add_option("--scenario", arguments.scenario_path, "Simulate this benchmark scenario")
+                       ->check(CLI::ExistingFile)
+                       ->excludes("--profile");
+  app.add_option("--scale", arguments.scale,
+                 "How many of the scenario's channels one simulated channel stands for")
+      ->check(CLI::PositiveNumber)
+      ->needs(scenario)
+      ->capture_default_str();
   auto* replay =
       app.add_option("--replay", arguments.replayed_seed, "Run only this seed, with the logs of all nodes");
   app.add_flag("--frames", arguments.logs_frames, "Also log every message")->needs(replay);
   CLI11_PARSE(app, argument_count, argument_values);
   return arguments.replayed_seed
-             ? tracksplit::replay_plan(create_run_plan(*arguments.replayed_seed, arguments.profile),
-                                       arguments.logs_frames)
+             ? tracksplit::replay_plan(arguments.create_plan(*arguments.replayed_seed), arguments.logs_frames)
              : tracksplit::run_seeds(arguments);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 2;
 }

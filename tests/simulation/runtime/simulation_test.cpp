@@ -8,7 +8,8 @@ namespace {
 
 /// A client that is connected to a server that counts its frames.
 struct ConnectedHosts {
-  explicit ConnectedHosts(uint64_t seed = 1) : simulation(seed) {
+  explicit ConnectedHosts(uint64_t seed = 1, const HostOptions& server_options = {})
+      : simulation(seed), server(simulation.add_host("server", server_options)) {
     client_connection->set_handlers({.on_close = [this](const std::string&) { is_client_closed = true; }});
     simulation.run_for(10ms);
   }
@@ -18,7 +19,7 @@ struct ConnectedHosts {
   }
 
   Simulation simulation;
-  SimulatedRuntime& server = simulation.add_host("server");
+  SimulatedRuntime& server;
   SimulatedRuntime& client = simulation.add_host("client");
   int frame_count = 0;
   bool is_client_closed = false;
@@ -85,6 +86,22 @@ TEST(SimulationTest, PauseBuffersInputAndStopsObservedTime) {
   hosts.simulation.run_for(1ms);
   EXPECT_EQ(hosts.frame_count, 1);
   EXPECT_LT(hosts.server.get_observed_time() - start_time, 50ms);
+}
+
+TEST(SimulationTest, QuotaLimitsTheMessageRateAndShowsAsStarvation) {
+  ConnectedHosts hosts(1, {.cpu_costs = CpuCosts{.received_message = 100us}});
+  hosts.server.set_cpu_quota(CpuQuota{.core_count = 0.05});
+  const Error message{.message = std::string(8192, 'x')};
+  for (int index = 0; index < 2000; ++index) {
+    hosts.client_connection->send(message);
+    hosts.simulation.run_for(1ms);
+  }
+  EXPECT_NEAR(hosts.frame_count, 1000, 130);
+  EXPECT_TRUE(hosts.server.is_starved());
+  hosts.server.set_cpu_quota(std::nullopt);
+  hosts.simulation.run_for(1s);
+  EXPECT_EQ(hosts.frame_count, 2000);
+  EXPECT_EQ(hosts.server.get_charged_cpu_time(), 200ms);
 }
 
 TEST(SimulationTest, PausedReaderBlocksTheSender) {
