@@ -42,7 +42,11 @@ class DirectoryClient::Impl {
     self_.id = options_.self_id;
     handlers_ = std::move(handlers);
     load_timer_.emplace(runtime_, load_report_interval, [this] {
-      if (is_registered_ && handlers_.get_load) send(ReportLoad{handlers_.get_load()});
+      const Duration previous = std::exchange(paused_time_, runtime_.now() - runtime_.get_observed_time());
+      if (!is_registered_ || !handlers_.get_load) return;
+      NodeLoad load = handlers_.get_load();
+      load.paused_share = 1.0F * (paused_time_ - previous) / load_report_interval;
+      send(ReportLoad{load});
     });
     activity_timer_.emplace(runtime_, activity_report_interval, [this] {
       if (is_registered_ && handlers_.measure_activity) send(handlers_.measure_activity());
@@ -336,6 +340,7 @@ class DirectoryClient::Impl {
   std::unique_ptr<Timer> dial_timer_;
   std::unique_ptr<Timer> fetch_timer_;
   std::unique_ptr<Timer> open_timer_;
+  Duration paused_time_{};
   std::optional<PeriodicTimer> load_timer_;
   std::optional<PeriodicTimer> activity_timer_;
 };

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
+#include <bitset>
 #include <map>
 
 #include "base/net/frame_splitter.h"
@@ -47,6 +48,8 @@ struct ManagedLink final : Link {
   /// Added to the heartbeat interval and the silence timeouts; see LinkIdleness.
   Duration idle_allowance{};
   Instant next_echo_time;
+  /// Which of the latest round trips were late.
+  std::bitset<16> late_echoes;
   Instant last_receive_time;
   /// Observed times.
   std::optional<Instant> probe_time;
@@ -121,6 +124,18 @@ class LinkPool::Impl {
       send_echo(link);
     }
     return link.probe_time ? runtime_.get_observed_time() - *link.probe_time : 0us;
+  }
+
+  float compute_late_echo_share() const {
+    std::vector<float> shares;
+    for (const auto& [id, link] : links_) {
+      if (!link->is_identified || link->peer_.is_urgent) continue;
+      // One late round trip may come from a single incident.
+      const size_t count = std::max<size_t>(link->late_echoes.count(), 1) - 1;
+      shares.push_back(static_cast<float>(count) / static_cast<float>(link->late_echoes.size()));
+    }
+    std::ranges::sort(shares);
+    return shares.size() < 3 ? 0 : shares[(shares.size() - 1) / 2];
   }
 
   const Timing& get_timing() const { return timing_; }
@@ -271,6 +286,7 @@ class LinkPool::Impl {
     // Queueing only adds to a sample, so the estimate falls at once and rises gradually.
     const Duration limit = link.round_trip_time_ == 0us ? timing_.silence_timeout : 2 * link.round_trip_time_;
     link.round_trip_time_ = std::min(sample, limit);
+    (link.late_echoes <<= 1).set(0, sample > limit + timing_.get_min_jitter());
   }
 
   void handle_first_frame(ManagedLink& link, const Frame& frame) {
@@ -506,6 +522,8 @@ void LinkPool::set_peer_lagging(Link& link, bool is_lagging) {
 }
 
 Duration LinkPool::probe_link(Link& link) { return impl_->probe_link(static_cast<ManagedLink&>(link)); }
+
+float LinkPool::compute_late_echo_share() const { return impl_->compute_late_echo_share(); }
 
 const Timing& LinkPool::get_timing() const { return impl_->get_timing(); }
 

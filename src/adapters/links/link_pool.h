@@ -111,6 +111,9 @@ class LinkPool {
   void set_peer_lagging(Link& link, bool is_lagging);
   /// Tests `link` without waiting for a heartbeat. Returns how long the probe has been unanswered.
   Duration probe_link(Link& link);
+  /// Returns the share of recent round trips that took much longer than usual, on the median link. It thus
+  /// shows this node's own machine and network, and not those of a few peers.
+  float compute_late_echo_share() const;
   /// Closes and destroys a link without a callback.
   void close_link(LinkId id);
 

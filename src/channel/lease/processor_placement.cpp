@@ -115,7 +115,8 @@ bool is_lowest_priority(const ProcessorView& processor, Instant now) {
 }
 
 bool must_move_lease(const ProcessorView& processor, Instant now) {
-  return processor.is_inherited && now - processor.dial_time > inherited_lease_move_delay;
+  return processor.entry.is_avoided ||
+         (processor.is_inherited && now - processor.dial_time > inherited_lease_move_delay);
 }
 
 bool contains(std::span<const NodeId> nodes, NodeId node) {
@@ -124,7 +125,8 @@ bool contains(std::span<const NodeId> nodes, NodeId node) {
 
 /// True if a lease may move there although it could stay where it is.
 bool accepts_optional_move(const ProcessorView& target, Instant now) {
-  return !target.load->is_saturated && now - target.up_time >= min_uptime_for_moves;
+  return !target.load->is_saturated && !target.entry.is_avoided &&
+         now - target.up_time >= min_uptime_for_moves;
 }
 
 }  // namespace
@@ -164,7 +166,7 @@ void ProcessorPlacement::update_move_budget(double sharing_merger_count, double 
   double highest = 0;
   size_t count = 0;
   for (const auto& [id, processor] : processors_) {
-    if (!is_usable(*processor) || is_lowest_priority(*processor, now) ||
+    if (!is_usable(*processor) || is_lowest_priority(*processor, now) || processor->entry.is_avoided ||
         now - processor->up_time < min_uptime_for_moves) {
       continue;
     }
@@ -201,7 +203,7 @@ void ProcessorPlacement::update_move_budget(double sharing_merger_count, double 
 
 ProcessorHandle ProcessorPlacement::find_best(const PlacementRequest& request, Instant now) const {
   const ProcessorHandle* best = nullptr;
-  std::tuple<bool, bool, bool, bool, bool, std::tuple<double, uint64_t, uint64_t>> best_rank;
+  std::tuple<bool, bool, bool, bool, bool, bool, std::tuple<double, uint64_t, uint64_t>> best_rank;
   for (const auto& [id, processor] : processors_) {
     const bool is_penalized = is_lowest_priority(*processor, now);
     if (!is_usable(*processor) ||
@@ -209,9 +211,9 @@ ProcessorHandle ProcessorPlacement::find_best(const PlacementRequest& request, I
         contains(request.excluded, id) || !processor->is_in_window || !has_capacity(*processor, request)) {
       continue;
     }
-    const std::tuple rank(!processor->is_responsive(), is_penalized, contains(request.avoided, id),
-                          displaces_lane(*processor, request), processor->load->is_saturated,
-                          compute_score(*processor, request));
+    const std::tuple rank(!processor->is_responsive(), is_penalized, processor->entry.is_avoided,
+                          contains(request.avoided, id), displaces_lane(*processor, request),
+                          processor->load->is_saturated, compute_score(*processor, request));
     if (best == nullptr || rank < best_rank) {
       best = &processor;
       best_rank = rank;
@@ -262,7 +264,7 @@ ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& hold
         !(improves_balance || ends_saturation || must_move_lease(holder, now))) {
       return nullptr;
     }
-    --move_budget_;
+    if (!holder.entry.is_avoided) --move_budget_;
   }
   return count_offer(target, request);
 }

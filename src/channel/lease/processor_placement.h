@@ -94,7 +94,8 @@ class ProcessorPlacement {
   ProcessorHandle choose_relief_target(const ProcessorView& holder, PlacementRequest request,
                                        Duration claim_delay, Instant now);
   bool should_shed(const ProcessorView& holder) const {
-    return holder.is_draining() || (move_budget_ > 0 && &holder == shedding_processor_);
+    return holder.is_draining() || holder.entry.is_avoided ||
+           (move_budget_ > 0 && &holder == shedding_processor_);
   }
   /// False while a processor is merely silent or still connecting, so that waiting may yet avoid a fallback.
   bool is_exhaustion_certain(Instant now) const;

@@ -50,6 +50,8 @@ struct NodeEntry {
   std::string machine;
   /// It has finished its drain, so its exit is no failure.
   bool is_drained = false;
+  /// It stutters more than the others of its role, so work that viewers wait for moves away.
+  bool is_avoided = false;
 
   bool operator==(const NodeEntry&) const = default;
 };
@@ -197,6 +199,7 @@ struct ChannelProgress {
 
 /// Measured load, for admission and steering.
 struct NodeLoad {
+  static constexpr size_t base_field_count = 7;
   /// Tracks, led channels or clients, by role.
   uint32_t item_count = 0;
   /// Utilization of the node's scarcest resource, from 0 to 1.
@@ -211,6 +214,10 @@ struct NodeLoad {
   std::vector<ChannelProgress> delayed_channels;
   /// Processors only: what their stages have lately used beyond their reservations.
   uint64_t unreserved_microcores = 0;
+  /// The share of the time since the previous report for which the process was paused.
+  float paused_share = 0;
+  /// LinkPool::compute_late_echo_share().
+  float late_echo_share = 0;
 };
 
 }  // namespace tracksplit

@@ -6,6 +6,7 @@
 #include "base/core/check.h"
 #include "roles/coordinator/access_control.h"
 #include "roles/coordinator/admission.h"
+#include "roles/coordinator/node_health.h"
 #include "roles/coordinator/quorum_loss.h"
 #include "roles/coordinator/reservation_change.h"
 #include "roles/coordinator/stored_directory.h"
@@ -344,6 +345,7 @@ void ActiveCoordinator::advance_time() {
   for (const LinkId link : dropped_links) disconnect_link(link);
   update_suspicions();
   registry_.check_timeouts();
+  update_avoided_nodes(state_);
   monitor_.check_cluster();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());
   parameter_changes_.check_timeouts();

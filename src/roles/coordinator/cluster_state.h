@@ -7,6 +7,7 @@
 #include "protocol/stored/cluster_event.h"
 #include "roles/coordinator/cluster_policy.h"
 #include "roles/coordinator/load_history.h"
+#include "roles/coordinator/stutter_history.h"
 
 namespace tracksplit {
 
@@ -53,6 +54,7 @@ struct NodeStatus {
   /// Mergers: empty until one has reported on its current connection.
   std::optional<StorageActivity> storage;
   MergerUsage usage;
+  StutterHistory stutter;
 };
 
 /// What the active coordinator knows of a channel beyond its entry. It is not stored.
@@ -107,6 +109,10 @@ class ClusterState {
   /// The channels that cause the load of `node`; for a processor, those of its whole pool.
   int64_t count_channels(const NodeEntry& node) const;
   bool is_overloaded(NodeId node) const { return get_status(node).history.get_overload().is_sustained(); }
+  bool is_avoided(NodeId id) const {
+    const NodeEntry* node = view_.find_node(id);
+    return node != nullptr && node->is_avoided;
+  }
   /// Returns the state of `node`, which counts as lost if it has no entry.
   NodeState get_node_state(NodeId node) const;
 

@@ -23,6 +23,8 @@ json describe_node(const ClusterState& state, const NodeEntry& node) {
                    {"state", node_state_names.at(to_integer(node.state))},
                    {"is_connected", status.is_connected},
                    {"is_drained", node.is_drained},
+                   {"is_avoided", node.is_avoided},
+                   {"stutter_share", status.stutter.get_share()},
                    {"zone", node.zone},
                    {"peer_address", node.peer_address},
                    {"client_address", node.client_address},
@@ -94,6 +96,9 @@ void add_cluster_status(StatusDocument& status, const ClusterState& state, const
 
   for (size_t index = 0; index < node_counts.size(); ++index)
     status.gauges[fmt::format("{}_node_count", node_state_names.at(index))] = node_counts.at(index);
+  status.gauges["avoided_node_count"] = std::ranges::count_if(
+      state.get_view().get_nodes(),
+      [](const auto& item) { return item.second.is_avoided && item.second.state == NodeState::up; });
 
   add_channel_summary(status, state, monitor.get_channels(), channel_selector);
   if (channel_selector == "!") add_recent_events(status.details, monitor);

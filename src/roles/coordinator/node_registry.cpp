@@ -82,6 +82,7 @@ std::optional<std::string> NodeRegistry::register_node(NodeEntry node, Duration 
     state_.record_event(make_node_event(event_types::node_drained, node, "has drained, and exits"));
   if (previous != nullptr && previous->state == NodeState::down)
     state_.get_status(node.id).return_time = state_.now();
+  node.is_avoided = previous != nullptr && previous->is_avoided;
   state_.put_node(node);
   state_.get_status(node.id).is_connected = true;
   state_.get_status(node.id).start_time = start_time;
@@ -105,6 +106,7 @@ void NodeRegistry::handle_load(NodeId id, const NodeLoad& load) {
   const NodeEntry* node = state_.get_view().find_node(id);
   if (node == nullptr) return;
   NodeStatus& status = state_.get_status(id);
+  status.stutter.add_report(load);
   status.load = load;
   status.history.add_report(node->role, load, state_.count_channels(*node), state_.now());
 }

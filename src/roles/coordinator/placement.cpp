@@ -56,9 +56,12 @@ int compute_peer_set_cost(const ClusterState& state, const Candidate& candidate,
 /// balance within a slack, then locality.
 const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>& candidates,
                                const std::vector<NodeId>& members, int64_t weight) {
+  // A commit takes the faster follower, so one member may stutter.
+  const bool has_avoided_member = count_avoided_members(state, members) != 0;
   keep_minimal(candidates, [&](const Candidate& candidate) {
     return std::tuple(shares_machine(state, members, NodeId::none, *candidate.node),
                       state.get_status(candidate.node->id).was_evacuated,
+                      has_avoided_member && candidate.node->is_avoided,
                       candidate.incoming_count / max_zone_incoming_count,
                       count_members_in_zone(state, members, NodeId::none, candidate.node->zone),
                       candidate.incoming_count / incoming_batch_size);
@@ -108,6 +111,10 @@ bool is_machine_taken(const ClusterState& state, const std::vector<NodeId>& memb
   return shares_machine(state, members, excluded, merger) && has_enough_machines(state);
 }
 
+size_t count_avoided_members(const ClusterState& state, const std::vector<NodeId>& members) {
+  return std::ranges::count_if(members, [&](NodeId member) { return state.is_avoided(member); });
+}
+
 size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
                              const std::string& zone) {
   return std::ranges::count_if(members, [&](NodeId member) {
@@ -154,7 +161,7 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
 
   std::vector<NodeId> replicas{std::ranges::min(eligible, {}, [&](const Candidate& candidate) {
                                  return std::tuple(state.get_status(candidate.node->id).was_evacuated,
-                                                   candidate.usage->leader_weight,
+                                                   candidate.node->is_avoided, candidate.usage->leader_weight,
                                                    candidate.usage->demand.weight);
                                }).node->id};
   while (replicas.size() < replication_factor) {

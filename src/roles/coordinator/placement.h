@@ -26,6 +26,8 @@ bool shares_machine(const ClusterState& state, const std::vector<NodeId>& member
 bool is_machine_taken(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
                       const NodeEntry& merger);
 
+size_t count_avoided_members(const ClusterState& state, const std::vector<NodeId>& members);
+
 /// Returns how many of `members`, apart from `excluded`, are in `zone`.
 size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
                              const std::string& zone);

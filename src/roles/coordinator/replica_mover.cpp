@@ -84,6 +84,7 @@ void ReplicaMover::plan_moves(bool is_link_state_known) {
     adopt_leader(channel);
     evacuate_leader(channel, move_counts);
     channel.replicas.size() < replication_factor ? add_replica(channel) : evacuate_replica(channel);
+    leave_avoided_mergers(channel, move_counts);
   }
   const std::vector<NodeId> stable_mergers = update_stable_mergers();
   if (stable_mergers.empty() || state_.now() < next_rebalance_time_) return;
@@ -185,6 +186,33 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   if (target != NodeId::none) move_replica(channel, leaving, target);
 }
 
+void ReplicaMover::leave_avoided_mergers(const ChannelEntry& channel, MoveCounts& move_counts) {
+  const ChannelStatus& status = state_.get_status(channel.id);
+  const NodeId leader = channel.replicas.front();
+  if (channel.state != ChannelState::live || status.leader != leader) return;
+  if (state_.is_avoided(leader)) {
+    const NodeId successor = find_least_leading_follower(channel);
+    if (successor != NodeId::none && !state_.is_avoided(successor)) {
+      // Handovers in one batch would wait for each other at the successors.
+      if (move_counts[leader]++ <= state_.get_status(leader).usage.leader_count / 8)
+        move_leader(channel, successor);
+      return;
+    }
+  }
+  if (count_avoided_members(state_, channel.replicas) < 2 || !channel.retiring.empty() ||
+      status.complete_voter_count < replication_factor)
+    return;
+  const NodeId leaving = std::ranges::max(std::span(channel.replicas).subspan(1), {}, [this](NodeId merger) {
+    return state_.get_status(merger).stutter.get_share();
+  });
+  const NodeId target = choose_replacement(state_, channel, leaving, incoming_counts_);
+  if (target == NodeId::none || state_.is_avoided(target) || incoming_counts_.contains(target)) return;
+  const DirectoryView& view = state_.get_view();
+  if (count_conflicts(state_, channel, leaving, *view.find_node(target)) <=
+      count_conflicts(state_, channel, leaving, *view.find_node(leaving)))
+    move_replica(channel, leaving, target);
+}
+
 std::vector<NodeId> ReplicaMover::update_stable_mergers() {
   std::erase_if(fit_since_, [this](const auto& item) { return !state_.is_fit(item.first); });
   std::vector<NodeId> mergers;
@@ -213,7 +241,8 @@ void ReplicaMover::rebalance_leaders(const std::vector<NodeId>& mergers) {
   };
   int64_t total_weight = 0;
   for (const NodeId merger : mergers) total_weight += get_leader_weight(merger);
-  const int64_t mean_weight = total_weight / std::ssize(mergers);
+  const int64_t mean_weight =
+      total_weight / std::max<int64_t>(mergers.size() - count_avoided_members(state_, mergers), 1);
   const int64_t max_weight = mean_weight + mean_weight * leader_imbalance_percent / 100;
 
   std::set<NodeId> involved;
@@ -223,7 +252,7 @@ void ReplicaMover::rebalance_leaders(const std::vector<NodeId>& mergers) {
       continue;
     const int64_t weight = get_weight(channel);
     const NodeId target = find_least_leading_follower(channel);
-    if (target == NodeId::none) continue;
+    if (target == NodeId::none || state_.is_avoided(target)) continue;
     const bool is_imbalanced = get_leader_weight(source) - 2 * weight >= max_weight &&
                                get_leader_weight(target) + 2 * weight <= get_leader_weight(source);
     if (!is_imbalanced || involved.contains(target)) continue;
@@ -244,7 +273,9 @@ void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
   for (const NodeId merger : mergers) {
     const NodeEntry* node = state_.get_view().find_node(merger);
     const MergerUsage& usage = state_.get_status(merger).usage;
-    if (incoming_counts_.contains(merger) || incomplete_counts[merger] >= max_incomplete_count) continue;
+    if (node->is_avoided || incoming_counts_.contains(merger) ||
+        incomplete_counts[merger] >= max_incomplete_count)
+      continue;
     const NodeEntry*& lightest = targets.try_emplace(node->zone, node).first->second;
     if (usage.demand.weight < state_.get_status(lightest->id).usage.demand.weight) lightest = node;
   }
@@ -291,7 +322,7 @@ bool ReplicaMover::should_move(const ChannelEntry& channel, NodeId source, const
 NodeId ReplicaMover::find_least_leading_follower(const ChannelEntry& channel) const {
   const auto get_rank = [this](NodeId merger) {
     const NodeStatus& status = state_.get_status(merger);
-    return std::pair(status.was_evacuated, status.usage.leader_weight);
+    return std::tuple(status.was_evacuated, state_.is_avoided(merger), status.usage.leader_weight);
   };
   NodeId best = NodeId::none;
   for (const NodeId merger : std::span(channel.replicas).subspan(1)) {

@@ -31,6 +31,8 @@ class ReplicaMover {
   /// For a channel that continued while only two mergers were left.
   void add_replica(const ChannelEntry& channel);
   void evacuate_replica(const ChannelEntry& channel);
+  /// Moves the leadership off an avoided merger, and leaves at most one replica on such mergers.
+  void leave_avoided_mergers(const ChannelEntry& channel, MoveCounts& move_counts);
   /// Returns the mergers that have been fit for a while.
   std::vector<NodeId> update_stable_mergers();
   bool is_balanceable(const ChannelEntry& channel) const;

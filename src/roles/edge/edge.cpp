@@ -1,5 +1,6 @@
 #include "roles/edge/edge.h"
 
+#include "adapters/directory/switch_schedule.h"
 #include "adapters/status/status_document.h"
 #include "roles/edge/relay_server.h"
 #include "roles/edge/viewer_session.h"
@@ -50,6 +51,7 @@ class Edge::Impl {
                          [this](NodeId id) {
                            topology_.handle_node_change();
                            feeds_.handle_node_change(id);
+                           switch_schedule_.handle_node_change();
                          },
                      .on_channel_change = [this](ChannelId id) { handle_channel_change(id); },
                      .get_load = [this] { return get_load(); },
@@ -174,7 +176,15 @@ class Edge::Impl {
   NodeLoad get_load() const {
     const auto viewer_count = static_cast<uint32_t>(admission_.get_viewer_count());
     const float share = static_cast<float>(viewer_count) / static_cast<float>(options_.max_viewer_count);
-    return {.item_count = viewer_count, .pressure = std::max(share, runtime_.get_utilization())};
+    return {.item_count = viewer_count,
+            .pressure = std::max(share, runtime_.get_utilization()),
+            .late_echo_share = links_.compute_late_echo_share()};
+  }
+
+  void advise_group(uint64_t group) {
+    for (const auto& [id, session] : sessions_) {
+      if (id % SwitchSchedule::group_count == group) session->send_switch_server();
+    }
   }
 
   void run_drain_step() {
@@ -213,6 +223,7 @@ class Edge::Impl {
   uint64_t drain_end_id_ = 0;
   Instant drain_deadline_;
   std::optional<PeriodicTimer> drain_timer_;
+  SwitchSchedule switch_schedule_{runtime_, directory_, [this](uint64_t group) { advise_group(group); }};
 };
 
 Edge::Edge(Runtime& runtime, Directory& directory, EdgeOptions options)

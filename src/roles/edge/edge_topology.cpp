@@ -47,6 +47,11 @@ const NodeEntry* EdgeTopology::choose_other_edge() {
   return directory_.find_node(chosen < self ? *chosen : *(chosen + 1));
 }
 
+const NodeEntry* EdgeTopology::find_substitute(const std::string& channel_name) {
+  if (!directory_.is_self_avoided()) return nullptr;
+  return has_trees() ? find_ranked_edge(channel_name, 0) : choose_other_edge();
+}
+
 std::vector<std::string> EdgeTopology::choose_http_addresses(size_t max_count) {
   if (!http_addresses_) {
     http_addresses_.emplace();
@@ -64,8 +69,14 @@ std::vector<std::string> EdgeTopology::choose_http_addresses(size_t max_count) {
 const std::vector<NodeId>& EdgeTopology::get_edges() {
   if (!edges_) {
     edges_.emplace();
+    avoided_count_ = 0;
     for (const auto& [id, node] : directory_.get_nodes()) {
-      if (node.role == Role::edge && node.state == NodeState::up) edges_->push_back(id);
+      if (node.role != Role::edge || node.state != NodeState::up) continue;
+      if (node.is_avoided) {
+        ++avoided_count_;
+      } else {
+        edges_->push_back(id);
+      }
     }
   }
   return *edges_;

@@ -20,7 +20,10 @@ class EdgeTopology {
   }
 
   /// False while there are so few edges that each subscribes to the mergers itself.
-  bool has_trees() { return get_edges().size() > options_.max_direct_edge_count; }
+  bool has_trees() {
+    const size_t count = get_edges().size();
+    return count + avoided_count_ > options_.max_direct_edge_count;
+  }
   /// Rank 0 is the root, and rank 1 replaces it when it is marked down. Null if this edge has that rank or a
   /// lower one, or if there are no trees.
   const NodeEntry* find_ranked_edge(const std::string& channel_name, size_t rank);
@@ -28,6 +31,8 @@ class EdgeTopology {
   /// These choose at random, and return null if there is none.
   const NodeEntry* choose_child(const std::string& channel_name);
   const NodeEntry* choose_other_edge();
+  /// Returns where a viewer should go instead while this edge is avoided, and null otherwise.
+  const NodeEntry* find_substitute(const std::string& channel_name);
   /// Returns the HTTP addresses of up to `max_count` other edges, starting at a random one.
   std::vector<std::string> choose_http_addresses(size_t max_count);
 
@@ -38,7 +43,7 @@ class EdgeTopology {
     size_t own_rank = 0;
   };
 
-  /// The edges that are up, in id order.
+  /// The edges that are up and not avoided, in id order.
   const std::vector<NodeId>& get_edges();
   Ranking rank_edges(const std::string& channel_name);
 
@@ -46,6 +51,7 @@ class EdgeTopology {
   const Directory& directory_;
   const EdgeOptions& options_;
   std::optional<std::vector<NodeId>> edges_;
+  size_t avoided_count_ = 0;
   /// Of the other edges that are up and serve browsers.
   std::optional<std::vector<std::string>> http_addresses_;
 };

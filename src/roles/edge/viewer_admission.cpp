@@ -33,8 +33,7 @@ std::optional<Error> ViewerAdmission::admit_viewer(const WatchRequest& request, 
                                                    ViewerProtocol protocol) {
   if (is_draining_) return make_redirect(protocol, "this edge is draining");
   if (const NodeEntry* edge = find_steering_target(request, channel)) {
-    const std::string& address =
-        protocol == ViewerProtocol::native ? edge->client_address : edge->http_address;
+    const std::string& address = get_viewer_address(*edge, protocol);
     if (!address.empty())
       return Error{
           .code = ErrorCode::unavailable, .message = "another edge serves this channel", .redirect = address};
@@ -70,6 +69,10 @@ Error ViewerAdmission::make_redirect(ViewerProtocol protocol, std::string reason
 }
 
 const NodeEntry* ViewerAdmission::find_steering_target(const WatchRequest& request, ChannelId channel) {
+  // A viewer whose edge has failed is served at once, and moves later.
+  if (request.redirect_count == 0) {
+    if (const NodeEntry* edge = topology_.find_substitute(request.channel)) return edge;
+  }
   if (!topology_.has_trees() || (!is_first_request(request) && request.redirect_count >= max_redirect_count))
     return nullptr;
   // Only a first request is redirected to the root. A later one has come from the root, or cannot reach it.

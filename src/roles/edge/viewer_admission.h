@@ -4,6 +4,11 @@
 
 namespace tracksplit {
 
+/// Empty if `edge` does not serve `protocol`.
+inline const std::string& get_viewer_address(const NodeEntry& edge, ViewerProtocol protocol) {
+  return protocol == ViewerProtocol::native ? edge.client_address : edge.http_address;
+}
+
 /// Decides whether this edge serves a viewer, and otherwise where the viewer should go.
 class ViewerAdmission {
  public:

@@ -88,7 +88,11 @@ void ViewerSession::enforce_token_verdict() {
 
 bool ViewerSession::send_switch_server() {
   if (!can_switch_ || state_ != State::watching) return false;
-  send_message(SwitchServer{context_.admission.make_redirect(protocol_, {}).redirect});
+  std::string address;
+  if (const NodeEntry* edge = context_.topology.find_substitute(request_.channel))
+    address = get_viewer_address(*edge, protocol_);
+  send_message(
+      SwitchServer{address.empty() ? context_.admission.make_redirect(protocol_, {}).redirect : address});
   ++context_.counters.switch_advice_count;
   return true;
 }

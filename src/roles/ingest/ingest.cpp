@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <fmt/format.h>
 
+#include "adapters/directory/switch_schedule.h"
 #include "adapters/status/status_document.h"
 #include "roles/ingest/publisher_connection.h"
 
@@ -123,8 +124,18 @@ class Ingest::Impl {
     for (const auto& [id, publisher] : publishers_) publisher->start_drain();
   }
 
+  /// The gateway publishes as a backup. Its encoders are connected to this process, so a switch gains
+  /// nothing.
+  void advise_group(uint64_t group) {
+    for (const auto& [id, publisher] : publishers_) {
+      if (to_integer(id) % SwitchSchedule::group_count == group && !publisher->is_backup())
+        publisher->advise_switch();
+    }
+  }
+
   void handle_node_change(NodeId id) {
     leaders_.handle_node_change(id);
+    switch_schedule_.handle_node_change();
     // An operator can also drain this node through the coordinator.
     if (id == context_.directory.get_self_id() && is_draining()) drain_publishers();
   }
@@ -194,6 +205,7 @@ class Ingest::Impl {
       if (const auto progress = publisher->find_delayed_progress(min_backlog))
         load.delayed_channels.push_back(*progress);
     }
+    load.late_echo_share = links_.compute_late_echo_share();
     return load;
   }
 
@@ -222,6 +234,8 @@ class Ingest::Impl {
   PeriodicTimer tick_timer_;
   std::unique_ptr<Timer> pacing_timer_ = context_.runtime.create_timer([this] { update_pacing(); });
   std::unique_ptr<Timer> drain_timer_;
+  SwitchSchedule switch_schedule_{context_.runtime, context_.directory,
+                                  [this](uint64_t group) { advise_group(group); }};
 };
 
 Ingest::Ingest(Runtime& runtime, Directory& directory, IngestOptions options)

@@ -13,7 +13,8 @@ bool IngestContext::should_refuse_resumption(ChannelId channel) {
 std::string IngestContext::choose_other_ingest() {
   std::vector<const NodeEntry*> candidates;
   for (const auto& [id, node] : directory.get_nodes()) {
-    if (node.role == Role::ingest && node.state == NodeState::up && id != directory.get_self_id()) {
+    if (node.role == Role::ingest && node.state == NodeState::up && !node.is_avoided &&
+        id != directory.get_self_id()) {
       candidates.push_back(&node);
     }
   }

@@ -467,7 +467,7 @@ void PublisherConnection::start_drain() {
 }
 
 bool PublisherConnection::advise_switch() {
-  if (!can_switch_ || state_ != State::accepted) return false;
+  if (!can_switch_ || is_closed() || state_ != State::accepted) return false;
   ++context_.counters.switch_advice_count;
   send(SwitchServer{context_.choose_other_ingest()});
   return true;

@@ -35,6 +35,9 @@ class PublisherConnection {
   void send_heartbeat();
   /// Like redirect, but a publisher that can hedge first gets time to be accepted elsewhere.
   void start_drain();
+  /// Sends SwitchServer, or returns false if the publisher could not act on it.
+  bool advise_switch();
+  bool is_backup() const { return is_backup_; }
 
   /// Returns nothing unless the connection publishes its channel, or waits for a leader to do so.
   std::optional<PublisherActivity> describe_activity() const;
@@ -84,8 +87,6 @@ class PublisherConnection {
   void handle_raise_result(const PerSource<SourceRate>& rates, const Error* refusal);
   void end_stream(Error cause);
   void check_leader();
-  /// Sends SwitchServer, or returns false if the publisher could not act on it.
-  bool advise_switch();
   void request_successor(const LostIncarnation& lost_incarnation);
   /// `channel` is interrupted, so the publisher continues on a later incarnation.
   void leave_incarnation(ChannelId channel);

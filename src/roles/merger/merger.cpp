@@ -347,7 +347,8 @@ class Merger::Impl {
             .pressure = store_.is_congested() ? 1.0F : runtime_.get_utilization(),
             .queueing_delay = runtime_.get_lag(),
             .is_starved = runtime_.is_starved(),
-            .disk = disk};
+            .disk = disk,
+            .late_echo_share = links_.compute_late_echo_share()};
   }
 
   Runtime& runtime_;

@@ -149,7 +149,7 @@ void ProcessorPool::update_window() {
   // The coordinator's `down` is only a hint, so such a node is dialed too, without counting toward the size.
   for (size_t up_count = 0; offset < pool.size() && up_count < size; ++offset) {
     const NodeEntry& entry = *pool[(own_rank * pool.size() / merger_count + offset) % pool.size()];
-    if (entry.state == NodeState::up) ++up_count;
+    if (entry.state == NodeState::up && !entry.is_avoided) ++up_count;
     ProcessorView& processor = dial_processor(entry);
     processor.is_in_window = true;
     processor.is_inherited = false;

@@ -410,7 +410,8 @@ class Processor::Impl {
     return {.item_count = load.reserved.track_count,
             .pressure = std::max(runtime_.get_utilization(), work_utilization),
             .queueing_delay = runtime_.get_lag(),
-            .unreserved_microcores = unreserved_load_.get_excess_microcores()};
+            .unreserved_microcores = unreserved_load_.get_excess_microcores(),
+            .late_echo_share = links_.compute_late_echo_share()};
   }
 
   void finish_drain() {
