@@ -76,6 +76,7 @@ class Publisher::Impl {
     std::optional<std::string> accepted_address;
     std::vector<Outcome> outcomes;
     std::optional<Error> interruption;
+    std::optional<ChannelSuspension> suspension;
     bool is_waiting = false;
     bool is_finished = false;
     std::optional<Error> final_error;
@@ -100,7 +101,7 @@ class Publisher::Impl {
   }
 
   void handle_frame(const Frame& frame) {
-    dispatch_frame<PublishAck, PublishAccepted, PublishWaiting>(
+    dispatch_frame<PublishAck, PublishAccepted, PublishWaiting, ChannelSuspension>(
         frame, [this](const auto& message) { handle_message(message); });
     notify_handler();
   }
@@ -111,6 +112,7 @@ class Publisher::Impl {
   }
 
   void handle_message(const PublishWaiting&) { notifications_.is_waiting = true; }
+  void handle_message(const ChannelSuspension& suspension) { notifications_.suspension = suspension; }
 
   void handle_message(const PublishAccepted& accepted) {
     // Resending to another incarnation could output a unit twice.
@@ -247,6 +249,7 @@ class Publisher::Impl {
     }
     for (const auto& [unit, outcome, reason] : events.outcomes)
       call(handlers->on_outcome, unit, outcome, reason);
+    if (events.suspension) call(handlers->on_suspension, *events.suspension);
     if (events.interruption) call(handlers->on_interrupted, *events.interruption);
     if (events.is_finished) call(handlers->on_finished, events.final_error);
   }

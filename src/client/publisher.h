@@ -40,6 +40,8 @@ class Publisher {
     std::function<void(const Error& cause)> on_interrupted;
     /// A backup has found another publisher sending units. It runs again while that publisher pauses.
     std::function<void()> on_waiting;
+    /// The cluster has suspended or resumed the channel. The application keeps publishing.
+    std::function<void(const ChannelSuspension& suspension)> on_suspension;
   };
 
   Publisher(Runtime& runtime, PublisherOptions options, Handlers handlers);

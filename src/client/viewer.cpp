@@ -40,7 +40,7 @@ class Viewer::Impl {
 
   // Each path calls the application last, because a handler may destroy the viewer.
   void handle_frame(const Frame& frame) {
-    dispatch_frame<Bundle, WatchAccepted, SalvageAvailable, WatchEnded>(
+    dispatch_frame<Bundle, WatchAccepted, SalvageAvailable, WatchEnded, ChannelSuspension>(
         frame, [this](const auto& message) { handle_message(message); });
   }
 
@@ -77,6 +77,10 @@ class Viewer::Impl {
     if (!options_.cursor) return reject_server("received SalvageAvailable before WatchAccepted");
     if (const auto on_salvage = std::exchange(handlers_.on_salvage, nullptr))
       on_salvage({options_.cursor->incarnation, first_salvage_bundle});
+  }
+
+  void handle_message(const ChannelSuspension& suspension) const {
+    if (handlers_.on_suspension) handlers_.on_suspension(suspension);
   }
 
   void handle_message(const WatchEnded&) { finish(std::nullopt); }

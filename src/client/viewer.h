@@ -35,6 +35,8 @@ class Viewer {
     std::function<void(const Error& cause)> on_unreachable;
     /// The output is about to end early. A pinned viewer at `cursor` gets its remaining units as fallback.
     std::function<void(const Cursor& cursor)> on_salvage;
+    /// The cluster has suspended or resumed the channel.
+    std::function<void(const ChannelSuspension& suspension)> on_suspension;
   };
 
   Viewer(Runtime& runtime, ViewerOptions options, Handlers handlers);

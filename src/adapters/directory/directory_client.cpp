@@ -40,12 +40,14 @@ class DirectoryClient::Impl {
   void start(const NodeEntry& self, Handlers handlers) {
     self_ = self;
     self_.id = options_.self_id;
+    self_.protocol_version = peer_protocol_version;
     handlers_ = std::move(handlers);
     load_timer_.emplace(runtime_, load_report_interval, [this] {
-      const Duration previous = std::exchange(paused_time_, runtime_.now() - runtime_.get_observed_time());
+      const Duration previous = std::exchange(paused_time_, runtime_.get_paused_time());
+      const Duration interval = runtime_.now() - std::exchange(load_time_, runtime_.now());
       if (!is_registered_ || !handlers_.get_load) return;
       NodeLoad load = handlers_.get_load();
-      load.paused_share = 1.0F * (paused_time_ - previous) / load_report_interval;
+      load.paused_share = 1.0F * (paused_time_ - previous) / interval;
       send(ReportLoad{load});
     });
     activity_timer_.emplace(runtime_, activity_report_interval, [this] {
@@ -340,7 +342,9 @@ class DirectoryClient::Impl {
   std::unique_ptr<Timer> dial_timer_;
   std::unique_ptr<Timer> fetch_timer_;
   std::unique_ptr<Timer> open_timer_;
+  /// At the previous load report.
   Duration paused_time_{};
+  Instant load_time_ = runtime_.now();
   std::optional<PeriodicTimer> load_timer_;
   std::optional<PeriodicTimer> activity_timer_;
 };

@@ -24,6 +24,7 @@ bool may_send(Role role, MessageType type) {
     case InputUnit::type:
     case ReferenceFrame::type:
     case EndInput::type:
+    case SuspendInput::type:
       return role == Role::ingest;
     case Subscribe::type:
       return role == Role::edge;

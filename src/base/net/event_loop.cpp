@@ -27,6 +27,10 @@ constexpr Duration overrun_interval = 2 * stall_threshold;
 constexpr Duration max_busy_time = default_timing.silence_timeout * 3 / 5;
 /// No CPU quota stops a thread for this long.
 constexpr Duration min_pause = 2 * max_busy_time;
+/// A throttled or descheduled thread looks idle until its wait is overdue. So for a while after a wake-up
+/// that was late by this much, the wait that follows each input is only this long.
+constexpr Duration probe_wait_time = 2ms;
+constexpr Duration probe_duration = default_timing.get_stall_timeout();
 /// Less per connection would starve the input by itself.
 constexpr size_t min_read_limit = 128 * 1024;
 
@@ -60,6 +64,9 @@ struct EventLoop::Impl {
     Instant wake_time = idle_start + options.max_wait_time;
     if (const auto deadline = timers.get_next_deadline()) wake_time = std::min(wake_time, *deadline);
 
+    if (has_had_events && idle_start < probe_end_time)
+      wake_time = std::min(wake_time, idle_start + probe_wait_time);
+
     Duration planned_wait{};
     const Duration batch_wait = now + options.batch_interval - idle_start;
     const bool is_batching = options.is_polling || meter.get_utilization() >= options.min_batch_utilization;
@@ -70,9 +77,11 @@ struct EventLoop::Impl {
     }
     const Duration timeout = options.is_polling ? 0us : std::max(wake_time, idle_start) - idle_start;
     tcp.has_unread_input = poller.wait(timeout);
+    has_had_events = poller.has_events();
     const CoreClaim core(options.priority);
     core.yield_to_foreground();
     advance_clocks(planned_wait + timeout);
+    record_lateness(now - (idle_start + timeout));
 
     overrun_time = now + overrun_interval;
     poller.dispatch_events([&] {
@@ -124,6 +133,12 @@ struct EventLoop::Impl {
     observed_time += std::min(now - previous, planned_wait + stall_threshold);
   }
 
+  void record_lateness(Duration lateness) {
+    if (lateness < probe_wait_time) return;
+    meter.add_late_wakeup(lateness);
+    probe_end_time = now + probe_duration;
+  }
+
   void record_busy_time(Instant idle_start) {
     const Duration busy_time = idle_start - now;
     meter.add_iteration(now, idle_start, tcp.has_unread_input);
@@ -145,6 +160,9 @@ struct EventLoop::Impl {
   Instant overrun_time;
   /// In observed time.
   Instant overrun_end_time;
+
+  Instant probe_end_time;
+  bool has_had_events = false;
 
   bool is_running = false;
   std::atomic<bool> is_stopping = false;
@@ -199,6 +217,8 @@ uint64_t EventLoop::generate_random() { return impl_->random_generator(); }
 float EventLoop::get_utilization() const { return impl_->meter.get_utilization(); }
 
 Duration EventLoop::get_lag() const { return impl_->meter.get_lag(); }
+
+Duration EventLoop::get_paused_time() const { return impl_->meter.get_paused_time(); }
 
 bool EventLoop::is_starved() const { return impl_->meter.is_starved(); }
 

@@ -61,6 +61,7 @@ class EventLoop final : public Runtime {
   uint64_t generate_random() override;
   float get_utilization() const override;
   Duration get_lag() const override;
+  Duration get_paused_time() const override;
   bool is_starved() const override;
   void set_overrun_handler(const std::function<void()>& handler) override;
   void check_overrun() override;

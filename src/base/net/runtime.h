@@ -112,9 +112,12 @@ class Runtime {
   virtual uint64_t generate_random() = 0;
   /// Recent share of time that this loop was busy, from 0 to 1.
   virtual float get_utilization() const = 0;
-  /// How long a recent event waited, on average, for the iteration in progress. A busy loop fills its core
-  /// with small batches long before it is overloaded, so only this shows that it falls behind.
+  /// The load signal: the recent mean age of the oldest input that the loop has not served, whether the loop
+  /// was working, throttled or descheduled. A busy loop fills its core with small batches long before it is
+  /// overloaded, so only this shows that it falls behind.
   virtual Duration get_lag() const = 0;
+  /// The sum of the wake-ups and iterations that were over 10 ms late because the thread did not run.
+  virtual Duration get_paused_time() const { return {}; }
   /// The loop has work nearly all the time, but gets much less than a core. Unlike a lag, this shows that the
   /// supply of CPU time has fallen, not that demand has risen. A single pause does not set it.
   virtual bool is_starved() const { return false; }

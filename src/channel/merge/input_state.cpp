@@ -43,6 +43,7 @@ void InputState::apply_record(const UnitRecord& record) {
     gop_size += unit.payload.size();
     return;
   }
+  suspension_reason.clear();
   source.next_sequence = unit.sequence + 1;
   source.has_session_unit = true;
   source.last_timestamp = unit.timestamp;
@@ -57,16 +58,27 @@ void InputState::apply_record(const UnitRecord& record) {
 }
 
 void InputState::apply_record(const RejectionRecord& record) {
-  const uint64_t sequence = sources[record.source].next_sequence++;
-  if (record.source == Source::video) gop_frame_count = 0;
+  reject_units(record.source, record.reason, sources[record.source].next_sequence + 1);
+}
+
+void InputState::apply_record(const SuspensionRecord& record) {
+  suspension_reason = record.reason;
+  for (const Source source : all_sources)
+    reject_units(source, RejectReason::suspended, record.end_sequence[source]);
+}
+
+void InputState::reject_units(Source source, RejectReason reason, uint64_t end_sequence) {
+  if (end_sequence <= sources[source].next_sequence) return;
+  const uint64_t first_sequence = std::exchange(sources[source].next_sequence, end_sequence);
+  if (source == Source::video) gop_frame_count = 0;
   for (RejectedRange& range : rejected | std::views::reverse) {
-    if (range.source != record.source) continue;
-    if (range.reason != record.reason || range.end_sequence != sequence) break;
-    ++range.end_sequence;
+    if (range.source != source) continue;
+    if (range.reason != reason || range.end_sequence != first_sequence) break;
+    range.end_sequence = end_sequence;
     return;
   }
   if (rejected.size() == max_rejected_range_count) rejected.erase(rejected.begin());
-  rejected.push_back({record.source, record.reason, sequence, sequence + 1});
+  rejected.push_back({source, reason, first_sequence, end_sequence});
 }
 
 void InputState::apply_record(const GapRecord& record) {

@@ -37,13 +37,17 @@ struct InputState {
   bool is_ended = false;
   /// See ChannelEntry::is_interrupted.
   bool is_interrupted = false;
+  /// Empty unless the channel is suspended, or has ended in a suspension.
+  std::string suspension_reason;
 
   void apply_record(const SessionRecord& record);
   void apply_record(const TimestampOffsetRecord& record);
   void apply_record(const UnitRecord& record);
   void apply_record(const RejectionRecord& record);
+  void apply_record(const SuspensionRecord& record);
   void apply_record(const GapRecord& record);
   void apply_record(const EndRecord& record);
+  void reject_units(Source source, RejectReason reason, uint64_t end_sequence);
 
   bool has_replaced_session(uint64_t id) const;
   /// True if this log has certainly never held the session.

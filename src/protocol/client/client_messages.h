@@ -31,6 +31,13 @@ struct ServerBusy {
   Duration extra_silence{};
 };
 
+/// Tells a publisher or a viewer that the cluster has suspended the channel for lack of capacity. An empty
+/// `reason` ends the suspension. It may be repeated.
+struct ChannelSuspension {
+  static constexpr MessageType type = 5;
+  std::string reason;
+};
+
 struct PublisherSession {
   /// Random and nonzero; constant across reconnects. A different value takes the channel over.
   uint64_t id = 0;
@@ -62,6 +69,8 @@ enum class RejectReason : uint8_t {
   timestamp_jump = 3,
   /// The group of pictures exceeds its frame or byte limit.
   keyframe_interval_too_long = 4,
+  /// See ChannelSuspension.
+  suspended = 5,
 };
 
 /// Units in [first_sequence, end_sequence) that are not acknowledged and never appear in an output.

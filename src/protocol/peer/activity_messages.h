@@ -18,6 +18,7 @@ enum class PictureFault : uint8_t { none, missing, withheld, repeated, blank };
 
 /// A channel at its leader.
 struct OutputActivity {
+  static constexpr size_t base_field_count = 18;
   ChannelId channel = ChannelId::none;
   Term term{};
   /// The time since this leader logged a unit, and since its slowest output advanced; empty before the first.
@@ -44,6 +45,8 @@ struct OutputActivity {
   /// The first track with a fallback since the previous report.
   TrackIndex fallback_track = 0;
   FallbackReason fallback_reason = FallbackReason::none;
+  /// See ChannelSuspension.
+  std::string suspension_reason;
 };
 
 /// A channel's current publisher at its ingest.

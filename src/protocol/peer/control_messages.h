@@ -124,12 +124,14 @@ enum class AdminAction : uint8_t {
   allow_credential,
   set_parameters,
   /// Changes nothing. Its outcome is `conflict` if `name` or `key_id` is revoked.
-  check_credential
+  check_credential,
+  set_priority
 };
 
 /// An operator's request to the active coordinator, on a link of its own.
 struct AdminRequest {
   static constexpr MessageType type = 220;
+  static constexpr size_t base_field_count = 6;
   AdminAction action = AdminAction::create_channel;
   /// Of the channel or node, or the id of a token or key.
   std::string name;
@@ -140,6 +142,8 @@ struct AdminRequest {
   std::string parameters;
   /// Only for check_credential.
   std::string key_id;
+  /// Only for set_priority.
+  int16_t priority = 0;
 };
 
 enum class AdminOutcome : uint8_t {

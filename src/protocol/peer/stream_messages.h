@@ -87,7 +87,19 @@ struct ReferenceFrame {
 
 struct EndInput {
   static constexpr MessageType type = 312;
+  static constexpr size_t base_field_count = 1;
   StreamKey stream;
+  /// Set if the ingest ends the stream for lack of capacity.
+  std::string reason;
+};
+
+/// Stands in the stream for units that the ingest has discarded; see SuspensionRecord.
+struct SuspendInput {
+  static constexpr MessageType type = 331;
+  StreamKey stream;
+  PerSource<uint64_t> first_sequence;
+  PerSource<uint64_t> end_sequence;
+  std::string reason;
 };
 
 struct InputProgress {
@@ -167,6 +179,13 @@ struct AudioPartOf {
 };
 using AudioPart = AudioPartOf<BundleAudio>;
 using EncodedAudioPart = AudioPartOf<EncodedTail>;
+
+/// The subscription's ChannelSuspension, sent after SubscribeAccepted whenever it changes.
+struct OutputSuspension {
+  static constexpr MessageType type = 332;
+  StreamKey stream;
+  std::string reason;
+};
 
 /// Every output has released its last bundle. Ends the subscription.
 struct OutputEnded {

@@ -52,6 +52,8 @@ struct NodeEntry {
   bool is_drained = false;
   /// It stutters more than the others of its role, so work that viewers wait for moves away.
   bool is_avoided = false;
+  /// Its peer_protocol_version. Earlier versions than 3 neither send nor store it.
+  uint16_t protocol_version = 2;
 
   bool operator==(const NodeEntry&) const = default;
 };
@@ -107,6 +109,10 @@ struct ChannelEntry {
   bool has_lost_majority = false;
   /// The log started on two mergers, and no third one votes yet.
   bool has_two_voters = false;
+  /// Granted by an operator. These two fields and the age give the channel's ChannelRank.
+  int16_t priority = 0;
+  /// The publisher sends more than it reserved, and the cluster has no room for a larger reservation.
+  bool exceeds_reservation = false;
 
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.
@@ -153,6 +159,7 @@ inline constexpr const char* stopped_channel_message = "an operator has stopped 
 
 /// A channel leader's account of its channel, from which the coordinator advances the entry.
 struct ChannelReport {
+  static constexpr size_t base_field_count = 15;
   ChannelId channel = ChannelId::none;
   Term term{};
   /// The placement version whose `replicas` are the committed membership.
@@ -179,6 +186,8 @@ struct ChannelReport {
   std::vector<NodeId> backfilling_voters;
   /// Set once the pending ParameterChange has succeeded or failed.
   std::optional<ParameterResult> parameter_result;
+  /// With is_ended: why the cluster has ended the stream; empty if the publisher or an operator has.
+  std::string end_reason;
 
   bool operator==(const ChannelReport&) const = default;
 };
@@ -218,6 +227,8 @@ struct NodeLoad {
   float paused_share = 0;
   /// LinkPool::compute_late_echo_share().
   float late_echo_share = 0;
+  /// The node's cutoff suspends channels, so it takes no new one.
+  bool has_cutoff = false;
 };
 
 }  // namespace tracksplit

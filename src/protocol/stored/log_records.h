@@ -119,11 +119,19 @@ struct CandidateRecord {
   std::optional<Position> first_position;
 };
 
+/// Rejects each source's units from its next sequence number up to `end_sequence`. The channel is suspended
+/// until its next unit, unless `reason` is empty. Only mergers of peer protocol 3 apply it.
+struct SuspensionRecord {
+  PerSource<uint64_t> end_sequence;
+  std::string reason;
+};
+
 /// The order of alternatives is part of the stored format: add new ones at the end. A record of a later
 /// release is stored and replicated, and has no effect.
-using Record = std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord,
-                            TimestampOffsetRecord, UnitRecord, RejectionRecord, GapRecord, GrantRecord,
-                            DecisionRecord, EndRecord, BarrierRecord, UnknownAlternative, CandidateRecord>;
+using Record =
+    std::variant<TermStartRecord, Membership, CheckpointRecord, SessionRecord, TimestampOffsetRecord,
+                 UnitRecord, RejectionRecord, GapRecord, GrantRecord, DecisionRecord, EndRecord,
+                 BarrierRecord, UnknownAlternative, CandidateRecord, SuspensionRecord>;
 
 struct LogEntry {
   Term term{};

@@ -32,6 +32,15 @@ AdminReply make_creation_reply(ClusterState& state, const ChannelRequest& reques
   return {is_refusal ? AdminOutcome::capacity_exhausted : AdminOutcome::unavailable, error->message};
 }
 
+AdminReply set_priority(ClusterState& state, const std::string& name, int16_t priority) {
+  const ChannelEntry* entry = state.get_view().find_channel_by_name(name);
+  if (entry == nullptr) return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
+  ChannelEntry channel = *entry;
+  channel.priority = priority;
+  state.put_channel(std::move(channel));
+  return {AdminOutcome::ok, fmt::format("channel {:?} has priority={}", name, priority)};
+}
+
 }  // namespace
 
 ActiveCoordinator::ActiveCoordinator(Runtime& runtime, LinkPool& links, const ClusterPolicy& policy,
@@ -248,6 +257,8 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
       return send_reply(stop_channel(state_, request.name));
     case AdminAction::end_channel:
       return send_reply(end_channel(request.name));
+    case AdminAction::set_priority:
+      return send_reply(set_priority(state_, request.name, request.priority));
     case AdminAction::allow_channel:
       return send_reply(remove_block(state_, {BlockKind::channel, request.name}));
     case AdminAction::revoke_credential:

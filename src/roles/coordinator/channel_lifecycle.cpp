@@ -44,6 +44,8 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
       return on_open(make_unavailable_error(
           fmt::format("max_waiting_request_count={} requests wait for this channel", max_handler_count)));
     }
+    // A publisher whose request has timed out retries elsewhere, and its load follows the latest request.
+    if (ingest != NodeId::none) start->second.ingest = ingest;
     return start->second.handlers.push_back(std::move(on_open));
   }
   const ChannelEntry* latest = state_.get_view().find_channel_by_name(request.name);
@@ -264,9 +266,10 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
   auto placement = choose_replicas(state_, compute_replica_demand(start.config),
                                    follows_interruption ? predecessor : nullptr);
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
-  const bool is_name_unused = state_.get_view().find_channel_by_name(start.config.request.name) == nullptr;
+  const ChannelEntry* latest = state_.get_view().find_channel_by_name(start.config.request.name);
   const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
   ChannelEntry channel = *state_.get_view().find_channel(id);
+  if (latest != nullptr) channel.priority = latest->priority;
   count_start(state_, {start.ingest});
   count_processor_start(state_);
   if (predecessor != nullptr) {
@@ -277,7 +280,7 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
     if (channel.timeline_floor) channel.timeline_limit = *channel.timeline_floor + timeline_reservation;
     channel.session_id = predecessor->session_id;
     channel.timestamp_offset = predecessor->timestamp_offset;
-  } else if (is_name_unused && start.lost_incarnation != ChannelId::none) {
+  } else if (latest == nullptr && start.lost_incarnation != ChannelId::none) {
     channel.timeline_start = std::min(start.lost_incarnation, id);
   }
   state_.put_channel(std::move(channel));

@@ -29,6 +29,25 @@ TEST_F(LoopMeterTest, LoopThatFillsAWholeCoreIsNotStarved) {
   EXPECT_GT(meter.get_lag(), 20ms);
 }
 
+TEST_F(LoopMeterTest, LoopThatIsStoppedWhileItWaitsLags) {
+  for (int index = 0; index < 50; ++index) {
+    meter.add_late_wakeup(27ms);
+    run_iterations(1, 29ms, 1ms, 1ms);
+  }
+  EXPECT_GT(meter.get_lag(), 10ms);
+  EXPECT_TRUE(meter.is_starved());
+  EXPECT_EQ(meter.get_paused_time(), 1350ms);
+}
+
+TEST_F(LoopMeterTest, PausedTimeExcludesWorkAndShortDelays) {
+  run_iterations(10, 0ms, 50ms, 50ms);
+  meter.add_late_wakeup(5ms);
+  run_iterations(1, 100ms, 5ms, 1ms);
+  EXPECT_EQ(meter.get_paused_time(), 0ms);
+  run_iterations(1, 0ms, 50ms, 10ms);
+  EXPECT_EQ(meter.get_paused_time(), 40ms);
+}
+
 TEST_F(LoopMeterTest, PauseIsNoStarvation) {
   EXPECT_FALSE(run_iterations(1, 0ms, 5s, 1ms));
   EXPECT_FALSE(run_iterations(100, 0ms, 50ms, 50ms));
