@@ -1,12 +1,11 @@
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "adapters/status/status_document.h"
 #include "app/cli/commands.h"
 #include "app/cli/node_runner.h"
 #include "app/cli/node_security.h"
 #include "app/config/default_addresses.h"
+#include "base/core/usable_cores.h"
 #include "base/net/event_loop.h"
 #include "media/gateway/media_gateway.h"
 #include "media/gateway/rtmp_connection.h"
@@ -20,7 +19,7 @@ struct IngestFlags {
   NodeFlags node;
   std::string client_listen_address = get_loopback_address(default_ports::ingest);
   /// The rest of the machine is for the ingest itself.
-  MediaGatewayOptions gateway{.conversion_cores = 0.75 * std::thread::hardware_concurrency()};
+  MediaGatewayOptions gateway{.conversion_cores = 0.75 * get_usable_cores()};
   std::string srt_passphrase_path;
   bool allows_unencrypted_encoders = false;
 };

@@ -5,8 +5,8 @@
 #include "adapters/stage/stage_check.h"
 #include "app/cli/commands.h"
 #include "app/cli/node_runner.h"
-#include "base/core/process_usage.h"
 #include "base/core/program_paths.h"
+#include "base/core/usable_cores.h"
 #include "base/net/event_loop.h"
 #include "roles/processor/processor.h"
 #include "roles/processor/thread_pool.h"
@@ -56,13 +56,15 @@ void run_processor(const ProcessorFlags& flags) {
   ThreadPoolOptions pool_options = runner.get_config().processor;
   pool_options.thread_count = flags.core_count;
   ThreadPool thread_pool(loop, pool_options);
-  Processor processor(loop, runner.get_directory(), thread_pool,
-                      {.node = runner.get_node_options(),
-                       .links = runner.get_config().links,
-                       .pool = pool,
-                       .max_track_count = flags.max_track_count,
-                       .has_all_cores = flags.core_count >= count_usable_cores(),
-                       .launcher = &launcher});
+  Processor processor(
+      loop, runner.get_directory(), thread_pool,
+      {.node = runner.get_node_options(),
+       .links = runner.get_config().links,
+       .pool = pool,
+       .max_track_count = flags.max_track_count,
+       .has_all_cores = flags.core_count >= count_usable_cores(),
+       .core_share = flags.core_count == count_usable_cores() ? get_usable_cores() / flags.core_count : 1,
+       .launcher = &launcher});
   runner.run(processor);
 }
 

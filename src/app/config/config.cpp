@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "app/config/pipeline_config.h"
-#include "base/core/process_usage.h"
+#include "base/core/usable_cores.h"
 #include "roles/coordinator/builtin_pipelines.h"
 
 namespace tracksplit {

@@ -1,6 +1,5 @@
 #include "base/core/process_usage.h"
 
-#include <sched.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -57,12 +56,6 @@ ProcessUsage read_process_usage(pid_t id) {
     if (line.starts_with("VmHWM:")) usage.peak_rss_bytes = std::stoull(line.substr(6)) * 1024;
   }
   return usage;
-}
-
-uint32_t count_usable_cores() {
-  cpu_set_t cores;
-  // The call fails only on a machine with more cores than the set holds.
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 }  // namespace tracksplit

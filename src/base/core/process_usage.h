@@ -19,7 +19,4 @@ struct ProcessUsage {
 /// Reads /proc; returns zeros for a process that does not exist.
 ProcessUsage read_process_usage(pid_t id);
 
-/// Counts the cores in the calling thread's affinity mask.
-uint32_t count_usable_cores();
-
 }  // namespace tracksplit

@@ -7,7 +7,7 @@
 #include <atomic>
 #include <climits>
 
-#include "base/core/process_usage.h"
+#include "base/core/usable_cores.h"
 
 namespace tracksplit {
 namespace {

@@ -36,11 +36,13 @@ int64_t to_microseconds(std::chrono::nanoseconds time) {
 
 /// Deducts what the event loop and the kernel's network path need. That must be known before the first
 /// channel, whose lanes are chosen before anything can be measured. Any more is measured as UnreservedLoad.
-uint64_t compute_capacity(uint32_t core_count, bool has_all_cores) {
+uint64_t compute_capacity(uint32_t core_count, const ProcessorOptions& options) {
   constexpr uint64_t system_microcores_per_core = 40'000;
   constexpr uint64_t max_system_microcores = 80'000;
-  const uint64_t system_microcores = std::min(core_count * system_microcores_per_core, max_system_microcores);
-  return core_count * microcores_per_core - (has_all_cores ? system_microcores : 0);
+  const double cores = options.core_share * core_count;
+  const uint64_t system_microcores =
+      std::min(static_cast<uint64_t>(cores * system_microcores_per_core), max_system_microcores);
+  return static_cast<uint64_t>(cores * microcores_per_core) - (options.has_all_cores ? system_microcores : 0);
 }
 
 }  // namespace
@@ -51,7 +53,7 @@ class Processor::Impl {
       : runtime_(runtime),
         directory_(directory),
         options_(std::move(options)),
-        capacity_microcores_(compute_capacity(executor.get_core_count(), options_.has_all_cores)),
+        capacity_microcores_(compute_capacity(executor.get_core_count(), options_)),
         environment_{.runtime = runtime,
                      .executor = executor,
                      .launcher = options_.launcher,

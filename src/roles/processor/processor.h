@@ -21,6 +21,8 @@ struct ProcessorOptions {
   uint32_t max_track_count = 0;
   /// The executor has every core of the machine, so the event loop and the kernel take their time from it.
   bool has_all_cores = false;
+  /// The share of each of the executor's cores that a fractional cgroup CPU limit leaves.
+  double core_share = 1;
   /// Starts the programs of external stages and must outlive the processor. Null allows only built-in stages.
   ProgramLauncher* launcher = nullptr;
   /// A drain ends after this time even if leases remain; their mergers then fail over.

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/core/process_usage.h"
+#include "base/core/usable_cores.h"
 
 namespace tracksplit {
 namespace {
