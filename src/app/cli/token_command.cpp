@@ -11,11 +11,25 @@ struct TokenFlags {
   std::string credentials_directory;
   std::string key_id;
   std::optional<int64_t> lifetime_s;
+  bool has_no_expiry = false;
   PublishGrant grant;
 };
 
+constexpr std::chrono::seconds default_lifetime = 24h;
+
 const std::map<std::string, TokenScope> scopes{
     {"publish", TokenScope::publish}, {"playback", TokenScope::playback}, {"admin", TokenScope::admin}};
+
+std::optional<TokenSigner::Time> compute_expiry(const TokenFlags& flags, TokenScope scope) {
+  const auto now = std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now());
+  if (flags.lifetime_s) return now + std::chrono::seconds(*flags.lifetime_s);
+  // A publish token is a stream key, which an encoder stores.
+  if (flags.has_no_expiry || scope == TokenScope::publish) return std::nullopt;
+  // The default would take a whole CDN off air a day later.
+  if (flags.channel == any_channel)
+    throw CLI::ValidationError("channel", "a token for all channels needs --expires-in-s or --no-expiry");
+  return now + default_lifetime;
+}
 
 void print_token(const TokenFlags& flags) {
   // The parser cannot require these two, because the subcommands do without them.
@@ -29,10 +43,7 @@ void print_token(const TokenFlags& flags) {
     throw CLI::ValidationError("channel", "only a playback token can be valid for all channels");
   if (flags.grant != PublishGrant{} && scope != TokenScope::publish)
     throw CLI::ValidationError("scope", "only a publish token has a grant");
-  std::optional<TokenSigner::Time> expiry;
-  if (flags.lifetime_s)
-    expiry = std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now()) +
-             std::chrono::seconds(*flags.lifetime_s);
+  const std::optional<TokenSigner::Time> expiry = compute_expiry(flags, scope);
   const TokenSigner signer = Credentials(flags.credentials_directory).load_token_signer(scope, flags.key_id);
   print_output(signer.issue_token(flags.channel, expiry, flags.grant) + '\n');
 }
@@ -65,8 +76,12 @@ void add_token_command(CLI::App& app) {
       ->envname("TRACKSPLIT_CREDENTIALS");
   command->add_option("--key-id", flags->key_id,
                       "Sign with the file KEY_ID.key instead of the scope's first key");
-  command->add_option("--expires-in-s", flags->lifetime_s, "Lifetime; default: unlimited")
+  command
+      ->add_option("--expires-in-s", flags->lifetime_s,
+                   "Lifetime; default: a day, or unlimited for a publish token")
       ->check(CLI::Range(int64_t{1}, int64_t{1} << 32));
+  command->add_flag("--no-expiry", flags->has_no_expiry, "The token lasts until it or its key is revoked")
+      ->excludes("--expires-in-s");
   add_grant_flags(*command, flags->grant);
   command->callback([flags, command] {
     if (command->get_subcommands().empty()) print_token(*flags);

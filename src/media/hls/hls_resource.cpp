@@ -28,8 +28,7 @@ HttpResponse make_cacheable_response(const HlsResource& resource, const char* co
                                         (resource.is_protected ? "private, max-age=" : "public, max-age=") +
                                             age + (max_age == media_max_age ? ", immutable" : ""),
                                         std::move(body));
-  // A CDN sends its token in a header, and checks its viewers itself.
-  if (resource.is_protected && !resource.make_session_token) {
+  if (resource.is_for_cdn) {
     response.headers.emplace_back("CDN-Cache-Control", "max-age=" + age);
     // For nginx, which obeys whichever of this and Cache-Control comes first.
     response.headers.emplace(response.headers.begin(), "X-Accel-Expires", age);

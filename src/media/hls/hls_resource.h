@@ -26,6 +26,8 @@ struct HlsResource {
   std::function<std::string(ChannelId incarnation)> make_session_token;
   /// The request needed a token.
   bool is_protected = false;
+  /// The token is a CDN's, which checks its viewers itself, and so may share the response among them.
+  bool is_for_cdn = false;
   /// The directory lists the channel as stopped.
   bool is_stopped = false;
 };

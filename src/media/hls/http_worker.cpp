@@ -101,6 +101,7 @@ std::optional<std::string> HttpWorker::authorize_request(HttpServer::RequestId i
   }
   if (verdict.is_for_all_channels && resource.make_session_token)
     return "a token for all channels must be in the Authorization header";
+  resource.is_for_cdn = verdict.is_for_all_channels;
   return find_token_refusal(verdict, catalog_.get_access_rules()->blocks);
 }
 

@@ -129,6 +129,9 @@ TEST_F(HlsServerTest, ProtectedResponsesArePrivateAndNeverHoldTheTokenOfACdn) {
                                HasSubstr("CDN-Cache-Control"), Not(HasSubstr("token"))));
     EXPECT_THAT(fetch_url(path + "?token=viewer"),
                 testing::AllOf(HasSubstr("\nCache-Control: private"), Not(HasSubstr("CDN-Cache-Control"))));
+    EXPECT_THAT(receive_response(send_request(path, "Authorization: Bearer viewer\r\n")),
+                testing::AllOf(HasSubstr("\nCache-Control: private"), Not(HasSubstr("CDN-Cache-Control")),
+                               Not(HasSubstr("X-Accel-Expires"))));
     EXPECT_THAT(fetch_url(path + "?token=cdn-token"), StartsWith("HTTP/1.1 403 "));
   }
 }

@@ -67,7 +67,9 @@ DELAY_ONE_PART_SCRIPT = """{
 NGINX_PROGRAM = shutil.which("nginx") or "/usr/sbin/nginx"
 NGINX_SITE_PATH = Path(__file__).parents[3] / "deploy/nginx/tracksplit.conf"
 NGINX_CONFIG = """
-daemon off; master_process off; pid nginx.pid; error_log stderr crit;
+load_module /usr/lib/nginx/modules/ndk_http_module.so;
+load_module /usr/lib/nginx/modules/ngx_http_set_misc_module.so;
+daemon off; master_process off; pid nginx.pid; error_log nginx-error.log;
 events {}
 http {
   access_log off;
@@ -174,7 +176,8 @@ class PlaybackTest(unittest.TestCase):
             port = probe.getsockname()[1]
         edits = {"control-a.example.com:8080": self.edge_addresses[0],
                  "control-b.example.com:8080": self.edge_addresses[1],
-                 "default https": f"default {scheme}", "CDN_TOKEN": self.issue_token("playback", "*"),
+                 "default https": f"default {scheme}", "/var/log/nginx": str(self.directory),
+                 "CDN_TOKEN": self.issue_token("playback", "*", "--no-expiry"),
                  "listen 8088": f"listen 127.0.0.1:{port}", "/var/lib/nginx": str(self.directory),
                  "/etc/nginx/tracksplit-ca.crt": f"{self.directory}/keys/ca.crt"}
         text = NGINX_SITE_PATH.read_text()
@@ -297,6 +300,16 @@ class PlaybackTest(unittest.TestCase):
             self.assertEqual(fetch_response(find_coming_segment_url(urls[0])).status, 200)
         self.assertEqual(fetch_response(find_coming_segment_url(urls[0])).status, 200)
         stalled_request.result()
+
+        for name in ("edge-0", "edge-1"):
+            self.kill_node(name)
+        wait_until(lambda: fetch_response(urls[0]).status >= 500, "a failure of the edges")
+        failure_log = self.directory / "tracksplit-failures.log"
+        wait_until(lambda: "/live/news/" in failure_log.read_text(), "the failure in the log")
+        cache_paths = [path for path in self.directory.glob("tracksplit/*") if path.is_file()]
+        self.assertTrue(cache_paths)
+        for path in (failure_log, self.directory / "nginx-error.log", *cache_paths):
+            self.assertFalse(tokens[0].rpartition(".")[2].encode() in path.read_bytes(), f"{path} has a token")
 
         self.run_secured_command("token", "revoke", tokens[1])
         wait_until(lambda: b"revoked" in fetch_response(urls[1]).body, "the revocation")
