@@ -92,6 +92,34 @@ TEST_F(CredentialsTest, SandboxedProgramReadsEverythingButHiddenPaths) {
   EXPECT_NE(read_key(output_ / "token.key").secret, "");
 }
 
+TEST_F(CredentialsTest, SandboxedProgramChangesNoHiddenPath) {
+  if (!is_sandbox_supported()) GTEST_SKIP() << "the kernel has no Landlock";
+  hide_from_sandboxes(output_);
+  for (const char* script :
+       {"echo x >credentials/token-own.key", "echo x >>credentials/token.key", "rm credentials/ca.crt",
+        "mkdir credentials/new", "ln -s /etc/passwd credentials/token-link.key",
+        "mv credentials/node.crt credentials/token-public.key", "mv credentials moved"})
+    EXPECT_FALSE(run_sandboxed(script)) << script;
+}
+
+TEST_F(CredentialsTest, KeyStaysHiddenAfterARenewalThroughItsLink) {
+  if (!is_sandbox_supported()) GTEST_SKIP() << "the kernel has no Landlock";
+  for (const char* name : {"live", "archive", "other"}) fs::create_directory(root_ / name);
+  const auto renew_key = [&](const std::string& target) {
+    std::ofstream(root_ / target) << "key";
+    fs::remove(root_ / "live/key.pem");
+    fs::create_symlink("../" + target, root_ / "live/key.pem");
+  };
+  renew_key("archive/key1.pem");
+  renew_key("archive/key2.pem");
+  ASSERT_TRUE(run_sandboxed("cat live/key.pem"));
+  hide_from_sandboxes(root_ / "live/key.pem");
+  for (const char* target : {"archive/key3.pem", "other/key.pem"}) {
+    renew_key(target);
+    EXPECT_FALSE(run_sandboxed("cat live/key.pem || cat archive/key1.pem || cat archive/key2.pem")) << target;
+  }
+}
+
 TEST_F(CredentialsTest, SecretInAnotherUsersDirectoryIsNoError) {
   fs::permissions(output_, fs::perms::none);
   // Root would pass any permission check.
