@@ -14,6 +14,7 @@ list_files '*.py' | xargs -0 --no-run-if-empty mypy --strict --cache-dir build/m
 (cd web && npm ci --silent && npm run --silent lint) || status=1
 promtool check config --syntax-only deploy/monitoring/prometheus.yml || status=1
 promtool test rules tests/app/admin/alerts_test.yml || status=1
+tests/app/admin/stall_alert_test.sh || status=1
 
 # clang cannot read GCC's precompiled headers, so it gets a database without them.
 cmake --preset release -B build/lint -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON >/dev/null

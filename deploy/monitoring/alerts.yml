@@ -2,6 +2,8 @@
 # The label `promise` is the number in docs/guarantees.md that the alert protects.
 groups:
   - name: tracksplit
+    # With the server's default of 1m, a condition could last for two minutes without an alert.
+    interval: 5s
     rules:
       # Skew cannot grow, because pairing uses source timestamps; a track that lags holds its outputs back instead.
       - alert: TracksplitWatermarkLagging

@@ -10,6 +10,7 @@ source "$source_directory/../../scripts/local_cluster.sh"
 cpack --config "$1/CPackConfig.cmake" -B "$work_directory" -D CPACK_DEBIAN_COMPRESSION_TYPE=zstd
 cd "$work_directory"
 dpkg-deb --extract tracksplit_*.deb root
+grep --recursive --include=tracksplit@.service --line-regexp OOMPolicy=continue root
 cmake -S "$source_directory/consumer" -B consumer -G Ninja -D CMAKE_PREFIX_PATH="$PWD/root/usr"
 cmake --build consumer
 
