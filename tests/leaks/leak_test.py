@@ -1,8 +1,9 @@
-"""One case for each leak in the default set-up of version 0.1.0. Each fails on that version.
+"""One case for each leak in the default set-up of a released version. Each fails on that version.
 
 Usage: leak_test.py TRACKSPLIT [UNITTEST_ARGUMENT...]
 """
 
+import base64
 import hmac
 import json
 import re
@@ -147,6 +148,39 @@ class AccessTest(LeakFixture):
         other_key = f"news?token={self.issue_token('publish', 'news')}"
         self.assert_refused(self.start_encoder(f"news?token={tokens['publish']}", 1), "revoked")
         wait_until(lambda: self.start_encoder(other_key, 1).wait() == 0, "a stream with another token")
+
+    def test_playback_and_admin_tokens_expire_by_default(self) -> None:
+        def read_expiry(*arguments: str) -> int:
+            claims = base64.urlsafe_b64decode(self.issue_token(*arguments).split(".")[1] + "==")
+            return int(json.loads(claims).get("exp", 0))
+
+        for arguments in (["playback", "news"], ["admin"]):
+            self.assertAlmostEqual(read_expiry(*arguments), time.time() + 86400, delta=TIMEOUT_S)
+            self.assertEqual(read_expiry(*arguments, "--no-expiry"), 0)
+        self.assertEqual(read_expiry("publish", "news"), 0)
+        self.assertIn("--no-expiry", self.run_program("token", "playback", "*", self.credentials_flag).stderr)
+
+    def test_keys_change_without_a_restart(self) -> None:
+        self.start_secured_cluster()
+        address = self.get_address("coordinator-0", "--admin-listen")
+        key_path = self.keys / "admin-shop.key"
+        key_path.write_text("s" * 32)
+        token = self.issue_token("admin", "--key-id=admin-shop")
+        wait_until(lambda: self.fetch_path("/v1/nodes", address, token).status == 200, "the new key")
+        key_path.write_text("short")
+        log_path = self.data_directory / "coordinator-0.log"
+        wait_until(lambda: "kept the previous token keys" in log_path.read_text(), "the warning")
+        self.assertEqual(self.fetch_path("/v1/nodes", address, token).status, 200)
+        key_path.unlink()
+        wait_until(lambda: self.fetch_path("/v1/nodes", address, token).status == 401, "the key's removal")
+
+    def test_srt_token_of_a_second_key_without_kid_is_diagnosed(self) -> None:
+        (self.keys / "token-shop.key").write_text("s" * 32)
+        self.start_secured_cluster()
+        signature = hmac.new(b"s" * 32, b"publish:0:news", "sha256").hexdigest()
+        self.assert_refused(self.start_encoder(f"news?token=0 -passphrase {signature}", protocol="srt"), "")
+        log_path = self.data_directory / "ingest-0.log"
+        wait_until(lambda: "needs a kid header" in log_path.read_text(), "the refusal in the log")
 
     def test_log_has_no_token(self) -> None:
         self.start_secured_cluster()

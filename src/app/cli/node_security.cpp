@@ -8,7 +8,7 @@
 #include "adapters/links/peer_permissions.h"
 #include "base/core/host_port.h"
 #include "base/net/socket.h"
-#include "base/security/credentials.h"
+#include "base/security/reloading_signer.h"
 #include "base/security/sandbox.h"
 
 namespace tracksplit {
@@ -111,18 +111,20 @@ TokenCheck make_token_check(const NodeFlags& flags, const Config& config, Role r
   const TokenScope scope = role == Role::ingest ? TokenScope::publish
                            : is_protected_edge  ? TokenScope::playback
                                                 : TokenScope::admin;
-  return [signer = credentials.load_token_signer(scope)](std::string_view channel, std::string_view token) {
-    return signer.check_token(channel, token,
-                              std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+  return [signer = std::make_shared<ReloadingSigner>(credentials, scope)](std::string_view channel,
+                                                                          std::string_view token) {
+    return signer->get_signer()->check_token(
+        channel, token, std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
   };
 }
 
 std::function<TokenVerdict(const SessionScope&, std::string_view)> make_session_token_check(
     const NodeFlags& flags, const Config& config) {
   if (!config.security.requires_playback_tokens) return nullptr;
-  return [signer = Credentials(flags.credentials_directory).load_token_signer(TokenScope::playback)](
-             const SessionScope& scope, std::string_view session_token) {
-    return signer.check_session_token(
+  return [signer = std::make_shared<ReloadingSigner>(Credentials(flags.credentials_directory),
+                                                     TokenScope::playback)](const SessionScope& scope,
+                                                                            std::string_view session_token) {
+    return signer->get_signer()->check_session_token(
         scope, session_token, std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
   };
 }
@@ -130,8 +132,11 @@ std::function<TokenVerdict(const SessionScope&, std::string_view)> make_session_
 std::function<std::optional<std::string>(std::string_view, std::string_view)> make_token_completion(
     const NodeFlags& flags) {
   if (flags.credentials_directory.empty()) return nullptr;
-  return std::bind_front(&TokenSigner::compute_signature,
-                         Credentials(flags.credentials_directory).load_token_signer(TokenScope::publish));
+  return [signer = std::make_shared<ReloadingSigner>(Credentials(flags.credentials_directory),
+                                                     TokenScope::publish)](std::string_view channel,
+                                                                           std::string_view content) {
+    return signer->get_signer()->compute_signature(channel, content);
+  };
 }
 
 void hide_secrets(const NodeFlags& flags, const Config& config, Role role) {

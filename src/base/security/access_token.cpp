@@ -10,6 +10,7 @@
 #include <jwt/jwt.hpp>
 
 #include "base/core/check.h"
+#include "base/core/token_id.h"
 
 namespace tracksplit {
 namespace {
@@ -19,9 +20,13 @@ using nlohmann::json;
 constexpr size_t min_key_size = 32;
 constexpr size_t max_token_size = 2048;
 constexpr size_t max_srt_stream_id_size = 512;
-constexpr size_t token_id_size = 32;
 constexpr size_t hexadecimal_signature_size = 64;
 constexpr size_t base64_signature_size = 43;
+/// Any Unix time in milliseconds since 2001 is larger, and any in seconds is smaller.
+constexpr double max_time_s = 1e12;
+/// How far an issuer's clock may be ahead.
+constexpr double max_clock_skew_s = 60;
+constexpr const char* own_audience = "tracksplit";
 constexpr std::string_view scope_names[] = {"publish", "playback", "admin"};
 constexpr std::string_view token_characters =
     "-._0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
@@ -106,6 +111,31 @@ Value read_claim(const json& claims, const char* name, Value default_value = {})
   throw std::invalid_argument(fmt::format("has a claim {:?} of the wrong type or range", name));
 }
 
+/// Serializers write null for an unset field. "exp" keeps it, because JavaScript also does so for NaN, which
+/// must not yield a token that never expires.
+json remove_null_members(const json& object) {
+  json result = json::object();
+  for (const auto& [name, value] : object.items()) {
+    if (!value.is_null() || name == "exp") result[name] = value;
+  }
+  return result;
+}
+
+/// Throws std::invalid_argument.
+void check_lifetime(double start_s, double expiry_s, int64_t now_s) {
+  if (start_s > max_time_s || expiry_s > max_time_s)
+    throw std::invalid_argument("has a time in milliseconds; expected Unix seconds");
+  if (expiry_s <= now_s) throw std::invalid_argument("has expired");
+  if (start_s > now_s + max_clock_skew_s) throw std::invalid_argument("is not valid yet");
+}
+
+/// RFC 7519, section 4.1.3.
+bool is_for_own_audience(const json& claims) {
+  const json audience = claims.value("aud", json(own_audience));
+  return audience == own_audience ||
+         (audience.is_array() && std::find(audience.begin(), audience.end(), own_audience) != audience.end());
+}
+
 PublishGrant read_grant(const json& claims) {
   return {.settings = {read_claim<std::string>(claims, "pipeline"),
                        read_claim<std::vector<std::string>>(claims, "languages"),
@@ -177,24 +207,26 @@ TokenVerdict TokenSigner::check_token(std::string_view channel, std::string_view
 
   TokenVerdict verdict{.token_id = compute_token_id(token), .key_id = key->id};
   const int64_t now_s = now.time_since_epoch().count();
-  if (!parts->is_jwt()) {
-    int64_t expiry_s = 0;
-    const auto result = std::from_chars(parts->content.begin(), parts->content.end(), expiry_s);
-    if (result.ec != std::errc() || result.ptr != parts->content.end()) return refuse_token(mismatch);
-    return expiry_s != 0 && expiry_s <= now_s ? refuse_token("has expired") : verdict;
-  }
   try {
-    const json header = decode_header(*parts);
-    const json claims = decode_claims(*parts);
+    if (!parts->is_jwt()) {
+      int64_t expiry_s = 0;
+      const auto result = std::from_chars(parts->content.begin(), parts->content.end(), expiry_s);
+      if (result.ec != std::errc() || result.ptr != parts->content.end()) return refuse_token(mismatch);
+      check_lifetime(0, expiry_s == 0 ? max_time_s : expiry_s, now_s);
+      return verdict;
+    }
+    const json header = remove_null_members(decode_header(*parts));
+    const json claims = remove_null_members(decode_claims(*parts));
     const auto subject = read_claim<std::string>(claims, "sub");
     if (read_claim(header, "kid", key->id) != key->id)
       return refuse_token(fmt::format("has another kid than {:?}, the key that signed it", key->id));
     if (read_claim<std::string>(claims, "scope") != scope_name ||
         (subject != channel && (scope_ != TokenScope::playback || subject != any_channel)))
       return refuse_token(mismatch);
-    if (read_claim(claims, "exp", std::numeric_limits<double>::max()) <= now_s)
-      return refuse_token("has expired");
-    if (read_claim<double>(claims, "nbf") > now_s) return refuse_token("is not valid yet");
+    if (header.contains("crit")) return refuse_token("has a crit header, but no extension is supported");
+    if (!is_for_own_audience(claims))
+      return refuse_token(fmt::format("has an aud claim without {:?}", std::string_view(own_audience)));
+    check_lifetime(read_claim<double>(claims, "nbf"), read_claim(claims, "exp", max_time_s), now_s);
     verdict.is_for_all_channels = subject == any_channel;
     verdict.grant = read_grant(claims);
     return verdict;
@@ -224,7 +256,7 @@ std::optional<std::string> TokenSigner::compute_signature(std::string_view chann
                                                           std::string_view content) const {
   if (!is_token_text(content)) return std::nullopt;
   const TokenParts parts{content};
-  const json header = parts.is_jwt() ? decode_header(parts) : json();
+  const json header = parts.is_jwt() ? remove_null_members(decode_header(parts)) : json();
   const auto key = std::ranges::find_if(keys_, [&](const TokenKey& candidate) {
     return !header.contains("kid") || header["kid"] == candidate.id;
   });
@@ -236,9 +268,7 @@ std::string get_revocation_id(std::string_view text) {
   const std::string_view key_name = text.substr(0, text.find('-'));
   const bool is_key_id = (key_name == "token" || key_name == "playback" || key_name == "admin") &&
                          is_token_text(text) && !text.ends_with(".key");
-  const bool is_token_id =
-      text.size() == token_id_size && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
-  if (!is_key_id && !is_token_id)
+  if (!is_key_id && !is_token_id(text))
     throw std::invalid_argument("expected a whole token, a token id, or a key id such as token-shop");
   return std::string(text);
 }

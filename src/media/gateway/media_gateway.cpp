@@ -11,6 +11,7 @@
 #include "base/net/tcp_listener.h"
 #include "media/gateway/rtmp_connection.h"
 #include "media/gateway/srt_connection.h"
+#include "media/gateway/srt_handshake_tracker.h"
 
 namespace tracksplit {
 namespace {
@@ -19,9 +20,9 @@ constexpr Duration tick_interval = 100ms;
 /// SRT data that the loop has not parsed yet. SRT has no backpressure, so a caller beyond it is closed.
 constexpr size_t max_posted_size = 64 * 1024 * 1024;
 
-std::optional<std::string> find_passphrase(const MediaGatewayOptions& options, const std::string& stream_id) {
+std::optional<SrtAccess> find_srt_access(const MediaGatewayOptions& options, const std::string& stream_id) {
   try {
-    return resolve_srt_access(options, stream_id).passphrase;
+    return resolve_srt_access(options, stream_id);
   } catch (const MediaError& error) {
     spdlog::warn("refused SRT caller: cause={:?}", std::string_view(error.what()));
     options.on_refusal(
@@ -81,8 +82,7 @@ class MediaGateway::Impl {
 
   SrtServer::Handlers make_srt_handlers() {
     return {
-        .find_passphrase =
-            [this](const std::string& stream_id) { return find_passphrase(options_, stream_id); },
+        .find_passphrase = [this](const std::string& stream_id) { return start_srt_handshake(stream_id); },
         .on_connect =
             [this](int socket, std::string stream_id) {
               loop_.post([this, socket, stream_id = std::move(stream_id)] { accept_srt(socket, stream_id); });
@@ -94,6 +94,27 @@ class MediaGateway::Impl {
                 if (SrtConnection* connection = find_srt_connection(socket)) connection->handle_close();
               });
             }};
+  }
+
+  /// Returns the passphrase. Runs on a thread of libsrt.
+  std::optional<std::string> start_srt_handshake(const std::string& stream_id) {
+    const std::optional<SrtAccess> access = find_srt_access(options_, stream_id);
+    if (!access) return std::nullopt;
+    loop_.post([this, stream_id, channel = access->options.channel.name] {
+      srt_handshakes_.start_handshake(stream_id, channel, loop_.now());
+    });
+    return access->passphrase;
+  }
+
+  void report_failed_srt_handshakes() {
+    const std::string_view cause = options_.compute_token_signature
+                                       ? "the passphrase is not the token's signature, or the token needs a "
+                                         "kid header that names its key"
+                                       : "the passphrase differs from that of --srt-passphrase-file";
+    for (const std::string& channel : srt_handshakes_.take_failed_channels(loop_.now())) {
+      spdlog::warn("refused SRT caller: channel={:?} cause={:?}", channel, cause);
+      options_.on_refusal("", RefusalCause::invalid_token);
+    }
   }
 
   bool post_srt_data(int socket, std::string data) {
@@ -127,6 +148,7 @@ class MediaGateway::Impl {
   }
 
   void accept_srt(int socket, const std::string& stream_id) {
+    srt_handshakes_.finish_handshake(stream_id);
     if (!can_accept()) return srt_server_->close_socket(socket);
     srt_connections_.try_emplace(socket, context_, *srt_server_, socket)
         .first->second.handle_connect(stream_id);
@@ -138,6 +160,7 @@ class MediaGateway::Impl {
   }
 
   void handle_tick() {
+    report_failed_srt_handshakes();
     context_.problems.remove_expired_problems(loop_.now());
     visit_connections([](EncoderConnection& connection) { connection.handle_tick(); });
     std::erase_if(rtmp_connections_, [](const auto& connection) { return connection.is_finished(); });
@@ -152,6 +175,7 @@ class MediaGateway::Impl {
   std::atomic<size_t> posted_size_ = 0;
   std::optional<TcpListener> rtmp_listener_;
   std::optional<TcpListener> rtmps_listener_;
+  SrtHandshakeTracker srt_handshakes_;
   std::unique_ptr<SrtServer> srt_server_;
   std::list<RtmpConnection> rtmp_connections_;
   std::map<int, SrtConnection> srt_connections_;

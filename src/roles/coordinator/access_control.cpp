@@ -4,12 +4,15 @@
 
 #include "adapters/directory/directory.h"
 #include "base/core/channel_settings.h"
+#include "base/core/token_id.h"
 
 namespace tracksplit {
 namespace {
 
 /// Every snapshot of the directory carries the blocks.
-constexpr size_t max_block_count = 50'000;
+constexpr size_t max_block_count = 100'000;
+/// Backends revoke single tokens in bulk, which must leave room to stop channels and to revoke keys.
+constexpr size_t max_block_count_for_tokens = max_block_count / 2;
 constexpr size_t max_credential_id_size = 128;
 
 std::string describe_block(const AccessBlock& block) {
@@ -18,10 +21,12 @@ std::string describe_block(const AccessBlock& block) {
 
 AdminReply add_block(ClusterState& state, const AccessBlock& block) {
   const std::set<AccessBlock>& blocks = state.get_view().get_blocks();
-  if (blocks.size() >= max_block_count && !blocks.contains(block)) {
+  const bool is_token = block.kind == BlockKind::credential && is_token_id(block.name);
+  const size_t limit = is_token ? max_block_count_for_tokens : max_block_count;
+  if (blocks.size() >= limit && !blocks.contains(block)) {
     return {AdminOutcome::capacity_exhausted,
             fmt::format("{} is not blocked: the directory has max_block_count={}; allow unused ones first",
-                        describe_block(block), max_block_count)};
+                        describe_block(block), limit)};
   }
   state.set_blocked(block, true);
   const std::string message =

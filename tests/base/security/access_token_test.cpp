@@ -88,12 +88,30 @@ TEST(AccessTokenTest, DefectiveClaimsAreNamed) {
       {R"("languages":"es")", "languages"},
       {R"("unrestricted":"no")", "unrestricted"},
       {R"("exp":"2000")", "exp"},
-      {R"("nbf":1001)", "not valid yet"}};
+      {R"("exp":null)", "exp"},
+      {R"("exp":1800000000000)", "milliseconds"},
+      {R"("nbf":1800000000000)", "milliseconds"},
+      {R"("aud":"billing")", "aud"},
+      {R"("aud":["billing"])", "aud"},
+      {R"("nbf":1061)", "not valid yet"}};
   for (const auto& [claim, expected] : cases)
     EXPECT_THAT(get_refusal(sign_jwt("{}", R"({"scope":"publish","sub":"news",)" + claim + '}')),
                 HasSubstr(expected));
   EXPECT_THAT(get_refusal(sign_jwt(R"({"kid":"token-shop"})", "{}")), HasSubstr("kid"));
   EXPECT_THAT(get_refusal(sign_jwt(R"({"alg":"unknown"})", "[")), HasSubstr("not valid"));
+  EXPECT_THAT(get_refusal(sign_jwt(R"({"crit":["x"],"x":1})", R"({"scope":"publish","sub":"news"})")),
+              HasSubstr("crit"));
+  EXPECT_THAT(get_refusal("1800000000000." + signer.compute_signature("news", "1800000000000").value()),
+              HasSubstr("milliseconds"));
+}
+
+TEST(AccessTokenTest, AcceptsWhatJwtLibrariesWrite) {
+  for (const std::string claim :
+       {R"("nbf":1000.7)", R"("nbf":1030)", R"("languages":null)", R"("pipeline":null)", R"("aud":null)",
+        R"("aud":"tracksplit")", R"("aud":["billing","tracksplit"])", R"("exp":253402300799)"})
+    EXPECT_EQ(get_refusal(sign_jwt(R"({"kid":null})", R"({"scope":"publish","sub":"news",)" + claim + '}')),
+              "")
+        << claim;
 }
 
 TEST(AccessTokenTest, FitsAnSrtStreamIdOrIsRefused) {

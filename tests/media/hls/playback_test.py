@@ -301,6 +301,14 @@ class PlaybackTest(unittest.TestCase):
         self.assertEqual(fetch_response(find_coming_segment_url(urls[0])).status, 200)
         stalled_request.result()
 
+        self.run_secured_command("token", "revoke", tokens[1])
+        wait_until(lambda: b"revoked" in fetch_response(urls[1]).body, "the revocation")
+        cached_url = find_urls(urls[0], "segment")[-1]
+        self.assertEqual(fetch_response(cached_url).status, 200)
+        self.run_secured_command("channel", "stop", "news")
+        wait_until(lambda: fetch_response(urls[0]).status == 410, "the stop")
+        self.assertEqual(fetch_response(cached_url).status, 410)
+
         for name in ("edge-0", "edge-1"):
             self.kill_node(name)
         wait_until(lambda: fetch_response(urls[0]).status >= 500, "a failure of the edges")
@@ -309,15 +317,7 @@ class PlaybackTest(unittest.TestCase):
         cache_paths = [path for path in self.directory.glob("tracksplit/*") if path.is_file()]
         self.assertTrue(cache_paths)
         for path in (failure_log, self.directory / "nginx-error.log", *cache_paths):
-            self.assertFalse(tokens[0].rpartition(".")[2].encode() in path.read_bytes(), f"{path} has a token")
-
-        self.run_secured_command("token", "revoke", tokens[1])
-        wait_until(lambda: b"revoked" in fetch_response(urls[1]).body, "the revocation")
-        cached_url = find_urls(urls[0], "segment")[-1]
-        self.assertEqual(fetch_response(cached_url).status, 200)
-        self.run_secured_command("channel", "stop", "news")
-        wait_until(lambda: fetch_response(urls[0]).status == 410, "the stop")
-        self.assertEqual(fetch_response(cached_url).status, 410)
+            self.assertFalse(tokens[0].rpartition(".")[2].encode() in path.read_bytes(), path)
 
     def test_page_frames(self) -> None:
         self.check_page_follows_the_viewer_and_names_each_refusal("frames")

@@ -1,3 +1,7 @@
+#include "roles/coordinator/access_control.h"
+
+#include <fmt/format.h>
+
 #include "app/admin/cluster_client.h"
 #include "roles/coordinator/control_plane_fixture.h"
 
@@ -50,6 +54,18 @@ TEST_F(AccessControlTest, BlocksSurviveAFailoverAndTheLossOfTheStore) {
   expect_blocks(false);
   EXPECT_TRUE(get_entry(id).is_stopped);
   EXPECT_FALSE(get_view().find_channel_by_name("news")->is_stopped);
+}
+
+TEST_F(AccessControlTest, RevokedTokensLeaveRoomForStopsAndKeys) {
+  DirectoryUpdate snapshot;
+  snapshot.channels.push_back(get_entry(start_channel("news")));
+  for (int index = 0; index < 50'000; ++index)
+    snapshot.blocks.push_back({BlockKind::credential, fmt::format("{:032x}", index)});
+  ClusterState state(policy_, snapshot);
+  EXPECT_EQ(revoke_credential(state, std::string(32, 'f')).outcome, AdminOutcome::capacity_exhausted);
+  EXPECT_EQ(revoke_credential(state, "token-shop").outcome, AdminOutcome::ok);
+  EXPECT_EQ(stop_channel(state, "news").outcome, AdminOutcome::ok);
+  EXPECT_TRUE(state.get_view().get_blocks().contains({BlockKind::channel, "news"}));
 }
 
 TEST_F(AccessControlTest, ChannelThatIsStoppedWhileItStartsNeverGoesLive) {

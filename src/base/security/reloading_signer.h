@@ -1,0 +1,29 @@
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "base/security/credentials.h"
+
+namespace tracksplit {
+
+/// Follows the key files of one scope, so that keys are added, replaced and removed without a restart. Its
+/// own thread reads them, because tokens are checked on event loops. Thread-safe.
+class ReloadingSigner {
+ public:
+  /// Throws like Credentials::load_token_signer. A later failure is logged, and keeps the previous keys.
+  ReloadingSigner(Credentials credentials, TokenScope scope);
+
+  std::shared_ptr<const TokenSigner> get_signer() const;
+
+ private:
+  void reload_until_stopped(const std::stop_token& stop);
+
+  const Credentials credentials_;
+  const TokenScope scope_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const TokenSigner> signer_;
+  std::jthread thread_;
+};
+
+}  // namespace tracksplit
