@@ -1,6 +1,5 @@
 #include "channel/replication/leadership.h"
 
-#include "base/core/load_level.h"
 #include "channel/replication/quorum.h"
 
 namespace tracksplit {
@@ -8,8 +7,6 @@ namespace {
 
 /// Gives the coordinator time to adopt a newly elected leader as the preferred one, which saves a transfer.
 constexpr Duration min_leadership_duration = 10 * control_timing.heartbeat_interval;
-/// The least time between batched commits from load level 0.5 on.
-constexpr Duration max_batching_interval = 40ms;
 
 }  // namespace
 
@@ -54,17 +51,18 @@ NodeId Leadership::find_lagging_voter() const {
 }
 
 void Leadership::request_batched_commit() {
-  const float excess = 2 * compute_load_level(environment_.utilization);
-  const auto interval = std::chrono::duration_cast<Duration>(std::min(excess, 1.0F) * max_batching_interval);
-  if (environment_.now - last_write_time_ >= interval) request_commit();
+  constexpr Duration max_delay = ReplicationTiming::max_commit_delay;
+  // On an idle channel, no other commit is likely to follow.
+  const bool is_idle = environment_.now - last_write_time_ > max_delay;
+  if (commit_deadline_ == Instant::max()) commit_deadline_ = environment_.now + (is_idle ? 0us : max_delay);
 }
 
 void Leadership::flush() {
-  if (std::exchange(is_commit_requested_, false)) {
+  if (environment_.now >= commit_deadline_) {
+    commit_deadline_ = Instant::max();
     // The leader does not wait for its own write, so that all three disks sync in parallel.
     replicator_.send_new_entries();
     log_.write_new_entries();
-    has_written_since_tick_ = true;
     last_write_time_ = environment_.now;
   }
   log_.advance_commit_index(compute_commit_index(log_.get_synced_index()));
@@ -86,7 +84,6 @@ LogIndex Leadership::compute_commit_index(LogIndex own_synced_index) const {
 }
 
 bool Leadership::handle_tick() {
-  if (!std::exchange(has_written_since_tick_, false)) request_commit();
   const Instant now = environment_.now;
   const auto is_reachable = [&](NodeId node) {
     return node == environment_.self || environment_.is_up(node);

@@ -25,9 +25,10 @@ class Leadership {
   /// Returns none if several lag, because the leader itself is then the likely cause.
   NodeId find_lagging_voter() const;
 
-  void request_commit() { is_commit_requested_ = true; }
+  void request_commit() { commit_deadline_ = Instant::min(); }
   void request_batched_commit();
-  /// Sends and writes what request_commit asked for, and advances the commit index.
+  Instant get_commit_deadline() const { return commit_deadline_; }
+  /// Sends and writes the new entries if their commit is due, and advances the commit index.
   void flush();
   /// A follower's reply causes a flush anyway, so this disk's sync matters only if it is the slower one.
   bool is_waiting_for_own_sync() const {
@@ -46,8 +47,7 @@ class Leadership {
   ReplicaEnvironment& environment_;
   ReplicaLog& log_;
   const Placement& placement_;
-  bool is_commit_requested_ = true;
-  bool has_written_since_tick_ = false;
+  Instant commit_deadline_ = Instant::min();
   Replicator replicator_;
   Instant start_time_;
   Instant last_write_time_;

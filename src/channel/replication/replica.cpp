@@ -56,6 +56,7 @@ void Replica::abandon_leader() {
 void Replica::append(const LogEntry& entry) {
   TRACKSPLIT_CHECK(is_leader() && entry.term == get_term());
   log_.append(entry);
+  std::get<Leadership>(state_).request_batched_commit();
 }
 
 void Replica::send_append_reply(NodeId peer, AppendReply reply) {

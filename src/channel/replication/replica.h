@@ -42,13 +42,10 @@ class Replica {
 
   // Only on the leader. None of these has an effect before the next flush().
   const Leadership& get_leadership() const { return std::get<Leadership>(state_); }
-  /// The entry waits for request_commit, or at most a few ticks, so that entries which nobody awaits share
-  /// the messages and syncs of those that somebody does.
+  /// The entry waits for request_commit or the commit deadline, so that entries which no viewer awaits share
+  /// the messages and syncs of those that release a bundle (journal/cost-per-frame.md).
   void append(const LogEntry& entry);
   void request_commit() { std::get<Leadership>(state_).request_commit(); }
-  /// Like request_commit, unless the event loop nears saturation and the last commit was recent. Commits are
-  /// most of a merger's work, so it then delays acknowledgements rather than viewers (journal/merger-cpu.md).
-  void request_batched_commit() { std::get<Leadership>(state_).request_batched_commit(); }
   /// Gives up the leadership and lets the other replicas campaign first.
   void resign_leadership() { become_leaderless(3 * environment_.timing.get_stall_timeout()); }
 

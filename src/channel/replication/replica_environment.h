@@ -56,8 +56,6 @@ struct ReplicaEnvironment {
   std::function<PeerState(NodeId)> get_peer_state;
   /// Does not advance while the node is stalled, so that its own pause causes no timeout of a peer.
   Instant now;
-  /// Of the event loop, from 0 to 1.
-  float utilization = 0;
   bool is_store_congested = false;
   bool is_low_on_space = false;
   bool is_draining = false;

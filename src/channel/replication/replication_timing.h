@@ -8,6 +8,9 @@ namespace tracksplit {
 struct ReplicationTiming {
   Timing links;
 
+  /// How long an entry may wait for a commit that releases a bundle. It exceeds the interval of 30 frames/s.
+  static constexpr Duration max_commit_delay = default_timing.heartbeat_interval * 3 / 4;
+
   /// Of empty appends on an idle channel.
   constexpr Duration get_heartbeat_interval() const { return links.silence_timeout; }
   /// Of empty appends to a follower whose position is unknown.

@@ -43,7 +43,6 @@ void ChannelLeader::append(Record record) {
   // it releases a bundle.
   if (const auto* logged = std::get_if<UnitRecord>(&record)) {
     output_meter_.observe_unit(logged->unit, runtime_.now());
-    replica_.request_batched_commit();
   } else if (!std::holds_alternative<DecisionRecord>(record)) {
     replica_.request_commit();
   }

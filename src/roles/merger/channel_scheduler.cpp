@@ -43,6 +43,10 @@ HostedChannel& ChannelScheduler::add_channel(StoredReplica&& stored) {
                                 std::move(handlers))
                    .first->second;
   slot_index_[id] = &slot;
+  slot.batch_timer = runtime_.create_timer([this, &slot] {
+    slot.batch_time = Instant::max();
+    schedule_flush(slot);
+  });
   return slot.channel;
 }
 
@@ -87,7 +91,8 @@ void ChannelScheduler::flush_channels() {
 void ChannelScheduler::flush_channel(Slot& slot) {
   runtime_.check_overrun();
   slot.is_flush_pending = false;
-  const auto [ticket, is_throttled, tick_interval] = slot.channel.flush();
+  const auto [ticket, is_throttled, tick_interval, batch_time] = slot.channel.flush();
+  set_batch_time(slot, batch_time);
   slot.tick_interval = tick_interval;
   const ChannelLeader* leader = slot.channel.get_leader();
   slot.hedge_time = leader == nullptr ? Instant::max() : leader->get_lease_table().get_hedge_time();
@@ -96,6 +101,12 @@ void ChannelScheduler::flush_channel(Slot& slot) {
     sync_waiters_.emplace_back(ticket, slot.channel.get_id());
   }
   if (is_throttled) throttled_channels_.push_back(slot.channel.get_id());
+}
+
+void ChannelScheduler::set_batch_time(Slot& slot, Instant batch_time) {
+  if (std::exchange(slot.batch_time, batch_time) == batch_time) return;
+  if (batch_time == Instant::max()) return slot.batch_timer->cancel();
+  slot.batch_timer->start_at(runtime_.now() + (batch_time - runtime_.get_observed_time()));
 }
 
 void ChannelScheduler::handle_sync() {

@@ -19,6 +19,9 @@ class ChannelScheduler {
     Duration tick_interval{};
     /// See LeaseTable::get_hedge_time; an observed time.
     Instant hedge_time = Instant::max();
+    /// See FlushResult::batch_time.
+    Instant batch_time = Instant::max();
+    std::unique_ptr<Timer> batch_timer;
     /// Inline, which saves a cache miss per message.
     HostedChannel channel;
 
@@ -61,6 +64,7 @@ class ChannelScheduler {
  private:
   void flush_channels();
   void flush_channel(Slot& slot);
+  void set_batch_time(Slot& slot, Instant batch_time);
   void handle_sync();
   /// Tells the led channels which of them run a duplicate of their video.
   void update_duplicates();

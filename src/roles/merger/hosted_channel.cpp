@@ -124,6 +124,7 @@ HostedChannel::FlushResult HostedChannel::flush() {
   if (leader_ != nullptr)
     result.is_throttled = !leader_->process_input(!replica_context_.store.is_congested());
   result.ticket = driver_.flush();
+  if (replica_.is_leader()) result.batch_time = replica_.get_leadership().get_commit_deadline();
   if (leader_ != nullptr) {
     leader_->publish_committed();
     if (!report_ || !report_->is_started) report_to_coordinator();

@@ -68,6 +68,8 @@ class HostedChannel {
     bool is_throttled = false;
     /// The longest time until the next tick.
     Duration tick_interval{};
+    /// Flush again at this observed time, when a batch is due.
+    Instant batch_time = Instant::max();
   };
   FlushResult flush();
 

@@ -5,7 +5,6 @@ namespace tracksplit {
 void ReplicaDriver::update_inputs() {
   ReplicaEnvironment& environment = context_.environment;
   environment.now = context_.runtime.get_observed_time();
-  environment.utilization = context_.runtime.get_utilization();
   environment.is_store_congested =
       may_use_store_reserve_ ? !context_.store.has_reserve() : context_.store.is_congested();
   environment.is_low_on_space = context_.store.is_low_on_space();
