@@ -36,6 +36,8 @@ class Lease {
   Position get_first_position() const {
     return phase_ == Phase::processing ? first_position_ : next_position_;
   }
+  /// The first position that has not been sent.
+  Position get_next_position() const { return next_position_; }
   uint32_t get_parameters_version() const { return parameters_version_; }
   bool is_accepted() const { return is_accepted_; }
   /// The stage has finished its start-up.

@@ -15,7 +15,8 @@ Duration get_pending_span(const SlidingWindow<LoggedUnit, Position>& units, Posi
 
 LeaseTable::LeaseTable(const LeaseEnvironment& environment, ChannelId channel, Term term,
                        const MergeState& state, Instant now)
-    : inherited_index_(state.get_next_index() - 1),
+    : paced_watermark_(state.get_buffers().get_watermark(video_track)),
+      inherited_index_(state.get_next_index() - 1),
       context_{environment, channel, state, {.term = term}, {}, tracks_} {
   const TrackBuffers& buffers = state.get_buffers();
   const ChannelConfig& config = state.get_config();
@@ -34,6 +35,7 @@ LeaseTable::LeaseTable(const LeaseEnvironment& environment, ChannelId channel, T
     }
   }
   pending_tracks_ = get_all_tracks();
+  update_path_latencies();
 
   // The log does not say when the previous leader admitted a unit, so its age is estimated from its distance
   // to the latest unit in source time. If its deadline started now instead, a processor failure during the
@@ -94,7 +96,46 @@ void LeaseTable::handle_disconnect(NodeId processor, Instant now) {
   pending_tracks_ = get_all_tracks();
 }
 
-bool LeaseTable::scatter_units(Instant now) {
+void LeaseTable::update_video_pace(Instant now) {
+  const TrackBuffers& buffers = context_.state.get_buffers();
+  const Position watermark = buffers.get_watermark(video_track);
+  if (std::exchange(paced_watermark_, watermark) == watermark) return;
+  const auto& frames = buffers.get_units().video;
+  if (frames.contains(watermark - 1)) video_pace_.add_decision(frames[watermark - 1].unit.timestamp, now);
+}
+
+void LeaseTable::update_path_latencies() {
+  const std::vector<TrackConfig>& configs = context_.state.get_config().tracks;
+  path_latencies_.assign(tracks_.size(), 0us);
+  // A track's readers have higher indexes, so their paths are complete before its own.
+  for (size_t index = tracks_.size(); index-- > 0;) {
+    path_latencies_[index] += tracks_[index].get_peak_latency();
+    if (const std::optional<TrackIndex> input = configs[index].input)
+      path_latencies_[*input] = std::max(path_latencies_[*input], path_latencies_[index]);
+  }
+}
+
+bool LeaseTable::can_batch_input(TrackIndex index) const {
+  const ChannelConfig& config = context_.state.get_config();
+  const Track& track = tracks_[index];
+  if (config.tracks[index].source != Source::audio || track.get_state() != TrackState::serving ||
+      !track.get_holder()->is_ready()) {
+    return false;
+  }
+  const TrackBuffers& buffers = context_.state.get_buffers();
+  const auto& packets = buffers.get_units().audio;
+  const Position position = track.get_holder()->get_next_position();
+  if (position >= buffers.get_input_end(index) || !packets.contains(position)) return false;
+  // The frame that owns a packet starts at most half of its duration earlier.
+  const std::optional<Instant> release_time = video_pace_.predict_decision_time(
+      packets[position].unit.timestamp - config.request.rates.video.unit_interval / 2);
+  return release_time && batch_time_ + path_latencies_[index] + LeaseTiming::min_audio_lead <= *release_time;
+}
+
+bool LeaseTable::scatter_units(Instant now, Instant next_batch_time) {
+  update_video_pace(now);
+  if (batched_tracks_ == 0) batch_time_ = next_batch_time;
+  if (now >= batch_time_) pending_tracks_ |= batched_tracks_;
   for (const Source source : all_sources) {
     auto& times = context_.admission_times[source];
     while (times.get_end() < context_.state.get_buffers().get_units()[source].get_end()) {
@@ -104,7 +145,10 @@ bool LeaseTable::scatter_units(Instant now) {
   }
   for (TrackSet tracks = pending_tracks_; tracks != 0; tracks &= tracks - 1) {
     const int index = std::countr_zero(tracks);
-    if (tracks_[index].send_input(now)) pending_tracks_ &= ~(TrackSet{1} << index);
+    const TrackSet track = TrackSet{1} << index;
+    const bool is_batched = now < batch_time_ && can_batch_input(index);
+    batched_tracks_ = is_batched ? batched_tracks_ | track : batched_tracks_ & ~track;
+    if (is_batched || tracks_[index].send_input(now)) pending_tracks_ &= ~track;
     if (index == video_track) hedge_time_ = tracks_[index].get_hedge_time();
   }
   return pending_tracks_ == 0;
@@ -120,6 +164,7 @@ void LeaseTable::handle_tick(LogIndex commit_index, Instant now) {
   for (size_t index = configs.size() - 1; const std::optional<Lane> lane = configs[index].lane; --index)
     tracks_[index].adopt_first_delay(tracks_[index - lane->index + (lane->index + 1) % lane->count]);
   for (Track& track : tracks_) track.handle_tick(now);
+  update_path_latencies();
   pending_tracks_ = get_all_tracks();
   for (const Source source : all_sources) {
     context_.admission_times[source].drop_before(context_.state.get_buffers().get_min_watermark(source));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "channel/lease/track.h"
+#include "channel/lease/video_pace.h"
 
 namespace tracksplit {
 
@@ -32,7 +33,8 @@ class LeaseTable {
   void handle_disconnect(NodeId processor, Instant now);
   /// Starts the deadlines of newly logged units and sends all available input. It must follow the logging of
   /// units before any other call. Returns false if some input must wait for its link.
-  bool scatter_units(Instant now);
+  /// Audio waits until `next_batch_time` if its results will still precede the video.
+  bool scatter_units(Instant now, Instant next_batch_time = Instant::min());
   void handle_tick(LogIndex commit_index, Instant now);
   /// Leaves the leases to the next leader. No call may follow.
   void detach_leases();
@@ -44,6 +46,8 @@ class LeaseTable {
   /// The time at which the video becomes late. The caller must call handle_tick() then, even between its
   /// regular ticks.
   Instant get_hedge_time() const { return hedge_time_; }
+  /// The caller must call scatter_units() then, for the audio that waits.
+  Instant get_batch_time() const { return batched_tracks_ == 0 ? Instant::max() : batch_time_; }
   const std::vector<Track>& get_tracks() const { return tracks_; }
   const std::deque<LeaseMove>& get_recent_moves() const { return context_.recent_moves; }
   /// Every track has had a lease accepted.
@@ -65,16 +69,29 @@ class LeaseTable {
   }
 
  private:
+  void update_video_pace(Instant now);
+  void update_path_latencies();
+  /// True if the track has unsent audio, which delays no bundle if it is sent at batch_time_.
+  bool can_batch_input(TrackIndex index) const;
+
   std::vector<Track> tracks_;
   /// The tracks that may have input to send; scatter_units() runs for every batch of messages and visits only
   /// these.
   TrackSet pending_tracks_ = 0;
+  /// The tracks whose input waits for batch_time_.
+  TrackSet batched_tracks_ = 0;
+  Instant batch_time_ = Instant::min();
+  VideoPace video_pace_;
+  /// The video's watermark at the last update of video_pace_.
+  Position paced_watermark_;
   PerSource<TrackSet> source_readers_;
   Instant hedge_time_ = Instant::max();
   /// The last entry when the tracks last advanced their committed ends.
   LogIndex awaited_commit_index_{};
   /// By track: the tracks that read it.
   std::array<TrackSet, max_track_count> downstream_tracks_{};
+  /// By track: the peak latency of its stage and of the slowest chain of stages after it.
+  std::vector<Duration> path_latencies_;
   /// The last entry at the start of this term.
   LogIndex inherited_index_;
   TrackContext context_;

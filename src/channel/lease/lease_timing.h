@@ -19,6 +19,10 @@ struct LeaseTiming {
     return std::clamp(get_lag_timeout() + max_replay_time, max_stall / 2, max_stall);
   }
 
+  /// Between two batches of audio. They are frequent enough to replace the heartbeats of their links.
+  static constexpr Duration audio_batch_interval = default_timing.heartbeat_interval * 7 / 10;
+  /// The part of the audio's lead over the video that batching leaves for jitter and failovers.
+  static constexpr Duration min_audio_lead = default_timing.get_min_jitter() * 3 / 2;
   static constexpr Duration max_replay_time = 300ms;
   /// Lets a stage process a unit that its upstream stage decided at the last moment.
   static constexpr Duration downstream_margin = 100ms;

@@ -98,6 +98,7 @@ class Track {
   void set_viewer_count(uint32_t viewer_count) { viewer_count_ = viewer_count; }
 
   Duration get_declared_delay() const { return schedule_.get_declared_delay(); }
+  Duration get_peak_latency() const { return latency_.get_peak_latency(); }
   TrackState get_state() const { return state_; }
   const Lease* get_holder() const { return holder_.get(); }
   const Lease* get_candidate() const { return candidate_.get(); }

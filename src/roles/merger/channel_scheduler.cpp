@@ -156,6 +156,7 @@ void ChannelScheduler::update_duplicates() {
                          config.tracks[video_track].cost_microcores,
                          leader->get_lease_table().get_tracks()[video_track].has_duplicate()});
   }
+  lease_context_.led_channel_count = leaders.size();
   const std::vector<bool> selection =
       select_duplicates(audiences, lease_context_.duplicates, runtime_.get_utilization());
   for (size_t index = 0; index < leaders.size(); ++index) {

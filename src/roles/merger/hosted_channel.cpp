@@ -126,6 +126,7 @@ HostedChannel::FlushResult HostedChannel::flush() {
   result.ticket = driver_.flush();
   if (replica_.is_leader()) result.batch_time = replica_.get_leadership().get_commit_deadline();
   if (leader_ != nullptr) {
+    result.batch_time = std::min(result.batch_time, leader_->get_lease_table().get_batch_time());
     leader_->publish_committed();
     if (!report_ || !report_->is_started) report_to_coordinator();
   }

@@ -1,7 +1,12 @@
 #include "roles/merger/lease_driver.h"
 
+#include "base/core/hash.h"
+
 namespace tracksplit {
 namespace {
+
+/// The results of a batch of this size take the event loop about half a millisecond.
+constexpr size_t max_channels_per_batch = 24;
 
 /// Also dials the holders of the leases in `state`, so that the table can resume them.
 LeaseEnvironment prepare_environment(LeaseContext& context, const MergeState& state) {
@@ -20,10 +25,18 @@ LeaseEnvironment prepare_environment(LeaseContext& context, const MergeState& st
 
 }  // namespace
 
+Instant compute_next_batch_time(ChannelId channel, size_t led_channel_count, Instant now) {
+  constexpr Duration interval = LeaseTiming::audio_batch_interval;
+  const size_t group_count = led_channel_count / max_channels_per_batch + 1;
+  const Duration phase(combine_keys(to_integer(channel), 0) % group_count * interval.count() / group_count);
+  return now + interval - (now.time_since_epoch() + phase) % interval;
+}
+
 LeaseDriver::LeaseDriver(LeaseContext& context, ChannelId channel, Term term, const MergeState& state,
                          std::function<void(Record)> append)
     : context_(context),
       append_(std::move(append)),
+      channel_(channel),
       frames_(state.get_buffers().get_units().video),
       has_lanes_(state.get_config().tracks[video_track].analyser),
       table_(prepare_environment(context, state), channel, term, state, get_time()) {}
@@ -42,7 +55,9 @@ bool LeaseDriver::scatter_units() {
   if (is_throttled_) {
     for (const Source source : all_sources) context_.pools[source]->refresh_links();
   }
-  is_throttled_ = !table_.scatter_units(get_time());
+  const Instant now = get_time();
+  is_throttled_ =
+      !table_.scatter_units(now, compute_next_batch_time(channel_, context_.led_channel_count, now));
   perform_effects();
   return !is_throttled_;
 }

@@ -18,7 +18,13 @@ struct LeaseContext {
   /// Empty between calls.
   LeaseEffects effects;
   OutputHistograms histograms;
+  size_t led_channel_count = 0;
 };
+
+/// Returns the time after `now` of the next audio batch of `channel`. Channels share these times, so that one
+/// write to a processor carries many tracks. On a merger with many channels they form groups that take turns,
+/// because one large batch would delay the video.
+Instant compute_next_batch_time(ChannelId channel, size_t led_channel_count, Instant now);
 
 /// Runs a LeaseTable on a merger: it supplies the time, and performs the effects of each call.
 class LeaseDriver {
@@ -54,6 +60,7 @@ class LeaseDriver {
 
   LeaseContext& context_;
   std::function<void(Record)> append_;
+  ChannelId channel_;
   bool is_throttled_ = false;
   const SlidingWindow<LoggedUnit, Position>& frames_;
   bool has_lanes_;
