@@ -95,14 +95,19 @@ void BatchWriter::open_batch(size_t record_size) {
 
 void BatchWriter::run_commits() {
   std::vector<Batch> batches;
+  Instant next_commit_time;
   while (true) {
     {
       std::unique_lock lock(mutex_);
       condition_.wait(lock, [this] { return is_stopping_ || !pending_batches_.empty(); });
       if (pending_batches_.empty()) return;
+      // Sleeping only when records wait saves a wake-up after each commit of a lightly used log.
+      lock.unlock();
+      std::this_thread::sleep_until(next_commit_time);
+      lock.lock();
       batches.swap(pending_batches_);
     }
-    const Instant start_time = read_clock();
+    next_commit_time = read_clock() + min_commit_interval_;
     for (auto first = batches.begin(); first != batches.end();) {
       const auto end = std::find_if(first + 1, batches.end(),
                                     [](const Batch& batch) { return get_offset(batch.address) == 0; });
@@ -118,7 +123,6 @@ void BatchWriter::run_commits() {
       }
     }
     batches.clear();
-    std::this_thread::sleep_until(start_time + min_commit_interval_);
   }
 }
 
