@@ -9,7 +9,7 @@ struct ReplicationTiming {
   Timing links;
 
   /// How long an entry may wait for a commit that releases a bundle. It exceeds the interval of 30 frames/s.
-  static constexpr Duration max_commit_delay = default_timing.heartbeat_interval * 3 / 4;
+  static constexpr Duration max_commit_delay = default_timing.heartbeat_interval * 7 / 10;
 
   /// Of empty appends on an idle channel.
   constexpr Duration get_heartbeat_interval() const { return links.silence_timeout; }
