@@ -7,6 +7,7 @@
 #include "adapters/directory/control_link.h"
 #include "adapters/links/peer_permissions.h"
 #include "base/core/host_port.h"
+#include "base/core/program_paths.h"
 #include "base/net/socket.h"
 #include "base/security/reloading_signer.h"
 #include "base/security/sandbox.h"
@@ -87,7 +88,8 @@ EventLoopOptions make_loop_options(const NodeFlags& flags, const Config& config,
           : TlsFiles{.certificate = security.client_certificate, .key = security.client_key};
   if (security.is_client_tls_enabled && !server_files.certificate.empty()) {
     options.client_port_tls =
-        std::make_shared<TlsContext>(TlsUsage::server, server_files, options.handshake_thread_count);
+        std::make_shared<TlsContext>(TlsUsage::server, server_files, options.handshake_thread_count,
+                                     role == Role::edge ? get_library_path("libtracksplit_aes_gcm.so") : "");
   }
   return options;
 }

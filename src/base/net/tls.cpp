@@ -1,6 +1,7 @@
 #include "base/net/tls.h"
 
 #include <openssl/err.h>
+#include <openssl/provider.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
@@ -35,6 +36,15 @@ OSSL_LIB_CTX* get_library_context(size_t index) {
   OSSL_LIB_CTX_load_config(context, nullptr);
   ERR_clear_error();
   return context;
+}
+
+/// Like a library context, a provider is never unloaded. The list keeps it reachable for leak checkers.
+void load_provider(OSSL_LIB_CTX* library, const std::filesystem::path& path) {
+  static std::mutex mutex;
+  static auto& providers = *new std::vector<OSSL_PROVIDER*>;
+  const std::lock_guard lock(mutex);
+  providers.push_back(OSSL_PROVIDER_try_load(library, path.c_str(), /*retain_fallbacks=*/1));
+  if (providers.back() == nullptr) throw TlsError("cannot load the cipher module " + path.string());
 }
 
 void require_host(SSL* handle, const std::string& address) {
@@ -102,10 +112,15 @@ struct TlsTransport {
 TlsError::TlsError(const std::string& operation)
     : std::runtime_error(operation + ": " + take_error_reason()) {}
 
-TlsContext::TlsContext(TlsUsage usage, const TlsFiles& files, size_t thread_count) : usage_(usage) {
+TlsContext::TlsContext(TlsUsage usage, const TlsFiles& files, size_t thread_count,
+                       const std::filesystem::path& cipher_module)
+    : usage_(usage) {
+  // Other TlsContexts of this process share the library contexts, and with them the module.
+  const char* properties = cipher_module.empty() ? "provider!=tracksplit" : "?provider=tracksplit";
   do {
-    handles_.emplace_back(SSL_CTX_new_ex(get_library_context(handles_.size()), nullptr, TLS_method()),
-                          SSL_CTX_free);
+    OSSL_LIB_CTX* library = get_library_context(handles_.size());
+    if (!cipher_module.empty()) load_provider(library, cipher_module);
+    handles_.emplace_back(SSL_CTX_new_ex(library, properties, TLS_method()), SSL_CTX_free);
     configure_handle(handles_.back().get(), files);
   } while (handles_.size() < thread_count);
 }

@@ -42,9 +42,11 @@ enum class TlsUsage : uint8_t {
 /// TLS 1.3 settings, shared by any number of sessions and threads.
 class TlsContext {
  public:
-  /// `thread_count` threads can perform handshakes without contending for OpenSSL's locks. Throws TlsError
-  /// that names the unusable file.
-  TlsContext(TlsUsage usage, const TlsFiles& files, size_t thread_count = 1);
+  /// `thread_count` threads can perform handshakes without contending for OpenSSL's locks. `cipher_module` is
+  /// an optional OpenSSL provider named "tracksplit", whose ciphers replace the built-in ones. Throws
+  /// TlsError that names the unusable file.
+  TlsContext(TlsUsage usage, const TlsFiles& files, size_t thread_count = 1,
+             const std::filesystem::path& cipher_module = {});
 
   /// That of the calling thread.
   ssl_ctx_st* get_handle() const;
