@@ -80,6 +80,7 @@ std::string format_nodes(const json& body) {
   json nodes = body.at("nodes");
   for (json& node : nodes) {
     if (node.at("is_drained") == true && node.at("state") != "lost") node["state"] = "drained";
+    if (node.value("is_avoided", false) && node.at("state") == "up") node["state"] = "avoided";
   }
   std::sort(nodes.begin(), nodes.end(), [](const json& first, const json& second) {
     return std::tie(first.at("role"), first.at("name")) < std::tie(second.at("role"), second.at("name"));
