@@ -6,15 +6,20 @@ empty disk starts on its machine --replacement-delay-s later. Merge the shards' 
 """
 
 import argparse
+import contextlib
+import json
 import math
 import os
 import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import tomllib
 from pathlib import Path
+
+from machine_pauses import measure_pauses
 
 ROLE_ARGUMENTS = {
     "coordinator": "coordinator --etcd-client-listen 0.0.0.0:7401 --etcd-peer-listen 0.0.0.0:7402",
@@ -38,20 +43,27 @@ parser.add_argument("--layout", type=parse_pairs, required=True,
                          "and optionally audience for shards that publish nothing")
 parser.add_argument("--hosts", required=True, help="host name pattern, with {} for the machine index")
 parser.add_argument("--index", type=int, required=True)
+parser.add_argument("--order", type=lambda text: [int(index) for index in text.split(",")],
+                    help="the machine indexes in the order of --layout, so that shards get quiet machines")
+parser.add_argument("--stutter-interval", type=int, default=0, metavar="N",
+                    help="pause every N-th node of each data role for 20 to 100 ms, a quarter of the time")
 parser.add_argument("--start-time", type=float, required=True)
 parser.add_argument("--data-directory", type=Path, required=True)
 parser.add_argument("--output-directory", type=Path, required=True)
 parser.add_argument("--replace", type=parse_pairs, default={}, help="ROLE=INTERVAL_S,...")
 parser.add_argument("--replacement-delay-s", type=float, default=10)
+parser.add_argument("--linger-s", type=float, default=60, help="how long nodes outlive the scenario")
 parser.add_argument("--credentials", type=Path, help="the output of 'tracksplit credentials'; turns TLS on")
 arguments = parser.parse_args()
 
 layout = arguments.layout
 roles = [role for role, count in layout.items() for _ in range(count)]
-role = roles[arguments.index]
-role_index = arguments.index - roles.index(role)
+order = arguments.order or list(range(len(roles)))
+layout_index = order.index(arguments.index)
+role = roles[layout_index]
+role_index = layout_index - roles.index(role)
 scenario = tomllib.loads(arguments.scenario.read_text())
-coordinators = ",".join(f"{arguments.hosts.format(index)}:7400" for index in range(layout["coordinator"]))
+coordinators = ",".join(f"{arguments.hosts.format(index)}:7400" for index in order[:layout["coordinator"]])
 arguments.output_directory.mkdir(parents=True, exist_ok=True)
 log_file = open(arguments.output_directory / f"{role}.log", "a")
 
@@ -87,10 +99,28 @@ def start_node(generation: int) -> subprocess.Popen[bytes]:
     ], stdout=log_file, stderr=log_file, process_group=0)
 
 
+def run_until(node: subprocess.Popen[bytes], offset_s: float) -> None:
+    interval = arguments.stutter_interval
+    if interval and role != "coordinator" and role_index % interval == interval // 2:
+        generator = random.Random(f"{scenario['seed']}:{layout_index}")
+        while time.time() + 0.4 < arguments.start_time + offset_s:
+            time.sleep(generator.uniform(0.06, 0.3))
+            os.killpg(node.pid, signal.SIGSTOP)
+            time.sleep(generator.uniform(0.02, 0.1))
+            os.killpg(node.pid, signal.SIGCONT)
+    sleep_until(offset_s)
+
+
+def record_pauses() -> None:
+    sleep_until(scenario["warmup_s"])
+    pauses = measure_pauses(scenario["duration_s"] - scenario["warmup_s"])
+    (arguments.output_directory / "pauses.json").write_text(json.dumps({"name": f"{role}-{role_index}", **pauses}))
+
+
 def run_node() -> None:
     node = start_node(0)
     for generation, at_s in enumerate(get_failure_times(), 1):
-        sleep_until(at_s)
+        run_until(node, at_s)
         os.killpg(node.pid, signal.SIGSTOP)
         with open(arguments.output_directory / "failures.txt", "a") as failures:
             print(f"{at_s:.2f} {role}-{role_index}", file=failures)
@@ -98,8 +128,9 @@ def run_node() -> None:
         os.killpg(node.pid, signal.SIGKILL)
         node.wait()
         node = start_node(generation)
-    sleep_until(scenario["duration_s"] + 60)
-    node.send_signal(signal.SIGINT)
+    run_until(node, scenario["duration_s"] + arguments.linger_s)
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(node.pid, signal.SIGKILL)
     node.wait()
 
 
@@ -107,7 +138,7 @@ def run_shard() -> None:
     options = {
         "coordinators": coordinators,
         "start-time": arguments.start_time,
-        "shard-index": arguments.index - roles.index("shard"),
+        "shard-index": layout_index - roles.index("shard"),
         "shard-count": layout["shard"] + layout.get("audience", 0),
         "publisher-shard-count": layout["shard"],
         "first-audience-shard": layout["shard"] if "audience" in layout else 0,
@@ -121,6 +152,7 @@ def run_shard() -> None:
                    stdout=log_file, stderr=log_file)
 
 
+threading.Thread(target=record_pauses).start()
 if role in ROLE_ARGUMENTS:
     run_node()
 else:
