@@ -91,6 +91,7 @@ void ClusterRun::finish_channels() {
       violations_.add("stalled_recovery", "name={} has no processed live output {} s after the last fault",
                       workload.get_config().request.name, recovery_timeout / 1s);
     }
+    check_history(workload);
     if (!violations_.empty()) return;
     if (plan_.profile == FaultProfile::processors) check_processor_isolation(workload);
     if (plan_.forbids_stalls) check_stalls(workload);
@@ -152,6 +153,33 @@ void ClusterRun::record_lost_entries(const SimulatedNode& failed_node) {
     }
     log_checker_.record_disk_loss(channel, surviving_end);
   }
+}
+
+const SimulatedNode* ClusterRun::find_incomplete_replica(const ChannelWorkload& workload) {
+  const ChannelId channel = workload.get_current_incarnation();
+  const SimulatedNode* incomplete_node = nullptr;
+  bool has_complete_replica = false;
+  for (const SimulatedNode* node : cluster_.list_nodes(Role::merger)) {
+    if (node->process == nullptr || !node->process->directory) continue;
+    const ChannelEntry* entry = node->process->directory->find_channel(channel);
+    if (entry == nullptr || std::ranges::count(entry->replicas, node->data.id) == 0) continue;
+    const auto replica = node->data.disk.replicas.find(channel);
+    if (replica != node->data.disk.replicas.end() && replica->second.get_first_index() == LogIndex{1}) {
+      has_complete_replica |= !replica->second.entries.empty();
+    } else {
+      incomplete_node = node;
+    }
+  }
+  return has_complete_replica ? incomplete_node : nullptr;
+}
+
+void ClusterRun::check_history(const ChannelWorkload& workload) {
+  // Afterwards, a missing first entry may have expired.
+  if (simulation_.get_time() + recovery_timeout >= plan_.cluster.policy.retention) return;
+  if (wait_until([&] { return find_incomplete_replica(workload) == nullptr; }, recovery_timeout)) return;
+  violations_.add("missing_history", "name={} lacks its oldest entries on {} {} s after the last fault",
+                  workload.get_config().request.name, find_incomplete_replica(workload)->host.get_name(),
+                  recovery_timeout / 1s);
 }
 
 void ClusterRun::check_stalls(const ChannelWorkload& workload) {

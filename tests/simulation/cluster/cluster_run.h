@@ -32,6 +32,9 @@ class ClusterRun {
   /// Also returns, with true, once there is a violation.
   bool wait_until(const std::function<bool()>& condition, Duration timeout);
   void record_lost_entries(const SimulatedNode& failed_node);
+  /// Returns a merger that lacks retained entries of the workload's log which another replica holds, or null.
+  const SimulatedNode* find_incomplete_replica(const ChannelWorkload& workload);
+  void check_history(const ChannelWorkload& workload);
   void check_stalls(const ChannelWorkload& workload);
   void check_processor_isolation(const ChannelWorkload& workload);
 
