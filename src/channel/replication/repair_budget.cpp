@@ -6,6 +6,8 @@ namespace {
 constexpr float max_window = 8;
 /// The reserved share is one chunk in this time.
 constexpr Duration reserved_chunk_interval = default_timing.get_stall_timeout();
+/// Heads restore quorums, so their share is larger.
+constexpr Duration reserved_head_interval = reserved_chunk_interval / 4;
 /// A longer fetch waits for a slow peer or link. It shrinks the window, but does not block the other
 /// channels.
 constexpr Duration max_fetch_time = default_timing.silence_timeout;
@@ -27,6 +29,12 @@ bool RepairBudget::is_chunk_due(Instant last_chunk_time) const {
 bool RepairBudget::try_send_chunk() {
   if (!is_chunk_due(last_send_time_)) return false;
   last_send_time_ = now_;
+  return true;
+}
+
+bool RepairBudget::try_acknowledge_head() {
+  if (is_live_work_delayed() && now_ - last_head_time_ < reserved_head_interval) return false;
+  last_head_time_ = now_;
   return true;
 }
 

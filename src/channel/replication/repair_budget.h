@@ -26,6 +26,9 @@ class RepairBudget {
 
   /// Returns whether this node may send a chunk of history now.
   bool try_send_chunk();
+  /// Returns whether this node may acknowledge a chunk of the head of a log, upon which its leader sends the
+  /// next.
+  bool try_acknowledge_head();
   /// Returns null if this node may not fetch a chunk now. Hold the pointer until the chunk is synced. History
   /// that `is_needed` for a second copy goes first.
   std::shared_ptr<void> try_fetch_chunk(bool is_needed);
@@ -43,6 +46,7 @@ class RepairBudget {
   float window_ = 1;
   Instant last_send_time_;
   Instant last_fetch_time_;
+  Instant last_head_time_;
   Instant contention_end_time_;
   Instant needed_contention_end_time_;
 };

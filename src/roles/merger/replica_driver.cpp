@@ -23,7 +23,8 @@ void ReplicaDriver::apply_effects() {
   context_.load_meter.record_write(context_.environment.now, log_.get_last_ticket());
   if (effects.reads.empty()) return;
   for (const LogRead& read : std::exchange(effects.reads, {})) {
-    log_.read(read.first_index, replication_chunk_size, read.priority, [this, read](LogSuffix suffix) {
+    const size_t size = read.priority == ReadPriority::urgent ? replication_chunk_size : history_chunk_size;
+    log_.read(read.first_index, size, read.priority, [this, read](LogSuffix suffix) {
       run_step([&] { replica_.handle_read(read, std::move(suffix)); });
     });
   }
