@@ -19,7 +19,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(MemberPhase, {{MemberPhase::waiting, "waiting"},
                                            {MemberPhase::voting, "voting"},
                                            {MemberPhase::bootstrapping, "bootstrapping"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, name, phase, disk_revision, is_disk_damaged,
-                                                is_serving, client_address)
+                                                is_serving, client_address, failed_attempt_count)
 
 namespace {
 
@@ -29,10 +29,10 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration retry_interval = 25ms;
 constexpr Duration supervision_interval = 250ms;
 constexpr Duration query_timeout = 300ms;
-constexpr Duration membership_timeout = EtcdMembership::request_timeout;
-/// Bounds an election, and a learner's catch-up. etcd allows one learner at a time, so a member that cannot
-/// become one for twice as long removes the learner of a coordinator that died while joining.
+constexpr Duration membership_timeout = 2s;
+/// Bounds an election, and a learner's catch-up.
 constexpr Duration stall_timeout = 5s;
+constexpr int max_timeout_doubling_count = 5;
 constexpr Duration waiting_warning_interval = 10s;
 constexpr int max_read_attempt_count = 3;
 
@@ -104,12 +104,19 @@ class EtcdMember::Supervisor {
       } catch (const std::exception& error) {
         spdlog::warn("cannot start the etcd member; retrying: cause={:?} log={}",
                      std::string_view(error.what()), etcd_.get_log_path().string());
+        count_failed_attempt();
         sleep_for(supervision_interval);
       }
       etcd_.stop_process();
       set_phase(MemberPhase::waiting);
       sleep_for(retry_interval);
     }
+  }
+
+  /// Timeouts double with each failed attempt, so that a slow machine does not repeat the same attempt
+  /// forever.
+  Duration scale_timeout(Duration timeout) const {
+    return timeout * (1 << std::min(status_.failed_attempt_count, max_timeout_doubling_count));
   }
 
   /// Throws StopRequest.
@@ -158,10 +165,7 @@ class EtcdMember::Supervisor {
     for (const MemberStatus& peer : survey.peers) {
       const EtcdEndpoint endpoint = make_endpoint(peer.client_address);
       if (peer.phase != MemberPhase::voting || !EtcdMetadata(endpoint).has_quorum(query_timeout)) continue;
-      if (!join_start_time_) join_start_time_ = Clock::now();
-      if (!is_next_to_join(survey)) return false;
-      join_cluster(endpoint);
-      return true;
+      return try_join_cluster(peer, survey);
     }
     join_start_time_.reset();
     const StartAction action = choose_action(survey);
@@ -230,49 +234,66 @@ class EtcdMember::Supervisor {
     metadata.restore_contents(source.contents);
   }
 
-  /// etcd drops a membership change while another is pending, so the members join in the order of their
-  /// names.
-  bool is_next_to_join(const PeerSurvey& survey) const {
-    return Clock::now() - *join_start_time_ >= membership_timeout ||
-           std::ranges::none_of(survey.peers, [this](const MemberStatus& peer) {
-             return peer.phase == MemberPhase::joining ||
-                    (peer.phase == MemberPhase::waiting && peer.name < options_.node.name);
-           });
-  }
-
-  /// Replaces this coordinator's member by a new learner, and promotes that once it has caught up.
-  void join_cluster(const EtcdEndpoint& voter) {
-    EtcdMembership cluster(voter);
-    remove_obsolete_members(cluster);
+  /// Replaces this coordinator's member by a new learner, and promotes that once it has caught up. Returns
+  /// false if another member joins first.
+  bool try_join_cluster(const MemberStatus& voter, const PeerSurvey& survey) {
+    const bool is_peer_joining = has_joining_member(survey.peers);
+    if (!join_start_time_ || is_peer_joining) join_start_time_ = Clock::now();
+    // The next member may be unable to reach a voter, so its precedence expires.
+    if (is_peer_joining ||
+        (!is_next_to_join(status_, survey.peers) && Clock::now() - *join_start_time_ < membership_timeout))
+      return false;
+    // As with a bootstrap, at least one of two members sees the other's phase. So neither removes the
+    // other's learner.
+    set_phase(MemberPhase::joining);
+    const PeerSurvey second_survey = survey_peers();
+    if (has_joining_member(second_survey.peers)) {
+      join_start_time_.reset();
+      return false;
+    }
+    EtcdMembership cluster(make_endpoint(voter.client_address), scale_timeout(membership_timeout));
+    if (!remove_obsolete_members(cluster, second_survey)) return false;
     const std::vector<MemberEntry> members = cluster.add_learner(etcd_.get_peer_url());
     join_start_time_.reset();
-    set_phase(MemberPhase::joining);
     const std::filesystem::path current = disk_.get_current_path();
     start_new_directory(MemberDisk::is_voter_directory(current) ? current : disk_.get_previous_path());
     etcd_.start_learner(current, members);
-    retry_request(Clock::now() + stall_timeout, [&] { cluster.promote_learner(members.front().id); });
+    retry_request(Clock::now() + scale_timeout(stall_timeout), [&] {
+      for (const MemberStatus& peer : survey_peers().peers) {
+        if (peer.name == voter.name && peer.phase != MemberPhase::voting)
+          throw std::runtime_error(fmt::format("the member {:?} has stopped voting", voter.name));
+      }
+      cluster.promote_learner(members.front().id);
+    });
     spdlog::info("the etcd member has caught up as a learner and now votes: member_count={}", members.size());
+    return true;
   }
 
-  void remove_obsolete_members(EtcdMembership& cluster) const {
+  /// Returns false, and removes nothing, if a learner may belong to a coordinator that is still joining.
+  bool remove_obsolete_members(EtcdMembership& cluster, const PeerSurvey& survey) const {
     const auto is_own_member = [this](const MemberEntry& member) {
       return member.name == options_.node.name || member.peer_url == etcd_.get_peer_url();
     };
-    const auto is_unreachable = [this](const MemberEntry& member) {
-      return !member.client_address.empty() &&
-             !EtcdMetadata(make_endpoint(member.client_address)).has_quorum(membership_timeout);
+    const auto is_foreign_learner = [&](const MemberEntry& member) {
+      return member.is_learner && !is_own_member(member);
     };
-    const bool may_remove_learners = Clock::now() - *join_start_time_ >= 2 * stall_timeout;
+    const auto is_unreachable = [this](const MemberEntry& member) {
+      return !member.client_address.empty() && !EtcdMetadata(make_endpoint(member.client_address))
+                                                    .has_quorum(scale_timeout(membership_timeout));
+    };
     const std::vector<MemberEntry> members = cluster.list_members();
+    if (std::ranges::any_of(members, is_foreign_learner) && !survey.unreachable_addresses.empty() &&
+        Clock::now() - *join_start_time_ < 2 * stall_timeout)
+      return false;
     // A coordinator with a new name replaces one that is gone, which would otherwise raise the quorum.
     const bool is_replacement = members.size() >= 3 && std::ranges::none_of(members, is_own_member);
     for (const MemberEntry& member : members) {
-      if (!is_own_member(member) &&
-          !(member.is_learner ? may_remove_learners : is_replacement && is_unreachable(member)))
+      if (!is_own_member(member) && !member.is_learner && !(is_replacement && is_unreachable(member)))
         continue;
       cluster.remove_member(member.id);
       spdlog::info("removed an obsolete etcd member: name={:?} peer_url={}", member.name, member.peer_url);
     }
+    return true;
   }
 
   /// Returns when etcd has exited or must stop.
@@ -293,28 +314,37 @@ class EtcdMember::Supervisor {
         continue;
       }
       // The second check excludes a cluster that is merely slow.
-      const bool is_stalled =
-          Clock::now() - stall_start_time >= stall_timeout && !metadata.has_quorum(membership_timeout);
-      if (should_stop_member(status_, survey.peers, is_stalled))
-        return spdlog::warn("stopping the etcd member: too few others run for a quorum");
+      const bool is_stalled = Clock::now() - stall_start_time >= stall_timeout &&
+                              !metadata.has_quorum(scale_timeout(membership_timeout));
+      if (!should_stop_member(status_, survey.peers, is_stalled)) continue;
+      if (is_stalled) count_failed_attempt();
+      return spdlog::warn("stopping the etcd member: too few others run for a quorum");
     }
     spdlog::error("etcd exited; see {}", etcd_.get_log_path().string());
   }
 
   /// Until a majority has joined, the loss of one disk could lose an acknowledged write.
   void try_start_serving(EtcdMetadata& metadata) {
+    const Duration timeout = scale_timeout(membership_timeout);
     try {
-      const auto members = EtcdMembership(make_endpoint(options_.client_listen_address)).list_members();
+      const auto members =
+          EtcdMembership(make_endpoint(options_.client_listen_address), timeout).list_members();
       const size_t voter_count = std::ranges::count(members, false, &MemberEntry::is_learner);
       if (voter_count < compute_member_majority(options_.coordinator_addresses.size())) return;
       // The disk can be read alone only if it records this member's promotion as committed.
-      metadata.sync_commit_index(membership_timeout);
+      metadata.sync_commit_index(timeout);
     } catch (const EtcdError&) {
-      return;
+      return count_failed_attempt();
     }
     disk_.confirm_current_directory();
     const std::lock_guard lock(mutex_);
     status_.is_serving = true;
+    status_.failed_attempt_count = 0;
+  }
+
+  void count_failed_attempt() {
+    const std::lock_guard lock(mutex_);
+    ++status_.failed_attempt_count;
   }
 
   void start_new_directory(const std::filesystem::path& kept_path) {
@@ -347,7 +377,7 @@ class EtcdMember::Supervisor {
   std::stop_token stop_token_;
   /// Valid while the status has a disk revision.
   DiskContents disk_contents_;
-  /// Since when the others have had a quorum that this member has not been added to.
+  /// Since when the others have had a quorum, with no member seen joining.
   std::optional<Clock::time_point> join_start_time_;
   std::jthread thread_;
 };

@@ -41,7 +41,7 @@ void EtcdMembership::promote_learner(const std::string& id) {
 }
 
 json EtcdMembership::send_request(const std::string& action, const json& request) {
-  return client_.send_request("/v3/cluster/member/" + action, request, request_timeout);
+  return client_.send_request("/v3/cluster/member/" + action, request, request_timeout_);
 }
 
 }  // namespace tracksplit

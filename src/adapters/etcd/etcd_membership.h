@@ -16,9 +16,8 @@ struct MemberEntry {
 /// etcd's cluster API, through one voter. Each function throws EtcdError if its request fails.
 class EtcdMembership {
  public:
-  static constexpr Duration request_timeout = 2s;
-
-  explicit EtcdMembership(const EtcdEndpoint& endpoint) : client_(endpoint) {}
+  EtcdMembership(const EtcdEndpoint& endpoint, Duration request_timeout)
+      : client_(endpoint), request_timeout_(request_timeout) {}
 
   std::vector<MemberEntry> list_members();
   /// Returns once the removal has committed.
@@ -32,6 +31,7 @@ class EtcdMembership {
   nlohmann::json send_request(const std::string& action, const nlohmann::json& request);
 
   EtcdClient client_;
+  Duration request_timeout_;
 };
 
 }  // namespace tracksplit

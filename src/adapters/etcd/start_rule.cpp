@@ -1,6 +1,7 @@
 #include "adapters/etcd/start_rule.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace tracksplit {
 namespace {
@@ -23,6 +24,17 @@ StartAction choose_start_action(const MemberStatus& self, const std::vector<Memb
                                                     : self.name < peer.name;
   });
   return has_latest_disk && !self.is_disk_damaged ? StartAction::bootstrap : StartAction::wait;
+}
+
+bool has_joining_member(const std::vector<MemberStatus>& members) {
+  return std::ranges::count(members, MemberPhase::joining, &MemberStatus::phase) != 0;
+}
+
+bool is_next_to_join(const MemberStatus& self, const std::vector<MemberStatus>& peers) {
+  return std::ranges::none_of(peers, [&](const MemberStatus& peer) {
+    return peer.phase == MemberPhase::waiting &&
+           std::tie(peer.failed_attempt_count, peer.name) < std::tie(self.failed_attempt_count, self.name);
+  });
 }
 
 bool should_stop_member(const MemberStatus& self, const std::vector<MemberStatus>& peers, bool is_stalled) {

@@ -5,8 +5,7 @@
 // disk again:
 // - While the others have a quorum, it joins them as a new learner.
 // - Otherwise all members stop, and each reads the revision of its own disk. The one with the highest
-// revision
-//   bootstraps a new cluster with its metadata, and the others join that.
+//   revision bootstraps a new cluster with its metadata, and the others join that.
 
 #include <cstdint>
 #include <string>
@@ -17,7 +16,7 @@ namespace tracksplit {
 enum class MemberPhase : uint8_t {
   /// The member is in no cluster.
   waiting,
-  /// It is a learner.
+  /// It is a learner, or is about to add itself as one.
   joining,
   voting,
   /// It copies its metadata into a new cluster.
@@ -37,6 +36,8 @@ struct MemberStatus {
   /// The member votes in a cluster that a majority of the coordinators has joined.
   bool is_serving = false;
   std::string client_address;
+  /// Since it last served.
+  int failed_attempt_count = 0;
 };
 
 enum class StartAction : uint8_t { wait, read_disk, bootstrap };
@@ -46,6 +47,12 @@ constexpr size_t compute_member_majority(size_t member_count) { return member_co
 /// Decides for `self`, which is in no cluster, while no member has a quorum. `peers` must hold the status of
 /// every other coordinator: one that is unreachable may have the only copy of a write.
 StartAction choose_start_action(const MemberStatus& self, const std::vector<MemberStatus>& peers);
+
+bool has_joining_member(const std::vector<MemberStatus>& members);
+
+/// Whether `self` precedes every waiting peer. etcd allows one learner at a time, and a member that cannot
+/// catch up must not block the others, so the order is by `failed_attempt_count` and then by name.
+bool is_next_to_join(const MemberStatus& self, const std::vector<MemberStatus>& peers);
 
 /// Whether `self`, a voter without a quorum, must stop so that the disks can be compared. `is_stalled` says
 /// that the members have had enough time for an election. Stopping is always safe.

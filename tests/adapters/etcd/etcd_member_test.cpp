@@ -62,6 +62,7 @@ class EtcdMemberTest : public testing::Test {
       };
       nodes_[index].options = {
           .node = {.name = name, .listen_address = addresses.emplace_back(allocate("status"))},
+          .program = program_,
           .client_listen_address = allocate("client"),
           .peer_listen_address = allocate("peer"),
           .directory = directory_.get_path() / name,
@@ -165,6 +166,7 @@ class EtcdMemberTest : public testing::Test {
 
   TemporaryDirectory directory_;
   PortAllocator ports_{directory_.get_path() / "ports"};
+  std::string program_ = "etcd";
   std::optional<EventLoop> loop_;
   std::array<Node, member_count> nodes_;
   std::optional<EtcdStoreOptions> external_store_;
@@ -182,6 +184,15 @@ TEST_F(EtcdMemberTest, TransactionsAreAtomicAndFenced) {
   EXPECT_EQ(contents.leader.value, "");
   ASSERT_EQ(contents.entries.size(), max_transaction_write_count - 1);
   EXPECT_EQ(contents.entries.front().value, binary_value);
+}
+
+TEST_F(EtcdMemberTest, TheClusterFormsAlthoughLearnersExceedTheFirstTimeout) {
+  program_ = directory_.get_path() / "slow-etcd";
+  std::ofstream(program_) << "#!/bin/sh\ncase $* in *state=existing*) sleep 5.5;; esac\nexec etcd \"$@\"\n";
+  filesystem::permissions(program_, filesystem::perms::owner_all);
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  write_value(2, "formed");
+  expect_on_all_members("formed");
 }
 
 TEST_F(EtcdMemberTest, TwoRolledBackMembersWaitForTheThirdAndLoseNothing) {
