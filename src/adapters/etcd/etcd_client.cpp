@@ -51,6 +51,7 @@ struct EtcdClient::Impl {
     }
     http::request<http::string_body> request(http::verb::post, path, 11, std::move(body));
     request.set(http::field::host, address);
+    if (!token.empty()) request.set(http::field::authorization, token);
     request.prepare_payload();
     return tls_stream ? exchange(*tls_stream, request, deadline) : exchange(socket, request, deadline);
   }
@@ -67,7 +68,18 @@ struct EtcdClient::Impl {
     return parser.release();
   }
 
+  nlohmann::json post_json(const std::string& path, const nlohmann::json& request, Duration timeout) {
+    const auto response = post_request(path, request.dump(), timeout);
+    if (response.result() == http::status::ok) return nlohmann::json::parse(response.body());
+    // etcd reports an expired or outdated token with several status codes.
+    token.clear();
+    throw std::runtime_error(response.body());
+  }
+
   std::string address;
+  /// The body of the authentication request, or null.
+  nlohmann::json login;
+  std::string token;
   bool verifies_host = false;
   asio::io_context context;
   asio::ip::tcp::socket socket{context};
@@ -78,6 +90,7 @@ struct EtcdClient::Impl {
 EtcdClient::EtcdClient(const EtcdEndpoint& endpoint) : impl_(std::make_unique<Impl>()) {
   impl_->address = endpoint.address;
   impl_->verifies_host = endpoint.verifies_host;
+  if (!endpoint.user.empty()) impl_->login = {{"name", endpoint.user}, {"password", endpoint.password}};
   if (!endpoint.tls) return;
   const TlsFiles& files = *endpoint.tls;
   // etcd 3.4 offers TLS 1.2 at most, so it cannot use the nodes' TlsContext.
@@ -95,9 +108,9 @@ EtcdClient::~EtcdClient() = default;
 nlohmann::json EtcdClient::send_request(const std::string& path, const nlohmann::json& request,
                                         Duration timeout) {
   try {
-    const auto response = impl_->post_request(path, request.dump(), timeout);
-    if (response.result() != http::status::ok) throw std::runtime_error(response.body());
-    return nlohmann::json::parse(response.body());
+    if (!impl_->login.is_null() && impl_->token.empty())
+      impl_->token = impl_->post_json("/v3/auth/authenticate", impl_->login, timeout).at("token");
+    return impl_->post_json(path, request, timeout);
   } catch (const std::exception& error) {
     boost::system::error_code ignored;
     impl_->socket.close(ignored);

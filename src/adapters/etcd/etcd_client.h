@@ -17,6 +17,11 @@ struct EtcdEndpoint {
   std::optional<TlsFiles> tls;
   /// The member's certificate must be valid for the host of `address`.
   bool verifies_host = false;
+  /// Empty if etcd has no authentication.
+  std::string user;
+  std::string password;
+  /// The first segment of every key.
+  std::string key_namespace = "tracksplit";
 };
 
 /// A request has failed or timed out. It may still take effect.

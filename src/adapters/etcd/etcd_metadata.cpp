@@ -8,9 +8,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::string_view key_prefix = "tracksplit/";
-/// The first key after all that start with key_prefix.
-constexpr const char* key_prefix_end = "tracksplit0";
+/// In an operator's etcd: the addresses of the coordinators that use the namespace.
+constexpr std::string_view owner_key = "owner";
 constexpr std::string_view leader_key = "leader";
 /// Absent in generation 0: a cluster of version 0.1.0, or an operator's own.
 constexpr std::string_view generation_key = "leader/generation";
@@ -25,8 +24,8 @@ static_assert(max_transaction_write_count + 2 <= max_etcd_operation_count);
 constexpr size_t page_entry_count = 512;
 constexpr Duration page_timeout = 10s;
 
-std::string encode_key(std::string_view key) {
-  return absl::Base64Escape(std::string(key_prefix).append(key));
+std::string encode_key(const std::string& prefix, std::string_view key) {
+  return absl::Base64Escape(std::string(prefix).append(key));
 }
 
 /// The gateway omits fields that have their default value.
@@ -36,10 +35,10 @@ std::string decode_field(const json& entry, const char* name) {
   return bytes;
 }
 
-void append_range(StoreContents& contents, const json& range) {
+void append_range(const std::string& prefix, StoreContents& contents, const json& range) {
   if (!range.contains("kvs")) return;
   for (const json& entry : range["kvs"]) {
-    std::string key = decode_field(entry, "key").substr(key_prefix.size());
+    std::string key = decode_field(entry, "key").substr(prefix.size());
     std::string value = decode_field(entry, "value");
     if (key == leader_key) {
       contents.leader.revision += std::stoll(entry.at("mod_revision").get<std::string>());
@@ -52,30 +51,31 @@ void append_range(StoreContents& contents, const json& range) {
   }
 }
 
-LeaderRecord decode_leader(const json& range) {
+LeaderRecord decode_leader(const std::string& prefix, const json& range) {
   StoreContents contents;
-  append_range(contents, range);
+  append_range(prefix, contents, range);
   return contents.leader;
 }
 
-json encode_leader_range() {
-  return {{"key", encode_key(leader_key)}, {"range_end", encode_key(leader_range_end)}};
+json encode_leader_range(const std::string& prefix) {
+  return {{"key", encode_key(prefix, leader_key)}, {"range_end", encode_key(prefix, leader_range_end)}};
 }
 
-json encode_put(std::string_view key, const std::string& value) {
-  return {{"request_put", {{"key", encode_key(key)}, {"value", absl::Base64Escape(value)}}}};
+json encode_put(const std::string& prefix, std::string_view key, const std::string& value) {
+  return {{"request_put", {{"key", encode_key(prefix, key)}, {"value", absl::Base64Escape(value)}}}};
 }
 
-json encode_equality(std::string_view key, const char* target, const char* field, const std::string& value) {
-  return {{"key", encode_key(key)}, {"target", target}, {"result", "EQUAL"}, {field, value}};
+json encode_equality(const std::string& prefix, std::string_view key, const char* target, const char* field,
+                     const std::string& value) {
+  return {{"key", encode_key(prefix, key)}, {"target", target}, {"result", "EQUAL"}, {field, value}};
 }
 
-json encode_revision_check(int64_t revision) {
+json encode_revision_check(const std::string& prefix, int64_t revision) {
   const int64_t generation = revision / revisions_per_generation;
-  return json::array({encode_equality(leader_key, "MOD", "mod_revision",
+  return json::array({encode_equality(prefix, leader_key, "MOD", "mod_revision",
                                       std::to_string(revision % revisions_per_generation)),
-                      generation == 0 ? encode_equality(generation_key, "MOD", "mod_revision", "0")
-                                      : encode_equality(generation_key, "VALUE", "value",
+                      generation == 0 ? encode_equality(prefix, generation_key, "MOD", "mod_revision", "0")
+                                      : encode_equality(prefix, generation_key, "VALUE", "value",
                                                         absl::Base64Escape(std::to_string(generation)))});
 }
 
@@ -87,25 +87,47 @@ void EtcdMetadata::require_compatible_server(Duration timeout) {
   read_leader(timeout);
   try {
     // etcd counts the operations of both branches, and runs only the empty one.
-    const json operations(max_etcd_operation_count, json{{"request_range", encode_leader_range()}});
+    const json operations(max_etcd_operation_count, json{{"request_range", encode_leader_range(prefix_)}});
     send_request("/v3/kv/txn", {{"failure", operations}}, page_timeout);
   } catch (const EtcdError& error) {
     throw EtcdError(fmt::format("etcd needs --max-txn-ops={}: {}", max_etcd_operation_count, error.what()));
   }
 }
 
+void EtcdMetadata::claim_namespace(const std::vector<std::string>& coordinator_addresses, Duration timeout) {
+  const json range = send_request("/v3/kv/range", {{"key", encode_key(prefix_, owner_key)}}, timeout);
+  std::string revision = "0";
+  if (range.contains("kvs")) {
+    const json& entry = range["kvs"].at(0);
+    const std::vector<std::string> owners = json::parse(decode_field(entry, "value"));
+    if (owners == coordinator_addresses) return;
+    if (std::ranges::find_first_of(owners, coordinator_addresses) == owners.end()) {
+      throw EtcdError(
+          fmt::format("the keys under {0} belong to the cluster with coordinators={1}; choose another "
+                      "--etcd-namespace, or delete the key {0}{2} if that cluster has moved here",
+                      prefix_, fmt::join(owners, ","), owner_key));
+    }
+    revision = entry.at("mod_revision");
+  }
+  const json transaction{
+      {"compare", json::array({encode_equality(prefix_, owner_key, "MOD", "mod_revision", revision)})},
+      {"success", json::array({encode_put(prefix_, owner_key, json(coordinator_addresses).dump())})}};
+  if (!send_request("/v3/kv/txn", transaction, timeout).value("succeeded", false))
+    throw EtcdError("another coordinator has claimed the namespace at the same time");
+}
+
 LeaderRecord EtcdMetadata::read_leader(Duration timeout) {
-  return decode_leader(send_request("/v3/kv/range", encode_leader_range(), timeout));
+  return decode_leader(prefix_, send_request("/v3/kv/range", encode_leader_range(prefix_), timeout));
 }
 
 StoreContents EtcdMetadata::read_contents() {
   StoreContents contents;
-  json request{{"key", encode_key("")},
-               {"range_end", absl::Base64Escape(key_prefix_end)},
+  json request{{"key", encode_key(prefix_, "")},
+               {"range_end", encode_key(prefix_, "\xff")},
                {"limit", page_entry_count}};
   while (true) {
     const json page = send_request("/v3/kv/range", request, page_timeout);
-    append_range(contents, page);
+    append_range(prefix_, contents, page);
     if (!page.value("more", false)) return contents;
     request.emplace("revision", page.at("header").at("revision"));
     request["key"] = absl::Base64Escape(decode_field(page.at("kvs").back(), "key") + '\0');
@@ -113,20 +135,21 @@ StoreContents EtcdMetadata::read_contents() {
 }
 
 LeaderRecord EtcdMetadata::commit_transaction(const StoreTransaction& transaction, Duration timeout) {
-  json operations = json::array({encode_put(leader_key, transaction.leader_value)});
+  json operations = json::array({encode_put(prefix_, leader_key, transaction.leader_value)});
   for (const StoreWrite& write : transaction.writes) {
     operations.push_back(write.value.empty()
-                             ? json{{"request_delete_range", {{"key", encode_key(write.key)}}}}
-                             : encode_put(write.key, write.value));
+                             ? json{{"request_delete_range", {{"key", encode_key(prefix_, write.key)}}}}
+                             : encode_put(prefix_, write.key, write.value));
   }
-  const json leader_read{{"request_range", encode_leader_range()}};
+  const json leader_read{{"request_range", encode_leader_range(prefix_)}};
   operations.push_back(leader_read);
-  const json response = send_request("/v3/kv/txn",
-                                     {{"compare", encode_revision_check(transaction.expected_revision)},
-                                      {"success", std::move(operations)},
-                                      {"failure", json::array({leader_read})}},
-                                     timeout);
-  return decode_leader(response.at("responses").back().at("response_range"));
+  const json response =
+      send_request("/v3/kv/txn",
+                   {{"compare", encode_revision_check(prefix_, transaction.expected_revision)},
+                    {"success", std::move(operations)},
+                    {"failure", json::array({leader_read})}},
+                   timeout);
+  return decode_leader(prefix_, response.at("responses").back().at("response_range"));
 }
 
 void EtcdMetadata::restore_contents(const StoreContents& contents) {
@@ -135,12 +158,12 @@ void EtcdMetadata::restore_contents(const StoreContents& contents) {
     send_request("/v3/kv/txn", {{"success", std::exchange(operations, json())}}, page_timeout);
   };
   for (const StoreWrite& entry : contents.entries) {
-    operations.push_back(encode_put(entry.key, entry.value));
+    operations.push_back(encode_put(prefix_, entry.key, entry.value));
     if (operations.size() == page_entry_count) write_page();
   }
-  operations.push_back(encode_put(leader_key, ""));
-  operations.push_back(
-      encode_put(generation_key, std::to_string(contents.leader.revision / revisions_per_generation + 1)));
+  operations.push_back(encode_put(prefix_, leader_key, ""));
+  operations.push_back(encode_put(prefix_, generation_key,
+                                  std::to_string(contents.leader.revision / revisions_per_generation + 1)));
   write_page();
 }
 

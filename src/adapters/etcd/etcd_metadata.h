@@ -5,17 +5,21 @@
 
 namespace tracksplit {
 
-/// Blocking access to the metadata under the key prefix "tracksplit/", through one etcd member. Each function
+/// Blocking access to the metadata in the endpoint's key namespace, through one etcd member. Each function
 /// throws std::exception if a request fails or times out.
 ///
 /// A new etcd cluster counts its revisions from 1 again. The revision of a LeaderRecord therefore has the
 /// cluster's generation in its high bits, which restore_contents increments.
 class EtcdMetadata {
  public:
-  explicit EtcdMetadata(const EtcdEndpoint& endpoint) : client_(endpoint) {}
+  explicit EtcdMetadata(const EtcdEndpoint& endpoint)
+      : client_(endpoint), prefix_(endpoint.key_namespace + '/') {}
 
   /// Throws if the member is too old, or would refuse the largest transaction.
   void require_compatible_server(Duration timeout);
+  /// Records `coordinator_addresses` as the namespace's owners. Throws if it has owners, none of which is
+  /// among them.
+  void claim_namespace(const std::vector<std::string>& coordinator_addresses, Duration timeout);
   LeaderRecord read_leader(Duration timeout);
   /// Reads all pages at one revision.
   StoreContents read_contents();
@@ -34,6 +38,7 @@ class EtcdMetadata {
   nlohmann::json send_request(const std::string& path, const nlohmann::json& request, Duration timeout);
 
   EtcdClient client_;
+  std::string prefix_;
   /// The Raft terms in the last two responses; empty before these.
   std::string last_term_;
   std::string previous_term_;

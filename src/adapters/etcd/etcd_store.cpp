@@ -56,6 +56,7 @@ class EtcdStore::Worker {
     try {
       if (is_external() && !is_server_checked_) {
         members_[member_index_].require_compatible_server(timeout_);
+        members_[member_index_].claim_namespace(options_.coordinator_addresses, timeout_);
         is_server_checked_ = true;
       }
       operation(members_[member_index_]);

@@ -11,6 +11,8 @@ struct EtcdStoreOptions {
   std::vector<EtcdEndpoint> endpoints;
   /// EtcdMember::is_serving, called on the runtime's thread. Null for an etcd that the operator runs.
   std::function<bool()> is_member_serving;
+  /// Identifies the cluster in an etcd that the operator runs.
+  std::vector<std::string> coordinator_addresses;
 };
 
 /// The MetadataStore in etcd. Requests run in order on a thread of its own.

@@ -269,7 +269,7 @@ TEST_F(EtcdMemberTest, ErasedMembersAreRebuiltFromTheRemainingOnes) {
   }
 }
 
-TEST_F(EtcdMemberTest, AnOperatorsEtcdWorksDespiteADeadEndpoint) {
+TEST_F(EtcdMemberTest, AnOperatorsEtcdWorksWithADeadEndpointTwoClustersAndAuthentication) {
   loop_.emplace();
   const auto allocate_address = [&](const char* purpose) {
     return get_loopback_address(ports_.get_port(purpose));
@@ -284,7 +284,24 @@ TEST_F(EtcdMemberTest, AnOperatorsEtcdWorksDespiteADeadEndpoint) {
       directory_.get_path() / "etcd.log");
   external_store_ = {{{allocate_address("dead")}, {address}}, nullptr};
   EXPECT_EQ(commit(0, make_transaction(0, max_transaction_write_count)).value, "first");
-  EXPECT_EQ(read_contents(0).entries.size(), max_transaction_write_count);
+  // The further entry names the owners.
+  EXPECT_EQ(read_contents(0).entries.size(), max_transaction_write_count + 1);
+  EXPECT_THROW(EtcdMetadata({address}).claim_namespace({"other:1"}, timeout), EtcdError);
+
+  EtcdClient admin({address});
+  admin.send_request("/v3/auth/user/add", {{"name", "root"}, {"password", "secret"}}, timeout);
+  admin.send_request("/v3/auth/user/grant", {{"user", "root"}, {"role", "root"}}, timeout);
+  admin.send_request("/v3/auth/enable", nlohmann::json::object(), timeout);
+  EXPECT_FALSE(EtcdMetadata({.address = address, .user = "root", .password = "wrong"}).has_quorum(timeout));
+  EtcdEndpoint endpoint{.address = address, .user = "root", .password = "secret"};
+  EtcdMetadata first(endpoint);
+  endpoint.key_namespace = "tracksplit-2";
+  EtcdMetadata second(endpoint);
+  second.claim_namespace({"other:1", "other:2"}, timeout);
+  EXPECT_NO_THROW(second.claim_namespace({"other:2", "other:3"}, timeout));
+  EXPECT_EQ(second.commit_transaction({0, "second", {}}, timeout).value, "second");
+  EXPECT_EQ(second.read_contents().entries.size(), 1);
+  EXPECT_EQ(first.read_leader(timeout).value, "first");
 }
 
 TEST_F(EtcdMemberTest, CredentialsAreRequiredWithTls) {
