@@ -7,8 +7,8 @@ from pathlib import Path
 
 CONNECTED, ONE_WAY, TWO_WAY = range(3)
 CONTROL_HEADER = struct.Struct("<4096s4096sH2xII")
-# The sync duration, the disk size and the disk quota, after the partition mode.
-DISK_FIELDS = struct.Struct("<q2Q")
+# The sync duration, the disk bandwidth, the disk size and the disk quota, after the partition mode.
+DISK_FIELDS = struct.Struct("<q3Q")
 DISK_FIELDS_OFFSET = CONTROL_HEADER.size + 4
 # Sparse, and larger than the shim's ring of sync records.
 CONTROL_FILE_SIZE = 1 << 30
@@ -38,7 +38,7 @@ class Shim:
     def limit_disk(self, size: int, is_full: bool = False, sync_duration_s: float = 0) -> None:
         """On a full disk, another program also takes whatever the node frees."""
         with self.control_path.open("r+b") as control:
-            fields = DISK_FIELDS.pack(int(sync_duration_s * 1e6), size, 1 if is_full else size)
+            fields = DISK_FIELDS.pack(int(sync_duration_s * 1e6), 0, size, 1 if is_full else size)
             os.pwrite(control.fileno(), fields, DISK_FIELDS_OFFSET)
 
     def clear_undo_logs(self) -> None:
