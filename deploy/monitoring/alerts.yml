@@ -57,6 +57,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Channels have no output because two of their mergers are unreachable; restart them or add mergers."
+      - alert: TracksplitChannelsWithoutEdge
+        expr: tracksplit_no_edge_channels > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "No edge is running, so viewers cannot connect; start one."
       - alert: TracksplitChannelsStalled
         expr: tracksplit_stalled_channels > 0
         for: 10s

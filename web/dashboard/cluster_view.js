@@ -51,7 +51,7 @@ export function renderSummary(cluster) {
     createTile("Channels", gauges.live_channel_count, "",
       createText("muted", `${formatNumber(cluster.channels_by_condition.healthy?.length ?? 0)} healthy`),
       createText("muted", `${formatNumber(gauges.cluster_viewer_count)} viewers`)),
-    createProblemTile("No output", ["no_quorum", "stalled", "no_input"], "bad", cluster),
+    createProblemTile("No output", ["no_quorum", "stalled", "no_input", "no_edge"], "bad", cluster),
     createProblemTile("Degraded", ["falling_behind", "no_picture", "no_audio", "fallback", "lagging"], "bad", cluster),
     createProblemTile("Under-replicated", ["under_replicated"], "warning", cluster),
     createTile("Nodes up", countNodes("up"), "",

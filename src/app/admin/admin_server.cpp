@@ -145,7 +145,8 @@ class AdminServer::Impl {
     } else if (route == "GET /v1/nodes") {
       cluster_.list_nodes(on_result);
     } else if (route == "POST /v1/nodes/{name}/drain") {
-      cluster_.execute_request({AdminAction::drain_node, name}, on_result);
+      cluster_.drain_node(name, request.query.contains("force") && request.query.at("force") == "true",
+                          on_result);
     } else if (route == "DELETE /v1/nodes/{name}") {
       cluster_.execute_request({AdminAction::remove_node, name}, on_result);
     } else if (route == "GET /v1/channels") {

@@ -30,6 +30,8 @@ class ClusterClient {
   void get_cluster(const Handler& on_result);
   /// `nodes`: every node in the directory.
   void list_nodes(const Handler& on_result);
+  /// Unless `is_forced`, refuses the last ingest, the last edge and either of the last two mergers.
+  void drain_node(const std::string& name, bool is_forced, const Handler& on_result);
   /// `channels`: every incarnation of `names`, which have commas between them; "*" selects all.
   void list_channels(const std::string& names, const Handler& on_result);
   void list_events(const EventQuery& query, const Handler& on_result);

@@ -155,8 +155,14 @@ void add_node_command(CLI::App& app) {
   CLI::App& node = *app.add_subcommand("node", "List, drain and remove nodes")->require_subcommand(1);
   add_operation(node, "list", "List the nodes", nullptr, make_query(&ClusterClient::list_nodes),
                 format_nodes);
-  add_operation(node, "drain", "Make a node move its work elsewhere and exit", "Node name",
-                make_action(AdminAction::drain_node), format_message);
+  const auto is_forced = std::make_shared<bool>(false);
+  add_operation(
+      node, "drain", "Make a node move its work elsewhere and exit", "Node name",
+      [is_forced](ClusterClient& client, const std::string& name, const auto& on_result) {
+        client.drain_node(name, *is_forced, on_result);
+      },
+      format_message)
+      .add_flag("--force", *is_forced, "Drain even if that takes every channel off air");
   add_operation(node, "remove",
                 "Remove a node that is down; a merger is declared lost, which cannot be undone", "Node name",
                 make_action(AdminAction::remove_node), format_message);

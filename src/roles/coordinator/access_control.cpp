@@ -49,7 +49,11 @@ AdminReply stop_channel(ClusterState& state, const std::string& name) {
   }
   for (ChannelEntry& channel : incarnations) {
     channel.is_stopped = true;
-    if (channel.state == ChannelState::live) channel.state = ChannelState::stopping;
+    if (channel.state == ChannelState::live) {
+      channel.state = ChannelState::stopping;
+      state.record_event(make_channel_event(event_types::channel_stopping, channel,
+                                            fmt::format("is stopping: {}", stopped_channel_message)));
+    }
     state.put_channel(std::move(channel));
   }
   return add_block(state, block);

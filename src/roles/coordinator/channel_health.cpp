@@ -79,9 +79,9 @@ void ChannelHealth::update_problems(Instant now) {
   const auto add_problem_if = [&](bool is_present, ChannelProblem problem) {
     if (is_present) problems_.push_back(problem);
   };
-  if (outage) {
-    problems_.push_back(*outage);
-  } else {
+  if (outage) problems_.push_back(*outage);
+  add_problem_if(!has_edge_, ChannelProblem::no_edge);
+  if (!outage) {
     add_problem_if(get_lost_time() > 0us, ChannelProblem::falling_behind);
     add_problem_if(output_.picture_fault != PictureFault::none, ChannelProblem::no_picture);
     add_problem_if(output_.is_audio_missing, ChannelProblem::no_audio);
@@ -128,6 +128,8 @@ std::string ChannelHealth::explain_problem(ChannelProblem problem, const Channel
                          output_.has_publisher
                              ? "nothing usable arrives from the publisher; check the encoder and its uplink"
                              : "no publisher is connected");
+    case ChannelProblem::no_edge:
+      return "viewers cannot connect: no edge is running";
     case ChannelProblem::falling_behind:
       return fmt::format(
           "the output is slower than real time and has lately lost {}: {}", format_seconds(get_lost_time()),

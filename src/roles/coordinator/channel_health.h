@@ -10,6 +10,7 @@ enum class ChannelProblem : uint8_t {
   no_quorum,
   stalled,
   no_input,
+  no_edge,
   falling_behind,
   no_picture,
   no_audio,
@@ -19,9 +20,9 @@ enum class ChannelProblem : uint8_t {
 };
 
 /// As the API, the metrics and the stored events name them.
-inline constexpr std::array channel_problem_names{"no_quorum",      "stalled",    "no_input",
-                                                  "falling_behind", "no_picture", "no_audio",
-                                                  "fallback",       "lagging",    "under_replicated"};
+inline constexpr std::array channel_problem_names{"no_quorum",      "stalled",         "no_input", "no_edge",
+                                                  "falling_behind", "no_picture",      "no_audio", "fallback",
+                                                  "lagging",        "under_replicated"};
 
 inline const char* get_problem_name(ChannelProblem problem) {
   return channel_problem_names.at(to_integer(problem));
@@ -49,6 +50,7 @@ class ChannelHealth {
   void add_report(const OutputActivity& output, Instant now);
   void add_report(PublisherActivity publisher, NodeId ingest, Instant now);
   void set_replicas(ReplicaHealth replicas) { replicas_ = std::move(replicas); }
+  void set_has_edge(bool has_edge) { has_edge_ = has_edge; }
   /// Forgets a publisher that is no longer reported, and recomputes the problems.
   void update_problems(Instant now);
 
@@ -78,6 +80,7 @@ class ChannelHealth {
 
   Duration unit_interval_;
   ReplicaHealth replicas_;
+  bool has_edge_ = true;
   OutputActivity output_;
   bool is_reported_ = false;
   /// Each starts at the construction time.

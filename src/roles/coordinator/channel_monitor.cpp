@@ -87,11 +87,15 @@ void ChannelMonitor::check_channels(Instant now) {
     changed_incidents_.insert(item.first);
     return true;
   });
+  const bool has_edge = std::ranges::any_of(view.get_nodes(), [](const auto& item) {
+    return item.second.role == Role::edge && item.second.state < NodeState::down;
+  });
   for (const auto& [id, channel] : view.get_channels()) {
     // After an election, a leader's silence means nothing until its merger has had time to register.
     if (state_.is_awaiting_nodes && !healths_.contains(id)) continue;
     ChannelHealth* health = find_or_add_health(&channel, now);
     if (health == nullptr) continue;
+    health->set_has_edge(has_edge);
     health->set_replicas(assess_replicas(channel));
     health->update_problems(now);
     if (changed_incidents_.size() < max_write_count) announce_changes(channel, *health, now);

@@ -13,6 +13,8 @@ constexpr Duration lag_measurement_interval = 50ms;
 /// Utilization does not show overload: a saturated edge sends several bundles per write and keeps up.
 constexpr Duration max_loop_lag = 150ms;
 constexpr Duration min_retry_delay = 500ms;
+/// Above every bundle and salvage index, and low enough that no range from a cursor overflows.
+constexpr BundleIndex max_cursor_index = 2 * first_salvage_bundle;
 
 bool is_first_request(const WatchRequest& request) {
   return request.redirect_count == 0 || request.redirect_count == redirect_counts::after_failure;
@@ -31,6 +33,11 @@ ViewerAdmission::ViewerAdmission(Runtime& runtime, const FeedPool& feeds, EdgeTo
 
 std::optional<Error> ViewerAdmission::admit_viewer(const WatchRequest& request, ChannelId channel,
                                                    ViewerProtocol protocol) {
+  if (request.cursor && request.cursor->next_bundle > max_cursor_index) {
+    return Error{.code = ErrorCode::invalid_request,
+                 .message = fmt::format("the cursor's next_bundle={} exceeds {}", request.cursor->next_bundle,
+                                        max_cursor_index)};
+  }
   if (is_draining_) return make_redirect(protocol, "this edge is draining");
   if (const NodeEntry* edge = find_steering_target(request, channel)) {
     const std::string& address = get_viewer_address(*edge, protocol);

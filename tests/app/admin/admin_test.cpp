@@ -173,6 +173,17 @@ TEST_F(AdminTest, EveryDocumentedOperationHasARoute) {
   }
 }
 
+TEST_F(AdminTest, ADrainThatTakesChannelsOffAirMustBeForced) {
+  start_cluster();
+  EXPECT_EQ(call_api("POST", "/v1/nodes/ingest-0/drain").status, 409);
+  EXPECT_EQ(call_api("POST", "/v1/nodes/edge-0/drain").status, 409);
+  EXPECT_EQ(call_api("POST", "/v1/nodes/merger-0/drain").status, 200);
+  EXPECT_TRUE(wait_for_command({"status", "--json"}, R"(\"merger-0\" is removed)"));
+  EXPECT_EQ(call_api("POST", "/v1/nodes/merger-1/drain").status, 409);
+  EXPECT_EQ(call_api("POST", "/v1/nodes/edge-0/drain?force=true").status, 200);
+  EXPECT_TRUE(wait_for_command({"node", "drain", "ingest-0", "--force"}, "is draining"));
+}
+
 TEST_F(AdminTest, DrainsAndRemovesNodes) {
   start_cluster();
   EXPECT_EQ(call_api("POST", "/v1/nodes/audio-processor-0/drain").status, 200);

@@ -23,6 +23,7 @@ void ControlPlaneTest::start_cluster(int merger_count, bool has_processors) {
     add_processors(Role::video_processor, 2, 64);
     add_processors(Role::audio_processor, 2, 64);
   }
+  edge_ = &add_node({.role = Role::edge});
   wait_for_nodes();
 }
 

@@ -83,6 +83,7 @@ class ControlPlaneTest : public testing::Test {
   std::list<TestNode> nodes_;
   std::vector<TestNode*> mergers_;
   TestNode* ingest_ = nullptr;
+  TestNode* edge_ = nullptr;
   /// Changes a report before it is sent.
   std::function<void(ChannelReport&)> edit_report_;
   /// What the leader of each channel reports.

@@ -72,6 +72,18 @@ TEST_F(EventsTest, LesserProblemIsAnnouncedOnlyIfItOutlastsTheRecovery) {
   EXPECT_THAT(list_events(channel_recovered), SizeIs(2));
 }
 
+TEST_F(EventsTest, AChannelWithoutAnEdgeIsNotHealthy) {
+  start_cluster(3);
+  start_channel("news");
+  kill_node(*edge_);
+  simulation_.run_for(4s);
+  EXPECT_EQ(get_status("!")["gauges"]["no_edge_channel_count"], 1);
+  start_node(*edge_);
+  simulation_.run_for(4s);
+  EXPECT_THAT(list_events(channel_degraded), SizeIs(1));
+  EXPECT_THAT(list_events(channel_recovered), SizeIs(1));
+}
+
 TEST_F(EventsTest, EndedChannelHasNoProblem) {
   start_cluster(3);
   start_channel("news");

@@ -119,6 +119,7 @@ TEST_F(NativeSessionTest, RefusalsNameTheirCause) {
       {{.language = "xx"}, ErrorCode::unknown_language},
       {{.cursor = Cursor{first_channel, 59}}, ErrorCode::cursor_expired},
       {{.cursor = Cursor{ChannelId{3}, 0}, .pin_incarnation = true}, ErrorCode::cursor_expired},
+      {{.cursor = Cursor{first_channel, UINT64_MAX}}, ErrorCode::invalid_request},
       {{.cursor = Cursor{ChannelId{11}, 0}}, ErrorCode::invalid_request}};
   for (const auto& [options, expected_code] : cases) {
     const Recording& recording = add_viewer(options);
