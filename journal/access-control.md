@@ -89,3 +89,13 @@ boot, and `modprobe@tcp_bbr`. Two attempts failed first:
 
 - The container's system call filter hid Landlock, so ingests and processors refused to start, as intended.
 - With cgroup v1 in the container, the killed coordinator's unit stayed in `stop-sigkill`. With v2, Debian's default, it did not.
+
+## Leaks and mismatches of 92903f1
+
+| Problem | Rejected | Chosen |
+| --- | --- | --- |
+| nginx stores cache keys as text | No cache of `access` sends every request to an edge; half a signature in the key still passes the cache | A hash, which needs a module |
+| A renewed key is readable by stages | Hiding the target's whole directory, which may be `/etc` | Resolve links for each program, and hide the target's siblings of the same extension |
+| Tokens never expire | A default for a CDN's token, which would end all its traffic a day later | A day for viewers and operators; a CDN's token needs an explicit choice |
+| SRT without `kid` | Trying each key: libsrt takes one passphrase, before it shows any key material | Use the first key, and log the failed handshake |
+| Null claims | Ignoring a null `exp` too: JavaScript writes NaN as null | Ignore all others |

@@ -1,0 +1,41 @@
+# The cost of encrypted viewers
+
+**Goal:** 2,500 encrypted browser viewers per core, for at most 70 ms more delay. [OpenSSL took 37%](browser-delivery.md#encrypted-writes)
+of an edge's time. **The goal is missed on AMD EPYC, where no gain could be shown.**
+
+| Option | Outcome |
+| --- | --- |
+| Kernel TLS | Not built: the test kernel lacks it |
+| A private copy of OpenSSL 3.6 | Not built: it would not get the system's security updates |
+| A record layer of our own | Not built: it would save the most, but TLS should stay a library's |
+| An OpenSSL provider that passes AES-GCM to Intel's Multi-Buffer Crypto library | Kept |
+| Sending from OpenSSL's buffer | Not built: our copy is 1% of a profile, and OpenSSL's own 3% |
+| Holding bundles for at most 70 ms instead of 105 (`70afc18`) | Reverted; see below |
+
+`tools/hls_load/measure_scaling.py` on a shared Intel Xeon, one run each:
+
+| Cores; viewers | Variant | Viewers per used core | Added p50 / p99, ms |
+| --- | --- | --- | --- |
+| 1; 1,000 | 92903f1 | 2,411 | 7 / 14 |
+| | The provider | 2,587 | 7 / 13 |
+| 1; 2,500 | 92903f1 | 3,568 | 43 / 110 |
+| | 92903f1 with 70 ms | 3,410 | 43 / 97 |
+| | The provider, while profiled | 3,717 | 52 / 117 |
+| | The provider with 70 ms | 2,856 | 17 / 58 |
+| 4; 10,000 | The provider with 70 ms | 3,319 | 13 / 77 |
+
+So the provider alone gains perhaps 4 to 7%, less than expected: the cipher is still 16% of a coalescing edge's profile, and the rest of OpenSSL 12%.
+
+Alternately on a 32-core AMD EPYC guest. Its host was contended: the virtual CPUs together waited for 28 to 231 s in each round.
+
+| | 92903f1 | 70afc18 |
+| --- | --- | --- |
+| Peak viewers of 2,500 on one core | 2,075; 2,532; 1,743 | 1,655; 1,511; 1,876 |
+| Their p99, ms | 292; 492; 428 | 374; 152; 165 |
+| Peak viewers of 10,000 on four cores | out of descriptors; 6,762; 5,182 | 7,189; 6,242; 5,898 |
+| `browser_fanout` with TLS, viewers per core | 1,265; 1,262; 1,194 | 1,258; 1,168; 1,130 |
+| Its p99, ms; the limit is 40 | 215; 579; 152 | 237; 46; 66 |
+| `fanout`, p99, ms; the limit is 40 | not run | twice out of descriptors; 68 |
+
+Every pinned run had violations, in most about one for each viewer that was never served; they were not traced. With 70 ms a saturated core seems to
+serve fewer viewers, which is worse than 35 ms more delay, so the default stays at 105 ms.
