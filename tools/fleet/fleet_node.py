@@ -114,7 +114,8 @@ def run_until(node: subprocess.Popen[bytes], offset_s: float) -> None:
 def record_pauses() -> None:
     sleep_until(scenario["warmup_s"])
     pauses = measure_pauses(scenario["duration_s"] - scenario["warmup_s"])
-    (arguments.output_directory / "pauses.json").write_text(json.dumps({"name": f"{role}-{role_index}", **pauses}))
+    record = {"name": f"{role}-{role_index}", **pauses}
+    (arguments.output_directory / "pauses.json").write_text(json.dumps(record))
 
 
 def run_node() -> None:
