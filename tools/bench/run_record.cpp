@@ -13,9 +13,7 @@ constexpr int record_version = 2;
 template <class Value>
 concept Optional = std::is_same_v<Value, std::optional<typename Value::value_type>>;
 template <class Value>
-concept Map = requires {
-  typename Value::mapped_type;
-};
+concept Map = requires { typename Value::mapped_type; };
 template <class Value>
 concept Scalar = std::is_scalar_v<Value> || std::is_same_v<Value, std::string>;
 
