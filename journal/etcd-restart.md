@@ -121,3 +121,13 @@ Only etcd 3.4.23 was run.
 | Members agree after `--force-new-cluster` | etcd-io/etcd#14009 | **False** in that report, and in the test above until the whole log was committed |
 | A member always starts after a power loss | etcd-io/etcd#14098 | **False**. After three exits its disk counts as failed, and it rejoins as a learner |
 | `--force-new-cluster` works on a member whose log removes it | etcd-io/etcd#13848 | **False**: etcd panics, which also counts as a failed disk |
+
+## Joining on a slow machine
+
+2 of 31 fresh clusters never formed. A learner had 5 s to catch up and then began again from nothing, and after 10 s a
+waiting member removed the other's learner. Now a member announces its join and surveys again before it changes the
+membership, the member with fewer failures goes first, and timeouts double with each failure, up to 32 times.
+
+500 of 500 starts of three coordinators formed, three clusters at a time on four cores. The 250 beside four busy loops and a
+writer that synced 4 MiB every 50 ms took 0.63 s at the median and at most 0.87 s; the others took 0.50 and 0.71 s. None needed a
+second attempt, so that load did not reproduce the fault. The regression test does, by delaying each learner for 5.5 s.

@@ -95,3 +95,15 @@ Letting that round skip a silent member elects a leader without a committed entr
 | 2 losses | safe | 4.1 million | 17 s |
 | 1 re-creation, then 1 rollback | stopped, no violation so far | 150 million | 13 min |
 | 1 loss and 1 rollback | stopped, no violation so far | 183 million | 13 min |
+
+## A rollback beside an erased disk
+
+A and B commit while C lags. A is rolled back and B is erased. A and C then elected a leader that gave released bundle indexes
+other contents. The model had missed it, because it exempted every entry whose disks had all failed.
+
+| Rule | Result |
+| --- | --- |
+| A restarted voter never votes if it forms a majority with lost voters | Safe in the model (69 million states, one loss and one rollback). But a restart looks like a rollback, so 16 of 300 simulator seeds ended a log with a salvage after one wipe |
+| The same, only if no other voter has kept running | Chosen: 4 of 300 seeds. It leaves the case in which C lags without restarting |
+
+The stricter rule is the chosen one without `other_sources_.empty()` in `Recovery::evaluate_answers`.
