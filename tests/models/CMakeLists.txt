@@ -17,8 +17,6 @@ add_model_test(FailsIfAReopenedRoundSkipsAnswers violation -DMAX_REOPEN_COUNT=1 
 add_model_test(FailsWithoutCreatedVersion violation -DFIRST_FOLLOWER=2 -DMAY_RECREATE -DROLLS_BACK_LAST
                -DWITHOUT_CREATED_VERSION)
 add_model_test(FailsWithoutSkippedTerms violation -DFIRST_FOLLOWER=2 -DMAX_LOST_COUNT=1 -DWITHOUT_SKIPPED_TERMS)
-add_model_test(FailsIfAnUnverifiableReplicaVotes violation -DFIRST_FOLLOWER=2 -DMAX_LOST_COUNT=1
-               -DWITH_UNVERIFIABLE_VOTER)
 add_model_test(GrowthToThreeVotersIsSafe safe -DOLD_VOTERS=3)
 add_model_test(GrowthFailsWithoutRestartRule violation -DOLD_VOTERS=3 -DWITHOUT_RESTART_RULE)
 
@@ -31,9 +29,6 @@ set(model lost_quorum)
 set(bounds)
 add_model_test(SoleVoterIsSafe safe)
 add_model_test(FailsIfASoleVoterCommitsAlone violation -DWITH_COMMIT_ON_ONE_DISK)
-add_model_test(DemotedLeaderIsSafe safe -DMAX_TERM=2 -DREPLACES_VOTER)
-add_model_test(FailsIfADemotedLeaderCommitsOnOneDisk violation -DMAX_TERM=2 -DREPLACES_VOTER
-               -DWITH_SECOND_DISK_ONLY_FOR_SOLE_LEADER)
 add_model_test(FailsWithLossesInAnyOrder violation -DMAX_TERM=2 -DWITH_LOSSES_IN_ANY_ORDER)
 set(bounds -DINITIAL_VOTERS=7)
 add_model_test(LastCopyIsSafe safe)

@@ -14,11 +14,6 @@ bool has_pending_output(const ChannelEntry& channel) {
   return channel.state == ChannelState::live || channel.state == ChannelState::stopping;
 }
 
-/// Of equal logs, one without a quorum ranks higher: only the replica itself knows that it cannot vote.
-auto get_rank(const OrphanReport& report) {
-  return std::tuple(report.last_term, report.last_index, !report.has_quorum);
-}
-
 }  // namespace
 
 void LastCopySelector::handle_report(NodeId merger, const ChannelReport& report) {
@@ -51,7 +46,7 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
   bool has_all_reports = true;
   for (const NodeId merger : holders) {
     const OrphanReport* report = find_report(channel, merger);
-    if (report != nullptr && (best_report == nullptr || get_rank(*report) > get_rank(*best_report)))
+    if (report != nullptr && (best_report == nullptr || *report > *best_report))
       std::tie(last_copy, best_report) = std::pair(merger, report);
     if (report != nullptr) continue;
     has_all_reports = false;

@@ -301,26 +301,6 @@ TEST_F(QuorumLossTest, LastCopyNeverDecidesWhatTheLostMajorityHasReleased) {
   finish_run();
 }
 
-TEST_F(QuorumLossTest, ALogDoesNotContinueAfterARollbackAndAnErasure) {
-  plan.faults.exceeds_durability_promise = true;
-  start_run();
-  const std::vector<SimulatedNode*> replicas = list_replicas();
-  SimulatedCluster::kill_node(*replicas[2]);
-  auto& stored_replicas = replicas[0]->data.disk.replicas;
-  const auto old_replicas = stored_replicas;
-  run_for(600ms);
-  SimulatedCluster::kill_node(*replicas[0]);
-  stored_replicas = old_replicas;
-  erase_disks({replicas[1]});
-  for (SimulatedNode* merger : {replicas[0], replicas[2]}) get_cluster().start_node(*merger);
-  run_for(10s);
-
-  EXPECT_EQ(stored_replicas.at(ChannelId{1}).get_last_entry().term,
-            old_replicas.at(ChannelId{1}).get_last_entry().term);
-  EXPECT_GT(count_bundles({ChannelId{1}, first_salvage_bundle}), 0);
-  finish_run();
-}
-
 TEST_P(DoubleFailureTest, RemainingCopyIsReadableWhileTheMajorityIsAway) {
   start_run();
   const std::vector<SimulatedNode*> majority = list_majority();

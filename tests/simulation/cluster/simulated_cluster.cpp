@@ -69,8 +69,6 @@ SimulatedNode& SimulatedCluster::add_node(Role role) {
 
 void SimulatedCluster::start_node(SimulatedNode& node) {
   if (!node.host.has_power()) node.host.restore_power();
-  for (const auto& [channel, replica] : node.data.disk.replicas)
-    restarted_holders_[channel].insert(node.data.id);
   node.process = std::make_unique<SimulatedProcess>();
   if (node.role != Role::coordinator) {
     DirectoryClientOptions options{
@@ -117,13 +115,7 @@ void SimulatedCluster::wipe_node(SimulatedNode& node) {
     if (node.role == Role::merger && node.data.id != NodeId::none) ++wiped_merger_count_;
     for (const auto& [channel, replica] : node.data.disk.replicas) wiped_replicas_.insert(channel);
   }
-  for (auto& [channel, holders] : restarted_holders_) holders.erase(node.data.id);
   node.data = {.id = NodeId{simulation_.get_random().generate() | 1}};
-}
-
-bool SimulatedCluster::may_be_unverifiable(ChannelId channel) const {
-  return wiped_replicas_.contains(channel) && restarted_holders_.contains(channel) &&
-         restarted_holders_.at(channel).size() >= replication_factor - 1;
 }
 
 SimulatedNode& SimulatedCluster::create_node(Role role) {

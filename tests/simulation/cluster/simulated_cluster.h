@@ -93,8 +93,6 @@ class SimulatedCluster {
   void require_repair_between_wipes() { is_repair_required_ = true; }
   size_t get_wiped_merger_count() const { return wiped_merger_count_; }
   size_t count_wiped_replicas(ChannelId channel) const { return wiped_replicas_.count(channel); }
-  /// One replica of `channel` was wiped and the others have restarted, so none can rule out a rollback.
-  bool may_be_unverifiable(ChannelId channel) const;
 
   /// Creates and starts a node.
   SimulatedNode& add_node(Role role);
@@ -122,7 +120,6 @@ class SimulatedCluster {
   bool is_repair_required_ = false;
   size_t wiped_merger_count_ = 0;
   std::multiset<ChannelId> wiped_replicas_;
-  std::map<ChannelId, std::set<NodeId>> restarted_holders_;
   std::deque<SimulatedNode> nodes_;
 };
 
