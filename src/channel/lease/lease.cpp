@@ -20,9 +20,11 @@ Lease::Lease(ProcessorHandle processor, const OfferLease& offer, LeaseEffects& e
       node_(processor_->entry.id),
       key_(offer.lease),
       lane_(offer.track.get_lane()),
+      is_displacing_(offer.eviction == Eviction::smaller_tracks),
       parameters_version_(offer.track.stage.parameters_version),
       start_time_(now),
-      reservation_{key_, offer.reservation, offer.viewer_count, offer.track.cost_microcores} {
+      reservation_{key_,  offer.reservation, offer.viewer_count, offer.track.cost_microcores,
+                   false, offer.rank} {
   send(offer);
 }
 
@@ -58,7 +60,8 @@ void Lease::mark_ready(Instant now) {
 }
 
 void Lease::reserve_capacity(Reservation reservation, uint32_t viewer_count, uint64_t cost_microcores) {
-  const ReserveLease request{key_, reservation, viewer_count, cost_microcores, reservation_.is_leaving};
+  const ReserveLease request{
+      key_, reservation, viewer_count, cost_microcores, reservation_.is_leaving, reservation_.rank};
   if (std::exchange(reservation_, request) != request && !unsent_resume_) send(request);
 }
 
@@ -66,6 +69,15 @@ void Lease::set_leaving(bool is_leaving) {
   if (std::exchange(reservation_.is_leaving, is_leaving) == is_leaving || unsent_resume_) return;
   if (is_leaving) processor_->leaving = processor_->leaving + LeaseUsage{reservation_.cost_microcores, 1};
   send(reservation_);
+}
+
+void Lease::set_rank(ChannelRank rank) {
+  if (std::exchange(reservation_.rank, rank) != rank && !unsent_resume_) send(reservation_);
+}
+
+bool Lease::is_awaiting_capacity() const {
+  if (!is_displacing_ || has_input_ || !processor_->load) return false;
+  return !is_accepted_ || processor_->load->reserved.microcores > processor_->entry.capacity_microcores;
 }
 
 bool Lease::finish_probe(Duration max_round_trip, Instant now) {

@@ -4,6 +4,7 @@
 
 #include "base/core/hash.h"
 #include "base/core/timing.h"
+#include "channel/lease/packing_model.h"
 
 namespace tracksplit {
 namespace {
@@ -74,8 +75,7 @@ bool has_capacity(const ProcessorView& processor, const PlacementRequest& reques
   }
   if (reservation == Reservation::duplicate) usage.microcores += load.unreserved_microcores;
   const NodeEntry& entry = processor.entry;
-  return usage.microcores <= get_limit_microcores(reservation, entry.capacity_microcores) &&
-         (entry.max_item_count == 0 || usage.track_count <= entry.max_item_count);
+  return usage.is_within(get_limit_microcores(reservation, entry.capacity_microcores), entry.max_item_count);
 }
 
 bool displaces_lane(const ProcessorView& processor, const PlacementRequest& request) {
@@ -127,6 +127,13 @@ bool contains(std::span<const NodeId> nodes, NodeId node) {
 bool accepts_optional_move(const ProcessorView& target, Instant now) {
   return !target.load->is_saturated && !target.entry.is_avoided &&
          now - target.up_time >= min_uptime_for_moves;
+}
+
+/// A processor of peer protocol 2 lists no cost classes, and evicts nothing.
+bool supports_eviction(const ProcessorView& processor) {
+  return processor.is_in_window && is_usable(processor) && processor.is_responsive() &&
+         (!processor.load->cost_classes.empty() ||
+          processor.load->reserved.track_count == processor.load->leaving.track_count);
 }
 
 }  // namespace
@@ -237,6 +244,80 @@ ProcessorHandle ProcessorPlacement::choose_processor(const PlacementRequest& req
   if (ProcessorHandle best = find_best(request, now)) return count_offer(best, request);
   has_shortage_ |= !is_preemptible(request.reservation);
   return nullptr;
+}
+
+bool ProcessorPlacement::can_defragment(const PlacementRequest& request) const {
+  const auto get_limit = [](const NodeEntry& entry) {
+    return static_cast<int64_t>(get_limit_microcores(Reservation::failover, entry.capacity_microcores));
+  };
+  std::vector<const NodeEntry*> nodes;
+  TrackCounts tracks{{request.cost_microcores, 1}};
+  int64_t max_limit = 0;
+  for (const auto& [id, processor] : processors_) {
+    if (!supports_eviction(*processor)) continue;
+    nodes.push_back(&processor->entry);
+    max_limit = std::max(max_limit, get_limit(processor->entry));
+    for (const CostClass& item : processor->load->cost_classes)
+      tracks[item.cost_microcores] += item.track_count;
+  }
+  return !nodes.empty() && !find_unplaceable_cost(tracks, max_limit, [&](const PackingMeasure& measure) {
+    PoolSpace space;
+    for (const NodeEntry* node : nodes) {
+      const int64_t amount = measure.measure_processor(get_limit(*node), node->max_item_count);
+      space = {space.total + amount, std::max(space.max_per_processor, amount)};
+    }
+    return space;
+  });
+}
+
+ProcessorHandle ProcessorPlacement::choose_displacement_target(const PlacementRequest& request, Instant now) {
+  ProcessorHandle best;
+  std::tuple<bool, bool, uint64_t> best_rank;
+  for (const auto& [id, processor] : processors_) {
+    if (!supports_eviction(*processor) || contains(request.excluded, id)) continue;
+    LeaseUsage usage = processor->offered + LeaseUsage{request.cost_microcores, 1};
+    for (const CostClass& item : processor->load->cost_classes) {
+      if (item.cost_microcores >= request.cost_microcores)
+        usage = usage + LeaseUsage{item.cost_microcores * item.track_count, item.track_count};
+    }
+    const uint64_t limit = get_limit_microcores(request.reservation, processor->entry.capacity_microcores);
+    if (!usage.is_within(limit, processor->entry.max_item_count)) continue;
+    const uint64_t excess =
+        std::max(predict_usage(*processor).microcores + request.cost_microcores, limit) - limit;
+    const std::tuple rank(is_lowest_priority(*processor, now), processor->entry.is_avoided, excess);
+    if (best == nullptr || rank < best_rank) {
+      best = processor;
+      best_rank = rank;
+    }
+  }
+  return best != nullptr && can_defragment(request) ? count_offer(best, request) : nullptr;
+}
+
+ProcessorHandle ProcessorPlacement::find_preemption_target(const PlacementRequest& request) const {
+  if (!covers_pool_) return nullptr;
+  ProcessorHandle best;
+  std::pair<bool, ChannelRank> best_victim;
+  for (const auto& [id, processor] : processors_) {
+    if (!supports_eviction(*processor) || contains(request.excluded, id)) continue;
+    // An upper bound of what the processor can free, because a class may also hold higher channels.
+    LeaseUsage usage =
+        processor->load->reserved + processor->offered + LeaseUsage{request.cost_microcores, 1};
+    for (const CostClass& item : processor->load->cost_classes) {
+      if (item.last_rank <= request.rank) continue;
+      usage = usage - LeaseUsage{item.cost_microcores * item.track_count, item.track_count};
+      if (!usage.is_within(get_limit_microcores(Reservation::failover, processor->entry.capacity_microcores),
+                           processor->entry.max_item_count)) {
+        continue;
+      }
+      const std::pair victim(item.cost_microcores >= request.cost_microcores, item.last_rank);
+      if (best == nullptr || victim > best_victim) {
+        best = processor;
+        best_victim = victim;
+      }
+      break;
+    }
+  }
+  return best;
 }
 
 ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& holder, PlacementRequest request,

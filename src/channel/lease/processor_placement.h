@@ -66,6 +66,7 @@ struct PlacementRequest {
   std::span<const NodeId> avoided;
   /// For a renderer: the cost of one of its lanes. It prefers free capacity that is too small for a lane.
   uint64_t lane_microcores = 0;
+  ChannelRank rank;
 };
 
 /// Chooses among the video or audio processors that one merger works with. It performs no I/O.
@@ -87,6 +88,16 @@ class ProcessorPlacement {
 
   /// Returns the least loaded processor that fits, or null, and counts the lease against it.
   ProcessorHandle choose_processor(const PlacementRequest& request, Instant now);
+  bool has_free_processor(const PlacementRequest& request, Instant now) const {
+    return find_best(request, now) != nullptr;
+  }
+  /// For a request that fits nowhere: returns the processor from which the least load in smaller tracks must
+  /// move, or null unless can_defragment().
+  ProcessorHandle choose_displacement_target(const PlacementRequest& request, Instant now);
+  /// True if the packing model has room in the window for its present tracks and for `request`.
+  bool can_defragment(const PlacementRequest& request) const;
+  /// Returns the processor with the lowest channel below `request.rank`, or null. It may still refuse.
+  ProcessorHandle find_preemption_target(const PlacementRequest& request) const;
   /// Returns where to move a lease that `holder` should shed, or null.
   ProcessorHandle choose_move_target(const ProcessorView& holder, PlacementRequest request, Instant now);
   /// Returns where to move a lane whose frames queue on `holder`, or null. A processor is a target only

@@ -44,6 +44,8 @@ std::optional<ParameterResult> Track::find_parameter_result() const {
   // A program shows that it accepts its parameters only by answering a unit.
   if (buffers_.get_input_end(index_) == Position{})
     return ParameterResult{change->version, "the stage has had no input yet"};
+  if (state_ == TrackState::unassigned && is_last_decision_fallback_ && shortage_time_)
+    return ParameterResult{change->version, "no processor runs the stage"};
   if (!holder_ || !holder_->is_ready() || holder_->get_parameters_version() != change->version)
     return std::nullopt;
   return ParameterResult{change->version};

@@ -56,11 +56,14 @@ ProcessorCapacity compute_pool_capacity(const ClusterState& state, Source pool) 
 
 std::optional<Error> check_processor_capacity(const ClusterState& state, const ChannelConfig& config,
                                               const std::vector<TrackConfig>& released) {
+  int64_t reserved_microcores = 0;
+  int64_t added_microcores = 0;
   for (const Source pool : all_sources) {
     const auto is_in_pool = [pool](const TrackConfig& track) { return track.source == pool; };
     const bool is_reserved = std::ranges::all_of(config.tracks, [&](const TrackConfig& track) {
       return !is_in_pool(track) || std::ranges::count(released, track) != 0;
     });
+    reserved_microcores += state.get_pool_usage(pool).microcores;
     if (is_reserved) continue;
     PoolUsage usage = state.get_pool_usage(pool);
     for (const TrackConfig& track : released) {
@@ -70,6 +73,14 @@ std::optional<Error> check_processor_capacity(const ClusterState& state, const C
       if (is_in_pool(track)) usage.count_track(track, 1);
     }
     if (auto refusal = check_pool(state, pool, usage)) return refusal;
+    added_microcores += usage.microcores - state.get_pool_usage(pool).microcores;
+  }
+  const double needed_cores = static_cast<double>(reserved_microcores + added_microcores) / 1e6;
+  if (const std::optional<double> limit = state.get_policy().max_stage_cores;
+      limit && added_microcores > 0 && needed_cores > *limit) {
+    return make_capacity_refusal(
+        "shared processor CPU",
+        fmt::format("needed_cores={:.3f} max_stage_cores={:.3f}", needed_cores, *limit));
   }
   return std::nullopt;
 }
