@@ -3,6 +3,8 @@ set(python /usr/bin/python3 -B)
 add_test(NAME audit.checker COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/audit_checker_test.py)
 add_test(NAME audit.media_checker COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/media_checker_test.py)
 add_test(NAME audit.quorum_loss COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/quorum_loss_test.py)
+add_test(NAME audit.shim COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/shim_test.py $<TARGET_FILE:tracksplit>)
+set_tests_properties(audit.shim PROPERTIES LABELS fault_scenario)
 
 set(run_audit ${python} ${CMAKE_CURRENT_SOURCE_DIR}/run_audit.py $<TARGET_FILE:tracksplit>)
 add_test(NAME audit.cluster COMMAND ${run_audit})
