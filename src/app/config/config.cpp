@@ -44,8 +44,10 @@ void read_event_loops(const ConfigTable& root, std::map<Role, EventLoopOptions>&
                                                      {Role::video_processor, "processor"},
                                                      {Role::audio_processor, "processor"},
                                                      {Role::edge, "edge"}};
+  // Wake-ups are most of the cost of an ingest or merger with few channels (journal/cost-per-frame.md).
+  loops[Role::ingest] = loops[Role::merger] = {.batch_interval = 1100us, .min_batch_utilization = 0.06F};
+  loops[Role::video_processor] = loops[Role::audio_processor] = {.batch_interval = 500us};
   for (const auto& [role, name] : tables) {
-    if (role != Role::coordinator && role != Role::edge) loops[role].batch_interval = 500us;
     root.get_table(name).read("batch_interval_ms", loops[role].batch_interval, 0us, 20ms);
   }
   EventLoopOptions& edge = loops[Role::edge];
