@@ -45,13 +45,15 @@ HostedChannel& ChannelScheduler::add_channel(StoredReplica&& stored) {
   slot_index_[id] = &slot;
   slot.batch_timer = runtime_.create_timer([this, &slot] {
     slot.batch_time = Instant::max();
-    schedule_flush(slot);
+    batch_queue_.push_back(&slot);
+    schedule_pass();
   });
   return slot.channel;
 }
 
 void ChannelScheduler::remove_channel(ChannelId id) {
   std::erase(flush_queue_, find_slot(id));
+  std::erase(batch_queue_, find_slot(id));
   slot_index_.erase(id);
   slots_.erase(id);
   replica_context_.store.remove_replica(id);
@@ -77,6 +79,9 @@ void ChannelScheduler::schedule_flush(Slot& slot) {
 
 void ChannelScheduler::flush_channels() {
   handlers_.before_flush();
+  // A batch visits nearly every track, and so does a tick, so they share the cache misses.
+  tick_slots(batch_queue_);
+  batch_queue_.clear();
   // A flush may schedule another, so the queue can grow meanwhile.
   for_each_prefetched(
       flush_queue_, flush_prefetch_depth_count,
@@ -133,11 +138,15 @@ void ChannelScheduler::tick_channels(bool ticks_all_leaders) {
   // Channels compete for catch-up slots and a congested store, so a fixed order would starve the last ones.
   const auto first_offset = static_cast<ptrdiff_t>(runtime_.generate_random() % (due_slots.size() + 1));
   std::ranges::rotate(due_slots, due_slots.begin() + first_offset);
-  for_each_prefetched(
-      due_slots, HostedChannel::prefetch_depth_count,
-      [](const Slot* slot, size_t depth) { slot->prefetch({ChannelAccess::Kind::tick}, depth); },
-      [&](size_t index) { tick_channel(*due_slots[index]); });
+  tick_slots(due_slots);
   tick_overdue_channels();
+}
+
+void ChannelScheduler::tick_slots(const std::vector<Slot*>& slots) {
+  for_each_prefetched(
+      slots, HostedChannel::prefetch_depth_count,
+      [](const Slot* slot, size_t depth) { slot->prefetch({ChannelAccess::Kind::tick}, depth); },
+      [&](size_t index) { tick_channel(*slots[index]); });
 }
 
 void ChannelScheduler::update_duplicates() {

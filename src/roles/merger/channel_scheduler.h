@@ -68,6 +68,7 @@ class ChannelScheduler {
   void handle_sync();
   /// Tells the led channels which of them run a duplicate of their video.
   void update_duplicates();
+  void tick_slots(const std::vector<Slot*>& slots);
   void tick_channel(Slot& slot);
   /// Ticks those of overdue_channels_ whose hedge time has come, and waits for the next one.
   void tick_overdue_channels();
@@ -81,6 +82,8 @@ class ChannelScheduler {
   std::map<ChannelId, Slot> slots_;
   absl::flat_hash_map<ChannelId, Slot*> slot_index_;
   std::vector<Slot*> flush_queue_;
+  /// The channels whose batch time has come.
+  std::vector<Slot*> batch_queue_;
   std::vector<std::pair<WriteTicket, ChannelId>> sync_waiters_;
   std::vector<ChannelId> throttled_channels_;
   /// The channels whose hedge time may come before the next regular tick.

@@ -133,6 +133,9 @@ HostedChannel::FlushResult HostedChannel::flush() {
   is_last_copy_&& leader_ == nullptr ? publish_last_copy() : last_copy_.reset();
   if (replica_.has_live_leader() && !replica_.is_recovering()) {
     result.tick_interval = replica_.is_leader() ? leader_tick_interval : follower_tick_interval;
+    // Each batch of audio comes with a tick.
+    if (leader_ != nullptr && leader_->get_lease_table().get_batch_time() != Instant::max())
+      result.tick_interval = default_timing.heartbeat_interval;
   }
   return result;
 }
