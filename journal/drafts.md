@@ -13,3 +13,4 @@ These commits are in the history, but their changes are not in the tree. Restore
 | 0e6f1a9, e69e196 | History and head are copied only with spare capacity | Reverted as the suspected cause of stalls of up to 11 s in `merger_replacement`, `merger_churn` and `lagging_quorum`, in a run with twice the usual parallelism |
 | 335a7a1 | Simulator tests of avoided nodes | Four of twelve fail. `SimulatedRuntime` reports no paused time |
 | f7c7fc5, 217c93b | Fewer wake-ups of ingests and mergers | Untested; one dense run had a worse median delay |
+| 14d6d27 | A stricter checker of suspensions | Reverted because it builds on the pacing of history. Not reviewed |

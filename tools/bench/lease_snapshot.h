@@ -20,7 +20,6 @@ struct ChannelLeases {
   std::pair<ChannelId, Term> leadership;
   /// By track name; a track without a processor is left out.
   std::map<std::string, TrackLease> tracks;
-  std::set<std::string> voters;
 };
 
 /// By channel name.

@@ -37,8 +37,7 @@ class Replicator {
   enum class Mode : uint8_t {
     /// Only empty appends are sent, until the follower reports its position.
     probing,
-    /// One chunk of the head at a time, or two if commits wait for them. The follower fetches older entries
-    /// by itself.
+    /// Two chunks of the head at a time. The follower fetches older entries by itself.
     catching_up,
     streaming,
   };

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "roles/merger/live_load_meter.h"
 #include "roles/merger/peer_table.h"
 
 namespace tracksplit {
@@ -11,7 +10,6 @@ struct ReplicaContext {
   LogStore& store;
   PeerTable& peers;
   ReplicaEnvironment environment;
-  LiveLoadMeter load_meter;
 };
 
 }  // namespace tracksplit
