@@ -8,9 +8,7 @@ These commits are in the history, but their changes are not in the tree. Restore
 | a3a50e0 | Fixes for the player | Unfinished |
 | 96bc399 | Suspension of channels | Unfinished. Its messages and records are already declared in the tree |
 | 047ba3f | Packing for mixed channels | Unfinished |
-| 3fe9032 | A test of the audit's disk faults; documentation of the etcd join, the drain check and the next row | Not run with the other tests |
+| 3fe9032 | A test of the audit's disk faults | Not run with the other tests |
 | 1b9456b, 6d6e7c7 | Every commit needs two disks; an unverifiable log never continues | Reverted: `audit.cluster` reported 39 `unjustified_salvage`. Whether the rule or the checker is wrong is not known |
-| 0e6f1a9, e69e196 | History and head are copied only with spare capacity | Reverted as the suspected cause of stalls of up to 11 s in `merger_replacement`, `merger_churn` and `lagging_quorum`, in a run with twice the usual parallelism |
 | 335a7a1 | Simulator tests of avoided nodes | Four of twelve fail. `SimulatedRuntime` reports no paused time |
 | f7c7fc5, 217c93b | Fewer wake-ups of ingests and mergers | Untested; one dense run had a worse median delay |
-| 14d6d27 | A stricter checker of suspensions | Reverted because it builds on the pacing of history. Not reviewed |

@@ -32,6 +32,7 @@ struct CpuQuota {
 class SimulatedCpu {
  public:
   void set_quota(Duration time, std::optional<CpuQuota> quota);
+  bool has_quota() const { return quota_.has_value(); }
   /// Queues work that takes `cost` of CPU time and starts no earlier than `time`.
   void add_work(Duration time, CpuTime cost);
   /// When the queued work ends.

@@ -39,6 +39,7 @@ class SimulatedRuntime final : public Runtime {
   bool is_paused() const { return is_paused_; }
   /// Requires HostOptions::cpu_costs.
   void set_cpu_quota(std::optional<CpuQuota> quota);
+  bool has_cpu_quota() const { return cpu_.has_quota(); }
   bool has_cpu_costs() const { return options_.cpu_costs.has_value(); }
   /// Extends the current iteration by `count` times the cost of `operation`.
   void charge_cpu_time(CpuTime CpuCosts::*operation, double count = 1);

@@ -104,7 +104,11 @@ void AudienceViewer::start_session() {
                                                    std::bind_front(&AudienceViewer::handle_bundle, this));
               },
           .on_interrupted = [this](const Error& cause) { session_->meter.handle_error(cause, false); },
-          .on_finished = std::bind_front(&AudienceViewer::handle_finished, this)});
+          .on_finished = std::bind_front(&AudienceViewer::handle_finished, this),
+          .on_suspension =
+              [this](const ChannelSuspension& suspension) {
+                session_->meter.handle_suspension(!suspension.reason.empty(), context_.clock.now());
+              }});
 
   Duration end_time = group.stop.value_or(unbounded_time);
   if (group.mean_session) {

@@ -37,8 +37,10 @@ void ChannelLedger::record_outcome(Source source, uint64_t sequence, UnitOutcome
     return;
   }
   if (outcome == UnitOutcome::rejected) rejected_[source].insert(sequence);
+  if (reason == RejectReason::suspended) ++suspended_unit_count_;
   // Without a reason, the unit belongs to the outage of an incarnation that lost its quorum.
-  is_allowed = !reason || (reason == RejectReason::late && is_sent_late(source, sequence)) ||
+  is_allowed = !reason || reason == RejectReason::suspended ||
+               (reason == RejectReason::late && is_sent_late(source, sequence)) ||
                (reason == RejectReason::missing_keyframe && is_allowed);
   if (!is_allowed) {
     violations_.add(Violation::unacked_unit, channel_.get_name(),
@@ -81,6 +83,13 @@ void ChannelLedger::record_eviction(const Error& cause, bool is_expected) {
                   "refused after admission with code={}: {}", to_integer(cause.code), cause.message);
 }
 
+void ChannelLedger::record_suspension(std::string_view reason, Duration now, bool is_expected) {
+  has_suspension_notice_ = true;
+  if (is_expected) return;
+  violations_.add(Violation::needless_suspension, channel_.get_name(), "suspended at {} ms: {}", now / 1ms,
+                  reason);
+}
+
 SequenceSet ChannelLedger::find_missing_captions(const Output& output) const {
   SequenceSet missing = output.units.audio.subtract(output.captions).subtract(output.salvaged_units.audio);
   // A late caption travels in the next bundle, and a stream that stays open without units has none.
@@ -110,6 +119,10 @@ void ChannelLedger::report_units(Violation kind, std::string_view subject, std::
 }
 
 void ChannelLedger::check_completeness(const PerSource<uint64_t>& sent_counts) {
+  if (!has_suspension_notice_) {
+    violations_.add_many(Violation::unacked_unit, suspended_unit_count_, channel_.get_name(),
+                         "units were rejected as suspended, but the publisher got no notice");
+  }
   for (const Source source : all_sources) {
     const std::string_view track = get_source_name(source);
     if (!channel_.is_abandoned()) {

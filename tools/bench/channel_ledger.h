@@ -26,6 +26,7 @@ class ChannelLedger {
   /// The cluster refused the publisher after admitting it. `is_expected` is from
   /// ClusterState::may_end_channel.
   void record_eviction(const Error& cause, bool is_expected);
+  void record_suspension(std::string_view reason, Duration now, bool is_expected);
 
   /// Whether every output has delivered every acknowledged unit.
   bool is_delivered() const;
@@ -55,6 +56,8 @@ class ChannelLedger {
   /// Whether the last unit was lost through no fault of the cluster, and with it the frames that depend on
   /// it.
   PerSource<bool> is_loss_allowed_;
+  uint64_t suspended_unit_count_ = 0;
+  bool has_suspension_notice_ = false;
   std::vector<Output> outputs_;
 };
 

@@ -35,7 +35,8 @@ void ChannelLoad::start_publisher(const ChannelRequest& request) {
           .on_accepted = std::bind_front(&ChannelLoad::handle_accepted, this),
           .on_outcome = std::bind_front(&ChannelLoad::handle_outcome, this),
           .on_finished = std::bind_front(&ChannelLoad::handle_publisher_finished, this),
-          .on_interrupted = [this](const Error& cause) { last_interruption_ = cause.message; }});
+          .on_interrupted = [this](const Error& cause) { last_interruption_ = cause.message; },
+          .on_suspension = std::bind_front(&ChannelLoad::handle_suspension, this)});
 }
 
 bool ChannelLoad::restart_publisher() {
@@ -113,6 +114,10 @@ void ChannelLoad::handle_accepted(ChannelId incarnation, const std::string& addr
     ++measurements_.admitted_channel_count;
     raise_maximum(measurements_.admission_delay, *admission_time_ - channel_.get_start_time());
     recorder.cluster.record_admission(channel_.get_index(), *admission_time_);
+    recorder.cluster.update_service(channel_.get_index(), [&](ChannelService& service) {
+      service.first_incarnation = incarnation;
+      service.admission_time = context_.clock.now();
+    });
     for (size_t language = 0; language < channel_.get_group().languages.size(); ++language) {
       verifiers_.emplace_back(recorder, ledger_, channel_, language, *admission_time_);
     }
@@ -152,6 +157,10 @@ void ChannelLoad::start_viewer(size_t language_index) {
           [this, &verifier, index, language_index](const Cursor& cursor) {
             verifier.expect_salvage(index);
             start_salvage_viewer(language_index, cursor);
+          },
+      .on_suspension =
+          [this, &verifier, index](const ChannelSuspension& suspension) {
+            verifier.handle_suspension(index, !suspension.reason.empty(), context_.clock.now());
           }};
   add_pinned_viewer(language_index, {incarnation_, 0}, std::move(handlers));
 }
@@ -204,12 +213,25 @@ void ChannelLoad::handle_outcome(const Unit& unit, UnitOutcome outcome, std::opt
   measurements_.ack_delay.add(now - send_time - channel_.get_downtime(send_time, now));
 }
 
+void ChannelLoad::handle_suspension(const ChannelSuspension& suspension) {
+  const Duration now = context_.clock.now();
+  ClusterState& cluster = context_.recorder.cluster;
+  const bool is_suspended = !suspension.reason.empty();
+  cluster.update_service(channel_.get_index(), [&](ChannelService& service) {
+    if (is_suspended && !service.is_suspended())
+      ledger_.record_suspension(suspension.reason, now, cluster.may_end_channel(channel_, now));
+    service.record_suspension(is_suspended, now);
+  });
+}
+
 void ChannelLoad::handle_publisher_finished(const std::optional<Error>& error) {
   const Duration now = context_.clock.now();
   ClusterState& cluster = context_.recorder.cluster;
   if (error && admission_time_) {
     ++measurements_.ended_channel_count;
     context_.recorder.last_eviction_time = now;
+    cluster.update_service(channel_.get_index(),
+                           [&](ChannelService& service) { service.forced_end_time = now; });
     ledger_.record_eviction(*error, cluster.may_end_channel(channel_, now));
   } else if (error) {
     raise_maximum(measurements_.admission_delay, now - channel_.get_start_time());
@@ -243,6 +265,10 @@ void ChannelLoad::close() {
   if (std::exchange(is_closed_, true)) return;
   if (admission_time_) {
     ledger_.check_completeness(sent_counts_);
+    context_.recorder.cluster.update_service(channel_.get_index(), [this](const ChannelService& service) {
+      measurements_.suspended_channel_count += service.suspensions.empty() ? 0 : 1;
+      measurements_.suspended_time += service.get_suspended_time();
+    });
   } else if (publisher_ != nullptr) {
     ++measurements_.refused_channel_count;
     ledger_.record_refusal(fmt::format("neither admitted nor refused by the end of the run: last_error={:?}",

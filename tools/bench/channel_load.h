@@ -31,6 +31,7 @@ class ChannelLoad final : public LoadClient {
 
   void handle_accepted(ChannelId incarnation, const std::string& address);
   void handle_outcome(const Unit& unit, UnitOutcome outcome, std::optional<RejectReason> reason);
+  void handle_suspension(const ChannelSuspension& suspension);
   void handle_publisher_finished(const std::optional<Error>& error);
   void start_viewer(size_t language_index);
   void start_salvage_viewer(size_t language_index, const Cursor& cursor);

@@ -18,7 +18,22 @@ ClusterState::ClusterState(const RunPlan& plan, bool has_fault_records)
     : plan_(plan),
       has_fault_records_(has_fault_records),
       channels_(plan.channels.size()),
-      ingest_addresses_(plan.channels.size()) {}
+      ingest_addresses_(plan.channels.size()) {
+  for (const ChannelModel& channel : plan.channels) {
+    services_.push_back({.name = channel.get_name(),
+                         .exceeds_reservation = channel.get_group().exceeds_reservation(),
+                         .keyframe_interval = channel.get_group().keyframe_interval,
+                         .stop_time = channel.get_last_send_time()});
+  }
+}
+
+std::vector<ChannelService> ClusterState::list_services() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<ChannelService> services = services_;
+  std::erase_if(services,
+                [](const ChannelService& service) { return service.first_incarnation == ChannelId::none; });
+  return services;
+}
 
 ChannelPhase ClusterState::get_phase(uint32_t channel_index) const {
   if (channels_[channel_index].end_time.load() != unbounded_time) return ChannelPhase::ended;
@@ -54,6 +69,7 @@ std::string ClusterState::get_ingest_address(uint32_t channel_index) const {
 void ClusterState::set_ingest_address(uint32_t channel_index, const std::string& address) {
   const std::lock_guard lock(mutex_);
   ingest_addresses_[channel_index] = address;
+  services_[channel_index].record_nodes(Role::ingest, {address});
 }
 
 void ClusterState::add_node_change(NodeChange change) {

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "bench/run_plan.h"
+#include "bench/shortage_checker.h"
 
 namespace tracksplit::bench {
 
@@ -63,6 +64,15 @@ class ClusterState {
   std::string get_ingest_address(uint32_t channel_index) const;
   void set_ingest_address(uint32_t channel_index, const std::string& address);
 
+  /// Calls `update` with the channel's record while no other thread can access it.
+  template <class Update>
+  void update_service(uint32_t channel_index, Update update) {
+    const std::lock_guard lock(mutex_);
+    update(services_[channel_index]);
+  }
+  /// Of the admitted channels.
+  std::vector<ChannelService> list_services() const;
+
   void add_node_change(NodeChange change);
   void end_node_changes(size_t fault_index, Duration now);
   /// A degraded node, such as a draining one, is unavailable once its process has exited.
@@ -76,7 +86,7 @@ class ClusterState {
 
   /// Whether the healthy processors of `pool` could carry all of its tracks from `start` to `end`.
   bool has_capacity(Source pool, Duration start, Duration end) const;
-  /// Whether the cluster has grounds to end the admitted `channel` at `now`.
+  /// Whether the cluster has grounds to suspend or end the admitted `channel` at `now`.
   bool may_end_channel(const ChannelModel& channel, Duration now) const;
   /// Whether a merger failed before the cluster could repair the failure of another.
   bool may_lose_majority() const;
@@ -97,6 +107,7 @@ class ClusterState {
   mutable std::recursive_mutex mutex_;
   /// Empty for a channel that was never admitted.
   std::vector<std::string> ingest_addresses_;
+  std::vector<ChannelService> services_;
   std::vector<NodeChange> node_changes_;
   std::vector<TimeInterval> shortages_;
 };

@@ -18,6 +18,9 @@ LeaseSnapshot read_lease_snapshot(const std::vector<nlohmann::json>& statuses) {
         leases.tracks[track.at("name")] = {track["processor"],
                                            {track.at("epoch").at(0), track.at("epoch").at(1)}};
       }
+      for (const nlohmann::json& voter : channel.value("voters", nlohmann::json::array())) {
+        if (voter.is_string()) leases.voters.insert(voter.get<std::string>());
+      }
       ChannelLeases& known = snapshot[channel.at("name")];
       if (leases.leadership >= known.leadership) known = std::move(leases);
     }

@@ -20,6 +20,7 @@ struct ChannelLeases {
   std::pair<ChannelId, Term> leadership;
   /// By track name; a track without a processor is left out.
   std::map<std::string, TrackLease> tracks;
+  std::set<std::string> voters;
 };
 
 /// By channel name.

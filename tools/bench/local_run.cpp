@@ -74,6 +74,9 @@ class LocalRun {
     injector_.stop();
     record_.measurements = load_->finish();
     record_.faults = observer_.get_outcomes();
+    const std::vector<ChannelService> services = state_.list_services();
+    check_suspensions(services, starved_nodes_, record_.measurements.violations);
+    if (!starved_nodes_.empty()) record_.control_channel_count = compute_control_channel_count(services);
     finish_audit();
     return std::move(record_);
   }
@@ -188,6 +191,18 @@ class LocalRun {
     if (destroys_log && event.phase == FaultPhase::start) audit_.catch_up();
     const LeaseSnapshot leases = read_leases();
     const std::lock_guard lock(observer_mutex_);
+    for (const ChannelModel& channel : plan_.channels) {
+      const auto entry = leases.find(channel.get_name());
+      if (entry == leases.end()) continue;
+      state_.update_service(channel.get_index(), [&](ChannelService& service) {
+        service.record_nodes(Role::merger, entry->second.voters);
+      });
+    }
+    for (const NodeInfo& node : event.nodes) {
+      // Publishers know an ingest by its address.
+      if (action == FaultAction::starve)
+        starved_nodes_.insert(node.role == Role::ingest ? node.client_address : node.name);
+    }
     observer_.handle_before_event(event, leases, clock_.now());
   }
 
@@ -242,16 +257,41 @@ class LocalRun {
   FaultObserver observer_;
   std::set<std::string> audited_names_;
   std::set<std::string> drained_names_;
+  NodeNames starved_nodes_;
   ScenarioClock clock_;
   std::optional<LoadGenerator> load_;
   RunRecord record_{.clock_error = 0us};
 };
 
+/// Returns whether the first `channel_count` channels of `scenario` get through its faults without a
+/// violation or a suspension.
+bool run_control(Scenario scenario, uint32_t channel_count, LocalRunOptions options) {
+  options.run.print_line(fmt::format("control run with {} channels", channel_count));
+  options.run.timeline = nullptr;
+  options.directory.clear();
+  uint32_t remaining_count = channel_count;
+  for (ChannelGroup& group : scenario.channels) {
+    group.count = std::min(group.count, remaining_count);
+    remaining_count -= group.count;
+  }
+  std::erase_if(scenario.viewers, [&](const ViewerGroup& group) { return group.channel >= channel_count; });
+  const RunPlan plan(std::move(scenario));
+  const Measurements measured = LocalRun(plan, options).run().measurements;
+  return measured.admitted_channel_count == channel_count && measured.suspended_channel_count == 0 &&
+         measured.ended_channel_count == 0 && measured.violations.get_total_count() == 0;
+}
+
 }  // namespace
 
 RunRecord run_local_scenario(const RunPlan& plan, const LocalRunOptions& options) {
   check_descriptor_limit(plan, {});
-  return LocalRun(plan, options).run();
+  RunRecord record = LocalRun(plan, options).run();
+  if (const auto count = record.control_channel_count; count && run_control(plan.scenario, *count, options)) {
+    record.measurements.violations.add(
+        Violation::needless_suspension, plan.scenario.name,
+        "the survivors are less than 70% of the {} channels that a control run carried", *count);
+  }
+  return record;
 }
 
 }  // namespace tracksplit::bench

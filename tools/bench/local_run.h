@@ -14,7 +14,8 @@ struct LocalRunOptions {
   std::filesystem::path directory;
 };
 
-/// Starts a cluster on this machine, runs the plan's load and faults against it, and stops it.
+/// Starts a cluster on this machine, runs the plan's load and faults against it, and stops it. If the cluster
+/// suspended or ended many channels, a control run with fewer follows.
 RunRecord run_local_scenario(const RunPlan& plan, const LocalRunOptions& options);
 
 }  // namespace tracksplit::bench

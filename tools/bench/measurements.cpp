@@ -7,11 +7,12 @@ void Measurements::merge(const Measurements& other) {
   violations.merge(other.violations);
   for (const auto counter :
        {&Self::acked_unit_count, &Self::delivered_unit_count, &Self::admitted_channel_count,
-        &Self::refused_channel_count, &Self::ended_channel_count, &Self::viewer_disconnect_count,
-        &Self::viewer_refusal_count, &Self::verified_unit_count, &Self::fallback_count,
-        &Self::bystander_fallback_count}) {
+        &Self::refused_channel_count, &Self::ended_channel_count, &Self::suspended_channel_count,
+        &Self::viewer_disconnect_count, &Self::viewer_refusal_count, &Self::verified_unit_count,
+        &Self::fallback_count, &Self::bystander_fallback_count}) {
     this->*counter += other.*counter;
   }
+  suspended_time += other.suspended_time;
   for (const auto maximum :
        {&Self::skew, &Self::output_gap, &Self::admission_delay, &Self::worst_channel_added_delay}) {
     raise_maximum(this->*maximum, other.*maximum);

@@ -23,6 +23,9 @@ struct Measurements {
   uint64_t admitted_channel_count = 0;
   uint64_t refused_channel_count = 0;
   uint64_t ended_channel_count = 0;
+  uint64_t suspended_channel_count = 0;
+  /// The sum over those channels.
+  Duration suspended_time{};
   uint64_t viewer_disconnect_count = 0;
   uint64_t viewer_refusal_count = 0;
   /// Units that the verifying viewers received, and the fallbacks among them.

@@ -18,6 +18,9 @@ class OutputVerifier {
   void handle_accepted(size_t incarnation_index, const Cursor& cursor, const std::string& address);
   void handle_bundle(size_t incarnation_index, const Bundle& bundle, Duration now);
   void handle_error(size_t incarnation_index, const Error& cause, bool is_final);
+  void handle_suspension(size_t incarnation_index, bool is_suspended, Duration now) {
+    if (is_newest(incarnation_index)) meter_.handle_suspension(is_suspended, now);
+  }
   /// The output of the incarnation stops early.
   void expect_salvage(size_t incarnation_index);
   void handle_salvage(const Bundle& bundle);

@@ -50,6 +50,8 @@ void add_client_metrics(Json& report, const Measurements& measured) {
       {"admitted_channel_count", measured.admitted_channel_count},
       {"refused_channel_count", measured.refused_channel_count},
       {"ended_channel_count", measured.ended_channel_count},
+      {"suspended_channel_count", measured.suspended_channel_count},
+      {"suspended_s", to_seconds(measured.suspended_time)},
       {"admission_max_ms", to_metric(measured.admission_delay)},
       {"peak_viewer_count", measured.viewer_counts.empty() ? 0 : std::ranges::max(measured.viewer_counts)},
       {"delay_p50_ms", get_percentile(measured.delay, 0.5)},

@@ -49,7 +49,7 @@ std::optional<Duration> ViewerMeter::handle_bundle(const Bundle& bundle, Duratio
   if (has_frame && !first_frame_time_) {
     first_frame_time_ = now;
     last_arrival_times_ = {now, now};
-    if (!is_refused_) stalls_.check_join({connect_time_, now});
+    if (!is_refused_ && !is_suspended_) stalls_.check_join({connect_time_, now});
     if (kind_ == ViewerKind::audience) {
       const bool is_warmup = connect_time_ < recorder_.plan.scenario.warmup;
       (is_warmup ? measurements.warmup_join_delay : measurements.join_delay).add(now - connect_time_);
@@ -80,9 +80,17 @@ std::optional<Duration> ViewerMeter::handle_bundle(const Bundle& bundle, Duratio
 void ViewerMeter::record_arrival(Source source, Duration now) {
   std::optional<Duration>& last_time = last_arrival_times_[source];
   if (!last_time) return;
-  recorder_.record_gap(*last_time, now, recorder_.cluster.get_sending_time(channel_, {*last_time, now}));
-  if (!is_refused_) stalls_.check_gap(source, {*last_time, now});
-  last_time = now;
+  const TimeInterval gap{std::exchange(*last_time, now), now};
+  if (is_suspended_) return;
+  recorder_.record_gap(gap.start, now, recorder_.cluster.get_sending_time(channel_, gap));
+  if (!is_refused_) stalls_.check_gap(source, gap);
+}
+
+void ViewerMeter::handle_suspension(bool is_suspended, Duration now) {
+  if (is_suspended == is_suspended_) return;
+  for (const Source source : all_sources) record_arrival(source, now);
+  is_suspended_ = is_suspended;
+  connect_time_ = now;
 }
 
 void ViewerMeter::handle_stream_end(Duration now) {
@@ -104,7 +112,7 @@ void ViewerMeter::close(Duration now) {
   for (const Source source : all_sources) record_arrival(source, now);
   // A viewer that never got a frame has waited at least this long; short visits say nothing about joins.
   const Duration wait_time = recorder_.cluster.get_sending_time(channel_, {connect_time_, now});
-  if (kind_ != ViewerKind::slow_reader && !first_frame_time_ && !is_refused_)
+  if (kind_ != ViewerKind::slow_reader && !first_frame_time_ && !is_refused_ && !is_suspended_)
     stalls_.check_join({connect_time_, now});
   if (kind_ == ViewerKind::audience && !first_frame_time_ && wait_time > 1s) {
     recorder_.measurements.join_delay.add(wait_time);

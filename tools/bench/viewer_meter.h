@@ -20,6 +20,8 @@ class ViewerMeter {
   void handle_error(const Error& cause, bool is_final);
   /// Returns the added delay of the bundle's frame, unless it has none or is replayed to a joining viewer.
   std::optional<Duration> handle_bundle(const Bundle& bundle, Duration now);
+  /// The notice must come within the limit for a gap, and that limit starts again when the suspension ends.
+  void handle_suspension(bool is_suspended, Duration now);
   /// A viewer that follows the channel across incarnations got WatchEnded.
   void handle_stream_end(Duration now);
   void handle_fault(const FaultNotice& notice);
@@ -43,6 +45,7 @@ class ViewerMeter {
   std::optional<Duration> first_frame_time_;
   PerSource<std::optional<Duration>> last_arrival_times_;
   bool is_connected_ = false;
+  bool is_suspended_ = false;
   /// The edges lack capacity for the viewer, so its wait until `admission_time_` is no violation.
   bool is_refused_ = false;
   Duration admission_time_{};

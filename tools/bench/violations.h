@@ -27,9 +27,11 @@ enum class Violation : uint8_t {
   unexpected_refusal,
   stall,
   premature_end,
+  needless_suspension,
+  wrong_survivor,
 };
 
-inline constexpr std::array<std::string_view, 16> violation_names{"skew",
+inline constexpr std::array<std::string_view, 18> violation_names{"skew",
                                                                   "timestamp_regression",
                                                                   "stale_epoch",
                                                                   "wrong_pairing",
@@ -44,7 +46,9 @@ inline constexpr std::array<std::string_view, 16> violation_names{"skew",
                                                                   "late_resume",
                                                                   "unexpected_refusal",
                                                                   "stall",
-                                                                  "premature_end"};
+                                                                  "premature_end",
+                                                                  "needless_suspension",
+                                                                  "wrong_survivor"};
 
 /// Counts every violation and keeps the details of the first few of each kind.
 struct ViolationLog {

@@ -16,7 +16,10 @@ void Backfill::request_next_chunk(bool is_urgent) {
   if (now < next_request_time_ && environment_.is_up(holder_)) return;
   slot_ = nullptr;
   // One unsynced chunk per channel bounds what history adds to a commit of live entries.
-  if (log_.has_unsynced_history() || (environment_.is_copying_head() && !is_urgent)) return;
+  if (log_.has_unsynced_history()) return;
+  RepairBudget& budget = environment_.repair_budget;
+  if (std::exchange(fetch_, nullptr) != nullptr && budget.is_contended()) return;
+  if (environment_.is_copying_head() && !is_urgent) return;
   next_request_time_ = now + environment_.timing.get_fast_retry_delay();
 
   const EntryId base = log_.get_state().base.last_removed;
@@ -51,6 +54,11 @@ void Backfill::request_next_chunk(bool is_urgent) {
     if (!environment_.is_up(node) || (is_absent(node) && now < next_absent_request_time_)) continue;
     slot_ = environment_.transfer_slots.acquire_slot(node, transfer);
     if (slot_ == nullptr) continue;
+    fetch_ = budget.try_fetch_chunk(transfer == Transfer::needed_history);
+    if (fetch_ == nullptr) {
+      slot_ = nullptr;
+      return;
+    }
     holder_ = node;
     next_request_time_ = now + 2 * environment_.timing.get_stall_timeout();
     return environment_.send(node, HistoryRequest{log_.get_channel(), base, is_urgent});
@@ -61,6 +69,7 @@ void Backfill::handle_reply(NodeId peer, const HistoryReply& reply) {
   const Instant now = environment_.now;
   if (peer == holder_) {
     slot_ = nullptr;
+    if (reply.entries.count == 0) fetch_ = nullptr;
     next_request_time_ =
         now +
         (reply.has_entry && reply.entries.count == 0 ? environment_.timing.get_fast_retry_delay() : 0us);

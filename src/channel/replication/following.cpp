@@ -33,6 +33,9 @@ std::optional<AppendReply> Following::handle_append(Append message) {
 std::optional<AppendReply> Following::take_acknowledgement() {
   const LogIndex index = std::min(matched_index_, log_.get_synced_index());
   if (!log_.is_state_synced() || (index <= acknowledged_index_ && !is_reply_requested_)) return std::nullopt;
+  if (is_catching_up_ && !is_needed_ && index > acknowledged_index_ &&
+      !environment_.repair_budget.try_acknowledge_head())
+    return std::nullopt;
   acknowledged_index_ = index;
   is_reply_requested_ = false;
   return AppendReply{.round = round_, .status = AppendStatus::synced, .position = {.index = index}};

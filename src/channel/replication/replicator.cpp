@@ -150,6 +150,7 @@ void Replicator::handle_read(const LogRead& read, LogSuffix suffix) {
   follower->is_reading = false;
   follower->awaited_index =
       std::exchange(follower->last_chunk_index, suffix.previous.index + suffix.entries.count);
+  if (follower->transfer == Transfer::head) follower->awaited_index = follower->last_chunk_index;
   send_suffix(*follower, std::move(suffix));
 }
 

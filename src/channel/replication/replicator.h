@@ -37,7 +37,8 @@ class Replicator {
   enum class Mode : uint8_t {
     /// Only empty appends are sent, until the follower reports its position.
     probing,
-    /// Two chunks of the head at a time. The follower fetches older entries by itself.
+    /// One chunk of the head at a time, or two if commits wait for them. The follower fetches older entries
+    /// by itself.
     catching_up,
     streaming,
   };

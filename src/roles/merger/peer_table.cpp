@@ -1,15 +1,6 @@
 #include "roles/merger/peer_table.h"
 
-#include <cmath>
-
-#include "base/core/load_level.h"
-
 namespace tracksplit {
-namespace {
-
-constexpr Duration max_chunk_spacing = 60ms;
-
-}  // namespace
 
 Link* PeerTable::get_link(NodeId node) {
   auto found = peers_.find(node);
@@ -50,14 +41,6 @@ void PeerTable::send_replica_message(NodeId node, const ReplicaMessage& message)
         }
       },
       message);
-}
-
-bool PeerTable::try_start_history_chunk() {
-  if (runtime_.now() < next_chunk_time_) return false;
-  // History should be slow only on a loop that is nearly saturated.
-  const double spacing_share = std::pow(compute_load_level(runtime_.get_utilization()), 5);
-  next_chunk_time_ = runtime_.now() + std::chrono::duration_cast<Duration>(spacing_share * max_chunk_spacing);
-  return true;
 }
 
 void PeerTable::update_address(NodeId node) {

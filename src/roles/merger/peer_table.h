@@ -28,9 +28,6 @@ class PeerTable {
   /// Votes overtake queued entries.
   void send_replica_message(NodeId node, const ReplicaMessage& message);
 
-  /// Spaces the history chunks of all channels further apart as the event loop nears saturation.
-  bool try_start_history_chunk();
-
   void update_address(NodeId node);
   void close_unused_links();
 
@@ -45,7 +42,6 @@ class PeerTable {
   const Directory& directory_;
   std::map<NodeId, Peer> peers_;
   std::map<NodeId, LinkId> accepted_links_;
-  Instant next_chunk_time_;
 };
 
 }  // namespace tracksplit

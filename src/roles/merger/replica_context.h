@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/merger/live_load_meter.h"
 #include "roles/merger/peer_table.h"
 
 namespace tracksplit {
@@ -10,6 +11,7 @@ struct ReplicaContext {
   LogStore& store;
   PeerTable& peers;
   ReplicaEnvironment environment;
+  LiveLoadMeter load_meter;
 };
 
 }  // namespace tracksplit

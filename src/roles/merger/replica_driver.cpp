@@ -8,6 +8,9 @@ void ReplicaDriver::update_inputs() {
   environment.is_store_congested =
       may_use_store_reserve_ ? !context_.store.has_reserve() : context_.store.is_congested();
   environment.is_low_on_space = context_.store.is_low_on_space();
+  environment.repair_budget.update_load(
+      environment.now,
+      context_.load_meter.measure_load(context_.runtime, context_.store.get_synced_ticket()));
   log_.observe_syncs();
 }
 
@@ -17,9 +20,11 @@ void ReplicaDriver::apply_effects() {
   effects.messages.clear();
   if (std::exchange(effects.expects_reads, false)) context_.store.expect_reads();
   log_.submit_writes();
+  context_.load_meter.record_write(context_.environment.now, log_.get_last_ticket());
   if (effects.reads.empty()) return;
   for (const LogRead& read : std::exchange(effects.reads, {})) {
-    log_.read(read.first_index, replication_chunk_size, read.priority, [this, read](LogSuffix suffix) {
+    const size_t size = read.priority == ReadPriority::urgent ? replication_chunk_size : history_chunk_size;
+    log_.read(read.first_index, size, read.priority, [this, read](LogSuffix suffix) {
       run_step([&] { replica_.handle_read(read, std::move(suffix)); });
     });
   }
@@ -32,8 +37,9 @@ void ReplicaDriver::serve_history(NodeId peer, const HistoryRequest& request) {
     served_entry_count_ += reply.entries.count;
     context_.peers.send(peer, reply);
   };
-  if (!request.is_urgent &&
-      (context_.environment.is_copying_head() || !context_.peers.try_start_history_chunk()))
+  if (!request.is_urgent && (context_.environment.is_copying_head() ||
+                             context_.peers.get_state(peer).queued_size > history_chunk_size ||
+                             !context_.environment.repair_budget.try_send_chunk()))
     return send_reply(log_.make_history_reply(request.last_entry, {}, now));
   log_.read_history(request.last_entry, now, send_reply);
 }

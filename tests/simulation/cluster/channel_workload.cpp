@@ -92,6 +92,7 @@ void ChannelWorkload::start_publisher() {
               [this](ChannelId incarnation, const std::string& address) {
                 spdlog::debug("publisher accepted: channel={} address={}", to_integer(incarnation), address);
                 handle_accepted(incarnation);
+                service_.record_nodes(Role::ingest, {address.substr(0, address.find(':'))});
               },
           .on_outcome =
               [this](const Unit& unit, UnitOutcome outcome, std::optional<RejectReason>) {
@@ -106,11 +107,20 @@ void ChannelWorkload::start_publisher() {
                   violations_.add("protocol_error", "name={} publisher: {}", options_.request.name,
                                   cause.message);
               },
+          .on_suspension =
+              [this](const ChannelSuspension& suspension) {
+                service_.record_suspension(!suspension.reason.empty(), simulation_.get_time());
+              },
       });
 }
 
 void ChannelWorkload::handle_accepted(ChannelId incarnation) {
-  current_incarnation_ = incarnation;
+  if (std::exchange(current_incarnation_, incarnation) == ChannelId::none) {
+    service_ = {.name = options_.request.name,
+                .first_incarnation = incarnation,
+                .keyframe_interval = options_.source.keyframe_interval,
+                .admission_time = simulation_.get_time()};
+  }
   if (!generator_ && !is_stream_ended()) {
     // See UnitKey.
     PerSource<SourceRate> rates = options_.request.rates;
@@ -141,7 +151,7 @@ void ChannelWorkload::handle_publisher_end(const std::optional<Error>& error) {
   generator_.reset();
   if (is_exhausted && (incarnations_.empty() ? options_.may_be_refused : options_.may_be_ended)) {
     lacks_capacity_ = true;
-    stream_end_time_ = simulation_.get_time();
+    stream_end_time_ = service_.forced_end_time = simulation_.get_time();
     return;
   }
   // With all units settled, the publisher may miss the end of its stream, and come back after its removal.
@@ -189,6 +199,13 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
           .on_finished = [this,
                           &record](const std::optional<Error>& error) { handle_viewer_end(record, error); },
           .on_salvage = [this, &record](const Cursor& salvage) { read_salvage(record, salvage); },
+          .on_suspension =
+              [this, &record](const ChannelSuspension& suspension) {
+                if (record.is_suspended != suspension.reason.empty()) return;
+                record_gap(record);
+                record.is_suspended = !record.is_suspended;
+                record.notice_time = simulation_.get_time();
+              },
       });
 }
 
@@ -202,13 +219,18 @@ void ChannelWorkload::read_salvage(const ViewerRecord& record, const Cursor& cur
   viewers_.back().cursor_time = record.cursor_time;
 }
 
+void ChannelWorkload::record_gap(ViewerRecord& record) const {
+  if (!record.last_bundle_time || record.is_suspended) return;
+  const Duration start = std::max(*record.last_bundle_time, record.notice_time);
+  if (simulation_.get_time() - start <= record.longest_gap) return;
+  record.longest_gap_start = start;
+  record.longest_gap = simulation_.get_time() - start;
+}
+
 void ChannelWorkload::handle_bundle(ViewerRecord& record, const Bundle& bundle) {
   checker_.record_bundle(record.history, bundle);
   const Duration time = simulation_.get_time();
-  if (record.last_bundle_time && time - *record.last_bundle_time > record.longest_gap) {
-    record.longest_gap_start = *record.last_bundle_time;
-    record.longest_gap = time - record.longest_gap_start;
-  }
+  record_gap(record);
   record.last_bundle_time = time;
   // A later bundle follows every frame of this one in the log.
   for (const OutputUnit& frame : bundle.video.frames) {

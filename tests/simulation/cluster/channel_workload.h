@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bench/shortage_checker.h"
 #include "client/viewer.h"
 #include "simulation/cluster/channel_checker.h"
 #include "simulation/cluster/simulated_cluster.h"
@@ -13,7 +14,7 @@ struct WorkloadOptions {
   Duration start_delay{};
   /// The publisher does not retry after a refusal.
   bool may_be_refused = false;
-  /// A shortage may end the channel.
+  /// A shortage may suspend and end the channel.
   bool may_be_ended = false;
   /// A viewer joins the live stream as soon as the channel is admitted.
   bool has_live_viewer = false;
@@ -33,6 +34,10 @@ class ChannelWorkload {
     /// No bundle at or after the viewer's cursor was logged before this time.
     Duration cursor_time{};
     std::optional<Duration> last_bundle_time;
+    /// When the viewer was last told that a suspension starts or ends.
+    Duration notice_time{};
+    bool is_suspended = false;
+    /// Outside suspensions.
     Duration longest_gap{};
     Duration longest_gap_start{};
     /// From the publication of a frame to its arrival, for the frames that were published after `start_time`.
@@ -56,6 +61,9 @@ class ChannelWorkload {
   const std::deque<ViewerRecord>& get_viewers() const { return viewers_; }
   uint64_t get_outcome_count(UnitOutcome outcome) const { return outcome_counts_[to_integer(outcome)]; }
 
+  bench::ChannelService& get_service() { return service_; }
+  const bench::ChannelService& get_service() const { return service_; }
+
   void add_live_viewer();
   /// Like an encoder that restarts: a new session begins at its first timestamp and at sequence zero.
   void restart_publisher();
@@ -76,6 +84,7 @@ class ChannelWorkload {
   void handle_publisher_end(const std::optional<Error>& error);
   void add_viewer(size_t output_index, std::optional<Cursor> cursor);
   void read_salvage(const ViewerRecord& record, const Cursor& cursor);
+  void record_gap(ViewerRecord& record) const;
   void handle_bundle(ViewerRecord& record, const Bundle& bundle);
   void handle_viewer_end(ViewerRecord& record, const std::optional<Error>& error);
   /// Every disk that held the bundle was wiped before a new member had fetched it.
@@ -96,6 +105,7 @@ class ChannelWorkload {
   std::unique_ptr<Publisher> publisher_;
   std::unique_ptr<Timer> admission_retry_timer_;
   std::optional<SourceGenerator> generator_;
+  bench::ChannelService service_;
   std::set<ChannelId> incarnations_;
   std::array<uint64_t, 3> outcome_counts_{};
   ChannelId current_incarnation_ = ChannelId::none;

@@ -46,6 +46,7 @@ void ClusterRun::run() {
   start_channels();
   if (violations_.empty()) run_faults();
   if (violations_.empty()) finish_channels();
+  if (violations_.empty() && control_channel_count_) run_control(*control_channel_count_);
 }
 
 void ClusterRun::start_channels() {
@@ -74,7 +75,11 @@ void ClusterRun::run_faults() {
     for (ChannelWorkload& workload : workloads_) workload.add_live_viewer();
   }
   if (!plan_.faults.kinds.empty()) faults_.start();
-  wait_until([] { return false; }, plan_.fault_end_time - plan_.fault_start_time);
+  const auto observe_cluster = [this] {
+    if (plan_.cluster.cpu_cost_scale != 0) record_placements();
+    return false;
+  };
+  wait_until(observe_cluster, plan_.fault_end_time - plan_.fault_start_time);
   faults_.stop();
   // Some streams end in the middle of the faults.
   const bool ends_early =
@@ -85,12 +90,21 @@ void ClusterRun::run_faults() {
 }
 
 void ClusterRun::finish_channels() {
+  check_suspensions();
+  for (ChannelWorkload& workload : workloads_) {
+    // The shortage may last, so such a channel need not recover.
+    if (!plan_.scripted_faults.empty() && !workload.get_service().suspensions.empty()) {
+      check_stalls(workload);
+      workload.end_stream();
+    }
+  }
   for (ChannelWorkload& workload : workloads_) {
     if (workload.is_stream_ended()) continue;
     if (!wait_until([&] { return workload.is_healthy(); }, recovery_timeout)) {
       violations_.add("stalled_recovery", "name={} has no processed live output {} s after the last fault",
                       workload.get_config().request.name, recovery_timeout / 1s);
     }
+    check_history(workload);
     if (!violations_.empty()) return;
     if (plan_.profile == FaultProfile::processors) check_processor_isolation(workload);
     if (plan_.forbids_stalls) check_stalls(workload);
@@ -110,6 +124,8 @@ RunStatistics ClusterRun::get_statistics() const {
   for (const ChannelWorkload& workload : workloads_) {
     statistics[workload.get_incarnation_count() == 0 ? "refused_channels" : "channels"] += 1;
     if (workload.lacks_capacity() && workload.get_incarnation_count() > 0) statistics["ended_channels"] += 1;
+    statistics["suspended_channels"] += workload.get_service().suspensions.empty() ? 0 : 1;
+    statistics["suspended_ms"] += workload.get_service().get_suspended_time() / 1ms;
     statistics["incarnations"] += workload.get_incarnation_count();
     statistics["sessions"] += workload.get_session_count();
     statistics["acknowledged_units"] += workload.get_outcome_count(UnitOutcome::acknowledged);
@@ -154,6 +170,95 @@ void ClusterRun::record_lost_entries(const SimulatedNode& failed_node) {
   }
 }
 
+const SimulatedNode* ClusterRun::find_incomplete_replica(const ChannelWorkload& workload) {
+  const ChannelId channel = workload.get_current_incarnation();
+  const SimulatedNode* incomplete_node = nullptr;
+  bool has_complete_replica = false;
+  for (const SimulatedNode* node : cluster_.list_nodes(Role::merger)) {
+    if (node->process == nullptr || !node->process->directory) continue;
+    const ChannelEntry* entry = node->process->directory->find_channel(channel);
+    if (entry == nullptr || std::ranges::count(entry->replicas, node->data.id) == 0) continue;
+    const auto replica = node->data.disk.replicas.find(channel);
+    if (replica != node->data.disk.replicas.end() && replica->second.get_first_index() == LogIndex{1}) {
+      has_complete_replica |= !replica->second.entries.empty();
+    } else {
+      incomplete_node = node;
+    }
+  }
+  return has_complete_replica ? incomplete_node : nullptr;
+}
+
+void ClusterRun::check_history(const ChannelWorkload& workload) {
+  // Afterwards, a missing first entry may have expired.
+  if (simulation_.get_time() + recovery_timeout >= plan_.cluster.policy.retention) return;
+  // A scripted shortage may last, and leave history no more than its reserved share.
+  if (!plan_.scripted_faults.empty()) return;
+  if (wait_until([&] { return find_incomplete_replica(workload) == nullptr; }, recovery_timeout)) return;
+  violations_.add("missing_history", "name={} lacks its oldest entries on {} {} s after the last fault",
+                  workload.get_config().request.name, find_incomplete_replica(workload)->host.get_name(),
+                  recovery_timeout / 1s);
+}
+
+void ClusterRun::record_placements() {
+  std::map<ChannelId, bench::NodeNames> mergers;
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.process == nullptr) continue;
+    std::optional<SimulatedLogStore>& store = node.process->log_store;
+    if (node.host.has_cpu_quota() ||
+        (store && store->get_options().bytes_per_second != plan_.cluster.disk.bytes_per_second))
+      starved_nodes_.insert(node.host.get_name());
+    for (const auto& [channel, replica] : node.data.disk.replicas)
+      mergers[channel].insert(node.host.get_name());
+  }
+  for (ChannelWorkload& workload : workloads_) {
+    // A new channel may not be on its third disk yet.
+    const bench::NodeNames& names = mergers[workload.get_current_incarnation()];
+    if (names.size() >= 3) workload.get_service().record_nodes(Role::merger, names);
+  }
+}
+
+void ClusterRun::check_suspensions() {
+  std::vector<bench::ChannelService> services;
+  for (size_t index = 0; index < workloads_.size(); ++index) {
+    bench::ChannelService& service = workloads_[index].get_service();
+    if (service.first_incarnation == ChannelId::none) continue;
+    service.stop_time = simulation_.get_time();
+    services.push_back(service);
+    // The other profiles may take away any amount of capacity.
+    const bool has_capacity = (plan_.forbids_stalls || plan_.profile == FaultProfile::processors) &&
+                              !plan_.workloads[index].may_be_ended;
+    if (has_capacity && !service.suspensions.empty()) {
+      violations_.add("needless_suspension", "name={} was suspended from_ms={} for {} ms", service.name,
+                      service.suspensions.front().start / 1ms, service.get_suspended_time() / 1ms);
+    }
+  }
+  if (!plan_.forbids_stalls) return;
+  bench::ViolationLog log;
+  bench::check_suspensions(services, starved_nodes_, log);
+  for (size_t kind = 0; kind < log.examples.size(); ++kind) {
+    for (const std::string& example : log.examples[kind])
+      violations_.add(bench::violation_names[kind], "{}", example);
+  }
+  control_channel_count_ = bench::compute_control_channel_count(services);
+}
+
+void ClusterRun::run_control(uint32_t channel_count) {
+  RunPlan plan = plan_;
+  plan.workloads.resize(channel_count);
+  ClusterRun control(std::move(plan));
+  spdlog::info("control run: channel_count={}", channel_count);
+  control.start_channels();
+  control.run_faults();
+  control.finish_channels();
+  RunStatistics statistics = control.get_statistics();
+  if (control.violations_.empty() && statistics["channels"] == channel_count &&
+      statistics["suspended_channels"] == 0 && statistics["ended_channels"] == 0) {
+    violations_.add("needless_suspension",
+                    "the survivors are less than 70% of the {} channels that a control run carried",
+                    channel_count);
+  }
+}
+
 void ClusterRun::check_stalls(const ChannelWorkload& workload) {
   const ChannelConfig& config = workload.get_config();
   for (const auto& viewer : workload.get_viewers()) {
@@ -170,9 +275,13 @@ void ClusterRun::check_stalls(const ChannelWorkload& workload) {
     }
     const Duration added_delay =
         viewer.longest_delay - std::max({audio_latency, video_latency, config.request.playout_delay});
-    const Duration gap = std::max(
-        viewer.longest_gap, simulation_.get_time() - viewer.last_bundle_time.value_or(viewer.start_time));
-    if (viewer.is_finished) {
+    const Duration open_gap =
+        viewer.is_suspended || workload.lacks_capacity()
+            ? 0us
+            : simulation_.get_time() -
+                  std::max(viewer.last_bundle_time.value_or(viewer.start_time), viewer.notice_time);
+    const Duration gap = std::max(viewer.longest_gap, open_gap);
+    if (viewer.is_finished && !workload.lacks_capacity()) {
       violations_.add("premature_end", "name={} output={} ended while its publisher sends",
                       config.request.name, output_index);
     } else if (std::max(gap, added_delay) > max_resume_time) {

@@ -32,6 +32,12 @@ class ClusterRun {
   /// Also returns, with true, once there is a violation.
   bool wait_until(const std::function<bool()>& condition, Duration timeout);
   void record_lost_entries(const SimulatedNode& failed_node);
+  /// Returns a merger that lacks retained entries of the workload's log which another replica holds, or null.
+  const SimulatedNode* find_incomplete_replica(const ChannelWorkload& workload);
+  void check_history(const ChannelWorkload& workload);
+  void record_placements();
+  void check_suspensions();
+  void run_control(uint32_t channel_count);
   void check_stalls(const ChannelWorkload& workload);
   void check_processor_isolation(const ChannelWorkload& workload);
 
@@ -42,6 +48,9 @@ class ClusterRun {
   SimulatedCluster cluster_;
   std::deque<ChannelWorkload> workloads_;
   FaultSchedule faults_;
+  /// The nodes that had less CPU time or disk bandwidth than planned at any time.
+  bench::NodeNames starved_nodes_;
+  std::optional<uint32_t> control_channel_count_;
   /// The hosts that accepted a lease of each track; the target of a planned move works before it is granted.
   std::map<std::pair<ChannelId, TrackIndex>, std::set<std::string>> processor_hosts_;
 };

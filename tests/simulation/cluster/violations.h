@@ -17,9 +17,9 @@ struct Violation {
 class Violations {
  public:
   template <class... Arguments>
-  void add(const char* kind, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  void add(std::string_view kind, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     if (violations_.size() == max_count) return;
-    violations_.push_back({kind, fmt::format(format, std::forward<Arguments>(arguments)...)});
+    violations_.push_back({std::string(kind), fmt::format(format, std::forward<Arguments>(arguments)...)});
     spdlog::error("violation {}: {}", kind, violations_.back().detail);
   }
   const std::vector<Violation>& get_all() const { return violations_; }

@@ -26,3 +26,4 @@ add_planted_bug(resume_with_discarded_input roles/processor/work_history.cpp "wr
 add_planted_bug(acknowledgement_before_sync channel/replication/following.cpp "under_replicated_ack")
 add_planted_bug(release_before_commit roles/merger/channel_leader.cpp "uncommitted_output")
 add_planted_bug(vote_from_rolled_back_disk channel/replication/replica.cpp "divergent_history|divergent_log|missing_unit")
+add_planted_bug(skipped_backfill channel/replication/replica_log_history.cpp "missing_history")

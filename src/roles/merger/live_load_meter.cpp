@@ -1,0 +1,32 @@
+#include "roles/merger/live_load_meter.h"
+
+#include "base/core/load_level.h"
+#include "protocol/stored/directory_entries.h"
+
+namespace tracksplit {
+
+void LiveLoadMeter::record_write(Instant now, WriteTicket ticket) {
+  if (ticket <= last_ticket_) return;
+  if (unsynced_writes_.empty() || unsynced_writes_.back().time != now) unsynced_writes_.push_back({now});
+  unsynced_writes_.back().ticket = last_ticket_ = ticket;
+}
+
+LiveLoad LiveLoadMeter::measure_load(const Runtime& runtime, WriteTicket synced_ticket) {
+  const Instant now = runtime.get_observed_time();
+  if (now >= period_end_time_) {
+    min_latencies_ = {max_base_latency, min_latencies_[0]};
+    period_end_time_ = now + default_timing.close_timeout;
+  }
+  for (; !unsynced_writes_.empty() && unsynced_writes_.front().ticket <= synced_ticket;
+       unsynced_writes_.pop_front())
+    min_latencies_[0] = std::min(min_latencies_[0], now - unsynced_writes_.front().time);
+  // A write waits for the commit in progress, and then for its own.
+  const Duration max_write_age = 2 * std::ranges::min(min_latencies_) + max_queueing_delay;
+  if (runtime.get_lag() > max_queueing_delay / 2 ||
+      (!unsynced_writes_.empty() && now - unsynced_writes_.front().time > max_write_age)) {
+    return LiveLoad::delayed;
+  }
+  return is_loop_busy(runtime.get_utilization()) ? LiveLoad::heavy : LiveLoad::light;
+}
+
+}  // namespace tracksplit
