@@ -5,8 +5,8 @@ These commits are in the history, but their changes are not in the tree. Restore
 | Commit | Content | State |
 | --- | --- | --- |
 | 97b8346 | The timeline under jitter, surround Opus, common HLS date ranges, damaged and drifting streams | 0 of 51,000 timeline seeds fail. Needs the player draft's rendition filter. The real-media tests, the media audit and the fuzzers have not run |
-| a3a50e0 | Fixes for the player | Unfinished |
-| 96bc399 | Suspension of channels | Unfinished. Its messages and records are already declared in the tree |
+| b99ebe5, 78eed3b, 9248752, da7dd91 | Fixes for the player | Its own tests pass. clang-tidy, the simulator and the fault scenarios have not run |
+| 5f7922f | Suspension of channels | Unfinished. Its messages and records are already declared in the tree |
 | 047ba3f | Packing for mixed channels | Unfinished |
 | 3fe9032 | A test of the audit's disk faults | Not run with the other tests |
 | 1b9456b, 6d6e7c7 | Every commit needs two disks; an unverifiable log never continues | Reverted: `audit.cluster` reported 39 `unjustified_salvage`. Whether the rule or the checker is wrong is not known |

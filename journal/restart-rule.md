@@ -107,3 +107,5 @@ other contents. The model had missed it, because it exempted every entry whose d
 | The same, only if no other voter has kept running | Chosen: 4 of 300 seeds. It leaves the case in which C lags without restarting |
 
 The stricter rule is the chosen one without `other_sources_.empty()` in `Recovery::evaluate_answers`.
+
+The chosen rule has been [reverted](drafts.md).

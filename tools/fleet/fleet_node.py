@@ -114,7 +114,7 @@ def run_until(node: subprocess.Popen[bytes], offset_s: float) -> None:
 def record_pauses() -> None:
     sleep_until(scenario["warmup_s"])
     pauses = measure_pauses(scenario["duration_s"] - scenario["warmup_s"])
-    record = {"name": f"{role}-{role_index}", **pauses}
+    record: dict[str, object] = {"name": f"{role}-{role_index}", **pauses}
     (arguments.output_directory / "pauses.json").write_text(json.dumps(record))
 
 
