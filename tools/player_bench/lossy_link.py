@@ -3,6 +3,7 @@
 It needs no netem: policy routing sends the packets into a TUN device, and a process writes them back later.
 """
 
+import ctypes
 import fcntl
 import heapq
 import math
@@ -39,7 +40,7 @@ class LossyLink:
         self._round_trip_s = round_trip_s
         self._loss_probability = loss_probability
         # Of each direction, behind a queue of MAX_QUEUE_S. It may change at any time, and 0 is an outage.
-        self.rate_bps = multiprocessing.Value("d", math.inf)
+        self.rate_bps = multiprocessing.RawValue(ctypes.c_double, math.inf)
         self._descriptor = os.open("/dev/net/tun", os.O_RDWR)
         fcntl.ioctl(self._descriptor, TUNSETIFF,
                     struct.pack("16sH", DEVICE.encode(), IFF_TUN_WITHOUT_PACKET_INFO))

@@ -75,7 +75,8 @@ class Recording:
     def find_older_pictures(self) -> list[int]:
         """Returns the index of each picture that was shown after a later one."""
         indexes = [picture.frame_index for picture in self.pictures if picture.frame_index is not None]
-        return [index for index, max_index in zip(indexes, accumulate(indexes, max)) if index < max_index]
+        max_indexes: list[int] = list(accumulate(indexes, lambda left, right: max(left, right)))
+        return [index for index, max_index in zip(indexes, max_indexes) if index < max_index]
 
     def find_sequence_errors(self) -> list[tuple[float, float]]:
         """Returns the decode times around each lost, repeated or reordered frame."""
