@@ -80,4 +80,18 @@ const NodeEntry* find_spare_ingest(const ClusterState& state) {
   return best;
 }
 
+std::vector<MovePublisher> plan_publisher_moves(ClusterState& state, NodeId ingest) {
+  if (!state.is_available(ingest)) return {};
+  const NodeStatus& status = state.get_status(ingest);
+  if (!status.history.get_overload().has_lasted(2 * load_report_interval)) return {};
+  std::vector<MovePublisher> moves;
+  for (const ChannelProgress& delayed : status.load.delayed_channels) {
+    const NodeEntry* target = find_spare_ingest(state);
+    if (target == nullptr || target->id == ingest) break;
+    count_start(state, {target->id});
+    moves.push_back({delayed.channel, target->client_address});
+  }
+  return moves;
+}
+
 }  // namespace tracksplit
