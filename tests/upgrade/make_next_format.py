@@ -52,7 +52,7 @@ def main() -> None:
                     r"#include <atomic>\n\g<0>" + NEXT_FIELD)
     replace_pattern(source / "base/wire/frame_versions.h", " peer_protocol_version = ", r"\g<0>1 + ")
     replace_pattern(protocol / "stored/format_version.h", " stored_format_version = ", r"\g<0>1 + ")
-    replace_pattern(protocol / "stored/log_records.h", r"(using Record = .*?)>;",
+    replace_pattern(protocol / "stored/log_records.h", r"(using Record =.*?)>;",
                     r"struct NextRecord { uint64_t value = 1; };\n\1, NextRecord>;")
     replace_pattern(source / "roles/merger/channel_leader.cpp", r"append\(state_.create_checkpoint[^;]*",
                     r"\g<0>, append(NextRecord{})")
