@@ -12,7 +12,8 @@ from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, FIRST_SALVAG
                       SALVAGE_REASON, VIDEO, Bundle, ChannelDescription, Cursor, EndOfStream, Epoch, Error,
                       ErrorCode, OutputUnit, Progress, PublishRequest, Rejection, SalvageAvailable, Unit,
                       WatchAccepted, WatchRequest, compute_crc32c)
-from record import Client, ClusterEvent, Event, Interval, ParameterChange, Record, TimedFault
+from record import (Client, ClusterEvent, Event, Interval, Outage, ParameterChange, Placement, Record,
+                    TimedFault)
 
 CHANNEL = "demo"
 INCARNATION = 7
@@ -148,6 +149,16 @@ def lose_two_disks(record: Record, last_bundles: tuple[Bundle, ...] = (make_salv
     return record
 
 
+def erase_one_disk(record: Record, other_outage: Outage, mergers: str = "abc") -> Record:
+    """Merger "a" is erased at -5 s, and the salvage is announced at 1 s."""
+    lose_two_disks(record).double_disk_loss_time = float("inf")
+    record.outages = [Outage("a", -5, -4, is_erased=True), other_outage]
+    record.placements = [Placement(-30, INCARNATION, frozenset("abc")),
+                         Placement(-20, INCARNATION, frozenset(mergers)),
+                         Placement(-20, INCARNATION + 1, frozenset("abd"))]
+    return record
+
+
 def end_before_salvage(record: Record) -> None:
     """One viewer's output ends a bundle earlier than the others', and the salvage lacks that bundle."""
     lose_two_disks(record).viewers[4].events.pop(-3)
@@ -229,6 +240,14 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("divergent_bundle", lambda record: alter_message(add_browser_viewer(record), 5, captions=())),
     ("wrong_cursor", lambda record: add_browser_viewer(record).events.pop(5)),
     ("unjustified_salvage", lambda record: setattr(lose_two_disks(record), "double_disk_loss_time", 1.1)),
+    ("unjustified_salvage", lambda record: erase_one_disk(record, Outage("b", -0.9, 0))),
+    ("unjustified_salvage", lambda record: erase_one_disk(record, Outage("b", -9, -8.1))),
+    ("unjustified_salvage", lambda record: erase_one_disk(record, Outage("a", -3, -2))),
+    ("unjustified_salvage", lambda record: erase_one_disk(record, Outage("d", -5, -4))),
+    ("unjustified_salvage", lambda record: erase_one_disk(record, Outage("b", -5, -4), "bcd")),
+    ("unjustified_salvage", lambda record: setattr(
+        erase_one_disk(record, Outage("b", -5, -4)).outages[0], "is_erased", False)),
+    ("missing_unit", lambda record: erase_one_disk(record, Outage("b", -5, -4)).viewers[6].events.pop(-2)),
     ("missing_unit", lambda record: lose_two_disks(record, ())),
     ("missing_unit", lambda record: lose_two_disks(record).viewers[1].events.pop(-2)),
     ("missing_unit", end_before_salvage),
@@ -271,6 +290,10 @@ class CheckerTest(unittest.TestCase):
 
     def test_accepts_salvage_after_two_lost_disks(self) -> None:
         self.assertEqual(find_violation_kinds(lose_two_disks(make_record())), set())
+
+    def test_accepts_salvage_after_erasure_and_overlapping_restart(self) -> None:
+        for outage in (Outage("b", -9, -7.9), Outage("b", -5, -4), Outage("c", -1.1, 0)):
+            self.assertEqual(find_violation_kinds(erase_one_disk(make_record(), outage)), set())
 
     def test_accepts_either_outcome_of_unanswered_change(self) -> None:
         for replies in (('{"a": 2}', BOTH_KEYS), ("timeout", BOTH_KEYS), ("timeout", '{"a": 1, "b": 3}')):

@@ -78,6 +78,9 @@ class HlsHistory:
             elif match := re.match(r"#EXT-X-PROGRAM-DATE-TIME:(.*)", line):
                 date = match[1]
             elif match := re.search(r'START-DATE="(.*)",DURATION=([\d.]+),X-CONTENT="withheld"', line):
+                name = re.search(r'X-RENDITION="(.*?)"', line)
+                if name and not rendition.endswith(f"/{name[1]}/"):
+                    continue
                 start_s = datetime.fromisoformat(match[1]).timestamp()
                 self.withheld_spans_us[rendition].add((start_s * 1e6, (start_s + float(match[2])) * 1e6))
             elif match := re.match(r"#EXT(INF:|-X-PART:DURATION=)([\d.]+)", line):

@@ -11,6 +11,7 @@ from check_hls import HlsHistory
 from check_media import check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
+from check_salvage import is_salvage_justified
 from check_stalls import MAX_RESUME_S, check_stalls
 from fallback_marks import has_consistent_marks, is_fallback, lacks_analysis
 from protocol import (AUDIO, DECODE_ONLY, FALLBACK_EPOCH, FIRST_SALVAGE_BUNDLE, KEYFRAME, LANGUAGES,
@@ -99,8 +100,8 @@ class Checker:
             key = (client.channel, cursor.incarnation, request.language)
             if isinstance(message, SalvageAvailable):
                 self.announced_salvages.add(key)
-                if time < self.record.double_disk_loss_time:
-                    yield Violation("unjustified_salvage", f"{cursor}, although at most one disk is lost")
+                if not is_salvage_justified(self.record, cursor.incarnation, time):
+                    yield Violation("unjustified_salvage", f"{cursor} {time=:.3f}")
                 continue
             if isinstance(message, EndOfStream):
                 if is_salvage:

@@ -180,6 +180,8 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("hls_wrong_duration", lambda record: alter_playlist(record, ":2.5", ":4.6")),
     ("hls_wrong_duration", lambda record: alter_playlist(record, "0.26667", "0.28")),
     ("hls_unmarked_fallback", lambda record: alter_playlist(record, DATE_RANGE, "")),
+    ("hls_unmarked_fallback", lambda record: alter_playlist(
+        record, '"withheld"', '"withheld",X-RENDITION="audio-es"')),
     ("browser_wrong_description", lambda record: add_browser_viewer(record).events.pop(2)),
     ("browser_missing_header", lambda record: add_browser_viewer(record).events.pop(3)),
     ("browser_missing_header", lambda record: add_browser_viewer(record).events.pop(35)),

@@ -52,6 +52,24 @@ class QuorumLoss(NamedTuple):
     interval: Interval
 
 
+@dataclass
+class Outage:
+    """From a node's kill until its next start. Without a next start, `end` equals `start`."""
+
+    name: str
+    start: float
+    end: float
+    is_erased: bool = False
+
+
+class Placement(NamedTuple):
+    """The replicas that `channel list` showed from `time` on, including the retiring ones."""
+
+    time: float
+    incarnation: int
+    mergers: frozenset[str]
+
+
 class EncoderSession(NamedTuple):
     """One run of ffmpeg. `frame_count` is known only if it ended without an error."""
 
@@ -91,6 +109,8 @@ class Record:
     real_channels: set[str] = field(default_factory=set)
     encoder_sessions: list[EncoderSession] = field(default_factory=list)
     http_responses: list[HttpResponse] = field(default_factory=list)
+    outages: list[Outage] = field(default_factory=list)
+    placements: list[Placement] = field(default_factory=list)
     double_disk_loss_time: float = float("inf")
     parameter_changes: list[ParameterChange] = field(default_factory=list)
     # What a cursor returned during the faults, and what a new one returns after them.

@@ -35,6 +35,8 @@ async def run_scenario(scenario_class: type[Scenario], cluster: Cluster, record:
             stall_recorder.cancel()
         cluster.check_processes()
     finally:
+        record.outages = [outage for node in cluster.list_nodes() + cluster.replaced_nodes
+                          for outage in node.outages]
         await asyncio.gather(*(node.kill_process() for node in cluster.list_nodes()))
 
 

@@ -6,7 +6,7 @@ import signal
 import time
 from collections.abc import Callable, Coroutine, Sequence
 
-from admin_clients import read_events
+from admin_clients import follow_placements, read_events
 from clients import Publisher, Viewer, make_unit, send_invalid_input
 from cluster import CHANNEL_CAPACITY, Cluster, Node
 from connections import Endpoint
@@ -323,7 +323,9 @@ class Scenario:
 
         endpoints = self.cluster.list_endpoints(self.cluster.admin_ports)
         follower = self.tasks.create_task(read_events(endpoints, self.record.followed_events, True))
+        sampler = self.tasks.create_task(follow_placements(endpoints, self.record.placements))
         await self.run_steps(round_count)
+        sampler.cancel()
         await self.wait_until_empty("channel.ended event", list_channels_without_end_event)
         follower.cancel()
         self.record.final_events = []
