@@ -17,6 +17,9 @@ constexpr double max_pool_utilization = 0.9;
 /// A failed node's tracks bring up to a failover budget, 800 ms, of undone work to the others, which have 2 s
 /// to catch up.
 constexpr double catch_up_share = 0.4;
+/// Admission may always fill this share of the nodes that survive. A large headroom leaves each node little
+/// load, so the backlog of the failed ones is small too.
+constexpr double min_survivor_utilization = 0.75;
 /// Each lane is one more copy of the video for its merger to send, so more lanes must admit this much more.
 constexpr int64_t min_split_gain_percent = 3;
 
@@ -80,8 +83,9 @@ ProcessorCapacity::ProcessorCapacity(std::vector<PoolNode> nodes, const Headroom
     node.capacity_microcores = static_cast<int64_t>(std::ceil(to_cores(node.capacity_microcores)) * 1e6);
     return get_free_microcores(node, std::min(max_pool_utilization, policy.max_node_utilization));
   });
-  usable_microcores_ = std::clamp<int64_t>(cores.total - scale_amount(cores.lost, 1 + catch_up_share), 0,
-                                           std::min(placeable_microcores_, mean_limit.total));
+  const int64_t survivor_limit = std::max(cores.total - scale_amount(cores.lost, 1 + catch_up_share),
+                                          scale_amount(cores.total - cores.lost, min_survivor_utilization));
+  usable_microcores_ = std::min({survivor_limit, placeable_microcores_, mean_limit.total});
   if (std::ranges::count(nodes_, 0, &PoolNode::max_track_count) == 0) {
     const Sum tracks = sum_nodes([](const PoolNode& node) { return node.max_track_count; });
     usable_track_count_ = tracks.total - tracks.lost;

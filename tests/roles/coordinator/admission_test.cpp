@@ -55,7 +55,7 @@ TEST_F(AdmissionTest, PoolOfOneNodeAdmits) {
 TEST_F(AdmissionTest, HeadroomFractionAppliesWhenLargerThanOneNode) {
   policy_.headroom.fraction = 0.5;
   start_with_video_pool(4, 2, 5ms);
-  EXPECT_EQ(open_channels(16).size(), 1);
+  EXPECT_EQ(open_channels(20).size(), 1);
 }
 
 TEST_F(AdmissionTest, EndReleasesCapacityAndRetentionRemovesTheEntry) {

@@ -102,6 +102,15 @@ TEST(ProcessorCapacity, KeepsTheLargestFailureAndItsBacklogFree) {
                 100);
 }
 
+TEST(ProcessorCapacity, LargeHeadroomAdmitsThreeQuartersOfTheRest) {
+  const std::pair<double, double> cases[] = {{0.5, 45}, {0.6, 36}, {0.72, 25.2}, {0.9, 9}};
+  for (const auto& [fraction, expected_cores] : cases) {
+    const ProcessorCapacity pool(make_nodes(30, 4), {.fraction = fraction});
+    const int64_t channel_count = pool.count_channels(choose_lanes(make_channel(3ms, 0us), pool), 1);
+    EXPECT_NEAR(0.09 * static_cast<double>(channel_count), expected_cores, 0.15) << fraction;
+  }
+}
+
 TEST(ProcessorCapacity, MeasuredLoadBeyondTheDeclaredCostsIsNotAdmitted) {
   std::vector<PoolNode> nodes = make_nodes(30, 4);
   for (PoolNode& node : nodes) node.unreserved_microcores = 1'000'000;
