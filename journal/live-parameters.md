@@ -14,4 +14,8 @@ knows what its inherited holder uses. One rule then covers applying, withdrawing
 parameters than the desired ones moves.
 
 With `face_blur` at 360p on a busy machine, `channel set` returned in 0.28 s, and in 0.16 s for a rejected value, with no fallback.
-In the simulator the longest gap stays under 100 ms. The cost is one extra keyframe, and room for a second lease for that time.
+In the simulator the longest gap stays under 100 ms. The cost is one extra keyframe.
+
+The second lease at first needed a reservation of its own, so in a full pool that had lost a node the command blocked until its
+timeout. It now runs beside the holder if no processor has room. It only decodes until the holder hands over, so the processor
+does the stage's work twice for the frames in flight alone. The simulator test has no fallback and no gap of 200 ms.

@@ -337,6 +337,7 @@ bool Track::offer_candidate(Reservation reservation, Instant now, MoveReason mov
   ProcessorHandle processor;
   if (move_reason == MoveReason::none) {
     processor = get_placement().choose_processor(request, now);
+    if (processor == nullptr && is_move) processor = share_holder_reservation();
   } else if (move_reason == MoveReason::shedding) {
     processor = get_placement().choose_move_target(holder_->get_processor(), request, now);
   } else {

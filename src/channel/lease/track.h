@@ -173,6 +173,8 @@ class Track {
   bool has_outdated_parameters(const Lease& lease) const;
   TrackConfig get_offered_config() const;
   void start_parameter_move(Instant now);
+  /// Returns the holder's processor, which then accepts the lease with the new parameters however full it is.
+  ProcessorHandle share_holder_reservation();
   /// Does nothing unless `version` is that of the pending change.
   void reject_parameters(uint32_t version, std::string reason);
 

@@ -33,6 +33,12 @@ void Track::start_parameter_move(Instant now) {
   state_ = TrackState::serving;
 }
 
+ProcessorHandle Track::share_holder_reservation() {
+  if (holder_->get_processor().is_draining()) return nullptr;
+  holder_->set_leaving(true);
+  return get_placement().find_processor(holder_->get_node());
+}
+
 void Track::reject_parameters(uint32_t version, std::string reason) {
   const ParameterChange* change = find_parameter_change();
   if (change != nullptr && change->version == version) rejected_parameters_ = {version, std::move(reason)};
@@ -44,6 +50,8 @@ std::optional<ParameterResult> Track::find_parameter_result() const {
   // A program shows that it accepts its parameters only by answering a unit.
   if (buffers_.get_input_end(index_) == Position{})
     return ParameterResult{change->version, "the stage has had no input yet"};
+  if (state_ == TrackState::unassigned && fallback_reason_ == FallbackReason::no_processor)
+    return ParameterResult{change->version, "no processor runs the stage"};
   if (!holder_ || !holder_->is_ready() || holder_->get_parameters_version() != change->version)
     return std::nullopt;
   return ParameterResult{change->version};

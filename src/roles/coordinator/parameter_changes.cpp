@@ -92,7 +92,7 @@ void ParameterChanges::check_timeouts() {
     if (entry == nullptr || entry->state != ChannelState::live) {
       finish_change(id, AdminOutcome::unavailable, "the incarnation is no longer live");
     } else if (state_.now() - pending.start_time >= parameter_change_timeout) {
-      finish_change(id, AdminOutcome::unavailable, "no processor had room for a second lease in time");
+      finish_change(id, AdminOutcome::unavailable, "the stage did not start with them in time");
     }
   }
 }

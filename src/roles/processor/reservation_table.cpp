@@ -12,11 +12,9 @@ LeaseUsage get_usage(const ReserveLease& request) { return {request.cost_microco
 }  // namespace
 
 ReservationTable::Outcome ReservationTable::reserve(const ReserveLease& request) {
-  const auto found = reservations_.find(request.lease);
   // A running track keeps its reservation even if its higher cost does not fit, because it does that work
   // anyway. Mergers then see the load and move tracks away.
-  const bool is_irrevocable = found != reservations_.end() && !is_preemptible(found->second.reservation) &&
-                              !is_preemptible(request.reservation);
+  const bool is_irrevocable = !is_preemptible(request.reservation) && is_track_running(request);
   release(request.lease);
   LeaseUsage& total = get_total(request.reservation);
   Outcome outcome;
@@ -35,6 +33,18 @@ ReservationTable::Outcome ReservationTable::reserve(const ReserveLease& request)
   reservations_.emplace(request.lease, request);
   total = total + get_usage(request);
   return outcome;
+}
+
+bool ReservationTable::is_track_running(const ReserveLease& request) const {
+  const LeaseKey& key = request.lease;
+  for (auto entry = reservations_.lower_bound({key.channel, key.track});
+       entry != reservations_.end() && entry->first.channel == key.channel && entry->first.track == key.track;
+       ++entry) {
+    if (is_preemptible(entry->second.reservation)) continue;
+    if (entry->first == key || (request.reservation == Reservation::failover && entry->second.is_leaving))
+      return true;
+  }
+  return false;
 }
 
 void ReservationTable::release(const LeaseKey& key) {

@@ -39,6 +39,8 @@ class ReservationTable {
   bool is_reclaimable(const ReserveLease& lease) const;
   /// Returns the leases that `request` may preempt, in that order.
   std::vector<const ReserveLease*> list_preemptible(const ReserveLease& request) const;
+  /// True if the track already runs here, under this lease or under one that `request` takes over from.
+  bool is_track_running(const ReserveLease& request) const;
   LeaseUsage& get_total(Reservation reservation) {
     return reservation == Reservation::standby ? standby_usage_ : usage_;
   }

@@ -49,6 +49,31 @@ TEST_F(ParameterChangeTest, ReachesEveryTrackOfTheStageWithoutAGap) {
   finish_run();
 }
 
+TEST_F(ParameterChangeTest, NeedsNoSpareCapacity) {
+  plan.cluster.policy.pipelines = {make_synthetic_pipeline()};
+  plan.cluster.policy.pipelines.front().stages.front().config =
+      make_synthetic_stage_config({.cpu = 40ms, .decode_cpu = 200us});
+  start_cluster();
+  SimulatedCluster::kill_node(*get_cluster().list_nodes(Role::video_processor).front());
+  run_for(3s);
+  ASSERT_EQ(set_parameters("video", R"({"jitter_us": 77})").outcome, AdminOutcome::ok);
+  EXPECT_THAT(offered_parameters["video"], HasSubstr(R"("jitter_us":77)"));
+  EXPECT_EQ(set_parameters("video", R"({"colour": "red"})").outcome, AdminOutcome::invalid_request);
+  run_for(1s);
+  expect_live_viewer(200ms);
+  EXPECT_EQ(get_live_viewer().raw_bundle_count, 0);
+  finish_run();
+}
+
+TEST_F(ParameterChangeTest, FailsAtOnceWhileNoProcessorRunsTheStage) {
+  start_cluster();
+  for (SimulatedNode* node : get_cluster().list_nodes(Role::video_processor))
+    SimulatedCluster::kill_node(*node);
+  run_for(3s);
+  EXPECT_THAT(set_parameters("video", R"({"jitter_us": 77})").body.dump(),
+              HasSubstr("no processor runs the stage"));
+}
+
 TEST_F(ParameterChangeTest, RejectedParametersChangeNothing) {
   start_cluster();
   const AdminResult result = set_parameters("video", R"({"colour": "red"})");
