@@ -17,6 +17,9 @@ constexpr Duration max_step_lead = 1ms;
 constexpr Duration stall_threshold = default_timing.get_min_jitter();
 constexpr Duration max_busy_time = default_timing.silence_timeout * 3 / 5;
 constexpr Duration min_pause = 2 * max_busy_time;
+constexpr Duration max_wait_time = 25ms;
+constexpr Duration probe_wait_time = 2ms;
+constexpr Duration probe_duration = default_timing.get_stall_timeout();
 constexpr Duration batch_interval = 500us;
 constexpr float min_batch_utilization = 0.1F;
 constexpr size_t min_read_limit = 128 * 1024;
@@ -56,6 +59,12 @@ SimulatedRuntime::SimulatedRuntime(Simulation& simulation, std::string name, Hos
       random_(simulation.get_random().generate()),
       clock_origin_(random_.draw_duration(1min, 1000h)) {
   if (has_cpu_costs()) read_limit_ = max_read_limit;
+  reset_meter();
+}
+
+void SimulatedRuntime::reset_meter() {
+  meter_.emplace(read_clock(),
+                 [this, earlier_time = cpu_.get_used_time()] { return cpu_.get_used_time() - earlier_time; });
 }
 
 void SimulatedRuntime::crash() {
@@ -77,13 +86,17 @@ void SimulatedRuntime::discard_process_state() {
   TRACKSPLIT_CHECK(!is_iterating_);
   is_paused_ = false;
   phase_ = Phase::idle;
+  ready_time_ = Instant::max();
+  reset_meter();
   std::exchange(running_tasks_, {});
   std::exchange(tasks_, {});
   flush_tasks_.clear();
 }
 
 void SimulatedRuntime::pause() {
-  if (!std::exchange(is_paused_, true)) pause_time_ = read_clock();
+  if (std::exchange(is_paused_, true)) return;
+  pause_time_ = read_clock();
+  ready_time_ = std::min(ready_time_, pause_time_);
 }
 
 void SimulatedRuntime::resume() {
@@ -92,7 +105,7 @@ void SimulatedRuntime::resume() {
   // finish_iteration accounts for a pause within an iteration.
   if (phase_ == Phase::idle)
     stalled_time_ += std::max(duration - random_.draw_duration(0us, max_observed_pause), 0us);
-  if (duration > min_pause) meter_.add_pause();
+  if (duration > min_pause) meter_->add_pause();
   schedule_iteration({});
 }
 
@@ -137,9 +150,10 @@ void SimulatedRuntime::post_flush(std::function<void()> task) {
 }
 
 void SimulatedRuntime::schedule_iteration(Duration delay) {
+  ready_time_ = std::min(ready_time_, read_clock() + delay);
   if (has_cpu_costs()) {
     delay = std::max(delay, cpu_.get_end_time() - simulation_.get_time());
-    if (phase_ == Phase::idle && meter_.get_utilization() >= min_batch_utilization)
+    if (phase_ == Phase::idle && meter_->get_utilization() >= min_batch_utilization)
       delay = std::max(delay, iteration_start_time_ + batch_interval - read_clock());
   }
   const Duration time = simulation_.get_time() + delay;
@@ -205,6 +219,7 @@ void SimulatedRuntime::run_step() {
 void SimulatedRuntime::start_iteration() {
   phase_ = Phase::input;
   iteration_start_time_ = read_clock();
+  record_lateness();
   overrun_time_ = iteration_start_time_ + 2 * stall_threshold;
   has_unread_input_ = false;
   running_tasks_.swap(tasks_);
@@ -212,14 +227,25 @@ void SimulatedRuntime::start_iteration() {
   charge_cpu_time(&CpuCosts::iteration);
 }
 
+void SimulatedRuntime::record_lateness() {
+  const Duration lateness = iteration_start_time_ - std::max(ready_time_, wait_end_time_);
+  if (lateness < probe_wait_time) return;
+  meter_->add_late_wakeup(lateness);
+  probe_end_time_ = iteration_start_time_ + probe_duration;
+}
+
 void SimulatedRuntime::finish_iteration() {
   phase_ = Phase::idle;
+  ready_time_ = Instant::max();
+  const Instant end_time = read_clock();
+  wait_end_time_ = std::min(end_time + (end_time < probe_end_time_ ? probe_wait_time : max_wait_time),
+                            timers_.get_next_deadline().value_or(Instant::max()));
   if (!has_cpu_costs()) return;
-  const Duration busy_time = read_clock() - iteration_start_time_;
+  const Duration busy_time = end_time - iteration_start_time_;
   stalled_time_ += std::max(busy_time - stall_threshold, 0us);
-  meter_.add_iteration(iteration_start_time_, read_clock(), has_unread_input_);
-  utilization_ = meter_.get_utilization();
-  lag_ = meter_.get_lag();
+  meter_->add_iteration(iteration_start_time_, end_time, has_unread_input_);
+  utilization_ = meter_->get_utilization();
+  lag_ = meter_->get_lag();
   if (busy_time > max_busy_time) read_limit_ = std::max(read_limit_ / 2, min_read_limit);
   if (busy_time < max_busy_time / 2) read_limit_ = std::min(read_limit_ * 2, max_read_limit);
 }

@@ -57,13 +57,14 @@ class SimulatedRuntime final : public Runtime {
   Instant now() const override;
   Instant get_observed_time() const override { return now() - stalled_time_; }
   uint64_t generate_random() override { return random_.generate(); }
-  bool is_starved() const override { return meter_.is_starved(); }
+  bool is_starved() const override { return meter_->is_starved(); }
   void set_overrun_handler(const std::function<void()>& handler) override { on_overrun_ = handler; }
   bool is_overrunning() const override {
     return is_overrunning_ || get_observed_time() < overrun_end_time_ || is_starved();
   }
   float get_utilization() const override { return utilization_; }
   Duration get_lag() const override { return lag_; }
+  Duration get_paused_time() const override { return meter_->get_paused_time(); }
   std::unique_ptr<Connection> connect(const std::string& address) override;
   /// Port 0 binds a fresh port under this host's name; any other address is bound literally.
   std::unique_ptr<Listener> listen(const std::string& address, AcceptHandler on_accept) override;
@@ -77,6 +78,7 @@ class SimulatedRuntime final : public Runtime {
   class WakingTimer;
   enum class Phase : uint8_t { idle, input, output, end };
 
+  void reset_meter();
   void discard_process_state();
   void schedule_iteration(Duration delay);
   void schedule_iteration_at(Instant deadline);
@@ -85,6 +87,7 @@ class SimulatedRuntime final : public Runtime {
   void run_iteration();
   void run_step();
   void start_iteration();
+  void record_lateness();
   void finish_iteration();
   void run_overrun_handler();
   void flush_output();
@@ -106,9 +109,15 @@ class SimulatedRuntime final : public Runtime {
   bool is_iterating_ = false;
   Phase phase_ = Phase::idle;
   Instant iteration_start_time_;
+  /// When the next iteration would start if the process were neither paused nor throttled.
+  Instant ready_time_ = Instant::max();
+  /// When EventLoop's wait would time out. Until then, it cannot tell a pause from idle time.
+  Instant wait_end_time_;
+  Instant probe_end_time_;
 
   SimulatedCpu cpu_;
-  LoopMeter meter_{read_clock(), [this] { return cpu_.get_used_time(); }};
+  /// Each process has its own.
+  std::optional<LoopMeter> meter_;
   size_t read_limit_ = SIZE_MAX;
   bool has_unread_input_ = false;
   std::function<void()> on_overrun_;

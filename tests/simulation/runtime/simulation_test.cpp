@@ -88,6 +88,31 @@ TEST(SimulationTest, PauseBuffersInputAndStopsObservedTime) {
   EXPECT_LT(hosts.server.get_observed_time() - start_time, 50ms);
 }
 
+TEST(SimulationTest, PausedTimeCountsPausesOfTheCurrentProcess) {
+  ConnectedHosts hosts;
+  hosts.send_and_run(1s);
+  EXPECT_EQ(hosts.server.get_paused_time(), 0ms);
+  hosts.server.pause();
+  hosts.send_and_run(300ms);
+  hosts.server.resume();
+  hosts.simulation.run_for(1s);
+  EXPECT_NEAR(hosts.server.get_paused_time() / 1ms, 290, 15);
+  hosts.server.crash();
+  EXPECT_EQ(hosts.server.get_paused_time(), 0ms);
+}
+
+TEST(SimulationTest, StopsBetweenIterationsCountAsUtilization) {
+  ConnectedHosts hosts(1, {.cpu_costs = CpuCosts{.received_message = 10us}});
+  for (int index = 0; index < 20; ++index) {
+    hosts.server.pause();
+    hosts.send_and_run(90ms);
+    hosts.server.resume();
+    hosts.send_and_run(10ms);
+  }
+  EXPECT_NEAR(hosts.server.get_utilization(), 0.9, 0.05);
+  EXPECT_GT(hosts.server.get_lag(), 20ms);
+}
+
 TEST(SimulationTest, QuotaLimitsTheMessageRateAndShowsAsStarvation) {
   ConnectedHosts hosts(1, {.cpu_costs = CpuCosts{.received_message = 100us}});
   hosts.server.set_cpu_quota(CpuQuota{.core_count = 0.05});
