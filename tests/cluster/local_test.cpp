@@ -1,3 +1,6 @@
+#include <fmt/format.h>
+
+#include "base/core/usable_cores.h"
 #include "cluster/command.h"
 
 namespace tracksplit {
@@ -104,6 +107,25 @@ TEST(LocalTest, KeepsTheUsersFilesAndRestartsAllStoredNodes) {
     EXPECT_EQ(cluster.wait_for_exit(), 0);
   }
   EXPECT_EQ(read_text_file(own_config_path), "# Not given as --config.\n");
+}
+
+TEST(LocalTest, BothPoolsTogetherReserveTwoThirdsOfTheCores) {
+  // A channel reserves a fifth of the machine in each pool, so either pool alone would admit three.
+  const double microcores = 200'000 * get_usable_cores();
+  const TemporaryDirectory directory;
+  LocalCluster cluster(directory.get_path(), fmt::format(R"(--config <(echo '
+      [[pipelines]]
+      name = "heavy"
+      audio_output = "audio"
+      caption_output = ""
+      stages = [{{name = "video", source = "video", kind = "synthetic", work.cpu_us = {:.0f}}},
+                {{name = "audio", kind = "synthetic", work.cpu_us = {:.0f}}}]'))",
+                                                         microcores / 30, microcores / 50));
+  ASSERT_TRUE(cluster.wait_until_ready());
+  const std::string coordinator = cluster.get_cell("coordinator-0", 2);
+  expect_success({"channel", "create", "news", "--pipeline", "heavy", "--coordinators", coordinator});
+  expect_failure({"channel", "create", "talk", "--pipeline", "heavy", "--coordinators", coordinator}, 1,
+                 "shared processor CPU exhausted");
 }
 
 TEST(LocalTest, PassesAConfigurationFromAPipeAndAStageDirectoryToTheNodes) {

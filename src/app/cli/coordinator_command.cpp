@@ -16,6 +16,7 @@ namespace {
 
 struct CoordinatorFlags {
   NodeFlags node;
+  std::optional<double> max_stage_cores;
   EtcdMemberOptions etcd;
   std::vector<std::string> etcd_urls;
   TlsFiles etcd_tls;
@@ -59,6 +60,8 @@ void run_coordinator(const CoordinatorFlags& flags) {
     throw CLI::RequiredError("--etcd-client-listen with --etcd-peer-listen, or --etcd-endpoints,");
   EtcdStoreOptions store_options{parse_etcd_endpoints(flags)};
   NodeRunner runner(flags.node, Role::coordinator);
+  ClusterPolicy policy = runner.get_config().policy;
+  policy.max_stage_cores = flags.max_stage_cores;
   const std::optional<TlsFiles> member_tls = find_member_tls_files(runner.get_tls_files());
   // The other members would refuse this one, and the cluster would run without etcd's redundancy.
   if (member_tls && runs_member) {
@@ -81,7 +84,7 @@ void run_coordinator(const CoordinatorFlags& flags) {
   // The peer port is bound first, so that a second process on the same ports fails before it touches etcd.
   Coordinator coordinator(runner.get_loop(), store,
                           {.node = runner.get_node_options(),
-                           .policy = runner.get_config().policy,
+                           .policy = std::move(policy),
                            .node_id = runner.get_node_id(),
                            .get_store_status = [&member] { return member ? member->get_status() : "null"; },
                            .admin_address = get_advertised_admin_address(flags),
@@ -135,6 +138,10 @@ void add_coordinator_command(CLI::App& app) {
   key->needs(add_tls_file("--etcd-cert-file", flags->etcd_tls.certificate,
                           "The client certificate for https endpoints")
                  ->needs(key));
+  command
+      .add_option("--max-stage-cores", flags->max_stage_cores,
+                  "Cores that both pools together may reserve, if their processors share a machine")
+      ->check(CLI::PositiveNumber);
   command.add_option("--admin-listen", flags->admin_listen_address,
                      "HOST:PORT for the admin API and dashboard");
   command.callback([flags] { run_coordinator(*flags); });

@@ -8,9 +8,14 @@
 #include "app/config/config.h"
 #include "app/launcher/cluster.h"
 #include "app/launcher/node_command.h"
+#include "base/core/usable_cores.h"
 
 namespace tracksplit {
 namespace {
+
+/// Each processor offers the whole machine, so that it can take over from any other. Together they may
+/// reserve only this share; the rest is for failovers, the other roles, and the user's encoder and player.
+constexpr double stage_core_share = 2.0 / 3;
 
 struct LocalFlags {
   ClusterOptions cluster{.node_counts = {{Role::coordinator, 3},
@@ -84,6 +89,10 @@ void run_local_cluster(LocalFlags flags) {
       flags.cluster.extra_arguments[role].push_back("--stage-directory=" + directory);
     }
   }
+  if (!flags.cluster.processor_cores) {
+    flags.cluster.extra_arguments[Role::coordinator].push_back(
+        fmt::format("--max-stage-cores={}", stage_core_share * get_usable_cores()));
+  }
   flags.cluster.use_default_ports = !flags.use_free_ports;
   const StopSignals signals;
   Cluster cluster(flags.cluster);
@@ -118,7 +127,9 @@ void add_local_command(CLI::App& app) {
   add_count_option("--video-processors", Role::video_processor, 2);
   add_count_option("--audio-processors", Role::audio_processor, 2);
   add_count_option("--edges", Role::edge, 1);
-  command->add_option("--processor-cores", flags->cluster.processor_cores, "Work threads of each processor")
+  command
+      ->add_option("--processor-cores", flags->cluster.processor_cores,
+                   "Work threads of each processor (default: all share two thirds of the cores)")
       ->check(CLI::Range(1, 1024));
   command
       ->add_option("--stage-directory", flags->stage_directories,

@@ -42,6 +42,19 @@ std::optional<Error> check_pool(const ClusterState& state, Source pool, const Po
   return std::nullopt;
 }
 
+/// The first channel is exempt, so that a small machine can still run one.
+std::optional<Error> check_shared_cores(const ClusterState& state, int64_t added_microcores) {
+  const std::optional<double> limit = state.get_policy().max_stage_cores;
+  const int64_t reserved_microcores =
+      state.get_pool_usage(Source::video).microcores + state.get_pool_usage(Source::audio).microcores;
+  const double needed_cores = static_cast<double>(reserved_microcores + added_microcores) / 1e6;
+  if (!limit || reserved_microcores == 0 || added_microcores <= 0 || needed_cores <= *limit)
+    return std::nullopt;
+  return make_capacity_refusal(
+      "shared processor CPU",
+      fmt::format("needed_cores={:.3f} max_stage_cores={:.3f}", needed_cores, *limit));
+}
+
 }  // namespace
 
 ProcessorCapacity compute_pool_capacity(const ClusterState& state, Source pool) {
@@ -56,6 +69,7 @@ ProcessorCapacity compute_pool_capacity(const ClusterState& state, Source pool) 
 
 std::optional<Error> check_processor_capacity(const ClusterState& state, const ChannelConfig& config,
                                               const std::vector<TrackConfig>& released) {
+  int64_t added_microcores = 0;
   for (const Source pool : all_sources) {
     const auto is_in_pool = [pool](const TrackConfig& track) { return track.source == pool; };
     const bool is_reserved = std::ranges::all_of(config.tracks, [&](const TrackConfig& track) {
@@ -70,8 +84,9 @@ std::optional<Error> check_processor_capacity(const ClusterState& state, const C
       if (is_in_pool(track)) usage.count_track(track, 1);
     }
     if (auto refusal = check_pool(state, pool, usage)) return refusal;
+    added_microcores += usage.microcores - state.get_pool_usage(pool).microcores;
   }
-  return std::nullopt;
+  return check_shared_cores(state, added_microcores);
 }
 
 std::optional<Error> check_ingest_capacity(const ClusterState& state, NodeId ingest) {

@@ -10,6 +10,8 @@ struct ClusterPolicy {
   std::vector<PipelineConfig> pipelines{make_synthetic_pipeline()};
   Duration retention = 60s;
   HeadroomPolicy headroom;
+  /// What both pools together may reserve, if their processors share cores.
+  std::optional<double> max_stage_cores;
   /// The replicas of a merger that has been silent for this long move to other mergers. Of the 3 s that a
   /// repair may take, the rest is for copying the head of each log.
   Duration repair_delay = 1s;

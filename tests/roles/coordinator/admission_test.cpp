@@ -58,6 +58,14 @@ TEST_F(AdmissionTest, HeadroomFractionAppliesWhenLargerThanOneNode) {
   EXPECT_EQ(open_channels(20).size(), 1);
 }
 
+TEST_F(AdmissionTest, SharedCoresAdmitTheFirstChannelOfAnyCost) {
+  policy_.max_stage_cores = 0.1;
+  start_with_video_pool(4, 2, 5ms);
+  const std::vector<Error> errors = open_channels(2);
+  ASSERT_EQ(errors.size(), 1);
+  EXPECT_THAT(errors.front().message, HasSubstr("max_stage_cores=0.100"));
+}
+
 TEST_F(AdmissionTest, EndReleasesCapacityAndRetentionRemovesTheEntry) {
   start_with_video_pool(2, 1, 50us, 1);
   const ChannelId first = start_channel("first");
