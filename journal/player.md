@@ -63,3 +63,33 @@ TCP loses on delay: four to ten times WHEP's, and above 500 ms on both paths, be
 everything behind it. It also has the worse tail: its longest freeze was 10.7 s, at the highest load and with the cause not
 traced, against 0.63 s. WHEP freezes more often because its buffer stays below a retransmission's time. A larger
 `jitterBufferTarget` was not tried, and would probably give it few freezes at less delay than ours.
+
+## Decode-only frames
+
+The presented pictures showed that Chromium has this fault too. Takeovers 47 frames after the keyframe, at 720p:
+
+| Option | Takeovers with an older picture: Chromium; Firefox | Freeze, ms |
+| --- | --- | --- |
+| Append at once | 1 of 3; 3 of 3 | 33 to 70 |
+| Append 50 ms before the position | 2 of 2; 0 of 1 | 33 to 122 |
+| Append at the position, with a seek (chosen) | 0 of 3; 0 of 3 | 100 to 126 |
+
+Each seek adds up to 70 ms of delay, which the rate has to remove. hls.js appends by itself, so there only a timer seeks, 80 ms early.
+A page whose main thread is later than that can still show an older picture, and so can other HLS players.
+
+## Cold video failovers
+
+A channel with one viewer has no duplicate, and starting `face_blur` took 97 ms. Processors now keep a spare program. In Chromium, the
+longest freeze of eight pauses was 467 and 400 ms in two runs without it, and 150 ms in one run with it.
+
+## Full links
+
+Four native viewers of 2.5 Mbit/s on a link of 4 Mbit/s timed out with "no data for 437 ms". With timeouts that grow with the lag, their
+network namespace opened 40 and 39 connections in 15 s, against 62 and 54. The edge still closes such viewers with `too_slow`; the other
+connections were not traced.
+
+## Several HLS players
+
+Three players of one language did not stall, probably because Chromium shares equal requests. Four of different languages stalled 3 to 9
+times per 8 s. Plain polls instead of blocking reloads still stalled. Polling until the playlist has changed, and only then sending
+the blocking request, gave no stall.

@@ -3,11 +3,17 @@ add_test(NAME player.units COMMAND node --test ${CMAKE_CURRENT_SOURCE_DIR}/strea
                                    ${CMAKE_CURRENT_SOURCE_DIR}/segment_prefetcher_test.mjs)
 
 # Sync is observed in real time, so these run like the scenarios: in the release build, on reserved cores.
-foreach(browser chromium firefox)
-  foreach(name faults encoders)
-    add_test(NAME player.${browser}.${name} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/browser_test.py
+function(add_browser_tests script browser)
+  foreach(name ${ARGN})
+    add_test(NAME player.${browser}.${name} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script}
                                                     $<TARGET_FILE:tracksplit> ${browser} -k test_${name})
     set_tests_properties(player.${browser}.${name} PROPERTIES LABELS fault_scenario PROCESSORS 4 TIMEOUT 300
                          ENVIRONMENT_MODIFICATION PYTHONPATH=set:${PROJECT_SOURCE_DIR}/tools/player_bench)
   endforeach()
+endfunction()
+
+foreach(browser chromium firefox)
+  add_browser_tests(browser_test.py ${browser} faults encoders)
+  add_browser_tests(viewer_test.py ${browser} takeover return)
 endforeach()
+add_browser_tests(viewer_test.py chromium edge hls page)

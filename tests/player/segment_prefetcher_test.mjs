@@ -66,10 +66,10 @@ test('a refused segment is left to hls.js', async (context) => {
 
 test('without parts, a playlist request names no part and has the normal timeout', () => {
   const loads = [];
-  const loader = class { load({ url }, { loadPolicy }) { loads.push([url, loadPolicy]); } };
+  const loader = class { stats = { loading: {} }; load({ url }, { loadPolicy }) { loads.push([url, loadPolicy]); } };
   for (const isLoadingParts of [true, false]) {
     const Loader = makePlaylistLoader({ DefaultConfig: { loader, playlistLoadPolicy: { default: 'normal' } } }, () => isLoadingParts);
-    new Loader().load({ url: '?_HLS_msn=7&_HLS_part=12' }, { loadPolicy: 'short' });
+    new Loader().load({ url: '?_HLS_msn=7&_HLS_part=12' }, { loadPolicy: 'short' }, {});
   }
   assert.deepEqual(loads, [['?_HLS_msn=7&_HLS_part=12', 'short'], ['?_HLS_msn=7', 'normal']]);
 });

@@ -1,10 +1,11 @@
 import assert from 'node:assert/strict';
 import { afterEach, beforeEach, mock, test } from 'node:test';
 
+import { EdgeList } from '../../web/player/edge_list.js';
 import { StreamClient } from '../../web/player/stream_client.js';
 
 const [UNAUTHORIZED, UNAVAILABLE, UNKNOWN_LANGUAGE, CURSOR_EXPIRED] = [8, 10, 12, 16];
-let sockets, events, client;
+let sockets, events, client, isHttpReachable;
 
 const encodeInteger = (size, value) => Array.from({ length: size }, (_, index) => Number(BigInt(value) >> BigInt(8 * index) & 255n));
 const encodeList = (elements) => [...encodeInteger(4, elements.length), ...elements.flat()];
@@ -27,6 +28,8 @@ globalThis.WebSocket = class {
   }
 
   acceptRequest(nextBundle, incarnation = 7) {
+    mock.timers.tick(1);
+    this.onopen();
     this.sendMessage(21, encodeInteger(8, incarnation), encodeInteger(8, nextBundle), 1, encodeInteger(8, 0));
     const edges = ['a', 'b', 'c'].filter((host) => host !== this.request.host);
     this.sendMessage(30, encodeString('original'), encodeString('en'), encodeList([]), encodeList(edges.map(encodeString)));
@@ -38,15 +41,34 @@ globalThis.WebSocket = class {
     for (const index of indexes) this.sendMessage(22, encodeInteger(8, index), encodeInteger(12, 0));
   }
 
+  sendFrame(index, timeMs) {
+    const frame = [...encodeInteger(10, 0), ...encodeInteger(8, 1000 * timeMs), ...encodeInteger(21, 0)];
+    this.sendMessage(22, encodeInteger(8, index), encodeInteger(8, 0), encodeList([frame]));
+  }
+
   sendError(code, redirect = '', text = '') {
     this.sendMessage(1, encodeInteger(2, code), encodeString(text), encodeInteger(8, 0), encodeString(redirect));
   }
 };
 
+globalThis.fetch = async () => (isHttpReachable ? { status: 404 } : Promise.reject(new TypeError('no route')));
+performance.now = () => Date.now();
+
+async function advanceTime(durationMs) {
+  for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+    mock.timers.tick(10);
+    await new Promise(setImmediate);
+  }
+}
+
 function startClient(options = {}) {
   sockets = [];
   events = [];
-  client = new StreamClient(new URL('ws://a/live/news/stream'), options, {
+  isHttpReachable = false;
+  const edges = new EdgeList({ channel: 'news', origin: 'http://a/', ...options });
+  client = new StreamClient(new URL('ws://a/live/news/stream'), options, edges, {
+    onBlocked: () => events.push('blocked'),
+    onLanguageKept: (language) => events.push(`kept ${language}`),
     onDiscontinuity: () => events.push('discontinuity'),
     onDescription: () => {},
     onBundle: ({ index }) => events.push(Number(index)),
@@ -62,7 +84,7 @@ function startWatching(options) {
 
 const getOpenHosts = () => sockets.filter(({ isClosed }) => !isClosed).map(({ request }) => request.host);
 
-beforeEach(() => mock.timers.enable());
+beforeEach(() => mock.timers.enable({ apis: ['setTimeout', 'setInterval', 'Date'] }));
 afterEach(() => mock.timers.reset());
 
 test('resumes at its cursor on another edge', () => {
@@ -80,7 +102,7 @@ test('hedges during a silence, until it ends or a hedge delivers', () => {
   sockets[0].sendBundles(1);
   assert.deepEqual(getOpenHosts(), ['a']);
   mock.timers.tick(100);
-  mock.timers.tick(200);
+  mock.timers.tick(200 + client.handshakeMs);
   assert.deepEqual(getOpenHosts(), ['a', 'b', 'c']);
   sockets.at(-1).acceptRequest(2).sendBundles(2);
   assert.deepEqual([getOpenHosts(), events], [['c'], [1, 2]]);
@@ -139,6 +161,63 @@ test('drops a refused language or cursor', () => {
   sockets[1].sendError(CURSOR_EXPIRED);
   assert.deepEqual(sockets[2].request, { host: 'b', redirect_count: '0' });
 });
+
+test('keeps its language and its connection if the token has expired before a switch', () => {
+  startWatching({ language: 'fr' });
+  client.selectLanguage('es');
+  sockets[1].sendError(UNAUTHORIZED, '', 'the token has expired');
+  sockets[0].sendBundles(1);
+  assert.deepEqual([events, getOpenHosts()], [['kept fr', 1], ['a']]);
+});
+
+test('starts when its token becomes valid', () => {
+  startClient();
+  sockets[0].sendError(UNAUTHORIZED, '', 'the token is not valid yet');
+  mock.timers.tick(2000);
+  sockets.at(-1).acceptRequest(0).sendBundles(0);
+  assert.deepEqual(events, ['token-early', 'discontinuity', 0]);
+});
+
+for (const [link, frameMs, keyframeMs, isBehind] of [['full', 80, 500, true], ['nearly full', 30, 210, false]]) {
+  test(`does not hedge on a ${link} link`, async () => {
+    startClient();
+    sockets[0].acceptRequest(0);
+    for (let index = 0; index < 600; ++index) {
+      await advanceTime(index % 60 === 0 ? keyframeMs : frameMs);
+      sockets[0].sendFrame(index, 33 * index);
+    }
+    assert.deepEqual([sockets.length, client.lagMs > 1500], [1, isBehind]);
+  });
+}
+
+test('does not take a pause of the source for a full link', async () => {
+  startWatching();
+  sockets[0].sendFrame(1, 0);
+  for (let count = 0; count < 40; ++count) {
+    await advanceTime(80);
+    sockets[0].sendMessage(2);
+  }
+  sockets[0].sendFrame(2, 33);
+  await advanceTime(100);
+  assert.deepEqual([client.lagMs, getOpenHosts()], [0, ['a', 'b']]);
+});
+
+for (const isRefused of [true, false]) {
+  test(`opens few WebSockets in an outage with isRefused=${isRefused}, and then returns to live at once`, async () => {
+    startWatching();
+    for (let count = 0; count < 600; ++count) {
+      if (isRefused) for (const socket of sockets) socket.onclose?.();
+      await advanceTime(100);
+    }
+    assert.ok(sockets.length <= 4, `socket_count=${sockets.length}`);
+    assert.equal(events.at(-1), 'reconnecting');
+    isHttpReachable = true;
+    await advanceTime(500);
+    assert.equal(sockets.at(-1).request.next_bundle, undefined);
+    sockets.at(-1).acceptRequest(1800).sendBundles(1800);
+    assert.deepEqual(events.slice(-2), ['discontinuity', 1800]);
+  });
+}
 
 test('does not replay an ended stream, and reports a token that expires meanwhile', () => {
   startWatching();

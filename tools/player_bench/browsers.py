@@ -1,5 +1,6 @@
 """Drives one page of a headless browser."""
 
+import base64
 import json
 import os
 import socket
@@ -66,6 +67,9 @@ class Chromium:
                                  awaitPromise=True, userGesture=has_gesture)
         return reply["result"].get("value")
 
+    def take_screenshot(self) -> bytes:
+        return base64.b64decode(self.call_method("Page.captureScreenshot")["data"])
+
     def close(self) -> None:
         self._session = {}
         self.call_method("Browser.close")
@@ -115,6 +119,9 @@ class Firefox:
         reply = self.call_method("WebDriver:ExecuteScript", script="return window.eval(arguments[0])",
                                  args=[expression])
         return reply and reply["value"]
+
+    def take_screenshot(self) -> bytes:
+        return base64.b64decode(self.call_method("WebDriver:TakeScreenshot", full=False)["value"])
 
     def close(self) -> None:
         self._stream.close()

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Measures the player in a real browser: delay from the encoder's input to the picture, and freezes.
 
-It exits with status 1 if a figure misses its target. `network` needs root, for a network namespace.
+It exits with status 1 if a figure misses its target. `network` and `link` need root.
 """
 
 import argparse
+import math
 import os
 import signal
 import statistics
@@ -16,14 +17,25 @@ from functools import partial
 from itertools import pairwise
 
 from browsers import BROWSER_NAMES
+from local_cluster import wait_until
 from lossy_link import LossyLink, run_ip_commands
 from recording import FREEZE_THRESHOLD_S, take_recording
-from timed_encoder import TimedEncoder
-from viewing_session import ROLES, ViewingSession
+from timed_encoder import FRAME_RATE, TimedEncoder
+from viewing_session import DUPLICATE_CONFIG, ROLES, ViewingSession
 
 DEFAULT_TARGETS = {"delay_ms": 500, "freeze_ms": 1000 * FREEZE_THRESHOLD_S}
 WARMUP_S = 6
 FAULT_DURATION_S = 3
+COUNT_HEDGES_SCRIPT = """{
+  const sockets = [];
+  WebSocket = class extends WebSocket {
+    constructor(url) {
+      super(url);
+      ++window[sockets.some(({ readyState }) => readyState < this.CLOSING) ? 'hedgeCount' : 'reconnectCount'];
+      sockets.push(this);
+    }
+  };
+}"""
 missed_steps: list[str] = []
 
 
@@ -140,8 +152,49 @@ def measure_backup(session: ViewingSession, options: argparse.Namespace) -> None
         report_figures(f"{options.protocol} backup {fault.name}", {"freeze_ms": round(1000 * freeze_s)}, {})
 
 
+def list_http_ports(session: ViewingSession) -> list[int]:
+    return [int(address.split(":")[1]) for address in session.cluster.get_addresses("http").values()]
+
+
+def measure_link(session: ViewingSession, options: argparse.Namespace) -> None:
+    """An outage, and links that are slower than the stream's peaks or its average."""
+    evaluate = session.browser.evaluate_expression
+    with closing(LossyLink(list_http_ports(session), 0.02, 0)) as link:
+        encoder = session.start_encoder()
+
+        def find_live_time_s() -> float | None:
+            return next((time_s for time_s, _, index in take_recording(session.browser).pictures
+                         if index and time_s - encoder.origin_s - index / FRAME_RATE < 1), None)
+
+        def measure_recovery(step: str, targets: dict[str, float]) -> None:
+            take_recording(session.browser)
+            link.rate_bps.value, start_s = math.inf, time.time()
+            recovery_s = wait_until(find_live_time_s, "a picture under 1 s old") - start_s
+            report_figures(f"after {step}", {"recovery_ms": round(1000 * recovery_s)}, targets)
+
+        time.sleep(3)
+        session.open_player()
+        evaluate(COUNT_HEDGES_SCRIPT)
+        time.sleep(2)
+        link.rate_bps.value = 0
+        time.sleep(options.outage_s)
+        measure_recovery("an outage", {"recovery_ms": 2000})
+        for kbps in (4000, 1000):
+            link.rate_bps.value = 1000 * kbps
+            time.sleep(5)
+            evaluate("hedgeCount = reconnectCount = 0")
+            time.sleep(15)
+            delay_s = take_recording(session.browser).get_delays_s(encoder.origin_s)[-1]
+            figures = {"hedge_count": evaluate("hedgeCount"), "reconnect_count": evaluate("reconnectCount"),
+                       "delay_ms": round(1000 * delay_s),
+                       "is_falsely_live": evaluate("player.state == 'live'") and delay_s > 5}
+            report_figures(f"{kbps} kbit/s, state={evaluate('player.state')}", figures,
+                           {"hedge_count": 0, "is_falsely_live": False})
+        measure_recovery("a full link", {})
+
+
 def measure_network(session: ViewingSession, options: argparse.Namespace) -> None:
-    ports = [int(address.split(":")[1]) for address in session.cluster.get_addresses("http").values()]
+    ports = list_http_ports(session)
     with closing(LossyLink(ports, options.round_trip_ms / 1000, options.loss_percent / 100)):
         encoder = session.start_encoder()
         # HLS starts up to 11 s behind the live edge.
@@ -154,25 +207,28 @@ def measure_network(session: ViewingSession, options: argparse.Namespace) -> Non
 
 def main() -> None:
     measurements = {"steady": measure_steady, "faults": measure_faults, "network": measure_network,
-                    "reconnect": measure_reconnect, "backup": measure_backup}
+                    "reconnect": measure_reconnect, "backup": measure_backup, "link": measure_link}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurement", choices=measurements)
     parser.add_argument("--program", default="build/release/tracksplit")
     parser.add_argument("--browser", choices=BROWSER_NAMES, default="chromium")
     parser.add_argument("--protocol", choices=("rtmp", "srt"), default="rtmp", help="of the encoder")
+    parser.add_argument("--duplicate", action="store_true", help="of the video, as for a large audience")
+    parser.add_argument("--outage-s", type=float, default=10, help="of `link`")
     network = parser.add_argument_group("network")
     network.add_argument("--transport", choices=("frames", "hls"), default="frames")
     network.add_argument("--round-trip-ms", type=int, default=160)
     network.add_argument("--loss-percent", type=float, default=1, help="in each direction")
     network.add_argument("--duration-s", type=float, default=60)
     options = parser.parse_args()
-    if options.measurement == "network":
+    if options.measurement in ("network", "link"):
         if os.environ.get("PLAYER_BENCH_NAMESPACE") != "own":
             os.environ["PLAYER_BENCH_NAMESPACE"] = "own"
             os.execvp("unshare", ["unshare", "--net", *sys.orig_argv])
         run_ip_commands("link set lo up")
     with ExitStack() as stack:
-        session = ViewingSession(stack, options.program, options.browser)
+        session = ViewingSession(stack, options.program, options.browser,
+                                 DUPLICATE_CONFIG if options.duplicate else "")
         measurements[options.measurement](session, options)
     sys.exit(1 if missed_steps else 0)
 

@@ -3,7 +3,7 @@
 import math
 import statistics
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -71,6 +71,12 @@ class Recording:
             if len(positions_s) >= MIN_CLOCK_SAMPLE_COUNT:
                 skews.append(math.remainder(statistics.median(positions_s), BEEP_INTERVAL_S))
         return skews
+
+    def find_older_pictures(self) -> list[int]:
+        """Returns the index of each picture that was shown after a later one."""
+        indexes = [picture.frame_index for picture in self.pictures if picture.frame_index is not None]
+        max_indexes: list[int] = list(accumulate(indexes, lambda left, right: max(left, right)))
+        return [index for index, max_index in zip(indexes, max_indexes) if index < max_index]
 
     def find_sequence_errors(self) -> list[tuple[float, float]]:
         """Returns the decode times around each lost, repeated or reordered frame."""

@@ -20,23 +20,28 @@ ROLE_QUERIES = {
     "coordinator": (("status",), r"^(coordinator-\d+) +active"),
 }
 ROLES = ("edge", *ROLE_QUERIES)
+# Gives the channel of one viewer the duplicate that a large audience gets by default.
+DUPLICATE_CONFIG = "[duplicates]\nmin_viewer_count = 1\nmin_viewers_per_core = 0\n"
 
 
 class ViewingSession:
-    def __init__(self, stack: ExitStack, program: str, browser_name: str) -> None:
+    def __init__(self, stack: ExitStack, program: str, browser_name: str, config_text: str = "") -> None:
         """`stack` ends its processes."""
         self._stack = stack
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
         credentials_directory = directory / "credentials"
         subprocess.run([program, "credentials", f"--authority={directory}/authority", "--hosts=127.0.0.1",
                         f"--output={credentials_directory}"], stdout=subprocess.DEVNULL, check=True)
-        self._publish_token, self._playback_token = (
-            subprocess.check_output([program, "token", scope, CHANNEL, "--credentials",
-                                     credentials_directory], text=True).strip()
-            for scope in ("publish", "playback"))
+        self._token_command = [program, "token", f"--credentials={credentials_directory}"]
+        self._publish_token, self._playback_token = self.issue_token("publish"), self.issue_token("playback")
+        (directory / "config.toml").write_text(config_text)
         self.cluster = stack.enter_context(closing(LocalCluster(
-            program, "--edges=2", "--ingests=4", "--mergers=5", credentials_directory=credentials_directory)))
+            program, "--edges=2", "--ingests=4", "--mergers=5", f"--config={directory}/config.toml",
+            credentials_directory=credentials_directory)))
         self.browser = stack.enter_context(closing(start_browser(browser_name, directory / "profile")))
+
+    def issue_token(self, scope: str, *flags: str) -> str:
+        return subprocess.check_output([*self._token_command, scope, CHANNEL, *flags], text=True).strip()
 
     def start_encoder(self, ingest: str = "ingest-0", height: int = 720,
                       protocol: str = "rtmp") -> TimedEncoder:
@@ -46,12 +51,16 @@ class ViewingSession:
         url = f"{protocol}://{self.cluster.get_addresses(protocol)[ingest]}{path}"
         return self._stack.enter_context(closing(TimedEncoder(url, height * 16 // 9, height)))
 
-    def open_player(self, query: str = "") -> None:
-        """Returns once the page has shown a picture that is not withheld."""
+    def open_page(self, query: str = "", token: str = "") -> None:
         edge = next(name for name in self.cluster.process_ids if name.startswith("edge"))
         address = self.cluster.get_addresses("http")[edge]
-        self.browser.open_page(f"https://{address}/?channel={CHANNEL}&token={self._playback_token}&{query}")
+        self.browser.open_page(
+            f"https://{address}/?channel={CHANNEL}&token={token or self._playback_token}&{query}")
         install_probe(self.browser)
+
+    def open_player(self, query: str = "", token: str = "") -> None:
+        """Returns once the page has shown a picture that is not withheld."""
+        self.open_page(query, token)
         wait_for_page(self.browser, "probe.records.pictures.some((picture) => picture[2] !== null)")
 
     def find_node(self, role: str) -> str:

@@ -38,6 +38,7 @@ export class CaptionTrack {
   }
 
   destroy() {
+    this.removeCues();
     this.#element.remove();
   }
 }

@@ -3,16 +3,20 @@
 import { decodeMessage } from './messages.js';
 
 /**
+ * @import { LinkMonitor } from './link_monitor.js'
  * @import { Message, TrackHeader } from './messages.js'
  * @typedef {{incarnation: bigint, nextBundle: bigint}} Cursor
  * @typedef {Extract<Message, {type: 'header' | 'filler'}>[]} VideoPrefix
- * @typedef {Extract<Message, {type: 'bundle'}> & {videoPrefix: VideoPrefix, audioHeader: TrackHeader}} Bundle
+ * @typedef {Extract<Message, {type: 'bundle'}> & {videoPrefix: VideoPrefix, audioHeader: TrackHeader, time?: number}} Bundle
+ *   `time` is that of its frame, or else of its first packet.
  * @typedef {Exclude<Message, {type: 'header' | 'filler' | 'bundle'}> | Bundle | {type: 'silence'} | {type: 'failure'}} EdgeEvent
  */
 
 // A healthy edge is silent for at most 80 ms.
 const MIN_SUSPICION_TIMEOUT_MS = 100;
 const HANDSHAKE_SUSPICION_TIMEOUT_MS = 200;
+// A stream starts with a keyframe, on a link of unknown speed.
+const FIRST_BUNDLE_ALLOWANCE_MS = 2000;
 const FAILURE_TIMEOUT_MS = 5000;
 
 export class EdgeConnection {
@@ -20,10 +24,14 @@ export class EdgeConnection {
   cursor = null;
   /** Two or three round trips; 0 until the socket is open. */
   handshakeMs = 0;
+  startTime = performance.now();
 
   #socket;
   #onEvent;
   #allowanceMs;
+  #link;
+  #isAwaitingKeyframe;
+  #messageTime = Infinity;
   #timer = 0;
   /** @type {VideoPrefix} */
   #videoPrefix = [];
@@ -33,15 +41,18 @@ export class EdgeConnection {
   /**
    * @param {URL} url
    * @param {number} expectedHandshakeMs A hedge cannot end a silence that is shorter than this.
+   * @param {LinkMonitor} link
    * @param {(connection: EdgeConnection, event: EdgeEvent) => void} onEvent
    */
-  constructor(url, expectedHandshakeMs, onEvent) {
+  constructor(url, expectedHandshakeMs, link, onEvent) {
     this.address = url.host;
     this.language = url.searchParams.get('language') ?? '';
+    this.hasRequestedCursor = url.searchParams.has('next_bundle');
+    this.#isAwaitingKeyframe = !this.hasRequestedCursor;
+    this.#link = link;
     this.#onEvent = onEvent;
     this.#allowanceMs = expectedHandshakeMs;
     this.#restartTimer();
-    const startTime = performance.now();
     try {
       this.#socket = new WebSocket(url);
     } catch {
@@ -50,10 +61,11 @@ export class EdgeConnection {
       return;
     }
     this.#socket.binaryType = 'arraybuffer';
-    this.#socket.onopen = () => { this.handshakeMs = performance.now() - startTime; };
+    this.#socket.onopen = () => { this.handshakeMs = performance.now() - this.startTime; };
     this.#socket.onclose = () => onEvent(this, { type: 'failure' });
     this.#socket.onmessage = ({ data }) => {
       const event = this.#readEvent(data);
+      this.#recordSilence(event?.type === 'bundle');
       this.#restartTimer();
       if (event) onEvent(this, event);
     };
@@ -87,10 +99,29 @@ export class EdgeConnection {
       case 'bundle':
         if (!this.#audioHeader || message.index !== this.cursor?.nextBundle) return { type: 'failure' };
         ++this.cursor.nextBundle;
-        return { ...message, videoPrefix: this.#videoPrefix.splice(0), audioHeader: this.#audioHeader };
+        return {
+          ...message,
+          videoPrefix: this.#videoPrefix.splice(0),
+          audioHeader: this.#audioHeader,
+          time: (message.frames.at(-1) ?? message.packets.at(0))?.time,
+        };
       default:
         return message;
     }
+  }
+
+  /** @param {boolean} isBundle Whether the message that has ended the silence is one. */
+  #recordSilence(isBundle) {
+    const now = performance.now();
+    if (isBundle) this.#link.addSilence(now, now - this.#messageTime, this.#isAwaitingKeyframe);
+    this.#messageTime = now;
+    this.#isAwaitingKeyframe &&= !isBundle;
+  }
+
+  #getSuspicionTimeoutMs() {
+    const allowanceMs = this.#allowanceMs + this.#link.getAllowanceMs(performance.now());
+    if (!this.cursor) return HANDSHAKE_SUSPICION_TIMEOUT_MS + allowanceMs;
+    return MIN_SUSPICION_TIMEOUT_MS + allowanceMs + (this.#isAwaitingKeyframe ? FIRST_BUNDLE_ALLOWANCE_MS : 0);
   }
 
   #restartTimer() {
@@ -98,7 +129,7 @@ export class EdgeConnection {
     this.#timer = setTimeout(() => {
       this.#scheduleFailure(FAILURE_TIMEOUT_MS);
       this.#onEvent(this, { type: 'silence' });
-    }, (this.cursor ? MIN_SUSPICION_TIMEOUT_MS : HANDSHAKE_SUSPICION_TIMEOUT_MS) + this.#allowanceMs);
+    }, this.#getSuspicionTimeoutMs());
   }
 
   /** @param {number} delayMs */

@@ -5,11 +5,13 @@ import { DelayController, STALL_LEVELS_S } from './delay_controller.js';
 import { MediaWriter } from './media_writer.js';
 import { UnitFlag } from './messages.js';
 import { PlaybackSteering } from './playback_steering.js';
+import { ReplayGate } from './replay_gate.js';
 import { IS_FIREFOX, makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } from './source.js';
 import { StreamClient } from './stream_client.js';
 
 /**
  * @import { Bundle } from './edge_connection.js'
+ * @import { EdgeList } from './edge_list.js'
  * @import { ChannelDescription, Unit } from './messages.js'
  * @import { Language, Mark, Problem, Settings, Source, SourceListener } from './source.js'
  *
@@ -17,11 +19,15 @@ import { StreamClient } from './stream_client.js';
  * @property {MediaWriter} writer
  * @property {DelayController} controller
  * @property {PlaybackSteering} steering
+ * @property {ReplayGate} replayGate
  * @property {{time: number, marks: Mark[]}[]} bundleMarks From the element's position on.
  */
 
 // A longer gap starts a new timeline instead of being filled with silence.
 const MAX_GAP_S = 12;
+const MAX_LIVE_LAG_MS = 1500;
+// Less than a frame, so that the last picture before a replay is shown.
+const REPLAY_LEAD_TIME_S = 0.02;
 
 /** @param {string} track @param {Unit | undefined} unit @returns {Mark[]} */
 function getUnitMarks(track, unit) {
@@ -39,6 +45,7 @@ export class FrameSource {
   #video;
   #settings;
   #listener;
+  #edges;
   #client;
   #captions;
   #loading = new AbortController();
@@ -46,19 +53,29 @@ export class FrameSource {
   #timeline = null;
   /** @type {string | undefined} */
   #describedLanguage;
-  #hasProblem = false;
+  /** @type {Problem | null} */
+  #problem = null;
   #isDiscontinuous = false;
-  #isHttpReachable = false;
+  #wasBehind = false;
 
-  /** @param {HTMLVideoElement} video @param {Settings} settings @param {SourceListener} listener */
-  constructor(video, settings, listener) {
+  /** @param {HTMLVideoElement} video @param {Settings} settings @param {EdgeList} edges @param {SourceListener} listener */
+  constructor(video, settings, edges, listener) {
+    this.#edges = edges;
     this.#video = video;
     this.#settings = settings;
     this.#listener = listener;
-    const url = makeChannelUrl(settings, 'stream');
+    const url = makeChannelUrl(settings, 'stream', edges.lastAddress);
     url.protocol = url.protocol.replace('http', 'ws');
-    this.#client = new StreamClient(url, settings, {
-      onDiscontinuity: () => { this.#isDiscontinuous = true; },
+    this.#client = new StreamClient(url, settings, edges, {
+      onDiscontinuity: (isSkip) => {
+        this.#isDiscontinuous = true;
+        if (isSkip) this.#endTimeline();
+      },
+      onLanguageKept: (language) => {
+        settings.language = language;
+        listener.onChange();
+      },
+      onBlocked: () => this.#fallBackToHls(),
       onDescription: (description) => this.#handleDescription(description),
       onBundle: (bundle) => this.#handleBundle(bundle),
       onProblem: (problem) => this.#handleProblem(problem),
@@ -78,6 +95,10 @@ export class FrameSource {
     return this.#client.address;
   }
 
+  get isBehind() {
+    return this.#client.lagMs > MAX_LIVE_LAG_MS;
+  }
+
   updateMarks() {
     const bundleMarks = this.#timeline?.bundleMarks ?? [];
     while (bundleMarks[1]?.time <= this.#video.currentTime) bundleMarks.shift();
@@ -92,6 +113,7 @@ export class FrameSource {
   stopLoading() {
     this.#loading.abort();
     this.#timeline?.steering.destroy();
+    this.#timeline?.replayGate.destroy();
     this.#client.close();
   }
 
@@ -121,10 +143,12 @@ export class FrameSource {
 
   /** @param {Bundle} bundle */
   #handleBundle(bundle) {
-    if (this.#hasProblem) this.#listener.onProblem(null);
-    this.#hasProblem = false;
+    if (this.#problem) this.#listener.onProblem(null);
+    this.#problem = null;
+    if (this.#wasBehind !== this.isBehind) this.#listener.onChange();
+    this.#wasBehind = this.isBehind;
     const frame = bundle.frames.at(-1);
-    const time = (frame ?? bundle.packets.at(0))?.time;
+    const { time } = bundle;
     if (time !== undefined) {
       const timeline = this.#selectTimeline(time);
       const now = performance.now() / 1000;
@@ -132,6 +156,7 @@ export class FrameSource {
       timeline.controller.setHandshakeTime(this.#client.handshakeMs / 1000);
       timeline.writer.writeBundle(bundle, time);
       timeline.bundleMarks.push({ time, marks: [...getUnitMarks('video', frame), ...getUnitMarks('audio', bundle.packets[0])] });
+      timeline.replayGate.checkPosition();
       if (!isBacklog) timeline.steering.steerPlayback(now, timeline.writer.audioEnd);
     }
     for (const caption of bundle.captions) this.#captions.addCaption(caption);
@@ -144,16 +169,19 @@ export class FrameSource {
     this.#isDiscontinuous = false;
     if (this.#timeline && canContinue) return this.#timeline;
 
+    this.#endTimeline();
+    // Chromium keeps drawing a cue that is removed after its media.
+    this.#captions.removeCues();
     const mediaSource = new /** @type {typeof MediaSource} */ (MediaSourceClass)();
     // ManagedMediaSource opens only without AirPlay.
     this.#video.disableRemotePlayback = true;
     URL.revokeObjectURL(this.#video.src);
     this.#video.src = URL.createObjectURL(mediaSource);
-    this.#captions.removeCues();
-    this.#timeline?.steering.destroy();
     const controller = new DelayController(this.#settings.delay ?? 'default', STALL_LEVELS_S[IS_FIREFOX ? 'firefox' : 'default']);
+    const writer = new MediaWriter(mediaSource, (error) => this.#handleMediaError(error));
     this.#timeline = {
-      writer: new MediaWriter(mediaSource, (error) => this.#handleMediaError(error)),
+      writer,
+      replayGate: new ReplayGate(this.#video, writer, REPLAY_LEAD_TIME_S),
       controller,
       steering: new PlaybackSteering(this.#video, controller),
       bundleMarks: [],
@@ -164,20 +192,17 @@ export class FrameSource {
 
   #endTimeline() {
     this.#timeline?.steering.destroy();
+    this.#timeline?.replayGate.destroy();
     this.#timeline = null;
   }
 
   /** @param {Problem} problem */
   #handleProblem(problem) {
-    if (problem === 'reconnecting' && this.#client.handshakeMs === 0) {
-      // WebSockets that fail both before and after an HTTP response are blocked on the path.
-      if (this.#isHttpReachable) return this.#fallBackToHls();
-      fetch(makeChannelUrl(this.#settings, 'access'), { signal: this.#loading.signal, cache: 'no-store' })
-        .then(({ status }) => { this.#isHttpReachable = status < 500; }, () => {});
-    }
+    // Only an accepted viewer gets a description, so one that waits asks for the other edges.
+    if (problem !== this.#problem && problem !== 'reconnecting') this.#edges.probeAddress(this.#edges.lastAddress);
     if (problem === 'ended') this.#timeline?.writer.endStream();
     if (problem !== 'reconnecting') this.#endTimeline();
-    this.#hasProblem = true;
+    this.#problem = problem;
     this.#listener.onProblem(problem);
   }
 

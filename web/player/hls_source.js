@@ -1,20 +1,31 @@
 // Plays a channel's HLS: with hls.js, or natively in a browser without MSE.
 
 import { adaptLatency, getLatencyOptions, makePlaylistLoader, measureRoundTrip } from './hls_latency.js';
+import { HlsReplays } from './hls_replays.js';
+import { ReplayGate } from './replay_gate.js';
 import { SegmentPrefetcher } from './segment_prefetcher.js';
 import { getTokenProblem, makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } from './source.js';
 
 /**
- * @import { default as Hls, FragParsedData, LevelDetails } from 'hls.js'
+ * @import { default as Hls, DateRange, FragParsedData, LevelDetails } from 'hls.js'
+ * @import { EdgeList } from './edge_list.js'
  * @import { Language, Problem, Settings, Source, SourceListener } from './source.js'
  */
 
 /** @type {Record<number, Problem>} */
 const PROBLEMS_BY_STATUS = { 404: 'offline', 410: 'stopped', 415: 'unplayable' };
+// hls.js has appended the replay already, and Firefox reports its position up to 40 ms late.
+const REPLAY_LEAD_TIME_S = 0.08;
+const POLL_TIMEOUT_MS = 10_000;
 
 /** @param {{name: string}} track */
 function getOutputName(track) {
   return track.name.split(' ')[0];
+}
+
+/** Each playlist lists the ranges of all renditions. @param {DateRange} range @param {string} playlistUrl */
+function isOfRendition({ attr }, playlistUrl) {
+  return [undefined, new URL(playlistUrl).pathname.split('/').at(-2)].includes(attr['X-RENDITION']);
 }
 
 /**
@@ -39,26 +50,35 @@ export class HlsSource {
   #video;
   #settings;
   #listener;
-  #url;
+  #edges;
+  #address;
+  #replays = new HlsReplays();
+  #replayGate;
+  #isCheckingEdge = false;
   #loading = new AbortController();
   #isPolling = false;
   /** The latest playlists of the video and of the selected language. @type {Record<string, LevelDetails>} */
   #playlists = {};
   #lastShiftId = '';
 
-  /** @param {HTMLVideoElement} video @param {Settings} settings @param {SourceListener} listener */
-  constructor(video, settings, listener) {
+  /** @param {HTMLVideoElement} video @param {Settings} settings @param {EdgeList} edges @param {SourceListener} listener */
+  constructor(video, settings, edges, listener) {
     this.#video = video;
     this.#settings = settings;
     this.#listener = listener;
-    this.#url = makeChannelUrl(settings, 'index.m3u8');
+    this.#edges = edges;
+    this.#address = edges.lastAddress;
+    this.#replayGate = new ReplayGate(video, this.#replays, REPLAY_LEAD_TIME_S);
+    this.#loading.signal.addEventListener('abort', () => this.#replayGate.destroy());
+    video.addEventListener('waiting', () => this.#checkEdge(), { signal: this.#loading.signal });
+    this.#checkEdge();
     for (const type of ['error', 'ended']) {
       video.addEventListener(type, () => this.#pollForStream(), { signal: this.#loading.signal });
     }
     if (MediaSourceClass) {
       this.#attachHls().catch(() => this.#pollForStream());
     } else {
-      video.src = this.#url.href;
+      video.src = this.#playlistUrl.href;
       listener.onAttach();
     }
   }
@@ -67,11 +87,23 @@ export class HlsSource {
     return this.languages[this.hls?.audioTrack ?? -1]?.name;
   }
 
+  get edgeAddress() {
+    return this.#address;
+  }
+
+  get isBehind() {
+    return !!this.hls && this.hls.latency > this.hls.maxLatency;
+  }
+
+  get #playlistUrl() {
+    return makeChannelUrl(this.#settings, 'index.m3u8', this.#address);
+  }
+
   updateMarks() {
     const now = this.hls?.playingDate;
     if (!now) return [];
-    const ranges = Object.entries(this.#playlists).flatMap(([track, { dateRanges }]) =>
-      Object.values(dateRanges).flatMap((range) => range && range.startDate <= now
+    const ranges = Object.entries(this.#playlists).flatMap(([track, { dateRanges, url }]) =>
+      Object.values(dateRanges).flatMap((range) => range && range.startDate <= now && isOfRendition(range, url)
         ? [{ track, content: range.attr['X-CONTENT'], id: range.id, isOver: (range.endDate ?? now) < now }] : []));
     // A seek makes the browser take the audio's position from its timestamps again.
     const shift = ranges.findLast(({ content, isOver }) => content === 'shifted' && isOver);
@@ -96,15 +128,38 @@ export class HlsSource {
   }
 
   destroy() {
-    const { hls } = this;
     this.#loading.abort();
+    this.#destroyHls();
+  }
+
+  #destroyHls() {
+    const { hls } = this;
     this.hls = null;
+    // Chromium keeps drawing a cue that is removed after its media.
+    if (hls) hls.subtitleTrack = -1;
     hls?.destroy();
+  }
+
+  /** Restarts at another edge if this one does not answer. */
+  async #checkEdge() {
+    if (this.#isCheckingEdge) return;
+    this.#isCheckingEdge = true;
+    const { signal } = this.#loading;
+    this.#isCheckingEdge = !await this.#edges.probeAddress(this.#address);
+    if (!this.#isCheckingEdge || signal.aborted) return;
+    // The same edge is asked first, because a full link also delays its answer.
+    const endSearch = this.#edges.searchAddresses((address) => {
+      endSearch();
+      this.#isCheckingEdge = false;
+      if (address !== this.#address) this.#listener.onRestart();
+    }, this.#address);
+    signal.addEventListener('abort', endSearch);
   }
 
   async #attachHls() {
     const [roundTrip] = await Promise.all([
-      measureRoundTrip(makeChannelUrl(this.#settings, 'access')), import(new URL('hls.min.js', import.meta.url).href)]);
+      measureRoundTrip(makeChannelUrl(this.#settings, 'access', this.#address)),
+      import(new URL('hls.min.js', import.meta.url).href)]);
     if (this.#loading.signal.aborted) return;
     /** @type {typeof Hls} */
     const HlsClass = Reflect.get(globalThis, 'Hls');
@@ -138,11 +193,17 @@ export class HlsSource {
     });
     hls.on(Events.FRAG_PARSED, (_, data) =>
       keepSegmentPartial(data, this.#playlists[data.frag.type === 'audio' ? 'audio' : 'video']));
-    hls.on(Events.ERROR, (_, { fatal, response }) => {
+    hls.on(Events.BUFFER_APPENDING, (_, { type, data, offset }) => {
+      if (type !== 'video') return;
+      this.#replays.addFragments(data, offset ?? 0, this.#video.currentTime);
+      this.#replayGate.checkPosition();
+    });
+    hls.on(Events.ERROR, (_, { type, fatal, response }) => {
+      if (type === HlsClass.ErrorTypes.NETWORK_ERROR) this.#checkEdge();
       if (fatal || [403, 410].includes(response?.code ?? 0)) this.#pollForStream();
     });
     hls.attachMedia(this.#video);
-    hls.loadSource(this.#url.href);
+    hls.loadSource(this.#playlistUrl.href);
     this.#listener.onAttach();
   }
 
@@ -152,14 +213,17 @@ export class HlsSource {
     this.#isPolling = true;
     const { signal } = this.#loading;
     for (let attempt = 0; !signal.aborted; ++attempt) {
-      const response = await fetch(this.#url, { signal, cache: 'no-store' }).catch(() => null);
+      const response = await fetch(this.#playlistUrl, { signal: AbortSignal.timeout(POLL_TIMEOUT_MS), cache: 'no-store' })
+        .catch(() => null);
       const text = (await response?.text().catch(() => '')) ?? '';
       if (signal.aborted) return;
-      if (response?.status === 403) return this.#listener.onProblem(getTokenProblem(text));
+      if (!response) this.#checkEdge();
       const playlistUrl = response?.ok && new URL(text.trim().split('\n').pop() ?? '', response.url).href;
       if (attempt > 0 && playlistUrl && playlistUrl !== endedPlaylistUrl) return this.#listener.onRestart();
-      const problem = PROBLEMS_BY_STATUS[response?.status ?? 0] ?? 'reconnecting';
-      this.#listener.onProblem(endedPlaylistUrl && problem !== 'stopped' ? 'ended' : problem);
+      const problem = response?.status === 403 ? getTokenProblem(text) : PROBLEMS_BY_STATUS[response?.status ?? 0] ?? 'reconnecting';
+      // hls.js would attach its media again, and load it from the browser's cache.
+      if (problem === 'stopped') this.#destroyHls();
+      this.#listener.onProblem(endedPlaylistUrl && ['offline', 'reconnecting'].includes(problem) ? 'ended' : problem);
       if (!this.#video.src) this.hls?.stopLoad();
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS * (1 + Math.random())));
     }

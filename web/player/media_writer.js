@@ -30,8 +30,19 @@ export class MediaWriter {
     mediaSource.addEventListener('sourceopen', () => this.#flushTracks(), { once: true });
   }
 
+  /** The time of the first bundle whose video waits for `releaseReplay` because it has decode-only frames. */
+  get replayTime() {
+    return this.#video.barrierTime;
+  }
+
+  releaseReplay() {
+    this.#video.removeBarrier();
+    this.#flushTracks();
+  }
+
   /** @param {Bundle} bundle @param {number} time Of its frame, or else its first packet. */
   writeBundle(bundle, time) {
+    if (bundle.frames.length > 1) this.#video.addBarrier(time);
     for (const message of bundle.videoPrefix) {
       if (message.type === 'header') this.#video.addHeader(message);
       else this.#video.addFragment(message.payload);

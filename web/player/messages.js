@@ -1,7 +1,7 @@
 // Decodes the messages of docs/integrating/browser-protocol.md. Times become media time in seconds.
 
 export const ErrorCode = Object.freeze({
-  invalidRequest: 7, unauthorized: 8, unknownChannel: 11, unknownLanguage: 12, channelEnded: 14, cursorExpired: 16,
+  invalidRequest: 7, unauthorized: 8, unknownChannel: 11, unknownLanguage: 12, channelEnded: 14, cursorExpired: 16, tooSlow: 17,
 });
 export const UnitFlag = Object.freeze({ keyframe: 0x01, fallback: 0x04, withheld: 0x08, untranslated: 0x10, repeated: 0x20 });
 
@@ -61,7 +61,7 @@ function readUnit(reader) {
 }
 
 /**
- * Returns null for a heartbeat or an unknown type, and throws a RangeError for a truncated message.
+ * Returns null for an unknown type, and throws a RangeError for a truncated message.
  * @param {ArrayBuffer} buffer
  */
 export function decodeMessage(buffer) {
@@ -76,8 +76,12 @@ export function decodeMessage(buffer) {
         retryAfterMs: 1000 * reader.readSeconds(),
         redirect: reader.readString(),
       });
+    case 2:
+      return /** @type {const} */ ({ type: 'heartbeat' });
     case 3:
       return /** @type {const} */ ({ type: 'switch', redirect: reader.readString() });
+    case 5:
+      return /** @type {const} */ ({ type: 'suspension', reason: reader.readString() });
     case 21:
       return /** @type {const} */ ({
         type: 'accepted',

@@ -7,22 +7,30 @@ import { TracksplitPlayer } from './tracksplit_player.js';
  * @typedef {{language?: string, showsCaptions?: boolean, isMuted?: boolean, volume?: number}} Preferences
  */
 
-const STATE_TEXTS = {
+const PLAYBACK_TEXTS = {
   connecting: 'Connecting…',
   live: 'Live',
   buffering: 'Buffering…',
+  behind: 'Behind live: your connection is too slow.',
   paused: 'Paused',
+  destroyed: '',
+};
+// These are shown over the picture.
+const PROBLEM_TEXTS = {
   reconnecting: 'The connection was lost. Reconnecting…',
   offline: 'No channel with this name is live. Check the name, or wait for it to start.',
   ended: 'The stream has ended.',
   stopped: 'The broadcaster has stopped this channel.',
+  suspended: 'This show is interrupted because the service is overloaded. It will continue by itself.',
   unplayable: 'This channel carries no video that a browser can play.',
   unsupported: 'This browser cannot play live video.',
-  'token-missing': 'This channel needs a link with a token.',
-  'token-expired': 'This link has expired. Ask for a new one.',
-  'token-revoked': 'This link has been revoked.',
-  'token-invalid': 'This link is not valid for this channel.',
+  'token-early': 'This link is not valid yet. Keep the page open, and the show will start by itself.',
+  'token-missing': 'This channel needs a link with a token. Ask the broadcaster for one.',
+  'token-expired': 'This link has expired. Ask the broadcaster for a new one.',
+  'token-revoked': 'This link has been revoked. Ask the broadcaster for a new one.',
+  'token-invalid': 'This link is not valid for this channel. Check that you copied all of it, or ask for a new one.',
 };
+const STATE_TEXTS = { ...PLAYBACK_TEXTS, ...PROBLEM_TEXTS };
 const PREFERENCES_KEY = 'tracksplit-player';
 
 const video = getElement('video', HTMLVideoElement);
@@ -103,6 +111,8 @@ function startPlayer(channel) {
 
   function renderPage() {
     setText(statusLabel, STATE_TEXTS[player.state]);
+    statusLabel.classList.toggle('problem', player.state in PROBLEM_TEXTS);
+    document.body.classList.toggle('watching', player.state in PLAYBACK_TEXTS || player.state === 'reconnecting');
     setText(fallbackLabel, player.marks.map(formatMark).filter(Boolean).join(', '));
     if (listedLanguages !== player.languages) {
       listedLanguages = player.languages;
@@ -111,7 +121,7 @@ function startPlayer(channel) {
     }
     if (languageSelect.value !== player.language) languageSelect.value = player.language ?? '';
     captionsCheckbox.checked = player.showsCaptions;
-    soundButton.hidden = !video.muted || !['live', 'buffering'].includes(player.state);
+    soundButton.hidden = !video.muted || !['live', 'buffering', 'behind'].includes(player.state);
     liveButton.hidden = player.state !== 'paused';
   }
 

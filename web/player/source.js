@@ -1,8 +1,8 @@
 // What the player and its two sources, FrameSource and HlsSource, have in common.
 
 /**
- * @typedef {'reconnecting' | 'offline' | 'ended' | 'stopped' | 'unplayable' | 'unsupported' |
- *   `token-${'missing' | 'expired' | 'revoked' | 'invalid'}`} Problem
+ * @typedef {'reconnecting' | 'offline' | 'ended' | 'stopped' | 'suspended' | 'unplayable' | 'unsupported' |
+ *   `token-${'early' | 'missing' | 'expired' | 'revoked' | 'invalid'}`} Problem
  * @typedef {{name: string, spokenLanguage?: string}} Language
  * @typedef {{track: string, content: string}} Mark
  *
@@ -25,6 +25,8 @@
  * @typedef {object} Source
  * @property {Language[]} languages
  * @property {string | undefined} language
+ * @property {string | undefined} edgeAddress
+ * @property {boolean} isBehind Whether the network has left playback far behind the live position.
  * @property {() => Mark[]} updateMarks Returns the marks at the element's position.
  * @property {() => void} applySettings
  * @property {() => void} stopLoading Keeps the picture.
@@ -37,15 +39,17 @@ export const IS_FIREFOX = /Gecko\//.test(globalThis.navigator?.userAgent);
 /** iPhones have only the managed one. @type {typeof MediaSource | undefined} */
 export const MediaSourceClass = globalThis.MediaSource ?? Reflect.get(globalThis, 'ManagedMediaSource');
 
-/** @param {Settings} settings @param {string} resourceName */
-export function makeChannelUrl({ channel, origin, token }, resourceName) {
+/** @param {Settings} settings @param {string} resourceName @param {string} address */
+export function makeChannelUrl({ channel, origin, token }, resourceName, address) {
   const url = new URL(`live/${encodeURIComponent(channel)}/${resourceName}`, origin);
+  url.host = address;
   if (token) url.searchParams.set('token', token);
   return url;
 }
 
 /** @param {string} refusalText @returns {Problem} */
 export function getTokenProblem(refusalText) {
+  if (refusalText.includes('not valid yet')) return 'token-early';
   const causes = /** @type {const} */ (['missing', 'expired', 'revoked']);
   return `token-${causes.find((cause) => refusalText.includes(cause)) ?? 'invalid'}`;
 }

@@ -2,19 +2,25 @@
 //
 // A second connection starts at the cursor when the current one is silent, advises a switch or has another language.
 // Both deliver until the new one has caught up, so a slow start never interrupts the stream.
+//
+// If no edge is reachable, it searches for one over HTTP. Far behind, it continues at the live position instead of its cursor.
 
 import { EdgeConnection } from './edge_connection.js';
+import { LinkMonitor } from './link_monitor.js';
 import { ErrorCode } from './messages.js';
 import { getTokenProblem, RETRY_DELAY_MS } from './source.js';
 
 /**
  * @import { Bundle, Cursor, EdgeEvent } from './edge_connection.js'
+ * @import { EdgeList } from './edge_list.js'
  * @import { ChannelDescription, Refusal } from './messages.js'
  * @import { Problem } from './source.js'
  *
  * @typedef {object} StreamListener
- * @property {() => void} onDiscontinuity The next bundle does not follow the previous one.
+ * @property {(isSkip: boolean) => void} onDiscontinuity The next bundle is of a new incarnation, or bundles are skipped.
+ * @property {(language: string) => void} onLanguageKept The stream continues in `language`, because a switch was refused.
  * @property {(description: ChannelDescription) => void} onDescription
+ * @property {() => void} onBlocked No WebSocket has ever opened, even at an edge that answers over HTTP.
  * @property {(bundle: Bundle) => void} onBundle
  * @property {(problem: Problem) => void} onProblem It lasts until the next bundle.
  */
@@ -23,7 +29,8 @@ const MAX_CONNECTION_COUNT = 4;
 const MAX_REDIRECT_COUNT = 4;
 const REDIRECT_AFTER_FAILURE = 254;
 const REDIRECT_DECLINED = 255;
-const FAILED_ADDRESS_EXPIRY_MS = 5000;
+// Playback would seek over most of a longer backlog.
+const MAX_BACKLOG_MS = 3000;
 const MIN_BACKOFF_MS = 20;
 
 export class StreamClient {
@@ -44,15 +51,25 @@ export class StreamClient {
   #current = null;
   #isCurrentSilent = false;
   #isSwitchAdvised = false;
-  /** @type {string[]} */
-  #edges = [];
-  /** @type {Map<string, number>} */
-  #failureTimes = new Map();
+  #edges;
+  #link = new LinkMonitor();
+  /** Of the last bundle or heartbeat on the current connection. */
+  #contactTime = performance.now();
+  /** Where a WebSocket has not opened since the last answer of any edge. @type {Set<string>} */
+  #unreachableAddresses = new Set();
+  /** @type {(() => void) | null} */
+  #endSearch = null;
+  /** The last address that a search has found. */
+  #foundAddress = '';
   #retryCount = 0;
   #retryTimer = 0;
 
-  /** @param {URL} url @param {{language?: string, isProxied?: boolean}} options @param {StreamListener} listener */
-  constructor(url, { language = '', isProxied = false }, listener) {
+  /**
+   * @param {URL} url @param {{language?: string, isProxied?: boolean}} options
+   * @param {EdgeList} edges @param {StreamListener} listener
+   */
+  constructor(url, { language = '', isProxied = false }, edges, listener) {
+    this.#edges = edges;
     this.#url = url;
     this.#language = language;
     this.#isProxied = isProxied;
@@ -62,6 +79,10 @@ export class StreamClient {
 
   get address() {
     return this.#current?.address;
+  }
+
+  get lagMs() {
+    return this.#link.lagMs;
   }
 
   /** @param {string} language */
@@ -88,11 +109,13 @@ export class StreamClient {
     url.host = address;
     if (this.#language) url.searchParams.set('language', this.#language);
     url.searchParams.set('redirect_count', String(this.#isProxied ? REDIRECT_DECLINED : redirectCount));
-    if (this.#cursor) {
+    if (this.#cursor && performance.now() - this.#contactTime + this.lagMs < MAX_BACKLOG_MS) {
       url.searchParams.set('incarnation', String(this.#cursor.incarnation));
       url.searchParams.set('next_bundle', String(this.#cursor.nextBundle));
     }
-    this.#connections.add(new EdgeConnection(url, this.handshakeMs, (connection, event) => {
+    this.#connections.add(new EdgeConnection(url, this.handshakeMs, this.#link, (connection, event) => {
+      if (event.type !== 'silence' && event.type !== 'failure') this.#unreachableAddresses.clear();
+      else if (!connection.handshakeMs) this.#unreachableAddresses.add(address);
       if (connection.handshakeMs) this.handshakeMs = Math.min(this.handshakeMs || Infinity, connection.handshakeMs);
       if (event.type === 'error') this.#handleRefusal(connection, event, redirectCount);
       else this.#handleEvent(connection, event);
@@ -109,24 +132,37 @@ export class StreamClient {
   /** @param {EdgeConnection | null} keptConnection */
   #closeConnections(keptConnection) {
     clearTimeout(this.#retryTimer);
+    this.#endSearch?.();
+    this.#endSearch = null;
     for (const connection of this.#connections) if (connection !== keptConnection) this.#closeConnection(connection);
-  }
-
-  /** @param {string} address */
-  #getFailureAge(address) {
-    return Math.min(performance.now() - (this.#failureTimes.get(address) ?? -Infinity), FAILED_ADDRESS_EXPIRY_MS);
   }
 
   /** @param {string} [preferredAddress] */
   #connectToNextAddress(preferredAddress) {
     // The origin may be a load balancer, so it is a candidate even while the current connection uses it.
     const usedAddresses = [...this.#connections]
-      .filter((connection) => connection !== this.#current || connection.address !== this.#url.host)
+      .filter((connection) => connection !== this.#current || connection.address !== this.#edges.originAddress)
       .map(({ address }) => address);
-    const [address] = [...(this.#isProxied ? [] : [preferredAddress ?? '', ...this.#edges]), this.#url.host]
-      .filter((candidate) => candidate && !usedAddresses.includes(candidate))
-      .sort((left, right) => this.#getFailureAge(right) - this.#getFailureAge(left));
-    if (address) this.#openConnection(address, this.#cursor ? REDIRECT_AFTER_FAILURE : 0);
+    const address = this.#edges.listAddresses(preferredAddress)
+      .find((candidate) => !usedAddresses.includes(candidate) && !this.#unreachableAddresses.has(candidate));
+    if (address && this.#connections.size < MAX_CONNECTION_COUNT) {
+      this.#openConnection(address, this.#cursor ? REDIRECT_AFTER_FAILURE : 0);
+    } else if (this.#unreachableAddresses.size > 0) {
+      this.#endSearch ??= this.#edges.searchAddresses((found, probeMs) => this.#handleReachableAddress(found, probeMs));
+    }
+  }
+
+  /** @param {string} address @param {number} probeMs The time that its answer took. */
+  #handleReachableAddress(address, probeMs) {
+    // A handshake from the time of the outage waits for TCP's backoff, and Firefox queues new ones behind it.
+    for (const connection of this.#connections) {
+      const ageMs = performance.now() - connection.startTime;
+      if (!connection.handshakeMs && ageMs > RETRY_DELAY_MS + 4 * probeMs) this.#closeConnection(connection);
+    }
+    const isConnecting = [...this.#connections].some((connection) => connection !== this.#current && connection.address === address);
+    if (isConnecting) return;
+    this.#foundAddress = address;
+    this.#openConnection(address, REDIRECT_DECLINED);
   }
 
   /** @param {number} minDelayMs */
@@ -146,10 +182,16 @@ export class StreamClient {
         if (!event.isPlayable) return this.#waitForStream('unplayable');
         return this.#handleAcceptance(connection, event);
       case 'description':
-        this.#edges = [...event.edges, connection.address];
+        this.#edges.setAddresses(connection.address, event.edges);
         return this.#listener.onDescription(event);
       case 'bundle':
         return this.#handleBundle(connection, event);
+      case 'heartbeat':
+        if (connection !== this.#current) return;
+        this.#link.addHeartbeat();
+        return this.#handleContact();
+      case 'suspension':
+        return event.reason && this.#listener.onProblem('suspended');
       case 'ended':
         this.#endedIncarnation = connection.cursor?.incarnation ?? null;
         return this.#waitForStream('ended');
@@ -158,22 +200,26 @@ export class StreamClient {
         return this.#connectToNextAddress(event.redirect);
       case 'silence':
         this.#isCurrentSilent ||= connection === this.#current;
-        this.#failureTimes.set(connection.address, performance.now());
+        this.#edges.recordFailure(connection.address);
         return this.#connectToNextAddress();
       case 'failure':
+        if (this.handshakeMs === 0 && connection.address === this.#foundAddress) return this.#listener.onBlocked();
         return this.#handleFailure(connection, 0);
     }
   }
 
   /** @param {EdgeConnection} connection @param {Cursor} cursor */
   #handleAcceptance(connection, { incarnation, nextBundle }) {
-    if (this.#cursor && incarnation <= this.#cursor.incarnation) {
+    const isSkip = !connection.hasRequestedCursor && incarnation === this.#cursor?.incarnation && nextBundle > this.#cursor.nextBundle;
+    if (this.#cursor && !isSkip && incarnation <= this.#cursor.incarnation) {
       if (incarnation < this.#cursor.incarnation || nextBundle > this.#cursor.nextBundle) this.#handleFailure(connection, 0);
       return;
     }
     this.#cursor = { incarnation, nextBundle };
+    this.#contactTime = performance.now();
+    this.#link.restartTimeline();
     this.#promoteConnection(connection);
-    this.#listener.onDiscontinuity();
+    this.#listener.onDiscontinuity(isSkip);
   }
 
   /** @param {EdgeConnection} connection @param {Bundle} bundle */
@@ -181,13 +227,18 @@ export class StreamClient {
     if (!this.#cursor || bundle.index + 1n < this.#cursor.nextBundle) return;
     const isNew = bundle.index === this.#cursor.nextBundle;
     if (isNew) ++this.#cursor.nextBundle;
+    if (isNew && bundle.time !== undefined) this.#link.addBundle(performance.now(), 1000 * bundle.time);
     if (connection !== this.#current) this.#promoteConnection(connection);
-    this.#isCurrentSilent = false;
-    if (!this.#needsConnection()) {
-      this.#closeConnections(connection);
-      this.#retryCount = 0;
-    }
+    this.#handleContact();
     if (isNew) this.#listener.onBundle(bundle);
+  }
+
+  #handleContact() {
+    this.#contactTime = performance.now();
+    this.#isCurrentSilent = false;
+    if (this.#needsConnection()) return;
+    this.#closeConnections(this.#current);
+    this.#retryCount = 0;
   }
 
   /** @param {EdgeConnection} connection */
@@ -204,9 +255,14 @@ export class StreamClient {
     this.#closeConnection(connection);
     if (code === ErrorCode.unauthorized) {
       // An edge checks the expiry only at a request, so an accepted connection outlives its token.
-      if (this.#current && this.#current.language === this.#language) return;
+      if (this.#current) {
+        this.#language = this.#current.language;
+        return this.#listener.onLanguageKept(this.#language);
+      }
+      const problem = getTokenProblem(text);
+      if (problem === 'token-early') return this.#waitForStream(problem);
       this.close();
-      return this.#listener.onProblem(getTokenProblem(text));
+      return this.#listener.onProblem(problem);
     }
     if (code === ErrorCode.channelEnded) return this.#waitForStream('stopped');
     if (code === ErrorCode.unknownChannel) return this.#waitForStream(this.#endedIncarnation ? 'ended' : 'offline');
@@ -221,7 +277,7 @@ export class StreamClient {
     }
     const followedCount = connection.cursor || redirectCount === REDIRECT_AFTER_FAILURE ? 0 : redirectCount;
     if (redirect && !this.#isProxied && followedCount < MAX_REDIRECT_COUNT) {
-      if (this.#getFailureAge(redirect) === FAILED_ADDRESS_EXPIRY_MS) return this.#openConnection(redirect, followedCount + 1);
+      if (!this.#edges.hasFailed(redirect)) return this.#openConnection(redirect, followedCount + 1);
       if (!connection.cursor) return this.#openConnection(connection.address, REDIRECT_DECLINED);
     }
     this.#handleFailure(connection, retryAfterMs);
@@ -230,9 +286,9 @@ export class StreamClient {
   /** @param {EdgeConnection} connection @param {number} retryAfterMs */
   #handleFailure(connection, retryAfterMs) {
     this.#closeConnection(connection);
-    this.#failureTimes.set(connection.address, performance.now());
+    this.#edges.recordFailure(connection.address);
     this.#scheduleRetry(retryAfterMs);
-    if (this.#connections.size === 0) this.#listener.onProblem('reconnecting');
+    if (this.#connections.size === 0 || (!this.#current && this.#endSearch)) this.#listener.onProblem('reconnecting');
   }
 
   /** @param {Problem} problem */

@@ -2,7 +2,7 @@
 
 /**
  * @import { Bytes, TrackHeader } from './messages.js'
- * @typedef {{chunks: Bytes[], offset: number, mimeType?: string}} Append
+ * @typedef {{chunks: Bytes[], offset: number, mimeType?: string, barrierTime?: number}} Append
  */
 
 // Above the rounding of a timestamp to a sample.
@@ -33,6 +33,20 @@ export class TrackBuffer {
 
   get isIdle() {
     return this.#appends.length === 0 && !this.#buffer?.updating;
+  }
+
+  get barrierTime() {
+    return this.#appends.find(({ barrierTime }) => barrierTime)?.barrierTime;
+  }
+
+  /** Later appends wait until the barrier is removed. @param {number} barrierTime */
+  addBarrier(barrierTime) {
+    this.#appends.push({ chunks: [], offset: NaN, barrierTime });
+  }
+
+  /** Requires a barrier, and removes the first one. */
+  removeBarrier() {
+    this.#appends.splice(this.#appends.findIndex(({ barrierTime }) => barrierTime), 1);
   }
 
   /** @param {MediaSource} mediaSource @param {() => void} onUpdateEnd */
@@ -68,7 +82,7 @@ export class TrackBuffer {
   /** Throws what the SourceBuffer throws. */
   startNextOperation() {
     const buffer = this.#buffer;
-    if (!buffer || buffer.updating) return;
+    if (!buffer || buffer.updating || this.#appends[0]?.barrierTime) return;
     const append = this.#appends.shift();
     if (append) {
       if (append.mimeType) buffer.changeType(append.mimeType);

@@ -1,5 +1,6 @@
 // Plays a channel in a <video> element. docs/integrating/player.md describes the interface.
 
+import { EdgeList } from './edge_list.js';
 import { FrameSource } from './frame_source.js';
 import { HlsSource } from './hls_source.js';
 import { MediaSourceClass } from './source.js';
@@ -8,6 +9,9 @@ import { MediaSourceClass } from './source.js';
  * @import { Language, Mark, Problem, Settings, Source } from './source.js'
  * @typedef {'connecting' | 'live' | 'buffering' | 'paused'} PlaybackState
  */
+
+/** @type {(Problem | null)[]} */
+const FINAL_PROBLEMS = ['token-missing', 'token-invalid', 'token-expired', 'token-revoked'];
 
 /** Fires "change" when `state`, `languages`, `language`, `showsCaptions` or `marks` may have changed. */
 export class TracksplitPlayer extends EventTarget {
@@ -19,6 +23,7 @@ export class TracksplitPlayer extends EventTarget {
   #video;
   /** @type {Settings} */
   #settings;
+  #edges;
   /** @type {Source | null} */
   #source = null;
   /** @type {PlaybackState} */
@@ -34,6 +39,7 @@ export class TracksplitPlayer extends EventTarget {
     if (!['default', 'lowest'].includes(delay)) throw new TypeError(`delay=${delay} is invalid: expected default or lowest`);
     this.#video = video;
     this.#settings = { ...options, origin, showsCaptions, delay };
+    this.#edges = new EdgeList(this.#settings);
 
     /** @param {string} type @param {() => unknown} listener */
     const addListener = (type, listener) => video.addEventListener(type, listener, { signal: this.#lifetime.signal });
@@ -49,16 +55,18 @@ export class TracksplitPlayer extends EventTarget {
   }
 
   get state() {
-    return this.#problem ?? this.#playbackState;
+    if (this.#lifetime.signal.aborted) return 'destroyed';
+    const isBehind = ['live', 'buffering'].includes(this.#playbackState) && this.#source?.isBehind;
+    return this.#problem ?? (isBehind ? 'behind' : this.#playbackState);
   }
 
   get transport() {
     return this.#source instanceof HlsSource ? 'hls' : 'frames';
   }
 
-  /** For diagnostics: the edge that delivers the frames. */
+  /** For diagnostics: the edge that delivers the media. */
   get edgeAddress() {
-    return this.#source instanceof FrameSource ? this.#source.edgeAddress : undefined;
+    return this.#source?.edgeAddress;
   }
 
   /** For diagnostics: the hls.js instance. */
@@ -83,13 +91,14 @@ export class TracksplitPlayer extends EventTarget {
   }
 
   playLive() {
+    if (this.#lifetime.signal.aborted) return;
     this.#destroySource();
     const isSupported = MediaSourceClass || this.#video.canPlayType('application/vnd.apple.mpegurl');
     this.#problem = isSupported ? null : 'unsupported';
     this.#setPlaybackState('connecting');
     if (!isSupported) return;
     const SourceClass = MediaSourceClass && this.#settings.transport !== 'hls' ? FrameSource : HlsSource;
-    this.#source = new SourceClass(this.#video, this.#settings, {
+    this.#source = new SourceClass(this.#video, this.#settings, this.#edges, {
       onAttach: () => this.#startPlayback(),
       onProblem: (problem) => this.#handleProblem(problem),
       onChange: () => this.#reportChange(),
@@ -128,6 +137,8 @@ export class TracksplitPlayer extends EventTarget {
 
   #handlePause() {
     if (this.#video.ended || this.#video.error || !this.#video.paused || !this.#source) return;
+    // Between two shows there is nothing to pause, and the source must keep waiting.
+    if (this.#problem && this.#problem !== 'reconnecting') return;
     this.#source.stopLoading();
     this.#problem = null;
     this.#setPlaybackState('paused');
@@ -136,7 +147,7 @@ export class TracksplitPlayer extends EventTarget {
   /** @param {Problem | null} problem */
   #handleProblem(problem) {
     this.#problem = problem;
-    if (problem?.startsWith('token-')) this.#destroySource();
+    if (FINAL_PROBLEMS.includes(problem)) this.#destroySource();
     else if (problem === 'stopped' || (problem && problem !== 'reconnecting' && this.#video.readyState === 0)) this.#detachMedia();
     this.#reportChange();
   }

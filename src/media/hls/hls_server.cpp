@@ -81,6 +81,10 @@ HlsServer::~HlsServer() = default;
 
 void HlsServer::set_access_rules(AccessRules rules) { impl_->catalog.set_access_rules(std::move(rules)); }
 
+void HlsServer::set_other_edges(std::vector<std::string> http_addresses) {
+  impl_->catalog.set_other_edges(std::move(http_addresses));
+}
+
 std::string HlsServer::get_address() const { return impl_->listener.get_address(); }
 
 }  // namespace tracksplit

@@ -25,6 +25,7 @@ class HlsServer {
   ~HlsServer();
 
   void set_access_rules(AccessRules rules);
+  void set_other_edges(std::vector<std::string> http_addresses);
   std::string get_address() const;
 
  private:

@@ -59,10 +59,14 @@ std::optional<HttpResponse> HttpWorker::route_request(HttpServer::RequestId id, 
   const std::string& channel_name = request.path[1];
   if (request.path.size() == 3 && request.path[2] == "stream") return open_web_socket(id, request);
   const bool is_access_query = request.path.size() == 3 && request.path[2] == "access";
-  std::optional<HlsResource> resource = is_access_query ? HlsResource{} : HlsResource::parse_request(request);
+  const bool is_edge_query = request.path.size() == 3 && request.path[2] == "edges";
+  std::optional<HlsResource> resource =
+      is_access_query || is_edge_query ? HlsResource{} : HlsResource::parse_request(request);
   if (!resource) return make_text_response(400, "not the URL of an HLS playlist or media file");
   if (const auto refusal = authorize_request(id, request, *resource))
     return make_text_response(403, *refusal);
+  if (is_edge_query)
+    return make_text_response(200, fmt::to_string(fmt::join(catalog_.get_other_edges(), "\n")));
   const auto rules = catalog_.get_access_rules();
   resource->is_stopped = rules->blocks.contains({BlockKind::channel, channel_name}) ||
                          rules->stopped_incarnations.contains(resource->incarnation);

@@ -44,6 +44,16 @@ std::shared_ptr<const AccessRules> StreamCatalog::get_access_rules() const {
   return rules_;
 }
 
+void StreamCatalog::set_other_edges(std::vector<std::string> http_addresses) {
+  const std::lock_guard lock(mutex_);
+  other_edges_ = std::move(http_addresses);
+}
+
+std::vector<std::string> StreamCatalog::get_other_edges() const {
+  const std::lock_guard lock(mutex_);
+  return other_edges_;
+}
+
 std::shared_ptr<StreamCatalog::Entry> StreamCatalog::add_entry(const std::string& channel_name, Instant now) {
   // Requests for names that are not live must not use up the limit.
   if (entries_.size() >= max_stream_count_) {

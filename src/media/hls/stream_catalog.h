@@ -33,6 +33,8 @@ class StreamCatalog {
   std::shared_ptr<Entry> get_entry(const std::string& channel_name, ChannelId incarnation, Instant now);
   void set_access_rules(AccessRules rules);
   std::shared_ptr<const AccessRules> get_access_rules() const;
+  void set_other_edges(std::vector<std::string> http_addresses);
+  std::vector<std::string> get_other_edges() const;
 
  private:
   std::shared_ptr<Entry> add_entry(const std::string& channel_name, Instant now);
@@ -46,6 +48,7 @@ class StreamCatalog {
   /// By channel name, oldest incarnation first.
   std::multimap<std::string, std::shared_ptr<Entry>> entries_;
   std::shared_ptr<const AccessRules> rules_ = std::make_shared<AccessRules>();
+  std::vector<std::string> other_edges_;
   PeriodicTimer expiry_timer_;
 };
 

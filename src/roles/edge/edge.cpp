@@ -52,11 +52,13 @@ class Edge::Impl {
                            topology_.handle_node_change();
                            feeds_.handle_node_change(id);
                            switch_schedule_.handle_node_change();
+                           publish_other_edges();
                          },
                      .on_channel_change = [this](ChannelId id) { handle_channel_change(id); },
                      .get_load = [this] { return get_load(); },
                      .on_block_change = [this] { handle_block_change(); }});
     publish_access_rules();
+    publish_other_edges();
   }
 
   void start_drain(std::function<void()> on_drained) {
@@ -158,6 +160,11 @@ class Edge::Impl {
   void handle_block_change() {
     publish_access_rules();
     for (const auto& [session_id, session] : sessions_) session->enforce_token_verdict();
+  }
+
+  void publish_other_edges() {
+    if (options_.on_edges_change)
+      options_.on_edges_change(topology_.choose_http_addresses(max_listed_edge_count));
   }
 
   void publish_access_rules() const {

@@ -26,6 +26,8 @@ struct EdgeOptions {
   std::string http_address;
   /// Optional. Receives the rules at the start and after each change.
   std::function<void(AccessRules)> on_access_change;
+  /// Optional. Receives the HTTP addresses of some other edges after each change of a node.
+  std::function<void(std::vector<std::string>)> on_edges_change;
   LinkOptions links;
   uint32_t max_viewer_count = 18'000;
   /// If nonzero, each viewer gets one write per interval instead of one per bundle. That multiplies the

@@ -5,6 +5,9 @@
 
 namespace tracksplit {
 
+/// Of the other edges that a browser learns, for a failover.
+inline constexpr size_t max_listed_edge_count = 8;
+
 /// Arranges the edges in one tree per channel name, from the directory alone. Rendezvous hashing ranks them;
 /// rank r has the children r * fanout + 1 to r * fanout + fanout. Viewers enter at the root and overflow to
 /// children, and bundles follow the same tree. A parent always has a higher score than its child, so edges

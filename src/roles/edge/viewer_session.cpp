@@ -22,7 +22,6 @@ constexpr BundleIndex min_lookahead_distance = 8;
 constexpr BundleIndex max_lookahead_distance = 2048;
 constexpr Duration stall_timeout = 2 * default_timing.close_timeout;
 constexpr Duration closing_timeout = stall_timeout;
-constexpr size_t max_listed_edge_count = 8;
 
 }  // namespace
 
