@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -9,12 +11,15 @@
 #include <csignal>
 
 #include "adapters/stage/external_protocol.h"
+#include "base/core/timing.h"
 #include "base/security/sandbox.h"
 
 namespace tracksplit {
 namespace {
 
 constexpr Duration reap_interval = 100ms;
+/// A new spare program must not compete with the failover that has used the last one.
+constexpr Duration spare_start_delay = default_timing.get_stall_timeout();
 constexpr size_t max_kind_size = 64;
 
 bool is_valid_kind(const std::string& kind) {
@@ -50,14 +55,38 @@ ProgramLauncher::ProgramLauncher(Runtime& runtime, Poller& poller,
     : runtime_(runtime),
       poller_(poller),
       directories_(std::move(directories)),
-      reap_timer_(runtime.create_timer([this] { reap_processes(); })) {}
+      reap_timer_(runtime.create_timer([this] { reap_processes(); })),
+      spare_timer_(runtime.create_timer([this] { start_spare_programs(); })) {}
 
 ProgramLauncher::~ProgramLauncher() {
+  spare_programs_.clear();
   for (const pid_t process_id : killed_process_ids_) waitpid(process_id, nullptr, 0);
 }
 
 std::unique_ptr<StageProgram> ProgramLauncher::start_program(const std::string& kind) {
+  if (const auto found = spare_programs_.find(kind); found != spare_programs_.end()) {
+    spare_timer_->start_at(runtime_.now() + spare_start_delay);
+    if (std::unique_ptr<StageProgram> spare = std::move(found->second)) {
+      pollfd exit_request{.fd = spare->get_socket()};
+      if (poll(&exit_request, 1, 0) == 0) return spare;
+    }
+  }
   return start_executable(find_program(kind));
+}
+
+void ProgramLauncher::keep_spare_program(const std::string& kind) {
+  spare_programs_.try_emplace(kind);
+  start_spare_programs();
+}
+
+void ProgramLauncher::start_spare_programs() {
+  for (auto& [kind, program] : spare_programs_) {
+    try {
+      if (program == nullptr) program = start_executable(find_program(kind));
+    } catch (const std::exception& error) {
+      spdlog::debug("no spare program of kind={}: {}", kind, error.what());
+    }
+  }
 }
 
 std::unique_ptr<StageProgram> ProgramLauncher::start_executable(const std::filesystem::path& program) {

@@ -49,6 +49,9 @@ class ProgramLauncher {
 
   /// Throws std::invalid_argument if `kind` has no program, and std::system_error if that cannot start.
   std::unique_ptr<StageProgram> start_program(const std::string& kind);
+  /// Keeps one program of `kind` started for start_program, so that a failover does not wait for its
+  /// libraries to load. A failure is left for start_program to report.
+  void keep_spare_program(const std::string& kind);
   std::unique_ptr<StageProgram> start_executable(const std::filesystem::path& program);
   /// The stage servers in the directories, by kind.
   std::map<std::string, std::filesystem::path> list_servers() const;
@@ -60,6 +63,7 @@ class ProgramLauncher {
   friend class StageProgram;
 
   std::filesystem::path find_program(const std::string& kind) const;
+  void start_spare_programs();
   void kill_process(pid_t process_id);
   void reap_processes();
 
@@ -69,6 +73,9 @@ class ProgramLauncher {
   ProcessTreeMeter cpu_meter_;
   std::vector<pid_t> killed_process_ids_;
   std::unique_ptr<Timer> reap_timer_;
+  /// By kind; null from its use until `spare_timer_` fires.
+  std::map<std::string, std::unique_ptr<StageProgram>> spare_programs_;
+  std::unique_ptr<Timer> spare_timer_;
 };
 
 }  // namespace tracksplit

@@ -43,6 +43,15 @@ void check_stage_parameters(ProgramLauncher& launcher, const PipelineConfig& pip
   }
 }
 
+/// Only video failovers are long enough for viewers to notice, and only bundled programs are known to be
+/// small while they wait.
+void keep_spare_programs(ProgramLauncher& launcher, const PipelineConfig& pipeline) {
+  for (const PipelineStage& stage : pipeline.stages) {
+    if (stage.source == Source::video && is_bundled_program(stage.config))
+      launcher.keep_spare_program(stage.config.kind);
+  }
+}
+
 void run_processor(const ProcessorFlags& flags) {
   const Source pool = flags.pool == "video" ? Source::video : Source::audio;
   NodeRunner runner(flags.node, pool == Source::video ? Role::video_processor : Role::audio_processor);
@@ -51,8 +60,10 @@ void run_processor(const ProcessorFlags& flags) {
                                                        flags.stage_directories.end());
   stage_directories.push_back(get_program_directory());
   ProgramLauncher launcher(loop, loop.get_poller(), std::move(stage_directories));
-  for (const PipelineConfig& pipeline : runner.get_config().policy.pipelines)
+  for (const PipelineConfig& pipeline : runner.get_config().policy.pipelines) {
     check_stage_parameters(launcher, pipeline, pool);
+    if (pool == Source::video) keep_spare_programs(launcher, pipeline);
+  }
   ThreadPoolOptions pool_options = runner.get_config().processor;
   pool_options.thread_count = flags.core_count;
   ThreadPool thread_pool(loop, pool_options);

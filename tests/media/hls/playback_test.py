@@ -210,12 +210,10 @@ class PlaybackTest(unittest.TestCase):
         return channels[0]["leader"] if channels else None
 
     def find_video_processor(self) -> str | None:
-        """Returns the one that runs a stage program, and so holds the lease."""
-        for name, pid in self.cluster.process_ids.items():
-            children = Path(f"/proc/{pid}/task/{pid}/children")
-            if name.startswith("video-processor") and children.exists() and children.read_text():
-                return name
-        return None
+        """Returns the one that holds the lease."""
+        text = self.cluster.run_command("channel", "inspect", "news")
+        names = re.findall(r"^video +(video-processor-\d+)", text, re.MULTILINE)
+        return next((name for name in names if name in self.cluster.process_ids), None)
 
     def test_cache_serves_a_valid_stream_while_an_edge_dies(self) -> None:
         self.start_cluster()
