@@ -94,17 +94,21 @@ inline append_entry(node, voters, outgoing, learners) {
 #define has_matched(node, peer) ((matched_index[node * NODE_COUNT + peer] >= log_index) << peer)
 #ifdef WITH_COMMIT_ON_ONE_DISK
 #define MIN_DISK_COUNT 1
+#elif defined(WITH_SECOND_DISK_ONLY_FOR_SOLE_LEADER)
+#define MIN_DISK_COUNT (1 + is_quorum(get_bit(self)))
 #else
 #define MIN_DISK_COUNT 2
 #endif
 
-inline advance_commit_index(node) {
+/* A leader sends entries before it has synced them, so its own disk counts only if `has_synced`. */
+inline advance_commit_index(node, has_synced) {
   load_voters(node);
   for (log_index : commit_index[node] + 1 .. length[node]) {
-    nodes = get_bit(node) | has_matched(node, 0) | has_matched(node, 1) | has_matched(node, 2);
+    nodes = has_synced << node | has_matched(node, 0) | has_matched(node, 1) | has_matched(node, 2);
     if
     :: get_entry(node, log_index) >> 9 == term[node] && is_quorum(nodes) && count_nodes(nodes) >= MIN_DISK_COUNT ->
       /* A committed entry is on two disks. */
+      assert(count_nodes(nodes) >= 2);
       assert(get_entry((node + 1) % NODE_COUNT, log_index) == get_entry(node, log_index) ||
              get_entry((node + 2) % NODE_COUNT, log_index) == get_entry(node, log_index));
       commit_index[node] = log_index
@@ -146,7 +150,8 @@ inline replicate_entry(node, peer) {
   matched_index[node * NODE_COUNT + peer] = log_index;
   log_index = (commit_index[node] < log_index -> commit_index[node] : log_index);
   commit_index[peer] = (log_index > commit_index[peer] -> log_index : commit_index[peer]);
-  advance_commit_index(node)
+  advance_commit_index(node, false);
+  advance_commit_index(node, true)
 }
 
 #define PEER_ACTIONS(peer) \
@@ -181,7 +186,7 @@ end:
     :: else
     fi
   }
-  :: d_step { role[self] == leader -> advance_commit_index(self) }
+  :: d_step { role[self] == leader -> advance_commit_index(self, true) }
   :: d_step {
     /* The next membership. A sole voter does not wait for the commit of the previous one. */
     role[self] == leader ->

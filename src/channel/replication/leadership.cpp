@@ -75,8 +75,8 @@ LogIndex Leadership::compute_commit_index(LogIndex own_synced_index) const {
   const Membership& membership = log_.get_membership();
   LogIndex index = compute_quorum_index(membership, get_synced_index,
                                         [this](NodeId node) { return environment_.is_lost(node); });
-  // A sole voter is a quorum, but a commit needs two disks.
-  if (environment_.is_sole_voter(membership)) index = std::min(index, replicator_.find_max_synced_index());
+  // One voter, which need not be this leader, can be a quorum, but every commit needs two disks.
+  index = std::min(index, replicator_.compute_two_disk_index(own_synced_index));
   // An entry of an earlier term can be overwritten even after a majority holds it.
   const bool is_committed =
       index > log_.get_commit_index() && log_.get_entry_term(index) == log_.get_state().term;

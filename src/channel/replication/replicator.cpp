@@ -40,10 +40,14 @@ LogIndex Replicator::get_synced_index(NodeId peer) const {
   return follower == nullptr ? LogIndex{} : follower->synced_index;
 }
 
-LogIndex Replicator::find_max_synced_index() const {
-  LogIndex index{};
-  for (const Follower& follower : followers_) index = std::max(index, follower.synced_index);
-  return index;
+LogIndex Replicator::compute_two_disk_index(LogIndex own_synced_index) const {
+  LogIndex highest = own_synced_index;
+  LogIndex second_highest{};
+  for (const Follower& follower : followers_) {
+    second_highest = std::max(second_highest, std::min(highest, follower.synced_index));
+    highest = std::max(highest, follower.synced_index);
+  }
+  return second_highest;
 }
 
 bool Replicator::is_caught_up(NodeId peer) const {

@@ -25,8 +25,8 @@ class Replicator {
   void prefetch_members() const { prefetch_elements(followers_); }
 
   LogIndex get_synced_index(NodeId peer) const;
-  /// Of all followers, including learners.
-  LogIndex find_max_synced_index() const;
+  /// Returns the highest index that two members have synced, counting the leader and the learners.
+  LogIndex compute_two_disk_index(LogIndex own_synced_index) const;
   /// `peer` receives each entry as it is appended, and has synced nearly all of them.
   bool is_caught_up(NodeId peer) const;
   bool can_take_leadership(NodeId peer) const;
