@@ -103,9 +103,12 @@ other contents. The model had missed it, because it exempted every entry whose d
 
 | Rule | Result |
 | --- | --- |
-| A restarted voter never votes if it forms a majority with lost voters | Safe in the model (69 million states, one loss and one rollback). But a restart looks like a rollback, so 16 of 300 simulator seeds ended a log with a salvage after one wipe |
-| The same, only if no other voter has kept running | Chosen: 4 of 300 seeds. It leaves the case in which C lags without restarting |
+| A restarted voter never votes if it forms a majority with lost voters | Chosen. Safe in the model (69 million states, one loss and one rollback). A restart looks like a rollback, so 16 of 300 simulator seeds ended a log with a salvage after one wipe |
+| The same, only if no other voter has kept running | 4 of 300 seeds. But if C is only cut off, an index still gets two contents |
 
-The stricter rule is the chosen one without `other_sources_.empty()` in `Recovery::evaluate_answers`.
+The second rule was tried first, and reverted when the audit reported 39 salvages with at most one lost disk. The audit was
+wrong: it kills all mergers and erases one, which leaves the same disks as the rollback. Both checkers now accept a salvage
+after one wipe only if a restart overlapped it. A first version of the simulator's check accepted any earlier restart, and a review rejected it.
 
-The chosen rule has been [reverted](drafts.md).
+C cannot vouch for A even if it has led all the time: A and B may have elected another leader without it. Such a case is a double
+failure, which mostly moves the broadcast to a new incarnation anyway. The further cost is that the old one's last units are not processed.

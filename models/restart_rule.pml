@@ -248,6 +248,17 @@ inline finish_recovery_if_complete(node) {
 #define may_be_obsolete(node) ((get_members(membership) & (lost_nodes | get_known_recreated_nodes(node))) != 0)
 #endif
 
+/* Together with lost voters, the node may have committed entries that no disk holds any more. */
+#ifdef WITH_UNVERIFIABLE_VOTER
+#define is_unverifiable(node) false
+#else
+#define is_unverifiable(node) \
+  ((get_voters(membership) & get_bit(node)) != 0 && \
+   has_any_majority(get_bit(node) | lost_nodes & ~answered[node], membership))
+#endif
+/* Above every value of get_last_entry. */
+#define UNREACHABLE_ENTRY 255
+
 inline evaluate_answers(node) {
   /* The node's own log changes during a reopened round, so it is compared last. */
   membership = (is_reopened(node) && get_last_entry(node) >= reported_entry[node] &&
@@ -277,6 +288,7 @@ inline evaluate_answers(node) {
 #endif
     role[node] = catching_up;
     required_entry[node] = (is_reopened(node) -> reported_entry[node] : required_entry[node]);
+    required_entry[node] = (is_unverifiable(node) -> UNREACHABLE_ENTRY : required_entry[node]);
     clear_answers(node);
     finish_recovery_if_complete(node)
   :: else
@@ -322,17 +334,10 @@ inline restart_node(node, kept_length) {
 
 /* Lost nodes */
 
-/* An entry is outside the promise once every disk that its commit counted has failed. */
+/* A last copy may lack an entry once every disk that its commit counted has failed. A leader never may. */
 inline forget_lost_entries(node) {
 #if MAX_LOST_COUNT > 0
   for (log_index : length[node] + 1 .. committed_length) { holders[log_index] = holders[log_index] & ~get_bit(node) }
-  do
-  :: committed_length > 0 && holders[committed_length] == 0 ->
-    assert(lost_count + rollback_count > 1);
-    committed_length--;
-    committed_log = get_prefix(committed_log, committed_length)
-  :: else -> break
-  od;
 #endif
   skip
 }
@@ -518,7 +523,12 @@ end:
     last_copy_nodes = get_bit(self);
     for (log_index : 0 .. NODE_COUNT - 1) { orphan_reports[log_index] = 0 }
     /* It holds every committed entry that any disk holds. */
-    assert(get_prefix(log[self], committed_length) == committed_log)
+    log_index = committed_length;
+    do
+    :: log_index > 0 && holders[log_index] == 0 -> log_index--
+    :: else -> break
+    od;
+    assert(get_prefix(log[self], log_index) == get_prefix(committed_log, log_index))
   }
 #endif
 #if MAY_RECREATE

@@ -17,6 +17,8 @@ add_model_test(FailsIfAReopenedRoundSkipsAnswers violation -DMAX_REOPEN_COUNT=1 
 add_model_test(FailsWithoutCreatedVersion violation -DFIRST_FOLLOWER=2 -DMAY_RECREATE -DROLLS_BACK_LAST
                -DWITHOUT_CREATED_VERSION)
 add_model_test(FailsWithoutSkippedTerms violation -DFIRST_FOLLOWER=2 -DMAX_LOST_COUNT=1 -DWITHOUT_SKIPPED_TERMS)
+add_model_test(FailsIfAnUnverifiableReplicaVotes violation -DFIRST_FOLLOWER=2 -DMAX_LOST_COUNT=1
+               -DWITH_UNVERIFIABLE_VOTER)
 add_model_test(GrowthToThreeVotersIsSafe safe -DOLD_VOTERS=3)
 add_model_test(GrowthFailsWithoutRestartRule violation -DOLD_VOTERS=3 -DWITHOUT_RESTART_RULE)
 

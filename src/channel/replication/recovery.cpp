@@ -34,9 +34,9 @@ bool Recovery::may_receive_entries() const {
 void Recovery::handle_tick(bool has_leader) {
   const Instant now = environment_.now;
   first_answer_deadline_ = std::min(first_answer_deadline_, now + environment_.timing.get_stall_timeout());
-  if (has_leader) last_progress_time_ = now;
+  if (has_leader && !is_unverifiable_) last_progress_time_ = now;
   // Without progress, a new round starts: the peer that reported the required entry may have crashed before
-  // syncing it.
+  // syncing it, or a later membership may omit the lost voter.
   if (!is_round_open_ && now - last_progress_time_ > environment_.timing.get_stall_timeout()) start_round();
 
   if (is_round_open_ && now >= next_query_time_) {
@@ -46,7 +46,8 @@ void Recovery::handle_tick(bool has_leader) {
     }
   }
   // The fetch continues during a reopened round, which may never complete because a member has failed.
-  if (has_adopted_term() && !has_leader && now >= next_fetch_time_) send_fetch(log_.get_last_entry());
+  if (has_adopted_term() && !has_required_entry() && !has_leader && now >= next_fetch_time_)
+    send_fetch(log_.get_last_entry());
 }
 
 void Recovery::repeat_query(NodeId peer) {
@@ -115,14 +116,16 @@ std::optional<Term> Recovery::evaluate_answers() {
   //   1. B answers.
   //   2. Leader C commits more entries with B, and is then declared lost without having answered.
   //   3. This replica would vote with a log that lacks those entries.
+  const auto is_missing = [&](NodeId node) { return environment_.is_lost(node) && !answers_.contains(node); };
   bool has_lost_member = false;
   bool has_new_loss = false;
   for (const NodeId node : list_members(membership)) {
-    if (!environment_.is_lost(node) || answers_.contains(node)) continue;
+    if (!is_missing(node)) continue;
     has_lost_member = true;
     has_new_loss |= lost_members_.insert(node).second;
   }
   if (has_new_loss) {
+    has_skipped_terms_ = false;
     start_round();
     return std::nullopt;
   }
@@ -159,7 +162,12 @@ std::optional<Term> Recovery::evaluate_answers() {
     term = std::max(term, answer.term);
     if (answer.is_recovered && is_voter(membership, peer)) other_sources_.push_back(peer);
   }
-  return has_lost_member && is_voter(membership, environment_.self) ? term + recovery_term_step : term;
+  const bool has_vote = is_voter(membership, environment_.self);
+  const auto may_lack_entries = [&](NodeId node) { return node == environment_.self || is_missing(node); };
+  is_unverifiable_ = has_vote && (is_majority(membership.voters, may_lack_entries) ||
+                                  is_majority(membership.outgoing_voters, may_lack_entries));
+  const bool skips_terms = has_vote && has_lost_member && !std::exchange(has_skipped_terms_, true);
+  return skips_terms ? term + recovery_term_step : term;
 }
 
 void Recovery::send_fetch(EntryId position) {
@@ -187,7 +195,7 @@ void Recovery::handle_entries(RecoveryEntries message) {
   const EntryId last_received{decode_entries(message.suffix.entries).back().term,
                               previous.index + message.suffix.entries.count};
   const bool is_merged = log_.merge_suffix(std::move(message.suffix));
-  if (!is_complete()) send_fetch(is_merged ? last_received : log_.find_possible_match(previous));
+  if (!has_required_entry()) send_fetch(is_merged ? last_received : log_.find_possible_match(previous));
 }
 
 }  // namespace tracksplit

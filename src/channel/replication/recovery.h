@@ -12,7 +12,8 @@ namespace tracksplit {
 /// The restart rule. A replica cannot tell whether its disk was rolled back, so it may have forgotten a vote
 /// or an entry that it acknowledged. Each of those is also known to another member of the quorum that relied
 /// on it. The replica therefore learns the highest term from its peers before it accepts an append, and holds
-/// a log as current as theirs before it votes.
+/// a log as current as theirs before it votes. If only a lost voter could confirm its log, it does not vote
+/// again: new entries might replace ones that viewers have received.
 class Recovery {
  public:
   /// `placement` follows the directory. Its nodes are asked too, in case the log names no live member.
@@ -20,7 +21,9 @@ class Recovery {
 
   /// The replica has adopted the highest term, so it may follow a leader.
   bool has_adopted_term() const { return required_entry_.has_value(); }
-  bool is_complete() const { return required_entry_ && log_.get_last_entry() >= *required_entry_; }
+  /// This replica and lost voters form a majority, which may have committed entries that no disk holds now.
+  bool is_unverifiable() const { return is_unverifiable_; }
+  bool is_complete() const { return has_required_entry() && !is_unverifiable_; }
   /// A reachable peer has a more current log, or some peer has had no time to answer yet.
   bool may_receive_entries() const;
 
@@ -34,6 +37,7 @@ class Recovery {
   std::optional<Term> evaluate_answers();
 
  private:
+  bool has_required_entry() const { return required_entry_ && log_.get_last_entry() >= *required_entry_; }
   void start_round();
   /// Returns the peer with the most current log, or none if no log is more current than the local one.
   NodeId find_most_current_peer() const;
@@ -53,6 +57,8 @@ class Recovery {
   Instant first_answer_deadline_ = Instant::max();
   /// Those whose loss was known when the round started.
   std::set<NodeId> lost_members_;
+  bool has_skipped_terms_ = false;
+  bool is_unverifiable_ = false;
   std::optional<EntryId> required_entry_;
   NodeId source_ = NodeId::none;
   /// The recovered voters that answered in the same round as `source_`.

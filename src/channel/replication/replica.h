@@ -31,6 +31,7 @@ class Replica {
   bool has_live_leader() const { return is_leader() || std::holds_alternative<Following>(state_); }
   bool is_recovering() const { return recovery_ != nullptr; }
   bool may_recover_entries() const { return is_recovering() && recovery_->may_receive_entries(); }
+  bool is_unverifiable() const { return is_recovering() && recovery_->is_unverifiable(); }
   /// This replica may vote, and has synced all retained history that still exists.
   bool is_complete() const { return !is_recovering() && !log_.is_history_pending(); }
   /// The leader could not commit without this follower, because another voter is down or lags.

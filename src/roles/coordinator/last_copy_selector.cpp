@@ -57,8 +57,14 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
   }
   // A less current copy must not end the output while a more current one may return.
   if (channel.has_lost_majority && !has_all_reports) return;
-  const bool loses_majority = !channel.has_lost_majority && has_all_reports && best_report != nullptr &&
-                              !best_report->has_quorum && has_lost_holder(channel, nodes);
+  // Only a replica itself knows that it cannot vote, so every holder of the most current log is asked.
+  const auto reports_no_quorum = [&](NodeId merger) {
+    return *find_report(channel, merger) ==
+           OrphanReport{best_report->last_term, best_report->last_index, /*has_quorum=*/false};
+  };
+  const bool loses_majority = !channel.has_lost_majority && has_all_reports &&
+                              std::ranges::any_of(holders, reports_no_quorum) &&
+                              has_lost_holder(channel, nodes);
   // A live log with several holders is probably in an election, which a last copy would only prolong for
   // edges.
   if (channel.state == ChannelState::live && holders.size() > 1 && !loses_majority) last_copy = NodeId::none;

@@ -11,7 +11,8 @@ void OrphanReporter::handle_tick(const Replica& replica, Directory& directory, I
 
   const ChannelEntry* entry = directory.find_channel(replica.get_log().get_channel());
   if (entry == nullptr || !may_need_last_copy(*entry, directory.get_nodes())) return;
-  const std::vector<NodeId> holders = list_remaining_holders(*entry, directory.get_nodes());
+  std::vector<NodeId> holders = list_remaining_holders(*entry, directory.get_nodes());
+  if (replica.is_unverifiable()) std::erase(holders, directory.get_self_id());
   const EntryId last_entry = replica.get_log().get_last_entry();
   const bool has_quorum = is_quorum(
       replica.get_log().get_membership(), [&](NodeId node) { return contains_node(holders, node); },

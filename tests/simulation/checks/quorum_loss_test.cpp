@@ -301,6 +301,53 @@ TEST_F(QuorumLossTest, LastCopyNeverDecidesWhatTheLostMajorityHasReleased) {
   finish_run();
 }
 
+/// The parameter says whether the replica that lags restarts too.
+class RollbackAndErasureTest : public QuorumLossTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(LaggingReplica, RollbackAndErasureTest, testing::Bool());
+
+TEST_P(RollbackAndErasureTest, TheLogDoesNotContinue) {
+  plan.faults.exceeds_durability_promise = true;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (const SimulatedNode* merger : {replicas[0], replicas[1]})
+    get_network().partition(replicas[2]->host, merger->host);
+  auto& stored_replicas = replicas[0]->data.disk.replicas;
+  const auto old_replicas = stored_replicas;
+  run_for(600ms);
+  if (GetParam()) SimulatedCluster::kill_node(*replicas[2]);
+  SimulatedCluster::kill_node(*replicas[0]);
+  stored_replicas = old_replicas;
+  erase_disks({replicas[1]});
+  get_network().heal_partitions();
+  get_cluster().start_node(*replicas[0]);
+  if (GetParam()) get_cluster().start_node(*replicas[2]);
+  run_for(10s);
+
+  EXPECT_EQ(stored_replicas.at(ChannelId{1}).get_last_entry().term,
+            old_replicas.at(ChannelId{1}).get_last_entry().term);
+  EXPECT_GT(count_bundles({ChannelId{1}, first_salvage_bundle}), 0);
+  expect_live_viewer(2s);
+  finish_run();
+}
+
+TEST_F(QuorumLossTest, RestartsBeforeAWipeAndAfterItsRepairExcuseNoSalvage) {
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  const auto restart_merger = [&](SimulatedNode& merger) {
+    SimulatedCluster::kill_node(merger);
+    get_cluster().start_node(merger);
+    run_for(4s);
+  };
+  restart_merger(*replicas[0]);
+  restart_merger(*replicas[2]);
+  erase_disks({replicas[1]});
+  run_for(4s);
+  restart_merger(*replicas[0]);
+  EXPECT_FALSE(get_cluster().has_restart_beside_wipe(ChannelId{1}));
+  EXPECT_EQ(get_workload().get_incarnation_count(), 1);
+  finish_run();
+}
+
 TEST_P(DoubleFailureTest, RemainingCopyIsReadableWhileTheMajorityIsAway) {
   start_run();
   const std::vector<SimulatedNode*> majority = list_majority();

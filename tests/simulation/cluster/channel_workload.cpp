@@ -210,7 +210,7 @@ void ChannelWorkload::add_viewer(size_t output_index, std::optional<Cursor> curs
 }
 
 void ChannelWorkload::read_salvage(const ViewerRecord& record, const Cursor& cursor) {
-  if (cluster_.get_wiped_merger_count() < 2) {
+  if (cluster_.get_wiped_merger_count() < 2 && !cluster_.has_restart_beside_wipe(cursor.incarnation)) {
     violations_.add("premature_end", "channel={} ends early, although wiped_merger_count={}",
                     to_integer(cursor.incarnation), cluster_.get_wiped_merger_count());
   }

@@ -5,6 +5,7 @@
 #include "channel/lease/duplicate_selection.h"
 #include "roles/coordinator/cluster_policy.h"
 #include "roles/edge/edge_options.h"
+#include "simulation/cluster/restart_overlaps.h"
 #include "simulation/memory_store.h"
 #include "simulation/simulated_executor.h"
 #include "simulation/simulated_log_store.h"
@@ -93,6 +94,7 @@ class SimulatedCluster {
   void require_repair_between_wipes() { is_repair_required_ = true; }
   size_t get_wiped_merger_count() const { return wiped_merger_count_; }
   size_t count_wiped_replicas(ChannelId channel) const { return wiped_replicas_.count(channel); }
+  bool has_restart_beside_wipe(ChannelId channel) const { return restart_overlaps_.has_overlap(channel); }
 
   /// Creates and starts a node.
   SimulatedNode& add_node(Role role);
@@ -110,6 +112,7 @@ class SimulatedCluster {
 
  private:
   SimulatedNode& create_node(Role role);
+  RestartOverlaps::Disks list_merger_disks();
   std::unique_ptr<Service> create_service(SimulatedNode& node, SimulatedProcess& process);
 
   Simulation& simulation_;
@@ -120,6 +123,7 @@ class SimulatedCluster {
   bool is_repair_required_ = false;
   size_t wiped_merger_count_ = 0;
   std::multiset<ChannelId> wiped_replicas_;
+  RestartOverlaps restart_overlaps_;
   std::deque<SimulatedNode> nodes_;
 };
 
