@@ -27,6 +27,16 @@ class UnitWindow {
     return unit;
   }
 
+  /// Removes and returns the newest unit of `source` if its sequence is at least `first_sequence`.
+  std::optional<Unit> pop_from(Source source, uint64_t first_sequence) {
+    auto& queue = queues_[source];
+    if (queue.empty() || queue.back().unit.sequence < first_sequence) return std::nullopt;
+    std::optional<Unit> unit(std::move(queue.back().unit));
+    queue.pop_back();
+    payload_size_ -= unit->payload.size();
+    return unit;
+  }
+
   /// Visits the units in the order in which they were pushed.
   template <class Visitor>
   void for_each(Visitor&& visit) const {

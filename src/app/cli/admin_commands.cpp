@@ -124,6 +124,20 @@ void add_set_command(CLI::App& parent) {
       ->required();
 }
 
+void add_priority_command(CLI::App& parent) {
+  const auto request = std::make_shared<AdminRequest>(AdminRequest{AdminAction::set_priority});
+  CLI::App& command = add_operation(
+      parent, "priority", "Set a channel's priority; under overload the lowest channels are suspended first",
+      "Channel name",
+      [request](ClusterClient& client, const std::string& name, const auto& on_result) {
+        request->name = name;
+        client.execute_request(*request, on_result);
+      },
+      format_message);
+  command.add_option("priority", request->priority, "From -32768 to 32767; a channel starts with 0")
+      ->required();
+}
+
 void add_status_command(CLI::App& app) {
   add_operation(app, "status", "Show the disturbed channels, capacity and nodes of a cluster", nullptr,
                 make_query(&ClusterClient::get_cluster), format_cluster);
@@ -142,6 +156,7 @@ void add_channel_command(CLI::App& app) {
                 "Channel name", &ClusterClient::inspect_channel, format_channel_detail);
   add_create_command(channel);
   add_set_command(channel);
+  add_priority_command(channel);
   add_operation(channel, "end", "End a channel's stream; viewers watch it to its end, and it may start again",
                 "Channel name", make_action(AdminAction::end_channel), format_message);
   add_operation(channel, "stop",

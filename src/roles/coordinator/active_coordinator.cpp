@@ -9,6 +9,7 @@
 #include "roles/coordinator/node_health.h"
 #include "roles/coordinator/quorum_loss.h"
 #include "roles/coordinator/reservation_change.h"
+#include "roles/coordinator/start_pacing.h"
 #include "roles/coordinator/stored_directory.h"
 
 namespace tracksplit {
@@ -185,6 +186,8 @@ void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChann
   };
   if (message.raised_incarnation != ChannelId::none) {
     const auto refusal = raise_reservation(state_, message.raised_incarnation, message.request);
+    set_reservation_exceeded(state_, message.raised_incarnation,
+                             refusal && refusal->code == ErrorCode::capacity_exhausted);
     return refusal ? send_reply(*refusal) : send_reply(message.raised_incarnation);
   }
   update_suspicions();
@@ -219,9 +222,11 @@ void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportChannel&
   if (state_.get_view().find_channel(report.channel) != nullptr) mover_.handle_report(node, report);
 }
 
-void ActiveCoordinator::handle_message(LinkId, NodeId node, const ReportLoad& message) {
+void ActiveCoordinator::handle_message(LinkId link_id, NodeId node, const ReportLoad& message) {
   registry_.handle_load(node, message.load);
-  shedder_.add_progress(node, message.load.delayed_channels, runtime_.now());
+  if (Link* link = links_.find(link_id)) {
+    for (const MovePublisher& move : plan_publisher_moves(state_, node)) link->send(move);
+  }
 }
 
 bool ActiveCoordinator::try_send_reply(LinkId link_id, OpenChannelReply& reply) {
@@ -362,15 +367,10 @@ void ActiveCoordinator::advance_time() {
   parameter_changes_.check_timeouts();
   fitness_.update_mergers();
   mover_.plan_moves(!registry_.is_in_grace_period());
-  shed_load();
+  free_disk_space();
 }
 
-void ActiveCoordinator::shed_load() {
-  const LoadShedder::Actions actions = shedder_.plan_actions(runtime_.now());
-  for (const auto& [ingest, message] : actions.moves) {
-    if (Link* link = links_.find(node_links_.at(ingest))) link->send(message);
-  }
-  for (const auto& [id, reason] : actions.ended_channels) lifecycle_->shed_channel(id, reason);
+void ActiveCoordinator::free_disk_space() {
   const DiskSpaceShedder::Actions disk_actions = disk_space_shedder_.plan_actions();
   for (const auto& [id, reason] : disk_actions.ended_channels) lifecycle_->shed_channel(id, reason);
   for (const ChannelId id : disk_actions.expired_channels) lifecycle_->remove_expired_channel(id);

@@ -6,7 +6,6 @@
 #include "roles/coordinator/directory_publisher.h"
 #include "roles/coordinator/directory_recovery.h"
 #include "roles/coordinator/disk_space_shedder.h"
-#include "roles/coordinator/load_shedder.h"
 #include "roles/coordinator/merger_fitness.h"
 #include "roles/coordinator/node_registry.h"
 #include "roles/coordinator/parameter_changes.h"
@@ -60,7 +59,7 @@ class ActiveCoordinator {
   AdminReply change_node(AdminAction action, const std::string& name);
   void advance_time();
   void update_suspicions();
-  void shed_load();
+  void free_disk_space();
   void complete_recovery();
 
   Runtime& runtime_;
@@ -73,7 +72,6 @@ class ActiveCoordinator {
   MergerFitness fitness_{state_};
   ParameterChanges parameter_changes_{state_};
   ReplicaMover mover_;
-  LoadShedder shedder_{state_};
   DiskSpaceShedder disk_space_shedder_{state_};
   DirectoryPublisher publisher_;
 

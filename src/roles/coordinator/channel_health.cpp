@@ -51,6 +51,10 @@ bool ChannelHealth::has_backlog() const { return publisher_ && publisher_->backl
 std::optional<ChannelProblem> ChannelHealth::detect_outage(Instant now) {
   const ChannelProblem stall = replicas_.has_quorum ? ChannelProblem::stalled : ChannelProblem::no_quorum;
   if (now - report_time_ > max_normal_interruption) return stall;
+  if (!output_.suspension_reason.empty()) {
+    input_time_ = progress_time_ = now;
+    return ChannelProblem::suspended;
+  }
   // The ages are those at the time of the report, so a late report is no outage.
   const Duration tolerated_age = max_normal_interruption + unit_interval_;
   const Duration input_age = report_time_ - input_time_;
@@ -123,6 +127,8 @@ std::string ChannelHealth::explain_problem(ChannelProblem problem, const Channel
                          fmt::join(replicas_.unreachable_mergers, ", "));
     case ChannelProblem::stalled:
       return fmt::format("{}: {}", outage, explain_stall());
+    case ChannelProblem::suspended:
+      return output_.suspension_reason;
     case ChannelProblem::no_input:
       return fmt::format("{}: {}", outage,
                          output_.has_publisher

@@ -9,6 +9,7 @@ namespace tracksplit {
 enum class ChannelProblem : uint8_t {
   no_quorum,
   stalled,
+  suspended,
   no_input,
   no_edge,
   falling_behind,
@@ -20,9 +21,9 @@ enum class ChannelProblem : uint8_t {
 };
 
 /// As the API, the metrics and the stored events name them.
-inline constexpr std::array channel_problem_names{"no_quorum",      "stalled",         "no_input", "no_edge",
-                                                  "falling_behind", "no_picture",      "no_audio", "fallback",
-                                                  "lagging",        "under_replicated"};
+inline constexpr std::array channel_problem_names{
+    "no_quorum",  "stalled",  "suspended", "no_input", "no_edge",         "falling_behind",
+    "no_picture", "no_audio", "fallback",  "lagging",  "under_replicated"};
 
 inline const char* get_problem_name(ChannelProblem problem) {
   return channel_problem_names.at(to_integer(problem));

@@ -91,6 +91,8 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
   if (channel.state != ChannelState::starting) {
     if (report.timeline_limit) extend_timeline(channel, report);
     if (report.is_ended && channel.state != ChannelState::ended) {
+      if (!report.end_reason.empty() && channel.shed_reason.empty())
+        shed_channel(channel.id, report.end_reason);
       state_.set_channel_state(channel.id, ChannelState::ended);
       if (!report.is_interrupted) end_broadcast(channel);
     }

@@ -224,7 +224,9 @@ void ClusterState::announce_state(const ChannelEntry& channel) const {
                          : channel.is_interrupted      ? "interrupted"
                          : channel.shed_reason.empty() ? ""
                                                        : "capacity_exhausted";
-    record_event(make_channel_event(event_types::channel_ended, channel, "has ended", reason));
+    record_event(make_channel_event(
+        event_types::channel_ended, channel,
+        channel.shed_reason.empty() ? "has ended" : "has ended: " + channel.shed_reason, reason));
   }
 }
 

@@ -108,7 +108,9 @@ class ClusterState {
   }
   /// The channels that cause the load of `node`; for a processor, those of its whole pool.
   int64_t count_channels(const NodeEntry& node) const;
-  bool is_overloaded(NodeId node) const { return get_status(node).history.get_overload().is_sustained(); }
+  bool is_overloaded(NodeId node) const {
+    return get_status(node).load.has_cutoff || get_status(node).history.get_overload().is_sustained();
+  }
   bool is_avoided(NodeId id) const {
     const NodeEntry* node = view_.find_node(id);
     return node != nullptr && node->is_avoided;

@@ -2,7 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "roles/coordinator/load_shedder.h"
+#include "roles/coordinator/admission.h"
+#include "roles/coordinator/placement.h"
 
 namespace tracksplit {
 namespace {
@@ -21,6 +22,19 @@ int64_t compute_min_size(const ChannelEntry& channel) {
 template <class Predicate>
 bool affects_quorum(const ChannelEntry& channel, Predicate is_affected) {
   return 2 * std::ranges::count_if(channel.replicas, is_affected) >= std::ssize(channel.replicas);
+}
+
+/// Whether another merger has room for the replica of `channel` on `source`.
+bool can_move_replica(const ClusterState& state, const ChannelEntry& channel, NodeId source) {
+  if (!channel.config) return false;
+  const ReplicaDemand demand = compute_replica_demand(*channel.config);
+  return std::ranges::any_of(state.get_view().get_nodes(), [&](const auto& item) {
+    const auto& [id, node] = item;
+    return node.role == Role::merger && state.is_available(id) && !contains_node(channel.replicas, id) &&
+           !state.get_status(id).history.has_recent_shortage() &&
+           !is_machine_taken(state, channel.replicas, source, node) &&
+           find_exhausted_resource(state, node, demand) == nullptr;
+  });
 }
 
 }  // namespace

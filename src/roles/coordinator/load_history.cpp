@@ -46,13 +46,13 @@ void LoadHistory::add_report(Role role, const NodeLoad& load, int64_t channel_co
   // A starved loop whose events hardly wait still has room, in larger batches.
   is_full_ = channel_count >= initial_start_count &&
              (load.disk.lacks_bandwidth || (load.is_starved && load.queueing_delay >= limit / 2));
+  is_full_ = is_full_ || load.has_cutoff;
   // Otherwise a replica would leave each disk that it moves to, and start another copy.
   const Duration sync_delay =
       load.disk.sync_delay - (load.disk.is_copying_history ? stalled_sync_delay / 2 : 0us);
   const Duration interval = now - std::exchange(last_report_time_, now).value_or(now);
   const auto sample_count = std::clamp<int64_t>(interval / load_report_interval, 1, max_samples_per_report);
   for (int64_t index = 0; index < sample_count; ++index) {
-    saturation_.add_sample(load.queueing_delay >= max_queueing_delay);
     overload_.add_sample(load.queueing_delay >= limit || is_full_ ||
                          (is_processor(role) && load.pressure >= max_processor_pressure));
     slow_disk_.add_sample(sync_delay >= max_sync_delay);

@@ -34,9 +34,6 @@ class LoadHistory {
   int64_t count_allowed_starts(int64_t channel_count) const;
   /// The node has no room for more channels.
   const SustainedCondition& get_overload() const { return overload_; }
-  /// It may not even carry those that it has.
-  const SustainedCondition& get_saturation() const { return saturation_; }
-  const SustainedCondition& get_congestion() const { return congestion_; }
   /// In each of its last `report_count` reports, the node got less CPU time or disk bandwidth than it needed.
   /// A paused node sends no reports.
   bool has_shortage(int report_count = 1) const { return shortage_report_count_ >= report_count; }
@@ -57,7 +54,6 @@ class LoadHistory {
   /// Per report interval, the latest first. A channel's load shows in the third report after its admission.
   std::array<int64_t, 3> start_counts_{};
   SustainedCondition overload_;
-  SustainedCondition saturation_;
   SustainedCondition slow_disk_;
   SustainedCondition congestion_;
 };

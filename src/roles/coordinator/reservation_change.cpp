@@ -50,4 +50,17 @@ std::optional<Error> raise_reservation(ClusterState& state, ChannelId id, const 
   return std::nullopt;
 }
 
+void set_reservation_exceeded(ClusterState& state, ChannelId id, bool is_exceeded) {
+  const ChannelEntry* entry = state.get_view().find_channel(id);
+  if (entry == nullptr || entry->exceeds_reservation == is_exceeded) return;
+  if (is_exceeded) {
+    state.record_event(
+        fmt::format("channel {:?} sends more than the cluster can reserve, and is the first to be suspended",
+                    entry->name));
+  }
+  ChannelEntry changed = *entry;
+  changed.exceeds_reservation = is_exceeded;
+  state.put_channel(std::move(changed));
+}
+
 }  // namespace tracksplit

@@ -8,4 +8,7 @@ namespace tracksplit {
 /// changes nothing, if its processor pools or its mergers have no room for that.
 std::optional<Error> raise_reservation(ClusterState& state, ChannelId id, const ChannelRequest& request);
 
+/// Sets ChannelEntry::exceeds_reservation, if `id` has an entry.
+void set_reservation_exceeded(ClusterState& state, ChannelId id, bool is_exceeded);
+
 }  // namespace tracksplit

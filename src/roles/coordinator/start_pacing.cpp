@@ -1,6 +1,7 @@
 #include "roles/coordinator/start_pacing.h"
 
 #include "adapters/directory/control_link.h"
+#include "protocol/peer/channel_rank.h"
 #include "roles/coordinator/admission.h"
 #include "roles/coordinator/placement.h"
 
@@ -78,6 +79,28 @@ const NodeEntry* find_spare_ingest(const ClusterState& state) {
     }
   }
   return best;
+}
+
+std::vector<MovePublisher> plan_publisher_moves(ClusterState& state, NodeId ingest) {
+  if (!state.is_available(ingest)) return {};
+  const NodeStatus& status = state.get_status(ingest);
+  if (!status.history.get_overload().has_lasted(2 * load_report_interval)) return {};
+  std::vector<const ChannelEntry*> channels;
+  for (const ChannelProgress& delayed : status.load.delayed_channels) {
+    if (const ChannelEntry* channel = state.get_view().find_channel(delayed.channel))
+      channels.push_back(channel);
+  }
+  std::ranges::sort(channels, std::greater(), [](const auto* channel) { return get_channel_rank(*channel); });
+  // The next report shows whether the others can stay.
+  channels.resize((channels.size() + 1) / 2);
+  std::vector<MovePublisher> moves;
+  for (const ChannelEntry* channel : channels) {
+    const NodeEntry* target = find_spare_ingest(state);
+    if (target == nullptr || target->id == ingest) break;
+    count_start(state, {target->id});
+    moves.push_back({channel->id, target->client_address});
+  }
+  return moves;
 }
 
 }  // namespace tracksplit

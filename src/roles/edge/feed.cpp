@@ -40,7 +40,7 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
     throw ProtocolError(
         fmt::format("accepted first_bundle={} instead of {}", accepted.first_bundle, expected_index));
   }
-  if (cache_) return;
+  if (cache_) return handle_message(OutputSuspension{});
   cache_.emplace(accepted.first_bundle, output_count);
   format_ = accepted.format;
   languages_ = accepted.languages;
@@ -66,6 +66,10 @@ void Feed::handle_message(const EncodedAudioPart& part) {
   if (!cache_) throw ProtocolError("an audio part precedes SubscribeAccepted");
   if (range_ && part.index >= range_->end) return;
   if (cache_->add_audio(part)) handle_progress();
+}
+
+void Feed::handle_message(const OutputSuspension& suspension) {
+  if (std::exchange(suspension_reason_, suspension.reason) != suspension.reason) notify_all_readers();
 }
 
 void Feed::handle_message(const OutputEnded& ended) {

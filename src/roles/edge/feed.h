@@ -48,6 +48,7 @@ class Feed {
   void handle_message(const SubscribeAccepted& accepted);
   void handle_message(const EncodedVideoPart& part);
   void handle_message(const EncodedAudioPart& part);
+  void handle_message(const OutputSuspension& suspension);
   void handle_message(const OutputEnded& ended);
   /// Readers detach when they see the error.
   void fail_readers(Error error);
@@ -78,6 +79,8 @@ class Feed {
   /// The stream has ended, but its broadcast may continue in a later incarnation.
   bool is_interrupted() const { return is_interrupted_; }
   bool has_salvage() const { return has_salvage_; }
+  /// See ChannelSuspension.
+  const std::string& get_suspension_reason() const { return suspension_reason_; }
   /// More bundles are expected, so the feed needs a subscription.
   bool is_incomplete() const;
   const std::optional<Error>& get_error() const { return error_; }
@@ -107,6 +110,7 @@ class Feed {
   bool is_ended_ = false;
   bool is_interrupted_ = false;
   bool has_salvage_ = false;
+  std::string suspension_reason_;
   std::optional<Error> error_;
   FeedStatus status_;
   Instant last_progress_time_;

@@ -94,22 +94,23 @@ FeedPool::Statistics FeedPool::get_statistics() const {
 }
 
 bool FeedPool::handle_frame(Link& link, const Frame& frame) {
-  return dispatch_frame<EncodedAudioPart, EncodedVideoPart, SubscribeAccepted, OutputEnded, CloseStream>(
-             frame,
-             [&]<class Message>(const Message& message) {
-               Route* route = find_route(link, message.stream);
-               if (route == nullptr) return;
-               if constexpr (std::is_same_v<Message, CloseStream>) {
-                 handle_close(*route, message.error);
-               } else {
-                 if constexpr (std::is_same_v<Message, SubscribeAccepted>) {
-                   route->relay_accept_deadline.reset();
-                   if (route->is_tracking_leader) leaders_.confirm_leader(message.stream.channel);
-                 }
-                 route->feed->handle_message(message);
-                 if (!route->feed->is_incomplete()) close_subscription(*route);
-               }
-             }) ||
+  return dispatch_frame<EncodedAudioPart, EncodedVideoPart, SubscribeAccepted, OutputSuspension, OutputEnded,
+                        CloseStream>(frame,
+                                     [&]<class Message>(const Message& message) {
+                                       Route* route = find_route(link, message.stream);
+                                       if (route == nullptr) return;
+                                       if constexpr (std::is_same_v<Message, CloseStream>) {
+                                         handle_close(*route, message.error);
+                                       } else {
+                                         if constexpr (std::is_same_v<Message, SubscribeAccepted>) {
+                                           route->relay_accept_deadline.reset();
+                                           if (route->is_tracking_leader)
+                                             leaders_.confirm_leader(message.stream.channel);
+                                         }
+                                         route->feed->handle_message(message);
+                                         if (!route->feed->is_incomplete()) close_subscription(*route);
+                                       }
+                                     }) ||
          leaders_.handle_frame(link, frame);
 }
 

@@ -49,6 +49,9 @@ class RelayServer::Subscriber final : public FeedReader {
                                   .body = {entry.video}});
     }
     send_audio(*cache);
+    const std::string& reason = feed_.get_suspension_reason();
+    if (std::exchange(is_suspended_, !reason.empty()) == reason.empty())
+      link_.send(OutputSuspension{subscription_.stream, reason});
     if (next_video_ < cache->get_video_end()) {
       retry_timer_->start_at(server_.runtime_.now() + blocked_retry_interval);
     } else if (feed_.is_ended()) {
@@ -104,6 +107,7 @@ class RelayServer::Subscriber final : public FeedReader {
   Feed& feed_;
   std::unique_ptr<Timer> retry_timer_;
   uint32_t viewer_count_ = 0;
+  bool is_suspended_ = false;
   BundleIndex next_video_ = 0;
   /// By output; empty until the subscription is accepted.
   std::vector<BundleIndex> next_audio_;

@@ -271,6 +271,7 @@ bool ViewerSession::read_feed() {
     if (!is_accepted_ && !accept_request()) {
       return state_ == State::watching && status.is_abandoned && move_to_successor();
     }
+    if (is_suspended_) announce_suspension();
     const bool has_sent = send_bundles(cache->get_released_end(output_index_));
     if (is_blocked_) return false;
     // The session joins only after its own write, so that coalescing never delays a viewer's first bundle.
@@ -278,6 +279,7 @@ bool ViewerSession::read_feed() {
     if (write_group_ != nullptr) return false;
     if (feed_->get_range() && *next_bundle_ >= feed_->get_range()->end) return true;
     if (*next_bundle_ < cache->get_received_end(output_index_)) return false;
+    announce_suspension();
     if (feed_->is_ended()) {
       if (find_successor() != nullptr) return move_to_successor();
       if (feed_->is_interrupted() && may_continue()) return false;
@@ -423,6 +425,12 @@ void ViewerSession::send_feed_description() {
                                .source_language = channel->source_language,
                                .has_per_language_captions = channel->has_per_language_captions,
                                .released_end = feed_->get_cache()->get_released_end(output_index_)});
+}
+
+void ViewerSession::announce_suspension() {
+  const std::string& reason = feed_->get_suspension_reason();
+  if (std::exchange(is_suspended_, !reason.empty()) == reason.empty())
+    send_message(ChannelSuspension{reason});
 }
 
 bool ViewerSession::send_bundles(BundleIndex end) {

@@ -88,6 +88,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   bool accept_request();
   void send_channel_description();
   void send_feed_description();
+  void announce_suspension();
   /// Returns whether it sent any.
   bool send_bundles(BundleIndex end);
   void join_write_group();
@@ -117,6 +118,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   bool is_feed_described_ = false;
   AnnouncedFormat announced_format_;
   bool is_admitted_ = false;
+  bool is_suspended_ = false;
   bool has_changed_incarnation_ = false;
 
   web_socket::ControlReader control_reader_;

@@ -14,7 +14,8 @@ constexpr size_t max_write_size = 1024 * 1024;
 constexpr size_t prefetch_distance = 8;
 
 bool is_healthy(const Feed& feed) {
-  return !feed.get_range() && !feed.get_error() && !feed.is_ended() && feed.get_status() == FeedStatus{};
+  return !feed.get_range() && !feed.get_error() && !feed.is_ended() && feed.get_suspension_reason().empty() &&
+         feed.get_status() == FeedStatus{};
 }
 
 bool has_backlog(const Connection& connection) {

@@ -38,7 +38,8 @@ class Ingest::Impl {
                         visit_channel(
                             channel, [&](auto& publisher) { publisher.handle_leader_loss(link != nullptr); });
                       }}),
-        context_{runtime, directory, leaders_, options_},
+        overload_(runtime, directory, links_, [this] { return list_channels(); }),
+        context_{runtime, directory, leaders_, overload_, options_},
         listener_(runtime.listen_for_clients(
             options_.client_listen_address,
             [this](auto connection) { accept_connection(std::move(connection)); })),
@@ -53,7 +54,7 @@ class Ingest::Impl {
                      .client_address = client_address_,
                      .max_item_count = options_.max_connection_count},
                     {.on_node_change = [this](NodeId id) { handle_node_change(id); },
-                     .on_channel_change = [this](ChannelId id) { handle_channel_change(id); },
+                     .on_channel_change = [this](ChannelId id) { leaders_.handle_channel_change(id); },
                      .get_load = [this] { return measure_load(); },
                      .on_publisher_move = [this](ChannelId id,
                                                  const std::string& address) { move_publisher(id, address); },
@@ -95,7 +96,8 @@ class Ingest::Impl {
                      {"error_count", counters.error_count},
                      {"switch_advice_count", counters.switch_advice_count},
                      {"redirect_count", counters.redirect_count},
-                     {"lost_incarnation_count", counters.lost_incarnation_count}},
+                     {"lost_incarnation_count", counters.lost_incarnation_count},
+                     {"suspension_count", counters.suspension_count}},
         .gauges = {{"open_connection_count", publishers_.size()},
                    {"utilization", context_.runtime.get_utilization()}},
         .details = {{"client_address", client_address_},
@@ -140,11 +142,6 @@ class Ingest::Impl {
     if (id == context_.directory.get_self_id() && is_draining()) drain_publishers();
   }
 
-  void handle_channel_change(ChannelId id) {
-    leaders_.handle_channel_change(id);
-    if (context_.pacer.has_lagging_merger()) pacing_timer_->start_at(context_.runtime.now());
-  }
-
   void handle_link_frame(Link& link, const Frame& frame) {
     if (!link.is_dialed()) return;
     const bool is_handled =
@@ -153,24 +150,26 @@ class Ingest::Impl {
           if (found != publishers_.end()) found->second->handle_message(message);
         });
     if (is_handled) return;
-    dispatch_frame<MergerLag>(frame, [&](const MergerLag& message) { handle_merger_lag(link, message); });
+    dispatch_frame<MergerLag, MergerCutoff>(frame, [&](const auto& message) {
+      if (overload_.handle_message(link.get_peer(), message))
+        announcement_timer_->start_at(context_.runtime.now());
+    });
     leaders_.handle_frame(link, frame);
   }
 
-  void handle_merger_lag(const Link& link, const MergerLag& message) {
-    if (context_.pacer.set_lag(link.get_peer(), message)) pacing_timer_->start_at(context_.runtime.now());
+  void apply_overload_control() {
+    for (const auto& [id, publisher] : publishers_) publisher->apply_overload_control();
   }
 
-  void update_pacing() {
-    context_.pacer.update_channels();
-    for (const auto& [id, publisher] : publishers_) publisher->update_pacing();
-    // Placements and the states of nodes change too.
-    if (context_.pacer.has_lagging_merger())
-      pacing_timer_->start_at(context_.runtime.now() + load_report_interval);
+  std::vector<ChannelId> list_channels() const {
+    std::vector<ChannelId> channels;
+    channels.reserve(context_.connections_by_channel.size());
+    for (const auto& [channel, id] : context_.connections_by_channel) channels.push_back(channel);
+    return channels;
   }
 
   void handle_link_down(Link& link, LinkLoss loss) {
-    if (loss == LinkLoss::closed) handle_merger_lag(link, {});
+    if (loss == LinkLoss::closed) overload_.remove_merger(link.get_peer());
     leaders_.handle_link_down(link, loss);
   }
 
@@ -196,15 +195,10 @@ class Ingest::Impl {
                   .pressure = context_.runtime.get_utilization(),
                   .queueing_delay = context_.runtime.get_lag(),
                   .is_starved = context_.runtime.is_starved()};
-    // What an overloaded ingest has not read yet queues in its sockets.
-    const Instant now = context_.runtime.now();
-    if (context_.runtime.is_overrunning() || load.queueing_delay >= max_queueing_delay / 2)
-      overload_end_time_ = now + max_output_delay;
-    const Duration min_backlog = now < overload_end_time_ ? 0us : load_report_interval;
-    for (const auto& [id, publisher] : publishers_) {
-      if (const auto progress = publisher->find_delayed_progress(min_backlog))
-        load.delayed_channels.push_back(*progress);
+    for (const auto& [channel, id] : context_.connections_by_channel) {
+      if (publishers_.at(id)->is_limited_by_ingest()) load.delayed_channels.push_back({channel});
     }
+    load.has_cutoff = overload_.get_cutoff(context_.directory.get_self_id()) != no_cutoff;
     load.late_echo_share = links_.compute_late_echo_share();
     return load;
   }
@@ -226,13 +220,20 @@ class Ingest::Impl {
   IngestOptions options_;
   LinkPool links_;
   LeaderTracker leaders_;
+  OverloadControl overload_;
   IngestContext context_;
   absl::btree_map<ConnectionId, std::unique_ptr<PublisherConnection>> publishers_;
   std::unique_ptr<Listener> listener_;
   std::string client_address_;
-  Instant overload_end_time_;
   PeriodicTimer tick_timer_;
-  std::unique_ptr<Timer> pacing_timer_ = context_.runtime.create_timer([this] { update_pacing(); });
+  PeriodicTimer overload_timer_{context_.runtime, OverloadControl::update_interval, [this] {
+                                  for (const auto& [id, publisher] : publishers_)
+                                    publisher->report_lateness();
+                                  overload_.update_cutoffs();
+                                  apply_overload_control();
+                                }};
+  std::unique_ptr<Timer> announcement_timer_ =
+      context_.runtime.create_timer([this] { apply_overload_control(); });
   std::unique_ptr<Timer> drain_timer_;
   SwitchSchedule switch_schedule_{context_.runtime, context_.directory,
                                   [this](uint64_t group) { advise_group(group); }};

@@ -5,7 +5,7 @@
 
 #include "adapters/directory/leader_tracker.h"
 #include "roles/ingest/ingest_options.h"
-#include "roles/ingest/input_pacer.h"
+#include "roles/ingest/overload_control.h"
 #include "roles/ingest/reference_forwarder.h"
 #include "roles/ingest/refusal_counter.h"
 
@@ -30,6 +30,7 @@ struct IngestCounters {
   uint64_t switch_advice_count = 0;
   uint64_t redirect_count = 0;
   uint64_t lost_incarnation_count = 0;
+  uint64_t suspension_count = 0;
 };
 
 /// What the publisher connections of one ingest share.
@@ -37,11 +38,11 @@ struct IngestContext {
   Runtime& runtime;
   Directory& directory;
   LeaderTracker& leaders;
+  OverloadControl& overload;
   const IngestOptions& options;
   IngestCounters counters;
   RefusalCounter refusals;
   std::set<std::pair<ChannelId, ConnectionId>> connections_by_channel;
-  InputPacer pacer{directory};
   ReferenceForwarder references{runtime, directory, leaders, options.links};
   /// When should_refuse_resumption last returned true for each channel.
   std::map<ChannelId, Instant> refused_resumptions;

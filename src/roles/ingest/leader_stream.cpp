@@ -11,69 +11,120 @@ void LeaderStream::open(Link& link, uint64_t serial) {
                       std::exchange(has_new_input_, false)});
   deferred_units_.clear();
   window_.for_each([&](const Unit& unit) { deferred_units_.push_back(unit); });
-  if (is_end_sent_) send_end();
-  in_flight_count_ = 0;
-  send_window_.reset();
-  update_pacing();
+  sent_end_ = settled_end_;
+  is_suspension_due_ = !suspension_reason_.empty() || discarded_end_.video > settled_end_.video ||
+                       discarded_end_.audio > settled_end_.audio;
+  is_end_due_ = is_end_sent_;
+  sends_.clear();
+  flush_messages();
 }
 
 void LeaderStream::close(bool should_notify) {
   if (link_ != nullptr && should_notify) link_->send(CloseStream{key_, {.code = ErrorCode::unavailable}});
   link_ = nullptr;
   deferred_units_.clear();
+  set_queue(nullptr, rank_);
 }
 
 void LeaderStream::send_unit(Unit unit) {
   TRACKSPLIT_CHECK(!is_end_sent_);
-  sent_time_ = unit.timestamp;
-  if (!acknowledged_time_) acknowledged_time_ = sent_time_;
+  unit_times_[unit.source].push_back({unit.sequence, runtime_.now()});
   InputUnit message{key_, std::move(unit)};
   if (link_ != nullptr) {
-    if (deferred_units_.empty() && can_send()) {
-      send_to_leader(message);
+    if (queue_ == nullptr) {
+      send_to_leader(message, 0);
     } else {
       deferred_units_.push_back(message.unit);
+      queue_->schedule_send();
     }
   }
   window_.push(std::move(message.unit));
 }
 
-void LeaderStream::send_end() {
-  is_end_sent_ = true;
-  if (link_ != nullptr && deferred_units_.empty()) link_->send(EndInput{key_});
-}
-
-void LeaderStream::update_pacing() {
-  if (link_ == nullptr) return;
-  if (const auto options = pacer_.find_window_options(key_.channel, *link_)) {
-    if (!send_window_) send_window_.emplace();
-    send_window_->set_options(*options);
-  } else {
-    send_window_.reset();
+void LeaderStream::discard_unforwarded_units() {
+  std::erase_if(deferred_units_,
+                [this](const Unit& unit) { return unit.sequence >= forwarded_end_[unit.source]; });
+  for (const Source source : all_sources) {
+    while (const auto unit = window_.pop_from(source, forwarded_end_[source])) {
+      discarded_end_[source] = std::max(discarded_end_[source], unit->sequence + 1);
+      unit_times_[source].pop_back();
+    }
   }
-  send_deferred_units();
 }
 
-void LeaderStream::send_to_leader(const InputUnit& message) {
+void LeaderStream::report_suspension(std::string reason) {
+  suspension_reason_ = std::move(reason);
+  is_suspension_due_ = true;
+  flush_messages();
+}
+
+void LeaderStream::send_end(std::string reason) {
+  end_reason_ = std::move(reason);
+  is_end_sent_ = is_end_due_ = true;
+  is_suspension_due_ = is_suspension_due_ || !suspension_reason_.empty();
+  flush_messages();
+}
+
+void LeaderStream::set_queue(SendQueue* queue, const ChannelRank& rank) {
+  rank_ = rank;
+  if (SendQueue* previous = std::exchange(queue_, queue); previous != queue) {
+    if (previous != nullptr) previous->remove_stream(*this);
+    if (queue != nullptr) queue->add_stream(*this);
+  }
+  flush_messages();
+}
+
+void LeaderStream::send_to_leader(const InputUnit& message, size_t in_flight_count) {
+  const Unit& unit = message.unit;
+  if (unit.sequence > sent_end_[unit.source]) {
+    // The units in between were discarded.
+    PerSource<uint64_t> end_sequence = sent_end_;
+    end_sequence[unit.source] = unit.sequence;
+    send_suspension(end_sequence, "");
+  }
   link_->send(message);
-  ++in_flight_count_;
-  if (send_window_) send_window_->record_send(in_flight_count_, runtime_.now());
+  sent_end_[unit.source] = unit.sequence + 1;
+  forwarded_end_[unit.source] = std::max(forwarded_end_[unit.source], unit.sequence + 1);
+  sends_.push_back({runtime_.now(), in_flight_count});
 }
 
-void LeaderStream::send_deferred_units() {
-  while (!deferred_units_.empty() && can_send()) {
-    send_to_leader({key_, std::move(deferred_units_.front())});
-    deferred_units_.pop_front();
-    if (is_end_sent_) send_end();
-  }
+void LeaderStream::send_suspension(const PerSource<uint64_t>& end_sequence, const std::string& reason) {
+  link_->send(SuspendInput{key_, sent_end_, end_sequence, reason});
+  for (const Source source : all_sources)
+    sent_end_[source] = std::max(sent_end_[source], end_sequence[source]);
 }
 
-Duration LeaderStream::get_deferred_duration() const {
+void LeaderStream::flush_messages() {
+  if (link_ == nullptr) return;
+  if (queue_ != nullptr && has_deferred_units()) return queue_->schedule_send();
+  send_deferred_units(deferred_units_.size(), 0);
+}
+
+size_t LeaderStream::send_deferred_units(size_t max_count, size_t in_flight_count) {
+  const size_t count = std::min(max_count, deferred_units_.size());
+  for (size_t index = 0; index < count; ++index, deferred_units_.pop_front())
+    send_to_leader({key_, std::move(deferred_units_.front())},
+                   queue_ == nullptr ? 0 : in_flight_count + count);
+  if (has_deferred_units()) return count;
+  if (std::exchange(is_suspension_due_, false)) send_suspension(discarded_end_, suspension_reason_);
+  if (std::exchange(is_end_due_, false)) link_->send(EndInput{key_, end_reason_});
+  return count;
+}
+
+Duration LeaderStream::get_deferred_time() const {
   if (deferred_units_.empty()) return 0us;
-  const Unit& first = deferred_units_.front();
-  const auto last =
-      std::ranges::find(deferred_units_.rbegin(), deferred_units_.rend(), first.source, &Unit::source);
-  return last->timestamp - first.timestamp;
+  const Unit& unit = deferred_units_.front();
+  return runtime_.now() -
+         std::ranges::lower_bound(unit_times_[unit.source], unit.sequence, {}, &UnitTime::sequence)->time;
+}
+
+Duration LeaderStream::get_lateness() const {
+  Duration lateness{};
+  for (const Source source : all_sources) {
+    if (!unit_times_[source].empty())
+      lateness = std::max(lateness, runtime_.now() - unit_times_[source].front().time);
+  }
+  return lateness;
 }
 
 void LeaderStream::apply_progress(const PublishProgress& progress) {
@@ -82,24 +133,22 @@ void LeaderStream::apply_progress(const PublishProgress& progress) {
   session_.resumed_incarnation = key_.channel;
   const size_t previous_count = window_.size();
   for (const Source source : all_sources) {
-    while (const auto unit = window_.pop_below(source, progress.next_sequence[source]))
-      acknowledged_time_ = unit->timestamp;
+    while (window_.pop_below(source, progress.next_sequence[source])) unit_times_[source].pop_front();
+    settled_end_[source] = std::max(settled_end_[source], progress.next_sequence[source]);
+    sent_end_[source] = std::max(sent_end_[source], settled_end_[source]);
   }
   // An earlier leader or ingest may have delivered units that are deferred here.
   const size_t unsent_count = std::erase_if(
       deferred_units_, [&](const Unit& unit) { return unit.sequence < progress.next_sequence[unit.source]; });
-  in_flight_count_ -= std::min(previous_count - window_.size() - unsent_count, in_flight_count_);
-  if (unsent_count != 0 && is_end_sent_) send_end();
-  if (send_window_) send_window_->record_acknowledgement(in_flight_count_, runtime_.now());
-  send_deferred_units();
-}
-
-std::optional<ChannelProgress> LeaderStream::find_delayed_progress(Duration min_backlog) const {
-  const bool is_delayed = acknowledged_time_
-                              ? std::max(sent_time_ - *acknowledged_time_, 0us) >= min_backlog
-                              : !is_answered_ && session_.resumed_incarnation != ChannelId::none;
-  if (!is_delayed) return std::nullopt;
-  return ChannelProgress{key_.channel, acknowledged_time_};
+  for (size_t count = previous_count - window_.size() - unsent_count; count > 0 && !sends_.empty();
+       --count, sends_.pop_front()) {
+    const Send& send = sends_.front();
+    if (queue_ != nullptr && send.in_flight_count != 0)
+      queue_->record_acknowledgement(send.in_flight_count, runtime_.now() - send.time,
+                                     link_->get_round_trip_time());
+  }
+  if (queue_ != nullptr) queue_->schedule_send();
+  flush_messages();
 }
 
 }  // namespace tracksplit

@@ -2,24 +2,27 @@
 
 #include "adapters/links/link_pool.h"
 #include "client/unit_window.h"
+#include "protocol/peer/channel_rank.h"
 #include "protocol/peer/stream_messages.h"
-#include "protocol/stored/directory_entries.h"
-#include "roles/ingest/input_pacer.h"
+#include "roles/ingest/send_queue.h"
 
 namespace tracksplit {
 
 /// The merger side of one publisher connection: its unacknowledged units, resent to each new leader.
 class LeaderStream {
  public:
-  LeaderStream(const Runtime& runtime, const InputPacer& pacer, ChannelId channel,
-               const PublishRequest& request, bool is_backup, bool is_continuation)
+  LeaderStream(const Runtime& runtime, ChannelId channel, const PublishRequest& request, bool is_backup,
+               bool is_continuation)
       : runtime_(runtime),
-        pacer_(pacer),
         key_{channel},
         session_(request.session),
         has_timestamp_offset_(request.lost_incarnation != ChannelId::none),
         is_backup_(is_backup),
         is_continuation_(is_continuation) {}
+
+  ~LeaderStream() { close(false); }
+  LeaderStream(const LeaderStream&) = delete;
+  LeaderStream& operator=(const LeaderStream&) = delete;
 
   /// Opens the stream on `link` and resends the window.
   void open(Link& link, uint64_t serial);
@@ -29,11 +32,28 @@ class LeaderStream {
   /// For the next request of a waiting backup.
   void record_new_input() { has_new_input_ = true; }
   void send_unit(Unit unit);
-  void send_end();
-  /// Call it when the pacer's decision may have changed.
-  void update_pacing();
-  /// The source time that the deferred units span.
-  Duration get_deferred_duration() const;
+  /// `unit` is rejected with the next report_suspension.
+  void discard_unit(const Unit& unit) { discarded_end_[unit.source] = unit.sequence + 1; }
+  /// Does the same for the units that no leader has been sent.
+  void discard_unforwarded_units();
+  /// See SuspensionRecord.
+  void report_suspension(std::string reason);
+  void send_end(std::string reason = "");
+  /// Units wait for `queue` to send them, unless it is null. Closing the stream resets it.
+  void set_queue(SendQueue* queue, const ChannelRank& rank);
+  /// Returns the number of units sent. `in_flight_count` is that of the whole queue.
+  size_t send_deferred_units(size_t max_count, size_t in_flight_count);
+  /// How long the oldest deferred unit has waited, and the oldest unacknowledged one.
+  Duration get_deferred_time() const;
+  Duration get_lateness() const;
+  bool has_deferred_units() const { return !deferred_units_.empty(); }
+  size_t count_units_in_flight() const { return sends_.size(); }
+  /// The stream waits for a failover, not for its turn.
+  bool is_stalled() const {
+    return link_ == nullptr ||
+           (!sends_.empty() && runtime_.now() - sends_.front().time > default_timing.get_stall_timeout());
+  }
+  const ChannelRank& get_rank() const { return rank_; }
   /// Lets the stream end after the units that the leader already has.
   void discard_deferred_units() { deferred_units_.clear(); }
   void apply_progress(const PublishProgress& progress);
@@ -51,18 +71,25 @@ class LeaderStream {
   }
   /// There is no leader, or it owes an InputProgress.
   bool is_awaiting_progress() const {
-    return link_ == nullptr || !is_answered_ || !window_.empty() || is_end_sent_;
+    return link_ == nullptr || !is_answered_ || !sends_.empty() || is_end_sent_;
   }
-  /// Returns nothing unless the session waits to resume, or its unacknowledged units span `min_backlog`.
-  std::optional<ChannelProgress> find_delayed_progress(Duration min_backlog) const;
 
  private:
-  bool can_send() const { return !send_window_ || send_window_->can_send(in_flight_count_); }
-  void send_to_leader(const InputUnit& message);
-  void send_deferred_units();
+  struct UnitTime {
+    uint64_t sequence = 0;
+    Instant time;
+  };
+  struct Send {
+    Instant time;
+    /// Zero if the stream was not paced.
+    size_t in_flight_count = 0;
+  };
+
+  void send_to_leader(const InputUnit& message, size_t in_flight_count);
+  void flush_messages();
+  void send_suspension(const PerSource<uint64_t>& end_sequence, const std::string& reason);
 
   const Runtime& runtime_;
-  const InputPacer& pacer_;
   StreamKey key_;
   PublisherSession session_;
   bool has_timestamp_offset_;
@@ -71,17 +98,27 @@ class LeaderStream {
   bool has_new_input_ = false;
   Link* link_ = nullptr;
   UnitWindow window_;
-  /// The units of `window_` that `link_` has not been sent yet. EndInput waits behind them.
+  /// The units of `window_` that `link_` has not been sent yet.
   std::deque<Unit> deferred_units_;
   /// The units of `window_` that it has been sent.
-  size_t in_flight_count_ = 0;
-  /// Set while the stream is paced.
-  std::optional<SendWindow> send_window_;
-  /// Starts at the first unit.
-  std::optional<SourceTime> acknowledged_time_;
-  SourceTime sent_time_;
+  std::deque<Send> sends_;
+  SendQueue* queue_ = nullptr;
+  ChannelRank rank_;
+  /// When each unit of `window_` was added.
+  PerSource<std::deque<UnitTime>> unit_times_;
+  /// The sequence numbers after the last unit that is settled, that `link_` has been sent, that any leader
+  /// has been sent, and that is discarded.
+  PerSource<uint64_t> settled_end_;
+  PerSource<uint64_t> sent_end_;
+  PerSource<uint64_t> forwarded_end_;
+  PerSource<uint64_t> discarded_end_;
+  std::string suspension_reason_;
   bool is_answered_ = false;
   bool is_end_sent_ = false;
+  std::string end_reason_;
+  /// The messages that wait behind the deferred units.
+  bool is_suspension_due_ = false;
+  bool is_end_due_ = false;
 };
 
 }  // namespace tracksplit

@@ -15,6 +15,15 @@ constexpr int stream_counter_bit_count = 24;
 
 constexpr Duration request_timeout = default_timing.close_timeout;
 constexpr Duration idle_timeout = 6 * default_timing.close_timeout;
+/// Each report costs the overloaded mergers a commit, and frees the publisher's buffer.
+constexpr Duration suspension_report_interval = max_output_delay;
+
+std::string explain_suspension(const Directory& directory, NodeId node) {
+  const NodeEntry* entry = directory.find_node(node);
+  return fmt::format(
+      "the cluster has lost capacity and suspends its lowest channels: node {:?} is overloaded",
+      entry == nullptr ? "" : entry->name);
+}
 
 }  // namespace
 
@@ -99,8 +108,23 @@ void PublisherConnection::handle_message(PublishUnit&& message) {
   context_.counters.payload_byte_count += message.unit.payload.size();
   if (!stream_->is_awaiting_progress()) last_progress_time_ = last_frame_time_;
   keep_reference(message.unit);
+  const Instant now = context_.runtime.now();
+  const bool may_have_waited = context_.runtime.is_overrunning() || now < unread_backlog_end_time_;
+  read_delay_ = now - arrivals_.estimate_arrival(message.unit, now, may_have_waited);
+  if (!resume_at(message.unit)) return stream_->discard_unit(message.unit);
+  if (may_have_waited) context_.overload.record_progress(context_.directory.get_self_id());
   stream_->send_unit(std::move(message.unit));
   update_reading();
+}
+
+bool PublisherConnection::resume_at(const Unit& unit) {
+  if (!suspension_.is_active()) return true;
+  const bool can_start =
+      unit.source == Source::video ? unit.has_flag(unit_flags::keyframe) : arrivals_.is_video_silent();
+  if (!can_start || !suspension_.try_resume(read_delay_)) return false;
+  stream_->report_suspension("");
+  send(ChannelSuspension{});
+  return true;
 }
 
 void PublisherConnection::keep_reference(const Unit& unit) {
@@ -175,7 +199,7 @@ void PublisherConnection::attach_channel(ChannelId channel) {
     }
   }
   set_state(State::awaiting_leader);
-  stream_.emplace(context_.runtime, context_.pacer, channel, request_, is_backup_, is_continuation_);
+  stream_.emplace(context_.runtime, channel, request_, is_backup_, is_continuation_);
   last_progress_time_ = context_.runtime.get_observed_time();
   context_.connections_by_channel.emplace(channel, id_);
   context_.leaders.track_channel(channel);
@@ -194,6 +218,12 @@ void PublisherConnection::detach_channel() {
 void PublisherConnection::handle_leader(Link& link) {
   ++context_.counters.stream_open_count;
   const uint64_t counter = ++stream_open_count_ % (uint64_t{1} << stream_counter_bit_count);
+  // A whole window at once could overload the new leader too.
+  if (const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel)) {
+    limiting_mergers_ = context_.overload.list_limiting_mergers(*entry, link.get_peer());
+    stream_->close(false);
+    pace_stream(*entry, link.get_peer());
+  }
   stream_->open(link, to_integer(id_) << stream_counter_bit_count | counter);
 }
 
@@ -209,6 +239,7 @@ void PublisherConnection::handle_message(const InputProgress& message) {
   if (!stream_->is_answered()) context_.leaders.confirm_leader(message.stream.channel);
   last_progress_time_ = context_.runtime.get_observed_time();
   stream_->apply_progress(progress);
+  for (const NodeId merger : limiting_mergers_) context_.overload.record_progress(merger);
   validator_.advance_to(progress.next_sequence);
 
   if (message.end_cause) end_cause_ = message.end_cause;
@@ -339,10 +370,56 @@ void PublisherConnection::check_state_timeout() {
   }
 }
 
-void PublisherConnection::update_pacing() {
-  // A channel that is being ended must not get the larger window of those that stay.
-  if (stream_ && state_ == State::accepted && !pending_error_) check_rates();
-  if (stream_) stream_->update_pacing();
+void PublisherConnection::apply_overload_control() {
+  if (!stream_ || state_ != State::accepted) return;
+  const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel);
+  if (entry == nullptr) return;
+  const NodeId leader = stream_->get_link() == nullptr ? NodeId::none : stream_->get_link()->get_peer();
+  limiting_mergers_ = context_.overload.list_limiting_mergers(*entry, leader);
+  const Instant now = context_.runtime.now();
+  const NodeId node = stream_->is_end_sent()
+                          ? NodeId::none
+                          : context_.overload.find_suspending_node(*entry, limiting_mergers_);
+  const bool was_active = suspension_.is_active();
+  // An overloaded ingest cannot afford even to discard input.
+  if (is_suspended_by_ingest()) unread_backlog_end_time_ = now + context_.options.links.get_reply_timeout();
+  suspension_.set_node(node, now);
+  if (node != NodeId::none && (!was_active || now >= next_suspension_report_time_)) {
+    const std::string reason = explain_suspension(context_.directory, node);
+    if (!was_active) ++context_.counters.suspension_count;
+    stream_->discard_unforwarded_units();
+    stream_->report_suspension(reason);
+    send(ChannelSuspension{reason});
+    next_suspension_report_time_ = now + suspension_report_interval;
+  }
+  if (suspension_.has_expired()) {
+    end_stream({.code = ErrorCode::capacity_exhausted,
+                .message = fmt::format("suspended for {} s: {}", max_suspension_time / 1s,
+                                       explain_suspension(context_.directory, node))});
+  }
+  pace_stream(*entry, leader);
+  update_reading();
+}
+
+void PublisherConnection::pace_stream(const ChannelEntry& entry, NodeId leader) {
+  stream_->set_queue(limiting_mergers_.empty() ? nullptr : &context_.overload.get_queue(leader),
+                     get_channel_rank(entry));
+}
+
+void PublisherConnection::report_lateness() {
+  if (!stream_ || state_ != State::accepted) return;
+  const Duration lateness = stream_->get_lateness();
+  const Duration growth = lateness - std::exchange(reported_lateness_, lateness);
+  const Duration read_growth = read_delay_ - std::exchange(reported_read_delay_, read_delay_);
+  if (suspension_.is_active()) return;
+  context_.overload.add_sample(context_.directory.get_self_id(), {read_delay_, read_growth});
+  if (stream_->is_stalled()) return;
+  for (const NodeId merger : limiting_mergers_) context_.overload.add_sample(merger, {lateness, growth});
+}
+
+bool PublisherConnection::is_limited_by_ingest() const {
+  return is_suspended_by_ingest() ||
+         (context_.runtime.is_overrunning() && read_delay_ >= load_report_interval);
 }
 
 void PublisherConnection::check_rates() {
@@ -351,7 +428,10 @@ void PublisherConnection::check_rates() {
   if (entry != nullptr && !entry->shed_reason.empty())
     return end_stream({.code = ErrorCode::capacity_exhausted, .message = entry->shed_reason});
   update_reading();
-  const auto needed = rates_.find_needed_rates(access_.get_max_kbps());
+  auto needed = rates_.find_needed_rates(access_.get_max_kbps());
+  // A request for the reserved rates restores the channel's rank.
+  if (!needed && entry != nullptr && entry->config && entry->exceeds_reservation)
+    needed = entry->config->request.rates;
   if (!needed || context_.runtime.get_observed_time() < next_raise_time_) return;
   if (auto error = access_.check_rates(*needed)) return end_stream(std::move(*error));
   next_raise_time_ = Instant::max();
@@ -367,6 +447,8 @@ void PublisherConnection::check_rates() {
 void PublisherConnection::handle_raise_result(const PerSource<SourceRate>& rates, const Error* refusal) {
   next_raise_time_ = context_.runtime.get_observed_time() + (refusal == nullptr ? 0us : refusal->retry_after);
   if (refusal == nullptr || refusal->code == ErrorCode::unavailable || !stream_ || pending_error_) return;
+  // The channel is now last in the order, so it uses only capacity that no other needs.
+  if (refusal->code == ErrorCode::capacity_exhausted && rates_.is_unthrottled(rates)) return;
   end_stream(make_excess_rate_error(rates, refusal->message));
 }
 
@@ -374,7 +456,7 @@ void PublisherConnection::end_stream(Error cause) {
   if (stream_->is_end_sent()) return;
   end_cause_ = std::move(cause);
   stream_->discard_deferred_units();
-  stream_->send_end();
+  stream_->send_end(end_cause_->message);
   update_reading();
 }
 
@@ -388,7 +470,7 @@ void PublisherConnection::check_leader() {
 
   const Instant now = context_.runtime.get_observed_time();
   if (!stream_->is_awaiting_progress()) last_progress_time_ = now;
-  if (outage_policy_.should_report_backlog(stream_->get_deferred_duration(), now))
+  if (outage_policy_.should_report_backlog(stream_->get_deferred_time(), now))
     return request_successor({.id = channel, .is_only_stalled = true});
   if (now - last_progress_time_ < context_.options.links.heartbeat_interval) {
     is_switch_advised_ = false;
@@ -480,8 +562,8 @@ void PublisherConnection::set_state(State state) {
 }
 
 void PublisherConnection::update_reading() {
-  const bool should_pause = pending_error_ || end_cause_ || stream_->is_window_full() ||
-                            rates_.is_throttled(context_.runtime.now());
+  const bool should_pause = pending_error_ || end_cause_ || is_suspended_by_ingest() ||
+                            stream_->is_window_full() || rates_.is_throttled(context_.runtime.now());
   if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
     connection_->set_reading_paused(should_pause);
   }

@@ -1,10 +1,12 @@
 #pragma once
 
 #include "base/core/lifetime.h"
+#include "roles/ingest/arrival_clock.h"
 #include "roles/ingest/ingest_context.h"
 #include "roles/ingest/leader_stream.h"
 #include "roles/ingest/outage_policy.h"
 #include "roles/ingest/rate_enforcer.h"
+#include "roles/ingest/suspension.h"
 #include "roles/ingest/validation.h"
 
 namespace tracksplit {
@@ -27,10 +29,12 @@ class PublisherConnection {
   void handle_tick();
   /// Closes the connection with `unavailable` and `address`, by default that of any other ingest.
   void redirect_publisher(std::string reason, const std::string& address = "");
-  std::optional<ChannelProgress> find_delayed_progress(Duration min_backlog) const {
-    return stream_ ? stream_->find_delayed_progress(min_backlog) : std::nullopt;
-  }
-  void update_pacing();
+  /// Gives each overloaded node on the stream's path one LatenessSample.
+  void report_lateness();
+  /// Paces, suspends or ends the stream as the overloaded nodes on its path require.
+  void apply_overload_control();
+  /// The channel is late or suspended because of this ingest, so another one would serve it better.
+  bool is_limited_by_ingest() const;
   /// Sends ServerBusy or a heartbeat if one is due. It only sends, so it may interrupt an iteration.
   void send_heartbeat();
   /// Like redirect, but a publisher that can hedge first gets time to be accepted elsewhere.
@@ -81,6 +85,11 @@ class PublisherConnection {
   void handle_channel_removal(ChannelId channel);
   void handle_channel_end(const Error& error);
 
+  /// Returns false if the channel is suspended and cannot resume at `unit`.
+  bool resume_at(const Unit& unit);
+  void pace_stream(const ChannelEntry& entry, NodeId leader);
+  bool is_suspended_by_ingest() const { return suspension_.get_node() == context_.directory.get_self_id(); }
+
   void check_state_timeout();
   /// Asks for a higher reservation if the publisher exceeds the current one.
   void check_rates();
@@ -114,6 +123,16 @@ class PublisherConnection {
   bool is_continuation_ = false;
   UnitValidator validator_;
   RateEnforcer rates_;
+  ArrivalClock arrivals_;
+  /// How long the latest unit waited in the socket.
+  Duration read_delay_{};
+  Duration reported_read_delay_{};
+  Duration reported_lateness_{};
+  /// Until then, the connection may deliver what arrived while it was not read.
+  Instant unread_backlog_end_time_;
+  std::vector<NodeId> limiting_mergers_;
+  Suspension suspension_;
+  Instant next_suspension_report_time_;
   std::optional<LeaderStream> stream_;
   /// The latest incarnation that this connection must not publish to.
   ChannelId lost_incarnation_ = ChannelId::none;

@@ -70,6 +70,13 @@ bool RateEnforcer::is_throttled(Instant now) const {
   return throttle_end_time_ > now && throttle_end_time_ > now + compute_throttle_time(2 * max_payload_size);
 }
 
+bool RateEnforcer::is_unthrottled(const PerSource<SourceRate>& rates) const {
+  return std::ranges::all_of(all_sources, [&](Source source) {
+    return rates[source].unit_interval >= reserved_[source].unit_interval &&
+           rates[source].kbps <= throttle_factor * get_enforced_kbps(reserved_[source]);
+  });
+}
+
 Duration RateEnforcer::compute_throttle_time(size_t size) const {
   const uint64_t total_kbps =
       uint64_t{get_enforced_kbps(reserved_.video)} + get_enforced_kbps(reserved_.audio);

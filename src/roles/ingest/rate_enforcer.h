@@ -16,6 +16,8 @@ class RateEnforcer {
   /// True if the publisher has sent more bytes in real time than its reserved rate and a backlog allow. Its
   /// timestamps do not matter here.
   bool is_throttled(Instant now) const;
+  /// The channel can send `rates` without a larger reservation and not be slowed down.
+  bool is_unthrottled(const PerSource<SourceRate>& rates) const;
 
  private:
   /// A leaky bucket that drains in source time. Costs are in time at the reserved rate.

@@ -88,6 +88,7 @@ void ChannelLeader::publish_committed() {
   output_meter_.observe_commit(commit_index, runtime_.now());
   input_.acknowledge_units(commit_index);
   outputs_.publish(commit_index);
+  outputs_.announce_suspension(state_.get_input().suspension_reason);
 }
 
 void ChannelLeader::report_activity(ReportActivity& report) {
@@ -95,6 +96,7 @@ void ChannelLeader::report_activity(ReportActivity& report) {
   OutputActivity& activity = report.outputs.emplace_back(output_meter_.measure_activity(runtime_.now()));
   activity.channel = replica_.get_log().get_channel();
   activity.term = replica_.get_term();
+  activity.suspension_reason = state_.get_input().suspension_reason;
   activity.has_publisher = input_.has_publisher();
   activity.viewer_count = outputs_.count_viewers();
   lease_meter_.measure_tracks(get_lease_table(), state_, runtime_.get_observed_time(), activity,

@@ -115,6 +115,7 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
   // gets `unavailable`, so that its ingest opens it again.
   if (is_same_attempt) disconnect_ingest(ErrorCode::unavailable, "the input was opened again");
   disconnect_ingest(ErrorCode::replaced, "a newer connection publishes this channel");
+  end_reason_.clear();
   highest_attempt_ = session.attempt;
   takeover_ = TakeoverPolicy(runtime_.get_observed_time());
   publisher_.emplace(Publisher{
@@ -128,6 +129,7 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
     previous_ = {previous->link, previous->stream, runtime_.now() + overlap_timeout};
     publisher_->next_sequence = previous->next_sequence;
     publisher_->waiting_units = std::move(previous->waiting_units);
+    publisher_->waiting_suspensions = std::move(previous->waiting_suspensions);
   }
   queue_progress();
 }
@@ -147,11 +149,15 @@ void InputStream::handle_message(Link& /*link*/, const ReferenceFrame& message) 
   if (message.session_id == timeline_.session_id) references_.add_frame(message.unit);
 }
 
-void InputStream::handle_message(Link& link, InputUnit message) {
-  const bool is_previous =
-      publisher_ && previous_ && previous_->link == &link && previous_->stream == message.stream;
-  if (!(is_previous || is_current(link, message.stream)) || publisher_->is_ending || input_.is_ended) return;
+bool InputStream::accept_input(const Link& link, const StreamKey& stream) {
+  const bool is_previous = publisher_ && previous_ && previous_->link == &link && previous_->stream == stream;
+  if (!(is_previous || is_current(link, stream)) || publisher_->is_ending || input_.is_ended) return false;
   if (!is_previous) close_previous_stream();
+  return true;
+}
+
+void InputStream::handle_message(Link& link, InputUnit message) {
+  if (!accept_input(link, message.stream)) return;
   const Unit& unit = message.unit;
   if (unit.source > Source::audio || !state_.get_config().request.rates[unit.source].is_present()) {
     return disconnect_ingest(ErrorCode::invalid_request,
@@ -170,8 +176,27 @@ void InputStream::handle_message(Link& link, InputUnit message) {
   publisher_->waiting_units.push_back(std::move(message.unit));
 }
 
+void InputStream::handle_message(Link& link, const SuspendInput& message) {
+  if (!accept_input(link, message.stream)) return;
+  for (const Source source : all_sources) {
+    uint64_t& next_sequence = publisher_->next_sequence[source];
+    if (message.first_sequence[source] > next_sequence) {
+      return disconnect_ingest(ErrorCode::sequence_gap,
+                               fmt::format("first_sequence={} skips expected sequence={}",
+                                           message.first_sequence[source], next_sequence));
+    }
+    next_sequence = std::max(next_sequence, message.end_sequence[source]);
+  }
+  if (publisher_->waiting_suspensions.size() > input_window_unit_count)
+    return disconnect_ingest(ErrorCode::unavailable, "the ingest exceeded its input window");
+  publisher_->waiting_suspensions.push_back(
+      {publisher_->waiting_units.get_end(), {message.end_sequence, message.reason}});
+}
+
 void InputStream::handle_message(Link& link, const EndInput& message) {
-  if (is_current(link, message.stream)) publisher_->is_ending = true;
+  if (!is_current(link, message.stream)) return;
+  publisher_->is_ending = true;
+  if (!message.reason.empty()) end_reason_ = message.reason;
 }
 
 void InputStream::close(const Link& link, const StreamKey& stream) {
@@ -193,16 +218,28 @@ void InputStream::admit_units() {
         runtime_.now(), unit.get_duration(),
         buffers.get_units()[unit.source].get_end() - buffers.get_min_watermark(unit.source));
   };
-  for (; !units.empty() && log_references(units.front()) && is_due(units.front()); units.pop_front()) {
+  log_due_suspensions();
+  while (!units.empty() && log_references(units.front()) && is_due(units.front())) {
     takeover_.record_unit(units.front(), runtime_.get_observed_time());
     if (!admit_unit(std::move(units.front()))) return;
+    units.pop_front();
+    log_due_suspensions();
   }
   if (units.empty() && publisher_->is_ending && !is_successor_waiting()) append_(EndRecord{});
   if (state_.get_next_index() != next_index) queue_progress();
 }
 
+void InputStream::log_due_suspensions() {
+  auto& suspensions = publisher_->waiting_suspensions;
+  for (; !suspensions.empty() && suspensions.front().first <= publisher_->waiting_units.get_first();
+       suspensions.pop_front()) {
+    append_(std::move(suspensions.front().second));
+    if (!input_.suspension_reason.empty()) log_gaps_after_last_units();
+  }
+}
+
 bool InputStream::is_successor_waiting() const {
-  return publisher_->is_backup && last_backup_request_time_ &&
+  return publisher_->is_backup && end_reason_.empty() && last_backup_request_time_ &&
          runtime_.get_observed_time() - *last_backup_request_time_ < TakeoverPolicy::timeout;
 }
 
@@ -325,6 +362,8 @@ void InputStream::handle_tick() {
   if (previous_ && (!publisher_ || runtime_.now() >= previous_->deadline)) close_previous_stream();
   const Instant now = runtime_.get_observed_time();
   if (publisher_) last_publisher_time_ = now;
+  // A suspended session has not stopped, so no backup replaces it.
+  if (publisher_ && !input_.suspension_reason.empty()) takeover_ = TakeoverPolicy(now);
   const Duration timeout =
       has_unit() || timeline_.follows_interruption ? publisher_timeout : first_publisher_timeout;
   if (now - last_publisher_time_ > timeout) end_stream();
@@ -371,6 +410,7 @@ void InputStream::follow_entry(const ChannelEntry& entry) {
 
 void InputStream::describe_timeline(ChannelReport& report) const {
   report.is_interrupted = input_.is_interrupted;
+  if (input_.is_ended) report.end_reason = end_reason_.empty() ? input_.suspension_reason : end_reason_;
   if (!has_committed_unit_ ||
       (!input_.sources.video.has_session_unit && !input_.sources.audio.has_session_unit))
     return;

@@ -23,6 +23,7 @@ class InputStream {
   void handle_message(Link& link, const OpenInput& message);
   void handle_message(Link& link, InputUnit message);
   void handle_message(Link& link, const ReferenceFrame& message);
+  void handle_message(Link& link, const SuspendInput& message);
   void handle_message(Link& link, const EndInput& message);
   void close(const Link& link, const StreamKey& stream);
   void close_all(const Link& link);
@@ -38,7 +39,7 @@ class InputStream {
   void end_stream();
   /// Call it before the first message, and at each change of the entry.
   void follow_entry(const ChannelEntry& entry);
-  /// Fills in the fields about the timeline.
+  /// Fills in the fields about the timeline and its end.
   void describe_timeline(ChannelReport& report) const;
   bool has_publisher() const { return publisher_.has_value(); }
   void prefetch_members() const {
@@ -58,6 +59,8 @@ class InputStream {
     Instant reference_deadline;
     PerSource<uint64_t> next_sequence;
     SlidingWindow<Unit> waiting_units;
+    /// Each precedes the waiting unit with its index.
+    SlidingWindow<std::pair<uint64_t, SuspensionRecord>> waiting_suspensions;
     bool is_ending = false;
     /// Progress to report once its log index is committed, and how far that reaches.
     SlidingWindow<std::pair<LogIndex, PublishProgress>> uncommitted;
@@ -91,6 +94,9 @@ class InputStream {
   bool is_current(const Link& link, const StreamKey& stream) const {
     return publisher_ && publisher_->link == &link && publisher_->stream == stream;
   }
+  /// Returns true if `stream` may add input. Input on the current stream closes the previous one.
+  bool accept_input(const Link& link, const StreamKey& stream);
+  void log_due_suspensions();
   /// Among backups, the end of one session does not end the stream while another waits to continue it.
   bool is_successor_waiting() const;
   void close_previous_stream();
@@ -131,6 +137,8 @@ class InputStream {
   bool has_committed_unit_ = false;
   /// Set if the cluster ends the stream for a cause that the publisher must learn.
   std::optional<Error> end_cause_;
+  /// See EndInput::reason.
+  std::string end_reason_;
   ReferenceFrames references_;
   PerSource<SourceActivity> activity_;
   Instant last_unit_time_;

@@ -27,6 +27,7 @@ void LagAnnouncer::add_link(Link& link) {
   std::erase_if(link_ids_, [this](LinkId id) { return links_.find(id) == nullptr; });
   link_ids_.insert(link.get_id());
   if (announcement_ != MergerLag{}) link.send(announcement_);
+  if (has_cutoff() && link.get_peer_role() == Role::ingest) link.send(MergerCutoff{cutoff_});
 }
 
 void LagAnnouncer::handle_tick(bool lacks_disk_bandwidth) {
@@ -35,6 +36,28 @@ void LagAnnouncer::handle_tick(bool lacks_disk_bandwidth) {
   const MergerLag announcement{runtime_.now() < lag_end_time_, lacks_disk_bandwidth,
                                runtime_.is_overrunning()};
   if (std::exchange(announcement_, announcement) != announcement) announce_lag();
+  update_cutoff();
+}
+
+void LagAnnouncer::set_proposal(const Link& link, const ChannelRank& cutoff) {
+  if (link.get_peer_role() != Role::ingest) return;
+  proposals_[link.get_id()] = cutoff;
+  update_cutoff();
+}
+
+void LagAnnouncer::update_cutoff() {
+  std::erase_if(proposals_, [this](const auto& item) {
+    return item.second == no_cutoff || links_.find(item.first) == nullptr;
+  });
+  ChannelRank cutoff = no_cutoff;
+  for (const auto& [id, proposal] : proposals_) {
+    if (links_.find(id)->is_up()) cutoff = std::min(cutoff, proposal);
+  }
+  if (std::exchange(cutoff_, cutoff) == cutoff) return;
+  for (const LinkId id : link_ids_) {
+    if (Link* link = links_.find(id); link != nullptr && link->get_peer_role() == Role::ingest)
+      link->send(MergerCutoff{cutoff});
+  }
 }
 
 void LagAnnouncer::announce_lag() {

@@ -1,13 +1,16 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "adapters/links/link_pool.h"
+#include "protocol/peer/channel_rank.h"
 #include "protocol/peer/stream_messages.h"
 
 namespace tracksplit {
 
-/// Tells ingests, edges and mergers whether this merger's event loop or disk lags; see MergerLag.
+/// Tells ingests, edges and mergers whether this merger's event loop or disk lags; see MergerLag. It also
+/// gives its ingests one cutoff; see MergerCutoff.
 class LagAnnouncer {
  public:
   LagAnnouncer(Runtime& runtime, LinkPool& links);
@@ -17,15 +20,20 @@ class LagAnnouncer {
 
   void add_link(Link& link);
   void handle_tick(bool lacks_disk_bandwidth);
+  void set_proposal(const Link& link, const ChannelRank& cutoff);
+  bool has_cutoff() const { return cutoff_ != no_cutoff; }
 
  private:
   void announce_lag();
+  void update_cutoff();
 
   Runtime& runtime_;
   LinkPool& links_;
   std::set<LinkId> link_ids_;
   Instant lag_end_time_;
   MergerLag announcement_;
+  std::map<LinkId, ChannelRank> proposals_;
+  ChannelRank cutoff_ = no_cutoff;
 };
 
 }  // namespace tracksplit

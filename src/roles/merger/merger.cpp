@@ -246,8 +246,8 @@ class Merger::Impl {
               frame, [&](auto message) { handle_lease(link.get_peer(), std::move(message)); }) ||
           dispatch_frame<ProcessorLoad>(frame, [&](auto load) { pool->handle_load(link.get_peer(), load); });
     } else {
-      is_known = dispatch_frame<OpenInput, ReferenceFrame, EndInput, Subscribe, ReportAudience, CloseStream,
-                                WatchLeader, UnwatchLeader>(
+      is_known = dispatch_frame<OpenInput, ReferenceFrame, SuspendInput, MergerCutoff, EndInput, Subscribe,
+                                ReportAudience, CloseStream, WatchLeader, UnwatchLeader>(
           frame, [&](auto message) { handle_stream(link, std::move(message)); });
     }
     if (!is_known && !directory_.serve_cached_view(link, frame)) link.handle_unknown_frame(frame);
@@ -304,6 +304,10 @@ class Merger::Impl {
     if (OutputStreams* outputs = touch_outputs(message.stream.channel)) outputs->close(link, message.stream);
   }
 
+  void handle_stream(Link& link, const MergerCutoff& message) {
+    lag_announcer_.set_proposal(link, message.cutoff);
+  }
+
   void handle_stream(Link& link, WatchLeader message) {
     leader_watches_.emplace(message.channel, link.get_id());
     if (channels_.touch_leader(message.channel) != nullptr) send_leader_notice(link, message.channel);
@@ -348,7 +352,8 @@ class Merger::Impl {
             .queueing_delay = runtime_.get_lag(),
             .is_starved = runtime_.is_starved(),
             .disk = disk,
-            .late_echo_share = links_.compute_late_echo_share()};
+            .late_echo_share = links_.compute_late_echo_share(),
+            .has_cutoff = lag_announcer_.has_cutoff()};
   }
 
   Runtime& runtime_;

@@ -78,6 +78,13 @@ void OutputStreams::publish(LogIndex commit_index) {
   std::erase_if(subscriptions_, [](const Subscription& item) { return item.is_closed; });
 }
 
+void OutputStreams::announce_suspension(const std::string& reason) {
+  for (Subscription& subscription : subscriptions_) {
+    if (subscription.is_live && std::exchange(subscription.is_suspended, !reason.empty()) == reason.empty())
+      subscription.link->send(OutputSuspension{subscription.stream, reason});
+  }
+}
+
 void OutputStreams::publish_read_only(const std::vector<Release>& salvage, std::optional<EndRelease> end) {
   for (Subscription& subscription : subscriptions_) {
     if (subscription.next_video >= first_salvage_bundle) {

@@ -24,6 +24,8 @@ class OutputStreams {
   }
   /// `commit_index` must have reached the entries whose releases were not enqueued.
   void publish(LogIndex commit_index);
+  /// Sends OutputSuspension to the subscriptions for which `reason` is news.
+  void announce_suspension(const std::string& reason);
   /// Replaces publish for a log that has no leader. `end`, if set, follows the last committed bundle.
   void publish_read_only(const std::vector<Release>& salvage, std::optional<EndRelease> end);
 
@@ -48,6 +50,7 @@ class OutputStreams {
     uint32_t viewer_count = 0;
     bool is_accepted = false;
     bool is_live = false;
+    bool is_suspended = false;
     bool is_closed = false;
     std::unique_ptr<LogReplay> replay;
   };

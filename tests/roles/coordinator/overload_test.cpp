@@ -28,11 +28,7 @@ class OverloadTest : public ControlPlaneTest {
     }
     // The delay reaches the limit of admission at 70% of the capacity.
     const Duration delay = lag > 0us ? 40ms : 8000us * std::ssize(channels) * 10 / (7 * capacity);
-    for (TestNode* node : limited) {
-      node->load.queueing_delay = delay;
-      node->load.is_starved = is_cpu_time_lost && lag > 0us;
-    }
-    max_lag = std::max(max_lag, lag);
+    for (TestNode* node : limited) node->load.queueing_delay = delay;
   }
 
   void start_loaded_cluster(int merger_count, int channel_count) {
@@ -54,8 +50,6 @@ class OverloadTest : public ControlPlaneTest {
   int64_t capacity = 100'000;
   SourceTime source_time;
   Duration lag{};
-  Duration max_lag{};
-  bool is_cpu_time_lost = false;
   std::optional<PeriodicTimer> timer;
 };
 
@@ -88,96 +82,16 @@ TEST_F(OverloadTest, ShortDelayPostponesAStartWithoutRefusingIt) {
   EXPECT_EQ(mergers_[0]->load.queueing_delay, 0ms);
 }
 
-struct CapacityLoss {
-  Role role;
-  int64_t remaining_capacity;
-  bool is_measured;
-};
-
-class CapacityLossTest : public OverloadTest, public testing::WithParamInterface<CapacityLoss> {};
-
-TEST_P(CapacityLossTest, EndsTheNewestChannelsBeforeAnyIsLate) {
-  start_loaded_cluster(3, 100);
-  if (GetParam().role == Role::ingest) limited = {ingest_};
-  is_cpu_time_lost = GetParam().is_measured;
-  capacity = GetParam().remaining_capacity;
-  simulation_.run_for(40s);
-  const std::vector<ChannelId> channels = list_live_channels();
-  EXPECT_THAT(channels.size(), AllOf(Ge(capacity * 6 / 10), Le(capacity * 9 / 10)));
-  EXPECT_EQ(channels.back(), ChannelId{channels.size()});
-  EXPECT_LT(max_lag, 1500ms);
-  EXPECT_EQ(lag, 0us);
-  EXPECT_THAT(get_entry(ChannelId{100}).shed_reason, HasSubstr("lost capacity"));
-}
-
-INSTANTIATE_TEST_SUITE_P(
-    Losses, CapacityLossTest,
-    testing::Values(CapacityLoss{Role::merger, 20, true}, CapacityLoss{Role::merger, 50, true},
-                    CapacityLoss{Role::merger, 90, true}, CapacityLoss{Role::merger, 80, false},
-                    CapacityLoss{Role::merger, 49, false}, CapacityLoss{Role::merger, 21, false},
-                    CapacityLoss{Role::ingest, 30, true}),
-    [](const auto& item) { return std::to_string(item.param.remaining_capacity); });
-
-TEST_F(OverloadTest, ShortPauseAndItsBacklogEndNoChannel) {
-  start_loaded_cluster(3, 100);
-  capacity = 0;
-  simulation_.run_for(1s);
-  capacity = 110;
-  simulation_.run_for(15s);
-  EXPECT_EQ(list_live_channels().size(), 100);
-}
-
-TEST_F(OverloadTest, RepeatedCpuStealThatMakesNoChannelLateEndsNone) {
-  start_loaded_cluster(3, 100);
-  limited.push_back(ingest_);
-  is_cpu_time_lost = true;
-  for (const auto& [remaining_capacity, duration] : {std::pair(0, 500ms), {50, 1000ms}, {90, 8000ms}}) {
-    capacity = remaining_capacity;
-    simulation_.run_for(duration);
-    capacity = 200;
-    simulation_.run_for(15s);
-    EXPECT_EQ(list_live_channels().size(), 100) << "remaining_capacity=" << remaining_capacity;
+TEST_F(OverloadTest, NodeWithACutoffRefusesNewChannelsAtOnce) {
+  start_loaded_cluster(3, 4);
+  for (TestNode* node : {ingest_, mergers_[0]}) {
+    node->load.has_cutoff = true;
+    simulation_.run_for(2 * load_report_interval);
+    EXPECT_EQ(std::get<Error>(open_channel(make_request("late"))).code, ErrorCode::capacity_exhausted);
+    node->load.has_cutoff = false;
   }
-}
-
-TEST_F(OverloadTest, BurstOfWorkAfterAFailureEndsNoChannel) {
-  start_loaded_cluster(3, 100);
-  TestNode& edge = add_node({.role = Role::edge});
-  simulation_.run_for(2s);
-  kill_node(edge);
-  capacity = 20;
-  simulation_.run_for(4s);
-  capacity = 200;
-  simulation_.run_for(15s);
-  EXPECT_EQ(list_live_channels().size(), 100);
-}
-
-TEST_F(OverloadTest, RecoveryOfAMergerEndsNoChannel) {
-  start_loaded_cluster(3, 100);
-  kill_node(*mergers_[0]);
-  simulation_.run_for(3s);
-  start_node(*mergers_[0]);
-  capacity = 0;
-  simulation_.run_for(10s);
-  capacity = 150;
-  simulation_.run_for(30s);
-  EXPECT_EQ(list_live_channels().size(), 100);
-}
-
-TEST_F(OverloadTest, DisksEndChannelsOnlyForLackOfBandwidth) {
-  start_loaded_cluster(3, 100);
-  limited.clear();
-  const auto run_with_disks = [this](Duration sync_delay, int64_t channel_capacity) {
-    for (TestNode* merger : mergers_)
-      merger->load.disk = {
-          .sync_delay = sync_delay, .is_congested = true, .lacks_bandwidth = sync_delay == 150ms};
-    capacity = channel_capacity;
-    simulation_.run_for(30s);
-    return list_live_channels().size();
-  };
-  EXPECT_EQ(run_with_disks(10s, 0), 100) << "stalled disks";
-  EXPECT_EQ(run_with_disks(1ms, 50), 100) << "full disks";
-  EXPECT_LT(run_with_disks(150ms, 50), 50);
+  simulation_.run_for(2 * load_report_interval);
+  start_channel("late");
 }
 
 TEST_F(OverloadTest, ChannelsMoveInsteadOfEndingWhileOtherMergersHaveCapacity) {
@@ -185,16 +99,6 @@ TEST_F(OverloadTest, ChannelsMoveInsteadOfEndingWhileOtherMergersHaveCapacity) {
   for (int zone = 0; zone < 3; ++zone) add_merger(zone);
   capacity = 10;
   ASSERT_TRUE(simulation_.run_until([&] { return count_replicas(*mergers_[0]) <= 20; }, 10s));
-  EXPECT_EQ(list_live_channels().size(), 40);
-}
-
-TEST_F(OverloadTest, SyncLatencyEndsNoChannelOfStarvedMergers) {
-  start_loaded_cluster(3, 40);
-  limited.pop_back();
-  is_cpu_time_lost = true;
-  mergers_.back()->load.disk.sync_delay = 800ms;
-  capacity = 20;
-  simulation_.run_for(4s);
   EXPECT_EQ(list_live_channels().size(), 40);
 }
 
@@ -237,19 +141,6 @@ TEST_F(OverloadTest, RebalancingKeepsALeaderWhoseFollowersAreStarved) {
   EXPECT_GT(count_leaders(*mergers_[0]), 40);
 }
 
-TEST_F(OverloadTest, ChannelsEndIfTheOtherMergersWereJustStarved) {
-  start_loaded_cluster(3, 40);
-  TestNode& spare = add_merger(0);
-  spare.load.is_starved = true;
-  simulation_.run_for(2s);
-  spare.load.is_starved = false;
-  is_cpu_time_lost = true;
-  capacity = 20;
-  simulation_.run_for(5s);
-  EXPECT_LT(list_live_channels().size(), 20);
-  EXPECT_LT(max_lag, 1500ms);
-}
-
 TEST_F(OverloadTest, PublishersMoveToAnIngestWithCapacity) {
   start_loaded_cluster(3, 20);
   add_node({.role = Role::ingest, .client_address = "spare:2"});
@@ -258,6 +149,9 @@ TEST_F(OverloadTest, PublishersMoveToAnIngestWithCapacity) {
   simulation_.run_for(5s);
   EXPECT_THAT(ingest_->moved_publishers.size(), AllOf(Ge(10), Le(15)));
   EXPECT_EQ(ingest_->moved_publishers[ChannelId{20}], "spare:2");
+  ingest_->load.delayed_channels.clear();
+  timer.reset();
+  simulation_.run_for(1s);
   EXPECT_EQ(std::get<Error>(open_channel(make_request("late"))).redirect, "spare:2");
   EXPECT_EQ(list_live_channels().size(), 20);
 }

@@ -56,12 +56,12 @@ class InputPacingTest : public FakeClusterTest {
   std::optional<PeriodicTimer> source_timer;
 };
 
-TEST_F(InputPacingTest, WithoutCoordinatorOldestChannelsKeepUpAndEndsFollowDeferredUnits) {
-  state.is_coordinator_reachable = false;
+TEST_F(InputPacingTest, WithMergersOfAnEarlierVersionOldestChannelsKeepUpAndEndsFollowDeferredUnits) {
+  for (auto& [id, node] : state.nodes) node.protocol_version = 2;
   for (auto& [id, channel] : state.channels) channel.timeline_start = id;
   run_merger(300, 8s);
-  EXPECT_LT(get_backlog(ChannelId{1}), 400ms);
-  EXPECT_LT(get_backlog(ChannelId{2}), 400ms);
+  EXPECT_LT(get_backlog(ChannelId{1}), max_output_delay / 2);
+  EXPECT_LT(get_backlog(ChannelId{2}), max_output_delay / 2);
   EXPECT_GT(get_backlog(ChannelId{channel_count}), 3s);
   finish_publishers();
   run_merger(300, 10s);
