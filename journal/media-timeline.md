@@ -48,8 +48,16 @@ create skew where there was none.
 | Six distances, or fewer in a stall; a rare equal timestamp is jitter, not a coarse clock | 1, 0 |
 | The same with a wait of 300 ms instead of 400 ms | 14, 0 |
 
-Of 5,000 seeds, 6 and 0 fail; CI runs 300. Four reach 40 to 41 ms, of which 30 ms is the jitter of the video itself. In two, a
-common step of over 500 ms stays, without skew.
+That version failed 39 and 0 of 30,000 seeds. CI runs 300, and `TIMELINE_SEEDS="0 51000"` selects more. The changes in one row
+were measured together.
+
+| Change | Failing seeds |
+| --- | --- |
+| Jittered video moves up to 10 ms towards its cadence; the earliest frame of a step counts, because a stall may delay the first; a stall is no jump; a run of outliers is decided once | 5, 1 of 48,000 |
+| Outliers end with a step, because jitter and a wrong slope can imitate a return | 1, 1 of 51,000 |
+| A frame that keeps most of a step does not end it; only an established cadence makes an ascending frame an outlier | 0, 0 of 51,000 |
+
+These seeds guided the changes; others have not been run.
 
 ## What cannot be decided
 

@@ -10,6 +10,7 @@
 #include "media/gateway/media_gateway.h"
 #include "media/gateway/rtmp_connection.h"
 #include "media/gateway/srt_access.h"
+#include "roles/coordinator/request_expansion.h"
 #include "roles/ingest/ingest.h"
 
 namespace tracksplit {
@@ -63,17 +64,21 @@ void configure_encryption(NodeRunner& runner, const IngestFlags& flags, MediaGat
 }
 
 /// Implements ReservationUpdate on the loop of `directory`.
-void update_reservation(Directory& directory, const IngestOptions& options, PublishRequest request,
+void update_reservation(Directory& directory, const IngestOptions& options,
+                        const std::vector<PipelineConfig>& pipelines, PublishRequest request,
                         ChannelId incarnation, const ReservationHandler& on_result) {
   const std::optional<TokenVerdict> verdict =
       options.node.evaluate_token(request.channel.name, request.token);
   if (const auto refusal =
           PublisherAccess(directory, options.publish_policy).authorize_request(request, verdict))
     return on_result({.refusal = refusal->message});
-  const auto report_reservation = [&directory, name = request.channel.name, on_result](const auto&...) {
+  const uint32_t limit = find_max_megapixels_per_second(request.channel, pipelines);
+  const auto report_reservation = [&directory, name = request.channel.name, limit,
+                                   on_result](const auto&...) {
     const ChannelEntry* entry = directory.find_channel_by_name(name);
     const bool is_live = entry != nullptr && entry->state == ChannelState::live && entry->config;
-    on_result({.reserved = is_live ? std::optional(entry->config->request) : std::nullopt});
+    on_result({.reserved = is_live ? std::optional(entry->config->request) : std::nullopt,
+               .max_megapixels_per_second = limit});
   };
   if (incarnation == ChannelId::none) return report_reservation();
   directory.raise_reservation(incarnation, request.channel, report_reservation);
@@ -88,7 +93,7 @@ MediaGatewayOptions make_gateway_options(NodeRunner& runner, const IngestFlags& 
   gateway.compute_token_signature = make_token_completion(flags.node);
   gateway.update_reservation = [&runner, &ingest](const auto&... arguments) {
     runner.get_loop().post([&runner, &ingest, arguments...] {
-      update_reservation(runner.get_directory(), ingest, arguments...);
+      update_reservation(runner.get_directory(), ingest, runner.get_config().policy.pipelines, arguments...);
     });
   };
   return gateway;

@@ -119,6 +119,8 @@ std::optional<MediaFrame> AccessUnitBuilder::build_frame(Codec codec,
   if (codec == Codec::h264) frame.picture_size = find_largest_picture_size(payload);
   for (const ByteSpan nal_unit : content) append_nal_unit(payload, nal_unit);
   frame.payload = Bytes::copy_from(payload);
+  frame.follows_loss =
+      codec == Codec::h264 && loss_detector_.add_frame(frame.payload, frame.is_recovery_point);
   return frame;
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "media/gateway/media_frame.h"
+#include "media/h264/loss_detector.h"
 
 namespace tracksplit {
 
@@ -19,6 +20,7 @@ class AccessUnitBuilder {
   Codec codec_ = Codec::h264;
   /// In Annex B, by NAL unit type; the latest that arrived together.
   std::map<int, std::string> parameter_sets_;
+  h264::LossDetector loss_detector_;
 };
 
 }  // namespace tracksplit

@@ -33,12 +33,25 @@ void AudioClock::add_packet(Duration encoder_time, int sample_count, int sample_
   emit_packets(false);
 }
 
+Duration AudioClock::get_next_time() const {
+  FractionalDuration time = next_time_;
+  for (const Packet& packet : packets_) time += packet.duration;
+  return floor<Duration>(time);
+}
+
+bool AudioClock::is_drifting() const {
+  if (jitter_ > max_steady_spread / 3)
+    return abs(mean_deviation_) >
+           std::min<FractionalDuration>(max_steady_deviation / 2 + jitter_, max_mean_deviation * 2 / 3);
+  return std::min(abs(gradual_deviation_), abs(last_deviation_)) > max_steady_deviation / 2;
+}
+
 void AudioClock::emit_packets(bool is_final) {
   while (!packets_.empty()) {
     const std::optional<FractionalDuration> correction = choose_correction(is_final);
     if (!correction) return;
     next_time_ += *correction;
-    if (*correction != 0us) mean_deviation_ = {};
+    if (*correction != 0us) mean_deviation_ = gradual_deviation_ = {};
     if (packets_.front().encoder_time) record_deviation(*packets_.front().encoder_time - next_time_);
     const auto exact_time = floor<Duration>(next_time_);
     next_time_ += packets_.front().duration;
@@ -75,7 +88,9 @@ std::optional<AudioClock::FractionalDuration> AudioClock::choose_correction(bool
 void AudioClock::record_deviation(FractionalDuration deviation) {
   deviation = std::clamp<FractionalDuration>(deviation, -max_jitter, max_jitter);
   mean_deviation_ += (deviation - mean_deviation_) / averaged_packet_count;
-  jitter_ += (abs(deviation - std::exchange(last_deviation_, deviation)) - jitter_) / averaged_packet_count;
+  const FractionalDuration change = deviation - std::exchange(last_deviation_, deviation);
+  jitter_ += (abs(change) - jitter_) / averaged_packet_count;
+  if (abs(change) <= max_steady_spread) gradual_deviation_ += change;
 }
 
 }  // namespace tracksplit

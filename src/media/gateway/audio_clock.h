@@ -24,6 +24,13 @@ class AudioClock {
   /// Times the waiting packets now.
   void flush() { emit_packets(true); }
 
+  /// The time that the next packet gets unless the clock moves.
+  Duration get_next_time() const;
+  /// By how much the recent timestamps exceed the clock.
+  Duration get_mean_deviation() const { return round<Duration>(mean_deviation_); }
+  /// The timestamps move steadily away from the sample count, so the clock will soon have to follow them.
+  bool is_drifting() const;
+
  private:
   /// Exact enough to be summed for years.
   using FractionalDuration = std::chrono::duration<long double, std::micro>;
@@ -46,6 +53,8 @@ class AudioClock {
   FractionalDuration mean_deviation_{};
   FractionalDuration jitter_{};
   FractionalDuration last_deviation_{};
+  /// The part of `last_deviation_` that has accumulated without a step.
+  FractionalDuration gradual_deviation_{};
   /// Of the last packet that got a time.
   std::optional<Duration> last_time_;
 };

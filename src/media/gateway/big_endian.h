@@ -6,7 +6,12 @@
 
 namespace tracksplit {
 
-/// Reads big-endian fields; throws MediaError at the end of the input.
+class TruncationError : public MediaError {
+ public:
+  using MediaError::MediaError;
+};
+
+/// Reads big-endian fields; throws TruncationError at the end of the input.
 class BigEndianReader {
  public:
   /// `description` names the input in errors.
@@ -14,7 +19,7 @@ class BigEndianReader {
 
   ByteSpan read_bytes(size_t size) {
     if (size > input_.size()) {
-      throw MediaError(
+      throw TruncationError(
           fmt::format("truncated {}: expected {} more bytes, found {}", description_, size, input_.size()));
     }
     return std::exchange(input_, input_.subspan(size)).first(size);

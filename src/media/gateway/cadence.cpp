@@ -15,14 +15,20 @@ constexpr Duration initial_tolerance = 150ms;
 constexpr int jitter_span_factor = 5;
 /// RTMP's timestamps are whole milliseconds.
 constexpr Duration max_rounding_error = 2ms;
+/// The times of a variable frame rate are correct, so they move only this far.
+constexpr Duration max_smoothing = max_skew / 4;
 
 }  // namespace
 
 void Cadence::add_time(Duration time) {
   const Duration deviation = time - get_next_time();
-  if (++frame_count_ > 2)
-    jitter_ +=
-        (std::min(abs(deviation), max_skew) - jitter_) / std::min(frame_count_ - 2, window_frame_count);
+  const Duration step = time - std::exchange(last_time_, time);
+  const bool is_irregular = abs(step - std::exchange(last_step_, step)) > max_rounding_error;
+  if (++frame_count_ > 2) {
+    const int64_t averaged_count = std::min(frame_count_ - 2, window_frame_count);
+    jitter_ += (std::min(abs(deviation), max_skew) - jitter_) / averaged_count;
+    irregular_fraction_ += ((is_irregular ? 1 : 0) - irregular_fraction_) / averaged_count;
+  }
   const bool fits =
       interval_frame_count_ == 1 || abs(deviation) <= std::max(max_skew / 2, jitter_span_factor * jitter_);
   if (frame_count_ == 1 || !fits) {
@@ -38,6 +44,11 @@ void Cadence::add_time(Duration time) {
       std::max(2.0 * (2 * count - 1) / (count * (count + 1)), 1.0 / ++phase_frame_count_);
   fitted_time_ = get_next_time() + round<Duration>(deviation * phase_gain);
   interval_ = std::max(interval_ + deviation * 6 / (count * (count + 1)), 0us);
+}
+
+Duration Cadence::get_smoothed_time() const {
+  if (!is_established() || irregular_fraction_ < 0.5) return last_time_;
+  return std::clamp(fitted_time_, last_time_ - max_smoothing, last_time_ + max_smoothing);
 }
 
 bool Cadence::is_established() const { return interval_frame_count_ >= min_measured_frame_count; }
@@ -56,7 +67,10 @@ Cadence::Run Cadence::measure_run(std::span<const Duration> times) const {
     const Duration deviation = times[count] - times[0] - count * interval_;
     // The mean of few frames may lie at an edge of the jitter.
     const Duration max_deviation = jitter_span_factor * jitter_ * (count + 2) / (2 * count + 1);
-    if (abs(deviation - sum / count) > max_deviation + max_rounding_error) break;
+    // The jitter is an estimate, so a frame that keeps most of the step gets more tolerance.
+    const Duration tolerance =
+        std::clamp(abs(times[0] - get_next_time()) / 3, max_deviation, max_deviation * 3 / 2);
+    if (abs(deviation - sum / count) > tolerance + max_rounding_error) break;
     sum += deviation;
   }
   return {times[0] - get_next_time() + sum / count, count};

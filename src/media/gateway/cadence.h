@@ -24,6 +24,8 @@ class Cadence {
   void add_time(Duration time);
 
   Duration get_next_time() const { return fitted_time_ + interval_; }
+  /// The last time, moved towards the fit if most frames have jitter, which would otherwise use up max_skew.
+  Duration get_smoothed_time() const;
   Duration get_interval() const { return interval_; }
   /// Enough frames have kept the interval.
   bool is_established() const;
@@ -38,6 +40,11 @@ class Cadence {
   Duration interval_;
   Duration fitted_time_{};
   Duration jitter_{};
+  Duration last_time_{};
+  Duration last_step_{};
+  /// The share of the recent steps that differ from their predecessor. Unlike `jitter_`, gaps hardly raise
+  /// it.
+  double irregular_fraction_ = 0;
   int64_t frame_count_ = 0;
   /// The frames that the fit has of each.
   int64_t phase_frame_count_ = 0;

@@ -13,6 +13,9 @@ inline constexpr const char* converter_program_name = "tracksplit-converter";
 inline constexpr Duration min_video_pause = 400ms;
 inline constexpr Duration repeat_interval = Duration(1s) / 15;
 
+/// AAC frames overlap, so the decoder and the encoder each need one before the first that is output.
+inline constexpr int replayed_audio_packet_count = 2;
+
 struct VideoConversion {
   /// Only later pictures are output. While it is empty, frames are only decoded.
   std::optional<Duration> start_time;
@@ -33,6 +36,9 @@ struct ConversionRequest {
   Source source = Source::video;
   std::optional<MediaFrame> frame;
   VideoConversion video;
+  /// In the first request for audio that has passed unchanged so far: where that ends. The first
+  /// `replayed_audio_packet_count` frames precede this time, and the output keeps their format.
+  std::optional<Duration> audio_splice_time;
   /// Asks for all that the codecs hold back.
   bool is_last = false;
 };

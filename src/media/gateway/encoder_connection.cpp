@@ -11,6 +11,7 @@ constexpr Duration frame_timeout = 10s;
 constexpr Duration still_picture_timeout = 30 * frame_timeout;
 /// Longer than the usual retry delay of encoders, which is up to 10 s.
 constexpr Duration encoder_reconnect_timeout = 15s;
+constexpr Duration loss_report_duration = 15s;
 
 }  // namespace
 
@@ -38,15 +39,25 @@ void EncoderConnection::handle_tick() {
   }
 }
 
+void EncoderConnection::report_loss(const char* description) {
+  loss_description_ = description;
+  loss_expiry_ = context_.loop.now() + loss_report_duration;
+}
+
+std::string EncoderConnection::describe_problem() {
+  if (context_.loop.now() < loss_expiry_) return loss_description_;
+  const std::string cause = publisher_->explain_missing_picture();
+  return cause.empty() ? "" : "has no picture: " + cause;
+}
+
 void EncoderConnection::update_warning() {
-  const std::string previous_warning = std::exchange(warning_, publisher_->explain_missing_picture());
+  const std::string previous_warning = std::exchange(warning_, describe_problem());
   if (warning_.empty() && previous_warning.empty()) return;
   const std::string& channel = publisher_->get_channel_name();
-  context_.problems.set_problem(channel, warning_.empty() ? "" : "has no picture: " + warning_,
-                                context_.loop.now());
+  context_.problems.set_problem(channel, warning_, context_.loop.now());
   if (warning_.empty() || warning_ == previous_warning) return;
-  spdlog::warn("encoder has no picture: channel={:?} cause={:?}", channel, warning_);
-  send_warning(warning_);
+  spdlog::warn("encoder has a problem: channel={:?} problem={:?}", channel, warning_);
+  send_warning("the encoder " + warning_);
 }
 
 void EncoderConnection::refuse_stream(const std::string& reason) {

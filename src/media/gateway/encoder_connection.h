@@ -24,6 +24,8 @@ class EncoderConnection {
   /// Throws MediaError unless the token is valid. Nothing of `options` is logged before that is known.
   void start_stream(PublisherOptions options);
   void add_frame(MediaFrame frame);
+  /// `description` follows "the encoder" in the channel's diagnosis for a while.
+  void report_loss(const char* description);
   /// The encoder has ended its stream on purpose.
   void end_stream();
   /// The connection is gone, and the encoder may reconnect.
@@ -38,12 +40,15 @@ class EncoderConnection {
 
  private:
   void close_stream(Duration reconnect_timeout);
+  std::string describe_problem();
   void update_warning();
 
   std::string remote_address_;
   std::optional<MediaPublisher> publisher_;
   /// In observed time; the creation time before the first frame.
   Instant last_frame_time_;
+  std::string loss_description_;
+  Instant loss_expiry_;
   std::string warning_;
   bool is_stream_closed_ = false;
 };

@@ -1,6 +1,7 @@
 #include "media/gateway/flv_parser.h"
 
 #include "media/aac/adts.h"
+#include "media/h264/nal_units.h"
 
 namespace tracksplit {
 namespace {
@@ -87,14 +88,56 @@ MediaFrame parse_audio_header(uint8_t header) {
           .channel_count = (header & 1) + 1};
 }
 
+/// Some encoders put one length before several NAL units with start codes, which no NAL unit can contain.
 void read_nal_unit(BigEndianReader& reader, size_t length_size, std::vector<ByteSpan>& nal_units) {
-  const ByteSpan nal_unit = reader.read_bytes(reader.read_integer(length_size));
-  if (!nal_unit.empty()) nal_units.push_back(nal_unit);
+  const ByteSpan data = reader.read_bytes(reader.read_integer(length_size));
+  size_t size = std::min(as_text(data).find(h264::long_start_code.substr(1)), data.size());
+  while (size != 0 && data[size - 1] == 0) --size;
+  if (size != 0) nal_units.push_back(data.first(size));
+  std::ranges::copy(h264::split_annex_b(data.subspan(size)), std::back_inserter(nal_units));
+}
+
+struct NalPacket {
+  std::vector<ByteSpan> nal_units;
+  /// Bytes that form no complete NAL unit follow them.
+  bool has_remainder = false;
+};
+
+NalPacket split_nal_packet(ByteSpan data, size_t length_size) {
+  NalPacket packet;
+  try {
+    for (BigEndianReader reader(data, "NAL unit"); !reader.empty();)
+      read_nal_unit(reader, length_size, packet.nal_units);
+  } catch (const TruncationError&) {
+    // Some encoders send Annex B without any length.
+    if (as_text(data).starts_with(h264::long_start_code)) return {h264::split_annex_b(data)};
+    packet.has_remainder = true;
+  }
+  return packet;
 }
 
 }  // namespace
 
 std::optional<MediaFrame> FlvParser::parse_video_tag(ByteSpan body) {
+  try {
+    std::optional<MediaFrame> frame = read_video_tag(body);
+    if (frame) frame->follows_loss |= std::exchange(has_lost_video_, false);
+    return frame;
+  } catch (const TruncationError&) {
+    // It may have held no picture. If it held an H.264 reference frame, the next frame number shows that.
+    return std::nullopt;
+  }
+}
+
+std::optional<MediaFrame> FlvParser::parse_audio_tag(ByteSpan body) {
+  try {
+    return read_audio_tag(body);
+  } catch (const TruncationError&) {
+    return std::nullopt;
+  }
+}
+
+std::optional<MediaFrame> FlvParser::read_video_tag(ByteSpan body) {
   if (body.empty()) return std::nullopt;
   BigEndianReader reader(body, "FLV video tag");
   const uint8_t header = reader.read_integer(1);
@@ -124,14 +167,15 @@ std::optional<MediaFrame> FlvParser::parse_nal_packet(Codec codec, uint8_t packe
                                                       bool has_composition_offset, BigEndianReader& reader) {
   const std::chrono::milliseconds composition_offset(
       has_composition_offset ? TimestampUnwrapper::extend_sign(reader.read_integer(3), 24) : 0);
-  std::vector<ByteSpan> nal_units;
+  NalPacket packet;
   if (packet_type == sequence_header_packet_type && !reader.empty()) {
-    nal_units = codec == Codec::h264 ? parse_h264_configuration(reader.get_remaining_bytes())
-                                     : parse_hevc_configuration(reader.get_remaining_bytes());
+    packet.nal_units = codec == Codec::h264 ? parse_h264_configuration(reader.get_remaining_bytes())
+                                            : parse_hevc_configuration(reader.get_remaining_bytes());
   } else if (packet_type == media_packet_type || packet_type == media_without_offset_packet_type) {
-    while (!reader.empty()) read_nal_unit(reader, nal_length_size_, nal_units);
+    packet = split_nal_packet(reader.get_remaining_bytes(), nal_length_size_);
   }
-  std::optional<MediaFrame> frame = access_units_.build_frame(codec, nal_units);
+  std::optional<MediaFrame> frame = access_units_.build_frame(codec, packet.nal_units);
+  has_lost_video_ |= packet.has_remainder && !frame;
   if (frame) frame->composition_offset = composition_offset;
   return frame;
 }
@@ -161,7 +205,7 @@ std::vector<ByteSpan> FlvParser::parse_hevc_configuration(ByteSpan record) {
   return parameter_sets;
 }
 
-std::optional<MediaFrame> FlvParser::parse_audio_tag(ByteSpan body) {
+std::optional<MediaFrame> FlvParser::read_audio_tag(ByteSpan body) {
   if (body.size() < 2) return std::nullopt;
   BigEndianReader reader(body, "FLV audio tag");
   const uint8_t header = reader.read_integer(1);

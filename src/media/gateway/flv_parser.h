@@ -6,13 +6,16 @@
 namespace tracksplit {
 
 /// Converts the FLV tag bodies of RTMP and Enhanced RTMP into frames. Each method returns nothing for a tag
-/// without media or before its header, and throws MediaError for a malformed tag or an unsupported codec.
+/// that is truncated, has no media or precedes its header, and throws MediaError for an unsupported codec.
 class FlvParser {
  public:
   std::optional<MediaFrame> parse_video_tag(ByteSpan body);
   std::optional<MediaFrame> parse_audio_tag(ByteSpan body);
 
  private:
+  /// These two throw TruncationError.
+  std::optional<MediaFrame> read_video_tag(ByteSpan body);
+  std::optional<MediaFrame> read_audio_tag(ByteSpan body);
   std::optional<MediaFrame> parse_nal_packet(Codec codec, uint8_t packet_type, bool has_composition_offset,
                                              BigEndianReader& reader);
   /// These two return the parameter sets of a decoder configuration record.
@@ -22,6 +25,7 @@ class FlvParser {
 
   AccessUnitBuilder access_units_;
   size_t nal_length_size_ = 4;
+  bool has_lost_video_ = false;
   std::map<Codec, Bytes> audio_configurations_;
 };
 

@@ -14,6 +14,8 @@ struct ReservationStatus {
   std::optional<ChannelRequest> reserved;
   /// The token is revoked or does not allow the request, or the channel is stopped.
   std::optional<std::string> refusal;
+  /// What the video stages of the requested pipeline can process. Zero is unlimited.
+  uint32_t max_megapixels_per_second = 0;
 };
 using ReservationHandler = std::function<void(const ReservationStatus&)>;
 /// Raises the reservation of `incarnation` to `request`, unless that is ChannelId::none, and then calls

@@ -94,15 +94,21 @@ void MediaPublisher::process_frames() {
   if (!reservation_.is_looked_up()) return;
   if (reservation_.get_refusal()) throw MediaError(*reservation_.get_refusal());
   if (on_authorized_) std::exchange(on_authorized_, nullptr)();
-  for (MediaFrame& frame : std::exchange(input_, {}).frames)
+  for (MediaFrame& frame : std::exchange(input_, {}).frames) {
     normalizer_.add_frame(std::move(frame), context_.loop.now());
+    // The limit that results from the measurement applies from the next frame on.
+    if (state_ == State::measuring) normalizer_.emit_frames();
+  }
   if (end_time_ && !std::exchange(is_normalizer_finished_, true)) normalizer_.finish_stream();
   normalizer_.emit_frames();
   if (state_ != State::publishing) return;
   reservation_.raise_limit(incarnation_);
   builder_.set_frame_interval(std::max(reservation_.get_frame_interval(),
                                        normalizer_.get_video().get_source_format().frame_interval));
-  for (MediaFrame& frame : std::exchange(output_, {}).frames) builder_.add_frame(std::move(frame));
+  for (MediaFrame& frame : std::exchange(output_, {}).frames) {
+    if (frame.picture_size) is_picture_reserved_ = reservation_.covers_picture(*frame.picture_size);
+    if (frame.source == Source::audio || is_picture_reserved_) builder_.add_frame(std::move(frame));
+  }
 }
 
 void MediaPublisher::handle_normalized_frame(MediaFrame frame) {

@@ -75,6 +75,8 @@ class MediaPublisher {
   std::optional<std::string> refusal_;
   uint64_t lost_unit_count_ = 0;
   bool is_normalizer_finished_ = false;
+  /// False for the frames whose measurement showed that the video must be scaled down.
+  bool is_picture_reserved_ = true;
   Instant wait_start_time_;
   /// In observed time; the creation time before the first frame.
   Instant last_picture_time_;

@@ -29,7 +29,14 @@ RtmpConnection::RtmpConnection(GatewayContext& context, UniqueDescriptor socket,
       socket_(std::move(socket)),
       session_({.on_publish =
                     [this](std::string_view stream_name) { start_stream(parse_stream_name(stream_name)); },
-                .on_frame = [this](MediaFrame frame) { add_frame(std::move(frame)); },
+                .on_frame =
+                    [this](MediaFrame frame) {
+                      if (frame.follows_loss)
+                        report_loss(
+                            "has lost or damaged video frames, which freezes the picture until the next "
+                            "keyframe: lower its bitrate");
+                      add_frame(std::move(frame));
+                    },
                 .on_end = [this] { end_stream(); }}) {
   if (tls != nullptr) tls_.emplace(*tls, "");
   poller_.add(socket_.get(), EPOLLIN, [this](uint32_t) { read_input(); });

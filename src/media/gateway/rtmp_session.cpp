@@ -23,6 +23,10 @@ std::string encode_result(double transaction_id) {
   return amf::encode_string("_result") + amf::encode_number(transaction_id);
 }
 
+std::string encode_notification(std::string_view name) {
+  return amf::encode_string(name) + amf::encode_number(0) + amf::encode_null();
+}
+
 std::string encode_status(std::string_view level, std::string_view code, std::string_view description) {
   return amf::encode_object({{"level", amf::encode_string(level)},
                              {"code", amf::encode_string(code)},
@@ -140,6 +144,15 @@ void RtmpSession::handle_command(ByteSpan body) {
   } else if (name == "createStream") {
     send_message(RtmpMessageType::amf0_command, encode_result(amf::read_number(reader)) + amf::encode_null() +
                                                     amf::encode_number(media_stream_id));
+  } else if (name == "releaseStream" || name == "FCPublish") {
+    // Neither has an effect, but some hardware encoders wait for the replies of Flash Media Server.
+    if (const double transaction_id = amf::read_number(reader); transaction_id != 0)
+      send_message(RtmpMessageType::amf0_command, encode_result(transaction_id) + amf::encode_null());
+    if (name == "FCPublish") {
+      send_message(RtmpMessageType::amf0_command,
+                   encode_notification("onFCPublish") +
+                       encode_status("status", "NetStream.Publish.Start", "Ready to publish."));
+    }
   } else if (name == "publish") {
     if (state_ == State::publishing) throw MediaError("a connection can publish only one stream");
     amf::read_number(reader);
@@ -169,9 +182,7 @@ void RtmpSession::send_connect_result(double transaction_id) {
 
 void RtmpSession::send_status(std::string_view level, std::string_view code, std::string_view description) {
   send_message(RtmpMessageType::amf0_command,
-               amf::encode_string("onStatus") + amf::encode_number(0) + amf::encode_null() +
-                   encode_status(level, code, description),
-               media_stream_id);
+               encode_notification("onStatus") + encode_status(level, code, description), media_stream_id);
 }
 
 void RtmpSession::send_message(RtmpMessageType type, std::string body, uint32_t stream_id) {

@@ -24,6 +24,11 @@ class SrtConnection final : public EncoderConnection {
   }
   void handle_data(const std::string& data) {
     run_or_refuse([&] { parser_.add_input(as_bytes(data)); });
+    if (parser_.take_packet_loss()) {
+      report_loss(
+          "has packet loss that SRT did not repair, which freezes the picture until the next keyframe: raise "
+          "its SRT latency or lower its bitrate");
+    }
   }
   void handle_tick() override {
     run_or_refuse([&] { parser_.handle_tick(); });

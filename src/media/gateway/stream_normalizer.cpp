@@ -81,11 +81,29 @@ void StreamNormalizer::route_frame(MediaFrame frame) {
 
 void StreamNormalizer::route_audio_frame(MediaFrame frame) {
   video_.advance_time(frame.decode_time - timeline_.get_lag(Source::video));
-  if (!converters_.audio && can_pass_audio(frame)) return push_entry({.frame = std::move(frame)});
+  if (!converters_.audio && can_pass_audio(frame)) return pass_audio_frame(std::move(frame));
   if (!converters_.audio && !start_converter(Source::audio)) {
     throw MediaError("this ingest has no capacity to convert the audio: send AAC-LC at 44.1 or 48 kHz");
   }
   send_request({.source = Source::audio, .frame = std::move(frame)});
+}
+
+void StreamNormalizer::pass_audio_frame(MediaFrame frame) {
+  if (!passed_audio_clock_) passed_audio_clock_.emplace([](std::optional<Duration>) {});
+  passed_audio_clock_->add_packet(frame.decode_time, AacFormat::frame_sample_count,
+                                  parse_adts_header(frame.payload)->format.get_sample_rate());
+  passed_audio_.push_back(frame);
+  push_entry({.frame = std::move(frame)});
+  if (passed_audio_.size() <= replayed_audio_packet_count) return;
+  passed_audio_.pop_front();
+  // Players count samples, so a drift that is not resampled ends in a dropout.
+  if (!passed_audio_clock_->is_drifting() || !start_converter(Source::audio)) return;
+  std::optional<Duration> splice_time = std::exchange(passed_audio_clock_, std::nullopt)->get_next_time();
+  for (MediaFrame& packet : std::exchange(passed_audio_, {})) {
+    send_request({.source = Source::audio,
+                  .frame = std::move(packet),
+                  .audio_splice_time = std::exchange(splice_time, std::nullopt)});
+  }
 }
 
 void StreamNormalizer::push_entry(Entry entry) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "media/gateway/audio_clock.h"
 #include "media/gateway/converter_process.h"
 #include "media/gateway/timeline.h"
 #include "media/gateway/video_router.h"
@@ -40,6 +41,7 @@ class StreamNormalizer {
 
   void route_frame(MediaFrame frame);
   void route_audio_frame(MediaFrame frame);
+  void pass_audio_frame(MediaFrame frame);
   void push_entry(Entry entry);
   bool start_converter(Source source);
   void send_request(ConversionRequest request);
@@ -53,6 +55,9 @@ class StreamNormalizer {
   Handlers handlers_;
   Timeline timeline_;
   VideoRouter video_;
+  /// Of the audio that has passed unchanged since the last conversion, and its latest packets.
+  std::optional<AudioClock> passed_audio_clock_;
+  std::deque<MediaFrame> passed_audio_;
   PerSource<std::shared_ptr<ConverterProcess>> converters_;
   std::vector<std::weak_ptr<ConverterProcess>> running_converters_;
   std::deque<Entry> entries_;

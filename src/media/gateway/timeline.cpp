@@ -12,6 +12,8 @@ constexpr Duration confirmation_timeout = Timeline::lookahead_timeout / 4;
 constexpr Duration max_delay_change = 500ms;
 /// A smaller step stays.
 constexpr Duration min_jump = max_skew / 2;
+/// Below max_skew by more than the errors of rounding and of the cadence.
+constexpr Duration min_outlier = max_skew * 7 / 8;
 /// Fewer suffice if few frames have arrived, but not if a muxer packs the audio into bursts.
 constexpr size_t min_distance_count = 6;
 /// Muxers separate equal timestamps by a millisecond.
@@ -67,7 +69,9 @@ void Timeline::emit_frames(Instant now) {
     arrivals_.pop_front();
     waiting_size_ -= arrival.frame.payload.size();
     if (!arrival.repeats_timestamp) record_time(arrival.frame.source, *time, arrival.time);
-    arrival.frame.decode_time = *time;
+    // AudioClock removes the jitter of audio. That of reordered video may be in the decode times alone.
+    const bool is_smoothed = arrival.frame.source == Source::video && arrival.frame.composition_offset == 0us;
+    arrival.frame.decode_time = is_smoothed ? clocks_.video.cadence.get_smoothed_time() : *time;
     on_frame_(std::move(arrival.frame));
   }
 }
@@ -84,6 +88,7 @@ std::optional<Duration> Timeline::resolve_time(Instant now) {
                         waiting_size_ > max_waiting_size;
   if (!clock.last_time) return resolve_first_time(is_final);
   if (arrivals_.front().repeats_timestamp) return clock.last_time;
+  if (clock.outlier_count != 0) return interpolate_outlier();
 
   // The jump can hide in a pause of this source, so that the frame seems regular.
   if (makes_large_pending_jump(frame.decode_time + clock.offset)) {
@@ -97,7 +102,10 @@ std::optional<Duration> Timeline::resolve_time(Instant now) {
 
   const std::vector<Duration> times = list_times(frame.source);
   if (times.size() == 1 && !is_final && wait_time < confirmation_timeout) return std::nullopt;
-  if (const std::optional<Duration> replacement = replace_outlier(times)) return replacement;
+  if (const int64_t outlier_count = count_outliers(times); outlier_count != 0) {
+    clocks_[frame.source].outlier_count = outlier_count;
+    return interpolate_outlier();
+  }
   const std::optional<Duration> jump = resolve_jump(times, is_final);
   if (!jump) return std::nullopt;
   if (*jump != 0us) remove_jump(*jump);
@@ -139,13 +147,12 @@ std::optional<Duration> Timeline::resolve_jump(const std::vector<Duration>& time
   const bool parts_sources = has_moved && abs(excess - step.size) < abs(excess);
   const bool is_correction = is_measured && has_moved && !parts_sources;
 
-  const Duration earliness = times[0] - arrivals_.front().time.time_since_epoch() - clock.max_lead;
   const Duration max_distance = other.get_lag() + other.cadence.get_interval() + max_skew;
   // A lone source without a cadence may be slides, of which the first few arrive at once.
   const bool is_ahead_of_other = other.last_time
                                      ? *other.last_time < times[0] - max_distance
                                      : clock.cadence.is_established() || step.size > max_initial_distance;
-  const bool is_too_early = earliness > max_delay_change && is_ahead_of_other;
+  const bool is_too_early = step.earliness > max_delay_change && is_ahead_of_other;
   const bool goes_back = is_step_back(times[0], step.size);
   const bool is_jump = is_too_early || (goes_back && !is_correction) || (parts_sources && is_measured);
   if (is_final) return is_jump ? choose_jump_size(step) : 0us;
@@ -153,44 +160,60 @@ std::optional<Duration> Timeline::resolve_jump(const std::vector<Duration>& time
   // With one source only the arrival time shows a gap. An early frame may start a run of outliers.
   const bool is_alone = other.last_time < *clock.last_time - max_distance - max_delay_change;
   const bool may_part_sources = parts_sources && !step.has_ended && is_resolvable;
-  const bool is_gap = !is_jump && !goes_back && (is_alone ? earliness <= max_skew : !may_part_sources);
+  const bool may_be_too_early = step.earliness > max_skew && (is_alone || step.size > max_delay_change);
+  const bool is_gap = !is_jump && !goes_back && !may_be_too_early && (is_alone || !may_part_sources);
   return is_gap ? std::optional(0us) : std::nullopt;
 }
 
-std::optional<Duration> Timeline::replace_outlier(const std::vector<Duration>& times) const {
+Duration Timeline::interpolate_outlier() {
+  const Source source = arrivals_.front().frame.source;
+  Clock& clock = clocks_[source];
+  const int64_t count = clock.outlier_count--;
+  return *clock.last_time + (list_times(source)[count] - *clock.last_time) / (count + 1);
+}
+
+int64_t Timeline::count_outliers(const std::vector<Duration>& times) const {
   const Source source = arrivals_.front().frame.source;
   const Clock& clock = clocks_[source];
   const Cadence& cadence = clock.cadence;
   const Duration last_time = *clock.last_time;
   const Duration deviation = abs(times[0] - cadence.get_next_time());
-  const bool is_jitter = deviation <= std::max(cadence.get_tolerance(), max_skew);
+  const bool is_jitter = deviation <= std::max(cadence.get_tolerance(), min_outlier);
   // AudioClock removes the jitter of audio. Video only needs ascending times.
-  if (is_jitter && (source == Source::audio || times[0] > last_time)) return std::nullopt;
-  const bool has_constant_rate =
-      cadence.get_interval() <= confirmation_timeout && cadence.get_jitter() <= min_jump / 2;
+  if (is_jitter && (source == Source::audio || times[0] > last_time)) return 0;
+  const bool has_constant_rate = cadence.is_established() && cadence.get_interval() <= confirmation_timeout &&
+                                 cadence.get_jitter() <= min_jump / 2;
   const int64_t run_length = cadence.measure_run(times).frame_count;
   for (int64_t index = is_jitter ? 1 : run_length; index < std::ssize(times); ++index) {
     const Duration time = times[index];
     // Frames in ascending order may be those of a variable frame rate.
     const bool is_out_of_order = times[0] <= last_time || time <= times[index - 1];
-    if ((is_out_of_order || (has_constant_rate && index == run_length)) &&
+    // Jitter and a wrong slope can bring a later frame halfway back, but not in one step.
+    const bool returns_by_step =
+        2 * abs(time - times[index - 1] - cadence.get_interval()) >
+        abs(times[index - 1] - cadence.get_next_time() - (index - 1) * cadence.get_interval());
+    if (returns_by_step && (is_out_of_order || (has_constant_rate && index == run_length)) &&
         time > last_time - cadence.get_tolerance() &&
         2 * abs(time - cadence.get_next_time() - index * cadence.get_interval()) < deviation) {
-      return last_time + (time - last_time) / (index + 1);
+      return index;
     }
   }
-  return std::nullopt;
+  return 0;
 }
 
 bool Timeline::makes_large_pending_jump(Duration time) const {
   const Source source = arrivals_.front().frame.source;
   const Clock& clock = clocks_[source];
   if (abs(clock.pending_jump) <= max_delay_change) return false;
-  const Duration distance =
-      time - arrivals_.front().time.time_since_epoch() - clocks_[get_other_source(source)].last_lead;
+  const Clock& other = clocks_[get_other_source(source)];
+  const Duration deviation = time - clock.cadence.get_next_time();
+  // A regular frame that arrives late has met a stall, unless the other source went on meanwhile.
+  const Duration other_time = abs(deviation) <= max_skew + clock.cadence.get_tolerance()
+                                  ? *other.last_time
+                                  : arrivals_.front().time.time_since_epoch() + other.last_lead;
   const int sign = source == Source::video ? 1 : -1;
-  return is_similar(time - clock.cadence.get_next_time(), clock.pending_jump) ||
-         is_similar(distance - sign * distances_.get_recent_distance(), clock.pending_jump);
+  return is_similar(deviation, clock.pending_jump) ||
+         is_similar(time - other_time - sign * distances_.get_recent_distance(), clock.pending_jump);
 }
 
 bool Timeline::is_step_back(Duration time, Duration size) const {
@@ -216,6 +239,9 @@ Timeline::Step Timeline::measure_step(const std::vector<Duration>& times) const 
     if (repeats_timestamp) continue;
     if (frame.source == source && run.frame_count-- == 0) break;
     const Duration time = frame.decode_time + clocks_[frame.source].offset;
+    if (frame.source == source)
+      step.earliness =
+          std::max(step.earliness, time - arrival_time.time_since_epoch() - clocks_[source].max_lead);
     if (const auto distance = meter.add_frame(frame.source, time, arrival_time))
       step.distances.push_back(sign * *distance);
   }

@@ -42,6 +42,8 @@ class Timeline {
     uint64_t frame_count = 0;
     /// The maxima of the current and the previous window of frames.
     std::array<Duration, 2> lags{};
+    /// The waiting frames that remain of a run of outliers.
+    int64_t outlier_count = 0;
     /// A frame's time less its arrival time. A live source never gets far beyond its maximum.
     Duration last_lead{};
     Duration max_lead = Duration::min();
@@ -57,6 +59,8 @@ class Timeline {
     Duration size{};
     /// A further step of the source is waiting. The distances end there.
     bool has_ended = false;
+    /// How much earlier than any before them these frames arrived, at most. A stall can delay the first.
+    Duration earliness = Duration::min();
     std::vector<Duration> distances;
     Duration recent_distance{};
     Duration initial_distance{};
@@ -72,8 +76,9 @@ class Timeline {
   /// Returns the part of the step that is a jump.
   std::optional<Duration> resolve_jump(const std::vector<Duration>& times, bool is_final) const;
 
-  /// Interpolates if a later frame returns to the cadence that the first has left.
-  std::optional<Duration> replace_outlier(const std::vector<Duration>& times) const;
+  /// Returns the index of a later frame that returns to the cadence that the first has left, or zero.
+  int64_t count_outliers(const std::vector<Duration>& times) const;
+  Duration interpolate_outlier();
   bool makes_large_pending_jump(Duration time) const;
   bool is_step_back(Duration time, Duration size) const;
   Step measure_step(const std::vector<Duration>& times) const;

@@ -8,6 +8,7 @@
 
 #include "media/aac/adts.h"
 #include "media/gateway/big_endian.h"
+#include "media/gateway/opus_header.h"
 #include "media/h264/nal_units.h"
 
 namespace tracksplit {
@@ -146,10 +147,12 @@ void TransportStreamParser::parse_program_map(uint8_t* section) {
     const uint8_t* stream = pmt_get_es(section, index);
     if (stream == nullptr) break;
     const uint8_t type = pmtn_get_streamtype(stream);
-    const auto kind = identify_stream(type, {stream + PMT_ES_SIZE, pmtn_get_desclength(stream)});
+    const ByteSpan descriptors(stream + PMT_ES_SIZE, pmtn_get_desclength(stream));
+    const auto kind = identify_stream(type, descriptors);
     if (!kind || selected[kind->source].pid) continue;
     if (kind->codec) {
       selected[kind->source] = {.pid = pmtn_get_pid(stream), .codec = *kind->codec};
+      if (kind->codec == Codec::opus) selected.audio.configuration = build_opus_header(descriptors);
     } else {
       unsupported_video_type = type;
     }
@@ -159,7 +162,8 @@ void TransportStreamParser::parse_program_map(uint8_t* section) {
                                  *unsupported_video_type));
   }
   for (const Source source : all_sources) {
-    if (streams_[source].pid == selected[source].pid && streams_[source].codec == selected[source].codec)
+    if (streams_[source].pid == selected[source].pid && streams_[source].codec == selected[source].codec &&
+        streams_[source].configuration == selected[source].configuration)
       continue;
     discard_damaged_data(source);
     streams_[source] = selected[source];
@@ -179,6 +183,7 @@ void TransportStreamParser::assemble_pes_packet(Source source, ByteSpan packet, 
       ts_has_adaptation(header) && ts_get_adaptation(header) != 0 && tsaf_has_discontinuity(header);
   // A repeated counter may be a duplicate packet or 15 lost ones; treating it as a loss is safe for both.
   if (last_counter && !is_counter_reset && ts_check_discontinuity(counter, *last_counter)) {
+    has_packet_loss_ = true;
     discard_damaged_data(source);
   }
   if (ts_get_unitstart(header)) {
@@ -247,7 +252,7 @@ void TransportStreamParser::parse_pes_packet(Source source) {
           ? access_units_.build_frame(codec, h264::split_annex_b(payload))
           : MediaFrame{.codec = codec, .is_recovery_point = true, .payload = Bytes::copy_from(payload)};
   if (!frame) return;
-  frame->follows_loss = std::exchange(has_lost_video_, false);
+  frame->follows_loss |= std::exchange(has_lost_video_, false);
   frame->decode_time = decode_time;
   const Ticks offset(TimestampUnwrapper::extend_sign(pts - dts, timestamp_bit_count));
   frame->composition_offset = floor<Duration>(decode_ticks + offset) - decode_time;
@@ -262,7 +267,8 @@ void TransportStreamParser::emit_audio_frames(ByteSpan payload, std::optional<Du
     return on_frame_({.source = Source::audio,
                       .codec = streams_.audio.codec,
                       .decode_time = next_audio_time_,
-                      .payload = Bytes::copy_from(payload)});
+                      .payload = Bytes::copy_from(payload),
+                      .configuration = streams_.audio.configuration});
   }
   if (!is_audio_aligned_ && (!time || !starts_with_adts_sync_word(payload))) return;
   is_audio_aligned_ = true;

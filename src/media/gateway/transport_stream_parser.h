@@ -17,6 +17,8 @@ class TransportStreamParser {
   /// Does the same once video has paused for a few calls. Without audio, nothing else shows that a
   /// still picture is complete before the next one starts.
   void handle_tick();
+  /// Returns whether packets were lost since the previous call.
+  bool take_packet_loss() { return std::exchange(has_packet_loss_, false); }
 
  private:
   struct Table {
@@ -26,6 +28,7 @@ class TransportStreamParser {
   struct ElementaryStream {
     std::optional<uint16_t> pid;
     Codec codec = Codec::h264;
+    Bytes configuration;
     std::optional<uint8_t> continuity_counter;
     /// Empty until the next packet with the unit start flag.
     std::vector<uint8_t> pes_packet;
@@ -51,6 +54,7 @@ class TransportStreamParser {
   AccessUnitBuilder access_units_;
   uint64_t ticks_since_video_ = 0;
   bool has_lost_video_ = false;
+  bool has_packet_loss_ = false;
   /// The audio that has arrived since the last packet of video.
   std::optional<Duration> video_silence_;
   Duration last_audio_time_{};

@@ -1,5 +1,7 @@
 #include "media/gateway/video_reservation.h"
 
+#include <cmath>
+
 namespace tracksplit {
 namespace {
 
@@ -15,18 +17,31 @@ VideoReservation::VideoReservation(GatewayContext& context, PublishRequest reque
 }
 
 ChannelRequest VideoReservation::declare_video() {
-  if (!limit_) limit_ = router_.get_source_format();
+  if (!limit_) limit_ = fit_to_pipeline(router_.get_source_format());
   router_.set_limit(*limit_);
   return make_request(*limit_);
 }
 
 void VideoReservation::raise_limit(ChannelId incarnation) {
-  const VideoFormat required = router_.get_required_limit();
+  const VideoFormat required = fit_to_pipeline(router_.get_required_limit());
+  // A reservation never shrinks, so frames are dropped if their rate would need a smaller picture.
+  if (required.picture_size.get_pixel_count() < limit_->picture_size.get_pixel_count()) return;
   const Instant now = context_.loop.now();
   if (required == limit_ || is_updating_ || (required == last_requested_limit_ && now < retry_time_)) return;
   last_requested_limit_ = required;
   retry_time_ = now + retry_interval;
   send_update(make_request(required), incarnation);
+}
+
+VideoFormat VideoReservation::fit_to_pipeline(VideoFormat format) const {
+  // One megapixel per second is one pixel per microsecond.
+  const int64_t max_pixel_count = max_megapixels_per_second_ * (format.frame_interval / 1us);
+  PictureSize& size = format.picture_size;
+  if (max_pixel_count == 0 || size.get_pixel_count() <= max_pixel_count) return format;
+  const double scale = std::sqrt(static_cast<double>(max_pixel_count) / size.get_pixel_count());
+  for (uint16_t* side : {&size.width, &size.height})
+    *side = std::max(static_cast<int>(*side * scale) / 2 * 2, 2);
+  return format;
 }
 
 ChannelRequest VideoReservation::make_request(const VideoFormat& format) const {
@@ -42,7 +57,10 @@ void VideoReservation::send_update(const ChannelRequest& request, ChannelId inca
       {.channel = request, .token = request_.token}, incarnation,
       lifetime_.guard_callback([this](const ReservationStatus& status) {
         is_updating_ = false;
-        if (!std::exchange(is_looked_up_, true)) refusal_ = status.refusal;
+        if (!std::exchange(is_looked_up_, true)) {
+          refusal_ = status.refusal;
+          max_megapixels_per_second_ = status.max_megapixels_per_second;
+        }
         if (const auto& reserved = status.reserved; reserved && reserved->rates.video.is_present()) {
           limit_ = {reserved->get_picture_size(), reserved->rates.video.unit_interval};
           router_.set_limit(*limit_);

@@ -17,13 +17,20 @@ class VideoReservation {
   bool is_looked_up() const { return is_looked_up_; }
   const std::optional<std::string>& get_refusal() const { return refusal_; }
   /// Returns the request with which to publish. For a live channel it declares what is reserved, so that a
-  /// reconnect needs neither a coordinator nor capacity; for a new one, what the encoder sends.
+  /// reconnect needs neither a coordinator nor capacity; for a new one, what the encoder sends, as far as the
+  /// pipeline can process that.
   ChannelRequest declare_video();
   /// Asks for what the encoder sends now, if that is more. Requires declare_video.
   void raise_limit(ChannelId incarnation);
   Duration get_frame_interval() const { return limit_->frame_interval; }
 
+  bool covers_picture(PictureSize size) const {
+    return size.get_pixel_count() <= limit_->picture_size.get_pixel_count();
+  }
+
  private:
+  /// Scales the picture down to what the pipeline can process at that frame rate.
+  VideoFormat fit_to_pipeline(VideoFormat format) const;
   ChannelRequest make_request(const VideoFormat& format) const;
   void send_update(const ChannelRequest& request, ChannelId incarnation);
 
@@ -33,6 +40,7 @@ class VideoReservation {
   std::function<void()> on_change_;
   std::optional<VideoFormat> limit_;
   std::optional<std::string> refusal_;
+  uint32_t max_megapixels_per_second_ = 0;
   bool is_looked_up_ = false;
   bool is_updating_ = false;
   VideoFormat last_requested_limit_;

@@ -19,13 +19,31 @@ constexpr Duration repeat_margin = min_video_pause / 2;
 /// converter's start, this must stay below the 1 s after which a merger takes video for silent and rejects
 /// them.
 constexpr Duration first_pause_timeout = 750ms;
+/// Below the interval of 60 frames/s, so that regular frames before a pause are no burst.
+constexpr Duration max_burst_step = 15ms;
+
+/// Ignores a burst at the start of `times`: a muxer may clamp negative decode times, and an encoder may stamp
+/// the frames that queued while it started.
+Duration measure_frame_interval(const std::deque<Duration>& times) {
+  const auto compute_mean = [&](int64_t first_index) {
+    return (times.back() - times[first_index]) / (std::ssize(times) - 1 - first_index);
+  };
+  int64_t index = 0;
+  while (index + 2 < std::ssize(times) &&
+         times[index + 1] - times[index] < std::min(compute_mean(index + 1) / 2, max_burst_step))
+    ++index;
+  return compute_mean(index);
+}
 
 }  // namespace
 
 void VideoRouter::add_frame(MediaFrame frame) {
   // The decoder of another codec runs anyway, and conceals a loss.
-  if (std::exchange(codec_, frame.codec) != frame.codec || (frame.follows_loss && codec_ == Codec::h264))
-    reset_decoder();
+  lacks_references_ = frame.codec == Codec::h264 && (lacks_references_ || frame.follows_loss);
+  // The damaged frames count as a pause, so that the last intact picture is repeated and audio never waits.
+  if (lacks_references_ && !frame.is_recovery_point) return;
+  const bool has_stale_references = std::exchange(lacks_references_, false) && !frame.is_keyframe;
+  if (std::exchange(codec_, frame.codec) != frame.codec || has_stale_references) reset_decoder();
   measure_frame(frame);
   if (frame.is_keyframe) start_group();
   ++group_.frame_count;
@@ -147,7 +165,7 @@ void VideoRouter::send_request(ConversionRequest request) {
 VideoFormat VideoRouter::get_source_format() const {
   int rate = 30;
   if (decode_times_.size() >= 2 && decode_times_.back() > decode_times_.front()) {
-    const Duration mean = (decode_times_.back() - decode_times_.front()) / (std::ssize(decode_times_) - 1);
+    const Duration mean = measure_frame_interval(decode_times_);
     rate = std::ranges::min({15, 20, 24, 25, 30, 50, 60, 120, 240}, {},
                             [&](int candidate) { return abs(Duration(1s) / candidate - mean); });
   }

@@ -101,6 +101,8 @@ class VideoRouter {
   /// By this time, late video has passed the repetitions.
   Duration catch_up_time_ = Duration::min();
   bool needs_keyframe_ = false;
+  /// Since a loss, until the next recovery point.
+  bool lacks_references_ = false;
   bool has_paused_ = false;
   bool lacks_capacity_ = false;
 };

@@ -59,15 +59,15 @@ std::optional<SequenceParameters> parse_sequence_parameters(std::span<const uint
   BitReader reader(nal_unit->first(std::min(nal_unit->size(), max_parsed_size)));
   reader.read_bits(8);  // NAL unit header
   const int64_t profile = reader.read_bits(8);
-  reader.read_bits(16);  // constraint flags and level
-  SequenceParameters parameters{.id = reader.read_unsigned()};
+  reader.read_bits(8);  // constraint flags
+  SequenceParameters parameters{.level = reader.read_bits(8), .id = reader.read_unsigned()};
   const int64_t chroma_format = std::ranges::count(profiles_with_chroma_format, profile) != 0
                                     ? read_chroma_format(reader, parameters)
                                     : 1;
   parameters.frame_number_bit_count = read_counter_bit_count(reader);
   read_order_count_fields(reader, parameters);
   reader.skip_codes(1);  // max_num_ref_frames
-  reader.read_flag();    // gaps_in_frame_num_value_allowed_flag
+  parameters.allows_frame_number_gaps = reader.read_flag();
   int64_t width = (reader.read_unsigned() + 1) * macroblock_size;
   int64_t height = (reader.read_unsigned() + 1) * macroblock_size;
   parameters.allows_fields = !reader.read_flag();

@@ -8,6 +8,8 @@ namespace tracksplit::h264 {
 
 /// The fields of a sequence parameter set that give the picture size and the layout of slice headers.
 struct SequenceParameters {
+  /// level_idc.
+  int64_t level = 0;
   int64_t id = 0;
   bool has_separate_color_planes = false;
   int frame_number_bit_count = 0;
@@ -17,6 +19,7 @@ struct SequenceParameters {
   int order_count_bit_count = 0;
   /// Slices have delta_pic_order_cnt.
   bool has_order_count_delta = false;
+  bool allows_frame_number_gaps = false;
   bool allows_fields = false;
   int64_t macroblock_count = 0;
   /// After cropping.

@@ -14,6 +14,10 @@ constexpr Duration backfill_duration =
 constexpr Duration min_bundle_interval = 8ms;
 constexpr Duration max_bundle_interval = 33ms;
 
+bool has_marks(const NamedRendition& named) {
+  return std::ranges::any_of(named.rendition.get_segments(), &Rendition::Segment::has_marks);
+}
+
 }  // namespace
 
 HlsStream::HlsStream(Connector connect, std::string channel_name, ChangeHandler on_change)
@@ -155,6 +159,10 @@ void HlsStream::add_bundle(size_t output_index, const Bundle& bundle) {
     NamedRendition& named = renditions_[index];
     if (!named.rendition.add_bundle(bundle) && bundle.index != live_index_) return;
     named.cached_playlist = {};
+    // Every playlist has the marks of all renditions.
+    if (std::ranges::any_of(renditions_, has_marks)) {
+      for (const NamedRendition& other : renditions_) other.cached_playlist = {};
+    }
     on_change_(&named);
   };
   // The video comes from whichever output is first, so that no language holds it back.

@@ -36,6 +36,10 @@ struct PackagedPart {
   bool has_audio_shift = false;
   /// False while the result may depend on bundles before the first that the packager saw.
   bool is_reproducible = true;
+
+  bool needs_mark() const {
+    return has_audio_shift || (flags & (unit_flags::fallback | unit_flags::repeated)) != 0;
+  }
 };
 
 /// Turns one track of consecutive bundles into parts. Packagers that started at different bundles produce the
@@ -45,6 +49,8 @@ class Packager {
   static constexpr Duration max_memory = 4s;
 
   virtual ~Packager() = default;
+  /// Shows a channel's first bundles, before any is packaged, until this returns true.
+  virtual bool preview_bundle(const Bundle& /*bundle*/) { return true; }
   /// Throws std::runtime_error for media that cannot be muxed.
   virtual PackagedPart package_part(const PartInput& input) = 0;
 };

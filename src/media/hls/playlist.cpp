@@ -64,9 +64,10 @@ void write_marks(std::string& text, const NamedRendition& named, const Rendition
                               std::string_view content) {
     fmt::format_to(std::back_inserter(text),
                    "#EXT-X-DATERANGE:ID=\"{}-{}{}\",CLASS=\"tracksplit.{}\",START-DATE=\"{}\","
-                   "DURATION={:.3f},X-CONTENT=\"{}\"\n",
+                   "DURATION={:.3f},X-CONTENT=\"{}\",X-RENDITION=\"{}\"\n",
                    encode_url_component(named.name), part.get_id(), id_suffix, class_name,
-                   format_date(part.span.start), to_seconds(part.span.end - part.span.start), content);
+                   format_date(part.span.start), to_seconds(part.span.end - part.span.start), content,
+                   encode_url_component(named.name));
   };
   const uint8_t flags = part.content.flags;
   if ((flags & unit_flags::fallback) != 0)
@@ -75,14 +76,17 @@ void write_marks(std::string& text, const NamedRendition& named, const Rendition
     write_mark("-sync", "sync", part.content.has_audio_shift ? "shifted" : "repeated");
 }
 
-void write_segment(std::string& text, const NamedRendition& named, const Segment& segment,
-                   std::string_view suffix, bool lists_parts) {
+size_t get_first_listed_index(const Rendition& rendition) {
+  const size_t count = rendition.get_segments().size();
+  return count - std::min(count, Rendition::listed_segment_count + 1);
+}
+
+void write_segment(std::string& text, const Segment& segment, std::string_view suffix, bool lists_parts) {
   const auto output = std::back_inserter(text);
   fmt::format_to(output, "#EXT-X-PROGRAM-DATE-TIME:{}\n", format_date(segment.parts.front().span.start));
   for (const Rendition::Part& part : segment.parts) {
     const auto& [span, content] = part;
     const double duration = to_seconds(span.end - span.start);
-    write_marks(text, named, part);
     if (!lists_parts) continue;
     fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}\n", duration, part.get_id(),
                    suffix, content.is_independent ? ",INDEPENDENT=YES" : "");
@@ -146,12 +150,31 @@ std::string write_multivariant_playlist(ChannelId incarnation, const std::string
   return text;
 }
 
+std::string write_date_ranges(std::span<const NamedRendition> renditions) {
+  // A range stays while any playlist has a segment for it.
+  Duration start_time = Duration::max();
+  for (const NamedRendition& named : renditions) {
+    if (const std::deque<Segment>& segments = named.rendition.get_segments(); !segments.empty())
+      start_time =
+          std::min(start_time, segments[get_first_listed_index(named.rendition)].parts[0].span.start);
+  }
+  std::string text;
+  for (const NamedRendition& named : renditions) {
+    for (const Segment& segment : named.rendition.get_segments()) {
+      for (const Rendition::Part& part : segment.parts) {
+        if (part.span.end > start_time) write_marks(text, named, part);
+      }
+    }
+  }
+  return text;
+}
+
 std::string write_media_playlist(const NamedRendition& named, const std::vector<NamedRendition>& renditions,
                                  std::string_view media_query) {
   const std::string suffix = fmt::format("{}{}", named.get_extension(), media_query);
   const Rendition& rendition = named.rendition;
   const std::deque<Segment>& segments = rendition.get_segments();
-  const size_t first_index = segments.size() - std::min(segments.size(), Rendition::listed_segment_count + 1);
+  const size_t first_index = get_first_listed_index(rendition);
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-PART-INF:PART-TARGET={:.3f}\n"
       "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={:.3f}\n#EXT-X-MEDIA-SEQUENCE:{}\n",
@@ -164,8 +187,10 @@ std::string write_media_playlist(const NamedRendition& named, const std::vector<
         (index == first_index || segment.header_id != segments[index - 1].header_id)) {
       fmt::format_to(output, "#EXT-X-MAP:URI=\"init-{}.mp4\"\n", segment.header_id);
     }
-    write_segment(text, named, segment, suffix, index + detailed_segment_count >= segments.size());
+    write_segment(text, segment, suffix, index + detailed_segment_count >= segments.size());
   }
+  // RFC 8216bis, section 6.2.4: all playlists with date ranges have the same ones.
+  text += write_date_ranges(renditions);
   if (rendition.is_finished()) return text + "#EXT-X-ENDLIST\n";
 
   fmt::format_to(output, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part-{}.{}\"\n", rendition.get_next_part_id(),

@@ -22,6 +22,8 @@ struct NamedRendition {
 /// Every rendition must have a segment. `source_language` may be empty.
 std::string write_multivariant_playlist(ChannelId incarnation, const std::string& source_language,
                                         const std::vector<NamedRendition>& renditions);
+/// Returns the EXT-X-DATERANGE tags that mark the parts of all `renditions`.
+std::string write_date_ranges(std::span<const NamedRendition> renditions);
 /// `named` must have a segment. `media_query` follows the names of segments and parts; that of a header is a
 /// checksum, and needs none.
 std::string write_media_playlist(const NamedRendition& named, const std::vector<NamedRendition>& renditions,

@@ -36,11 +36,30 @@ Duration get_latest_segment_start(uint64_t number) { return get_window_start(num
 }  // namespace
 
 Rendition::Rendition(std::unique_ptr<Packager> packager, BundleIndex first_index)
-    : packager_(std::move(packager)), next_index_(first_index), gap_budget_(max_gap_budget) {}
+    : packager_(std::move(packager)),
+      next_index_(first_index),
+      is_previewing_(first_index == 0),
+      gap_budget_(max_gap_budget) {}
 
 bool Rendition::add_bundle(const Bundle& bundle) {
   if (bundle.index != next_index_ || is_finished_) return false;
   ++next_index_;
+  if (is_previewing_) {
+    previewed_bundles_.push_back(bundle);
+    if (packager_->preview_bundle(bundle) || previewed_bundles_.size() == max_segment_bundle_count)
+      end_preview();
+  } else {
+    append_bundle(bundle);
+  }
+  return std::exchange(has_changed_, false);
+}
+
+void Rendition::end_preview() {
+  is_previewing_ = false;
+  for (const Bundle& bundle : std::exchange(previewed_bundles_, {})) append_bundle(bundle);
+}
+
+void Rendition::append_bundle(const Bundle& bundle) {
   PartInput& part = pending_part_;
   MediaSpan span = get_media_span(bundle).value_or(MediaSpan{part.span.end, part.span.end});
   span.end = std::min(span.end, span.start + max_bundle_duration);
@@ -60,7 +79,6 @@ bool Rendition::add_bundle(const Bundle& bundle) {
   part.span.end = std::max(span.end, part.span.end + 1us);
   // Completing the part before the bundle that would overfill it arrives saves a frame interval of delay.
   if (part.span.end + (span.end - span.start) - part.span.start > part_target_duration) complete_part();
-  return std::exchange(has_changed_, false);
 }
 
 void Rendition::extend_gap_budget(Duration duration) {
@@ -68,6 +86,7 @@ void Rendition::extend_gap_budget(Duration duration) {
 }
 
 void Rendition::finish() {
+  end_preview();
   complete_segment();
   is_finished_ = true;
 }
@@ -123,6 +142,7 @@ void Rendition::complete_part() {
     segments_.push_back({.number = *segment_number_, .header_id = compute_checksum(part.content.header)});
   }
   if (segments_.empty()) return;
+  segments_.back().has_marks |= part.content.needs_mark();
   segments_.back().parts.push_back(std::move(part));
   has_changed_ = true;
 }

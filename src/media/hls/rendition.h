@@ -34,6 +34,7 @@ class Rendition {
     /// The checksum of the first part's header.
     uint32_t header_id = 0;
     bool is_complete = false;
+    bool has_marks = false;
 
     Duration get_duration() const { return parts.back().span.end - parts.front().span.start; }
   };
@@ -54,6 +55,8 @@ class Rendition {
   bool is_finished() const { return is_finished_; }
 
  private:
+  void end_preview();
+  void append_bundle(const Bundle& bundle);
   void start_timeline(Duration time, Duration warmup_duration);
   /// Completes what cannot hold a bundle with `span`.
   void advance_timeline(MediaSpan span, bool is_random_access);
@@ -66,6 +69,8 @@ class Rendition {
 
   std::unique_ptr<Packager> packager_;
   BundleIndex next_index_;
+  bool is_previewing_;
+  std::vector<Bundle> previewed_bundles_;
   /// The segment of `pending_part_`; none before the first bundle.
   std::optional<uint64_t> segment_number_;
   size_t segment_bundle_count_ = 0;

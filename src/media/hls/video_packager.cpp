@@ -2,6 +2,7 @@
 
 #include "media/cmaf/picture_history.h"
 #include "media/cmaf/samples.h"
+#include "media/h264/black_frame.h"
 #include "media/hls/packager.h"
 
 namespace tracksplit {
@@ -12,12 +13,31 @@ constexpr Duration min_filled_pause = 500ms;
 constexpr Duration max_bridged_pause = 2 * min_filled_pause;
 /// Until then, a new viewer can wait for the next keyframe.
 constexpr Duration min_replayed_pause = 4s;
+/// That of level 5.2. Bounds the size of a black frame.
+constexpr int64_t max_macroblock_count = 36'864;
 
 class VideoPackager final : public Packager {
  public:
   VideoPackager(const CmafMuxer& muxer, EarlierVideo earlier_video)
       : muxer_(muxer),
         state_(earlier_video == EarlierVideo::none ? State::awaiting_keyframe : State::unknown) {}
+
+  /// Players size their window or their transcode by the first picture, so the black frames before late video
+  /// have its size.
+  bool preview_bundle(const Bundle& bundle) override {
+    const std::optional<MediaSpan> span = get_media_span(bundle);
+    if (!span) return true;
+    if (!preview_end_) preview_end_ = span->start + max_memory;
+    if (span->start >= preview_end_) return true;
+    if (bundle.video.frames.empty() || bundle.video.frames.back().unit.has_flag(unit_flags::withheld))
+      return false;
+    if (const auto parameters = h264::parse_sequence_parameters(bundle.video.frames.front().unit.payload);
+        parameters && parameters->macroblock_count <= max_macroblock_count) {
+      for (const size_t index : {0, 1})
+        initial_black_frames_[index] = Bytes::copy_from(h264::build_black_frame(*parameters, index));
+    }
+    return true;
+  }
 
   PackagedPart package_part(const PartInput& input) override {
     PackagedPart part;
@@ -48,7 +68,7 @@ class VideoPackager final : public Packager {
     part.is_reproducible = state_ != State::unknown;
     if (!input.starts_segment) return;
     const std::span<const uint8_t> keyframe =
-        state_ == State::decodable ? std::span<const uint8_t>(keyframe_.payload) : get_black_frame(0);
+        state_ == State::decodable ? std::span<const uint8_t>(keyframe_.payload) : select_black_frame(0);
     part.header = Bytes::copy_from(muxer_.write_header({.configuration = keyframe}));
     part.codec = get_video_codec_name(part.header);
     if (const auto parameters = h264::parse_sequence_parameters(keyframe))
@@ -124,7 +144,12 @@ class VideoPackager final : public Packager {
                                              .duration = decode_span.end - decode_span.start});
   }
 
-  void add_black_frame(uint64_t index, MediaSpan span) { add_sample(get_black_frame(index), span); }
+  std::span<const uint8_t> select_black_frame(uint64_t index) const {
+    const Bytes& frame = initial_black_frames_[index % 2];
+    return frame.empty() || !keyframe_.payload.empty() ? get_black_frame(index) : frame;
+  }
+
+  void add_black_frame(uint64_t index, MediaSpan span) { add_sample(select_black_frame(index), span); }
 
   void add_frames(const std::vector<OutputUnit>& frames, MediaSpan span) {
     if (frames.empty()) return;
@@ -141,6 +166,8 @@ class VideoPackager final : public Packager {
 
   const CmafMuxer& muxer_;
   State state_;
+  std::optional<Duration> preview_end_;
+  std::array<Bytes, 2> initial_black_frames_;
   /// The source of the parameter sets.
   Unit keyframe_;
   PictureHistory history_;

@@ -58,7 +58,10 @@ std::string PictureConverter::format_graph(const AVFrame& source) const {
   const double pixel_count = static_cast<double>(source.width) * source.height;
   const double scale = max_pixel_count_ == 0 ? 1 : std::min(std::sqrt(max_pixel_count_ / pixel_count), 1.0);
   const auto get_cropped_size = [](int size) { return std::max(size / 2 * 2, 1); };
-  const auto get_scaled_size = [&](int size) { return std::max(std::lround(size * scale) / 2 * 2, 2L); };
+  // Rounds down to stay within max_pixel_count_; the addend only covers the floating-point error.
+  const auto get_scaled_size = [&](int size) {
+    return std::max(static_cast<int>(size * scale + 1e-6) / 2 * 2, 2);
+  };
   const bool is_full_range = source.color_range == AVCOL_RANGE_JPEG && !is_rgb(source);
   const AVRational sample_aspect_ratio = source.sample_aspect_ratio;
   // With equal sizes and formats, and no option, `scale` passes a picture on without reading it.

@@ -187,4 +187,18 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
   return config;
 }
 
+uint32_t find_max_megapixels_per_second(const ChannelRequest& request,
+                                        const std::vector<PipelineConfig>& pipelines) {
+  try {
+    uint32_t lowest_limit = 0;
+    for (const PipelineStage& stage : select_pipeline(request.pipeline, request.format, pipelines).stages) {
+      const uint32_t limit = stage.max_megapixels_per_second;
+      if (limit != 0 && (lowest_limit == 0 || limit < lowest_limit)) lowest_limit = limit;
+    }
+    return lowest_limit;
+  } catch (const std::invalid_argument&) {
+    return 0;
+  }
+}
+
 }  // namespace tracksplit

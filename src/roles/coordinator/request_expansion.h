@@ -12,4 +12,9 @@ void validate_channel_name(std::string_view name);
 ChannelConfig expand_request(const ChannelRequest& request, const std::vector<PipelineConfig>& pipelines,
                              Duration retention);
 
+/// Returns the lowest such limit among the stages of the request's pipeline; zero without one, or without
+/// that pipeline.
+uint32_t find_max_megapixels_per_second(const ChannelRequest& request,
+                                        const std::vector<PipelineConfig>& pipelines);
+
 }  // namespace tracksplit

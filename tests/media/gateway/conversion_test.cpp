@@ -125,6 +125,17 @@ const CodecCase codec_cases[] = {
     {"srt_eac3_dvb", "-c:a eac3 -mpegts_flags system_b"},
     {"srt_dts", "-c:a dca -strict -2"},
     {"srt_opus_mono", "-c:a libopus -ac 1"},
+    {"srt_opus_stereo", "-c:a libopus"},
+    {"srt_opus_3_0", "-c:a libopus -channel_layout 3.0 -ac 3"},
+    {"srt_opus_quad", "-c:a libopus -channel_layout quad -ac 4"},
+    {"srt_opus_5_1", "-c:a libopus -af pan=5.1|FL=c0|FR=c0|FC=c0 -ac 6"},
+    {"srt_opus_7_1", "-c:a libopus -af pan=7.1|FL=c0|FR=c0|FC=c0 -ac 8"},
+    {"srt_aac_7_1", "-af pan=7.1|FL=c0|FR=c0|FC=c0 -ac 8 -b:a 512k"},
+    {"srt_aac_program_config", "-channel_layout 2.1 -ac 3"},
+    {"srt_latm_5_1", "-mpegts_flags latm -ac 6 -b:a 384k"},
+    {"srt_eac3_5_1", "-c:a eac3 -ac 6"},
+    {"srt_dts_5_1", "-c:a dca -strict -2 -ac 6"},
+    {"srt_302m_8_channels", "-c:a s302m -strict -2 -sample_fmt s16 -af pan=7.1|FL=c0|FR=c0|FC=c0 -ac 8"},
     {"srt_302m", "-c:a s302m -strict -2 -sample_fmt s16"}};
 
 INSTANTIATE_TEST_SUITE_P(Codecs, CodecTest, testing::ValuesIn(codec_cases),
@@ -272,6 +283,85 @@ TEST_F(ConversionTest, LargerAndFasterVideoRaisesTheReservation) {
            reservation->rates.video.unit_interval == 16666us && !units.video.empty() &&
            list_keyframe_sizes().back() == "480x270";
   }));
+}
+
+TEST_F(ConversionTest, VideoBeyondThePipelinesLimitIsScaledDown) {
+  max_megapixels_per_second = 3;
+  for (const char* codec : {"libx264", "flv"}) {
+    progress = {};
+    units = {};
+    reservation.reset();
+    const FfmpegProcess encoder(format_clip_arguments(
+        {.duration_s = 200, .frame_rate = "60", .extra_arguments = "-s 216x480 -c:v "s + codec},
+        get_rtmp_url()));
+    ASSERT_TRUE(run_until([&] { return units.video.size() > 70; }));
+    kill(encoder.get_id(), SIGINT);
+    ASSERT_TRUE(run_until([&] { return progress.is_ended; }));
+    EXPECT_EQ(request.channel.picture_size, (PictureSize{148, 332}));
+    EXPECT_THAT(list_keyframe_sizes(), testing::Each("148x330"));
+    EXPECT_EQ(analyze_clip(units).errors, "");
+  }
+}
+
+TEST_F(ConversionTest, DriftingAudioIsResampledWithoutAGap) {
+  for (const int drift_ppm : {-3000, 3000}) {
+    SCOPED_TRACE(drift_ppm);
+    progress = {};
+    units = {};
+    std::vector<MediaFrame> frames = encode_frames({.duration_s = 20, .extra_arguments = "-s 64x36"});
+    for (MediaFrame& frame : frames) frame.decode_time += frame.decode_time * drift_ppm / 1'000'000;
+    publish_frames(frames);
+    expect_synchronized_output(20);
+    for (size_t index = 1; index < units.audio.size(); ++index) {
+      const Duration step = units.audio[index].timestamp - units.audio[index - 1].timestamp;
+      ASSERT_LE(abs(step - AacFormat().get_duration(1)), 1us) << index;
+    }
+  }
+}
+
+TEST_F(ConversionTest, PicturesAfterDroppedReferenceFramesAreReplacedAndMarked) {
+  for (const int b_frame_count : {0, 3}) {
+    SCOPED_TRACE(b_frame_count);
+    progress = {};
+    units = {};
+    std::vector<MediaFrame> frames = encode_frames(
+        {.duration_s = 6, .b_frame_count = b_frame_count, .extra_arguments = "-g 90 -sc_threshold 0"});
+    const Duration start_time =
+        std::ranges::find(frames, true, &MediaFrame::is_keyframe)->get_presentation_time();
+    std::erase_if(frames, [&](const MediaFrame& frame) {
+      return frame.source == Source::video && abs(frame.decode_time - start_time - 1s) < 100ms;
+    });
+    publish_frames(frames);
+    size_t repeated_count = 0;
+    for (const Unit& unit : units.video) {
+      const Duration time = unit.timestamp.time_since_epoch() - start_time;
+      if (time < 1200ms || time > 2600ms) continue;
+      EXPECT_TRUE(unit.has_flag(unit_flags::repeated)) << time.count();
+      ++repeated_count;
+    }
+    EXPECT_GE(repeated_count, 20);
+    const ClipAnalysis analysis = analyze_clip(units);
+    EXPECT_EQ(analysis.errors, "");
+    EXPECT_EQ(analysis.flash_times.size(), 4);
+    EXPECT_LE(analysis.get_max_skew(), 20ms);
+  }
+}
+
+TEST_F(ConversionTest, SrtLatencyMayHoldOverEightThousandPackets) {
+  // Each SRT packet has one transport packet, so that about 10,000 are sent within the latency.
+  const FfmpegProcess encoder(
+      format_clip_arguments({.duration_s = 200, .extra_arguments = "-muxrate 3M -pes_payload_size 0"},
+                            "srt://" + get_gateway().get_srt_address() +
+                                "?streamid=news&latency=5000000&pkt_size=188&ffs=100000&sndbuf=100000000"));
+  ASSERT_TRUE(run_until([&] { return units.video.size() > 180; }));
+  for (size_t index = 1; index < 180; ++index)
+    ASSERT_LE(units.video[index].timestamp - units.video[index - 1].timestamp, 34ms) << index;
+}
+
+TEST_F(ConversionTest, DiagnosisNamesLostFrames) {
+  const FfmpegProcess encoder(format_clip_arguments(
+      {.duration_s = 200, .extra_arguments = "-bsf:v noise=amount=0:drop=not(n-20)"}, get_rtmp_url()));
+  EXPECT_TRUE(run_until([&] { return gateway->find_encoder_problem("news").starts_with("has lost"); }));
 }
 
 /// Kills the converters among the children of this process, and returns their number.

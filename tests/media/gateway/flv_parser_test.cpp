@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "media/h264/black_frame.h"
+#include "media/h264/nal_units.h"
+
 namespace tracksplit {
 namespace {
 
@@ -28,6 +31,34 @@ TEST(FlvParserTest, TakesAv1AndVp9WithoutACompositionOffset) {
     EXPECT_TRUE(frame.is_recovery_point);
     EXPECT_FALSE(parser.parse_video_tag(as_bytes("\xa1" + fourcc + "XY")).value().is_recovery_point);
   }
+}
+
+TEST(FlvParserTest, FindsTheKeyframeInIrregularlyFramedTags) {
+  const std::string annex_b = h264::build_black_frame({.picture_size = {64, 36}}, 0);
+  const auto add_length = [](std::string_view data) {
+    std::string result;
+    append_big_endian(result, data.size(), 4);
+    return result.append(data);
+  };
+  std::string regular;
+  for (const ByteSpan nal_unit : h264::split_annex_b(as_bytes(annex_b)))
+    regular += add_length(as_text(nal_unit));
+  const auto parse_body = [](const std::string& body) {
+    return FlvParser().parse_video_tag(as_bytes("\x17\1\0\0\0"s + body)).value();
+  };
+  for (const std::string& body : {regular + "\0\0"s, regular + "surplus bytes", add_length(annex_b),
+                                  add_length(annex_b.substr(4)), annex_b}) {
+    EXPECT_TRUE(parse_body(body).is_keyframe);
+    EXPECT_EQ(parse_body(body).payload, parse_body(regular).payload);
+  }
+}
+
+TEST(FlvParserTest, SkipsTruncatedTags) {
+  FlvParser parser;
+  EXPECT_FALSE(parser.parse_audio_tag(as_bytes("\x91Op")));
+  for (const std::string& tag : {"\x27"s, "\x17\0\0\0\0\1"s, "\x27\1\0\0\0\0\0\0\x09\x41X"s})
+    EXPECT_FALSE(parser.parse_video_tag(as_bytes(tag)));
+  EXPECT_TRUE(parser.parse_video_tag(as_bytes("\x27\1\0\0\0\0\0\0\2\x41X"s)).value().follows_loss);
 }
 
 }  // namespace

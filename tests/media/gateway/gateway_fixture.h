@@ -77,7 +77,7 @@ class MediaGatewayTest : public testing::Test {
           [this](const PublishRequest& raised, ChannelId incarnation, const ReservationHandler& on_result) {
             loop.post([this, raised, incarnation, on_result] {
               if (incarnation != ChannelId::none && can_raise) reservation = raised.channel;
-              on_result({reservation, revocation});
+              on_result({reservation, revocation, max_megapixels_per_second});
             });
           },
       .on_refusal =
@@ -88,6 +88,7 @@ class MediaGatewayTest : public testing::Test {
   std::optional<ChannelRequest> reservation;
   std::optional<std::string> revocation;
   std::vector<PublisherRefusal> reported_refusals;
+  uint32_t max_megapixels_per_second = 0;
   bool can_raise = true;
   /// Another publisher has the channel.
   bool is_occupied = false;

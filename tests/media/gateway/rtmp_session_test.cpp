@@ -38,6 +38,16 @@ struct RecordingSession {
                        .on_end = [this] { is_ended = true; }}};
 };
 
+TEST(RtmpSessionTest, AnswersTheCommandsThatPrecedePublish) {
+  RecordingSession recording(handshake + encode_command("connect"));
+  recording.session.take_output();
+  recording.add_input(encode_command("releaseStream", amf::encode_string("news")));
+  EXPECT_THAT(recording.session.take_output(), HasSubstr("_result"));
+  recording.add_input(encode_command("FCPublish", amf::encode_string("news")));
+  EXPECT_THAT(recording.session.take_output(),
+              testing::AllOf(HasSubstr("_result"), HasSubstr("onFCPublish")));
+}
+
 TEST(RtmpSessionTest, ConvertsTagsToAnnexBAndAdts) {
   RecordingSession recording;
   recording.add_input(encode_message(RtmpMessageType::video, 40, encode_keyframe_tag(2, -33)) +
@@ -96,8 +106,6 @@ TEST(RtmpSessionTest, RefusalNamesItsCause) {
       {encode_message(RtmpMessageType::video, 0, "\x90vp08"), "vp08"},
       {encode_message(RtmpMessageType::video, 0, "\x14"), "video codec id 4"},
       {encode_message(RtmpMessageType::audio, 0, "\xffx"), "audio codec id 15"},
-      {encode_message(RtmpMessageType::video, 0, encode_keyframe_tag(9).substr(0, 12)),
-       "truncated FLV video"},
       {encode_message(RtmpMessageType::set_chunk_size, 0, "\0\0\0\0"s), "chunk size is 0"},
       {"\x05\0\0\0\xff\xff\xff\x09\1\0\0\0"s, "message of 16777215 bytes"},
       {encode_command("play"), "only publishers"}};

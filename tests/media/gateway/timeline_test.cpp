@@ -10,7 +10,17 @@ namespace tracksplit {
 namespace {
 
 constexpr Duration stream_duration = 40s;
-constexpr uint64_t seed_count = 300;
+
+/// 300 seeds, or those that TIMELINE_SEEDS="FIRST END" names.
+std::vector<uint64_t> list_seeds() {
+  const char* range = std::getenv("TIMELINE_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  uint64_t seed = 0;
+  uint64_t end_seed = 300;
+  if (range != nullptr) std::istringstream(range) >> seed >> end_seed;
+  std::vector<uint64_t> seeds;
+  while (seed < end_seed) seeds.push_back(seed++);
+  return seeds;
+}
 
 struct Sample {
   Source source = Source::video;
@@ -207,7 +217,7 @@ class FaultyEncoder {
 };
 
 TEST(TimelineTest, SourcesStayInSyncUnderRandomFaults) {
-  for (uint64_t seed = 0; seed < seed_count; ++seed) {
+  for (const uint64_t seed : list_seeds()) {
     std::vector<Sample> samples = FaultyEncoder(seed).generate_stream();
     run_timeline(samples);
     EXPECT_TRUE(is_in_sync(samples)) << "seed=" << seed;
@@ -215,7 +225,7 @@ TEST(TimelineTest, SourcesStayInSyncUnderRandomFaults) {
 }
 
 TEST(TimelineTest, CorrectTimestampsStayUnderRandomLossesAndDelays) {
-  for (uint64_t seed = 0; seed < seed_count; ++seed) {
+  for (const uint64_t seed : list_seeds()) {
     std::vector<Sample> samples = FaultyEncoder(seed).generate_lossy_stream();
     run_timeline(samples);
     const auto moved = std::ranges::find_if(

@@ -47,6 +47,17 @@ TEST(TransportStreamParserTest, LostPacketDropsItsFrameAndMarksTheNext) {
   EXPECT_EQ(std::ranges::count(frames, true, &MediaFrame::follows_loss), 2) << "the first frame counts too";
   EXPECT_TRUE(frames[38].follows_loss);
   EXPECT_EQ(frames[38].payload, complete[40].payload);
+
+  TransportStreamParser parser([](const MediaFrame&) {});
+  parser.add_input(as_bytes(stream).first(offset - packet_size));
+  EXPECT_FALSE(parser.take_packet_loss());
+  parser.add_input(as_bytes(stream).subspan(offset - packet_size));
+  EXPECT_TRUE(parser.take_packet_loss());
+}
+
+TEST(TransportStreamParserTest, OpusWithoutAKnownLayoutIsRefused) {
+  EXPECT_THAT([] { parse_stream(encode_clip("-c:a libopus -ac 6 -mapping_family 255")); },
+              ThrowsMessage<MediaError>(HasSubstr("unsupported Opus layout")));
 }
 
 TEST(TransportStreamParserTest, LastFrameBeforeAPauseDoesNotWaitForTheNext) {

@@ -48,6 +48,16 @@ class VideoRouterTest : public testing::Test {
 
 TEST_F(VideoRouterTest, LossDropsVideoUntilTheNextKeyframe) { EXPECT_EQ(run_events("..K.L..K."), "pppp"); }
 
+TEST_F(VideoRouterTest, LossRepeatsTheLastIntactPicture) { EXPECT_EQ(run_events("K.L._._._.K"), "pp(ddrc"); }
+
+TEST_F(VideoRouterTest, BurstAtTheStartDoesNotRaiseTheFrameRate) {
+  frame_interval = 1ms;
+  run_events("K...");
+  frame_interval = 16667us;
+  run_events("..");
+  EXPECT_EQ(router.get_source_format().frame_interval, 16666us);
+}
+
 TEST_F(VideoRouterTest, StartAtARecoveryPointConvertsUntilAKeyframe) {
   EXPECT_EQ(run_events("..R.R.K."), "(cccc)pp");
 }

@@ -22,6 +22,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from email.message import Message
 from functools import partial
+from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urljoin
@@ -220,7 +221,7 @@ class PlaybackTest(unittest.TestCase):
         # This keyframe interval is the default of x264 and OBS.
         self.start_encoder("-g", "250")
         first_url = self.wait_for_playlist(self.edge_addresses[0], 3)
-        first_parts = re.findall(rb"DATE-TIME.*\n(?:.*DATERANGE.*\n)?(#EXT-X-PART:.*)",
+        first_parts = re.findall(rb"DATE-TIME.*\n(#EXT-X-PART:.*)",
                                  fetch_url(first_url) or b"")
         self.assertEqual({part.rpartition(b",")[2] for part in first_parts}, {b"INDEPENDENT=YES"})
         # The second edge has not packaged the channel yet, and gets its past from another merger.
@@ -423,10 +424,15 @@ class PlaybackTest(unittest.TestCase):
                                   input=media, stdout=subprocess.PIPE, check=True, timeout=120).stdout
 
         def assert_marked_as_withheld(numbers: range) -> None:
-            entries = (fetch_url(video_url) or b"").decode().split("#EXT-X-PROGRAM-DATE-TIME")
+            playlist = (fetch_url(video_url) or b"").decode()
+            entries = playlist.split("#EXT-X-PROGRAM-DATE-TIME:")
+            dates = re.findall(r'START-DATE="(.*?)".*X-CONTENT="withheld",X-RENDITION="video"', playlist)
             for number in numbers:
                 (entry,) = (text for text in entries if f"segment-{number}.m4s" in text)
-                self.assertIn('X-CONTENT="withheld"', entry)
+                start_time = datetime.fromisoformat(entry.split()[0])
+                duration_s = float(re.findall(r"#EXTINF:([\d.]+)", entry)[0])
+                offsets_s = [(datetime.fromisoformat(date) - start_time).total_seconds() for date in dates]
+                self.assertTrue(any(0 <= offset_s < duration_s - 0.002 for offset_s in offsets_s), entry)
 
         picture_arguments = "-fps_mode passthrough -s 32x18 -pix_fmt gray -f rawvideo"
         first_numbers = range(FIRST_SEGMENT_NUMBER, FIRST_SEGMENT_NUMBER + 2)

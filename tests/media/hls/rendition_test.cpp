@@ -52,6 +52,11 @@ class RenditionTest : public testing::Test {
     return named;
   }
 
+  std::string write_playlist(Kind kind) const {
+    std::vector<NamedRendition> renditions;
+    return write_media_playlist(renditions.emplace_back(package_bundles(kind)), renditions);
+  }
+
   static std::string join_parts(const Rendition& rendition, size_t first_segment_index = 0) {
     const std::deque<Rendition::Segment>& segments = rendition.get_segments();
     std::string file(segments.at(first_segment_index).parts[0].content.header.as_text());
@@ -297,9 +302,7 @@ TEST_F(RenditionTest, AudioStaysInSyncOrIsMarkedAtEverySampleRate) {
       }
       const Duration first_time = decode_track(Kind::audio).at(0).time;
       const Duration skew = first_time + measure_tone_time("track.mp4") - (start_time + pause + tone_time);
-      const bool is_marked =
-          write_media_playlist(package_bundles(Kind::audio), {}).find(R"(X-CONTENT="shifted")") !=
-          std::string::npos;
+      const bool is_marked = write_playlist(Kind::audio).find(R"(X-CONTENT="shifted")") != std::string::npos;
       EXPECT_TRUE(abs(skew) <= 24ms || is_marked) << skew.count();
       EXPECT_FALSE(is_marked && (pause == 0ms || sample_rate > 16'000));
     }
@@ -309,7 +312,7 @@ TEST_F(RenditionTest, AudioStaysInSyncOrIsMarkedAtEverySampleRate) {
 TEST_F(RenditionTest, RepeatedPictureIsMarked) {
   bundles = generate_bundles(directory, 1, "-bf 0");
   bundles[29].video.frames[0].unit.flags |= unit_flags::repeated;
-  EXPECT_THAT(write_media_playlist(package_bundles(Kind::video), {}),
+  EXPECT_THAT(write_playlist(Kind::video),
               HasSubstr(R"(CLASS="tracksplit.sync",START-DATE="1970-01-01T00:00:10.800Z",DURATION=0.200,)"
                         R"(X-CONTENT="repeated")"));
 }
@@ -348,7 +351,7 @@ TEST_F(RenditionTest, FallbackSpanDecodesFromItsHiddenPrefix) {
     EXPECT_EQ(frames[index + 20].time, raw_frames[index].time);
   }
   EXPECT_THAT(
-      write_media_playlist(package_bundles(Kind::video), {}),
+      write_playlist(Kind::video),
       HasSubstr(R"(ID="track-10533333",CLASS="tracksplit.fallback",START-DATE="1970-01-01T00:00:10.533Z",)"
                 R"(DURATION=0.267,X-CONTENT="unprocessed")"));
 }
@@ -361,7 +364,40 @@ TEST_F(RenditionTest, WithheldVideoBecomesAConstantPicture) {
   for (size_t index = 0; index < frames.size(); ++index) {
     EXPECT_EQ(frames[index].checksum == frames[20].checksum, index >= 20 && index < 60) << index;
   }
-  EXPECT_THAT(write_media_playlist(package_bundles(Kind::video), {}), HasSubstr(R"(X-CONTENT="withheld")"));
+  EXPECT_THAT(write_playlist(Kind::video), HasSubstr(R"(X-CONTENT="withheld")"));
+}
+
+TEST_F(RenditionTest, AllPlaylistsHaveTheSameDateRanges) {
+  bundles = generate_bundles(directory, 4, "-bf 0 -g 60");
+  withhold_video(20, 60);
+  bundles[90].audio.packets.at(0).unit.flags |= unit_flags::fallback;
+  std::vector<NamedRendition> renditions;
+  for (const auto& [kind, name] :
+       {std::pair{Kind::video, "video"}, {Kind::audio, "audio-es"}, {Kind::captions, "captions"}})
+    renditions.emplace_back(package_bundles(kind)).name = name;
+  std::set<std::string> range_lists;
+  for (const NamedRendition& named : renditions) {
+    std::istringstream playlist(write_media_playlist(named, renditions));
+    std::string ranges;
+    for (std::string line; std::getline(playlist, line);)
+      ranges += line.starts_with("#EXT-X-DATERANGE") ? line : "";
+    range_lists.insert(ranges);
+  }
+  EXPECT_THAT(range_lists,
+              testing::ElementsAre(testing::AllOf(HasSubstr(R"("withheld",X-RENDITION="video")"),
+                                                  HasSubstr(R"("unprocessed",X-RENDITION="audio-es")"))));
+}
+
+TEST_F(RenditionTest, BlackFramesBeforeLateVideoHaveItsSize) {
+  for (const size_t late_frame_count : {3, 90}) {
+    bundles = generate_bundles(directory, 4, "-bf 0 -g 3");
+    for (size_t index = 0; index < late_frame_count; ++index) bundles[index].video.frames.clear();
+    directory.write_file("late.mp4", join_parts(package_bundles(Kind::video).rendition));
+    // ffmpeg scales all pictures to the size of the first.
+    EXPECT_EQ(directory.run_ffmpeg("-i late.mp4 -frames 1 -f rawvideo -"),
+              std::string(size_t{160} * 90, 16) + std::string(size_t{160} * 45, '\x80'));
+    EXPECT_GT(decode_track(Kind::video).size(), 120 - late_frame_count);
+  }
 }
 
 TEST_F(RenditionTest, MissingAudioBecomesSilence) {

@@ -45,6 +45,14 @@ auto get_format(const MediaFrame& frame) {
   return std::tie(frame.codec, frame.configuration, frame.sample_rate, frame.channel_count);
 }
 
+void set_configuration(AVCodecContext& context, ByteSpan configuration) {
+  if (configuration.empty()) return;
+  context.extradata = static_cast<uint8_t*>(av_mallocz(configuration.size() + AV_INPUT_BUFFER_PADDING_SIZE));
+  if (context.extradata == nullptr) throw std::bad_alloc();
+  context.extradata_size = static_cast<int>(configuration.size());
+  std::ranges::copy(configuration, context.extradata);
+}
+
 }  // namespace
 
 void SourceDecoder::decode_frame(const MediaFrame& frame) {
@@ -79,15 +87,11 @@ void SourceDecoder::open_codec(const MediaFrame& frame) {
   if (decoder_ == nullptr || parser_codec_ == nullptr) throw std::bad_alloc();
   decoder_->max_pixels = max_pixel_count;
   decoder_->sample_rate = frame.sample_rate;
-  // Opus in a transport stream has no header, and its stereo decoder also takes mono.
+  // Opus may come without a header, and its stereo decoder also takes mono.
   if (frame.source == Source::audio)
     av_channel_layout_default(&decoder_->ch_layout, frame.channel_count != 0 ? frame.channel_count : 2);
-  if (const size_t size = frame.configuration.size(); size != 0) {
-    decoder_->extradata = static_cast<uint8_t*>(av_mallocz(size + AV_INPUT_BUFFER_PADDING_SIZE));
-    if (decoder_->extradata == nullptr) throw std::bad_alloc();
-    decoder_->extradata_size = static_cast<int>(size);
-    std::ranges::copy(frame.configuration, decoder_->extradata);
-  }
+  set_configuration(*decoder_, frame.configuration);
+  set_configuration(*parser_codec_, frame.configuration);
   check_ffmpeg_call(avcodec_open2(decoder_.get(), codec, nullptr), "open the decoder");
 }
 

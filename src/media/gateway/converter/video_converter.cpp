@@ -12,6 +12,10 @@ constexpr Duration max_repeat_span = 10s;
 constexpr Duration late_picture_interval = min_video_pause / 2;
 constexpr uint32_t max_kbps = 100'000;
 
+PictureSize get_picture_size(const AVFrame& picture) {
+  return {static_cast<uint16_t>(picture.width), static_cast<uint16_t>(picture.height)};
+}
+
 }  // namespace
 
 ConversionResult VideoConverter::convert_frame(const ConversionRequest& request) {
@@ -35,8 +39,7 @@ ConversionResult VideoConverter::convert_frame(const ConversionRequest& request)
 
 void VideoConverter::handle_decoded_picture(FfmpegPointer<AVFrame> picture) {
   if (picture->pts == AV_NOPTS_VALUE) return;
-  result_.source_picture_size = {static_cast<uint16_t>(picture->width),
-                                 static_cast<uint16_t>(picture->height)};
+  result_.source_picture_size = get_picture_size(*picture);
   const ByteSpan matrix = get_side_data(*picture, AV_FRAME_DATA_DISPLAYMATRIX);
   if (picture->key_frame != 0 || !matrix.empty()) orientation_ = Bytes::copy_from(matrix);
   set_side_data(*picture, AV_FRAME_DATA_DISPLAYMATRIX, orientation_);
@@ -101,7 +104,8 @@ void VideoConverter::encode_picture(Duration time, Content content) {
         result_.frames.push_back({.is_keyframe = (packet.flags & AV_PKT_FLAG_KEY) != 0,
                                   .is_repeated = content == Content::substitute,
                                   .decode_time = time,
-                                  .payload = Bytes::copy_from(ByteSpan(packet.data, packet.size))});
+                                  .payload = Bytes::copy_from(ByteSpan(packet.data, packet.size)),
+                                  .picture_size = get_picture_size(picture)});
       });
 }
 

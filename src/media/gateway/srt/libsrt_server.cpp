@@ -19,6 +19,9 @@ constexpr int64_t poll_timeout_ms = 50;
 /// Keeps one fast sender from starving the others.
 constexpr size_t max_read_size = 64 * 1024;
 constexpr int max_stream_id_size = 512;
+/// The receive buffer holds the stream for the latency that the caller chooses; this suffices for 50 Mbit/s
+/// and 10 s. libsrt allocates the packets only as they arrive.
+constexpr int receive_buffer_packet_count = 50'000;
 
 int check_srt_call(int result) {
   if (result != SRT_ERROR) return result;
@@ -50,6 +53,11 @@ class LibsrtServer final : public SrtServer {
     const bool is_enabled = false;
     for (const SRT_SOCKOPT option : {SRTO_RCVSYN, SRTO_REUSEADDR}) {
       check_srt_call(srt_setsockflag(listener_, option, &is_enabled, sizeof is_enabled));
+    }
+    // The flow control window limits the buffer, so it comes first.
+    for (const auto& [option, value] : {std::pair{SRTO_FC, receive_buffer_packet_count},
+                                        {SRTO_RCVBUF, receive_buffer_packet_count * SRT_LIVE_MAX_PLSIZE}}) {
+      check_srt_call(srt_setsockflag(listener_, option, &value, sizeof value));
     }
     // From version 1.5.2 on, libsrt refuses to bind the IPv6 wildcard unless this option is set.
     if (address->sa_family == AF_INET6) {
