@@ -42,8 +42,8 @@ and `veryfast` changed the CPU time by -3 and +6 ms against `superfast`.
 
 ## Codec delay
 
-FFmpeg's AAC encoder adds one packet of priming and holds one more back; SpeexDSP delays by one frame, which is made
-equal to a packet. Every delay is thus a whole number of packets, and the stage discards that many instead of shifting
+FFmpeg's AAC encoder adds one packet of priming and holds one more back; the noise suppressor delays by one
+packet. Every delay is thus a whole number of packets, and the stage discards that many instead of shifting
 timestamps. The tests splice results with raw packets and with another lease's, and find a lag of 0 samples.
 
 Look-ahead would strand the last packets whenever a publisher stalls, so after 400 ms without input an audio stage pads
@@ -73,6 +73,35 @@ Word errors in 71 words of read speech, for three delays of the same recording. 
 
 The totals are nearly equal, 577 and 561. A studio or a phone rarely delivers loud hiss, so the default recognizes the
 source. That also shortens the translated chain by one stage and one AAC generation; `translate` removes the noise itself.
+
+## Music
+
+SpeexDSP estimates the noise of each frequency from its minimum over time, so it took every sustained note for noise, and chords
+lost 11 dB in the default output. Its interface cannot limit that estimate.
+
+| Option | Result |
+| --- | --- |
+| Bypass SpeexDSP while what it removes consists of peaks | A window of 4,096 samples took speech for notes, and one of 2,048 took a bass note for hum. Noise returned for 3 s each time. |
+| Take the notes out before SpeexDSP, and add them again | Not built. It delays all audio by another packet. |
+| No noise removal in the original output | Not built. Most viewers would lose it. |
+| A Wiener filter whose estimate leaves out peaks, and notches for hum | Chosen. It has the same delay, and costs the same 60 to 90 µs per channel and packet. |
+
+Speech is 25 s of LibriVox from `pocketsphinx-testdata`; the recorded music is the first minute of the three tracks of
+`frozen-bubble-data`. The quantile over time (1/16) was chosen on these inputs. All values are in dB.
+
+| Input | Measure | SpeexDSP | Wiener filter |
+| --- | --- | --- | --- |
+| Clean speech | Signal to error | 18.9 | 19.8 |
+| Speech 11 dB above white noise | The same; noise in a pause | 16.3; -14.3 | 16.5; -14.6 |
+| 10 dB above pink noise | | 12.9; -11.8 | 12.9; -13.0 |
+| 10 dB above brown noise | | 12.0; -13.9 | 11.6; -13.2 |
+| 11 dB above 100 Hz | | 13.0; -15.0 | 14.8; -14.6 |
+| Six synthetic notes and chords | Median level | -11.6 to -15.0 | 0.0 to -0.7 |
+| Recorded music | Level of the worst second | -4.2, -8.2, -5.7 | -1.9, -0.8, -2.7 |
+
+Fixed notches cut the fundamental of a male voice, and left clean speech at 13.3 dB, so each now removes only its steady part.
+A quantile of 1/8 took 6 dB from dense music, and the minimum left pink noise at -8 dB. What was lost: a whine, or a buzz
+above 180 Hz, now counts as a note.
 
 ## Starved speech models
 

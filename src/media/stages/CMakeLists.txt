@@ -2,7 +2,6 @@
 pkg_check_modules(stage_ffmpeg REQUIRED IMPORTED_TARGET libavcodec libavutil libswresample libswscale)
 pkg_check_modules(avfilter REQUIRED IMPORTED_TARGET libavfilter)
 pkg_check_modules(pangocairo REQUIRED IMPORTED_TARGET pangocairo)
-pkg_check_modules(speexdsp REQUIRED IMPORTED_TARGET speexdsp)
 # Debian's component packages of OpenCV have no CMake or pkg-config file, and the pkg-config file of
 # PocketSphinx names a directory that does not exist.
 find_path(OPENCV_INCLUDE_DIRECTORY opencv2/imgproc.hpp PATH_SUFFIXES opencv4 REQUIRED)
@@ -11,10 +10,10 @@ find_path(SPHINXBASE_INCLUDE_DIRECTORY sphinx_config.h PATH_SUFFIXES sphinxbase 
 find_program(FLATC_PROGRAM flatc REQUIRED)
 
 add_library(tracksplit_stages STATIC
-  aac_codec.cpp audio_block.cpp audio_filter_stage.cpp ffmpeg.cpp noise_suppressor.cpp stage_main.cpp
-  stage_parameters.cpp transcript.cpp)
+  aac_codec.cpp audio_block.cpp audio_filter_stage.cpp ffmpeg.cpp hum_filter.cpp noise_estimator.cpp
+  noise_suppressor.cpp stage_main.cpp stage_parameters.cpp transcript.cpp)
 target_link_libraries(tracksplit_stages PUBLIC
-  tracksplit_aac tracksplit_net nlohmann_json::nlohmann_json PkgConfig::speexdsp PkgConfig::stage_ffmpeg)
+  tracksplit_aac tracksplit_net nlohmann_json::nlohmann_json PkgConfig::stage_ffmpeg)
 
 add_library(tracksplit_video_coding STATIC
   analyser_stage.cpp annotation.cpp h264_decoder.cpp h264_encoder.cpp picture.cpp picture_converter.cpp

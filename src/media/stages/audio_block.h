@@ -9,10 +9,13 @@ namespace tracksplit {
 
 inline constexpr int samples_per_packet = 1024;
 
-/// The decoded samples of one AAC-LC packet, from -1 to 1.
+/// From -1 to 1.
+using ChannelSamples = std::array<float, samples_per_packet>;
+
+/// The decoded samples of one AAC-LC packet.
 struct AudioBlock {
   int sample_rate = 0;
-  std::vector<std::array<float, samples_per_packet>> channels;
+  std::vector<ChannelSamples> channels;
 };
 
 struct SampleFormat {

@@ -1,4 +1,4 @@
-// tracksplit-stage-denoise: suppresses stationary noise with SpeexDSP.
+// tracksplit-stage-denoise: suppresses stationary noise.
 
 #include "media/stages/audio_filter_stage.h"
 #include "media/stages/noise_suppressor.h"

@@ -96,6 +96,47 @@ TEST(Denoise, SuppressesStationaryNoiseAndKeepsABeep) {
             get_rms(std::span(before).subspan(4 * 48000, 6000)) * 0.8);
 }
 
+TEST(Denoise, KeepsTheLevelOfSustainedNotes) {
+  const ClipDirectory clips;
+  // Chords, a quiet note over hiss, a sawtooth bass, a note that starts after noise, and a dense chord.
+  for (const char* signal :
+       {"st(1,2*PI*t*pow(1.122,floor(t/4)));0.1*(sin(262*ld(1))+sin(330*ld(1))+sin(392*ld(1)))",
+        "0.02*sin(2*PI*880*t)+0.01*(random(0)-0.5)", "0.3*(mod(82*t,1)-0.5)",
+        "0.2*sin(2*PI*440*t)*gt(t,0.9)+0.05*(random(0)-0.5)",
+        "0.1*(mod(130.8*t,1)+mod(164.8*t,1)+mod(196*t,1)+mod(246.9*t,1)-2)"}) {
+    const std::vector<Unit> input =
+        clips.generate_units(fmt::format("-f lavfi -i \"aevalsrc='{}':s=48000:d=10\" -c:a aac", signal));
+    const std::vector<float> before = clips.decode_audio(input);
+    const std::vector<float> after =
+        clips.decode_audio(process_units(make_stage_offer("denoise", Source::audio), input));
+    for (size_t second = 1; second < 10; ++second) {
+      EXPECT_NEAR(get_rms(std::span(after).subspan(second * 48000, 48000)) /
+                      get_rms(std::span(before).subspan(second * 48000, 48000)),
+                  1, 0.1)
+          << signal << " second=" << second;
+    }
+  }
+}
+
+TEST(Denoise, SuppressesNoiseAndHumDirectlyAfterSpeech) {
+  const ClipDirectory clips;
+  for (const char* noise :
+       {"anoisesrc=a=0.02:seed=1", "anoisesrc=a=0.1:c=brown:seed=1", "sine=100:r=48000,volume=0.2", "sine=60:r=48000,volume=0.2"}) {
+    const std::vector<Unit> input =
+        clips.generate_units(fmt::format("-f lavfi -i \"flite=text='good morning and welcome to the show "
+                                         "where all of our lovely new things are on "
+                                         "sale':voice=slt,aresample=48000,atrim=0:4,apad[speech];{}[noise];["
+                                         "speech][noise]amix=normalize=0\" -t 6 -c:a aac",
+                                         noise));
+    const std::vector<float> before = clips.decode_audio(input);
+    const std::vector<float> after =
+        clips.decode_audio(process_units(make_stage_offer("denoise", Source::audio), input));
+    EXPECT_LT(get_rms(std::span(after).subspan(5 * 48000, 24000)),
+              get_rms(std::span(before).subspan(5 * 48000, 24000)) / 3)
+        << noise;
+  }
+}
+
 TEST(AudioStages, KeepTheUpperBandAndTheStereoOfHighEfficiencyAac) {
   const ClipDirectory clips;
   const auto measure_rms = [&](const std::vector<Unit>& units, const std::string& filter) {
