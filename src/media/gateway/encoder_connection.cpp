@@ -31,7 +31,8 @@ void EncoderConnection::handle_tick() {
   if (publisher_ && publisher_->get_refusal()) {
     refuse_stream(*publisher_->get_refusal());
   } else if (context_.loop.get_observed_time() - last_frame_time_ >= timeout) {
-    refuse_stream(fmt::format("received no video or audio frame for {} s", timeout / 1s));
+    const std::string cause = context_.loop.now() < loss_expiry_ ? "; the encoder " + loss_description_ : "";
+    refuse_stream(fmt::format("received no video or audio frame for {} s{}", timeout / 1s, cause));
   } else if (publisher_) {
     update_warning();
     if (publisher_->is_publishing())
@@ -40,6 +41,8 @@ void EncoderConnection::handle_tick() {
 }
 
 void EncoderConnection::report_loss(const char* description) {
+  // Alternating descriptions would flood the log.
+  if (context_.loop.now() < loss_expiry_ && loss_description_ != description) return;
   loss_description_ = description;
   loss_expiry_ = context_.loop.now() + loss_report_duration;
 }

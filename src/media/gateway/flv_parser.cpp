@@ -125,6 +125,7 @@ std::optional<MediaFrame> FlvParser::parse_video_tag(ByteSpan body) {
     return frame;
   } catch (const TruncationError&) {
     // It may have held no picture. If it held an H.264 reference frame, the next frame number shows that.
+    has_truncation_ = true;
     return std::nullopt;
   }
 }
@@ -133,6 +134,7 @@ std::optional<MediaFrame> FlvParser::parse_audio_tag(ByteSpan body) {
   try {
     return read_audio_tag(body);
   } catch (const TruncationError&) {
+    has_truncation_ = true;
     return std::nullopt;
   }
 }
@@ -175,7 +177,7 @@ std::optional<MediaFrame> FlvParser::parse_nal_packet(Codec codec, uint8_t packe
     packet = split_nal_packet(reader.get_remaining_bytes(), nal_length_size_);
   }
   std::optional<MediaFrame> frame = access_units_.build_frame(codec, packet.nal_units);
-  has_lost_video_ |= packet.has_remainder && !frame;
+  if (packet.has_remainder && !frame) has_lost_video_ = has_truncation_ = true;
   if (frame) frame->composition_offset = composition_offset;
   return frame;
 }

@@ -11,6 +11,8 @@ class FlvParser {
  public:
   std::optional<MediaFrame> parse_video_tag(ByteSpan body);
   std::optional<MediaFrame> parse_audio_tag(ByteSpan body);
+  /// Returns whether a tag has been truncated since the last call.
+  bool take_truncation() { return std::exchange(has_truncation_, false); }
 
  private:
   /// These two throw TruncationError.
@@ -26,6 +28,7 @@ class FlvParser {
   AccessUnitBuilder access_units_;
   size_t nal_length_size_ = 4;
   bool has_lost_video_ = false;
+  bool has_truncation_ = false;
   std::map<Codec, Bytes> audio_configurations_;
 };
 

@@ -73,6 +73,7 @@ void RtmpConnection::read_input() {
     const ByteSpan input = ByteSpan(buffer).first(size);
     std::array<uint8_t, read_size + TlsSession::max_record_size> plaintext;
     session_.add_input(tls_ ? ByteSpan(plaintext.data(), tls_->decrypt(input, plaintext)) : input);
+    if (session_.take_truncation()) report_loss("sends truncated FLV tags, which are dropped");
   } catch (const MediaError& error) {
     refuse_stream(error.what());
   } catch (const TlsError& error) {

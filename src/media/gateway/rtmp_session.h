@@ -25,6 +25,8 @@ class RtmpSession {
   /// Tells the encoder why its stream is refused, and ignores all further input.
   void refuse_stream(std::string_view reason);
   void send_warning(std::string_view text) { send_status("warning", "NetStream.Publish.Warning", text); }
+  /// Returns whether a truncated FLV tag has been dropped since the last call.
+  bool take_truncation() { return flv_.take_truncation(); }
   /// Returns and clears the bytes to send.
   std::string take_output() { return std::exchange(output_, {}); }
 

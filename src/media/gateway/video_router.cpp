@@ -130,6 +130,12 @@ void VideoRouter::advance_time(Duration time) {
   send_request({.video = {.repeat_end_time = repeat_end_time_}});
 }
 
+void VideoRouter::set_limit(const VideoFormat& limit) {
+  if (std::exchange(limit_, limit) || state_ != State::passing || !is_too_large()) return;
+  const std::optional<Duration> passed_time = std::exchange(passed_time_, std::nullopt);
+  if (!start_converter(State::converting)) passed_time_ = passed_time;
+}
+
 void VideoRouter::prepare_keyframe() {
   if (state_ == State::passing) start_converter();
 }
@@ -140,10 +146,10 @@ void VideoRouter::reset_decoder() {
   group_ = {};
 }
 
-bool VideoRouter::start_converter() {
+bool VideoRouter::start_converter(State state) {
   lacks_capacity_ = !handlers_.start_converter();
   if (lacks_capacity_) return false;
-  state_ = State::warming_up;
+  state_ = state;
   for (MediaFrame& frame : std::exchange(group_.history, {})) send_request({.frame = std::move(frame)});
   return true;
 }

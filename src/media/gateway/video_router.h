@@ -35,7 +35,9 @@ class VideoRouter {
   void add_frame(MediaFrame frame);
   /// The stream has reached `time`. If video has paused, its last picture is repeated.
   void advance_time(Duration time);
-  void set_limit(const VideoFormat& limit) { limit_ = limit; }
+  /// If the frames that have passed before the first limit exceed it, their group is emitted again,
+  /// converted.
+  void set_limit(const VideoFormat& limit);
   /// Starts to decode the current group, so that request_keyframe takes no time before that ends.
   void prepare_keyframe();
   /// The receiver has not got the earlier frames.
@@ -76,7 +78,7 @@ class VideoRouter {
   void start_group();
   /// Moves to the state that `frame` needs.
   void choose_state(const MediaFrame& frame);
-  bool start_converter();
+  bool start_converter(State state = State::warming_up);
   void send_request(ConversionRequest request);
   /// The source's timestamps have had a pause, or it has sent only one frame.
   bool is_sparse() const { return has_paused_ || decode_times_.size() == 1; }

@@ -22,8 +22,9 @@ HumFilter::HumFilter(int sample_rate, float gain) : gain_(gain) {
   for (const int frequency_hz : {50, 60, 100, 120, 150, 180}) {
     const double angle = 2 * std::numbers::pi * frequency_hz / sample_rate;
     const double alpha = std::sin(angle) / (2 * quality_factor);
-    resonators_.push_back({.input_weight = alpha / (1 + alpha),
-                           .feedback_weights = {2 * std::cos(angle) / (1 + alpha), (alpha - 1) / (1 + alpha)}});
+    resonators_.push_back(
+        {.input_weight = alpha / (1 + alpha),
+         .feedback_weights = {2 * std::cos(angle) / (1 + alpha), (alpha - 1) / (1 + alpha)}});
   }
 }
 

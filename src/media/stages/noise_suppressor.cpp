@@ -46,7 +46,8 @@ void NoiseSuppressor::filter_spectrum(Channel& channel, Transform::Points& spect
     // The mean square of the window is 1/2.
     const float power = std::norm(spectrum[bin]) * 2 / window_size;
     const float noise = std::max(channel.estimator.get_spectrum()[bin], min_noise_power);
-    const float signal = std::lerp(std::max(power - noise, 0.0F), channel.previous_signal[bin], signal_smoothing);
+    const float signal =
+        std::lerp(std::max(power - noise, 0.0F), channel.previous_signal[bin], signal_smoothing);
     const float gain = std::max(signal / (signal + noise), min_gain_);
     channel.previous_signal[bin] = gain * gain * power;
     spectrum[bin] *= gain;

@@ -303,6 +303,18 @@ TEST_F(ConversionTest, VideoBeyondThePipelinesLimitIsScaledDown) {
   }
 }
 
+TEST_F(ConversionTest, OversizedVideoKeepsItsFirstFrames) {
+  max_megapixels_per_second = 3;
+  for (const int b_frame_count : {0, 3}) {
+    progress = {};
+    units = {};
+    reservation.reset();
+    publish_frames(encode_frames({.b_frame_count = b_frame_count, .extra_arguments = "-s 640x360"}));
+    EXPECT_EQ(units.video.size(), 120) << "b_frame_count=" << b_frame_count;
+    expect_synchronized_output(4);
+  }
+}
+
 TEST_F(ConversionTest, DriftingAudioIsResampledWithoutAGap) {
   for (const int drift_ppm : {-3000, 3000}) {
     SCOPED_TRACE(drift_ppm);
@@ -362,6 +374,34 @@ TEST_F(ConversionTest, DiagnosisNamesLostFrames) {
   const FfmpegProcess encoder(format_clip_arguments(
       {.duration_s = 200, .extra_arguments = "-bsf:v noise=amount=0:drop=not(n-20)"}, get_rtmp_url()));
   EXPECT_TRUE(run_until([&] { return gateway->find_encoder_problem("news").starts_with("has lost"); }));
+}
+
+TEST_F(ConversionTest, TruncatedTagsAreNamedAndTheNextKeyframeIsPublished) {
+  const std::string truncated_tags[] = {video_configuration.substr(0, 14),
+                                        encode_keyframe_tag(9).substr(0, 12)};
+  for (const std::string& truncated_tag : truncated_tags) {
+    progress = {};
+    units = {};
+    const UniqueDescriptor socket = start_connect(resolve_address(get_gateway().get_rtmp_address()));
+    ByteQueue output;
+    const auto send_until = [&](const std::string& input, const std::function<bool()>& condition) {
+      output.append(Bytes::copy_from(input));
+      return run_until([&] {
+        send_queue(socket.get(), output);
+        return condition();
+      });
+    };
+    const std::string name = fmt::format("news{}", truncated_tag.size());
+    ASSERT_TRUE(
+        send_until(handshake + encode_command("publish", amf::encode_string(name)) +
+                       encode_message(RtmpMessageType::video, 0, truncated_tag),
+                   [&] { return gateway->find_encoder_problem(name).starts_with("sends truncated"); }));
+    std::string input = encode_message(RtmpMessageType::video, 0, video_configuration);
+    for (uint32_t index = 0; index < 10; ++index)
+      input += encode_message(RtmpMessageType::video, index * 40, encode_keyframe_tag(9));
+    ASSERT_TRUE(send_until(input + encode_command("deleteStream"), [&] { return progress.is_ended; }));
+    EXPECT_EQ(units.video.size(), 10);
+  }
 }
 
 /// Kills the converters among the children of this process, and returns their number.

@@ -120,8 +120,8 @@ TEST(Denoise, KeepsTheLevelOfSustainedNotes) {
 
 TEST(Denoise, SuppressesNoiseAndHumDirectlyAfterSpeech) {
   const ClipDirectory clips;
-  for (const char* noise :
-       {"anoisesrc=a=0.02:seed=1", "anoisesrc=a=0.1:c=brown:seed=1", "sine=100:r=48000,volume=0.2", "sine=60:r=48000,volume=0.2"}) {
+  for (const char* noise : {"anoisesrc=a=0.02:seed=1", "anoisesrc=a=0.1:c=brown:seed=1",
+                            "sine=100:r=48000,volume=0.2", "sine=60:r=48000,volume=0.2"}) {
     const std::vector<Unit> input =
         clips.generate_units(fmt::format("-f lavfi -i \"flite=text='good morning and welcome to the show "
                                          "where all of our lovely new things are on "
