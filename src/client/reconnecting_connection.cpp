@@ -55,6 +55,11 @@ void ReconnectingConnection::mark_accepted(Duration extra_silence) {
   redirect_count_ = 0;
 }
 
+void ReconnectingConnection::set_lag(Duration lag) {
+  // The lag includes the link's queue, and a retransmission waits for at least two passes through that.
+  if (connection_ != nullptr) connection_->set_lag_allowance(std::min(2 * lag, default_timing.close_timeout));
+}
+
 void ReconnectingConnection::retry_connection(const Error& cause) {
   if (!hedges_.empty()) return promote_hedge(*hedges_.back());
   close();
@@ -194,7 +199,10 @@ void ReconnectingConnection::handle_frame(ServerConnection& server, const Frame&
     if (kind_ == ClientKind::viewer) hedges_.clear();
   }
 
-  if (frame.type == Heartbeat::type) return;
+  if (frame.type == Heartbeat::type) {
+    if (handlers_.on_heartbeat) handlers_.on_heartbeat();
+    return;
+  }
   if (frame.type == SwitchServer::type) {
     hedge_cause_ = HedgeCause::advice;
     if (hedges_.empty()) hedged_addresses_.clear();

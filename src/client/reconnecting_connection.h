@@ -25,6 +25,8 @@ class ReconnectingConnection {
     /// The connection is gone. Without `is_from_server` it failed, closed or timed out, and the code is
     /// `unavailable`.
     std::function<void(const Error& cause, bool is_from_server)> on_loss;
+    /// Optional.
+    std::function<void()> on_heartbeat;
   };
 
   enum class ClientKind : uint8_t {
@@ -48,6 +50,8 @@ class ReconnectingConnection {
   /// The server has accepted the request.
   /// `extra_silence` extends this connection's idle timeout.
   void mark_accepted(Duration extra_silence = {});
+  /// The client is behind by `lag`. Its link may be full, so the current connection may be silent for longer.
+  void set_lag(Duration lag);
   /// Continues with a hedge, follows the redirect of `cause`, or moves to the next address: at once the first
   /// time, then with backoff.
   void retry_connection(const Error& cause);

@@ -47,6 +47,12 @@ void ServerConnection::mark_accepted(Duration extra_silence) {
   restart_silence();
 }
 
+void ServerConnection::set_lag_allowance(Duration allowance) {
+  const bool is_shorter = allowance < lag_allowance_;
+  lag_allowance_ = allowance;
+  if (is_shorter && timer_->is_running()) restart_silence();
+}
+
 void ServerConnection::set_reading_paused(bool is_paused) {
   connection_->set_reading_paused(is_paused);
   is_paused ? timer_->cancel() : restart_silence();
@@ -54,7 +60,7 @@ void ServerConnection::set_reading_paused(bool is_paused) {
 
 void ServerConnection::record_silence() {
   const Instant now = runtime_.get_observed_time();
-  const Duration silence = now - std::exchange(silence_start_, now);
+  const Duration silence = now - std::exchange(silence_start_, now) - lag_allowance_;
   if (is_accepted_ && silence > max_silence_) jitter_.add_sample(now, silence - max_silence_);
 }
 
@@ -95,7 +101,7 @@ void ServerConnection::check_silence() {
     silence_start_ = std::min(receive_time - stall_total_, observed_time);
   }
   stall_total_ = runtime_.now() - observed_time;
-  const Duration silence = observed_time - silence_start_ - busy_silence_;
+  const Duration silence = observed_time - silence_start_ - busy_silence_ - lag_allowance_;
   if (silence >= idle_timeout_)
     return handlers_.on_failure(*this, fmt::format("no data for {} ms", idle_timeout_ / 1ms), true);
 

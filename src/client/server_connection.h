@@ -29,6 +29,8 @@ class ServerConnection {
   }
   /// `extra_silence` extends both timeouts.
   void mark_accepted(Duration extra_silence);
+  /// Extends both timeouts until the next call.
+  void set_lag_allowance(Duration allowance);
   /// Also suspends the timeouts.
   void set_reading_paused(bool is_paused);
 
@@ -47,6 +49,7 @@ class ServerConnection {
   Duration idle_timeout_;
   /// From the latest ServerBusy.
   Duration busy_silence_{};
+  Duration lag_allowance_{};
   /// Keeps the clients of one server from reacting in the same instant.
   Duration random_delay_;
   JitterEstimator& jitter_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/lag_estimator.h"
 #include "client/reconnecting_connection.h"
 
 namespace tracksplit {
@@ -15,13 +16,19 @@ constexpr uint32_t max_unknown_channel_retry_count = 12;
 class Viewer::Impl {
  public:
   Impl(Runtime& runtime, ViewerOptions options, Handlers handlers)
-      : options_(std::move(options)),
+      : runtime_(runtime),
+        options_(std::move(options)),
         handlers_(std::move(handlers)),
         connection_(runtime, std::move(options_.addresses),
                     {.on_open = std::bind_front(&Impl::send_request, this),
                      .on_frame = [this](const Frame& frame) { handle_frame(frame); },
                      .on_loss = [this](const Error& cause,
-                                       bool is_from_server) { handle_loss(cause, is_from_server); }},
+                                       bool is_from_server) { handle_loss(cause, is_from_server); },
+                     .on_heartbeat =
+                         [this] {
+                           lag_.add_heartbeat();
+                           connection_.set_lag(lag_.get_lag());
+                         }},
                     ReconnectingConnection::ClientKind::viewer) {}
 
   void set_reading_paused(bool is_paused) { connection_.set_reading_paused(is_paused); }
@@ -51,6 +58,10 @@ class Viewer::Impl {
     }
     if (next_index_++ < options_.cursor->next_bundle) return;
     ++options_.cursor->next_bundle;
+    if (!bundle.video.frames.empty()) {
+      lag_.add_bundle(runtime_.now(), bundle.video.frames.back().unit.timestamp);
+      connection_.set_lag(lag_.get_lag());
+    }
     if (handlers_.on_bundle) handlers_.on_bundle(bundle);
   }
 
@@ -68,8 +79,10 @@ class Viewer::Impl {
                       to_integer(options_.cursor->incarnation), options_.cursor->next_bundle));
     }
     has_been_accepted_ = true;
+    if (options_.cursor != accepted.cursor) lag_ = {};
     options_.cursor = accepted.cursor;
     connection_.mark_accepted(accepted.write_interval);
+    connection_.set_lag(lag_.get_lag());
     if (handlers_.on_accepted) handlers_.on_accepted(accepted, connection_.get_address());
   }
 
@@ -116,9 +129,11 @@ class Viewer::Impl {
     if (const auto on_finished = std::move(handlers_.on_finished)) on_finished(std::move(error));
   }
 
+  Runtime& runtime_;
   ViewerOptions options_;
   Handlers handlers_;
   ReconnectingConnection connection_;
+  LagEstimator lag_;
   /// Of the current connection.
   BundleIndex next_index_ = 0;
   bool has_been_accepted_ = false;

@@ -16,7 +16,7 @@ struct ScriptedEdge {
       : host(simulation.add_host(name)),
         listener(host.listen(name + ":1", [this](auto accepted) { accept_connection(std::move(accepted)); })),
         heartbeat_timer(host, max_edge_silence, [this] {
-          if (connection != nullptr) connection->send(Heartbeat{});
+          if (connection != nullptr && sends_heartbeats) connection->send(Heartbeat{});
         }) {}
 
   void accept_connection(std::unique_ptr<Connection> accepted) {
@@ -41,6 +41,7 @@ struct ScriptedEdge {
   SimulatedRuntime& host;
   std::unique_ptr<Listener> listener;
   std::unique_ptr<Connection> connection;
+  bool sends_heartbeats = true;
   PeriodicTimer heartbeat_timer;
   std::vector<WatchRequest> requests;
   std::function<void(const WatchRequest&)> on_request = [this](const auto& request) {
@@ -63,6 +64,19 @@ class ViewerTest : public testing::Test {
     simulation.run_for(3s);
   }
 
+  /// Sends `frame_count` frames of 30 ms from the first edge, one per `interval`, and no heartbeats.
+  void send_frames(int frame_count, Duration interval) {
+    first.sends_heartbeats = false;
+    for (int count = 0; count < frame_count; ++count, ++next_index) {
+      ASSERT_NE(first.connection, nullptr);
+      Bundle bundle{.index = next_index};
+      bundle.video.frames.emplace_back().unit.timestamp = SourceTime(30ms * next_index);
+      first.connection->send(bundle);
+      simulation.run_for(interval);
+    }
+  }
+
+  BundleIndex next_index = 12;
   Simulation simulation;
   SimulatedRuntime& host = simulation.add_host("viewer");
   ScriptedEdge first{simulation, "first"};
@@ -152,6 +166,29 @@ TEST_F(ViewerTest, CancelsItsHedgeWhenTheEdgeAnswersAndLearnsItsLateness) {
   EXPECT_EQ(second.requests.size(), 2);
   EXPECT_EQ(first.requests.size(), 1);
   EXPECT_TRUE(causes.empty());
+}
+
+TEST_F(ViewerTest, DoesNotHedgeOnAFullLinkUntilItHasCaughtUp) {
+  start_viewer();
+  for (int count = 0; count < 5; ++count) {
+    send_frames(20, 75ms);
+    send_frames(1, 1s);
+  }
+  EXPECT_TRUE(second.requests.empty());
+  EXPECT_TRUE(causes.empty());
+  send_frames(400, 1ms);
+  simulation.run_for(130ms);
+  EXPECT_EQ(second.requests.size(), 1);
+}
+
+TEST_F(ViewerTest, HedgesAtOnceAfterAPauseOfTheSource) {
+  start_viewer();
+  send_frames(10, 30ms);
+  first.sends_heartbeats = true;
+  first.connection->send(Heartbeat{});
+  simulation.run_for(3s);
+  send_frames(1, 130ms);
+  EXPECT_EQ(second.requests.size(), 1);
 }
 
 TEST_F(ViewerTest, SwitchesWithoutAnInterruptionOrADuplicate) {
