@@ -72,6 +72,10 @@ TEST(ShardRecords, MergeIntoOneReport) {
   EXPECT_EQ(report["clock_error_ms"], 2);
   EXPECT_EQ(report["cpu_cores"]["clients"], 0.5);
   EXPECT_TRUE(report["channels_per_core"].is_null());
+  ASSERT_EQ(report["shards"].size(), 2);
+  EXPECT_EQ(report["shards"][1]["index"], 1);
+  EXPECT_EQ(report["shards"][1]["added_delay_p99_ms"], 2);
+  EXPECT_GT(report["shards"][1]["received_mbit_s"], 0);
 }
 
 TEST(ShardRecords, DifferentHistoriesAreViolation) {

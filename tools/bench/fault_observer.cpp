@@ -1,5 +1,7 @@
 #include "bench/fault_observer.h"
 
+#include "base/core/timing.h"
+
 namespace tracksplit::bench {
 namespace {
 
@@ -77,6 +79,15 @@ void FaultObserver::handle_before_event(const FaultEvent& event, const LeaseSnap
     const NodeEffect effect = get_node_effect(*plan_.faults[index].spec, node.role);
     cluster_.add_node_change(
         {.name = node.name, .role = node.role, .effect = effect, .start = now, .fault_index = index});
+    const Duration duration = plan_.faults[index].spec->duration.value_or(unbounded_time);
+    if (node.role == Role::merger && effect == NodeEffect::unavailable &&
+        (duration >= default_timing.silence_timeout ||
+         plan_.faults[index].spec->action != FaultAction::pause)) {
+      MergerFailure& failure = merger_failures_.emplace_back(MergerFailure{node.name, now});
+      for (const auto& [channel_name, channel] : leases) {
+        if (channel.voters.contains(node.name)) failure.channels.insert(channel_name);
+      }
+    }
   }
   for (const ChannelModel& channel : plan_.channels) {
     ChannelImpact impact{.affects_all_outputs =

@@ -23,6 +23,7 @@ class FaultObserver {
   void count_moved_tracks(const LeaseSnapshot& leases, Duration now);
 
   const std::vector<FaultOutcome>& get_outcomes() const { return outcomes_; }
+  const std::vector<MergerFailure>& get_merger_failures() const { return merger_failures_; }
 
  private:
   struct MoveCount {
@@ -41,6 +42,7 @@ class FaultObserver {
   std::map<size_t, std::shared_ptr<FaultNotice>> unapplied_notices_;
   std::map<size_t, MoveCount> move_counts_;
   std::vector<FaultOutcome> outcomes_;
+  std::vector<MergerFailure> merger_failures_;
 };
 
 }  // namespace tracksplit::bench

@@ -144,8 +144,12 @@ class LoadGenerator::Worker {
     Measurements& measurements = recorder_.measurements;
     const Duration now = context_.clock.now();
     // On an audience thread this timer is the only scheduled event, and so the measure of its lag.
-    if (now >= scenario.warmup && now < scenario.duration)
+    if (now < scenario.warmup) {
+      warmup_paused_time_ = loop_.get_paused_time();
+    } else if (now < scenario.duration) {
       measurements.generator_lag.add(now - next_progress_time_);
+      measurements.generator_paused_time = loop_.get_paused_time() - warmup_paused_time_;
+    }
     next_progress_time_ = (now / progress_interval + 1) * progress_interval;
     progress_timer_->start_at(context_.clock.origin + next_progress_time_);
     measurements.viewer_counts.resize(
@@ -173,6 +177,7 @@ class LoadGenerator::Worker {
   LoadContext context_;
   std::unique_ptr<Timer> progress_timer_;
   Duration next_progress_time_{};
+  Duration warmup_paused_time_{};
   std::vector<std::unique_ptr<Timer>> notice_timers_;
   std::vector<std::unique_ptr<LoadClient>> clients_;
   mutable std::mutex mutex_;

@@ -7,6 +7,7 @@
 #include "bench/fault_observer.h"
 #include "bench/log_audit.h"
 #include "bench/report.h"
+#include "bench/status_counters.h"
 #include "faults/disk_usage.h"
 
 namespace tracksplit::bench {
@@ -74,6 +75,7 @@ class LocalRun {
     injector_.stop();
     record_.measurements = load_->finish();
     record_.faults = observer_.get_outcomes();
+    record_.merger_failures = observer_.get_merger_failures();
     const std::vector<ChannelService> services = state_.list_services();
     check_suspensions(services, starved_nodes_, record_.measurements.violations);
     if (!starved_nodes_.empty()) record_.control_channel_count = compute_control_channel_count(services);
@@ -89,9 +91,10 @@ class LocalRun {
   std::vector<nlohmann::json> query_nodes(std::optional<Role> role, const std::string& channel) {
     std::vector<NodeInfo> nodes = cluster_.get_nodes(role);
     std::erase_if(nodes, [](const NodeInfo& node) {
-      const bool has_counters = node.role == Role::merger || get_processor_pool(node.role);
-      return !has_counters || node.state == ProcessState::stopped || node.state == ProcessState::paused;
+      return node.role == Role::coordinator || node.state == ProcessState::stopped ||
+             node.state == ProcessState::paused;
     });
+    for (const NodeInfo& node : nodes) counters_.set_zone(node.name, std::to_string(node.zone_index));
     std::vector<nlohmann::json> statuses = query_statuses(nodes, channel, status_timeout);
     counters_.update(statuses);
     return statuses;

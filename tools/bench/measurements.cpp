@@ -9,12 +9,12 @@ void Measurements::merge(const Measurements& other) {
        {&Self::acked_unit_count, &Self::delivered_unit_count, &Self::admitted_channel_count,
         &Self::refused_channel_count, &Self::ended_channel_count, &Self::suspended_channel_count,
         &Self::viewer_disconnect_count, &Self::viewer_refusal_count, &Self::verified_unit_count,
-        &Self::fallback_count, &Self::bystander_fallback_count}) {
+        &Self::fallback_count, &Self::bystander_fallback_count, &Self::received_size}) {
     this->*counter += other.*counter;
   }
   suspended_time += other.suspended_time;
-  for (const auto maximum :
-       {&Self::skew, &Self::output_gap, &Self::admission_delay, &Self::worst_channel_added_delay}) {
+  for (const auto maximum : {&Self::skew, &Self::output_gap, &Self::admission_delay,
+                             &Self::worst_channel_added_delay, &Self::generator_paused_time}) {
     raise_maximum(this->*maximum, other.*maximum);
   }
   raise_maximum(worst_track_fallback_ratio, other.worst_track_fallback_ratio);
@@ -22,6 +22,11 @@ void Measurements::merge(const Measurements& other) {
        {&Self::delay, &Self::added_delay, &Self::bystander_delay, &Self::bystander_added_delay,
         &Self::ack_delay, &Self::join_delay, &Self::warmup_join_delay, &Self::generator_lag}) {
     (this->*histogram).merge(other.*histogram);
+  }
+  gaps.merge(other.gaps);
+  for (const auto& [edge, frames] : other.edge_frames) {
+    edge_frames[edge].total_count += frames.total_count;
+    edge_frames[edge].late_count += frames.late_count;
   }
   faults.resize(std::max(faults.size(), other.faults.size()));
   for (size_t index = 0; index < other.faults.size(); ++index) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bench/gap_log.h"
 #include "bench/histogram.h"
 #include "bench/violations.h"
 
@@ -10,6 +11,12 @@ struct FaultMeasurements {
   std::optional<Duration> output_gap;
   std::optional<Duration> recovery;
   uint64_t fallback_count = 0;
+};
+
+/// The frames that viewers got from one edge, and those whose added delay was above late_frame_threshold.
+struct EdgeFrames {
+  uint64_t total_count = 0;
+  uint64_t late_count = 0;
 };
 
 /// What the clients of one thread, one process or one whole run observed.
@@ -32,11 +39,15 @@ struct Measurements {
   uint64_t verified_unit_count = 0;
   uint64_t fallback_count = 0;
   uint64_t bystander_fallback_count = 0;
+  /// Payload bytes at all viewers after the warm-up.
+  uint64_t received_size = 0;
 
   std::optional<Duration> skew;
   std::optional<Duration> output_gap;
   std::optional<Duration> admission_delay;
   std::optional<Duration> worst_channel_added_delay;
+  /// Of the thread that was paused for longest after the warm-up.
+  std::optional<Duration> generator_paused_time;
   std::optional<double> worst_track_fallback_ratio;
 
   Histogram delay;
@@ -47,6 +58,10 @@ struct Measurements {
   Histogram join_delay;
   Histogram warmup_join_delay;
   Histogram generator_lag;
+
+  GapLog gaps;
+  /// By the edge's address.
+  std::map<std::string, EdgeFrames> edge_frames;
 
   /// Indexed like RunPlan::faults.
   std::vector<FaultMeasurements> faults;

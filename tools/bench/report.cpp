@@ -4,30 +4,13 @@
 #include <numeric>
 #include <ostream>
 
-#include "bench/run_record.h"
+#include "bench/report_metrics.h"
+#include "bench/tail_report.h"
 
 namespace tracksplit::bench {
 namespace {
 
-using Json = nlohmann::ordered_json;
-
-Json to_metric(Duration value) { return to_milliseconds(value); }
-Json to_metric(uint64_t value) { return value; }
-Json to_metric(double value) { return value; }
-template <class Value>
-Json to_metric(const std::optional<Value>& value) {
-  return value ? to_metric(*value) : Json();
-}
-
-Json get_percentile(const Histogram& histogram, double quantile) {
-  return to_metric(histogram.get_percentile(quantile));
-}
-double round_metric(double value) { return std::round(value * 1000) / 1000; }
 double to_megabytes(uint64_t size) { return round_metric(static_cast<double>(size) / (1024 * 1024)); }
-
-Json divide(double dividend, std::optional<double> divisor) {
-  return divisor > 0 ? Json(dividend / *divisor) : Json();
-}
 
 void add_violations(Json& report, const ViolationLog& violations) {
   report["violation_count"] = violations.get_total_count();
@@ -195,6 +178,7 @@ Json make_report(const RunPlan& plan, const RunRecord& record, bool applies_expe
   report["shard_count"] = record.shard.count;
   report["clock_error_ms"] = to_metric(record.clock_error);
   report["compared_block_count"] = record.compared_block_count;
+  add_tail_metrics(report, plan, record);
   add_fault_metrics(report, plan, record);
   const Json expectations = check_expectations(report, plan.scenario.expectations);
   const bool are_expectations_met = std::all_of(expectations.begin(), expectations.end(),

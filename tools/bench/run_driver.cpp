@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "base/core/process_usage.h"
@@ -56,7 +55,7 @@ class Driver {
     if (hooks_.on_stopping) hooks_.on_stopping();
     wait_until(scenario.duration);
     const UsageSample last_sample = take_sample();
-    if (first_sample) compute_core_counts(*first_sample, last_sample);
+    if (first_sample) compute_increases(*first_sample, last_sample);
     wait_until_drained();
 
     const UsageSample final_sample = take_sample();
@@ -73,7 +72,7 @@ class Driver {
       if (options_.is_cancelled()) throw RunCancelled();
       if (now >= next_report_time_) {
         next_report_time_ = (now / report_interval + 1) * report_interval;
-        if (now < plan_.scenario.duration) metrics_.samples.push_back(take_sample());
+        if (now < plan_.scenario.duration) metrics_.samples.emplace_back(take_sample()).totals = {};
         print_progress(now);
       } else if (hooks_.poll_cluster && now >= next_poll_time_) {
         hooks_.poll_cluster();
@@ -123,7 +122,7 @@ class Driver {
     return sample;
   }
 
-  void compute_core_counts(UsageSample first, const UsageSample& last) {
+  void compute_increases(UsageSample first, const UsageSample& last) {
     const double elapsed_s = to_seconds(last.time - first.time);
     for (const auto& [role, usage] : last.roles) {
       metrics_.cpu_cores[role] = to_seconds(usage.cpu_time - first.roles[role].cpu_time) / elapsed_s;
@@ -131,6 +130,10 @@ class Driver {
     if (first.stage_cpu_time && last.stage_cpu_time) {
       metrics_.stage_cores = to_seconds(*last.stage_cpu_time - *first.stage_cpu_time) / elapsed_s;
     }
+    metrics_.totals = last.totals;
+    for (auto& [name, count] : metrics_.totals.counters) count -= first.totals.counters[name];
+    for (auto& [source, count] : metrics_.totals.late_frame_counts)
+      count -= first.totals.late_frame_counts[source];
   }
 
   void print_progress(Duration now) const {
@@ -153,29 +156,6 @@ class Driver {
 };
 
 }  // namespace
-
-void CounterSum::update(const std::string& node_name, uint64_t value) {
-  uint64_t& last_value = last_values_.try_emplace(node_name, value).first->second;
-  // A counter that went down has restarted from zero.
-  sum_ += value >= last_value ? value - last_value : value;
-  last_value = value;
-}
-
-void StatusCounters::update(const std::vector<nlohmann::json>& statuses) {
-  const std::lock_guard lock(mutex_);
-  for (const nlohmann::json& status : statuses) {
-    if (!status.contains("counters")) continue;
-    const nlohmann::json& counters = status["counters"];
-    stage_cpu_us_.update(status.at("name"), counters.value("stage_cpu_us", uint64_t{0}));
-    fenced_result_count_.update(status.at("name"), counters.value("fenced_result_count", uint64_t{0}));
-  }
-}
-
-void StatusCounters::fill_sample(UsageSample& sample) const {
-  const std::lock_guard lock(mutex_);
-  sample.stage_cpu_time = Duration(stage_cpu_us_.get_sum());
-  sample.fenced_result_count = fenced_result_count_.get_sum();
-}
 
 UsageMetrics drive_load(const RunPlan& plan, const LoadGenerator& load, ScenarioClock clock,
                         const RunOptions& options, const DriverHooks& hooks) {

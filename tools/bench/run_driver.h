@@ -25,30 +25,6 @@ struct RunOptions {
   std::optional<Credentials> credentials;
 };
 
-/// Sums the increases of one counter over nodes that come, go and restart.
-class CounterSum {
- public:
-  void update(const std::string& node_name, uint64_t value);
-  uint64_t get_sum() const { return sum_; }
-
- private:
-  std::map<std::string, uint64_t> last_values_;
-  uint64_t sum_ = 0;
-};
-
-/// The counters that the report takes from node status. Thread-safe.
-class StatusCounters {
- public:
-  /// Skips the null status of a node that did not answer.
-  void update(const std::vector<nlohmann::json>& statuses);
-  void fill_sample(UsageSample& sample) const;
-
- private:
-  mutable std::mutex mutex_;
-  CounterSum stage_cpu_us_;
-  CounterSum fenced_result_count_;
-};
-
 struct DriverHooks {
   /// Runs about once a second.
   std::function<void()> poll_cluster;

@@ -8,7 +8,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int record_version = 2;
+constexpr int record_version = 3;
 
 template <class Value>
 concept Optional = std::is_same_v<Value, std::optional<typename Value::value_type>>;
@@ -53,6 +53,8 @@ void convert_from_json(const json& source, Value& value) {
       convert_from_json(entry.at(0), key);
       convert_from_json(entry.at(1), value[key]);
     }
+  } else if constexpr (std::is_same_v<Value, std::set<std::string>>) {
+    source.get_to(value);
   } else if constexpr (std::ranges::range<Value>) {
     if constexpr (requires { value.resize(0); }) value.resize(source.size());
     for (auto& element : value) convert_from_json(source.at(index++), element);
@@ -70,6 +72,7 @@ void merge_usage(UsageMetrics& merged, const UsageMetrics& other) {
   merged.stage_cores = other.stage_cores;
   merged.fenced_result_count = other.fenced_result_count;
   merged.samples = other.samples;
+  merged.totals = other.totals;
 }
 
 void compare_histories(RunRecord& merged, const RunRecord& other) {
@@ -91,6 +94,17 @@ void compare_histories(RunRecord& merged, const RunRecord& other) {
 }
 
 }  // namespace
+
+ShardSummary summarize_shard(const RunRecord& record) {
+  const Measurements& measured = record.measurements;
+  return {.index = record.shard.index,
+          .paused_time = measured.generator_paused_time,
+          .generator_lag_p99 = measured.generator_lag.get_percentile(0.99),
+          .received_size = measured.received_size,
+          .added_delay_p99 = measured.added_delay.get_percentile(0.99),
+          .added_delay_p999 = measured.added_delay.get_percentile(0.999),
+          .output_gap = measured.output_gap};
+}
 
 std::vector<FaultOutcome> plan_fault_outcomes(const RunPlan& plan) {
   std::vector<FaultOutcome> outcomes;
@@ -153,6 +167,8 @@ RunRecord merge_records(const RunPlan& plan, std::vector<RunRecord> records) {
     if (std::exchange(previous_index, index) == index)
       throw std::runtime_error(fmt::format("shard={} has two records", index));
     merged.measurements.merge(record.measurements);
+    merged.shard_summaries.push_back(summarize_shard(record));
+    std::ranges::copy(record.merger_failures, std::back_inserter(merged.merger_failures));
     merged.verified_histories.insert(record.verified_histories.begin(), record.verified_histories.end());
     merge_usage(merged.usage, record.usage);
     for (const std::string& failure : record.failures)

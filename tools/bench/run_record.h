@@ -18,6 +18,28 @@ struct RoleUsage {
   std::optional<uint64_t> disk_bytes;
 };
 
+/// The counters of the nodes that the report sums under the same names.
+inline constexpr std::array node_counter_names{"false_alarm_count",     "hedge_count",
+                                               "cancelled_hedge_count", "pre_vote_count",
+                                               "leadership_count",      "planned_move_count"};
+inline constexpr const char* peer_bytes_name = "peer_bytes";
+inline constexpr const char* cross_zone_bytes_name = "cross_zone_bytes";
+
+/// To what a channel's leader attributes a late frame.
+struct DelaySource {
+  std::string hop;
+  std::string node;
+
+  auto operator<=>(const DelaySource&) const = default;
+};
+
+/// Sums over all nodes.
+struct NodeTotals {
+  /// A counter that no node reports is absent.
+  std::map<std::string, uint64_t> counters;
+  std::map<DelaySource, uint64_t> late_frame_counts;
+};
+
 struct UsageSample {
   Duration time{};
   /// By role name.
@@ -25,6 +47,7 @@ struct UsageSample {
   /// Since the start of the run; empty if this process does not query the nodes.
   std::optional<Duration> stage_cpu_time;
   std::optional<uint64_t> fenced_result_count;
+  NodeTotals totals;
 };
 
 /// The processor time and memory of a run, by role name.
@@ -34,6 +57,19 @@ struct UsageMetrics {
   std::optional<double> stage_cores;
   std::optional<uint64_t> fenced_result_count;
   std::vector<UsageSample> samples;
+  /// From the end of the warm-up until the publishers stop.
+  NodeTotals totals;
+};
+
+/// The figures that show whether a load generator itself delayed the frames.
+struct ShardSummary {
+  uint32_t index = 0;
+  std::optional<Duration> paused_time;
+  std::optional<Duration> generator_lag_p99;
+  uint64_t received_size = 0;
+  std::optional<Duration> added_delay_p99;
+  std::optional<Duration> added_delay_p999;
+  std::optional<Duration> output_gap;
 };
 
 /// What became of one planned fault.
@@ -69,7 +105,12 @@ struct RunRecord {
   std::optional<uint32_t> control_channel_count;
   /// Blocks of bundles that were compared between shards.
   uint64_t compared_block_count = 0;
+  std::vector<MergerFailure> merger_failures;
+  /// Only in a merged record.
+  std::vector<ShardSummary> shard_summaries;
 };
+
+ShardSummary summarize_shard(const RunRecord& record);
 
 /// Returns the outcomes that are known before the run: those of the publisher faults.
 std::vector<FaultOutcome> plan_fault_outcomes(const RunPlan& plan);

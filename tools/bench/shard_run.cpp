@@ -5,7 +5,9 @@
 
 #include "adapters/links/status_query.h"
 #include "base/net/event_loop.h"
+#include "bench/merger_watch.h"
 #include "bench/report.h"
+#include "bench/status_counters.h"
 
 namespace tracksplit::bench {
 namespace {
@@ -23,7 +25,8 @@ constexpr Duration poll_interval_per_shard = 200ms;
 
 /// Returns the status of each node, in order, or null for one that does not answer.
 std::vector<json> query_addresses(const EventLoopOptions& loop_options,
-                                  const std::vector<std::string>& addresses) {
+                                  const std::vector<std::string>& addresses,
+                                  const StatusRequest& request = {}) {
   std::vector<json> statuses(addresses.size());
   size_t pending_count = addresses.size();
   EventLoop loop(loop_options);
@@ -31,7 +34,7 @@ std::vector<json> query_addresses(const EventLoopOptions& loop_options,
   queries.reserve(addresses.size());
   for (size_t index = 0; index < addresses.size(); ++index) {
     queries.push_back(
-        query_status(loop, addresses[index], {}, status_timeout, [&, index](const StatusResult& result) {
+        query_status(loop, addresses[index], request, status_timeout, [&, index](const StatusResult& result) {
           if (json status = json::parse(result.json.value_or(""), nullptr, false); status.is_object())
             statuses[index] = std::move(status);
           if (--pending_count == 0) loop.stop();
@@ -75,6 +78,7 @@ class ShardRun {
     if (is_monitor()) hooks.sample_usage = [this](UsageSample& sample) { sample_usage(sample); };
     record.usage = drive_load(plan_, *load_, clock_, options_.run, hooks);
     record.measurements = load_->finish();
+    record.merger_failures = merger_watch_.get_failures();
     store_histories(load_->get_history_summaries(), record);
 
     // The clocks drift apart during the run; if the reference is gone, the initial error is all that is
@@ -134,11 +138,13 @@ class ShardRun {
 
   /// Returns false if no leader answers.
   bool refresh_nodes() {
-    const std::vector<json> statuses = query_addresses(loop_options_, options_.coordinators);
+    const std::vector<json> statuses =
+        query_addresses(loop_options_, options_.coordinators, {.channel = is_monitor() ? "*" : ""});
     const auto leader = std::ranges::find_if(statuses, [](const json& status) {
       return status.contains("nodes") && status.value("is_leader", false);
     });
     if (leader == statuses.end()) return false;
+    if (load_ && leader->contains("channels")) merger_watch_.update(*leader, clock_.now());
     Endpoints listed;
     node_roles_.clear();
     for (const std::string& address : options_.coordinators)
@@ -147,6 +153,7 @@ class ShardRun {
       const std::string role = node.at("role");
       if (node.at("state") == "down" || node.at("state") == "lost" || role == "coordinator") continue;
       node_roles_[node.at("peer_address")] = role;
+      counters_.set_zone(node.at("name"), node.at("zone"));
       if (node.at("state") != "up") continue;
       if (role == "ingest") listed.ingests.push_back(node.at("client_address"));
       if (role == "edge") listed.edges.push_back(node.at("client_address"));
@@ -222,6 +229,7 @@ class ShardRun {
   Duration listing_time_{};
   Duration next_usage_time_{};
   StatusCounters counters_;
+  MergerWatch merger_watch_;
   std::map<std::string, CounterSum> cpu_sums_;
   std::map<std::string, RoleUsage, std::less<>> role_usage_;
   std::optional<LoadGenerator> load_;

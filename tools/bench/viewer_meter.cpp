@@ -1,6 +1,19 @@
 #include "bench/viewer_meter.h"
 
+#include "base/core/timing.h"
+
 namespace tracksplit::bench {
+namespace {
+
+size_t compute_payload_size(const Bundle& bundle) {
+  size_t size = 0;
+  for (const auto* units : {&bundle.video.frames, &bundle.audio.packets, &bundle.audio.captions}) {
+    for (const OutputUnit& output : *units) size += output.unit.payload.size();
+  }
+  return size;
+}
+
+}  // namespace
 
 ViewerMeter::ViewerMeter(Recorder& recorder, const ChannelModel& channel, size_t language_index,
                          ViewerKind kind, Duration connect_time)
@@ -20,6 +33,7 @@ void ViewerMeter::set_connected(bool is_connected) {
 
 void ViewerMeter::handle_accepted(const std::string& address) {
   edge_address_ = address;
+  edge_frames_ = &recorder_.measurements.edge_frames[address];
   set_connected(true);
 }
 
@@ -45,6 +59,8 @@ std::optional<Duration> ViewerMeter::handle_bundle(const Bundle& bundle, Duratio
   const bool has_frame = !bundle.video.frames.empty();
   measurements.delivered_unit_count +=
       bundle.audio.packets.size() + bundle.audio.captions.size() + (has_frame ? 1 : 0);
+  const bool is_measured = now >= recorder_.plan.scenario.warmup;
+  if (is_measured) measurements.received_size += compute_payload_size(bundle);
   if (kind_ == ViewerKind::slow_reader) return std::nullopt;
   if (has_frame && !first_frame_time_) {
     first_frame_time_ = now;
@@ -72,6 +88,10 @@ std::optional<Duration> ViewerMeter::handle_bundle(const Bundle& bundle, Duratio
   const Duration downtime = channel_.get_downtime(times.due, now);
   const Duration added_delay = now - downtime - times.ideal_release;
   recorder_.record_frame(channel_state_, now, now - downtime - times.due, added_delay, is_bystander(now));
+  if (is_measured && edge_frames_ != nullptr) {
+    ++edge_frames_->total_count;
+    if (added_delay > late_frame_threshold) ++edge_frames_->late_count;
+  }
   if (times.ideal_release >= admission_time_)
     stalls_.check_added_delay(added_delay, times.ideal_release, now);
   return added_delay;
@@ -82,7 +102,9 @@ void ViewerMeter::record_arrival(Source source, Duration now) {
   if (!last_time) return;
   const TimeInterval gap{std::exchange(*last_time, now), now};
   if (is_suspended_) return;
-  recorder_.record_gap(gap.start, now, recorder_.cluster.get_sending_time(channel_, gap));
+  const Duration length = recorder_.cluster.get_sending_time(channel_, gap);
+  recorder_.record_gap(gap.start, now, length);
+  recorder_.measurements.gaps.add(channel_.get_index(), gap.start, length, edge_address_);
   if (!is_refused_) stalls_.check_gap(source, gap);
 }
 

@@ -50,6 +50,8 @@ class ViewerMeter {
   bool is_refused_ = false;
   Duration admission_time_{};
   std::string edge_address_;
+  /// In the recorder's measurements; null before the first acceptance.
+  EdgeFrames* edge_frames_ = nullptr;
   Duration edge_affected_until_{};
 };
 

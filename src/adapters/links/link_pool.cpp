@@ -51,6 +51,7 @@ struct ManagedLink final : Link {
   /// Which of the latest round trips were late.
   std::bitset<16> late_echoes;
   Instant last_receive_time;
+  uint64_t received_size = 0;
   /// Observed times.
   std::optional<Instant> probe_time;
   Instant connect_time;
@@ -167,13 +168,20 @@ class LinkPool::Impl {
     return link;
   }
 
-  /// Returns the role's JSON object with the members "false_alarm_count" and "process" added.
+  /// Returns the role's JSON object with the members "false_alarm_count", "links" and "process" added.
   std::string get_status(const StatusRequest& request) const {
     std::string json = handlers_.on_status ? handlers_.on_status(request) : "{}";
     const std::string process = runtime_.get_process_status();
     if (process == "{}" || json == "{}" || !json.ends_with('}')) return json;
-    return json.insert(json.size() - 1,
-                       fmt::format(R"(,"false_alarm_count":{},"process":{})", false_alarm_count_, process));
+    std::vector<std::string> links;
+    for (const auto& [id, link] : links_) {
+      // Control links carry no channel, and a coordinator has one for each node.
+      if (link->received_size == 0 || link->get_peer_role() == Role::coordinator) continue;
+      links.push_back(fmt::format(R"({{"link_id":{},"peer_id":{},"received_bytes":{}}})", to_integer(id),
+                                  to_integer(link->get_peer()), link->received_size));
+    }
+    return json.insert(json.size() - 1, fmt::format(R"(,"false_alarm_count":{},"links":[{}],"process":{})",
+                                                    false_alarm_count_, fmt::join(links, ","), process));
   }
 
   void connect(ManagedLink& link) {
@@ -233,6 +241,7 @@ class LinkPool::Impl {
       return fail_link(link, error.message);
     }
     if (!link.is_identified) return handle_first_frame(link, frame);
+    link.received_size += frame_header_size + frame.body.size();
     if (!link.peer_.is_urgent) record_arrival(link, runtime_.get_observed_time());
     // A handler may have hung up.
     if (!link.is_up_ || frame.type == Heartbeat::type) return;

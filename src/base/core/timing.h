@@ -46,6 +46,9 @@ inline constexpr Timing default_timing;
 /// The control plane is off the data path. Slow heartbeats let one coordinator serve 1,000 nodes.
 inline constexpr Timing control_timing{.heartbeat_interval = 200ms, .silence_timeout = 1500ms};
 
+/// A frame with more added delay than this is attributed to a hop and a node.
+inline constexpr Duration late_frame_threshold = 2 * default_timing.get_min_jitter();
+
 /// Estimates how late a peer's messages may be although it is healthy. It follows the second largest recent
 /// lateness, so that a noisy machine gets more time and a single outage does not delay the next detection.
 class JitterEstimator {

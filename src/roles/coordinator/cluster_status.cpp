@@ -31,6 +31,7 @@ json describe_node(const ClusterState& state, const NodeEntry& node) {
                    {"http_address", node.http_address},
                    {"item_count", status.load.item_count},
                    {"pressure", status.load.pressure}};
+  if (!status.is_connected) description["disconnected_ms"] = (state.now() - status.disconnect_time) / 1ms;
   if (node.role == Role::merger) {
     description["replica_count"] = status.usage.replica_count;
     description["leader_count"] = status.usage.leader_count;

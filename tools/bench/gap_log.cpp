@@ -1,0 +1,54 @@
+#include "bench/gap_log.h"
+
+#include "bench/channel_model.h"
+#include "bench/measurements.h"
+
+namespace tracksplit::bench {
+
+void GapLog::add(uint32_t channel_index, Duration start, Duration length, const std::string& edge) {
+  if (length < min_listed_length) return raise_maximum(longest_unlisted, length);
+  Gap& gap = gaps[{channel_index, start / 1s}];
+  if (length > gap.length) gap = {channel_index, start, length, edge};
+}
+
+void GapLog::merge(const GapLog& other) {
+  raise_maximum(longest_unlisted, other.longest_unlisted);
+  for (const auto& [key, gap] : other.gaps) add(gap.channel_index, gap.start, gap.length, gap.edge);
+}
+
+std::vector<Gap> GapLog::list_longest(size_t max_count) const {
+  std::vector<Gap> longest;
+  longest.reserve(gaps.size());
+  for (const auto& [key, gap] : gaps) longest.push_back(gap);
+  std::ranges::stable_sort(longest, std::greater(), &Gap::length);
+  longest.resize(std::min(longest.size(), max_count));
+  return longest;
+}
+
+DoubleFailureSummary summarize_double_failures(const GapLog& log,
+                                               const std::vector<MergerFailure>& failures) {
+  std::map<std::string, std::vector<Duration>> second_failure_times;
+  for (const MergerFailure& first : failures) {
+    for (const MergerFailure& second : failures) {
+      const Duration interval = second.time - first.time;
+      if (first.merger == second.merger || interval < 0us || interval > double_failure_window) continue;
+      for (const std::string& channel : second.channels) {
+        if (first.channels.contains(channel)) second_failure_times[channel].push_back(second.time);
+      }
+    }
+  }
+  DoubleFailureSummary summary{.channel_count = second_failure_times.size(),
+                               .other_gap = log.longest_unlisted};
+  for (const auto& [key, gap] : log.gaps) {
+    const auto times = second_failure_times.find(get_channel_name(gap.channel_index));
+    const auto overlaps_gap = [start = gap.start, end = gap.start + gap.length](Duration time) {
+      return end >= time && start <= time + double_failure_window;
+    };
+    const bool is_double_failure =
+        times != second_failure_times.end() && std::ranges::any_of(times->second, overlaps_gap);
+    raise_maximum(is_double_failure ? summary.gap : summary.other_gap, gap.length);
+  }
+  return summary;
+}
+
+}  // namespace tracksplit::bench
