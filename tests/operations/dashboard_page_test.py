@@ -77,6 +77,12 @@ class DashboardPageTest(DashboardTestCase):
         self.assertEqual(self.query_elements("#channels .badge")[0], "no quorum")
         self.assertEqual(self.query_elements("#nodes .badge.muted"), ["drained"])
 
+    def test_avoided_node_is_marked_and_can_be_drained(self) -> None:
+        self.cluster["nodes"][0] |= {"state": "up", "is_drained": False, "is_avoided": True}
+        self.wait_for_text("#nodes .badge.warning", "avoided")
+        self.wait_for_text("#summary", "1 avoided")
+        self.assertEqual(self.query_elements("#nodes button"), ["Drain"])
+
     def test_tiles_agree_with_the_filter_and_name_the_limiting_resource(self) -> None:
         self.click_element("[data-filter=under-replicated]")
         self.assertEqual(self.query_elements("#channels a"), ["fallback", "under_replicated"])

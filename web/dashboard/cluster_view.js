@@ -7,10 +7,13 @@ import {
 
 const EVENT_CLASSES = {
   "channel.degraded": "bad", "channel.fell_back": "bad", "node.failed": "bad", "channel.refused": "warning",
-  "channel.continued": "warning", "channel.recovered": "good",
+  "channel.continued": "warning", "node.avoided": "warning", "channel.recovered": "good",
 };
 
-const getNodeState = (node) => node.is_drained && node.state !== "lost" ? "drained" : node.state;
+function getNodeState(node) {
+  if (node.is_drained && node.state !== "lost") return "drained";
+  return node.is_avoided && node.state === "up" ? "avoided" : node.state;
+}
 
 function createTile(title, value, className, ...details) {
   return createElement("div", { class: "tile", "data-key": title },
@@ -46,7 +49,7 @@ export function renderSummary(cluster) {
   updateChildren(getElement("coordinators"), coordinators.map((node) =>
     createBadge(node.state, `${node.name ?? node.address}: ${formatState(node.state)}`)));
   const countNodes = (state) => cluster.nodes.filter((node) => getNodeState(node) === state).length;
-  const otherStates = ["down", "lost", "draining", "drained"].filter(countNodes);
+  const otherStates = ["down", "lost", "avoided", "draining", "drained"].filter(countNodes);
   updateChildren(getElement("summary"), [
     createTile("Channels", gauges.live_channel_count, "",
       createText("muted", `${formatNumber(cluster.channels_by_condition.healthy?.length ?? 0)} healthy`),
@@ -63,7 +66,8 @@ export function renderSummary(cluster) {
 
 export function renderNodes(cluster) {
   const nodes = filterRows(cluster.nodes, "node-filter", (node) => [node.name, node.role, node.zone, getNodeState(node)]);
-  nodes.sort((first, second) => (first.state === "up") - (second.state === "up") || compareNames(first.name, second.name));
+  nodes.sort((first, second) => (getNodeState(first) === "up") - (getNodeState(second) === "up")
+    || compareNames(first.name, second.name));
   updateChildren(getElement("nodes"), nodes.map((node) => createRow(
     node.node_id, node.name, node.role.replace("_processor", ""), createBadge(getNodeState(node)), node.zone,
     node.item_count, createMeter(node.pressure), node.state === "up" ? createActionButton("Drain", node.name) : "")));
