@@ -23,6 +23,10 @@ constexpr uint64_t small_renderer_ratio = 8;
 /// Up to this utilization a replay finds an idle core.
 constexpr double max_idle_utilization = 0.5;
 
+/// A processor of the merger's own zone counts as this much less loaded. It is below imbalance_threshold, so
+/// it starts no move.
+constexpr double own_zone_discount = 0.15;
+
 /// What the processor will have reserved once the offers and moves in progress are complete.
 LeaseUsage predict_usage(const ProcessorView& processor) {
   const LeaseUsage usage = processor.load->reserved + processor.offered;
@@ -103,7 +107,11 @@ std::tuple<double, uint64_t, uint64_t> compute_score(const ProcessorView& proces
     return {0, processor.last_replay_number, hash};
   // Small renderers would all gather on the processor that has one lane fewer, and fill the space for it.
   if (request.cost_microcores * small_renderer_ratio < request.lane_microcores) return {1, 0, hash};
-  return {compute_utilization(processor, added), 0, 0};
+  const double utilization = compute_utilization(processor, added);
+  // A second copy or a failover must not depend on the leader's zone, and a busy pool needs the even spread.
+  const bool prefers_zone = processor.is_in_own_zone && request.reservation == Reservation::planned &&
+                            utilization <= max_idle_utilization;
+  return {prefers_zone ? utilization * (1 - own_zone_discount) : utilization, 0, 0};
 }
 
 bool is_usable(const ProcessorView& processor) {
@@ -211,6 +219,8 @@ ProcessorHandle ProcessorPlacement::find_best(const PlacementRequest& request, I
         contains(request.excluded, id) || !processor->is_in_window || !has_capacity(*processor, request)) {
       continue;
     }
+    // It would end at once.
+    if (request.reservation == Reservation::duplicate && processor->entry.is_avoided) continue;
     const std::tuple rank(!processor->is_responsive(), is_penalized, processor->entry.is_avoided,
                           contains(request.avoided, id), displaces_lane(*processor, request),
                           processor->load->is_saturated, compute_score(*processor, request));

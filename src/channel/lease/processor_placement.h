@@ -30,6 +30,7 @@ struct ProcessorView {
   uint32_t warming_count = 0;
   /// One of the processors that this merger places new leases on.
   bool is_in_window = false;
+  bool is_in_own_zone = false;
   /// Dialed only for the leases of an earlier leader, which move away so that links do not accumulate.
   bool is_inherited = false;
   /// The last LinkIdleness on the current connection.

@@ -272,6 +272,9 @@ void Track::start_move(MoveReason reason, Instant now) {
 
 void Track::maintain_standby(Instant now) {
   if (viewer_count_ == 0 && !is_slow_to_start_) return end_candidate();
+  // A stage that is slow to start keeps its second copy, because a failure during a new start would cost
+  // more.
+  if (has_duplicate() && !is_slow_to_start_ && candidate_->get_processor().entry.is_avoided) end_candidate();
   if (has_duplicate()) {
     // The viewer count is rounded down to a power of two, so that small changes send no message.
     return candidate_->reserve_capacity(Reservation::duplicate, std::bit_floor(viewer_count_),

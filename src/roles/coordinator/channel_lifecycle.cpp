@@ -265,7 +265,7 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
   }
   const bool follows_interruption =
       predecessor != nullptr && (predecessor->state == ChannelState::live || predecessor->is_interrupted);
-  auto placement = choose_replicas(state_, compute_replica_demand(start.config),
+  auto placement = choose_replicas(state_, compute_replica_demand(start.config), start.ingest,
                                    follows_interruption ? predecessor : nullptr);
   if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
   const ChannelEntry* latest = state_.get_view().find_channel_by_name(start.config.request.name);

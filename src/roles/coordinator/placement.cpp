@@ -17,6 +17,8 @@ constexpr size_t preferred_peer_count = 6;
 /// Locality wins over balance until a merger exceeds the lightest by this share plus this many channels.
 constexpr int64_t balance_slack_percent = 15;
 constexpr int64_t balance_slack_channel_count = 4;
+/// The ingest's zone wins over the balance of leaders by this share, which is too small to start a move.
+constexpr int64_t zone_slack_percent = 5;
 /// A merger receives this many replicas before the others of its zone get their turn, however light it is.
 constexpr int64_t incoming_batch_size = 4;
 /// Planned moves wait while their target receives this many replicas.
@@ -78,6 +80,19 @@ const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>
   return candidates.front();
 }
 
+NodeId choose_leader(const ClusterState& state, const std::vector<Candidate>& candidates, int64_t weight,
+                     NodeId ingest) {
+  const NodeEntry* ingest_entry = state.get_view().find_node(ingest);
+  const auto get_rank = [&](const Candidate& candidate) {
+    int64_t leader_weight = candidate.usage->leader_weight;
+    if (ingest_entry != nullptr && candidate.node->zone == ingest_entry->zone)
+      leader_weight -= weight / 2 + leader_weight * zone_slack_percent / 100;
+    return std::tuple(state.get_status(candidate.node->id).was_evacuated, candidate.node->is_avoided,
+                      leader_weight, candidate.usage->demand.weight);
+  };
+  return std::ranges::min(candidates, {}, get_rank).node->id;
+}
+
 /// A running broadcast may use a merger whose disk space is fully reserved, at the cost of a shorter
 /// retention.
 bool can_shorten_retention(const ClusterState& state, const NodeEntry& merger,
@@ -124,7 +139,7 @@ size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId
 }
 
 std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
-                                                         const ReplicaDemand& demand,
+                                                         const ReplicaDemand& demand, NodeId ingest,
                                                          const ChannelEntry* predecessor) {
   std::vector<Candidate> eligible;
   std::vector<Candidate> fully_reserved;
@@ -159,11 +174,7 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
                     eligible.size(), available_count, demand.kbps, demand.disk_bytes, replica_count));
   }
 
-  std::vector<NodeId> replicas{std::ranges::min(eligible, {}, [&](const Candidate& candidate) {
-                                 return std::tuple(state.get_status(candidate.node->id).was_evacuated,
-                                                   candidate.node->is_avoided, candidate.usage->leader_weight,
-                                                   candidate.usage->demand.weight);
-                               }).node->id};
+  std::vector<NodeId> replicas{choose_leader(state, eligible, demand.weight, ingest)};
   while (replicas.size() < replication_factor) {
     std::erase_if(eligible, [&](const Candidate& candidate) {
       return candidate.node->id == replicas.back() ||

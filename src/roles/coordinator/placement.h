@@ -5,9 +5,10 @@
 namespace tracksplit {
 
 /// Chooses the mergers of a new channel, the leader first, or returns the refusal. The successor of
-/// `predecessor` may use its reservation, and gets two mergers if no third can take it.
+/// `predecessor` may use its reservation, and gets two mergers if no third can take it. Among equally busy
+/// mergers, the leader is in the zone of `ingest`.
 std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
-                                                         const ReplicaDemand& demand,
+                                                         const ReplicaDemand& demand, NodeId ingest,
                                                          const ChannelEntry* predecessor = nullptr);
 
 /// For each merger, the replicas that it has been given and that do not vote yet.

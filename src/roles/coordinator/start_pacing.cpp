@@ -44,7 +44,7 @@ NodeId find_unmeasured_node(const ClusterState& state, const ChannelConfig& conf
     return node != nullptr && state.get_status(id).is_connected && count_allowed_starts(state, *node) == 0;
   };
   if (must_wait(ingest)) return ingest;
-  const auto placement = choose_replicas(state, compute_replica_demand(config));
+  const auto placement = choose_replicas(state, compute_replica_demand(config), ingest);
   const auto* replicas = std::get_if<std::vector<NodeId>>(&placement);
   if (check_processor_capacity(state, config)) return NodeId::none;
   if (replicas == nullptr) return find_briefly_delayed_disk(state);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/core/checksum.h"
+#include "roles/edge/edge_zones.h"
 
 namespace tracksplit {
 namespace {
@@ -18,20 +19,22 @@ uint64_t mix_bits(uint64_t value) {
 
 const NodeEntry* EdgeTopology::find_ranked_edge(const std::string& channel_name, size_t rank) {
   if (!has_trees()) return nullptr;
-  const Ranking ranking = rank_edges(channel_name);
+  const Ranking ranking = rank_edges(channel_name, Order::viewers);
   return ranking.own_rank <= rank ? nullptr : directory_.find_node(ranking.edges[rank]);
 }
 
 const NodeEntry* EdgeTopology::find_parent(const std::string& channel_name) {
   if (!has_trees()) return nullptr;
-  const Ranking ranking = rank_edges(channel_name);
-  if (ranking.own_rank == 0 || ranking.own_rank == ranking.edges.size()) return nullptr;
+  const Ranking ranking = rank_edges(channel_name, Order::bundles);
+  if (ranking.own_rank == 0 || ranking.own_rank == ranking.edges.size() ||
+      is_entry_edge(directory_, channel_name, ranking.edges))
+    return nullptr;
   return directory_.find_node(ranking.edges[(ranking.own_rank - 1) / options_.relay_fanout]);
 }
 
 const NodeEntry* EdgeTopology::choose_child(const std::string& channel_name) {
   if (!has_trees()) return nullptr;
-  const Ranking ranking = rank_edges(channel_name);
+  const Ranking ranking = rank_edges(channel_name, Order::viewers);
   const size_t first_rank = ranking.own_rank * options_.relay_fanout + 1;
   if (first_rank >= ranking.edges.size()) return nullptr;
   const size_t child_count = std::min<size_t>(options_.relay_fanout, ranking.edges.size() - first_rank);
@@ -82,12 +85,13 @@ const std::vector<NodeId>& EdgeTopology::get_edges() {
   return *edges_;
 }
 
-EdgeTopology::Ranking EdgeTopology::rank_edges(const std::string& channel_name) {
+EdgeTopology::Ranking EdgeTopology::rank_edges(const std::string& channel_name, Order order) {
   const uint64_t seed = mix_bits(
       compute_checksum({reinterpret_cast<const uint8_t*>(channel_name.data()), channel_name.size()}));
   Ranking ranking{.edges = get_edges()};
   std::ranges::sort(ranking.edges, std::greater(),
                     [seed](NodeId id) { return mix_bits(seed ^ to_integer(id)); });
+  if (order == Order::viewers) promote_entry_edges(directory_, channel_name, ranking.edges);
   ranking.own_rank = std::ranges::find(ranking.edges, directory_.get_self_id()) - ranking.edges.begin();
   return ranking;
 }

@@ -40,6 +40,9 @@ class EdgeTopology {
   std::vector<std::string> choose_http_addresses(size_t max_count);
 
  private:
+  /// The order for viewers depends on where the channel's leader is. That for bundles must not, because it
+  /// rules out cycles.
+  enum class Order : uint8_t { viewers, bundles };
   struct Ranking {
     std::vector<NodeId> edges;
     /// The size of `edges` if this edge is not up in the directory.
@@ -48,7 +51,7 @@ class EdgeTopology {
 
   /// The edges that are up and not avoided, in id order.
   const std::vector<NodeId>& get_edges();
-  Ranking rank_edges(const std::string& channel_name);
+  Ranking rank_edges(const std::string& channel_name, Order order);
 
   Runtime& runtime_;
   const Directory& directory_;

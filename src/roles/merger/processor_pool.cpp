@@ -145,6 +145,7 @@ void ProcessorPool::update_window() {
 
   merger_count = std::max<size_t>(merger_count, 1);
   const size_t size = window_scale_ * compute_window_size(pool.size(), merger_count);
+  const NodeEntry* self = directory_.find_node(directory_.get_self_id());
   size_t offset = 0;
   // The coordinator's `down` is only a hint, so such a node is dialed too, without counting toward the size.
   for (size_t up_count = 0; offset < pool.size() && up_count < size; ++offset) {
@@ -152,9 +153,10 @@ void ProcessorPool::update_window() {
     if (entry.state == NodeState::up && !entry.is_avoided) ++up_count;
     ProcessorView& processor = dial_processor(entry);
     processor.is_in_window = true;
+    processor.is_in_own_zone = self != nullptr && self->zone == entry.zone;
     processor.is_inherited = false;
   }
-  covers_pool_ = offset == pool.size() && directory_.find_node(directory_.get_self_id()) != nullptr;
+  covers_pool_ = offset == pool.size() && self != nullptr;
   placement_.set_covers_pool(covers_pool_);
   sharing_merger_count_ =
       std::max(1.0, static_cast<double>(merger_count * offset) / static_cast<double>(pool.size() + 1));

@@ -45,6 +45,26 @@ TEST_F(ProcessorPlacementTest, ReplaysTakeIdleProcessorsInTurn) {
   EXPECT_EQ(counts, (std::map<NodeId, int>{{NodeId{1}, 2}, {NodeId{2}, 2}, {NodeId{3}, 2}}));
 }
 
+TEST_F(ProcessorPlacementTest, OwnZoneWinsOnlyPlannedLeasesOnSimilarlyIdleProcessors) {
+  struct Case {
+    uint64_t local_microcores;
+    uint64_t remote_microcores;
+    Reservation reservation;
+    bool is_local;
+  };
+  for (const Case& item : {Case{110'000, 100'000, Reservation::planned, true},
+                           Case{130'000, 100'000, Reservation::planned, false},
+                           Case{1'100'000, 1'050'000, Reservation::planned, false},
+                           Case{110'000, 100'000, Reservation::failover, false},
+                           Case{110'000, 100'000, Reservation::duplicate, false}}) {
+    placement.get_processors().clear();
+    add_processor({.reserved = {item.remote_microcores, 10}});
+    add_processor({.reserved = {item.local_microcores, 10}})->is_in_own_zone = true;
+    const ProcessorHandle chosen = placement.choose_processor({1000, item.reservation}, now);
+    EXPECT_EQ(chosen->is_in_own_zone, item.is_local) << item.local_microcores;
+  }
+}
+
 TEST_F(ProcessorPlacementTest, MeasuredLoadOfAnIdleProcessorMovesNothing) {
   const ProcessorHandle noisy = add_processor({.reserved = {30'000, 20}, .unreserved_microcores = 200'000});
   const ProcessorHandle quiet = add_processor({.reserved = {30'000, 20}});

@@ -86,6 +86,8 @@ void ScriptedChannel::change_processor(const std::string& action, NodeId node, D
     processor.latency = duration;
   } else if (action == "drain") {
     processor.view->load->is_draining = true;
+  } else if (action == "avoid") {
+    processor.view->entry.is_avoided = true;
   } else if (action == "fail") {
     table_->handle_message(node, LeaseRefused{processor.last_lease, true, "crash"}, now_);
   } else {

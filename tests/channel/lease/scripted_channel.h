@@ -13,6 +13,7 @@ namespace tracksplit {
 ///   idle MS                                         the same without new frames
 ///   latency NODE MS                                 applies to the units that the node receives from now on
 ///   suspect NODE, silence NODE, wake NODE           a node answers nothing until it wakes
+///   avoid NODE
 ///   disconnect NODE, drain NODE, fail NODE          `fail` reports a stage error for the node's latest lease
 ///   viewers COUNT
 ///   change VERSION, confirm, withdraw               the coordinator's steps of a ParameterChange

@@ -40,6 +40,18 @@ class PlacementTest : public ControlPlaneTest {
   uint64_t get_counter(const char* name) { return get_status()["counters"][name]; }
 };
 
+TEST_F(PlacementTest, LeaderIsInTheZoneOfItsIngestUnlessThatIsBusier) {
+  start_cluster(6);
+  ingest_ = &add_node({.role = Role::ingest, .zone = "zone-2"});
+  wait_for_nodes();
+  const auto get_leader_zone = [&](const char* name) {
+    return get_node(get_entry(start_channel(name)).replicas.front()).entry.zone;
+  };
+  EXPECT_EQ(get_leader_zone("first"), "zone-2");
+  EXPECT_EQ(get_leader_zone("second"), "zone-2");
+  EXPECT_NE(get_leader_zone("third"), "zone-2");
+}
+
 TEST_F(PlacementTest, LargeClusterIsBalancedAndLocal) {
   start_with_channels(60, 2000);
   expect_three_zones();

@@ -40,12 +40,62 @@ class RelayTreeTest : public ProtocolFixture {
     }
   }
 
+  /// Puts each merger in a zone of its own, and the edges in those zones in turn.
+  void assign_zones() {
+    for (auto& [id, node] : view.nodes) node.zone = std::to_string(to_integer(id) % 3);
+  }
+  /// Returns the zones of the edges that have viewers.
+  std::multiset<std::string> list_serving_zones() const {
+    std::multiset<std::string> zones;
+    for (const EdgeNode& node : edges) {
+      if (node.edge && node.get_metric("/item_count") > 0)
+        zones.insert(view.nodes.at(node.directory->get_self_id()).zone);
+    }
+    return zones;
+  }
+
   ScriptedChannel& channel = add_channel(first_channel);
 };
 
 TEST_P(RelayTreeTest, SmallAudienceGathersOnOneEdge) {
   add_viewers(4);
   EXPECT_EQ(count_edges_with("/gauges/live_feed_count"), 1);
+  expect_all_live(50ms);
+}
+
+TEST_P(RelayTreeTest, ViewersEnterInTheZoneOfThePreferredLeaderWithoutARelay) {
+  assign_zones();
+  std::vector<NodeId>& replicas = view.channels.at(first_channel).replicas;
+  for (size_t count = 0; count < 3; ++count) {
+    add_viewers(3);
+    const std::multiset expected{view.nodes.at(replicas.front()).zone};
+    EXPECT_EQ(list_serving_zones(), expected);
+    // The viewers keep their direct path when the leadership moves.
+    std::ranges::rotate(replicas, replicas.begin() + 1);
+    simulation.run_for(5s);
+    EXPECT_EQ(count_edges_with("/gauges/relayed_feed_count"), 0);
+    expect_all_live(50ms);
+    recordings.clear();
+    simulation.run_for(6s);
+  }
+}
+
+TEST_P(RelayTreeTest, ViewersOfAFailedEntryEdgeGatherInAnotherZone) {
+  assign_zones();
+  add_viewers(3);
+  const std::string first_zone = *list_serving_zones().begin();
+  find_root().crash();
+  simulation.run_for(2s);
+  ASSERT_EQ(list_serving_zones().size(), 1);
+  EXPECT_NE(*list_serving_zones().begin(), first_zone);
+  expect_all_live(200ms);
+}
+
+TEST_P(RelayTreeTest, LargeAudienceSpreadsOverAllZonesWithOneSubscriberEach) {
+  assign_zones();
+  add_viewers(100);
+  EXPECT_EQ(count_edges_with("/item_count"), edge_count);
+  EXPECT_EQ(count_merger_subscriptions(), 3);
   expect_all_live(50ms);
 }
 
