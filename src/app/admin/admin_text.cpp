@@ -172,6 +172,11 @@ std::string format_channel_detail(const json& channel) {
                                 {"FROM", "from"},
                                 {"TO", "to"},
                                 {"REASON", "reason"}});
+  append_table("late_frames", {{"AGE S", "age_ms", 1e-3},
+                               {"LATE FRAMES", "count"},
+                               {"BY UP TO MS", "max_lateness_ms"},
+                               {"HOP", "hop"},
+                               {"NODE", "node"}});
   return text;
 }
 

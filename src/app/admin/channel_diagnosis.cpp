@@ -50,7 +50,7 @@ void add_replica_status(json& channel, const std::string& name, const json& merg
     for (const char* key : {"state", "term", "commit_index", "last_index"})
       member[key] = replica.value(key, json());
     if (!replica.contains("tracks") || member["term"] < channel.value("term", json(0))) continue;
-    for (const char* key : {"term", "tracks", "recent_moves", "has_publisher"})
+    for (const char* key : {"term", "tracks", "recent_moves", "late_frames", "has_publisher"})
       channel[key] = replica.value(key, json());
     channel["leader"] = name;
   }

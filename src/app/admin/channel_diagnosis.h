@@ -5,8 +5,8 @@
 namespace tracksplit {
 
 /// Adds the replica on the merger `name` to `channel["members"]`; `merger_status` is null if it did not
-/// answer. The leader with the highest term also supplies `leader`, `tracks`, `recent_moves` and
-/// `has_publisher`.
+/// answer. The leader with the highest term also supplies `leader`, `tracks`, `recent_moves`, `late_frames`
+/// and `has_publisher`.
 void add_replica_status(nlohmann::json& channel, const std::string& name,
                         const nlohmann::json& merger_status);
 

@@ -187,6 +187,7 @@ void Replica::start_campaign(Campaign::Kind kind) {
     overdue_election_.reset();
     delay_campaign(timing.get_election_timeout(get_leaderless_time()));
   } else {
+    ++environment_.pre_vote_count;
     delay_campaign(get_leaderless_time() < timing.get_reply_timeout() ? timing.get_fast_retry_delay()
                                                                       : timing.get_slow_retry_delay());
   }

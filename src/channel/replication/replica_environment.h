@@ -67,6 +67,8 @@ struct ReplicaEnvironment {
   RepairBudget repair_budget;
   Instant head_copy_end_time;
   std::mt19937_64 generate_random;
+  /// The campaigns that began with a pre-vote; most are false alarms.
+  uint64_t pre_vote_count = 0;
 
   bool is_up(NodeId peer) const { return get_peer_state(peer).is_up; }
   bool is_responsive(NodeId peer) const {

@@ -10,6 +10,7 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, Playo
       state_(std::move(state)),
       inherited_index_(driver.get_log().get_last_index()),
       output_meter_(state_.get_config().request, context.histograms),
+      attribution_(state_, context.late_frames),
       outputs_(runtime_, driver.get_log(), clock, state_.get_outputs().last_join_bundle,
                std::move(request_flush)),
       leases_(context, driver.get_log().get_channel(), replica_.get_term(), state_,
@@ -43,7 +44,9 @@ void ChannelLeader::append(Record record) {
   // it releases a bundle.
   if (const auto* logged = std::get_if<UnitRecord>(&record)) {
     output_meter_.observe_unit(logged->unit, runtime_.now());
+    attribution_.observe_unit(logged->unit, input_.get_ingest(), runtime_.now());
   } else if (!std::holds_alternative<DecisionRecord>(record)) {
+    if (std::holds_alternative<TimestampOffsetRecord>(record)) attribution_.restart_baselines();
     replica_.request_commit();
   }
   apply_replica_entries();
@@ -70,8 +73,9 @@ void ChannelLeader::apply_record(const Record& record) {
     replica_.request_commit();
   }
   releases_.clear();
-  if (state_.get_outputs().slowest_time != output_time)
-    output_meter_.observe_release(index, state_.get_outputs().slowest_time);
+  if (state_.get_outputs().slowest_time == output_time) return;
+  output_meter_.observe_release(index, state_.get_outputs().slowest_time);
+  attribution_.observe_release(index, state_.get_outputs().slowest_time, runtime_.now());
 }
 
 bool ChannelLeader::process_input(bool can_admit) {
@@ -86,6 +90,8 @@ void ChannelLeader::publish_committed() {
   const LogIndex commit_index = replica_.get_commit_index();
   if (commit_index < inherited_index_) return;
   output_meter_.observe_commit(commit_index, runtime_.now());
+  attribution_.observe_pauses(runtime_.get_paused_time(), runtime_.now());
+  attribution_.observe_commit(commit_index, runtime_.now());
   input_.acknowledge_units(commit_index);
   outputs_.publish(commit_index);
   outputs_.announce_suspension(state_.get_input().suspension_reason);

@@ -32,6 +32,7 @@ class ChannelLeader {
   const InputStream& get_input() const { return input_; }
   OutputStreams& get_outputs() { return outputs_; }
   const OutputStreams& get_outputs() const { return outputs_; }
+  const std::deque<LateSpan>& get_late_spans() const { return attribution_.get_recent_spans(); }
   /// The last bundle of every output is committed.
   bool is_finished() const { return finish_index_ && *finish_index_ <= replica_.get_commit_index(); }
 
@@ -65,6 +66,7 @@ class ChannelLeader {
   std::optional<LogIndex> finish_index_;
   std::vector<Release> releases_;
   OutputMeter output_meter_;
+  DelayAttribution attribution_;
   LeaseMeter lease_meter_;
   OutputStreams outputs_;
   LeaseDriver leases_;

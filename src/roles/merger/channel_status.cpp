@@ -1,6 +1,8 @@
 #include "roles/merger/channel_status.h"
 
-#include <nlohmann/json.hpp>
+#include <fmt/format.h>
+
+#include "adapters/status/status_document.h"
 
 namespace tracksplit {
 namespace {
@@ -59,7 +61,26 @@ json describe_move(const LeaseMove& move, const ChannelConfig& config, const Dir
           {"age_ms", (now - move.time) / 1ms}};
 }
 
+json describe_cause(DelayCause cause, const Directory& directory) {
+  const bool is_own = cause.hop == Hop::leader || cause.hop == Hop::commit;
+  const NodeEntry* node = directory.find_node(is_own ? directory.get_self_id() : cause.node);
+  return {{"hop", hop_names.at(to_integer(cause.hop))}, {"node", node == nullptr ? "" : node->name}};
+}
+
 }  // namespace
+
+void add_late_frames(StatusDocument& status, const LateFrameTotals& totals, const Directory& directory) {
+  for (size_t hop = 0; hop < hop_names.size(); ++hop) {
+    status.counters[fmt::format("late_{}_frame_count", hop_names.at(hop))] =
+        totals.get_hop_count(static_cast<Hop>(hop));
+  }
+  // Nodes without an entry share the empty name.
+  std::map<json, uint64_t> counts;
+  for (const auto& [cause, count] : totals.get_cause_counts())
+    counts[describe_cause(cause, directory)] += count;
+  json& rows = status.details["late_frames"] = json::array();
+  for (const auto& [row, count] : counts) rows.emplace_back(row)["count"] = count;
+}
 
 size_t count_fallback_tracks(const ChannelLeader& leader) {
   return std::ranges::count_if(leader.get_lease_table().get_tracks(), [](const Track& track) {
@@ -76,7 +97,7 @@ Duration compute_watermark_lag(const ChannelLeader& leader) {
   return lag;
 }
 
-json describe_channel(const HostedChannel& channel, const Directory& directory, Instant now) {
+json describe_channel(const HostedChannel& channel, const Directory& directory, const Runtime& runtime) {
   const Replica& replica = channel.get_replica();
   const ReplicaLog& log = replica.get_log();
   json status{{"name", log.get_config().request.name},    {"incarnation", to_integer(channel.get_id())},
@@ -95,7 +116,15 @@ json describe_channel(const HostedChannel& channel, const Directory& directory, 
   }
   status["recent_moves"] = json::array();
   for (const LeaseMove& move : leader->get_lease_table().get_recent_moves()) {
-    status["recent_moves"].push_back(describe_move(move, log.get_config(), directory, now));
+    status["recent_moves"].push_back(
+        describe_move(move, log.get_config(), directory, runtime.get_observed_time()));
+  }
+  json& spans = status["late_frames"] = json::array();
+  for (const LateSpan& span : leader->get_late_spans()) {
+    spans.emplace_back(describe_cause(span.cause, directory))
+        .update({{"count", span.frame_count},
+                 {"max_lateness_ms", span.max_lateness / 1ms},
+                 {"age_ms", (runtime.now() - span.end_time) / 1ms}});
   }
   return status;
 }

@@ -6,8 +6,14 @@
 
 namespace tracksplit {
 
+struct StatusDocument;
+
 /// Describes a channel for operators. `now` is the observed time.
-nlohmann::json describe_channel(const HostedChannel& channel, const Directory& directory, Instant now);
+nlohmann::json describe_channel(const HostedChannel& channel, const Directory& directory,
+                                const Runtime& runtime);
+
+/// Adds a counter for each hop, and the detail "late_frames" with the counts by hop and node.
+void add_late_frames(StatusDocument& status, const LateFrameTotals& totals, const Directory& directory);
 
 size_t count_fallback_tracks(const ChannelLeader& leader);
 

@@ -42,6 +42,7 @@ class InputStream {
   /// Fills in the fields about the timeline and its end.
   void describe_timeline(ChannelReport& report) const;
   bool has_publisher() const { return publisher_.has_value(); }
+  NodeId get_ingest() const { return publisher_ ? publisher_->link->get_peer() : NodeId::none; }
   void prefetch_members() const {
     if (!publisher_) return;
     publisher_->waiting_units.prefetch_front();

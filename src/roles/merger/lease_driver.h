@@ -3,6 +3,7 @@
 #include "channel/lease/duplicate_selection.h"
 #include "channel/lease/lease_table.h"
 #include "protocol/peer/shared_payloads.h"
+#include "roles/merger/delay_attribution.h"
 #include "roles/merger/output_meter.h"
 #include "roles/merger/processor_pool.h"
 
@@ -18,6 +19,7 @@ struct LeaseContext {
   /// Empty between calls.
   LeaseEffects effects;
   OutputHistograms histograms;
+  LateFrameTotals late_frames;
   size_t led_channel_count = 0;
 };
 

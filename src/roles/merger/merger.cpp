@@ -92,7 +92,7 @@ class Merger::Impl {
       }
       if (request.channel == "*" ||
           request.channel == channel.get_replica().get_log().get_config().request.name) {
-        channels.push_back(describe_channel(channel, directory_, runtime_.get_observed_time()));
+        channels.push_back(describe_channel(channel, directory_, runtime_));
       }
     }
     StatusDocument status{.name = name_,
@@ -109,6 +109,7 @@ class Merger::Impl {
                                        {"cancelled_hedge_count", counters.cancelled_hedge_count},
                                        {"duplicate_failover_count", counters.duplicate_failover_count},
                                        {"planned_move_count", counters.planned_move_count},
+                                       {"pre_vote_count", replica_context_.environment.pre_vote_count},
                                        {"leadership_count", leadership_count_}},
                           .gauges = {{"replica_count", channels_.get_slots().size()},
                                      {"recovering_replica_count", recovering_count},
@@ -121,6 +122,7 @@ class Merger::Impl {
                                          {"added_delay", histograms.added_delay.collect_metric()},
                                          {"output_gap", histograms.gap.collect_metric()}},
                           .details = {{"channels", std::move(channels)}}};
+    add_late_frames(status, lease_context_.late_frames, directory_);
     if (get_store_metrics_) {
       const StoreMetrics metrics = get_store_metrics_();
       status.counters.update(metrics.counters);

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "channel/merge/merge_state.h"
+
+namespace tracksplit {
+
+/// A part of a frame's way to the output of its leader.
+enum class Hop : uint8_t {
+  /// From the publisher through the ingest.
+  input,
+  /// The leader's own process was paused.
+  leader,
+  processing,
+  /// Two replicas sync the entry that releases the frame.
+  commit,
+};
+inline constexpr std::array hop_names{"input", "leader", "processing", "commit"};
+
+struct DelayCause {
+  Hop hop = Hop::input;
+  /// The ingest or the processor. The other hops belong to the leader.
+  NodeId node = NodeId::none;
+
+  auto operator<=>(const DelayCause&) const = default;
+};
+
+/// Consecutive late frames with one cause.
+struct LateSpan {
+  DelayCause cause;
+  uint32_t frame_count = 0;
+  Duration max_lateness{};
+  Instant end_time;
+};
+
+/// The late frames of all channels that one merger leads.
+class LateFrameTotals {
+ public:
+  void count_frame(DelayCause cause);
+  uint64_t get_hop_count(Hop hop) const { return hop_counts_.at(to_integer(hop)); }
+  const std::map<DelayCause, uint64_t>& get_cause_counts() const { return cause_counts_; }
+
+ private:
+  std::array<uint64_t, hop_names.size()> hop_counts_{};
+  std::map<DelayCause, uint64_t> cause_counts_;
+};
+
+/// Finds the frames that leave a channel's leader over late_frame_threshold later than usual, and attributes
+/// each to the hop with the largest share of that. It uses one clock only, and performs no I/O.
+class DelayAttribution {
+ public:
+  DelayAttribution(const MergeState& state, LateFrameTotals& totals) : state_(state), totals_(totals) {}
+
+  /// `paused_time` is Runtime::get_paused_time(). Call it before observe_commit.
+  void observe_pauses(Duration paused_time, Instant now);
+  void observe_unit(const Unit& unit, NodeId ingest, Instant now);
+  /// A new session's timestamps have another offset from this clock.
+  void restart_baselines() {
+    input_baselines_ = {};
+    output_baseline_ = {};
+  }
+  /// With the entry at `index`, the slowest output has reached `output_time`.
+  void observe_release(LogIndex index, SourceTime output_time, Instant now);
+  void observe_commit(LogIndex commit_index, Instant now);
+
+  /// The latest last.
+  const std::deque<LateSpan>& get_recent_spans() const { return recent_spans_; }
+
+ private:
+  /// The recent minimum of a delay. It rises slowly, so that it follows clock drift and lasting changes.
+  class Baseline {
+   public:
+    /// Returns by how much `delay` exceeds the baseline.
+    Duration add_sample(Duration delay, SourceTime timestamp);
+    bool is_exceeded(Duration delay, Duration margin) const { return minimum_ && delay > *minimum_ + margin; }
+
+   private:
+    std::optional<Duration> minimum_;
+    SourceTime last_timestamp_;
+  };
+  struct LateInput {
+    SourceTime timestamp;
+    Duration lateness{};
+    NodeId ingest = NodeId::none;
+  };
+  struct PendingRelease {
+    LogIndex index{};
+    SourceTime output_time;
+    Instant time;
+    NodeId processor = NodeId::none;
+  };
+
+  /// Returns the processor of the first track on the way to the slowest output that has undecided input.
+  NodeId find_blocking_processor() const;
+  /// Returns the latest input that the bundle at `output_time` has waited for, and forgets earlier input.
+  LateInput take_late_input(SourceTime output_time);
+  void record_late_frame(DelayCause cause, Duration lateness, Instant now);
+
+  const MergeState& state_;
+  LateFrameTotals& totals_;
+  PerSource<Baseline> input_baselines_;
+  Baseline commit_baseline_;
+  Baseline output_baseline_;
+  std::deque<LateInput> late_inputs_;
+  /// Late units that another ingest resends count against this one.
+  NodeId last_timely_ingest_ = NodeId::none;
+  SlidingWindow<PendingRelease> uncommitted_;
+  SourceTime output_time_;
+  /// Sampled while the output is overdue: once it continues, a failover may have replaced that processor.
+  NodeId blocking_processor_ = NodeId::none;
+  bool is_overdue_ = false;
+  std::optional<Duration> paused_time_;
+  Duration last_pause_{};
+  Instant last_pause_end_time_;
+  std::deque<LateSpan> recent_spans_;
+};
+
+}  // namespace tracksplit
