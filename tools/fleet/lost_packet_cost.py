@@ -27,7 +27,8 @@ delays_ms: list[float] = []
 
 def apply_options(writer: asyncio.StreamWriter) -> None:
     for option in (TCP_RTO_MIN_US, TCP_DELACK_MAX_US) if arguments.min_timeout_ms else ():
-        writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, option, 1000 * arguments.min_timeout_ms)
+        connection = writer.get_extra_info("socket")
+        connection.setsockopt(socket.IPPROTO_TCP, option, 1000 * arguments.min_timeout_ms)
 
 
 async def receive_messages(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

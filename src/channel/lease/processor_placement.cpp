@@ -269,8 +269,9 @@ ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& hold
     const bool ends_saturation = request.cost_microcores >= request.lane_microcores && holder.load &&
                                  would_saturate(holder) &&
                                  !would_saturate(*target, {request.cost_microcores, 1});
-    if (contains(request.avoided, target->entry.id) || displaces_lane(*target, request) ||
-        !accepts_optional_move(*target, now) ||
+    // Sharing a processor with another language costs less than one that stutters.
+    const bool joins_sibling = contains(request.avoided, target->entry.id) && !holder.entry.is_avoided;
+    if (joins_sibling || displaces_lane(*target, request) || !accepts_optional_move(*target, now) ||
         !(improves_balance || ends_saturation || must_move_lease(holder, now))) {
       return nullptr;
     }

@@ -7,7 +7,7 @@ namespace {
 
 /// A node that stutters less hardly changes the 99.9th percentile of the delay.
 constexpr float min_outlier_share = 0.005F;
-/// Relative to the median of the role.
+/// Relative to the median of the role, and to that of the mergers.
 constexpr float outlier_factor = 3;
 /// The share of an avoided node counts this many times, so that it returns only after a clear recovery.
 constexpr float hysteresis_factor = 2;
@@ -27,7 +27,15 @@ void set_avoided(ClusterState& state, NodeEntry node, bool is_avoided) {
   state.put_node(node);
 }
 
-void update_role(ClusterState& state, std::vector<const NodeEntry*>& nodes) {
+float compute_median_share(const ClusterState& state, const std::vector<const NodeEntry*>& nodes) {
+  std::vector<float> shares;
+  shares.reserve(nodes.size());
+  for (const NodeEntry* node : nodes) shares.push_back(state.get_status(node->id).stutter.get_share());
+  std::ranges::sort(shares, std::greater());
+  return shares.empty() ? 0 : shares[shares.size() / 2];
+}
+
+void update_role(ClusterState& state, std::vector<const NodeEntry*>& nodes, float merger_share) {
   const auto get_share = [&](const NodeEntry* node) {
     const StutterHistory& stutter = state.get_status(node->id).stutter;
     // A new coordinator keeps its predecessor's decision until it has as much evidence.
@@ -35,7 +43,8 @@ void update_role(ClusterState& state, std::vector<const NodeEntry*>& nodes) {
     return stutter.get_share() * (node->is_avoided ? hysteresis_factor : 1);
   };
   std::ranges::stable_sort(nodes, std::greater(), get_share);
-  const float threshold = std::max(min_outlier_share, outlier_factor * get_share(nodes[nodes.size() / 2]));
+  const float threshold = std::max(
+      min_outlier_share, outlier_factor * std::max(get_share(nodes[nodes.size() / 2]), merger_share));
   float total_pressure = 0;
   for (const NodeEntry* node : nodes) total_pressure += state.get_status(node->id).load.pressure;
 
@@ -58,7 +67,12 @@ void update_avoided_nodes(ClusterState& state) {
   for (const auto& [id, node] : state.get_view().get_nodes()) {
     if (state.is_available(id)) nodes_by_role[node.role].push_back(&node);
   }
-  for (auto& [role, nodes] : nodes_by_role) update_role(state, nodes);
+  // The links of the other roles lead to mergers. If most of those stutter, a busy node sees late round trips
+  // and an idle one does not.
+  const float merger_share = compute_median_share(state, nodes_by_role[Role::merger]);
+  for (auto& [role, nodes] : nodes_by_role) {
+    if (!nodes.empty()) update_role(state, nodes, merger_share);
+  }
 }
 
 }  // namespace tracksplit

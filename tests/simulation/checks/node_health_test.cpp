@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include <nlohmann/json.hpp>
 
 #include "adapters/links/status_query.h"
@@ -19,6 +21,8 @@ class NodeHealthTest : public ScriptedRunTest, public testing::WithParamInterfac
           frame.type == VideoPart::type)
         ++work_counts[&sender];
     });
+    // The simulated cluster makes some mergers busy at random.
+    for (SimulatedNode* merger : get_cluster().list_nodes(Role::merger)) merger->host.set_utilization(0.1F);
   }
 
   SimulatedNode& find_busiest_node() {
@@ -28,9 +32,7 @@ class NodeHealthTest : public ScriptedRunTest, public testing::WithParamInterfac
 
   void run_with_stutter(const std::vector<SimulatedNode*>& nodes, Duration duration) {
     for (; duration > 0us; duration -= 180ms) {
-      for (SimulatedNode* node : nodes) node->host.pause();
-      run_for(60ms);
-      for (SimulatedNode* node : nodes) node->host.resume();
+      pause_nodes(nodes, 60ms);
       run_for(120ms);
     }
   }
@@ -43,18 +45,28 @@ class NodeHealthTest : public ScriptedRunTest, public testing::WithParamInterfac
     return names;
   }
 
+  nlohmann::json query_channel_status() {
+    nlohmann::json status;
+    const auto query = query_status(
+        get_workload().get_viewer_host(), list_replicas().front()->get_peer_address(), {"news"}, 1s,
+        [&](const StatusResult& result) { status = nlohmann::json::parse(result.json.value()); });
+    run_for(100ms);
+    return status.at("channels").at(0);
+  }
+
   /// Returns the leader's recent late frames as "hop node".
   std::set<std::string> list_delay_causes() {
     std::set<std::string> causes;
-    const auto query = query_status(
-        get_workload().get_viewer_host(), list_replicas().front()->get_peer_address(), {"news"}, 1s,
-        [&](const StatusResult& result) {
-          const auto status = nlohmann::json::parse(result.json.value());
-          for (const auto& span : status.at("channels").at(0).at("late_frames"))
-            causes.insert(span.at("hop").get<std::string>() + ' ' + span.at("node").get<std::string>());
-        });
-    run_for(100ms);
+    const nlohmann::json status = query_channel_status();
+    for (const auto& span : status.at("late_frames"))
+      causes.insert(span.at("hop").get<std::string>() + ' ' + span.at("node").get<std::string>());
     return causes;
+  }
+
+  void pause_nodes(const std::vector<SimulatedNode*>& nodes, Duration duration) {
+    for (SimulatedNode* node : nodes) node->host.pause();
+    run_for(duration);
+    for (SimulatedNode* node : nodes) node->host.resume();
   }
 
   std::map<const SimulatedRuntime*, size_t> work_counts;
@@ -85,10 +97,7 @@ TEST_P(NodeHealthTest, UniformNoiseAvoidsNoNode) {
 }
 
 TEST_P(NodeHealthTest, SinglePauseAvoidsNoNode) {
-  SimulatedNode& node = find_busiest_node();
-  node.host.pause();
-  run_for(1s);
-  node.host.resume();
+  pause_nodes({&find_busiest_node()}, 1s);
   run_for(5s);
   EXPECT_TRUE(list_avoided_nodes().empty());
   finish_run();
@@ -107,21 +116,30 @@ TEST_P(DelayAttributionTest, LateFramesNameThePausedNode) {
       // A longer pause would end its leadership.
       {Role::merger, {"leader", 65ms}},
       {Role::video_processor, {"processing", 200ms}},
-      {Role::audio_processor, {"processing", 200ms}}};
+      {Role::audio_processor, {"processing", 240ms}}};
   const auto& [hop, pause] = hops_and_pauses.at(GetParam());
   EXPECT_EQ(list_delay_causes(), std::set<std::string>{});
-  SimulatedNode& node = find_busiest_node();
-  node.host.pause();
-  run_for(pause);
-  node.host.resume();
+  // A hedge would hide the pause of one audio processor.
+  const std::vector nodes = GetParam() == Role::audio_processor ? get_cluster().list_nodes(GetParam())
+                                                                : std::vector{&find_busiest_node()};
+  std::vector<std::string> expected_causes;
+  expected_causes.reserve(nodes.size());
+  for (const SimulatedNode* node : nodes) expected_causes.push_back(hop + ' ' + node->host.get_name());
+  pause_nodes(nodes, pause);
   run_for(1s);
-  EXPECT_EQ(list_delay_causes(), std::set{hop + ' ' + node.host.get_name()});
+  EXPECT_THAT(list_delay_causes(), testing::ElementsAre(testing::AnyOfArray(expected_causes)));
 }
 
-using SlowDiskAttributionTest = NodeHealthTest;
-INSTANTIATE_TEST_SUITE_P(Mergers, SlowDiskAttributionTest, testing::Values(Role::merger));
+using MergerHealthTest = NodeHealthTest;
+INSTANTIATE_TEST_SUITE_P(Mergers, MergerHealthTest, testing::Values(Role::merger));
 
-TEST_P(SlowDiskAttributionTest, LateFramesNameTheCommit) {
+TEST_P(MergerHealthTest, OutlierKeepsItsWorkIfTheOthersAreBusy) {
+  for (SimulatedNode* merger : list_replicas()) merger->host.set_utilization(0.5F);
+  run_with_stutter({&find_busiest_node()}, 15s);
+  EXPECT_TRUE(list_avoided_nodes().empty());
+}
+
+TEST_P(MergerHealthTest, LateFramesOnSlowDisksNameTheCommit) {
   for (SimulatedNode* merger : list_replicas()) {
     DiskOptions& disk = merger->process->log_store->get_options();
     disk.min_sync_latency = disk.max_sync_latency = 60ms;
