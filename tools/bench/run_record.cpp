@@ -41,7 +41,7 @@ json convert_to_json(const Value& value) {
 template <class Value>
 void convert_from_json(const json& source, Value& value) {
   size_t index = 0;
-  if constexpr (Scalar<Value>) {
+  if constexpr (Scalar<Value> || std::is_same_v<Value, std::set<std::string>>) {
     source.get_to(value);
   } else if constexpr (std::is_same_v<Value, Duration>) {
     value = Duration(source.get<int64_t>());
@@ -53,8 +53,6 @@ void convert_from_json(const json& source, Value& value) {
       convert_from_json(entry.at(0), key);
       convert_from_json(entry.at(1), value[key]);
     }
-  } else if constexpr (std::is_same_v<Value, std::set<std::string>>) {
-    source.get_to(value);
   } else if constexpr (std::ranges::range<Value>) {
     if constexpr (requires { value.resize(0); }) value.resize(source.size());
     for (auto& element : value) convert_from_json(source.at(index++), element);
