@@ -1,4 +1,4 @@
-add_component_test(cluster tracksplit_launcher tracksplit_client PROPERTIES PROCESSORS 4 LABELS cluster)
+add_component_test(cluster tracksplit_launcher tracksplit_client tracksplit_etcd PROPERTIES PROCESSORS 4 LABELS cluster)
 add_dependencies(cluster_test tracksplit)
 
 # Only the modules and the stage programs may load media libraries.

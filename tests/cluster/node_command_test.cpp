@@ -41,6 +41,13 @@ TEST_F(NodeCommandTest, BadArgumentsNameTheirCause) {
     expect_failure({"watch", "news", "--edges", address}, 2, "--edges: expected HOST:PORT");
     expect_failure({"publish", "news", "--ingests", address}, 2, "--ingests: expected HOST:PORT");
   }
+  for (const auto& [flag, value, text] : {std::tuple{"--etcd-namespace", "a/b", "expected 1 to 64 letters"},
+                                          {"--etcd-user", "a", "requires --etcd-password-file"}}) {
+    expect_failure(
+        make_arguments("coordinator", "c",
+                       {"--listen", "127.0.0.1:0", "--etcd-endpoints", "http://127.0.0.1:0", flag, value}),
+        2, text);
+  }
   const std::string config_path = directory_.get_path() / "site.toml";
   std::ofstream(config_path) << "[cluster]\nretension_s = 5\n";
   expect_failure(make_arguments("merger", "m", {"--config", config_path}), 1,

@@ -101,7 +101,7 @@ void EtcdMetadata::claim_namespace(const std::vector<std::string>& coordinator_a
     const json& entry = range["kvs"].at(0);
     const std::vector<std::string> owners = json::parse(decode_field(entry, "value"));
     if (owners == coordinator_addresses) return;
-    if (std::ranges::find_first_of(owners, coordinator_addresses) == owners.end()) {
+    if (!owners.empty() && std::ranges::find_first_of(owners, coordinator_addresses) == owners.end()) {
       throw EtcdError(
           fmt::format("the keys under {0} belong to the cluster with coordinators={1}; choose another "
                       "--etcd-namespace, or delete the key {0}{2} if that cluster has moved here",

@@ -4,6 +4,7 @@
 #include "adapters/etcd/etcd_store.h"
 #include "app/admin/admin_server.h"
 #include "app/admin/webhook_sender.h"
+#include "app/cli/client_security.h"
 #include "app/cli/commands.h"
 #include "app/cli/node_runner.h"
 #include "app/cli/node_security.h"
@@ -20,6 +21,9 @@ struct CoordinatorFlags {
   EtcdMemberOptions etcd;
   std::vector<std::string> etcd_urls;
   TlsFiles etcd_tls;
+  std::string etcd_user;
+  std::string etcd_password_path;
+  std::string etcd_namespace = EtcdEndpoint().key_namespace;
   std::string admin_listen_address;
 };
 
@@ -30,6 +34,8 @@ std::string get_advertised_admin_address(const CoordinatorFlags& flags) {
 }
 
 std::vector<EtcdEndpoint> parse_etcd_endpoints(const CoordinatorFlags& flags) {
+  const std::string password =
+      flags.etcd_password_path.empty() ? "" : trim_line_ending(read_config_file(flags.etcd_password_path));
   std::vector<EtcdEndpoint> endpoints;
   for (const std::string& url : flags.etcd_urls) {
     absl::string_view address = absl::StripSuffix(url, "/");
@@ -41,8 +47,12 @@ std::vector<EtcdEndpoint> parse_etcd_endpoints(const CoordinatorFlags& flags) {
     if (!uses_tls && !flags.node.is_insecure && !is_loopback_address(std::string(address)))
       throw CLI::ValidationError("--etcd-endpoints",
                                  url + " is beyond loopback, which needs https or --insecure");
-    endpoints.push_back(
-        {std::string(address), uses_tls ? std::optional(flags.etcd_tls) : std::nullopt, true});
+    endpoints.push_back({.address = std::string(address),
+                         .tls = uses_tls ? std::optional(flags.etcd_tls) : std::nullopt,
+                         .verifies_host = true,
+                         .user = flags.etcd_user,
+                         .password = password,
+                         .key_namespace = flags.etcd_namespace});
   }
   return endpoints;
 }
@@ -58,7 +68,8 @@ void run_coordinator(const CoordinatorFlags& flags) {
   const bool runs_member = flags.etcd_urls.empty();
   if (runs_member && (flags.etcd.client_listen_address.empty() || flags.etcd.peer_listen_address.empty()))
     throw CLI::RequiredError("--etcd-client-listen with --etcd-peer-listen, or --etcd-endpoints,");
-  EtcdStoreOptions store_options{parse_etcd_endpoints(flags)};
+  EtcdStoreOptions store_options{.endpoints = parse_etcd_endpoints(flags),
+                                 .coordinator_addresses = flags.node.coordinators};
   NodeRunner runner(flags.node, Role::coordinator);
   ClusterPolicy policy = runner.get_config().policy;
   policy.max_stage_cores = flags.max_stage_cores;
@@ -142,6 +153,19 @@ void add_coordinator_command(CLI::App& app) {
       .add_option("--max-stage-cores", flags->max_stage_cores,
                   "Cores that both pools together may reserve, if their processors share a machine")
       ->check(CLI::PositiveNumber);
+  CLI::Option* user =
+      command.add_option("--etcd-user", flags->etcd_user, "The user, if that etcd has authentication")
+          ->needs(endpoints);
+  user->needs(
+      command.add_option("--etcd-password-file", flags->etcd_password_path, "The password of --etcd-user")
+          ->check(CLI::ExistingFile)
+          ->needs(user));
+  command
+      .add_option("--etcd-namespace", flags->etcd_namespace,
+                  "The first segment of this cluster's keys in that etcd")
+      ->capture_default_str()
+      ->check(validate_identifier)
+      ->needs(endpoints);
   command.add_option("--admin-listen", flags->admin_listen_address,
                      "HOST:PORT for the admin API and dashboard");
   command.callback([flags] { run_coordinator(*flags); });

@@ -21,15 +21,6 @@ namespace {
 
 constexpr const char* directory_cache_file_name = "directory_cache";
 
-std::string validate_identifier(const std::string& value) {
-  const auto is_allowed = [](unsigned char character) {
-    return std::isalnum(character) != 0 || std::string_view("-_.").find(character) != std::string_view::npos;
-  };
-  return !value.empty() && value.size() <= 64 && std::ranges::all_of(value, is_allowed)
-             ? ""
-             : "expected 1 to 64 letters, digits, '-', '_' or '.'";
-}
-
 /// Otherwise other machines would dial the wildcard address, and reach themselves.
 void require_advertised_host(const NodeOptions& node) {
   const std::string resolved = format_address(resolve_address(node.listen_address));
@@ -40,6 +31,15 @@ void require_advertised_host(const NodeOptions& node) {
 }
 
 }  // namespace
+
+std::string validate_identifier(const std::string& value) {
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || std::string_view("-_.").find(character) != std::string_view::npos;
+  };
+  return !value.empty() && value.size() <= 64 && std::ranges::all_of(value, is_allowed)
+             ? ""
+             : "expected 1 to 64 letters, digits, '-', '_' or '.'";
+}
 
 void add_node_flags(CLI::App& command, NodeFlags& flags) {
   flags.node.zone = "default";

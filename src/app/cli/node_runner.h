@@ -31,6 +31,9 @@ struct NodeFlags {
   std::string log_format = "text";
 };
 
+/// A CLI11 check. Returns why `value` is not a valid name, or an empty string.
+std::string validate_identifier(const std::string& value);
+
 /// `flags` must outlive the parsing of `command`.
 void add_node_flags(CLI::App& command, NodeFlags& flags);
 

@@ -282,7 +282,7 @@ TEST_F(EtcdMemberTest, AnOperatorsEtcdWorksWithADeadEndpointTwoClustersAndAuthen
        "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
        "--initial-cluster=default=" + peer_url},
       directory_.get_path() / "etcd.log");
-  external_store_ = {{{allocate_address("dead")}, {address}}, nullptr};
+  external_store_ = {{{allocate_address("dead")}, {address}}, nullptr, {"first:1"}};
   EXPECT_EQ(commit(0, make_transaction(0, max_transaction_write_count)).value, "first");
   // The further entry names the owners.
   EXPECT_EQ(read_contents(0).entries.size(), max_transaction_write_count + 1);
