@@ -22,27 +22,6 @@ bool is_leader(const json& status) { return status.is_object() && status.value("
 /// A query to a node that the coordinator knows to have failed would only wait for its timeout.
 bool is_running(const json& node) { return node.at("state") == "up" || node.at("state") == "draining"; }
 
-/// Returns why no channel could stay on air without the node `name`, if that is so.
-std::optional<std::string> find_drain_refusal(const json& nodes, const std::string& name) {
-  const auto is_serving = [](const json& node) {
-    return node.at("state") == "up" && node.at("is_connected") == true;
-  };
-  const auto node = std::ranges::find_if(
-      nodes, [&](const json& item) { return item.at("name") == name && is_serving(item); });
-  if (node == nodes.end()) return std::nullopt;
-  const std::string role = node->at("role");
-  const int min_count = role == "merger" ? 2 : role == "ingest" || role == "edge" ? 1 : 0;
-  const auto remaining_count =
-      std::ranges::count_if(nodes,
-                            [&](const json& item) { return item.at("role") == role && is_serving(item); }) -
-      1;
-  if (remaining_count >= min_count) return std::nullopt;
-  return fmt::format(
-      "draining {:?} would take every channel off air: role={} remaining_count={} min_count={}; "
-      "add a node first, or use --force (force=true in the API)",
-      name, role, remaining_count, min_count);
-}
-
 json describe_coordinator(const std::string& address, const json& status) {
   if (!status.is_object()) return {{"address", address}, {"name", nullptr}, {"state", "unreachable"}};
   const char* state = is_leader(status)                 ? "active"
@@ -168,13 +147,8 @@ void ClusterClient::inspect_replicas(const std::string& name, json status, std::
 }
 
 void ClusterClient::drain_node(const std::string& name, bool is_forced, const Handler& on_result) {
-  query_leader("!", on_result, [this, name, is_forced, on_result](const json& status) {
-    if (const auto refusal = find_drain_refusal(status.value("nodes", json::array()), name);
-        refusal && !is_forced)
-      return on_result(make_admin_error(AdminOutcome::conflict, *refusal));
-    send_request_to(status.value("leader_address", ""), AdminRequest{AdminAction::drain_node, name},
-                    on_result);
-  });
+  send_request(AdminRequest{.action = AdminAction::drain_node, .name = name, .is_forced = is_forced},
+               on_result);
 }
 
 void ClusterClient::execute_request(const AdminRequest& request, const Handler& on_result) {

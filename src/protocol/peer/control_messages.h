@@ -144,6 +144,8 @@ struct AdminRequest {
   std::string key_id;
   /// Only for set_priority.
   int16_t priority = 0;
+  /// Only for drain_node: the drain may take every channel off air.
+  bool is_forced = false;
 };
 
 enum class AdminOutcome : uint8_t {

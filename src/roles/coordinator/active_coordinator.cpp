@@ -276,7 +276,7 @@ void ActiveCoordinator::handle_admin_request(LinkId link, const AdminRequest& re
       return send_reply(check_credential(state_, {.token_id = request.name, .key_id = request.key_id}));
     case AdminAction::drain_node:
     case AdminAction::remove_node:
-      return send_reply(change_node(request.action, request.name));
+      return send_reply(change_node(request));
   }
   send_reply({AdminOutcome::invalid_request, fmt::format("unknown action={}", to_integer(request.action))});
 }
@@ -290,13 +290,16 @@ AdminReply ActiveCoordinator::end_channel(const std::string& name) {
   return {AdminOutcome::ok, fmt::format("channel {:?} is stopping", name)};
 }
 
-AdminReply ActiveCoordinator::change_node(AdminAction action, const std::string& name) {
+AdminReply ActiveCoordinator::change_node(const AdminRequest& request) {
+  const std::string& name = request.name;
   const NodeEntry* node = registry_.find_node_by_name(name);
   if (node == nullptr) return {AdminOutcome::not_found, fmt::format("no node is named {:?}", name)};
-  if (action == AdminAction::drain_node) {
+  if (request.action == AdminAction::drain_node) {
     const auto node_link = node_links_.find(node->id);
     Link* link = node_link == node_links_.end() ? nullptr : links_.find(node_link->second);
     if (link == nullptr) return {AdminOutcome::conflict, fmt::format("node {:?} is not connected", name)};
+    if (auto refusal = registry_.start_drain(node->id, request.is_forced))
+      return {AdminOutcome::conflict, std::move(*refusal)};
     link->send(DrainNode{});
     return {AdminOutcome::ok, fmt::format("node {:?} is draining, and exits when its work has moved", name)};
   }

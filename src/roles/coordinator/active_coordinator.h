@@ -56,7 +56,7 @@ class ActiveCoordinator {
   bool try_send_reply(LinkId link, OpenChannelReply& reply);
   void handle_admin_request(LinkId link, const AdminRequest& request);
   AdminReply end_channel(const std::string& name);
-  AdminReply change_node(AdminAction action, const std::string& name);
+  AdminReply change_node(const AdminRequest& request);
   void advance_time();
   void update_suspicions();
   void free_disk_space();

@@ -118,6 +118,26 @@ const NodeEntry* NodeRegistry::find_node_by_name(const std::string& name) const 
   return nullptr;
 }
 
+std::optional<std::string> NodeRegistry::start_drain(NodeId id, bool is_forced) {
+  if (!state_.is_available(id)) return std::nullopt;
+  const NodeEntry& node = *state_.get_view().find_node(id);
+  const int min_count = node.role == Role::merger                              ? 2
+                        : node.role == Role::ingest || node.role == Role::edge ? 1
+                                                                               : 0;
+  const auto remaining_count = std::ranges::count_if(state_.get_view().get_nodes(), [&](const auto& item) {
+    return item.first != id && item.second.role == node.role && state_.is_available(item.first);
+  });
+  if (remaining_count < min_count && !is_forced) {
+    return fmt::format(
+        "draining {:?} would take every channel off air: its role has remaining_count={} and min_count={}; "
+        "add a node first, or use --force (force=true in the API)",
+        node.name, remaining_count, min_count);
+  }
+  state_.record_event(make_node_event(event_types::node_draining, node, "is draining"));
+  state_.set_node_state(id, NodeState::draining);
+  return std::nullopt;
+}
+
 void NodeRegistry::retire_node(NodeId id, std::string_view reason) {
   if (state_.get_view().find_node(id)->role != Role::merger) return remove_node(id, reason);
   state_.record_event(make_node_event(event_types::node_lost, *state_.get_view().find_node(id),

@@ -16,6 +16,9 @@ class NodeRegistry {
   void handle_load(NodeId id, const NodeLoad& load);
   /// Returns the node of that name that is not lost, or null.
   const NodeEntry* find_node_by_name(const std::string& name) const;
+  /// Marks a connected node as draining, so that the next request no longer counts on it. Unless `is_forced`,
+  /// returns a refusal instead if no channel could stay on air without the node.
+  std::optional<std::string> start_drain(NodeId id, bool is_forced);
   /// Removes a node that is gone for good. A merger is declared lost instead, which never reverts.
   void retire_node(NodeId id, std::string_view reason);
 

@@ -14,6 +14,7 @@ tests:
       - {series: tracksplit_active_coordinator, values: 1x20 0x20}
       - {series: tracksplit_is_ready, values: 1x20 0x20}
       - {series: tracksplit_no_quorum_channels, values: 0x20 1x20}
+      - {series: tracksplit_no_edge_channels, values: 0x20 1x20}
       - {series: tracksplit_stalled_channels, values: 0x20 1x20}
       - {series: tracksplit_no_input_channels, values: 0x20 1x20}
       - {series: tracksplit_falling_behind_channels, values: 0x20 1x20}
@@ -42,6 +43,7 @@ tests:
           - {labels: '{alertname="TracksplitNoActiveCoordinator"}', value: 1}
           - {labels: '{alertname="TracksplitNodeUnavailable"}', value: 1}
           - {labels: '{alertname="TracksplitChannelsWithoutQuorum"}', value: 1}
+          - {labels: '{alertname="TracksplitChannelsWithoutEdge"}', value: 1}
           - {labels: '{alertname="TracksplitChannelsStalled"}', value: 1}
           - {labels: '{alertname="TracksplitChannelsWithoutInput"}', value: 1}
           - {labels: '{alertname="TracksplitChannelsFallingBehind"}', value: 1}

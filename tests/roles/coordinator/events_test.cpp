@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "app/admin/cluster_client.h"
 #include "roles/coordinator/control_plane_fixture.h"
 
 namespace tracksplit {
@@ -82,6 +83,31 @@ TEST_F(EventsTest, AChannelWithoutAnEdgeIsNotHealthy) {
   simulation_.run_for(4s);
   EXPECT_THAT(list_events(channel_degraded), SizeIs(1));
   EXPECT_THAT(list_events(channel_recovered), SizeIs(1));
+}
+
+TEST_F(EventsTest, AStoppedChannelIsReportedAsStopping) {
+  start_cluster(3);
+  start_channel("news");
+  ClusterClient client(simulation_.add_host("operator"), coordinator_addresses_);
+  client.execute_request({AdminAction::stop_channel, "news"}, [](const AdminResult&) {});
+  simulation_.run_for(1s);
+  ASSERT_THAT(list_events(channel_stopping), SizeIs(1));
+  EXPECT_EQ(list_events(channel_stopping).front().channel, "news");
+}
+
+TEST_F(EventsTest, OnlyOneOfThreeMergersDrainsAtSimultaneousRequests) {
+  start_cluster(3);
+  start_channel("news");
+  ClusterClient client(simulation_.add_host("operator"), coordinator_addresses_);
+  std::vector<AdminOutcome> outcomes;
+  for (const TestNode* merger : mergers_) {
+    client.drain_node(merger->entry.name, /*is_forced=*/false,
+                      [&](const AdminResult& result) { outcomes.push_back(result.outcome); });
+  }
+  simulation_.run_for(1s);
+  EXPECT_THAT(outcomes, testing::UnorderedElementsAre(AdminOutcome::ok, AdminOutcome::conflict,
+                                                      AdminOutcome::conflict));
+  EXPECT_THAT(list_events(node_draining), SizeIs(1));
 }
 
 TEST_F(EventsTest, EndedChannelHasNoProblem) {
