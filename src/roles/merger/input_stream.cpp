@@ -365,7 +365,7 @@ void InputStream::handle_tick() {
   // A suspended session has not stopped, so no backup replaces it.
   if (publisher_ && !input_.suspension_reason.empty()) takeover_ = TakeoverPolicy(now);
   const Duration timeout =
-      has_unit() || timeline_.follows_interruption ? publisher_timeout : first_publisher_timeout;
+      has_unit() || timeline_.expects_publisher ? publisher_timeout : first_publisher_timeout;
   if (now - last_publisher_time_ > timeout) end_stream();
   if (!input_.is_ended && runtime_.now() - last_unit_time_ > idle_publisher_timeout) {
     end_cause_ = {
@@ -396,7 +396,8 @@ void InputStream::follow_entry(const ChannelEntry& entry) {
   if (entry.session_id != timeline_.session_id) references_ = {};
   timeline_ = {.is_continuation = entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id,
                .is_interrupted = entry.is_interrupted,
-               .follows_interruption = entry.follows_interruption,
+               .expects_publisher =
+                   entry.follows_interruption || (entry.config && entry.config->is_created_by_operator),
                .floor = entry.timeline_floor,
                .limit = entry.timeline_limit,
                .session_id = entry.session_id,

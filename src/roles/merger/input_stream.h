@@ -67,11 +67,12 @@ class InputStream {
     SlidingWindow<std::pair<LogIndex, PublishProgress>> uncommitted;
     PerSource<uint64_t> reported_sequence;
   };
-  /// The fields of the same name in ChannelEntry.
+  /// From the ChannelEntry.
   struct Timeline {
     bool is_continuation = false;
     bool is_interrupted = false;
-    bool follows_interruption = false;
+    /// The broadcast is under way, or an operator has announced it.
+    bool expects_publisher = false;
     std::optional<SourceTime> floor;
     std::optional<SourceTime> limit;
     uint64_t session_id = 0;

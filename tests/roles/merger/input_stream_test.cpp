@@ -40,6 +40,14 @@ TEST_F(InputStreamTest, IncarnationWithAUnitWaitsAMinuteForItsPublisher) {
   EXPECT_TRUE(log.state.get_input().is_ended);
 }
 
+TEST_F(InputStreamTest, ChannelOfAnOperatorWaitsAMinuteForItsFirstPublisher) {
+  input.follow_entry({.id = ChannelId{2}, .config = ChannelConfig{.is_created_by_operator = true}});
+  tick_for(59s);
+  EXPECT_FALSE(log.state.get_input().is_ended);
+  tick_for(2s);
+  EXPECT_TRUE(log.state.get_input().is_ended);
+}
+
 TEST_F(InputStreamTest, PublisherWithoutUnitsLosesItsChannelAfterFiveMinutes) {
   input.handle_message(link, OpenInput{.session = {.id = 1}});
   tick_for(299s);

@@ -36,6 +36,22 @@ class ParameterChangeTest : public ScriptedRunTest {
   std::map<std::string, std::string> offered_parameters;
 };
 
+TEST_F(ParameterChangeTest, ACreatedChannelKeepsItsPlayoutDelayForALatePublisher) {
+  start_cluster();
+  ChannelRequest request{.name = "sport", .rates = {.video = {40ms, 100}}, .playout_delay = 4s};
+  client->execute_request({AdminAction::create_channel, request.name, request}, [](const AdminResult&) {});
+  run_for(55s);
+  request.playout_delay = 0s;
+  Publisher publisher(get_workload().get_viewer_host(),
+                      {.addresses = get_cluster().list_client_addresses(Role::ingest), .channel = request},
+                      {});
+  run_for(10s);
+  const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
+  const ChannelEntry& entry = *directory.find_channel_by_name("sport");
+  EXPECT_EQ(entry.state, ChannelState::live);
+  EXPECT_EQ(entry.config.value().request.playout_delay, 4s);
+}
+
 TEST_F(ParameterChangeTest, ReachesEveryTrackOfTheStageWithoutAGap) {
   start_cluster();
   ASSERT_EQ(set_parameters("video", R"({"jitter_us": 77})").outcome, AdminOutcome::ok);
