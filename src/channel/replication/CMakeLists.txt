@@ -1,1 +1,1 @@
-add_component(replication tracksplit_protocol)
+add_component(replication tracksplit_budget)

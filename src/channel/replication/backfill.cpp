@@ -17,7 +17,7 @@ void Backfill::request_next_chunk(bool is_urgent) {
   slot_ = nullptr;
   // One unsynced chunk per channel bounds what history adds to a commit of live entries.
   if (log_.has_unsynced_history()) return;
-  RepairBudget& budget = environment_.repair_budget;
+  WorkBudget& budget = environment_.work_budget;
   if (std::exchange(fetch_, nullptr) != nullptr && budget.is_contended()) return;
   if (environment_.is_copying_head() && !is_urgent) return;
   next_request_time_ = now + environment_.timing.get_fast_retry_delay();

@@ -27,7 +27,7 @@ class Backfill {
   /// The peer of the latest request, and the transfer slot that the request holds until its reply.
   NodeId holder_ = NodeId::none;
   std::shared_ptr<void> slot_;
-  /// From the RepairBudget, until the chunk is synced.
+  /// From the WorkBudget, until the chunk is synced.
   std::shared_ptr<void> fetch_;
   /// The log's base, and the peers that lack that entry.
   EntryId requested_entry_;

@@ -34,7 +34,7 @@ std::optional<AppendReply> Following::take_acknowledgement() {
   const LogIndex index = std::min(matched_index_, log_.get_synced_index());
   if (!log_.is_state_synced() || (index <= acknowledged_index_ && !is_reply_requested_)) return std::nullopt;
   if (is_catching_up_ && !is_needed_ && index > acknowledged_index_ &&
-      !environment_.repair_budget.try_acknowledge_head())
+      !environment_.work_budget.try_acknowledge_head(log_.get_channel()))
     return std::nullopt;
   acknowledged_index_ = index;
   is_reply_requested_ = false;

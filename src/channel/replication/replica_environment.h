@@ -3,9 +3,9 @@
 #include <functional>
 #include <random>
 
+#include "channel/budget/work_budget.h"
 #include "channel/replication/log_store.h"
 #include "channel/replication/quorum.h"
-#include "channel/replication/repair_budget.h"
 #include "channel/replication/replication_timing.h"
 #include "channel/replication/transfer_slots.h"
 #include "protocol/peer/replication_messages.h"
@@ -64,7 +64,7 @@ struct ReplicaEnvironment {
   bool is_cut_off = false;
   ReplicaEffects effects;
   TransferSlots transfer_slots;
-  RepairBudget repair_budget;
+  WorkBudget work_budget;
   Instant head_copy_end_time;
   std::mt19937_64 generate_random;
   /// The campaigns that began with a pre-vote; most are false alarms.

@@ -1,6 +1,5 @@
 #include "roles/merger/live_load_meter.h"
 
-#include "base/core/load_level.h"
 #include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
@@ -22,11 +21,11 @@ LiveLoad LiveLoadMeter::measure_load(const Runtime& runtime, WriteTicket synced_
     min_latencies_[0] = std::min(min_latencies_[0], now - unsynced_writes_.front().time);
   // A write waits for the commit in progress, and then for its own.
   const Duration max_write_age = 2 * std::ranges::min(min_latencies_) + max_queueing_delay;
-  if (runtime.get_lag() > max_queueing_delay / 2 ||
-      (!unsynced_writes_.empty() && now - unsynced_writes_.front().time > max_write_age)) {
-    return LiveLoad::delayed;
-  }
-  return is_loop_busy(runtime.get_utilization()) ? LiveLoad::heavy : LiveLoad::light;
+  const Duration write_age = unsynced_writes_.empty() ? 0us : now - unsynced_writes_.front().time;
+  const Duration lag = runtime.get_lag();
+  return {.loop_utilization = runtime.get_utilization(),
+          .loop_delay = lag > max_queueing_delay / 2 ? lag : 0us,
+          .disk_delay = write_age > max_write_age ? write_age : 0us};
 }
 
 }  // namespace tracksplit

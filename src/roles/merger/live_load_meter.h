@@ -3,12 +3,12 @@
 #include <deque>
 
 #include "base/net/runtime.h"
+#include "channel/budget/work_budget.h"
 #include "channel/replication/log_store.h"
-#include "channel/replication/repair_budget.h"
 
 namespace tracksplit {
 
-/// Tells whether a merger's live units wait, from the lag of its loop and the age of its oldest unsynced
+/// Tells how long a merger's live units wait, from the lag of its loop and the age of its oldest unsynced
 /// write.
 class LiveLoadMeter {
  public:

@@ -8,7 +8,7 @@ void ReplicaDriver::update_inputs() {
   environment.is_store_congested =
       may_use_store_reserve_ ? !context_.store.has_reserve() : context_.store.is_congested();
   environment.is_low_on_space = context_.store.is_low_on_space();
-  environment.repair_budget.update_load(
+  environment.work_budget.update_load(
       environment.now,
       context_.load_meter.measure_load(context_.runtime, context_.store.get_synced_ticket()));
   log_.observe_syncs();
@@ -39,7 +39,7 @@ void ReplicaDriver::serve_history(NodeId peer, const HistoryRequest& request) {
   };
   if (!request.is_urgent && (context_.environment.is_copying_head() ||
                              context_.peers.get_state(peer).queued_size > history_chunk_size ||
-                             !context_.environment.repair_budget.try_send_chunk()))
+                             !context_.environment.work_budget.try_start(OptionalWork::sent_history_chunk)))
     return send_reply(log_.make_history_reply(request.last_entry, {}, now));
   log_.read_history(request.last_entry, now, send_reply);
 }

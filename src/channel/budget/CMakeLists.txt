@@ -1,0 +1,1 @@
+add_component(budget tracksplit_protocol)

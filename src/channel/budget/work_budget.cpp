@@ -1,0 +1,74 @@
+#include "channel/budget/work_budget.h"
+
+#include "base/core/load_level.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr float max_window = 8;
+/// The reserved share of history is one chunk in this time.
+constexpr Duration history_interval = default_timing.get_stall_timeout();
+/// Other work protects live channels or has a viewer. Live units wait about as long as one piece of it takes,
+/// so a pause of this many times their wait reserves a share of the node, however fast or contended it is.
+constexpr int pause_per_delay = 4;
+constexpr Duration max_pause = history_interval / 4;
+/// A longer fetch waits for a slow peer or link. It shrinks the window, but does not block the other
+/// channels.
+constexpr Duration max_fetch_time = default_timing.silence_timeout;
+/// A refused channel asks again within this time.
+constexpr Duration contention_time = default_timing.get_retry_delay();
+
+}  // namespace
+
+void WorkBudget::update_load(Instant now, const LiveLoad& load) {
+  now_ = now;
+  load_ = load;
+  if (is_loop_busy(get_loop_pressure()) || load.disk_delay > 0us) window_ = 1;
+}
+
+Duration WorkBudget::get_start_interval(OptionalWork work) const {
+  using enum OptionalWork;
+  const bool uses_disk = work != hedge && work != move;
+  const Duration delay = std::max(load_.loop_delay, uses_disk ? load_.disk_delay : 0us);
+  if (delay > 0us && (work == sent_history_chunk || work == fetched_history_chunk)) return history_interval;
+  return std::min(pause_per_delay * delay, max_pause);
+}
+
+bool WorkBudget::may_start(OptionalWork work) const {
+  return now_ - start_times_[to_integer(work)] >= get_start_interval(work);
+}
+
+bool WorkBudget::try_start(OptionalWork work) {
+  if (!may_start(work)) return false;
+  record_start(work);
+  return true;
+}
+
+bool WorkBudget::try_acknowledge_head(ChannelId channel) {
+  // A head grows while it is copied. Spread over many channels, the reserved share would complete none.
+  const Duration interval = get_start_interval(OptionalWork::head_chunk);
+  const Duration elapsed = now_ - start_times_[to_integer(OptionalWork::head_chunk)];
+  if (channel != head_channel_ && elapsed < interval + std::min(interval / 2, contention_time)) return false;
+  if (!try_start(OptionalWork::head_chunk)) return false;
+  head_channel_ = channel;
+  return true;
+}
+
+std::shared_ptr<void> WorkBudget::try_fetch_chunk(bool is_needed) {
+  std::erase_if(fetches_, [](const auto& fetch) { return fetch.expired(); });
+  if (std::erase_if(fetches_, [this](const auto& fetch) { return now_ - *fetch.lock() > max_fetch_time; }) !=
+      0)
+    window_ = 1;
+  if (fetches_.size() >= static_cast<size_t>(window_) || (!is_needed && now_ < needed_contention_end_time_) ||
+      !try_start(OptionalWork::fetched_history_chunk)) {
+    contention_end_time_ = now_ + contention_time;
+    if (is_needed) needed_contention_end_time_ = contention_end_time_;
+    return nullptr;
+  }
+  window_ = std::min(window_ + 1 / (window_ + 1), max_window);
+  const auto fetch = std::make_shared<Instant>(now_);
+  fetches_.push_back(fetch);
+  return fetch;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "base/core/identifiers.h"
+#include "base/core/timing.h"
+
+namespace tracksplit {
+
+/// How the live units of a node are served at the moment.
+struct LiveLoad {
+  float loop_utilization = 0;
+  /// How long they wait for the CPU and for the disk. Zero while they wait no longer than usual.
+  Duration loop_delay{};
+  Duration disk_delay{};
+};
+
+/// Work that no live unit depends on. The failover from a failed processor and the catch-up of a replica that
+/// a commit needs are not optional.
+enum class OptionalWork : uint8_t {
+  /// A lease beside a holder that is late or suspected, but has not failed.
+  hedge,
+  /// A lease that balances the load, or a standby.
+  move,
+  /// A chunk of the head of a log, which restores a third voter.
+  head_chunk,
+  sent_history_chunk,
+  fetched_history_chunk,
+  /// A chunk that is read from the disk for a viewer of the past.
+  replay_chunk,
+};
+
+/// One merger's budget for optional work, shared by all of its channels. Such work gets the capacity that live
+/// units leave: it starts only while none of those waits for a resource that it uses, so it delays them by at
+/// most its own duration. Each kind has a reserved share, which keeps it going on a node that never has spare
+/// capacity. See journal/repair-budget.md.
+class WorkBudget {
+ public:
+  void update_load(Instant now, const LiveLoad& load);
+  /// For work that runs continuously, such as duplicates. It is 1 while live units wait for the CPU.
+  float get_loop_pressure() const { return load_.loop_delay > 0us ? 1 : load_.loop_utilization; }
+
+  bool may_start(OptionalWork work) const;
+  void record_start(OptionalWork work) { start_times_[to_integer(work)] = now_; }
+  bool try_start(OptionalWork work);
+
+  /// Returns whether this node may acknowledge a chunk of the head of the log of `channel`, upon which its
+  /// leader sends the next.
+  bool try_acknowledge_head(ChannelId channel);
+  /// Returns null if this node may not fetch a chunk of history now. Hold the pointer until the chunk is synced.
+  /// History that `is_needed` for a second copy goes first.
+  std::shared_ptr<void> try_fetch_chunk(bool is_needed);
+  /// A fetch was refused lately, so a channel that has had its turn should skip the next one.
+  bool is_contended() const { return now_ < contention_end_time_; }
+
+ private:
+  /// The least time between two starts of `work` at the current load.
+  Duration get_start_interval(OptionalWork work) const;
+
+  Instant now_;
+  LiveLoad load_;
+  std::array<Instant, to_integer(OptionalWork::replay_chunk) + 1> start_times_;
+  ChannelId head_channel_ = ChannelId::none;
+  /// The start time of each fetch in progress.
+  std::vector<std::weak_ptr<Instant>> fetches_;
+  /// How many may be in progress. It grows by one with each round of fetches that delays nothing.
+  float window_ = 1;
+  Instant contention_end_time_;
+  Instant needed_contention_end_time_;
+};
+
+}  // namespace tracksplit
