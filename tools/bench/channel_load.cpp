@@ -200,17 +200,22 @@ void ChannelLoad::add_pinned_viewer(size_t language_index, const Cursor& cursor,
 void ChannelLoad::handle_outcome(const Unit& unit, UnitOutcome outcome, std::optional<RejectReason> reason) {
   const uint64_t sequence = session_begin_[unit.source] + unit.sequence;
   ledger_.record_outcome(unit.source, sequence, outcome, reason);
+  const Duration now = context_.clock.now();
+  const Duration send_time =
+      std::max(channel_.get_due_time(unit.source, sequence), admission_time_.value_or(now));
+  const Duration delay = now - send_time - channel_.get_downtime(send_time, now);
+  // The record has a lock that all threads share.
+  if (delay >= ChannelService::min_late_delay) {
+    context_.recorder.cluster.update_service(
+        channel_.get_index(), [&](ChannelService& service) { service.record_outcome(now - delay, now); });
+  }
   if (outcome != UnitOutcome::acknowledged) return;
   ++measurements_.acked_unit_count;
-  const Duration now = context_.clock.now();
   // The log audit identifies a unit by its sequence number, which a second session repeats.
   if (context_.on_acknowledgement && sequence == unit.sequence) {
     context_.on_acknowledgement({incarnation_, unit.source, unit.sequence, context_.clock.origin + now});
   }
-  if (now < context_.recorder.plan.scenario.warmup) return;
-  const Duration send_time =
-      std::max(channel_.get_due_time(unit.source, sequence), admission_time_.value_or(now));
-  measurements_.ack_delay.add(now - send_time - channel_.get_downtime(send_time, now));
+  if (now >= context_.recorder.plan.scenario.warmup) measurements_.ack_delay.add(delay);
 }
 
 void ChannelLoad::handle_suspension(const ChannelSuspension& suspension) {

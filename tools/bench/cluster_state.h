@@ -3,20 +3,12 @@
 #include <atomic>
 #include <mutex>
 
+#include "bench/channel_service.h"
 #include "bench/run_plan.h"
-#include "bench/shortage_checker.h"
 
 namespace tracksplit::bench {
 
-/// The longest gap, added delay or time without processing that the promises allow.
-inline constexpr Duration max_resume_time = 2s;
-
 enum class ChannelPhase : uint8_t { pending, live, ended };
-
-struct TimeInterval {
-  Duration start{};
-  Duration end = unbounded_time;
-};
 
 enum class NodeEffect : uint8_t {
   /// The node can carry no channel.

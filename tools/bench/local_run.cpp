@@ -1,12 +1,14 @@
 #include "bench/local_run.h"
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "app/admin/cluster_client.h"
 #include "base/net/event_loop.h"
 #include "bench/fault_observer.h"
 #include "bench/log_audit.h"
 #include "bench/report.h"
+#include "bench/shortage_checker.h"
 #include "bench/status_counters.h"
 #include "faults/disk_usage.h"
 
@@ -76,11 +78,15 @@ class LocalRun {
     record_.measurements = load_->finish();
     record_.faults = observer_.get_outcomes();
     record_.merger_failures = observer_.get_merger_failures();
-    const std::vector<ChannelService> services = state_.list_services();
-    check_suspensions(services, starved_nodes_, record_.measurements.violations);
-    if (!starved_nodes_.empty()) record_.control_channel_count = compute_control_channel_count(services);
+    check_suspensions(list_services(), list_starvations(), record_.measurements.violations);
     finish_audit();
     return std::move(record_);
+  }
+
+  std::vector<ChannelService> list_services() const { return state_.list_services(); }
+  std::vector<Starvation> list_starvations() const {
+    const auto starvations = std::views::values(starvations_);
+    return {starvations.begin(), starvations.end()};
   }
 
  private:
@@ -124,16 +130,36 @@ class LocalRun {
     const std::vector<NodeInfo> mergers = cluster_.get_nodes(Role::merger);
     // One failed merger leaves every log a quorum, so a stall would be the cluster's defect.
     if (count_merger_faults() < 2) return;
-    EventLoop loop({.tls = mergers.front().tls});
-    ClusterClient client(loop, cluster_.get_peer_addresses(Role::coordinator));
     for (const NodeInfo& merger : mergers) {
       // The coordinator refuses this for a merger that is not down.
-      client.execute_request({AdminAction::remove_node, merger.name}, [&](const AdminResult& result) {
-        if (result.outcome == AdminOutcome::ok)
-          options_.print_line(fmt::format("the drain has stalled; declared {} lost", merger.name));
-        loop.stop();
-      });
-      loop.run();
+      if (try_admin_request({AdminAction::remove_node, merger.name}))
+        options_.print_line(fmt::format("the drain has stalled; declared {} lost", merger.name));
+    }
+  }
+
+  bool try_admin_request(const AdminRequest& request) const {
+    EventLoop loop({.tls = cluster_.get_nodes(Role::merger).front().tls});
+    ClusterClient client(loop, cluster_.get_peer_addresses(Role::coordinator));
+    bool is_executed = false;
+    client.execute_request(request, [&](const AdminResult& result) {
+      is_executed = result.outcome == AdminOutcome::ok;
+      loop.stop();
+    });
+    loop.run();
+    return is_executed;
+  }
+
+  void grant_priorities() {
+    for (const ChannelModel& channel : plan_.channels) {
+      const int16_t priority = channel.get_group().priority;
+      if (priority == 0 || state_.get_phase(channel.get_index()) != ChannelPhase::live ||
+          prioritized_names_.contains(channel.get_name()) ||
+          !try_admin_request(
+              {.action = AdminAction::set_priority, .name = channel.get_name(), .priority = priority}))
+        continue;
+      prioritized_names_.insert(channel.get_name());
+      state_.update_service(channel.get_index(),
+                            [&](ChannelService& service) { service.priority = priority; });
     }
   }
 
@@ -142,6 +168,7 @@ class LocalRun {
       if (node.state == ProcessState::stopped) state_.record_node_exit(node.name, clock_.now());
     }
     query_nodes(std::nullopt, "");
+    grant_priorities();
     for (const std::string& description : cluster_.take_unexpected_exits()) {
       options_.print_line("node failure: " + description.substr(0, description.find('\n')));
       record_.failures.push_back(description);
@@ -201,12 +228,17 @@ class LocalRun {
         service.record_nodes(Role::merger, entry->second.voters);
       });
     }
+    observer_.handle_before_event(event, leases, clock_.now());
+  }
+
+  void record_starvations(const FaultEvent& event, Duration time) {
     for (const NodeInfo& node : event.nodes) {
       // Publishers know an ingest by its address.
-      if (action == FaultAction::starve)
-        starved_nodes_.insert(node.role == Role::ingest ? node.client_address : node.name);
+      const Starvation started{node.role == Role::ingest ? node.client_address : node.name, {time}};
+      Starvation& starvation =
+          starvations_.try_emplace({event.occurrence_index, node.name}, started).first->second;
+      if (event.phase == FaultPhase::end) starvation.interval.end = time;
     }
-    observer_.handle_before_event(event, leases, clock_.now());
   }
 
   void handle_event(const FaultEvent& event) {
@@ -214,6 +246,7 @@ class LocalRun {
     const Duration time = event.time - clock_.origin;
     observer_.handle_event(event, time, clock_.now());
     const FaultAction action = node_faults_[event.spec_index].action;
+    if (action == FaultAction::starve) record_starvations(event, time);
     const bool is_start = event.phase == FaultPhase::start;
     std::vector<std::string> names;
     names.reserve(event.nodes.size());
@@ -260,15 +293,17 @@ class LocalRun {
   FaultObserver observer_;
   std::set<std::string> audited_names_;
   std::set<std::string> drained_names_;
-  NodeNames starved_nodes_;
+  std::set<std::string> prioritized_names_;
+  /// By the occurrence of the fault and the name of the node.
+  std::map<std::pair<size_t, std::string>, Starvation> starvations_;
   ScenarioClock clock_;
   std::optional<LoadGenerator> load_;
   RunRecord record_{.clock_error = 0us};
 };
 
-/// Returns whether the first `channel_count` channels of `scenario` get through its faults without a
-/// violation or a suspension.
-bool run_control(Scenario scenario, uint32_t channel_count, LocalRunOptions options) {
+/// A ControlRun. It must keep every promise too, so its violations and failures are added to `record`.
+std::vector<ChannelService> run_control(Scenario scenario, uint32_t channel_count, LocalRunOptions options,
+                                        RunRecord& record) {
   options.run.print_line(fmt::format("control run with {} channels", channel_count));
   options.run.timeline = nullptr;
   options.directory.clear();
@@ -278,22 +313,33 @@ bool run_control(Scenario scenario, uint32_t channel_count, LocalRunOptions opti
     remaining_count -= group.count;
   }
   std::erase_if(scenario.viewers, [&](const ViewerGroup& group) { return group.channel >= channel_count; });
+  std::ranges::for_each(scenario.faults, make_starvation_permanent);
   const RunPlan plan(std::move(scenario));
-  const Measurements measured = LocalRun(plan, options).run().measurements;
-  return measured.admitted_channel_count == channel_count && measured.suspended_channel_count == 0 &&
-         measured.ended_channel_count == 0 && measured.violations.get_total_count() == 0;
+  LocalRun run(plan, options);
+  RunRecord control = run.run();
+  for (std::vector<std::string>& examples : control.measurements.violations.examples) {
+    for (std::string& example : examples) example.insert(0, "control run: ");
+  }
+  record.measurements.violations.merge(control.measurements.violations);
+  for (const std::string& failure : control.failures) record.failures.push_back("control run: " + failure);
+  options.run.print_line(
+      fmt::format("the control run suspended {} channels", control.measurements.suspended_channel_count));
+  return run.list_services();
 }
 
 }  // namespace
 
 RunRecord run_local_scenario(const RunPlan& plan, const LocalRunOptions& options) {
   check_descriptor_limit(plan, {});
-  RunRecord record = LocalRun(plan, options).run();
-  if (const auto count = record.control_channel_count; count && run_control(plan.scenario, *count, options)) {
-    record.measurements.violations.add(
-        Violation::needless_suspension, plan.scenario.name,
-        "the survivors are less than 70% of the {} channels that a control run carried", *count);
-  }
+  std::optional<LocalRun> run(std::in_place, plan, options);
+  RunRecord record = run->run();
+  const std::vector<ChannelService> services = run->list_services();
+  const std::vector<Starvation> starvations = run->list_starvations();
+  run.reset();
+  check_survivor_count(
+      services, starvations,
+      [&](uint32_t channel_count) { return run_control(plan.scenario, channel_count, options, record); },
+      record.measurements.violations);
   return record;
 }
 

@@ -101,8 +101,6 @@ struct RunRecord {
   std::optional<Duration> clock_error;
   /// The node whose clock defines the start time.
   std::string reference_clock_address;
-  /// See compute_control_channel_count.
-  std::optional<uint32_t> control_channel_count;
   /// Blocks of bundles that were compared between shards.
   uint64_t compared_block_count = 0;
   std::vector<MergerFailure> merger_failures;

@@ -90,6 +90,7 @@ ChannelGroup read_channel_group(const ConfigTable& table) {
   ChannelGroup group;
   read_schedule(table, group, max_group_channel_count);
   table.read("may_be_refused", group.may_be_refused);
+  table.read("priority", group.priority, INT16_MIN, INT16_MAX);
   table.read("languages", group.languages);
   const std::set<std::string> distinct_languages(group.languages.begin(), group.languages.end());
   if (group.languages.empty() || group.languages.size() > max_output_count ||

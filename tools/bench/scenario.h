@@ -45,6 +45,8 @@ struct ChannelGroup {
   Duration ramp = 2s;
   std::optional<Duration> stop;
   bool may_be_refused = false;
+  /// Granted as an operator would, after the admission.
+  int16_t priority = 0;
   std::vector<std::string> languages{"es", "fr", "de", "ja"};
   FrameRate frame_rate;
   PerSource<double> kbps{2500, 64};

@@ -32,10 +32,10 @@ enum class OptionalWork : uint8_t {
   replay_chunk,
 };
 
-/// One merger's budget for optional work, shared by all of its channels. Such work gets the capacity that live
-/// units leave: it starts only while none of those waits for a resource that it uses, so it delays them by at
-/// most its own duration. Each kind has a reserved share, which keeps it going on a node that never has spare
-/// capacity. See journal/repair-budget.md.
+/// One merger's budget for optional work, shared by all of its channels. Such work gets the capacity that
+/// live units leave: it starts only while none of those waits for a resource that it uses, so it delays them
+/// by at most its own duration. Each kind has a reserved share, which keeps it going on a node that never has
+/// spare capacity. See journal/repair-budget.md.
 class WorkBudget {
  public:
   void update_load(Instant now, const LiveLoad& load);
@@ -49,8 +49,8 @@ class WorkBudget {
   /// Returns whether this node may acknowledge a chunk of the head of the log of `channel`, upon which its
   /// leader sends the next.
   bool try_acknowledge_head(ChannelId channel);
-  /// Returns null if this node may not fetch a chunk of history now. Hold the pointer until the chunk is synced.
-  /// History that `is_needed` for a second copy goes first.
+  /// Returns null if this node may not fetch a chunk of history now. Hold the pointer until the chunk is
+  /// synced. History that `is_needed` for a second copy goes first.
   std::shared_ptr<void> try_fetch_chunk(bool is_needed);
   /// A fetch was refused lately, so a channel that has had its turn should skip the next one.
   bool is_contended() const { return now_ < contention_end_time_; }

@@ -157,9 +157,8 @@ void ChannelScheduler::update_duplicates() {
                          leader->get_lease_table().get_tracks()[video_track].has_duplicate()});
   }
   lease_context_.led_channel_count = leaders.size();
-  const std::vector<bool> selection =
-      select_duplicates(audiences, lease_context_.duplicates,
- replica_context_.environment.work_budget.get_loop_pressure());
+  const std::vector<bool> selection = select_duplicates(
+      audiences, lease_context_.duplicates, replica_context_.environment.work_budget.get_loop_pressure());
   for (size_t index = 0; index < leaders.size(); ++index) {
     leaders[index]->get_leases().set_viewer_count(selection[index] ? audiences[index].viewer_count : 0);
   }

@@ -73,7 +73,8 @@ TEST(WorkBudget, ReservedShareCompletesOneHeadAfterTheOther) {
 TEST(WorkBudget, AcknowledgesEveryHeadAtOnceWhileNoLiveUnitWaits) {
   WorkBudget budget;
   budget.update_load(start_time, {});
-  for (uint64_t channel = 1; channel <= 3; ++channel) EXPECT_TRUE(budget.try_acknowledge_head(ChannelId{channel}));
+  for (uint64_t channel = 1; channel <= 3; ++channel)
+    EXPECT_TRUE(budget.try_acknowledge_head(ChannelId{channel}));
 }
 
 size_t fetch_all_chunks(WorkBudget& budget) {

@@ -112,5 +112,35 @@ TEST_F(RepairTest, HistoryKeepsTwoCopiesWhileAllItsMergersDrain) {
   finish_run();
 }
 
+using ContendedRepairTest = ScriptedRunTest;
+
+TEST_F(ContendedRepairTest, RestoresThreeVotersWithinThreeSecondsWhileLiveUnitsWaitForTheCpu) {
+  plan.cluster.node_counts[Role::merger] = 4;
+  plan.cluster.zone_count = 4;
+  plan.workloads.clear();
+  for (int index = 0; index < 12; ++index) {
+    plan.workloads.push_back({.request = {.name = index == 0 ? "news" : fmt::format("channel{}", index),
+                                          .languages = {"es"},
+                                          .rates = {{33'333us, 2500}, {20ms, 16}}},
+                              .source = {.keyframe_interval = 2s, .has_full_payloads = true}});
+  }
+  start_run();
+  for (SimulatedNode* merger : get_cluster().list_nodes(Role::merger)) merger->host.set_lag(15ms);
+  SimulatedNode& failed = *list_replicas().back();
+  std::set<ChannelId> affected_channels;
+  for (const auto& [channel, replica] : failed.data.disk.replicas) affected_channels.insert(channel);
+  ASSERT_GE(affected_channels.size(), 8);
+  get_cluster().add_entry_observer([&](NodeId, ChannelId channel, LogIndex, const LogEntry& entry) {
+    const auto* membership = std::get_if<Membership>(&entry.record);
+    if (membership != nullptr && std::ranges::count(membership->voters, failed.data.id) == 0)
+      affected_channels.erase(channel);
+  });
+  SimulatedCluster::kill_node(failed);
+  run_for(3s);
+  EXPECT_EQ(affected_channels.size(), 0);
+  for (SimulatedNode* merger : get_cluster().list_nodes(Role::merger)) merger->host.set_lag(0ms);
+  finish_run();
+}
+
 }  // namespace
 }  // namespace tracksplit

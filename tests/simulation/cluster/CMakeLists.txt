@@ -1,2 +1,2 @@
-add_component(simulated_cluster tracksplit_simulation tracksplit_bench tracksplit_coordinator tracksplit_directory
+add_component(simulated_cluster tracksplit_simulation tracksplit_admin tracksplit_bench tracksplit_coordinator tracksplit_directory
               tracksplit_edge tracksplit_ingest tracksplit_merger tracksplit_processor)

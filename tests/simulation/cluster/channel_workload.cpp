@@ -98,6 +98,7 @@ void ChannelWorkload::start_publisher() {
               [this](const Unit& unit, UnitOutcome outcome, std::optional<RejectReason>) {
                 ++outcome_counts_[to_integer(outcome)];
                 checker_.record_outcome(current_incarnation_, unit, outcome);
+                service_.record_outcome(publish_times_.at(UnitKey(unit)), simulation_.get_time());
               },
           .on_finished = [this](const std::optional<Error>& error) { handle_publisher_end(error); },
           .on_interrupted =

@@ -12,6 +12,8 @@ struct WorkloadOptions {
   ChannelRequest request;
   SourceOptions source;
   Duration start_delay{};
+  /// An operator grants it after the admission.
+  int16_t priority = 0;
   /// The publisher does not retry after a refusal.
   bool may_be_refused = false;
   /// A shortage may suspend and end the channel.

@@ -43,10 +43,14 @@ ClusterRun::ClusterRun(RunPlan plan)
 }
 
 void ClusterRun::run() {
+  run_steps();
+  if (violations_.empty() && plan_.forbids_stalls) check_survivor_count();
+}
+
+void ClusterRun::run_steps() {
   start_channels();
   if (violations_.empty()) run_faults();
   if (violations_.empty()) finish_channels();
-  if (violations_.empty() && control_channel_count_) run_control(*control_channel_count_);
 }
 
 void ClusterRun::start_channels() {
@@ -70,15 +74,17 @@ void ClusterRun::run_faults() {
   }
   for (const FaultSpec& fault : plan_.scripted_faults)
     schedule_scripted_fault(simulation_, cluster_, fault, plan_.fault_end_time);
-  simulation_.run_for(plan_.fault_start_time);
+  const auto observe_cluster = [this] {
+    grant_priorities();
+    if (plan_.cluster.cpu_cost_scale != 0)
+      starvations_.observe_cluster(cluster_, workloads_, simulation_.get_time());
+    return false;
+  };
+  wait_until(observe_cluster, plan_.fault_start_time);
   if (plan_.forbids_stalls) {
     for (ChannelWorkload& workload : workloads_) workload.add_live_viewer();
   }
   if (!plan_.faults.kinds.empty()) faults_.start();
-  const auto observe_cluster = [this] {
-    if (plan_.cluster.cpu_cost_scale != 0) record_placements();
-    return false;
-  };
   wait_until(observe_cluster, plan_.fault_end_time - plan_.fault_start_time);
   faults_.stop();
   // Some streams end in the middle of the faults.
@@ -92,9 +98,10 @@ void ClusterRun::run_faults() {
 void ClusterRun::finish_channels() {
   check_suspensions();
   for (ChannelWorkload& workload : workloads_) {
-    // The shortage may last, so such a channel need not recover.
-    if (!plan_.scripted_faults.empty() && !workload.get_service().suspensions.empty()) {
-      check_stalls(workload);
+    // While a starvation lasts, a channel that it has suspended need not recover.
+    const bench::ChannelService& service = workload.get_service();
+    if (service.forced_end_time || (starvations_.has_starved_node() && service.is_interrupted())) {
+      if (plan_.forbids_stalls) check_stalls(workload);
       workload.end_stream();
     }
   }
@@ -120,6 +127,7 @@ void ClusterRun::finish_channels() {
 RunStatistics ClusterRun::get_statistics() const {
   RunStatistics statistics{{"simulated_ms", simulation_.get_time() / 1ms},
                            {"faults", faults_.get_fault_count()},
+                           {"control_runs", control_run_count_},
                            {"terms", log_checker_.get_term_count()}};
   for (const ChannelWorkload& workload : workloads_) {
     statistics[workload.get_incarnation_count() == 0 ? "refused_channels" : "channels"] += 1;
@@ -158,6 +166,25 @@ bool ClusterRun::wait_until(const std::function<bool()>& condition, Duration tim
   return true;
 }
 
+void ClusterRun::grant_priorities() {
+  for (size_t index = 0; index < workloads_.size() && !is_granting_priority_; ++index) {
+    bench::ChannelService& service = workloads_[index].get_service();
+    const int16_t priority = plan_.workloads[index].priority;
+    if (service.first_incarnation == ChannelId::none || service.priority == priority) continue;
+    if (!admin_client_) {
+      admin_client_.emplace(simulation_.add_host("operator"),
+                            std::vector{cluster_.list_nodes(Role::coordinator).front()->get_peer_address()});
+    }
+    is_granting_priority_ = true;
+    admin_client_->execute_request(
+        {.action = AdminAction::set_priority, .name = service.name, .priority = priority},
+        [this, &service, priority](const AdminResult& result) {
+          is_granting_priority_ = false;
+          if (result.outcome == AdminOutcome::ok) service.priority = priority;
+        });
+  }
+}
+
 void ClusterRun::record_lost_entries(const SimulatedNode& failed_node) {
   for (const auto& [channel, lost_replica] : failed_node.data.disk.replicas) {
     EntryId surviving_end;
@@ -191,39 +218,27 @@ const SimulatedNode* ClusterRun::find_incomplete_replica(const ChannelWorkload& 
 void ClusterRun::check_history(const ChannelWorkload& workload) {
   // Afterwards, a missing first entry may have expired.
   if (simulation_.get_time() + recovery_timeout >= plan_.cluster.policy.retention) return;
-  // A scripted shortage may last, and leave history no more than its reserved share.
-  if (!plan_.scripted_faults.empty()) return;
+  // A starvation leaves history no more than its reserved share.
+  if (starvations_.has_starved_node()) return;
   if (wait_until([&] { return find_incomplete_replica(workload) == nullptr; }, recovery_timeout)) return;
   violations_.add("missing_history", "name={} lacks its oldest entries on {} {} s after the last fault",
                   workload.get_config().request.name, find_incomplete_replica(workload)->host.get_name(),
                   recovery_timeout / 1s);
 }
 
-void ClusterRun::record_placements() {
-  std::map<ChannelId, bench::NodeNames> mergers;
-  for (SimulatedNode& node : cluster_.get_nodes()) {
-    if (node.process == nullptr) continue;
-    std::optional<SimulatedLogStore>& store = node.process->log_store;
-    if (node.host.has_cpu_quota() ||
-        (store && store->get_options().bytes_per_second != plan_.cluster.disk.bytes_per_second))
-      starved_nodes_.insert(node.host.get_name());
-    for (const auto& [channel, replica] : node.data.disk.replicas)
-      mergers[channel].insert(node.host.get_name());
-  }
-  for (ChannelWorkload& workload : workloads_) {
-    // A new channel may not be on its third disk yet.
-    const bench::NodeNames& names = mergers[workload.get_current_incarnation()];
-    if (names.size() >= 3) workload.get_service().record_nodes(Role::merger, names);
+void ClusterRun::add_violations(const bench::ViolationLog& log) {
+  for (size_t kind = 0; kind < log.examples.size(); ++kind) {
+    for (const std::string& example : log.examples[kind])
+      violations_.add(bench::violation_names[kind], "{}", example);
   }
 }
 
 void ClusterRun::check_suspensions() {
-  std::vector<bench::ChannelService> services;
   for (size_t index = 0; index < workloads_.size(); ++index) {
     bench::ChannelService& service = workloads_[index].get_service();
     if (service.first_incarnation == ChannelId::none) continue;
     service.stop_time = simulation_.get_time();
-    services.push_back(service);
+    services_.push_back(service);
     // The other profiles may take away any amount of capacity.
     const bool has_capacity = (plan_.forbids_stalls || plan_.profile == FaultProfile::processors) &&
                               !plan_.workloads[index].may_be_ended;
@@ -234,29 +249,28 @@ void ClusterRun::check_suspensions() {
   }
   if (!plan_.forbids_stalls) return;
   bench::ViolationLog log;
-  bench::check_suspensions(services, starved_nodes_, log);
-  for (size_t kind = 0; kind < log.examples.size(); ++kind) {
-    for (const std::string& example : log.examples[kind])
-      violations_.add(bench::violation_names[kind], "{}", example);
-  }
-  control_channel_count_ = bench::compute_control_channel_count(services);
+  bench::check_suspensions(services_, starvations_.get_starvations(), log);
+  add_violations(log);
 }
 
-void ClusterRun::run_control(uint32_t channel_count) {
+void ClusterRun::check_survivor_count() {
+  bench::ViolationLog log;
+  bench::check_survivor_count(services_, starvations_.get_starvations(),
+                              std::bind_front(&ClusterRun::run_control, this), log);
+  add_violations(log);
+}
+
+std::vector<bench::ChannelService> ClusterRun::run_control(uint32_t channel_count) {
   RunPlan plan = plan_;
   plan.workloads.resize(channel_count);
+  std::ranges::for_each(plan.scripted_faults, bench::make_starvation_permanent);
   ClusterRun control(std::move(plan));
   spdlog::info("control run: channel_count={}", channel_count);
-  control.start_channels();
-  control.run_faults();
-  control.finish_channels();
-  RunStatistics statistics = control.get_statistics();
-  if (control.violations_.empty() && statistics["channels"] == channel_count &&
-      statistics["suspended_channels"] == 0 && statistics["ended_channels"] == 0) {
-    violations_.add("needless_suspension",
-                    "the survivors are less than 70% of the {} channels that a control run carried",
-                    channel_count);
-  }
+  control.run_steps();
+  ++control_run_count_;
+  for (const Violation& violation : control.get_violations())
+    violations_.add(violation.kind, "control run with channel_count={}: {}", channel_count, violation.detail);
+  return control.services_;
 }
 
 void ClusterRun::check_stalls(const ChannelWorkload& workload) {

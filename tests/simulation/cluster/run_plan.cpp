@@ -1,6 +1,7 @@
 #include "simulation/cluster/run_plan.h"
 
 #include "adapters/stage/synthetic_work.h"
+#include "bench/scenario.h"
 #include "roles/coordinator/builtin_pipelines.h"
 
 namespace tracksplit {
@@ -209,6 +210,80 @@ void draw_fleet_plan(Random& random, RunPlan& plan) {
   if (random.draw_boolean(0.25)) plan.cluster.policy.pipelines = {draw_slow_pipeline(random)};
 }
 
+/// Leaves the nodes what `carried_count` channels need.
+FaultSpec draw_starvation(Random& random, Duration start_time, Duration duration, double carried_count) {
+  // Measured without faults, for the channels of draw_shortage_plan.
+  constexpr double idle_merger_cores = 0.05;
+  constexpr double merger_cores_per_channel = 0.0135;
+  constexpr double idle_ingest_cores = 0.006;
+  constexpr double ingest_cores_per_channel = 0.0036;
+  constexpr double disk_bytes_per_channel = 58'000;
+  FaultSpec fault{.at = start_time,
+                  .action = FaultAction::starve,
+                  .role = Role::merger,
+                  .count = random.draw_integer(1, 2),
+                  .selector = random.draw_boolean(0.7) ? FaultSelector::all : FaultSelector::random,
+                  .duration = duration};
+  switch (random.draw_integer(0, 2)) {
+    case 0:
+      fault.core_count = idle_merger_cores + carried_count * merger_cores_per_channel;
+      break;
+    case 1:
+      fault.disk_bandwidth = static_cast<uint64_t>(carried_count * disk_bytes_per_channel);
+      break;
+    default:
+      fault.role = Role::ingest;
+      fault.core_count = idle_ingest_cores + carried_count * ingest_cores_per_channel;
+  }
+  return fault;
+}
+
+/// Few channels stand for many, so that a run is cheap. The last one starts during the first starvation.
+void draw_shortage_plan(Random& random, RunPlan& plan) {
+  plan.forbids_stalls = plan.profile == FaultProfile::shortages;
+  plan.cluster.node_counts = {{Role::coordinator, 1},
+                              {Role::ingest, random.draw_integer<size_t>(1, 2)},
+                              {Role::merger, draw_one_of<size_t>(random, {3, 3, 4})},
+                              {Role::video_processor, 2},
+                              {Role::audio_processor, 2},
+                              {Role::edge, 2}};
+  plan.cluster.cpu_cost_scale = 32;
+  plan.cluster.policy.pipelines = {draw_pipeline(random, true)};
+  plan.cluster.host.clock_drift_ppm = 100;
+  plan.network.max_delay = draw_one_of(random, {300us, 2000us});
+  plan.fault_start_time = 5s;
+  const size_t channel_count = random.draw_integer(6, 10);
+  for (size_t index = 0; index <= channel_count; ++index) {
+    const bool is_late = index == channel_count;
+    plan.workloads.push_back(
+        {.request = {.name = fmt::format("channel{}", index),
+                     .languages = {"es"},
+                     .rates = {{66'667us, 160}, {60ms, 16}}},
+         .source = {.keyframe_interval = draw_one_of(random, {500ms, 2000ms}), .has_full_payloads = true},
+         .start_delay =
+             is_late ? plan.fault_start_time + random.draw_duration(0s, 4s) : random.draw_duration(0s, 2s),
+         .priority = static_cast<int16_t>(is_late ? 0 : draw_one_of(random, {0, 0, 0, 0, 1, -1})),
+         .may_be_refused = is_late,
+         .has_live_viewer = true});
+  }
+  Duration time = plan.fault_start_time;
+  Duration backlog{};
+  for (int count = random.draw_integer(1, 2); count > 0; --count) {
+    const int percent = random.draw_integer(25, 100);
+    const Duration duration = random.draw_duration(1s, draw_one_of(random, {2s, 8s, 16s}));
+    plan.scripted_faults.push_back(
+        draw_starvation(random, time, duration, static_cast<double>(channel_count + 1) * percent / 100));
+    backlog += duration * (100 - percent) / 100;
+    time += duration + random.draw_duration(100ms, 4s);
+  }
+  // Such starvations leave no channel 2 s late, even though a result queues as long as its unit.
+  const bool costs_only_delay = plan.forbids_stalls && backlog < 800ms;
+  for (WorkloadOptions& workload : plan.workloads) workload.may_be_ended = !costs_only_delay;
+  // The suspended channels get time to resume.
+  plan.fault_end_time = time + (plan.forbids_stalls ? 9s : 0s);
+  if (!plan.forbids_stalls) plan.faults = draw_faults(random, FaultProfile::mixed);
+}
+
 }  // namespace
 
 RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
@@ -224,6 +299,10 @@ RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
   if (plan.profile == churn || plan.profile == double_failures) {
     draw_fleet_plan(random, plan);
     draw_lanes(plan);
+    return plan;
+  }
+  if (plan.profile == shortages || plan.profile == shortages_and_faults) {
+    draw_shortage_plan(random, plan);
     return plan;
   }
   const bool is_fault_free = plan.profile == processors;
@@ -254,11 +333,19 @@ RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
 }
 
 std::string describe_run_plan(const RunPlan& plan) {
+  std::string starvations;
+  for (const FaultSpec& fault : plan.scripted_faults) {
+    if (fault.action != FaultAction::starve || !fault.role) continue;
+    starvations += fmt::format(" starve=({} at_ms={} duration_ms={} cores={:.3f} disk_kb_s={})",
+                               bench::role_names.at(to_integer(*fault.role)), fault.at / 1ms,
+                               fault.duration.value_or(plan.fault_end_time - fault.at) / 1ms,
+                               fault.core_count.value_or(1), fault.disk_bandwidth.value_or(0) / 1000);
+  }
   return fmt::format(
-      "profile={} mergers={} channels={} retention_s={} max_delay_us={} max_sync_us={} fault_end_ms={}",
+      "profile={} mergers={} channels={} retention_s={} max_delay_us={} max_sync_us={} fault_end_ms={}{}",
       fault_profile_names.at(to_integer(plan.profile)), plan.cluster.node_counts.at(Role::merger),
       plan.workloads.size(), plan.cluster.policy.retention / 1s, plan.network.max_delay.count(),
-      plan.cluster.disk.max_sync_latency.count(), plan.fault_end_time / 1ms);
+      plan.cluster.disk.max_sync_latency.count(), plan.fault_end_time / 1ms, starvations);
 }
 
 }  // namespace tracksplit

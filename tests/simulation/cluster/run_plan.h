@@ -21,11 +21,18 @@ enum class FaultProfile : uint8_t {
   churn,
   /// The same fleet, where two replicas of a channel fail at once.
   double_failures,
+  /// Mergers or ingests lack CPU time or disk bandwidth for a while. Only the lowest channels may be
+  /// suspended,
+  /// and no other may stall.
+  shortages,
+  /// The same shortages, together with every other fault.
+  shortages_and_faults,
 };
 
 /// Indexed by FaultProfile.
-inline constexpr std::array<std::string_view, 7> fault_profile_names{
-    "processors", "mergers", "mixed", "disk_losses", "wipes_and_rollbacks", "churn", "double_failures"};
+inline constexpr std::array<std::string_view, 9> fault_profile_names{
+    "processors", "mergers",         "mixed",     "disk_losses",         "wipes_and_rollbacks",
+    "churn",      "double_failures", "shortages", "shortages_and_faults"};
 
 /// Everything about a run that its seed decides in advance.
 struct RunPlan {

@@ -16,6 +16,7 @@ void add_workloads(RunPlan& plan, const bench::ChannelGroup& group, uint32_t sca
                                {group.audio_packet_duration, static_cast<uint32_t>(group.kbps.audio)}}},
          .source = {.keyframe_interval = group.keyframe_interval, .has_full_payloads = true},
          .start_delay = group.start + group.ramp * index / count,
+         .priority = group.priority,
          .may_be_refused = group.may_be_refused,
          .has_live_viewer = true});
   }
