@@ -36,6 +36,7 @@ class StageHarness final : private Stage::Listener, private WorkExecutor {
 
   StageServer::State get_server_state() const { return environment_.servers.begin()->second->get_state(); }
 
+  ProgramLauncher& get_launcher() { return launcher_; }
   void start_stage(const OfferLease& offer) { stage = create_stage(environment_, offer, *this); }
 
   /// Returns false if `condition` does not hold within the timeout.

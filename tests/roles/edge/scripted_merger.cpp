@@ -11,6 +11,7 @@ OutputUnit make_unit(Source source, BundleIndex index, const std::string& conten
   const Bytes payload = Bytes::copy_from(content);
   return {.unit = {.source = source,
                    .sequence = index,
+                   .timestamp = SourceTime(40ms * index),
                    .duration_us = 40'000,
                    .checksum = compute_checksum({payload.data(), payload.size()}),
                    .payload = payload}};
