@@ -2,12 +2,14 @@
 set(python /usr/bin/python3 -B)
 add_test(NAME audit.checker COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/audit_checker_test.py)
 add_test(NAME audit.media_checker COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/media_checker_test.py)
+add_test(NAME audit.shortage_checker COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/shortage_checker_test.py)
 add_test(NAME audit.quorum_loss COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/quorum_loss_test.py)
 
 set(run_audit ${python} ${CMAKE_CURRENT_SOURCE_DIR}/run_audit.py $<TARGET_FILE:tracksplit>)
 add_test(NAME audit.cluster COMMAND ${run_audit})
 add_test(NAME audit.failover COMMAND ${run_audit} --failover --credentials)
-set_tests_properties(audit.cluster audit.failover PROPERTIES LABELS fault_scenario PROCESSORS 4 TIMEOUT 900)
+add_test(NAME audit.noisy COMMAND ${run_audit} --noisy)
+set_tests_properties(audit.cluster audit.failover audit.noisy PROPERTIES LABELS fault_scenario PROCESSORS 4 TIMEOUT 900)
 
 add_test(NAME audit.fleet COMMAND ${run_audit} --fleet)
 # COST starts it first: it is the longest of the fault scenarios.

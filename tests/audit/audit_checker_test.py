@@ -9,9 +9,9 @@ from typing import Any
 from checker import Checker
 from clients import make_unit
 from protocol import (AUDIO, DECODE_ONLY, FALLBACK, FALLBACK_EPOCH, FIRST_SALVAGE_BUNDLE, LANGUAGES,
-                      SALVAGE_REASON, VIDEO, Bundle, ChannelDescription, Cursor, EndOfStream, Epoch, Error,
-                      ErrorCode, OutputUnit, Progress, PublishRequest, Rejection, SalvageAvailable, Unit,
-                      WatchAccepted, WatchRequest, compute_crc32c)
+                      SALVAGE_REASON, SUSPENDED, VIDEO, Bundle, ChannelDescription, Cursor, EndOfStream,
+                      Epoch, Error, ErrorCode, OutputUnit, Progress, PublishRequest, Rejection,
+                      SalvageAvailable, Unit, WatchAccepted, WatchRequest, compute_crc32c)
 from record import (Client, ClusterEvent, Event, Interval, Outage, ParameterChange, Placement, Record,
                     TimedFault)
 
@@ -94,8 +94,15 @@ def remove_analysis(record: Record, index: int, fallback_reason: int) -> None:
                       video_frames=(frame._replace(fallback_reason=fallback_reason),))
 
 
-def reject_packet(record: Record, sequence: int) -> None:
-    alter_last_ack(record, rejections=(Rejection(AUDIO, 1, sequence, sequence + 1),))
+def reject_packet(record: Record, sequence: int, reason: int = 1) -> None:
+    alter_last_ack(record, rejections=(Rejection(AUDIO, reason, sequence, sequence + 1),))
+
+
+def lose_packet(record: Record, data_loss_interval: Interval) -> Record:
+    """The packet was captured at 0.367 s."""
+    alter_bundle(record, 5, audio_packets=(), captions=())
+    record.data_loss_intervals.append(data_loss_interval)
+    return record
 
 
 def extend_fault(record: Record, end: float, has_spare_processor: bool) -> None:
@@ -239,6 +246,9 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("bystander_fallback", lambda record: record.timed_faults.append(TimedFault("f", Interval(0, 1), AUDIO))),
     ("divergent_bundle", lambda record: alter_message(add_browser_viewer(record), 5, captions=())),
     ("wrong_cursor", lambda record: add_browser_viewer(record).events.pop(5)),
+    ("missing_unit", lambda record: lose_packet(record, Interval(0.3, 0.35))),
+    ("unjustified_suspension", lambda record: reject_packet(record, 5, SUSPENDED)),
+    ("unexpected_unit", lambda record: reject_packet(record, 5, SUSPENDED)),
     ("unjustified_salvage", lambda record: setattr(lose_two_disks(record), "double_disk_loss_time", 1.1)),
     ("unjustified_salvage", lambda record: erase_one_disk(record, Outage("b", -0.9, 0))),
     ("unjustified_salvage", lambda record: erase_one_disk(record, Outage("b", -9, -8.1))),
@@ -295,6 +305,9 @@ class CheckerTest(unittest.TestCase):
         for outage in (Outage("b", -9, -7.9), Outage("b", -5, -4), Outage("c", -1.1, 0)):
             self.assertEqual(find_violation_kinds(erase_one_disk(make_record(), outage)), set())
 
+    def test_accepts_missing_unit_of_two_lost_disks(self) -> None:
+        self.assertEqual(find_violation_kinds(lose_packet(make_record(), Interval(0.35, 0.38))), set())
+
     def test_accepts_either_outcome_of_unanswered_change(self) -> None:
         for replies in (('{"a": 2}', BOTH_KEYS), ("timeout", BOTH_KEYS), ("timeout", '{"a": 1, "b": 3}')):
             record = make_record()
@@ -324,7 +337,8 @@ class CheckerTest(unittest.TestCase):
     def test_every_kind_has_an_alteration(self) -> None:
         source = "".join(Path(__file__).with_name(name).read_text() for name in (
             "checker.py", "check_publishers.py", "check_stalls.py", "check_admin.py"))
-        self.assertEqual(set(re.findall(r'Violation\("(\w+)"', source)), {kind for kind, _ in ALTERATIONS})
+        self.assertEqual({"unjustified_suspension", *re.findall(r'Violation\("(\w+)"', source)},
+                         {kind for kind, _ in ALTERATIONS})
 
 
 if __name__ == "__main__":

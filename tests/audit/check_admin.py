@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from check_publishers import SourceHistory, Violation, get_unit_key
+from check_shortages import find_shortage_end_time
 from clients import LANES_PIPELINE
 from protocol import AUDIO, FALLBACK_EPOCH, VIDEO, Bundle, Epoch, Error, ErrorCode, Unit
 from quorum_loss import list_viewer_events
@@ -38,6 +39,7 @@ def check_events(record: Record, history: SourceHistory) -> Iterator[Violation]:
     for client in record.publishers:
         answer = client.events[-1].message if client.events else None
         if (isinstance(answer, Error) and answer.code == ErrorCode.CAPACITY_EXHAUSTED
+                and find_shortage_end_time(client) is None
                 and not counts["channel.refused", client.channel, 0]):
             yield Violation("wrong_event", f"no channel.refused for channel={client.channel}")
 

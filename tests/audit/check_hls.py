@@ -91,7 +91,7 @@ class HlsHistory:
                 segment, previous_number = Segment(header_name, date, duration_s), int(match[1])
                 if (known := self.segments[rendition].setdefault(int(match[1]), segment)) != segment:
                     yield Violation("hls_changed_segment", f"{rendition}{line} {segment} {known=}")
-        part_names = re.findall(r'#EXT-X-PART:.*URI="(.*?)"', playlist.rpartition("\nsegment-")[2])
+        part_names = re.findall(r'#EXT-X-PART:.*URI="([^?"]*)', playlist.rpartition("\nsegment-")[2])
         open_segment = OpenSegment(previous_number, part_names, header_name)
         self.open_segments[rendition] = max(self.open_segments.get(rendition, open_segment), open_segment)
         if "#EXT-X-ENDLIST" in playlist:

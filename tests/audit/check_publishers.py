@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from protocol import (AUDIO, KEYFRAME, MISSING_KEYFRAME, VIDEO, EndOfStream, Error, ErrorCode, Progress,
-                      PublishRequest, Rejection, Unit, compute_crc32c)
+from protocol import (AUDIO, KEYFRAME, MISSING_KEYFRAME, SUSPENDED, VIDEO, EndOfStream, Error, ErrorCode,
+                      Progress, PublishRequest, Rejection, Unit, compute_crc32c)
 from record import Client
 
 ACKNOWLEDGED = 0
@@ -57,6 +57,8 @@ class Session:
                 yield Violation("changed_offset", f"{offset_us=} previous={self.timestamp_offset_us}")
             self.timestamp_offset_us = offset_us
             return
+        if outcome == SUSPENDED:
+            return  # ShortageChecker decides whether it is justified.
         # The workload has no silent source and no jump, so only a missing reference justifies a rejection.
         previous = self.units.get((source, sequence - 1))
         if (outcome != MISSING_KEYFRAME or source != VIDEO or sent.unit.flags & KEYFRAME

@@ -39,7 +39,7 @@ def list_waits(record: Record, client: Client, interval: Interval) -> Iterator[t
         yield gap_names[source], Interval(time, interval.end)
 
 
-def check_stalls(record: Record, client: Client, interval: Interval,
+def check_stalls(record: Record, client: Client, interval: Interval, suspensions: list[Interval],
                  longest_s: dict[str, float]) -> Iterator[Violation]:
     """Reports the viewer's longest wait of each kind, and raises `longest_s` to it."""
     request = client.get_request()
@@ -48,6 +48,10 @@ def check_stalls(record: Record, client: Client, interval: Interval,
         return
     longest: dict[str, tuple[float, float]] = {}
     for name, wait in list_waits(record, client, interval):
+        # The added delay of the units on both sides of a suspension is still limited.
+        if name.endswith("gap") and any(each.start <= wait.end and wait.start <= each.end
+                                        for each in suspensions):
+            continue
         longest[name] = max(longest.get(name, (0, 0)), (record.measure_duration_s(wait), wait.start))
     for name, (duration_s, start) in longest.items():
         longest_s[name] = max(longest_s.get(name, 0), round(duration_s, 3))

@@ -12,7 +12,8 @@ from check_media import check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
 from check_salvage import is_salvage_justified
-from check_stalls import MAX_RESUME_S, check_stalls
+from check_shortages import ShortageChecker, find_shortage_end_time
+from check_stalls import MAX_RESUME_S, check_stalls, list_capture_times
 from fallback_marks import has_consistent_marks, is_fallback, lacks_analysis
 from protocol import (AUDIO, DECODE_ONLY, FALLBACK_EPOCH, FIRST_SALVAGE_BUNDLE, KEYFRAME, LANGUAGES,
                       MAX_SKEW_US, SALVAGE_REASON, VIDEO, Bundle, Cursor, EndOfStream, Epoch, OutputUnit,
@@ -56,15 +57,25 @@ class Checker:
             violations.extend(Violation(kind, f"{context}: {evidence}") for kind, evidence in found)
 
         for client in self.record.publishers + self.record.viewers:
-            add_violations(client.name, check_last_message(client))
+            if find_shortage_end_time(client) is None:
+                add_violations(client.name, check_last_message(client))
         for client in self.record.publishers:
             add_violations(client.name, self.history.add_publisher(client))
+        shortages = ShortageChecker(self.record, self.history)
+        add_violations("shortage", shortages.find_violations())
+        self.counts.update(ended_channels=len(shortages.end_times), suspended_seconds=round(
+            sum(end - start for intervals in shortages.suspensions.values() for start, end in intervals)))
+        for channel in shortages.end_times:
+            self.history.ended_incarnations.add(
+                max(incarnation for name, incarnation in self.history.units if name == channel))
         for client in self.record.viewers:
             add_violations(client.name, self.check_viewer(client))
             for fault in self.record.timed_faults:
                 add_violations(f"{client.name}, {fault.name}", self.check_resume(client, fault))
             for interval in self.record.continuous_intervals:
-                add_violations(client.name, check_stalls(self.record, client, interval, self.longest_gaps_s))
+                add_violations(client.name, check_stalls(
+                    self.record, client, interval, shortages.list_unserved_intervals(client.channel),
+                    self.longest_gaps_s))
         for response in self.record.http_responses:
             add_violations("HLS", self.hls.add_response(response))
         incarnations = {*self.history.units, *(key[:2] for key in self.outputs)}
@@ -199,12 +210,17 @@ class Checker:
             yield from self.check_salvage_bundle(channel, language, bundle, sent_units)
         if key in self.announced_salvages:
             occurrences = self.count_units_with_salvage(key)
+        lost_keys = self.list_lost_units(channel)
         for unit_key, sent in sent_units.items():
             self.counts["acknowledged_unit_checks"] += sent.outcome == ACKNOWLEDGED
-            if sent.outcome == ACKNOWLEDGED and not occurrences[unit_key]:
+            if sent.outcome == ACKNOWLEDGED and not occurrences[unit_key] and unit_key not in lost_keys:
                 yield Violation("missing_unit", f"{sent.unit[:6]}")
             if occurrences[unit_key] > 1:
                 yield Violation("duplicate_unit", f"{sent.unit[:6]} count={occurrences[unit_key]}")
+
+    def list_lost_units(self, channel: str) -> set[UnitKey]:
+        return {key for start, end in self.record.data_loss_intervals
+                for key, time in list_capture_times(self.record, channel).items() if start <= time <= end}
 
     def count_units_with_salvage(self, key: tuple[str, int, str]) -> Counter[UnitKey]:
         """For the viewer whose output ended first. It skips the timestamps of the salvage that it has."""

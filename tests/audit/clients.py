@@ -169,7 +169,7 @@ class Publisher(ReconnectingClient):
                 resumed_incarnation=0, lost_incarnation=self.request.resumed_incarnation,
                 first_sequences=tuple(self.first_unsent), timestamp_offset_us=self.timestamp_offset_us)
         elif error.code == ErrorCode.CAPACITY_EXHAUSTED:
-            self.is_finished |= self.client.may_be_refused
+            self.is_finished |= self.client.may_be_refused or error.retry_after_us == 0
         else:
             self.is_finished |= error.code != ErrorCode.UNAVAILABLE
 

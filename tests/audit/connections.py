@@ -10,8 +10,8 @@ from urllib.parse import urlencode
 from wsproto import ConnectionType, WSConnection, events
 
 from credentials import Credentials
-from protocol import (FRAME_HEADER, HEARTBEAT_FRAME, ClientMessage, PublishRequest, ServerMessage,
-                      WatchRequest, decode_message, encode_message)
+from protocol import (FRAME_HEADER, HEARTBEAT_FRAME, ChannelSuspension, ClientMessage, PublishRequest,
+                      ServerBusy, ServerMessage, WatchRequest, decode_message, encode_message)
 from record import Client, Event
 
 CONNECTION_FAILURES = (OSError, asyncio.IncompleteReadError)
@@ -30,6 +30,7 @@ class Connection:
         self.reader = reader
         self.writer = writer
         self.silence_timeout_s = silence_timeout_s
+        self.extra_silence_s = 0.0
         self.close_delay_s = 0.0
 
     def encode_request(self, message: ClientMessage) -> bytes:
@@ -49,12 +50,16 @@ class Connection:
             self.writer.write(self.encode_request(message))
 
     async def receive_message(self) -> ServerMessage:
+        """Only records a ChannelSuspension, as clients that predate it skip it."""
         while True:
-            async with asyncio.timeout(self.silence_timeout_s):
+            async with asyncio.timeout(self.silence_timeout_s + self.extra_silence_s):
                 message = decode_message(await self.read_frame())
-            if message is not None:
+            if isinstance(message, ServerBusy):
+                self.extra_silence_s = message.extra_silence_us / 1e6
+            elif message is not None:
                 self.client.events.append(Event(time.monotonic(), message))
-                return message
+                if not isinstance(message, ChannelSuspension):
+                    return message
 
 
 class BrowserConnection(Connection):

@@ -5,14 +5,12 @@ import time
 from collections.abc import Sequence
 
 from clients import POPULAR_CHANNEL, Viewer
-from cluster import Cluster, Node
+from cluster import Cluster
 from media_clients import Encoder, HlsFollower
 from protocol import AUDIO, LANGUAGES, VIDEO, WatchAccepted, WatchRequest
 from record import Interval, QuorumLoss, Record, TimedFault
-from scenario import OUTAGE_DURATION_S, POOLS, PROGRESS_TIMEOUT_S, Scenario
-from shim import CONNECTED, ONE_WAY, TWO_WAY
+from scenario import OUTAGE_DURATION_S, PARTITION_MODES, POOLS, PROGRESS_TIMEOUT_S, Scenario
 
-PARTITION_MODES = {"partition": TWO_WAY, "one_way_partition": ONE_WAY}
 # Above the 100 ms of silence that start a hedge, and on both sides of the 250 ms silence timeout.
 SHORT_PAUSE_RANGE_S = (0.1, 0.3)
 # Output that was in flight during a fault is shorter than this, so it cannot pass for a recovery.
@@ -38,24 +36,6 @@ class MediaScenario(Scenario):
         await self.wait_until_empty("processed real output", lambda: [
             viewer.client.name for viewer, target_us in zip(self.media_viewers, targets_us)
             if min(viewer.processed_timestamps_us) < target_us])
-
-    async def inject_fault(self, action: str, nodes: Sequence[Node], duration_s: float) -> None:
-        """Adds the actions power_loss, partition and one_way_partition."""
-        if action != "power_loss" and action not in PARTITION_MODES:
-            return await super().inject_fault(action, nodes, duration_s)
-        self.log_step(f"{action} {[node.name for node in nodes]} {duration_s=:.2f}")
-        if action == "power_loss":
-            change_counts = await asyncio.gather(*(node.cut_power() for node in nodes))
-            self.log_step(f"reverted {sum(change_counts)} unsynced changes")
-            await asyncio.sleep(duration_s)
-            for node in nodes:
-                node.start_process()
-            return
-        for node in nodes:
-            node.set_partition_mode(PARTITION_MODES[action])
-        await asyncio.sleep(duration_s)
-        for node in nodes:
-            node.set_partition_mode(CONNECTED)
 
     async def pause_briefly(self, groups: Sequence[str]) -> None:
         nodes = [node for group in groups for node in self.cluster.nodes[group]]

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 VIDEO, AUDIO = 0, 1
 KEYFRAME, DECODE_ONLY, FALLBACK, WITHHELD, UNTRANSLATED, REPEATED = 0x01, 0x02, 0x04, 0x08, 0x10, 0x20
 MAX_SKEW_US = 40_000
-MISSING_KEYFRAME = 2
+MISSING_KEYFRAME, SUSPENDED = 2, 5
 UNIT_INTERVALS_US = (33_333, 20_000)
 LANGUAGES = ("es", "fr", "de", "ja")
 FRAME_HEADER = struct.Struct("<IHH")
@@ -131,6 +131,14 @@ class SwitchServer(NamedTuple):
     redirect: str
 
 
+class ServerBusy(NamedTuple):
+    extra_silence_us: int
+
+
+class ChannelSuspension(NamedTuple):
+    reason: str
+
+
 class ChannelDescription(NamedTuple):
     language: str
     source_language: str
@@ -152,7 +160,7 @@ class VideoFiller(NamedTuple):
 
 ClientMessage = PublishRequest | WatchRequest | Unit | EndOfStream | bytes
 ServerMessage = (Error | Progress | WatchAccepted | Bundle | EndOfStream | SalvageAvailable | SwitchServer
-                 | ChannelDescription | TrackHeader | VideoFiller)
+                 | ServerBusy | ChannelSuspension | ChannelDescription | TrackHeader | VideoFiller)
 
 
 @cache
@@ -257,6 +265,10 @@ def decode_message(frame: bytes) -> ServerMessage | None:
             message = None
         case 1, 3:
             message = SwitchServer(reader.read_string())
+        case 1, 4:
+            message = ServerBusy(reader.read_integer("<q"))
+        case 1, 5:
+            message = ChannelSuspension(reader.read_string())
         case 1, 11:
             message = reader.read_progress(reader.read_integer("<Q"))
         case 1, 13:

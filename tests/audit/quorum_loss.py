@@ -3,7 +3,8 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from protocol import Bundle, WatchAccepted, WatchRequest
+from check_salvage import is_salvage_justified
+from protocol import Bundle, SalvageAvailable, WatchAccepted, WatchRequest
 from record import Event, Record
 
 QUORUM_TIMEOUT_S = 0.7
@@ -26,16 +27,20 @@ def list_viewer_events(record: Record, channel: str) -> Iterator[tuple[int, Even
 
 
 def find_lost_incarnation(record: Record, channel: str, incarnation: int) -> LostIncarnation | None:
-    """Requires an outage of its quorum, and a successor that appeared between the timeout and recovery."""
-    for loss in record.quorum_losses:
-        if loss.incarnation != incarnation:
-            continue
-        events = list(list_viewer_events(record, channel))
-        timeout_time = loss.interval.start + QUORUM_TIMEOUT_S
-        successor_time = min((event.time for each, event in events if each > incarnation), default=None)
-        if successor_time is not None and timeout_time <= successor_time <= loss.interval.end:
-            return LostIncarnation(max((
-                frame.unit.timestamp_us for each, (time, message) in events
-                if each == incarnation and time < timeout_time and isinstance(message, Bundle)
-                for frame in message.video_frames[-1:]), default=float("-inf")))
-    return None
+    """Requires a successor, and either a justified salvage or an outage of the quorum at that time."""
+    events = list(list_viewer_events(record, channel))
+    successor_time = min((event.time for each, event in events if each > incarnation), default=None)
+    if successor_time is None:
+        return None
+    release_times = [loss.interval.start + QUORUM_TIMEOUT_S for loss in record.quorum_losses
+                     if loss.incarnation == incarnation
+                     and loss.interval.start + QUORUM_TIMEOUT_S <= successor_time <= loss.interval.end]
+    if is_salvage_justified(record, incarnation, successor_time) and any(
+            each == incarnation and isinstance(event.message, SalvageAvailable) for each, event in events):
+        release_times.append(successor_time)
+    if not release_times:
+        return None
+    return LostIncarnation(max((
+        frame.unit.timestamp_us for each, (time, message) in events
+        if each == incarnation and time < release_times[0] and isinstance(message, Bundle)
+        for frame in message.video_frames[-1:]), default=float("-inf")))

@@ -9,7 +9,8 @@ from media_checker_test import (CHANNEL, DATE_RANGE, FRAGMENT_FORMAT, FRAME_COUN
                                 WITHHELD_INDEX, encode_audio, encode_video, make_bundles, make_output,
                                 make_record, make_viewer, replace_file)
 from media_decoder import BLACK_INDEX, Content
-from protocol import LANGUAGES, REPEATED, VIDEO, Bundle, Cursor, WatchAccepted, WatchRequest
+from protocol import LANGUAGES, REPEATED, VIDEO, Bundle, Cursor, SalvageAvailable, WatchAccepted, WatchRequest
+from quorum_loss import find_lost_incarnation
 from record import Client, EncoderSession, Event, Interval, QuorumLoss, Record
 
 OUTAGE = Interval(10, 20)
@@ -68,6 +69,14 @@ class HlsTruncationTest(unittest.TestCase):
             with self.subTest(index=index):
                 self.assertEqual(find_violation_kinds(truncate_audio(truncate_video(record, 45), 1.48)),
                                  {"hls_wrong_picture", "content_skew"})
+
+    def test_takes_only_justified_salvage_for_quorum_loss(self) -> None:
+        for loss_time, has_salvage, is_lost in ((15, True, True), (17, True, False), (15, False, False)):
+            record = make_lost_record()
+            record.quorum_losses.clear()
+            record.double_disk_loss_time = loss_time
+            record.viewers[0].events[-1:-1] = [Event(OUTAGE.end, SalvageAvailable())] * has_salvage
+            self.assertEqual(find_lost_incarnation(record, CHANNEL, START.incarnation) is not None, is_lost)
 
     def test_rejects_absent_output_that_was_released(self) -> None:
         self.assertEqual(find_violation_kinds(truncate_video(make_lost_record(61), 60)),

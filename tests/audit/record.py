@@ -45,6 +45,14 @@ class TimedFault(NamedTuple):
     has_spare_processor: bool = True
 
 
+class Shortage(NamedTuple):
+    """The mergers had `capacity_share` of what the channels need."""
+
+    interval: Interval
+    capacity_share: float
+    may_suspend: bool
+
+
 class QuorumLoss(NamedTuple):
     """The scenario killed a majority of the replicas of `incarnation`. `interval` lasts until recovery."""
 
@@ -105,6 +113,11 @@ class Record:
     # Enough nodes were left throughout these, so no live viewer may stall.
     continuous_intervals: list[Interval] = field(default_factory=list)
     quorum_losses: list[QuorumLoss] = field(default_factory=list)
+    shortages: list[Shortage] = field(default_factory=list)
+    # From the highest channel to the lowest.
+    channel_order: list[str] = field(default_factory=list)
+    # Both disks of the units that were captured in these may have been lost or rolled back.
+    data_loss_intervals: list[Interval] = field(default_factory=list)
     client_stalls: list[Interval] = field(default_factory=list)
     real_channels: set[str] = field(default_factory=set)
     encoder_sessions: list[EncoderSession] = field(default_factory=list)

@@ -14,13 +14,17 @@ from pathlib import Path
 
 import failover_scenario
 import fleet_scenario
+import noisy_scenario
+import shortage_scenario
 from checker import Checker
 from cluster import CHANNEL_CAPACITY, CONFIG, Cluster
 from failover_scenario import FailoverScenario
 from fleet_scenario import FleetScenario
 from media_scenario import MediaScenario
+from noisy_scenario import NoisyScenario
 from record import Record
 from scenario import Scenario
+from shortage_scenario import ShortageScenario
 
 EXAMPLES_PER_KIND = 4
 
@@ -69,6 +73,10 @@ def main() -> int:
                         help="replaces nodes continuously under load, with default settings")
     parser.add_argument("--failover", action="store_const", dest="scenario_class", const=FailoverScenario,
                         help="adds lanes, fails leaders together with lease holders, and loses two disks")
+    parser.add_argument("--noisy", action="store_const", dest="scenario_class", const=NoisyScenario,
+                        help="fails nodes beside stuttering ones, then rolls one back and erases another")
+    parser.add_argument("--shortage", action="store_const", dest="scenario_class", const=ShortageScenario,
+                        help="limits the mergers' disk bandwidth, so that channels are suspended")
     parser.add_argument("--credentials", action="store_true", help="uses TLS, tokens and role certificates")
     parser.add_argument("--output-directory", type=Path, help="receives the nodes' logs and record.pickle")
     arguments = parser.parse_args()
@@ -77,6 +85,8 @@ def main() -> int:
     merger_count, config = {
         FleetScenario: (fleet_scenario.MERGER_COUNT, ""),
         FailoverScenario: (failover_scenario.MERGER_COUNT, failover_scenario.LANES_CONFIG),
+        NoisyScenario: (noisy_scenario.MERGER_COUNT, failover_scenario.LANES_CONFIG),
+        ShortageScenario: (shortage_scenario.MERGER_COUNT, shortage_scenario.CONFIG),
     }.get(arguments.scenario_class, ((4, 5, 3)[arguments.seed % 3], CONFIG))
     # The record only grows, and collections over it would stall the clients.
     gc.disable()

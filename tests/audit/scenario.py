@@ -13,6 +13,7 @@ from connections import Endpoint
 from protocol import (AUDIO, FIRST_SALVAGE_BUNDLE, FRAME_HEADER, LANGUAGES, VIDEO, ClientMessage, Cursor,
                       Error, ErrorCode, Progress, PublishRequest, WatchRequest, encode_frame, encode_message)
 from record import Client, Interval, Record, TimedFault
+from shim import CONNECTED, ONE_WAY, TWO_WAY
 
 # Detects a hang; it is not a speed limit.
 PROGRESS_TIMEOUT_S = 90
@@ -20,6 +21,7 @@ OUTAGE_DURATION_S = 7.5
 OUTAGE_ATTEMPT_COUNT = 3
 STALL_PROBE_INTERVAL_S = 0.01
 DATA_LOSS_ACTIONS = ("wipe", "rollback")
+PARTITION_MODES = {"partition": TWO_WAY, "one_way_partition": ONE_WAY}
 POOLS = ("video", "audio")
 
 
@@ -90,8 +92,25 @@ class Scenario:
         self.tasks.create_task(self.viewers[-1].run_until_finished())
         return self.viewers[-1]
 
+    async def inject_shim_fault(self, action: str, nodes: Sequence[Node], duration_s: float) -> None:
+        self.log_step(f"{action} {[node.name for node in nodes]} {duration_s=:.2f}")
+        if action == "power_loss":
+            change_counts = await asyncio.gather(*(node.cut_power() for node in nodes))
+            self.log_step(f"reverted {sum(change_counts)} unsynced changes")
+            await asyncio.sleep(duration_s)
+            for node in nodes:
+                node.start_process()
+            return
+        for node in nodes:
+            node.set_partition_mode(PARTITION_MODES[action])
+        await asyncio.sleep(duration_s)
+        for node in nodes:
+            node.set_partition_mode(CONNECTED)
+
     async def inject_fault(self, action: str, nodes: Sequence[Node], duration_s: float) -> None:
-        """`action` is pause, kill, wipe or rollback. The last two erase data of unreliable nodes only."""
+        """`action` is pause, kill, wipe, rollback or a shim fault. Only unreliable nodes lose synced data."""
+        if action == "power_loss" or action in PARTITION_MODES:
+            return await self.inject_shim_fault(action, nodes, duration_s)
         loses_data = action in DATA_LOSS_ACTIONS
         unreliable_nodes = [node for node in nodes if node in self.unreliable_nodes.values()]
         if action == "rollback":

@@ -35,10 +35,12 @@ class Shim:
         with self.control_path.open("r+b") as control:
             os.pwrite(control.fileno(), bytes([mode]), CONTROL_HEADER.size)
 
-    def limit_disk(self, size: int, is_full: bool = False, sync_duration_s: float = 0) -> None:
+    def limit_disk(self, size: int, is_full: bool = False, sync_duration_s: float = 0,
+                   bytes_per_second: int = 0) -> None:
         """On a full disk, another program also takes whatever the node frees."""
         with self.control_path.open("r+b") as control:
-            fields = DISK_FIELDS.pack(int(sync_duration_s * 1e6), 0, size, 1 if is_full else size)
+            fields = DISK_FIELDS.pack(int(sync_duration_s * 1e6), bytes_per_second, size,
+                                      1 if is_full else size)
             os.pwrite(control.fileno(), fields, DISK_FIELDS_OFFSET)
 
     def clear_undo_logs(self) -> None:
