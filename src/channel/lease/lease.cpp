@@ -20,9 +20,10 @@ Lease::Lease(ProcessorHandle processor, const OfferLease& offer, LeaseEffects& e
       node_(processor_->entry.id),
       key_(offer.lease),
       lane_(offer.track.get_lane()),
+      is_displacing_(offer.eviction == Eviction::smaller_tracks),
       parameters_version_(offer.track.stage.parameters_version),
       start_time_(now),
-      reservation_{key_, offer.reservation, offer.viewer_count, offer.track.cost_microcores} {
+      reservation_(get_reservation_request(offer)) {
   send(offer);
 }
 
@@ -58,14 +59,34 @@ void Lease::mark_ready(Instant now) {
 }
 
 void Lease::reserve_capacity(Reservation reservation, uint32_t viewer_count, uint64_t cost_microcores) {
-  const ReserveLease request{key_, reservation, viewer_count, cost_microcores, reservation_.is_leaving};
+  ReserveLease request = reservation_;
+  request.reservation = reservation;
+  request.viewer_count = viewer_count;
+  request.cost_microcores = cost_microcores;
+  update_reservation(request);
+}
+
+void Lease::update_reservation(const ReserveLease& request) {
   if (std::exchange(reservation_, request) != request && !unsent_resume_) send(request);
 }
 
-void Lease::set_leaving(bool is_leaving) {
-  if (std::exchange(reservation_.is_leaving, is_leaving) == is_leaving || unsent_resume_) return;
-  if (is_leaving) processor_->leaving = processor_->leaving + LeaseUsage{reservation_.cost_microcores, 1};
-  send(reservation_);
+void Lease::set_leaving(bool is_leaving, const Lease* successor) {
+  if (is_leaving && !reservation_.is_leaving && !unsent_resume_)
+    processor_->leaving = processor_->leaving + LeaseUsage{reservation_.cost_microcores, 1};
+  ReserveLease request = reservation_;
+  request.is_leaving = is_leaving;
+  request.is_handing_over = is_leaving && (request.is_handing_over ||
+                                           (is_displaced() && successor != nullptr && successor->is_ready()));
+  update_reservation(request);
+}
+
+void Lease::set_rank(ChannelRank rank) {
+  if (std::exchange(reservation_.rank, rank) != rank && !unsent_resume_) send(reservation_);
+}
+
+bool Lease::is_awaiting_capacity() const {
+  if (!is_displacing_ || has_input_ || !processor_->load) return false;
+  return !is_accepted_ || !processor_->load->displaced.empty();
 }
 
 bool Lease::finish_probe(Duration max_round_trip, Instant now) {

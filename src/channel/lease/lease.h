@@ -39,6 +39,13 @@ class Lease {
   /// The first position that has not been sent.
   Position get_next_position() const { return next_position_; }
   uint32_t get_parameters_version() const { return parameters_version_; }
+  bool has_input() const { return has_input_; }
+  /// It must move away, because its processor has taken a costlier track.
+  bool is_displaced() const {
+    return processor_->load && std::ranges::count(processor_->load->displaced, key_) != 0;
+  }
+  /// It has displaced tracks that are not yet handing over, and would delay them if it started now.
+  bool is_awaiting_capacity() const;
   bool is_accepted() const { return is_accepted_; }
   /// The stage has finished its start-up.
   bool is_ready() const { return is_ready_; }
@@ -56,7 +63,8 @@ class Lease {
   /// Tells the processor, if anything differs from the current reservation.
   void reserve_capacity(Reservation reservation, uint32_t viewer_count, uint64_t cost_microcores);
   /// Tells the processor whether a planned move is taking the track away, so that no merger counts it twice.
-  void set_leaving(bool is_leaving);
+  void set_leaving(bool is_leaving, const Lease* successor = nullptr);
+  void set_rank(ChannelRank rank);
   void start_warming() { set_phase(Phase::warming); }
   /// Takes a LeaseWarm. Returns false, and probes again, while the stage is still reducing a backlog.
   bool finish_probe(Duration max_round_trip, Instant now);
@@ -121,6 +129,7 @@ class Lease {
   void send(Message message) {
     effects_.messages.push_back({processor_.get(), std::move(message)});
   }
+  void update_reservation(const ReserveLease& request);
   void set_phase(Phase phase);
   void attach_analysis(const Input& input, Work& work) const;
 
@@ -134,6 +143,7 @@ class Lease {
   bool is_ready_ = false;
   bool has_input_ = false;
   bool is_flushed_ = false;
+  bool is_displacing_ = false;
   uint32_t parameters_version_ = 0;
   Position next_position_{};
   Position first_position_{};

@@ -39,6 +39,7 @@ class LeaseTable {
   /// Leaves the leases to the next leader. No call may follow.
   void detach_leases();
 
+  void set_rank(ChannelRank rank) { context_.rank = rank; }
   void mark_continuation() { std::ranges::for_each(tracks_, &Track::mark_continuation); }
   /// A channel with viewers runs a duplicate of its video track where capacity is idle.
   void set_viewer_count(uint32_t viewer_count) { tracks_[video_track].set_viewer_count(viewer_count); }
@@ -50,8 +51,8 @@ class LeaseTable {
   Instant get_batch_time() const { return batched_tracks_ == 0 ? Instant::max() : batch_time_; }
   const std::vector<Track>& get_tracks() const { return tracks_; }
   const std::deque<LeaseMove>& get_recent_moves() const { return context_.recent_moves; }
-  /// Every track has had a lease accepted.
-  bool is_started() const { return std::ranges::none_of(tracks_, &Track::is_new); }
+  /// Every track has had a lease accepted, and has room to run it.
+  bool is_started() const { return std::ranges::none_of(tracks_, &Track::delays_start); }
   /// The pool in which a track that has never had a lease finds no processor.
   std::optional<Source> find_exhausted_pool() const;
   /// Empty unless the pending ParameterChange has succeeded on all of its tracks, or failed on one.

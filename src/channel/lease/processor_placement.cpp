@@ -4,6 +4,7 @@
 
 #include "base/core/hash.h"
 #include "base/core/timing.h"
+#include "channel/lease/packing_model.h"
 
 namespace tracksplit {
 namespace {
@@ -78,8 +79,7 @@ bool has_capacity(const ProcessorView& processor, const PlacementRequest& reques
   }
   if (reservation == Reservation::duplicate) usage.microcores += load.unreserved_microcores;
   const NodeEntry& entry = processor.entry;
-  return usage.microcores <= get_limit_microcores(reservation, entry.capacity_microcores) &&
-         (entry.max_item_count == 0 || usage.track_count <= entry.max_item_count);
+  return usage.is_within(get_limit_microcores(reservation, entry.capacity_microcores), entry.max_item_count);
 }
 
 bool displaces_lane(const ProcessorView& processor, const PlacementRequest& request) {
@@ -135,6 +135,25 @@ bool contains(std::span<const NodeId> nodes, NodeId node) {
 bool accepts_optional_move(const ProcessorView& target, Instant now) {
   return !target.load->is_saturated && !target.entry.is_avoided &&
          now - target.up_time >= min_uptime_for_moves;
+}
+
+/// A processor of peer protocol 2 lists no cost classes, and evicts nothing.
+bool supports_eviction(const ProcessorView& processor) {
+  return processor.is_in_window && is_usable(processor) && processor.is_responsive() &&
+         (!processor.load->cost_classes.empty() ||
+          processor.load->reserved.track_count == processor.load->leaving.track_count);
+}
+
+/// The offers that the processor has not reported yet count as immovable.
+PackedProcessor get_packing(const ProcessorView& processor, Reservation reservation) {
+  const uint64_t limit = get_limit_microcores(reservation, processor.entry.capacity_microcores);
+  PackedProcessor packing{
+      ProcessorLimit::create(static_cast<int64_t>(limit - std::min(limit, processor.offered.microcores)),
+                             processor.entry.max_item_count)};
+  packing.limit.track_count -= processor.offered.track_count;
+  for (const CostClass& item : processor.load->cost_classes)
+    packing.tracks[item.cost_microcores] = item.track_count;
+  return packing;
 }
 
 }  // namespace
@@ -247,6 +266,63 @@ ProcessorHandle ProcessorPlacement::choose_processor(const PlacementRequest& req
   if (ProcessorHandle best = find_best(request, now)) return count_offer(best, request);
   has_shortage_ |= !is_preemptible(request.reservation);
   return nullptr;
+}
+
+ProcessorHandle ProcessorPlacement::find_displacement_target(const PlacementRequest& request,
+                                                             Instant now) const {
+  std::vector<PackedProcessor> packing;
+  ProcessorHandle best;
+  std::tuple<bool, bool, int64_t, size_t> best_rank;
+  for (const auto& [id, processor] : processors_) {
+    if (!supports_eviction(*processor)) continue;
+    packing.push_back(get_packing(*processor, Reservation::failover));
+    if (contains(request.excluded, id) ||
+        !get_packing(*processor, request.reservation).accepts_track(request.cost_microcores)) {
+      continue;
+    }
+    const std::tuple rank(is_lowest_priority(*processor, now), processor->entry.is_avoided,
+                          -packing.back().compute_free_microcores(), packing.size() - 1);
+    if (best == nullptr || rank < best_rank) {
+      best = processor;
+      best_rank = rank;
+    }
+  }
+  if (best == nullptr) return nullptr;
+  return can_displace_tracks(std::move(packing), std::get<size_t>(best_rank), request.cost_microcores)
+             ? best
+             : nullptr;
+}
+
+ProcessorHandle ProcessorPlacement::choose_displacement_target(const PlacementRequest& request, Instant now) {
+  const ProcessorHandle target = find_displacement_target(request, now);
+  return target == nullptr ? nullptr : count_offer(target, request);
+}
+
+ProcessorHandle ProcessorPlacement::find_preemption_target(const PlacementRequest& request) const {
+  if (!covers_pool_) return nullptr;
+  ProcessorHandle best;
+  std::pair<bool, ChannelRank> best_victim;
+  for (const auto& [id, processor] : processors_) {
+    if (!supports_eviction(*processor) || contains(request.excluded, id)) continue;
+    // An upper bound of what the processor can free, because a class may also hold higher channels.
+    LeaseUsage usage =
+        processor->load->reserved + processor->offered + LeaseUsage{request.cost_microcores, 1};
+    for (const CostClass& item : processor->load->cost_classes) {
+      if (item.last_rank <= request.rank) continue;
+      usage = usage - LeaseUsage{item.cost_microcores * item.track_count, item.track_count};
+      if (!usage.is_within(get_limit_microcores(Reservation::failover, processor->entry.capacity_microcores),
+                           processor->entry.max_item_count)) {
+        continue;
+      }
+      const std::pair victim(item.cost_microcores >= request.cost_microcores, item.last_rank);
+      if (best == nullptr || victim > best_victim) {
+        best = processor;
+        best_victim = victim;
+      }
+      break;
+    }
+  }
+  return best;
 }
 
 ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& holder, PlacementRequest request,

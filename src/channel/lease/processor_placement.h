@@ -67,6 +67,7 @@ struct PlacementRequest {
   std::span<const NodeId> avoided;
   /// For a renderer: the cost of one of its lanes. It prefers free capacity that is too small for a lane.
   uint64_t lane_microcores = 0;
+  ChannelRank rank;
 };
 
 /// Chooses among the video or audio processors that one merger works with. It performs no I/O.
@@ -88,6 +89,16 @@ class ProcessorPlacement {
 
   /// Returns the least loaded processor that fits, or null, and counts the lease against it.
   ProcessorHandle choose_processor(const PlacementRequest& request, Instant now);
+  bool has_free_processor(const PlacementRequest& request, Instant now) const {
+    return find_best(request, now) != nullptr;
+  }
+  /// For a request that fits nowhere: returns the processor from which the least load in smaller tracks must
+  /// move, or null if they would find no room in the window.
+  ProcessorHandle find_displacement_target(const PlacementRequest& request, Instant now) const;
+  /// Also counts the lease against it.
+  ProcessorHandle choose_displacement_target(const PlacementRequest& request, Instant now);
+  /// Returns the processor with the lowest channel below `request.rank`, or null. It may still refuse.
+  ProcessorHandle find_preemption_target(const PlacementRequest& request) const;
   /// Returns where to move a lease that `holder` should shed, or null.
   ProcessorHandle choose_move_target(const ProcessorView& holder, PlacementRequest request, Instant now);
   /// Returns where to move a lane whose frames queue on `holder`, or null. A processor is a target only

@@ -61,6 +61,11 @@ bool Track::is_new() const {
          buffers_.get_units()[source_].get_end() == Position{};
 }
 
+bool Track::delays_start() const {
+  return is_new() || (candidate_ && candidate_->is_awaiting_capacity() &&
+                      buffers_.get_units()[source_].get_end() == Position{});
+}
+
 void Track::handle_message(NodeId processor, const LeaseAccepted& message, Instant now) {
   Lease* lease = find_lease(processor, message.lease);
   if (lease == nullptr) return;
@@ -156,6 +161,9 @@ bool Track::send_input(Instant now) {
   //   3. It resumes the candidate from that watermark, so the two units are never compared.
   if (candidate_ && candidate_->get_epoch().term != context_.last_epoch.term && !context_.is_term_committed)
     return is_holder_complete;
+  // A move does not wait, because two moves could wait for each other.
+  if (candidate_ && state_ != TrackState::moving && candidate_->is_awaiting_capacity())
+    return is_holder_complete;
   return (!candidate_ || candidate_->send_input(input, now)) && is_holder_complete;
 }
 
@@ -173,11 +181,15 @@ void Track::handle_tick(Instant now) {
   if (state_ == TrackState::unassigned) find_processor(now);
   if (state_ != TrackState::serving || holder_->find_result(get_watermark()) != nullptr) decide_results(now);
   decide_fallbacks(now);
-  if (holder_) holder_->set_leaving(state_ == TrackState::moving);
+  if (holder_) holder_->set_leaving(state_ == TrackState::moving, candidate_.get());
+  for (Lease* lease : {holder_.get(), candidate_.get()}) {
+    if (lease != nullptr) lease->set_rank(context_.rank);
+  }
   log_candidate();
 }
 
 void Track::supervise_candidate(Instant now) {
+  if (is_candidate_blocked(now)) return end_candidate();
   ProcessorView& processor = candidate_->get_processor();
   // If the replacement needs seconds to start, waiting for a silent holder to recover is likely to be faster.
   const bool is_costly = is_slow_to_start_ || (candidate_->is_accepted() && !candidate_->is_ready()) ||
@@ -208,6 +220,7 @@ void Track::supervise_candidate(Instant now) {
 void Track::supervise_holder(Instant now) {
   holder_->reserve_capacity(holder_->get_reservation(), 0, config_.cost_microcores);
   const Symptom symptom = diagnose_holder(now);
+  if (symptom == Symptom::none) shortage_time_.reset();
   if (state_ == TrackState::hedging) {
     const bool has_recovered = is_movable_lane() ? symptom == Symptom::none : is_holder_on_time(now);
     if (has_recovered || is_candidate_passed()) cancel_hedge();
@@ -223,6 +236,8 @@ void Track::supervise_holder(Instant now) {
     }
   } else if (has_outdated_parameters(*holder_)) {
     start_parameter_move(now);
+  } else if (holder_->is_displaced()) {
+    start_move(MoveReason::displacement, now);
   } else if (get_placement().should_shed(holder_->get_processor())) {
     start_move(MoveReason::shedding, now);
   } else {
@@ -258,9 +273,11 @@ void Track::start_move(MoveReason reason, Instant now) {
   if (now < next_offer_time_) return;
   // A draining node is about to leave, so its tracks may use the headroom as after a failure.
   const bool is_drain = holder_->get_processor().is_draining();
+  const bool is_required = is_drain || reason == MoveReason::displacement;
   if (is_drain && is_slow_to_start_ && candidate_) {
     candidate_->reserve_capacity(Reservation::failover, 0, config_.cost_microcores);
-  } else if (!offer_candidate(is_drain ? Reservation::failover : Reservation::optional_move, now, reason)) {
+  } else if (!offer_candidate(is_required ? Reservation::failover : Reservation::optional_move, now,
+                              reason)) {
     return;
   }
   if (candidate_->get_phase() == Lease::Phase::idle) {
@@ -316,7 +333,8 @@ bool Track::offer_candidate(Reservation reservation, Instant now, MoveReason mov
   std::vector<NodeId> excluded = excluded_;
   // New parameters may also run on the holder's processor.
   const bool is_move = move_reason != MoveReason::none || state_ == TrackState::moving;
-  if (holder_ && !is_move) excluded.push_back(holder_->get_node());
+  if (holder_ && (!is_move || move_reason == MoveReason::displacement))
+    excluded.push_back(holder_->get_node());
   // The channel's languages go to different processors, so that one failure touches one output.
   std::vector<NodeId> siblings;
   if (std::ranges::count(channel.outputs, index_, &OutputConfig::audio_track) != 0) {
@@ -336,11 +354,15 @@ bool Track::offer_candidate(Reservation reservation, Instant now, MoveReason mov
       .allows_suspect = !is_preemptible(reservation),
       .excluded = excluded,
       .avoided = siblings,
-      .lane_microcores = config_.analyser ? channel.tracks[*config_.analyser].cost_microcores : 0};
-  ProcessorHandle processor;
-  if (move_reason == MoveReason::none) {
+      .lane_microcores = config_.analyser ? channel.tracks[*config_.analyser].cost_microcores : 0,
+      .rank = context_.rank};
+  Target target;
+  ProcessorHandle& processor = target.processor;
+  if (move_reason == MoveReason::none || move_reason == MoveReason::displacement) {
     processor = get_placement().choose_processor(request, now);
-    if (processor == nullptr && is_move) processor = share_holder_reservation();
+    if (processor == nullptr) target = choose_full_processor(request, now);
+  } else if (holder_->get_processor().is_draining() && !get_placement().has_free_processor(request, now)) {
+    target = choose_full_processor(request, now);
   } else if (move_reason == MoveReason::shedding) {
     processor = get_placement().choose_move_target(holder_->get_processor(), request, now);
   } else {
@@ -364,7 +386,9 @@ bool Track::offer_candidate(Reservation reservation, Instant now, MoveReason mov
                          .viewer_count = request.viewer_count,
                          .channel_name = channel.request.name,
                          .format = channel.request.format,
-                         .track = std::move(offered)};
+                         .track = std::move(offered),
+                         .rank = context_.rank,
+                         .eviction = target.eviction};
   candidate_ = std::make_unique<Lease>(std::move(processor), offer, context_.effects, now);
   return true;
 }
@@ -391,7 +415,8 @@ void Track::find_processor(Instant now) {
     return;
   }
   if (has_accepted_lease_) next_offer_time_ = now + LeaseTiming::offer_interval;
-  if (fallback_reason_ == FallbackReason::none && get_placement().is_exhaustion_certain(now)) {
+  if (fallback_reason_ == FallbackReason::none && get_placement().is_exhaustion_certain(now) &&
+      !expects_eviction(now)) {
     fallback_reason_ = FallbackReason::no_processor;
   }
 }

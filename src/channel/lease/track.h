@@ -41,6 +41,7 @@ struct TrackContext : LeaseEnvironment {
   std::deque<LeaseMove> recent_moves;
   /// The entries that this term has inherited are committed.
   bool is_term_committed = false;
+  ChannelRank rank{};
 };
 
 /// The holder is the lease of the track's latest grant. The candidate is a second lease, with a higher epoch,
@@ -109,6 +110,8 @@ class Track {
   Instant get_hedge_time() const;
   /// No processor has accepted it, and no unit has arrived.
   bool is_new() const;
+  /// No unit has arrived, and no lease could process one yet.
+  bool delays_start() const;
   /// Why its units fall back now, or none.
   FallbackReason get_fallback_reason() const { return fallback_reason_; }
   FallbackReason get_last_fallback_reason() const { return last_fallback_reason_; }
@@ -120,8 +123,13 @@ class Track {
  private:
   /// What is wrong with the holder, from weak evidence to strong.
   enum class Symptom : uint8_t { none, suspected, late, lagging, silent };
-  /// Why a healthy holder is replaced: its processor should shed load, or the lane's frames queue there.
-  enum class MoveReason : uint8_t { none, shedding, queueing };
+  /// Why a healthy holder is replaced: its processor should shed load, the lane's frames queue there, or a
+  /// costlier track needs its capacity.
+  enum class MoveReason : uint8_t { none, shedding, queueing, displacement };
+  struct Target {
+    ProcessorHandle processor;
+    Eviction eviction = Eviction::none;
+  };
 
   ProcessorPlacement& get_placement() const { return *context_.placements[config_.source]; }
   /// Includes the decisions that the caller has yet to apply.
@@ -178,6 +186,14 @@ class Track {
   /// Does nothing unless `version` is that of the pending change.
   void reject_parameters(uint32_t version, std::string reason);
 
+  // Making room in a full pool: track_eviction.cpp
+  /// For a request that fits on no processor as it is. The target's processor may be null.
+  Target choose_full_processor(const PlacementRequest& request, Instant now);
+  /// True if a later choose_full_processor() is likely to succeed, so that units need not fall back yet.
+  bool expects_eviction(Instant now) const;
+  /// True for a candidate without input whose processor will not have room for it.
+  bool is_candidate_blocked(Instant now) const;
+
   // Changing state: track.cpp
   std::unique_ptr<Lease> resume_lease(Epoch epoch, NodeId node, std::optional<Position> watermark,
                                       Instant now);
@@ -227,6 +243,8 @@ class Track {
   Instant next_hedge_time_;
   Instant next_offer_time_;
   Instant next_standby_time_;
+  /// Since when the track has needed a processor and found none.
+  std::optional<Instant> shortage_time_;
   uint32_t viewer_count_ = 0;
   uint64_t fallback_count_ = 0;
   /// Processors that refused or failed since the last accepted offer.

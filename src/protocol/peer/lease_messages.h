@@ -7,6 +7,7 @@
 #include "base/core/channel_config.h"
 #include "base/core/timing.h"
 #include "base/wire/frame.h"
+#include "protocol/peer/channel_rank.h"
 
 namespace tracksplit {
 
@@ -44,16 +45,28 @@ enum class Reservation : uint8_t {
   standby,
 };
 
+/// What an offer that does not fit may remove from its processor.
+enum class Eviction : uint8_t {
+  none,
+  /// They are displaced: each keeps running until a planned move has taken it away.
+  smaller_tracks,
+  /// They are preempted, the lowest channel first.
+  lower_channels,
+};
+
 /// Work may follow without waiting for the answer. The processor refuses a term below the highest that it
 /// has seen for the channel, and detaches the channel's leases when it sees a higher one.
 struct OfferLease {
   static constexpr MessageType type = 400;
+  static constexpr size_t base_field_count = 6;
   LeaseKey lease;
   Reservation reservation = Reservation::planned;
   uint32_t viewer_count = 0;
   std::string channel_name;
   MediaFormat format = MediaFormat::synthetic;
   TrackConfig track;
+  ChannelRank rank;
+  Eviction eviction = Eviction::none;
 };
 
 /// Answers OfferLease and ResumeLease. If the stage is still starting, it is sent again when that has ended.
@@ -146,6 +159,10 @@ struct LeaseUsage {
   uint64_t microcores = 0;
   uint32_t track_count = 0;
 
+  /// A `max_track_count` of zero is unlimited.
+  bool is_within(uint64_t limit_microcores, uint32_t max_track_count) const {
+    return microcores <= limit_microcores && (max_track_count == 0 || track_count <= max_track_count);
+  }
   LeaseUsage operator+(const LeaseUsage& other) const {
     return {microcores + other.microcores, track_count + other.track_count};
   }
@@ -154,9 +171,18 @@ struct LeaseUsage {
   }
 };
 
+/// The leases of one cost on a processor.
+struct CostClass {
+  uint64_t cost_microcores = 0;
+  uint32_t track_count = 0;
+  /// Of the lowest channel among them.
+  ChannelRank last_rank;
+};
+
 /// Sent to each merger when its link comes up, and within 50 ms of any change.
 struct ProcessorLoad {
   static constexpr MessageType type = 409;
+  static constexpr size_t base_field_count = 9;
   /// The planned and failover reservations.
   LeaseUsage reserved;
   /// The part of `reserved` that a failover may take: optional moves, and leases whose leader is silent or
@@ -175,6 +201,10 @@ struct ProcessorLoad {
   LeaseUsage leaving;
   /// The latest measurement found the cores saturated.
   bool is_saturated = false;
+  /// `reserved` without `leaving`, from the highest cost to the lowest.
+  std::vector<CostClass> cost_classes;
+  /// The leases that do not fit beside the costlier ones, until they are handing over.
+  std::vector<LeaseKey> displaced;
 };
 
 /// Takes over the lease of an earlier leader, whose decisions reach `watermark` in the new leader's log. Work
@@ -197,14 +227,26 @@ struct DetachLease {
 /// Changes what a lease reserves. The processor refuses the lease if a new kind of reservation does not fit.
 struct ReserveLease {
   static constexpr MessageType type = 412;
+  static constexpr size_t base_field_count = 5;
   LeaseKey lease;
   Reservation reservation = Reservation::planned;
   uint32_t viewer_count = 0;
   uint64_t cost_microcores = 0;
   bool is_leaving = false;
+  ChannelRank rank;
+  /// It was displaced, and the stage that takes over has started, so only a few more units will arrive.
+  bool is_handing_over = false;
 
   bool operator==(const ReserveLease&) const = default;
 };
+
+inline ReserveLease get_reservation_request(const OfferLease& offer) {
+  return {.lease = offer.lease,
+          .reservation = offer.reservation,
+          .viewer_count = offer.viewer_count,
+          .cost_microcores = offer.track.cost_microcores,
+          .rank = offer.rank};
+}
 
 inline bool is_preemptible(Reservation reservation) { return reservation >= Reservation::duplicate; }
 

@@ -1,1 +1,1 @@
-add_component(coordinator tracksplit_directory tracksplit_stage tracksplit_status absl::strings)
+add_component(coordinator tracksplit_directory tracksplit_lease tracksplit_stage tracksplit_status absl::strings)

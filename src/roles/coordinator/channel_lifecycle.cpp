@@ -69,9 +69,9 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
     start.config =
         expand_request(keeps_reservation ? combine_reservations(request, latest->config->request) : request,
                        state_.get_policy().pipelines, state_.get_policy().retention);
-    start.config = keeps_reservation
-                       ? split_into_lanes(start.config, get_lane_counts(*latest->config))
-                       : choose_lanes(start.config, compute_pool_capacity(state_, Source::video));
+    if (!keeps_reservation) start.unsplit_config = start.config;
+    start.config = split_into_lanes(start.config, keeps_reservation ? get_lane_counts(*latest->config)
+                                                                    : list_lane_counts(start.config).front());
     if (keeps_reservation) inherit_parameters(start.config, *latest->config);
     if (start.is_continuation && latest != nullptr) inherit_operator_settings(start.config, *latest);
   } catch (const std::invalid_argument& error) {
@@ -255,6 +255,11 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
   }
   if (!start.is_continuation) {
     if (auto refusal = check_ingest_capacity(state_, start.ingest)) return refusal;
+  }
+  if (start.unsplit_config) {
+    start.config.tracks = choose_lanes(*start.unsplit_config, compute_pool_capacity(state_, Source::video),
+                                       state_.get_pool_usage(Source::video))
+                              .tracks;
   }
   // A channel that continues on a new incarnation keeps its processor reservation.
   const ChannelEntry* predecessor = find_predecessor(start);

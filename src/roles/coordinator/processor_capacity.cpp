@@ -42,6 +42,27 @@ int64_t sum_largest(std::vector<int64_t> amounts, int64_t count) {
   return std::accumulate(amounts.begin(), end, int64_t{0});
 }
 
+/// Returns the index, from `first_index` on, of the split that fits most often beside `usage`.
+std::optional<size_t> find_best_split(const ChannelConfig& config, const std::vector<LaneCounts>& splits,
+                                      size_t first_index, const ProcessorCapacity& pool,
+                                      const PoolUsage& usage) {
+  std::optional<size_t> best_index;
+  int64_t min_count = 1;
+  for (size_t index = first_index; index < splits.size(); ++index) {
+    const ChannelConfig candidate = split_into_lanes(config, splits[index]);
+    int64_t cost = 0;
+    for (const TrackConfig& track : candidate.tracks)
+      cost += track.source == Source::video ? static_cast<int64_t>(track.cost_microcores) : 0;
+    // Still more lanes only cost more.
+    if (usage.microcores + cost * min_count > pool.get_usable_microcores()) break;
+    if (const int64_t count = pool.count_channels(candidate, usage, min_count); count > 0) {
+      best_index = index;
+      min_count = count + 1 + count * min_split_gain_percent / 100;
+    }
+  }
+  return best_index;
+}
+
 }  // namespace
 
 void PoolUsage::count_track(const TrackConfig& track, int64_t count) {
@@ -61,9 +82,12 @@ ProcessorCapacity::Sum ProcessorCapacity::sum_nodes(GetAmount get_amount) const 
   }
   const int64_t total = std::accumulate(amounts.begin(), amounts.end(), int64_t{0});
   const auto zone_amounts = std::views::values(zones);
-  return {total, std::max({sum_largest(std::move(amounts), policy_.spare_node_count),
-                           sum_largest({zone_amounts.begin(), zone_amounts.end()}, policy_.spare_zone_count),
-                           scale_amount(total, policy_.fraction)})};
+  const int64_t max_amount = amounts.empty() ? 0 : std::ranges::max(amounts);
+  return {total,
+          std::max({sum_largest(std::move(amounts), policy_.spare_node_count),
+                    sum_largest({zone_amounts.begin(), zone_amounts.end()}, policy_.spare_zone_count),
+                    scale_amount(total, policy_.fraction)}),
+          max_amount};
 }
 
 ProcessorCapacity::ProcessorCapacity(std::vector<PoolNode> nodes, const HeadroomPolicy& policy)
@@ -73,10 +97,12 @@ ProcessorCapacity::ProcessorCapacity(std::vector<PoolNode> nodes, const Headroom
       return get_free_microcores(node, std::min(utilization, policy.max_node_utilization));
     });
   };
-  for (const PoolNode& node : nodes_) total_microcores_ += node.capacity_microcores;
-  const Sum free_microcores = sum_free_microcores(failover_utilization_limit);
-  placeable_microcores_ = std::min(sum_free_microcores(planned_utilization_limit).total,
-                                   free_microcores.total - free_microcores.lost);
+  const Sum planned = sum_free_microcores(planned_utilization_limit);
+  const Sum failover = sum_free_microcores(failover_utilization_limit);
+  const int64_t max_track_count =
+      sum_nodes([](const PoolNode& node) { return node.max_track_count; }).max_per_node;
+  max_limits_ = {{Reservation::planned, ProcessorLimit::create(planned.max_per_node, max_track_count)},
+                 {Reservation::failover, ProcessorLimit::create(failover.max_per_node, max_track_count)}};
   const Sum cores = sum_nodes([](const PoolNode& node) { return get_free_microcores(node, 1); });
   // The share refers to the machine's whole cores, of which a node may offer a little less.
   const Sum mean_limit = sum_nodes([&](PoolNode node) {
@@ -85,26 +111,32 @@ ProcessorCapacity::ProcessorCapacity(std::vector<PoolNode> nodes, const Headroom
   });
   const int64_t survivor_limit = std::max(cores.total - scale_amount(cores.lost, 1 + catch_up_share),
                                           scale_amount(cores.total - cores.lost, min_survivor_utilization));
-  usable_microcores_ = std::min({survivor_limit, placeable_microcores_, mean_limit.total});
+  usable_microcores_ =
+      std::min({survivor_limit, planned.total, failover.total - failover.lost, mean_limit.total});
   if (std::ranges::count(nodes_, 0, &PoolNode::max_track_count) == 0) {
     const Sum tracks = sum_nodes([](const PoolNode& node) { return node.max_track_count; });
     usable_track_count_ = tracks.total - tracks.lost;
   }
 }
 
-int64_t ProcessorCapacity::count_slots(int64_t cost, int64_t smaller_microcores) const {
-  const double smaller_share =
-      static_cast<double>(smaller_microcores) / static_cast<double>(total_microcores_);
-  const auto sum_slots = [&](double utilization) {
-    return sum_nodes([&](const PoolNode& node) {
-      const int64_t count =
-          get_free_microcores(node, std::min(utilization, policy_.max_node_utilization) - smaller_share) /
-          cost;
-      return node.max_track_count == 0 ? count : std::min(count, node.max_track_count);
-    });
+std::optional<uint64_t> ProcessorCapacity::find_unplaceable_cost(const PoolUsage& usage,
+                                                                 Reservation reservation) const {
+  const bool is_failover = reservation == Reservation::failover;
+  const double utilization = std::min(is_failover ? failover_utilization_limit : planned_utilization_limit,
+                                      policy_.max_node_utilization);
+  const auto measure_pool = [&](const PackingMeasure& measure) {
+    const auto [entry, is_new] = space_cache_.try_emplace({reservation, measure});
+    if (is_new) {
+      const Sum sum = sum_nodes([&](const PoolNode& node) {
+        return measure.measure_processor(
+            ProcessorLimit::create(get_free_microcores(node, utilization), node.max_track_count));
+      });
+      entry->second = {sum.total - (is_failover ? sum.lost : 0), sum.max_per_node};
+    }
+    return entry->second;
   };
-  const Sum slots = sum_slots(failover_utilization_limit);
-  return std::min(sum_slots(planned_utilization_limit).total, slots.total - slots.lost);
+  return tracksplit::find_unplaceable_cost(usage.track_counts_by_cost, max_limits_.at(reservation),
+                                           measure_pool);
 }
 
 std::optional<ProcessorCapacity::Shortage> ProcessorCapacity::find_shortage(const PoolUsage& usage) const {
@@ -120,33 +152,24 @@ std::optional<ProcessorCapacity::Shortage> ProcessorCapacity::find_shortage(cons
         "tracks", fmt::format("needed_tracks={} usable_tracks={}", usage.track_count, *usable_track_count_)};
 
   // A track needs its room on one node, so large tracks fit less often than the sum of cores suggests.
-  int64_t smaller_microcores = 0;
-  for (const auto& [track_cost, count] : usage.track_counts_by_cost) {
-    const auto cost = static_cast<int64_t>(track_cost);
-    // With this much room in total, some node has room for the track, however the others are placed.
-    const bool always_fits =
-        !usable_track_count_ && placeable_microcores_ - usage.microcores >= cost * (std::ssize(nodes_) - 1);
-    if (cost > 0 && !always_fits) {
-      const int64_t needed_count = std::min((usage.microcores - smaller_microcores + cost - 1) / cost,
-                                            usable_track_count_ ? usage.track_count : INT64_MAX);
-      if (const int64_t slot_count = count_slots(cost, smaller_microcores); needed_count > slot_count) {
-        return Shortage{.detail =
-                            fmt::format("the nodes fit {} tracks of track_cores={:.3f}, and {} are needed",
-                                        slot_count, to_cores(cost), needed_count)};
-      }
+  for (const Reservation reservation : {Reservation::planned, Reservation::failover}) {
+    if (const std::optional<uint64_t> cost = find_unplaceable_cost(usage, reservation)) {
+      return Shortage{.detail = fmt::format("no node would have room for a track of track_cores={:.3f}{}",
+                                            to_cores(static_cast<int64_t>(*cost)),
+                                            reservation == Reservation::failover ? " after a failure" : "")};
     }
-    smaller_microcores += cost * count;
   }
   return std::nullopt;
 }
 
-int64_t ProcessorCapacity::count_channels(const ChannelConfig& config, int64_t min_count) const {
+int64_t ProcessorCapacity::count_channels(const ChannelConfig& config, const PoolUsage& usage,
+                                          int64_t min_count) const {
   const auto has_capacity = [&](int64_t channel_count) {
-    PoolUsage usage;
+    PoolUsage total = usage;
     for (const TrackConfig& track : config.tracks) {
-      if (track.source == Source::video) usage.count_track(track, channel_count);
+      if (track.source == Source::video) total.count_track(track, channel_count);
     }
-    return !find_shortage(usage);
+    return !find_shortage(total);
   };
   // Far more than any directory holds, so a channel that fits this often is not split.
   constexpr int64_t max_count = 1 << 16;
@@ -156,24 +179,15 @@ int64_t ProcessorCapacity::count_channels(const ChannelConfig& config, int64_t m
          static_cast<int64_t>(std::ranges::partition_point(counts, has_capacity) - counts.begin());
 }
 
-ChannelConfig choose_lanes(const ChannelConfig& config, const ProcessorCapacity& video_pool) {
+ChannelConfig choose_lanes(const ChannelConfig& config, const ProcessorCapacity& video_pool,
+                           const PoolUsage& usage) {
   const std::vector<LaneCounts> splits = list_lane_counts(config);
-  ChannelConfig best = split_into_lanes(config, splits.front());
-  int64_t best_count = video_pool.count_channels(best, 1);
-  for (const LaneCounts& counts : splits | std::views::drop(1)) {
-    const int64_t min_count = best_count + 1 + best_count * min_split_gain_percent / 100;
-    ChannelConfig candidate = split_into_lanes(config, counts);
-    int64_t cost = 0;
-    for (const TrackConfig& track : candidate.tracks)
-      cost += track.source == Source::video ? static_cast<int64_t>(track.cost_microcores) : 0;
-    // Still more lanes only cost more.
-    if (cost * min_count > video_pool.get_usable_microcores()) break;
-    if (const int64_t count = video_pool.count_channels(candidate, min_count); count > 0) {
-      best = std::move(candidate);
-      best_count = count;
-    }
-  }
-  return best;
+  // Equal channels get equal lanes, whose failovers displace nothing. Fewer lanes than that are a last
+  // resort: they would fit only by displacing the others.
+  const size_t usual_index = find_best_split(config, splits, 0, video_pool, {}).value_or(0);
+  std::optional<size_t> index = find_best_split(config, splits, usual_index, video_pool, usage);
+  if (!index) index = find_best_split(config, splits, 0, video_pool, usage);
+  return split_into_lanes(config, splits[index.value_or(usual_index)]);
 }
 
 }  // namespace tracksplit

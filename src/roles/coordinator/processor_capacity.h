@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/core/channel_config.h"
+#include "channel/lease/packing_model.h"
 #include "protocol/peer/lease_messages.h"
 
 namespace tracksplit {
@@ -26,7 +27,7 @@ struct PoolUsage {
 
   int64_t microcores = 0;
   int64_t track_count = 0;
-  std::map<uint64_t, int64_t> track_counts_by_cost;
+  TrackCounts track_counts_by_cost;
 };
 
 struct PoolNode {
@@ -55,31 +56,35 @@ class ProcessorCapacity {
   std::optional<int64_t> get_usable_track_count() const { return usable_track_count_; }
 
   std::optional<Shortage> find_shortage(const PoolUsage& usage) const;
-  /// Returns how many channels with the video tracks of `config` fit, or zero if fewer than `min_count` do.
-  int64_t count_channels(const ChannelConfig& config, int64_t min_count) const;
+  /// Returns how many channels with the video tracks of `config` fit beside `usage`, or zero if fewer than
+  /// `min_count` do.
+  int64_t count_channels(const ChannelConfig& config, const PoolUsage& usage, int64_t min_count) const;
 
  private:
   struct Sum {
     int64_t total = 0;
     /// The part that the worst failure within the policy takes.
     int64_t lost = 0;
+    int64_t max_per_node = 0;
   };
 
   template <class GetAmount>
   Sum sum_nodes(GetAmount get_amount) const;
-  /// Returns how many tracks of `cost` fit beside `smaller_microcores` of evenly spread smaller ones.
-  int64_t count_slots(int64_t cost, int64_t smaller_microcores) const;
+  /// `reservation` is `planned` for the whole pool, or `failover` for what the worst failure leaves of it.
+  std::optional<uint64_t> find_unplaceable_cost(const PoolUsage& usage, Reservation reservation) const;
 
   std::vector<PoolNode> nodes_;
   HeadroomPolicy policy_;
-  int64_t total_microcores_ = 0;
   int64_t usable_microcores_ = 0;
-  /// The sum of the nodes' own limits, before or after the failure, whichever is less.
-  int64_t placeable_microcores_ = 0;
   std::optional<int64_t> usable_track_count_;
+  std::map<Reservation, ProcessorLimit> max_limits_;
+  /// Choosing lanes asks for the same measures hundreds of times, and each takes a pass over the nodes.
+  mutable std::map<std::pair<Reservation, PackingMeasure>, PoolSpace> space_cache_;
 };
 
-/// Returns a result of expand_request with the lanes that let `video_pool` carry the most such channels.
-ChannelConfig choose_lanes(const ChannelConfig& config, const ProcessorCapacity& video_pool);
+/// Returns a result of expand_request with the lanes that fit the most such channels into the space that
+/// `usage` leaves in `video_pool`.
+ChannelConfig choose_lanes(const ChannelConfig& config, const ProcessorCapacity& video_pool,
+                           const PoolUsage& usage);
 
 }  // namespace tracksplit

@@ -41,6 +41,7 @@ class ChannelLeader {
 
   void follow_entry(const ChannelEntry& entry) {
     input_.follow_entry(entry);
+    leases_.set_rank(get_channel_rank(entry));
     if (entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id)
       leases_.mark_continuation();
   }

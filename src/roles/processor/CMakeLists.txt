@@ -1,1 +1,1 @@
-add_component(processor tracksplit_stage tracksplit_directory tracksplit_status)
+add_component(processor tracksplit_lease tracksplit_stage tracksplit_directory tracksplit_status)

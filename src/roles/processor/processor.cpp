@@ -268,23 +268,28 @@ class Processor::Impl {
       return fmt::format("track {:?} does not run on a {}", offer.track.name,
                          get_role_name(get_role(options_.pool)));
     }
-    return reserve_capacity(
-        {offer.lease, offer.reservation, offer.viewer_count, offer.track.cost_microcores});
+    return reserve_capacity(get_reservation_request(offer), offer.eviction);
   }
 
-  std::optional<std::string> reserve_capacity(const ReserveLease& request) {
-    ReservationTable::Outcome outcome = reservations_.reserve(request);
+  std::optional<std::string> reserve_capacity(const ReserveLease& request,
+                                              Eviction eviction = Eviction::none) {
+    ReservationTable::Outcome outcome = reservations_.reserve(request, eviction);
     for (const LeaseKey& key : outcome.preempted) {
       abandon_lease({.lease = key,
                      .reason = is_orphan(key) ? "the lease was not renewed and its capacity is needed"
                                               : "the lease was preempted"});
     }
+    // The leader must learn before the acceptance whether its lease has to wait for displaced ones.
+    if (eviction == Eviction::smaller_tracks) report_load();
     schedule_load_report();
     return std::move(outcome.refusal);
   }
 
   bool is_orphan(const LeaseKey& key) const {
-    const Link* link = lease_index_.at(key)->get_link();
+    // An offer has its reservation before its lease exists.
+    const auto found = lease_index_.find(key);
+    if (found == lease_index_.end()) return false;
+    const Link* link = found->second->get_link();
     return link == nullptr || !link->is_up();
   }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "channel/lease/packing_model.h"
+
 namespace tracksplit {
 namespace {
 
@@ -11,7 +13,7 @@ LeaseUsage get_usage(const ReserveLease& request) { return {request.cost_microco
 
 }  // namespace
 
-ReservationTable::Outcome ReservationTable::reserve(const ReserveLease& request) {
+ReservationTable::Outcome ReservationTable::reserve(const ReserveLease& request, Eviction eviction) {
   // A running track keeps its reservation even if its higher cost does not fit, because it does that work
   // anyway. Mergers then see the load and move tracks away.
   const bool is_irrevocable = !is_preemptible(request.reservation) && is_track_running(request);
@@ -21,11 +23,18 @@ ReservationTable::Outcome ReservationTable::reserve(const ReserveLease& request)
   if (!is_irrevocable) outcome.refusal = check_capacity(request, total);
   if (outcome.refusal) {
     LeaseUsage remaining = total;
-    for (const ReserveLease* other : list_preemptible(request)) {
+    for (const ReserveLease* other : list_preemptible(request, eviction)) {
       outcome.preempted.push_back(other->lease);
       remaining = remaining - get_usage(*other);
       outcome.refusal = check_capacity(request, remaining);
       if (!outcome.refusal) break;
+    }
+    if (outcome.refusal && eviction == Eviction::smaller_tracks) {
+      LeaseUsage costlier;
+      for (const ReserveLease* other : list_staying()) {
+        if (other->cost_microcores >= request.cost_microcores) costlier = costlier + get_usage(*other);
+      }
+      outcome.refusal = check_capacity(request, costlier);
     }
     if (outcome.refusal) return {.refusal = std::move(outcome.refusal)};
   }
@@ -45,6 +54,15 @@ bool ReservationTable::is_track_running(const ReserveLease& request) const {
       return true;
   }
   return false;
+}
+
+std::vector<const ReserveLease*> ReservationTable::list_staying() const {
+  std::vector<const ReserveLease*> leases;
+  for (const auto& [key, lease] : reservations_) {
+    if (!is_preemptible(lease.reservation) && !lease.is_leaving) leases.push_back(&lease);
+  }
+  std::ranges::stable_sort(leases, std::greater(), &ReserveLease::cost_microcores);
+  return leases;
 }
 
 void ReservationTable::release(const LeaseKey& key) {
@@ -68,7 +86,8 @@ std::optional<std::string> ReservationTable::check_capacity(const ReserveLease& 
                      usage.microcores, limit);
 }
 
-std::vector<const ReserveLease*> ReservationTable::list_preemptible(const ReserveLease& request) const {
+std::vector<const ReserveLease*> ReservationTable::list_preemptible(const ReserveLease& request,
+                                                                    Eviction eviction) const {
   std::vector<const ReserveLease*> leases;
   if (request.reservation == Reservation::standby) return leases;
   for (const auto& [key, other] : reservations_) {
@@ -83,6 +102,13 @@ std::vector<const ReserveLease*> ReservationTable::list_preemptible(const Reserv
   for (const auto& [key, other] : reservations_) {
     if (is_reclaimable(other)) leases.push_back(&other);
   }
+  if (eviction != Eviction::lower_channels) return leases;
+  const auto first_lower_index = std::ssize(leases);
+  for (const ReserveLease* other : list_staying()) {
+    if (other->rank > request.rank && !is_reclaimable(*other)) leases.push_back(other);
+  }
+  std::ranges::stable_sort(leases.begin() + first_lower_index, leases.end(), std::greater(),
+                           &ReserveLease::rank);
   return leases;
 }
 
@@ -105,6 +131,23 @@ ProcessorLoad ReservationTable::compute_load() const {
     }
   }
   load.reserved = usage_ - load.duplicates;
+  ProcessorLimit remaining = ProcessorLimit::create(
+      static_cast<int64_t>(get_limit_microcores(Reservation::failover, capacity_microcores_)),
+      max_track_count_);
+  const auto check_displacement = [&](const ReserveLease& lease) {
+    if (remaining.take_tracks(lease.cost_microcores, 1) == 0) load.displaced.push_back(lease.lease);
+  };
+  for (const ReserveLease* lease : list_staying()) {
+    if (load.cost_classes.empty() || load.cost_classes.back().cost_microcores != lease->cost_microcores)
+      load.cost_classes.push_back({lease->cost_microcores, 0, lease->rank});
+    CostClass& cost_class = load.cost_classes.back();
+    ++cost_class.track_count;
+    cost_class.last_rank = std::max(cost_class.last_rank, lease->rank);
+    check_displacement(*lease);
+  }
+  for (const auto& [key, lease] : reservations_) {
+    if (lease.is_leaving && !lease.is_handing_over) check_displacement(lease);
+  }
   return load;
 }
 

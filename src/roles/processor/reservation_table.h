@@ -27,7 +27,7 @@ class ReservationTable {
   };
 
   /// Adds or replaces the reservation of a lease.
-  Outcome reserve(const ReserveLease& request);
+  Outcome reserve(const ReserveLease& request, Eviction eviction = Eviction::none);
   void release(const LeaseKey& key);
 
   Reservation get_reservation(const LeaseKey& key) const { return reservations_.at(key).reservation; }
@@ -38,9 +38,11 @@ class ReservationTable {
   /// True if a failover, and only that, may preempt `lease`.
   bool is_reclaimable(const ReserveLease& lease) const;
   /// Returns the leases that `request` may preempt, in that order.
-  std::vector<const ReserveLease*> list_preemptible(const ReserveLease& request) const;
+  std::vector<const ReserveLease*> list_preemptible(const ReserveLease& request, Eviction eviction) const;
   /// True if the track already runs here, under this lease or under one that `request` takes over from.
   bool is_track_running(const ReserveLease& request) const;
+  /// Returns the planned and failover reservations that are not leaving, from the highest cost to the lowest.
+  std::vector<const ReserveLease*> list_staying() const;
   LeaseUsage& get_total(Reservation reservation) {
     return reservation == Reservation::standby ? standby_usage_ : usage_;
   }

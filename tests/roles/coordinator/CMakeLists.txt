@@ -1,2 +1,2 @@
-add_component_test(coordinator tracksplit_coordinator tracksplit_admin tracksplit_simulation absl::strings)
+add_component_test(coordinator tracksplit_coordinator tracksplit_admin tracksplit_processor tracksplit_simulation absl::strings)
 target_compile_definitions(coordinator_test PRIVATE COORDINATOR_FIXTURE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")

@@ -60,16 +60,17 @@ TEST(ProcessorCapacity, SplitsOnlyWhereThatAdmitsMoreChannels) {
                {2, 2, 150ms, 1ms, 0, 0}};
   for (const auto& item : cases) {
     const ProcessorCapacity pool(make_nodes(item.node_count, item.core_count), {});
-    const ChannelConfig config = choose_lanes(make_channel(item.cpu, item.decode_cpu), pool);
+    const ChannelConfig config = choose_lanes(make_channel(item.cpu, item.decode_cpu), pool, {});
     EXPECT_EQ(get_lane_counts(config)["video"], item.expected_lane_count);
-    EXPECT_EQ(pool.count_channels(config, 1), item.expected_channel_count);
+    EXPECT_EQ(pool.count_channels(config, {}, 1), item.expected_channel_count);
   }
 }
 
 TEST(ProcessorCapacity, StageWorkTakes85PercentOfNodesOfAnySize) {
   for (const int core_count : {1, 2, 3, 4, 6, 8, 12, 16, 32, 64}) {
     const ProcessorCapacity pool(make_nodes(100, core_count), {});
-    const int64_t channel_count = pool.count_channels(choose_lanes(make_channel(150ms, 1ms), pool), 1);
+    const int64_t channel_count =
+        pool.count_channels(choose_lanes(make_channel(150ms, 1ms), pool, {}), {}, 1);
     EXPECT_GE(channel_count * 4.5, 85 * core_count) << core_count;
   }
 }
@@ -83,8 +84,8 @@ TEST(ProcessorCapacity, LanesLeaveTimeForTheSystemOnDedicatedMachines) {
     std::vector<PoolNode> nodes = make_nodes(140, core_count);
     for (PoolNode& node : nodes) node.capacity_microcores -= core_count == 1 ? 40'000 : 80'000;
     const ProcessorCapacity pool(nodes, {});
-    const ChannelConfig config = choose_lanes(make_channel(150ms, 1ms), pool);
-    EXPECT_GE(pool.count_channels(config, 1) * 4.5, min_stage_share * 140 * core_count) << core_count;
+    const ChannelConfig config = choose_lanes(make_channel(150ms, 1ms), pool, {});
+    EXPECT_GE(pool.count_channels(config, {}, 1) * 4.5, min_stage_share * 140 * core_count) << core_count;
     if (core_count == 2) {
       EXPECT_EQ(get_lane_counts(config)["video"], 8);
     }
@@ -106,7 +107,7 @@ TEST(ProcessorCapacity, LargeHeadroomAdmitsThreeQuartersOfTheRest) {
   const std::pair<double, double> cases[] = {{0.5, 45}, {0.6, 36}, {0.72, 25.2}, {0.9, 9}};
   for (const auto& [fraction, expected_cores] : cases) {
     const ProcessorCapacity pool(make_nodes(30, 4), {.fraction = fraction});
-    const int64_t channel_count = pool.count_channels(choose_lanes(make_channel(3ms, 0us), pool), 1);
+    const int64_t channel_count = pool.count_channels(choose_lanes(make_channel(3ms, 0us), pool, {}), {}, 1);
     EXPECT_NEAR(0.09 * static_cast<double>(channel_count), expected_cores, 0.15) << fraction;
   }
 }
@@ -117,19 +118,19 @@ TEST(ProcessorCapacity, MeasuredLoadBeyondTheDeclaredCostsIsNotAdmitted) {
   EXPECT_NEAR(ProcessorCapacity(nodes, {}).get_usable_microcores(), 78e6, 100);
 }
 
-TEST(ProcessorCapacity, SmallTracksCannotTakeTheFailoverCapacityOfALargeOne) {
+TEST(ProcessorCapacity, LargeTrackNeedsANodeAfterAFailure) {
   const ProcessorCapacity pool(make_nodes(4, 8), {});
   PoolUsage usage;
-  usage.count_track({.cost_microcores = 6'000'000}, 1);
-  usage.count_track({.cost_microcores = 100'000}, 60);
+  usage.count_track({.cost_microcores = 4'100'000}, 3);
+  usage.count_track({.cost_microcores = 100'000}, 40);
   EXPECT_FALSE(pool.find_shortage(usage));
-  usage.count_track({.cost_microcores = 100'000}, 20);
-  EXPECT_THAT(pool.find_shortage(usage).value().detail, HasSubstr("track_cores=6.000"));
+  usage.count_track({.cost_microcores = 4'000'000}, 1);
+  EXPECT_THAT(pool.find_shortage(usage).value().detail, HasSubstr("track_cores=4.000 after a failure"));
 }
 
 TEST(Lanes, SingleThreadedModelGetsLanesWithTimeToCatchUp) {
   const ChannelConfig config =
-      choose_lanes(expand_pipeline(make_model_pipeline(153ms)), {make_nodes(4, 64), {}});
+      choose_lanes(expand_pipeline(make_model_pipeline(153ms)), {make_nodes(4, 64), {}}, {});
   EXPECT_EQ(get_lane_counts(config), (LaneCounts{{"detect", 7}}));
   EXPECT_EQ(config.tracks[config.tracks[video_track].analyser.value()].name, "detect#0");
   EXPECT_EQ(config.tracks.back().lane, (Lane{6, 7}));
