@@ -166,8 +166,8 @@ void HostedChannel::publish_last_copy() {
   // A recovery fetches entries without a commit index.
   driver_.get_log().advance_commit_index(driver_.get_log().get_recorded_commit_index());
   if (last_copy_ == nullptr) {
-    last_copy_ = std::make_unique<LastCopyReader>(replica_context_.runtime, driver_.get_log(), clock_,
-                                                  handlers_.request_flush);
+    last_copy_ = std::make_unique<LastCopyReader>(replica_context_.runtime, driver_.get_log(),
+                                                  driver_.get_work_budget(), clock_, handlers_.request_flush);
   }
   if (!last_copy_->publish(entry->has_lost_majority, entry->is_interrupted) || !entry->has_lost_majority)
     return;

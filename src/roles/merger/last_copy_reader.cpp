@@ -13,11 +13,11 @@ BundleIndex find_join_bundle(const ReplicaLog& log) {
 
 }  // namespace
 
-LastCopyReader::LastCopyReader(Runtime& runtime, const StoredLog& log, const PlayoutClock& clock,
-                               std::function<void()> request_flush)
+LastCopyReader::LastCopyReader(Runtime& runtime, const StoredLog& log, WorkBudget& budget,
+                               const PlayoutClock& clock, std::function<void()> request_flush)
     : log_(log),
       request_flush_(std::move(request_flush)),
-      outputs_(runtime, log, clock, find_join_bundle(log), request_flush_),
+      outputs_(runtime, log, budget, clock, find_join_bundle(log), request_flush_),
       last_entry_(log.get_last_entry()),
       next_index_(log.find_salvage_base() + 1) {}
 

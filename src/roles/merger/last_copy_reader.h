@@ -9,7 +9,7 @@ namespace tracksplit {
 /// index, so it writes and decides nothing: viewers get the committed bundles, and the rest as salvage.
 class LastCopyReader {
  public:
-  LastCopyReader(Runtime& runtime, const StoredLog& log, const PlayoutClock& clock,
+  LastCopyReader(Runtime& runtime, const StoredLog& log, WorkBudget& budget, const PlayoutClock& clock,
                  std::function<void()> request_flush);
 
   OutputStreams& get_outputs() { return outputs_; }

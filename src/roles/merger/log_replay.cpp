@@ -19,13 +19,18 @@ std::unique_ptr<LogReplay> LogReplay::create(const StoredLog& log, BundleIndex f
       std::move(on_readable));
 }
 
+bool LogReplay::needs_read(LogIndex last_index) const {
+  const LogIndex index = state_.get_next_index();
+  return index <= last_index && !is_reading_ && chunk_.count == 0 && !log_.is_cached(index);
+}
+
 LogReplay::Status LogReplay::replay_through(LogIndex last_index, std::vector<Release>& releases) {
   const LogIndex first_index = state_.get_next_index();
   if (first_index > last_index) return Status::complete;
   if (is_reading_) return Status::in_progress;
   if (has_failed_ || (chunk_.count == 0 && first_index <= log_.get_base_index())) return Status::failed;
 
-  if (chunk_.count == 0 && !log_.is_cached(first_index)) {
+  if (needs_read(last_index)) {
     is_reading_ = true;
     log_.read(first_index, cached_log_ != nullptr ? rebuild_chunk_size : subscription_chunk_size,
               ReadPriority::urgent, lifetime_.guard_callback([this](LogSuffix suffix) {

@@ -26,6 +26,8 @@ class LogReplay {
     cached_log_ = &log;
     first_read_index_ = state_.get_next_index();
   }
+  /// The next replay_through would start a disk read.
+  bool needs_read(LogIndex last_index) const;
   bool is_reading() const { return is_reading_; }
   MergeState& get_state() { return state_; }
 

@@ -8,14 +8,18 @@ namespace tracksplit {
 namespace {
 
 constexpr size_t max_queued_size_for_replay = 1024 * 1024;
+/// A viewer that resumes after a failover is fewer bundles behind, even at 120 frames/s. It must not wait.
+constexpr BundleIndex max_live_bundle_lag = 600;
 constexpr size_t max_queued_size = 32 * 1024 * 1024;
 
 }  // namespace
 
-OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, const PlayoutClock& clock,
-                             BundleIndex last_join_bundle, std::function<void()> request_flush)
+OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget& budget,
+                             const PlayoutClock& clock, BundleIndex last_join_bundle,
+                             std::function<void()> request_flush)
     : runtime_(runtime),
       log_(log),
+      budget_(budget),
       clock_(clock),
       last_join_bundle_(last_join_bundle),
       request_flush_(std::move(request_flush)) {}
@@ -166,6 +170,9 @@ bool OutputStreams::catch_up(Subscription& subscription, LogIndex commit_index) 
   while (!subscription.is_closed && subscription.link->get_queued_size() <= max_queued_size_for_replay) {
     const bool has_replay = subscription.replay != nullptr || start_replay(subscription, commit_index);
     if (!has_replay && log_.is_history_pending()) return false;
+    if (has_replay && subscription.next_video + max_live_bundle_lag < last_join_bundle_ &&
+        subscription.replay->needs_read(commit_index) && !budget_.try_start(OptionalWork::replay_chunk))
+      return false;
     const auto status =
         has_replay ? subscription.replay->replay_through(commit_index, releases) : LogReplay::Status::failed;
     for (const Release& release : releases) send(subscription, release);

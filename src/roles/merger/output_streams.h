@@ -1,6 +1,7 @@
 #pragma once
 
 #include "adapters/links/link_pool.h"
+#include "channel/budget/work_budget.h"
 #include "protocol/peer/stream_messages.h"
 #include "roles/merger/log_replay.h"
 #include "roles/merger/playout_clock.h"
@@ -13,7 +14,7 @@ namespace tracksplit {
 class OutputStreams {
  public:
   /// `last_join_bundle` is the latest join point among the entries whose releases are not enqueued.
-  OutputStreams(Runtime& runtime, const StoredLog& log, const PlayoutClock& clock,
+  OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget& budget, const PlayoutClock& clock,
                 BundleIndex last_join_bundle, std::function<void()> request_flush);
   /// Tells the subscribers to find the next leader.
   ~OutputStreams();
@@ -64,6 +65,7 @@ class OutputStreams {
 
   Runtime& runtime_;
   const StoredLog& log_;
+  WorkBudget& budget_;
   const PlayoutClock& clock_;
   /// Only committed entries advance it: another leader may decide the same bundle as no join point.
   BundleIndex last_join_bundle_;

@@ -14,6 +14,7 @@ class ReplicaDriver {
 
   const StoredLog& get_log() const { return log_; }
   StoredLog& get_log() { return log_; }
+  WorkBudget& get_work_budget() { return context_.environment.work_budget; }
   void update_config(const ChannelConfig& config) { log_.update_config(config); }
   /// A channel that the cluster ends frees its space only after its end has committed, so that must be
   /// possible on full disks.

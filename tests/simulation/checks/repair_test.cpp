@@ -142,5 +142,29 @@ TEST_F(ContendedRepairTest, RestoresThreeVotersWithinThreeSecondsWhileLiveUnitsW
   finish_run();
 }
 
+TEST_F(ContendedRepairTest, ReplayOfThePastGetsOnlyItsShareWhileLiveUnitsWait) {
+  plan.workloads.front().request.rates.video.kbps = 1000;
+  plan.workloads.front().source.has_full_payloads = true;
+  start_run();
+  run_for(45s);
+  const auto count_replayed_bundles = [&](Duration lag) {
+    list_replicas().front()->host.set_lag(lag);
+    size_t bundle_count = 0;
+    const Viewer viewer(get_workload().get_viewer_host(),
+                        {.addresses = get_cluster().list_client_addresses(Role::edge),
+                         .channel = "news",
+                         .language = get_workload().get_config().outputs.front().language,
+                         .cursor = Cursor{get_workload().get_current_incarnation()}},
+                        {.on_bundle = [&](const Bundle&) { ++bundle_count; }});
+    run_for(1s);
+    return bundle_count;
+  };
+  const size_t delayed_count = count_replayed_bundles(15ms);
+  EXPECT_GT(delayed_count, 60);
+  EXPECT_LT(delayed_count, 600);
+  EXPECT_GT(count_replayed_bundles(0ms), 1200);
+  finish_run();
+}
+
 }  // namespace
 }  // namespace tracksplit
