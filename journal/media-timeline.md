@@ -57,7 +57,11 @@ were measured together.
 | Outliers end with a step, because jitter and a wrong slope can imitate a return | 1, 1 of 51,000 |
 | A frame that keeps most of a step does not end it; only an established cadence makes an ascending frame an outlier | 0, 0 of 51,000 |
 
-These seeds guided the changes; others have not been run.
+These seeds guided the changes.
+
+An audio packet that was sent twice counted as a step back of its clock, so six of them left 128 ms of skew. A step back that
+leaves the distance now stays, like a loss, and so does one that is too small to show in the distance. That needed a check of the
+other source's cadence: without it, one seed took a common step of 40 ms for surplus frames.
 
 ## What cannot be decided
 

@@ -10,8 +10,6 @@ namespace {
 /// About two seconds at 30 frames/s.
 constexpr size_t window_size = 128;
 constexpr size_t min_distance_count = window_size / 8;
-/// In a burst, only the order of frames measures the distance, to about one audio packet.
-constexpr Duration min_resolution = 25ms;
 
 Duration compute_median(std::vector<Duration> values) {
   if (values.empty()) return 0us;

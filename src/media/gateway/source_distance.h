@@ -26,6 +26,9 @@ class DistanceMeter {
 /// The distances that a connection has had.
 class DistanceHistory {
  public:
+  /// In a burst, only the order of frames measures the distance, to about one audio packet.
+  static constexpr Duration min_resolution = 25ms;
+
   void add_distance(Duration distance);
 
   /// Medians, which are zero before the first distance.

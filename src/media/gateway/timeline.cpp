@@ -154,7 +154,9 @@ std::optional<Duration> Timeline::resolve_jump(const std::vector<Duration>& time
                                      : clock.cadence.is_established() || step.size > max_initial_distance;
   const bool is_too_early = step.earliness > max_delay_change && is_ahead_of_other;
   const bool goes_back = is_step_back(times[0], step.size);
-  const bool is_jump = is_too_early || (goes_back && !is_correction) || (parts_sources && is_measured);
+  const bool is_surplus = goes_back && is_measured && has_surplus_frames(step);
+  const bool is_jump =
+      is_too_early || (goes_back && !is_correction && !is_surplus) || (parts_sources && is_measured);
   if (is_final) return is_jump ? choose_jump_size(step) : 0us;
 
   // With one source only the arrival time shows a gap. An early frame may start a run of outliers.
@@ -221,9 +223,24 @@ bool Timeline::is_step_back(Duration time, Duration size) const {
   const Clock& clock = clocks_[source];
   if (!clock.cadence.is_established()) return time < *clock.last_time - clock.cadence.get_tolerance();
   // One early frame may be a variable frame rate, unless the other source is as early.
-  const bool exceeds_jitter = size < -max_skew / 2 - 2 * clock.cadence.get_jitter();
-  return size < 0us && ((time <= clock.last_time && exceeds_jitter) || is_similar(size, clock.pending_jump) ||
-                        find_similar_step(get_other_source(source), size));
+  const bool exceeds_jitter =
+      -size > std::max(max_skew / 2 + 2 * clock.cadence.get_jitter(), DistanceHistory::min_resolution);
+  return size < 0us && ((time <= clock.last_time && exceeds_jitter) || is_common_step(size));
+}
+
+bool Timeline::has_surplus_frames(const Step& step) const {
+  const Source other_source = get_other_source(arrivals_.front().frame.source);
+  const Cadence& cadence = clocks_[other_source].cadence;
+  const std::vector<Duration> times = list_times(other_source);
+  const Duration other_step =
+      times.back() - cadence.get_next_time() - (std::ssize(times) - 1) * cadence.get_interval();
+  return !is_common_step(step.size) && other_step > step.size / 2 &&
+         abs(step.get_mean_distance() - step.recent_distance) < -step.size / 3;
+}
+
+bool Timeline::is_common_step(Duration size) const {
+  const Source source = arrivals_.front().frame.source;
+  return is_similar(size, clocks_[source].pending_jump) || find_similar_step(get_other_source(source), size);
 }
 
 Timeline::Step Timeline::measure_step(const std::vector<Duration>& times) const {

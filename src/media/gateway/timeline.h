@@ -81,6 +81,11 @@ class Timeline {
   Duration interpolate_outlier();
   bool makes_large_pending_jump(Duration time) const;
   bool is_step_back(Duration time, Duration size) const;
+  /// Frames that are sent twice, or surplus samples, are the reverse of a loss: their source steps back
+  /// alone, and the distance stays. Requires distances.
+  bool has_surplus_frames(const Step& step) const;
+  /// The other source makes a similar step, or has just made it.
+  bool is_common_step(Duration size) const;
   Step measure_step(const std::vector<Duration>& times) const;
   Duration choose_jump_size(const Step& step) const;
   /// Returns a step of about this size among the waiting frames of `source`.

@@ -248,6 +248,33 @@ TEST(TimelineTest, StepThatCorrectsADriftStays) {
   }
 }
 
+TEST(TimelineTest, FramesThatAreSentTwiceShiftNothing) {
+  for (const Source source : all_sources) {
+    for (const Duration length : {1ms, 50ms, 200ms, 1000ms}) {
+      SCOPED_TRACE(testing::Message()
+                   << "is_video=" << (source == Source::video) << " length_ms=" << length / 1ms);
+      const std::vector<Sample> originals = capture_stream(30);
+      std::vector<Sample> samples;
+      Duration next_time = 2s;
+      for (const Sample& last : originals) {
+        samples.push_back(last);
+        if (last.source != source || last.capture_time < next_time || next_time > 37s) continue;
+        next_time += 2s;
+        for (const Sample& sample : originals) {
+          const Duration age = last.capture_time - sample.capture_time;
+          if (sample.source == source && age >= 0us && age < length)
+            samples.emplace_back(sample).arrival_time = last.arrival_time;
+        }
+      }
+      run_timeline(samples);
+      for (const Sample& sample : samples) {
+        if (sample.arrival_time != sample.capture_time || !sample.output_time) continue;
+        ASSERT_LE(abs(*sample.output_time - sample.capture_time), max_skew) << sample.capture_time / 1ms;
+      }
+    }
+  }
+}
+
 TEST(TimelineTest, FramesThatAnEncoderDropsToCatchUpLeaveAGap) {
   std::vector<Sample> samples = capture_stream(30);
   std::erase_if(samples, [](const Sample& sample) {
