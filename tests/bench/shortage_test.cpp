@@ -85,7 +85,7 @@ TEST(Shortage, AllowsAnEndOnlyAfterTenSecondsOfRecentSuspensionAndDuringTheStarv
   EXPECT_THAT(check_end({{40s}}), IsEmpty());
   EXPECT_THAT(check_end({{35s, 44s}, {48s}}), IsEmpty());
   EXPECT_THAT(check_end({}), ElementsAre(Key("premature_end")));
-  EXPECT_THAT(check_end({{43s}}), ElementsAre(Key("premature_end")));
+  EXPECT_THAT(check_end({{41s}}), ElementsAre(Key("premature_end")));
   EXPECT_THAT(check_end({{5s, 14s}, {48s}}), ElementsAre(Key("premature_end")));
   EXPECT_THAT(check_end({{38s, 49s}}), ElementsAre(Key("premature_end")));
   EXPECT_THAT(check_end({{40s}}, {38s, 47s}), ElementsAre(Key("premature_end")));
@@ -153,6 +153,14 @@ TEST(Shortage, RequiresSeventyPercentOfWhatAControlRunCarries) {
     EXPECT_EQ(count_violations(violations).contains("needless_suspension"), test_case.is_reported)
         << test_case.survivor_count;
   }
+}
+
+TEST(Shortage, ReportsAControlRunThatIsRefusedAChannel) {
+  ViolationLog violations;
+  check_survivor_count(
+      run_starved_cluster(120, 30), std::vector<Starvation>{{"merger", {10s}}},
+      [](uint32_t channel_count) { return make_services(channel_count - 1); }, violations);
+  EXPECT_THAT(count_violations(violations), ElementsAre(Key("unexpected_refusal")));
 }
 
 TEST(Shortage, ReportsASuspensionWithoutGroundsOrWithoutANotice) {

@@ -234,7 +234,8 @@ class LocalRun {
   void record_starvations(const FaultEvent& event, Duration time) {
     for (const NodeInfo& node : event.nodes) {
       // Publishers know an ingest by its address.
-      const Starvation started{node.role == Role::ingest ? node.client_address : node.name, {time}};
+      const Starvation started{
+          node.role == Role::ingest ? node.client_address : node.name, {time}, node.role};
       Starvation& starvation =
           starvations_.try_emplace({event.occurrence_index, node.name}, started).first->second;
       if (event.phase == FaultPhase::end) starvation.interval.end = time;

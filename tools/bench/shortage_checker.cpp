@@ -60,7 +60,7 @@ void check_order(const ChannelService& channel, std::span<const ChannelService> 
 /// Returns how long before `time` the latest starvation ended.
 Duration get_time_since_starvation(std::span<const Starvation> starvations, Duration time) {
   Duration end{};
-  for (const auto& [node, interval] : starvations) {
+  for (const auto& [node, interval, role] : starvations) {
     if (interval.start <= time) end = std::max(end, std::min(interval.end, time));
   }
   return time - end;
@@ -87,8 +87,9 @@ void check_end(const ChannelService& channel, Duration end_time, std::span<const
   const Duration suspended_time =
       channel.is_suspended() ? channel.get_suspended_time(end_time - suspension_count_window) : 0us;
   const Duration recovery_time = get_time_since_starvation(starvations, end_time);
-  // Each notice may be up to max_resume_time late.
-  if (suspended_time + max_resume_time < suspension_before_end) {
+  // The notices come from the ingest.
+  const bool is_ingest_starved = std::ranges::count(starvations, Role::ingest, &Starvation::role) != 0;
+  if (suspended_time + (is_ingest_starved ? max_resume_time : max_notice_skew) < suspension_before_end) {
     violations.add(Violation::premature_end, channel.name, "was ended after {} ms of suspension",
                    suspended_time / 1ms);
   } else if (recovery_time > max_resume_time) {
@@ -187,7 +188,11 @@ void check_survivor_count(std::span<const ChannelService> channels, std::span<co
   const uint32_t count = static_cast<uint32_t>(*survivor_count / min_survivor_share) + 1;
   if (count >= channels.size()) return;
   const std::vector<ChannelService> control = run_control(count);
-  if (control.size() < count || std::ranges::any_of(control, &ChannelService::is_interrupted)) return;
+  if (control.size() < count) {
+    return violations.add(Violation::unexpected_refusal, "control run", "admitted {} of {} channels",
+                          control.size(), count);
+  }
+  if (std::ranges::any_of(control, &ChannelService::is_interrupted)) return;
   violations.add(Violation::needless_suspension, "cluster",
                  "survivor_count={:.1f} is less than 70% of the {} channels that a control run carried",
                  *survivor_count, count);

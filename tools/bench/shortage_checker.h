@@ -15,6 +15,7 @@ namespace tracksplit::bench {
 struct Starvation {
   std::string node;
   TimeInterval interval;
+  Role role = Role::merger;
 };
 
 /// Reports each channel that was interrupted while a lower one on the same nodes was served. With
@@ -30,7 +31,8 @@ void make_starvation_permanent(FaultSpec& fault);
 using ControlRun = std::function<std::vector<ChannelService>(uint32_t channel_count)>;
 
 /// The survivors are the mean number of served channels while a node was starved and a channel interrupted.
-/// Reports if they are less than 70% of a number of channels that `run_control` serves without interruption.
+/// Reports if they are less than 70% of a number of channels that `run_control` serves without interruption,
+/// or if that run is refused a channel and so shows nothing.
 void check_survivor_count(std::span<const ChannelService> channels, std::span<const Starvation> starvations,
                           const ControlRun& run_control, ViolationLog& violations);
 

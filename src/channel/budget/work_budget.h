@@ -22,7 +22,7 @@ struct LiveLoad {
 enum class OptionalWork : uint8_t {
   /// A lease beside a holder that is late or suspected, but has not failed.
   hedge,
-  /// A lease that balances the load, or a standby.
+  /// A planned move that neither a drain nor a failover requires.
   move,
   /// A chunk of the head of a log, which restores a third voter.
   head_chunk,

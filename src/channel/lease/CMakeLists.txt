@@ -1,1 +1,1 @@
-add_component(lease tracksplit_merge)
+add_component(lease tracksplit_budget tracksplit_merge)

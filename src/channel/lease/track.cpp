@@ -248,6 +248,12 @@ void Track::supervise_holder(Instant now) {
 
 void Track::start_hedge(Symptom symptom, Instant now) {
   if (symptom < Symptom::lagging ? now < next_hedge_time_ : now < next_offer_time_ && !candidate_) return;
+  // The holder may only seem late because this merger is, and the replay would delay it further.
+  const bool is_optional = symptom < Symptom::lagging && !has_duplicate();
+  if (is_optional && !context_.budget.may_start(OptionalWork::hedge)) {
+    next_hedge_time_ = now + context_.timing.get_hedge_margin();
+    return;
+  }
   // A duplicate is running anyway, so its false alarms are free.
   if (!has_duplicate()) next_hedge_time_ = now + LeaseTiming::speculation_interval;
   if (!start_successor(now)) {
@@ -255,6 +261,7 @@ void Track::start_hedge(Symptom symptom, Instant now) {
     return;
   }
   next_offer_time_ = now + LeaseTiming::offer_interval;
+  if (is_optional) context_.budget.record_start(OptionalWork::hedge);
   ++context_.counters.hedge_count;
   state_ = TrackState::hedging;
 }
@@ -273,6 +280,8 @@ void Track::start_move(MoveReason reason, Instant now) {
   if (now < next_offer_time_) return;
   // A draining node is about to leave, so its tracks may use the headroom as after a failure.
   const bool is_drain = holder_->get_processor().is_draining();
+  const bool is_optional = !is_drain && reason != MoveReason::displacement;
+  if (is_optional && !context_.budget.may_start(OptionalWork::move)) return;
   const bool is_required = is_drain || reason == MoveReason::displacement;
   if (is_drain && is_slow_to_start_ && candidate_) {
     candidate_->reserve_capacity(Reservation::failover, 0, config_.cost_microcores);
@@ -283,6 +292,7 @@ void Track::start_move(MoveReason reason, Instant now) {
   if (candidate_->get_phase() == Lease::Phase::idle) {
     candidate_->start_warming();
   }
+  if (is_optional) context_.budget.record_start(OptionalWork::move);
   next_offer_time_ = now + LeaseTiming::offer_interval;
   state_ = TrackState::moving;
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "channel/budget/work_budget.h"
 #include "channel/lease/fallback_schedule.h"
 #include "channel/lease/lane_deficit.h"
 #include "channel/lease/latency_estimator.h"
@@ -17,6 +18,7 @@ struct LeaseEnvironment {
   const LeaseTiming& timing;
   LeaseTotals& counters;
   LeaseEffects& effects;
+  WorkBudget& budget;
 };
 
 /// A change of a track's processor, kept for operators.

@@ -13,7 +13,7 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, Playo
       attribution_(state_, context.late_frames),
       outputs_(runtime_, driver.get_log(), driver.get_work_budget(), clock,
                state_.get_outputs().last_join_bundle, std::move(request_flush)),
-      leases_(context, driver.get_log().get_channel(), replica_.get_term(), state_,
+      leases_(context, driver.get_work_budget(), driver.get_log().get_channel(), replica_.get_term(), state_,
               [this](Record record) { append(std::move(record)); }),
       input_(runtime_, driver.get_log().get_channel(), state_,
              [this](Record record) { append(std::move(record)); }) {

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t max_channels_per_batch = 24;
 
 /// Also dials the holders of the leases in `state`, so that the table can resume them.
-LeaseEnvironment prepare_environment(LeaseContext& context, const MergeState& state) {
+LeaseEnvironment prepare_environment(LeaseContext& context, WorkBudget& budget, const MergeState& state) {
   const std::vector<TrackConfig>& tracks = state.get_config().tracks;
   for (size_t index = 0; index < tracks.size(); ++index) {
     const TrackLease& lease = state.get_lease(index);
@@ -20,7 +20,8 @@ LeaseEnvironment prepare_environment(LeaseContext& context, const MergeState& st
   return {.placements = {&context.pools.video->get_placement(), &context.pools.audio->get_placement()},
           .timing = context.timing,
           .counters = context.counters,
-          .effects = context.effects};
+          .effects = context.effects,
+          .budget = budget};
 }
 
 }  // namespace
@@ -32,14 +33,14 @@ Instant compute_next_batch_time(ChannelId channel, size_t led_channel_count, Ins
   return now + interval - (now.time_since_epoch() + phase) % interval;
 }
 
-LeaseDriver::LeaseDriver(LeaseContext& context, ChannelId channel, Term term, const MergeState& state,
-                         std::function<void(Record)> append)
+LeaseDriver::LeaseDriver(LeaseContext& context, WorkBudget& budget, ChannelId channel, Term term,
+                         const MergeState& state, std::function<void(Record)> append)
     : context_(context),
       append_(std::move(append)),
       channel_(channel),
       frames_(state.get_buffers().get_units().video),
       has_lanes_(state.get_config().tracks[video_track].analyser),
-      table_(prepare_environment(context, state), channel, term, state, get_time()) {}
+      table_(prepare_environment(context, budget, state), channel, term, state, get_time()) {}
 
 LeaseDriver::~LeaseDriver() {
   table_.detach_leases();

@@ -32,8 +32,8 @@ Instant compute_next_batch_time(ChannelId channel, size_t led_channel_count, Ins
 class LeaseDriver {
  public:
   /// `append` logs a record and applies it to `state` before it returns.
-  LeaseDriver(LeaseContext& context, ChannelId channel, Term term, const MergeState& state,
-              std::function<void(Record)> append);
+  LeaseDriver(LeaseContext& context, WorkBudget& budget, ChannelId channel, Term term,
+              const MergeState& state, std::function<void(Record)> append);
   /// Leaves the leases to the next leader.
   ~LeaseDriver();
 

@@ -99,8 +99,8 @@ void ScriptedChannel::change_processor(const std::string& action, NodeId node, D
 void ScriptedChannel::elect_leader() {
   if (table_) table_->detach_leases();
   log_->append(TermStartRecord{});
-  table_.emplace(LeaseEnvironment{{&placement_, &placement_}, timing_, counters_, effects_}, ChannelId{1},
-                 ++term_, log_->state, now_);
+  table_.emplace(LeaseEnvironment{{&placement_, &placement_}, timing_, counters_, effects_, budget_},
+                 ChannelId{1}, ++term_, log_->state, now_);
   table_->handle_tick(LogIndex{}, now_);
 }
 

@@ -61,6 +61,7 @@ class ScriptedChannel {
   LeaseTiming timing_;
   LeaseTotals counters_;
   LeaseEffects effects_;
+  WorkBudget budget_;
   ProcessorPlacement placement_;
   std::map<NodeId, Processor> processors_;
   std::map<Epoch, Stage> stages_;

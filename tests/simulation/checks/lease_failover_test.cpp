@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "adapters/stage/synthetic_work.h"
+#include "protocol/peer/lease_messages.h"
 #include "roles/coordinator/builtin_pipelines.h"
 #include "simulation/cluster/cluster_run.h"
 
@@ -73,6 +74,24 @@ TEST_F(LeaseFailoverTest, HedgeOverlapsProcessingWithTheSilenceTimeout) {
   pause_node(get_holder(), 2s);
   EXPECT_LT(finish_channel(), 230ms) << "without a hedge: 250 ms of silence and 150 ms of processing";
   EXPECT_TRUE(has_moved());
+  EXPECT_FALSE(has_fallback);
+}
+
+TEST_F(LeaseFailoverTest, DelayedLeaderSpacesItsHedgesAndStillReplacesAFailedProcessor) {
+  plan.cluster.node_counts[Role::audio_processor] = 2;
+  start_channel({.delay = 150ms});
+  SimulatedRuntime& leader_host = run->get_cluster().find_node(leader)->host;
+  leader_host.set_lag(19ms);
+  std::vector<Duration> offer_times;
+  run->get_simulation().get_network().add_frame_observer(
+      [&](const SimulatedRuntime&, const SimulatedRuntime&, const Frame& frame) {
+        if (frame.type == OfferLease::type) offer_times.push_back(run->get_simulation().get_time());
+      });
+  pause_node(get_holder(translate_track), 2s);
+  ASSERT_GE(offer_times.size(), 2);
+  EXPECT_GT(offer_times[1] - offer_times[0], 70ms);
+  EXPECT_LT(finish_channel(), 600ms);
+  EXPECT_TRUE(has_moved(translate_track));
   EXPECT_FALSE(has_fallback);
 }
 

@@ -18,7 +18,8 @@ void StarvationRecorder::observe_cluster(SimulatedCluster& cluster, std::deque<C
   for (SimulatedNode& node : cluster.get_nodes()) {
     const std::string& name = node.host.get_name();
     if (is_starved(node, cluster.get_options().disk)) {
-      if (open_indexes_.try_emplace(name, starvations_.size()).second) starvations_.push_back({name, {now}});
+      if (open_indexes_.try_emplace(name, starvations_.size()).second)
+        starvations_.push_back({name, {now}, node.role});
     } else if (const auto open = open_indexes_.extract(name)) {
       starvations_[open.mapped()].interval.end = now;
     }
