@@ -21,7 +21,10 @@ class FaultActionsTest : public testing::Test {
     };
     ASSERT_TRUE(cluster_.emplace(options).wait_until_ready());
   }
-  void start_fault() { actions_->start_fault(*cluster_, spec_, {get_target()}, snapshots_); }
+  void start_fault() {
+    has_effect_ = actions_->watch_effect(spec_.action, {get_target()});
+    actions_->start_fault(*cluster_, spec_, {get_target()}, snapshots_);
+  }
   std::vector<NodeInfo> end_fault() { return actions_->end_fault(*cluster_, spec_, {get_target()}); }
   NodeInfo get_target() { return cluster_->get_node(target_); }
 
@@ -70,6 +73,7 @@ class FaultActionsTest : public testing::Test {
   FaultSpec spec_;
   std::string target_;
   Snapshots snapshots_;
+  std::function<bool()> has_effect_;
   std::optional<FaultActions> actions_;
   std::optional<Cluster> cluster_;
 };
@@ -138,6 +142,7 @@ TEST_F(FaultActionsTest, RollbackRevertsSyncedChangesSinceTheSnapshot) {
     start_fault();
     EXPECT_EQ(read_files(), (Files{{"a", "first"}, {"b", "second"}, {"c", "third"}}));
   }
+  EXPECT_TRUE(has_effect_());
 }
 
 TEST_F(FaultActionsTest, PauseStopsTheNodeAndItsChildUntilTheLastOverlappingPauseEnds) {
@@ -162,6 +167,7 @@ TEST_F(FaultActionsTest, PartitionStallsBothDirectionsWithoutLossOrReset) {
   end_fault();
   for (const char* name : {"merger-0", "merger-1", "edge-0"}) EXPECT_TRUE(is_receiving(name)) << name;
   expect_intact_connections();
+  EXPECT_TRUE(has_effect_());
 }
 
 TEST_F(FaultActionsTest, PartitionStallsNewConnections) {
@@ -231,6 +237,7 @@ TEST_F(FaultActionsTest, SlowDelaysEachSyncAndItsRecord) {
   EXPECT_EQ(records[0].end_offset, 15);
   EXPECT_STREQ(records[0].file_name, "a");
   EXPECT_TRUE(actions_->find_control(target_)->take_sync_records().empty());
+  EXPECT_TRUE(has_effect_());
 }
 
 TEST_F(FaultActionsTest, SlowSetsAProcessorsWorkSlowdown) {
@@ -264,6 +271,7 @@ TEST_F(FaultActionsTest, FilledDiskAllowsOnlyOverwritesUntilTheFaultEnds) {
     end_fault();
     EXPECT_EQ(get_error("append b data"), 0);
   }
+  EXPECT_TRUE(has_effect_());
 }
 
 TEST_F(FaultActionsTest, StarvationLimitsCpuTimeAndDoesNotEndAPause) {
@@ -279,6 +287,7 @@ TEST_F(FaultActionsTest, StarvationLimitsCpuTimeAndDoesNotEndAPause) {
   EXPECT_TRUE(wait_until([&] { return get_process_state(cluster_->get_process_ids(target_).at(0)) == 'T'; }));
   actions_->end_fault(*cluster_, pause, {get_target()});
   run_commands({"compute 1"});
+  EXPECT_TRUE(has_effect_());
 }
 
 TEST_F(FaultActionsTest, DrainReplacesTheNodeInItsZone) {

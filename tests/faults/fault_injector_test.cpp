@@ -91,6 +91,27 @@ TEST(FaultInjectorTest, RunsTheScheduleWithRepeatsAndEnds) {
   EXPECT_GE(events[1][1].time, events[1][0].time + 200ms);
   EXPECT_EQ(cluster.get_node("video-processor-0").state, ProcessState::running);
   EXPECT_THAT(events[2].at(0).error, testing::HasSubstr("no running node matches"));
+  EXPECT_THAT(injector.list_ineffective_specs(), testing::ElementsAre(2));
+}
+
+TEST(FaultInjectorTest, ReportsFaultsThatNoNodeNotices) {
+  // An idle probe node neither syncs nor writes.
+  FaultInjector injector({{.action = FaultAction::slow, .role = Role::merger, .duration = 10ms},
+                          {.action = FaultAction::fill_disk, .role = Role::merger},
+                          {.action = FaultAction::pause, .role = Role::edge, .duration = 10ms},
+                          {.at = 1h, .action = FaultAction::slow, .role = Role::merger}},
+                         1);
+  ClusterOptions options = make_probe_options();
+  injector.configure_cluster(options);
+  Cluster cluster(options);
+  ASSERT_TRUE(cluster.wait_until_ready());
+  std::map<size_t, std::string> errors;
+  injector.start(cluster, std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()), 1s,
+                 {.on_event = [&](const FaultEvent& event) { errors[event.spec_index] = event.error; }});
+  ASSERT_TRUE(wait_until([&] { return injector.is_finished(); }));
+  injector.stop();
+  EXPECT_THAT(errors[0], testing::HasSubstr("did nothing"));
+  EXPECT_THAT(injector.list_ineffective_specs(), testing::ElementsAre(0, 1));
 }
 
 }  // namespace

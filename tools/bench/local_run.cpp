@@ -75,6 +75,11 @@ class LocalRun {
                                 .has_active_faults = [this] { return !injector_.is_finished(); },
                                 .on_drain_stalled = [this] { declare_down_mergers_lost(); }});
     injector_.stop();
+    for (const size_t index : injector_.list_ineffective_specs()) {
+      record_.failures.push_back(fmt::format("the fault action={} at_s={} had no effect",
+                                             action_names[to_integer(node_faults_[index].action)],
+                                             to_seconds(node_faults_[index].at)));
+    }
     record_.measurements = load_->finish();
     record_.faults = observer_.get_outcomes();
     record_.merger_failures = observer_.get_merger_failures();

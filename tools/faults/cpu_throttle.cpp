@@ -16,7 +16,8 @@ constexpr std::chrono::milliseconds poll_interval{1};
 /// An idle process saves up the CPU time of at most this period.
 constexpr std::chrono::milliseconds quota_period{20};
 
-void enforce_quota(const std::stop_token& stop, pid_t process_id, double core_count) {
+void enforce_quota(const std::stop_token& stop, pid_t process_id, double core_count,
+                   std::atomic<uint64_t>& stop_count) {
   // Unlike the identifier, the descriptor never refers to a later process.
   const UniqueDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
   clockid_t cpu_clock{};
@@ -35,13 +36,14 @@ void enforce_quota(const std::stop_token& stop, pid_t process_id, double core_co
     cpu_limit = std::min<Seconds>(cpu_limit + (now - std::exchange(last_time, now)) * core_count,
                                   cpu_time + quota_period * core_count);
     set_stopped(cpu_time > cpu_limit);
+    if (is_stopped) ++stop_count;
   }
   set_stopped(false);
 }
 
 }  // namespace
 
-CpuThrottle::CpuThrottle(pid_t process_id, double core_count)
-    : thread_(enforce_quota, process_id, core_count) {}
+CpuThrottle::CpuThrottle(pid_t process_id, double core_count, std::atomic<uint64_t>& stop_count)
+    : thread_(enforce_quota, process_id, core_count, std::ref(stop_count)) {}
 
 }  // namespace tracksplit

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <thread>
 
 namespace tracksplit {
@@ -10,7 +11,8 @@ namespace tracksplit {
 /// privileges: it stops the process whenever that has used up its CPU time. The process runs afterwards.
 class CpuThrottle {
  public:
-  CpuThrottle(pid_t process_id, double core_count);
+  /// Increments `stop_count` whenever it finds the process over its quota.
+  CpuThrottle(pid_t process_id, double core_count, std::atomic<uint64_t>& stop_count);
 
  private:
   std::jthread thread_;

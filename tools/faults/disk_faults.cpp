@@ -22,8 +22,10 @@ std::vector<UndoRecord> read_undo_records(const fs::path& path, const fs::path& 
   return records;
 }
 
-void revert_recursively(const fs::path& path, const fs::path& undo_directory) {
+size_t revert_recursively(const fs::path& path, const fs::path& undo_directory) {
+  size_t change_count = 0;
   for (const UndoRecord& record : read_undo_records(path, undo_directory)) {
+    ++change_count;
     if (record.kind == UndoKind::remove_entry) {
       fs::remove_all(record.path);
     } else if (record.kind == UndoKind::rename_entry) {
@@ -36,9 +38,10 @@ void revert_recursively(const fs::path& path, const fs::path& undo_directory) {
       fs::resize_file(path, record.old_file_size);
     }
   }
-  if (!fs::is_directory(fs::symlink_status(path))) return;
+  if (!fs::is_directory(fs::symlink_status(path))) return change_count;
   for (const fs::directory_entry& entry : fs::directory_iterator(path))
-    revert_recursively(entry.path(), undo_directory);
+    change_count += revert_recursively(entry.path(), undo_directory);
+  return change_count;
 }
 
 /// Skips holes, so that preallocated space costs nothing. Does nothing if `source` has been removed.
@@ -60,9 +63,10 @@ void copy_sparse_file(const fs::path& source, const fs::path& destination) {
 
 }  // namespace
 
-void revert_changes(const fs::path& data_directory, const fs::path& undo_directory) {
-  revert_recursively(data_directory, undo_directory);
+size_t revert_changes(const fs::path& data_directory, const fs::path& undo_directory) {
+  const size_t change_count = revert_recursively(data_directory, undo_directory);
   erase_directory_content(undo_directory);
+  return change_count;
 }
 
 void erase_directory_content(const fs::path& directory) {

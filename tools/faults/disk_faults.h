@@ -4,8 +4,10 @@
 
 namespace tracksplit {
 
-/// Reverts every change in the shim's undo logs, and empties them. The node must be stopped.
-void revert_changes(const std::filesystem::path& data_directory, const std::filesystem::path& undo_directory);
+/// Reverts every change in the shim's undo logs, empties them, and returns the number of changes. The node
+/// must be stopped.
+size_t revert_changes(const std::filesystem::path& data_directory,
+                      const std::filesystem::path& undo_directory);
 
 /// Leaves `directory` existing and empty.
 void erase_directory_content(const std::filesystem::path& directory);

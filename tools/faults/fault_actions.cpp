@@ -110,6 +110,17 @@ std::vector<NodeInfo> FaultActions::end_fault(Cluster& cluster, const FaultSpec&
   return nodes;
 }
 
+std::function<bool()> FaultActions::watch_effect(FaultAction action, const std::vector<NodeInfo>& targets) {
+  std::map<const NodeControl*, std::optional<uint64_t>> initial_counts;
+  for (const NodeInfo& node : targets)
+    initial_counts[&get_control(node)] = get_control(node).count_effects(action);
+  return [action, initial_counts] {
+    return action == FaultAction::add || std::ranges::any_of(initial_counts, [&](const auto& item) {
+             return !item.second || item.first->count_effects(action) > item.second;
+           });
+  };
+}
+
 void FaultActions::damage_disk(FaultAction action, const NodeInfo& node, const Snapshots& snapshots) {
   if (action == FaultAction::kill) return;
   NodeControl& control = get_control(node);
@@ -165,7 +176,7 @@ void FaultActions::apply_conditions(Cluster& cluster, const NodeInfo& node) {
   cluster.resume_node(node.name);
   if (const std::vector<pid_t> process_ids = cluster.get_process_ids(node.name);
       core_count && !process_ids.empty())
-    throttles_.try_emplace(node.name, process_ids.front(), *core_count);
+    throttles_.try_emplace(node.name, process_ids.front(), *core_count, control.get_throttle_count());
   // etcd makes its system calls without libc. Stopped, it is as silent to the other members as if cut off.
   if (partition_mode != PartitionMode::none) stop_etcd_member(cluster, node);
 }

@@ -26,6 +26,8 @@ class FaultActions {
                                     const std::vector<NodeInfo>& targets, const Snapshots& snapshots);
   std::vector<NodeInfo> end_fault(Cluster& cluster, const FaultSpec& spec,
                                   const std::vector<NodeInfo>& targets);
+  /// Returns a function that tells whether `action` has affected any of `targets` since this call.
+  std::function<bool()> watch_effect(FaultAction action, const std::vector<NodeInfo>& targets);
 
  private:
   void damage_disk(FaultAction action, const NodeInfo& node, const Snapshots& snapshots);

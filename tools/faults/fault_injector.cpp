@@ -25,6 +25,10 @@ struct Occurrence {
   /// Guarded by the injector's mutex.
   bool has_snapshots = false;
   std::string snapshot_error;
+  bool has_started = false;
+  /// Set while the fault is active.
+  std::function<bool()> check_effect;
+  bool had_effect = false;
 };
 
 }  // namespace
@@ -60,7 +64,18 @@ class FaultInjector::Impl {
     if (snapshot_thread_.joinable()) snapshot_thread_.join();
     if (start_thread_.joinable()) start_thread_.join();
     end_tasks_.clear();
-    occurrences_.clear();
+  }
+
+  std::set<size_t> list_ineffective_specs() const {
+    std::set<size_t> indexes;
+    for (const Occurrence& occurrence : occurrences_) {
+      if (occurrence.has_started) indexes.insert(occurrence.spec_index);
+    }
+    for (const Occurrence& occurrence : occurrences_) {
+      if (occurrence.had_effect || (occurrence.check_effect && occurrence.check_effect()))
+        indexes.erase(occurrence.spec_index);
+    }
+    return indexes;
   }
 
   const std::vector<FaultSpec> specs;
@@ -105,7 +120,13 @@ class FaultInjector::Impl {
                        .occurrence_index = occurrence.index,
                        .error = occurrence.snapshot_error};
       if (event.error.empty() && spec.action != FaultAction::add) select_nodes(spec, event);
-      perform(event, [&] { return actions.start_fault(*cluster, spec, event.nodes, occurrence.snapshots); });
+      occurrence.has_started = true;
+      perform(event, [&] {
+        std::function<bool()> check_effect = actions.watch_effect(spec.action, event.nodes);
+        std::vector<NodeInfo> nodes = actions.start_fault(*cluster, spec, event.nodes, occurrence.snapshots);
+        occurrence.check_effect = std::move(check_effect);
+        return nodes;
+      });
       for (const auto& [control, slot] : occurrence.snapshots) control->release_snapshot(slot);
       if (!spec.duration || spec.action == FaultAction::add || !event.error.empty()) {
         --unfinished_count;
@@ -114,15 +135,20 @@ class FaultInjector::Impl {
       std::erase_if(end_tasks_, [](const std::future<void>& task) {
         return task.wait_for(0s) == std::future_status::ready;
       });
-      end_tasks_.push_back(std::async(std::launch::async, [this, event] { run_end(event); }));
+      end_tasks_.push_back(
+          std::async(std::launch::async, [this, event, &occurrence] { run_end(event, occurrence); }));
     }
   }
 
-  void run_end(FaultEvent event) {
+  void run_end(FaultEvent event, Occurrence& occurrence) {
     const FaultSpec& spec = specs[event.spec_index];
     if (!wait_until(event.time + *spec.duration)) return;
     event.phase = FaultPhase::end;
-    perform(event, [&] { return actions.end_fault(*cluster, spec, event.nodes); });
+    perform(event, [&] {
+      occurrence.had_effect = std::exchange(occurrence.check_effect, nullptr)();
+      if (!occurrence.had_effect) event.error = "its nodes did nothing that it could affect";
+      return actions.end_fault(*cluster, spec, event.nodes);
+    });
     --unfinished_count;
   }
 
@@ -188,6 +214,8 @@ void FaultInjector::start(Cluster& cluster, Instant start_time, Duration run_dur
 bool FaultInjector::is_finished() const { return impl_->unfinished_count == 0; }
 
 void FaultInjector::stop() { impl_->stop(); }
+
+std::set<size_t> FaultInjector::list_ineffective_specs() const { return impl_->list_ineffective_specs(); }
 
 std::vector<SyncRecord> FaultInjector::take_sync_records(const std::string& node_name) {
   NodeControl* control = impl_->actions.find_control(node_name);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "app/launcher/cluster.h"
 #include "faults/fault.h"
 #include "faults/sync_record.h"
@@ -49,6 +51,8 @@ class FaultInjector {
   bool is_finished() const;
   /// Cancels the rest of the schedule. Call it before destroying the cluster.
   void stop();
+  /// After stop(): the indexes of the specs that were due, but never affected a node.
+  std::set<size_t> list_ineffective_specs() const;
 
   /// Returns the syncs that the merger `node_name` completed since the last call, in order, across restarts.
   /// Thread-safe. Throws if more than sync_record_capacity have accumulated.

@@ -52,6 +52,26 @@ std::vector<std::string> NodeControl::get_environment() const {
   return environment;
 }
 
+std::optional<uint64_t> NodeControl::count_effects(FaultAction action) const {
+  const auto get_count = [this](ShimEffect effect) {
+    return shim_->effect_counts[to_integer(effect)].load();
+  };
+  switch (action) {
+    case FaultAction::partition:
+      return get_count(ShimEffect::stalled_transfer);
+    case FaultAction::slow:
+      return get_count(ShimEffect::delayed_sync) + work_slowdown_->use_count;
+    case FaultAction::fill_disk:
+      return get_count(ShimEffect::reduced_space);
+    case FaultAction::starve:
+      return get_count(ShimEffect::delayed_write) + throttle_count_;
+    case FaultAction::rollback:
+      return rollback_count_;
+    default:
+      return std::nullopt;
+  }
+}
+
 int NodeControl::take_snapshot() {
   const std::lock_guard lock(mutex_);
   if (used_slots_.all())
@@ -83,8 +103,9 @@ void NodeControl::restore_snapshot(int slot) {
   const std::lock_guard lock(mutex_);
   if (uses_copied_snapshots_) {
     copy_directory(get_slot_directory(slot), data_directory_);
+    ++rollback_count_;
   } else {
-    revert_changes(data_directory_, get_slot_directory(slot));
+    rollback_count_ += revert_changes(data_directory_, get_slot_directory(slot));
   }
   clear_undo_logs();
 }
@@ -97,6 +118,7 @@ void NodeControl::drop_unsynced_changes() {
 void NodeControl::erase_data_directory() {
   const std::lock_guard lock(mutex_);
   erase_directory_content(data_directory_);
+  ++rollback_count_;
   clear_undo_logs();
 }
 

@@ -3,7 +3,9 @@
 #include <bitset>
 #include <mutex>
 
+#include "adapters/stage/synthetic_cpu.h"
 #include "app/launcher/cluster.h"
+#include "faults/fault.h"
 #include "faults/shared_memory.h"
 #include "faults/shim_control.h"
 
@@ -28,11 +30,14 @@ class NodeControl {
   void set_partition_mode(PartitionMode mode) { shim_->partition_mode = mode; }
   void set_sync_duration(Duration duration) { shim_->sync_duration_us = duration.count(); }
   void set_disk_bandwidth(uint64_t bytes_per_second) { shim_->disk_bandwidth = bytes_per_second; }
-  void set_work_slowdown(double factor) { work_slowdown_->store(factor); }
+  void set_work_slowdown(double factor) { work_slowdown_->factor = factor; }
   /// Acts as if another program's file took all but `free_size` bytes. What the node frees later stays free.
   void fill_disk(uint64_t free_size);
   void restore_disk_space() { shim_->disk_quota = options_.disk_size; }
   std::vector<SyncRecord> take_sync_records();
+  std::atomic<uint64_t>& get_throttle_count() { return throttle_count_; }
+  /// Returns a count that grows while `action` affects the node, or nothing for an action that cannot miss.
+  std::optional<uint64_t> count_effects(FaultAction action) const;
 
   /// Marks the current state of the data directory and returns a slot for it. With the shim this copies
   /// nothing: later changes are recorded instead, so a merger's gigabytes of log cost no time.
@@ -54,7 +59,9 @@ class NodeControl {
   std::filesystem::path data_directory_;
   std::filesystem::path undo_directory_;
   SharedMemory<ShimControl> shim_;
-  SharedMemory<std::atomic<double>> work_slowdown_;
+  SharedMemory<WorkSlowdown> work_slowdown_;
+  std::atomic<uint64_t> throttle_count_ = 0;
+  std::atomic<uint64_t> rollback_count_ = 0;
   std::mutex mutex_;
   std::bitset<undo_slot_count> used_slots_{1 << unsynced_undo_slot};
   uint64_t taken_sync_count_ = 0;

@@ -20,6 +20,10 @@ enum class PartitionMode : uint8_t {
   two_way,
 };
 
+/// What the shim has done to its node. The counts prove that a fault took effect.
+enum class ShimEffect : uint8_t { stalled_transfer, delayed_sync, delayed_write, reduced_space };
+inline constexpr size_t shim_effect_count = 4;
+
 /// Syncs discard the undo records of this slot. Each other slot keeps all changes since a snapshot.
 inline constexpr int unsynced_undo_slot = 0;
 inline constexpr int undo_slot_count = 32;
@@ -51,6 +55,7 @@ struct ShimHeader {
 
   /// Written by the shim: record `n` is at index `n % sync_record_capacity`.
   std::atomic<uint64_t> sync_count;
+  std::atomic<uint64_t> effect_counts[shim_effect_count];
 };
 
 /// All zeros is a valid value.

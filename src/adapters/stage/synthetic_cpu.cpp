@@ -25,9 +25,10 @@ interprocess::mapped_region map_slowdown_file() {
   const char* const path = std::getenv(slowdown_file_variable);
   if (path == nullptr) return {};
   try {
-    interprocess::mapped_region region(interprocess::file_mapping(path, interprocess::read_only),
-                                       interprocess::read_only);
-    if (region.get_size() < sizeof(double)) throw std::length_error("the file is shorter than 8 bytes");
+    interprocess::mapped_region region(interprocess::file_mapping(path, interprocess::read_write),
+                                       interprocess::read_write);
+    if (region.get_size() < sizeof(WorkSlowdown))
+      throw std::length_error("the file is shorter than 16 bytes");
     return region;
   } catch (const std::exception& error) {
     throw std::runtime_error(fmt::format("cannot map {}={}: {}", slowdown_file_variable, path, error.what()));
@@ -39,7 +40,9 @@ interprocess::mapped_region map_slowdown_file() {
 double get_slowdown_factor() {
   static const interprocess::mapped_region region = map_slowdown_file();
   if (region.get_address() == nullptr) return 1;
-  const double factor = *static_cast<const volatile double*>(region.get_address());
+  WorkSlowdown& slowdown = *static_cast<WorkSlowdown*>(region.get_address());
+  const double factor = slowdown.factor;
+  if (factor > 1) ++slowdown.use_count;
   return factor >= 1 ? std::min(factor, max_slowdown_factor) : 1;
 }
 

@@ -5,8 +5,15 @@
 
 namespace tracksplit {
 
-/// Names a file that holds one native `double`: the factor by which synthetic work and delays are longer.
-/// A fault injector overwrites it in place while the processor runs.
+/// Shared with a fault injector while the processor runs.
+struct WorkSlowdown {
+  /// Synthetic work and delays are longer by this factor.
+  std::atomic<double> factor;
+  /// How often the processor has read a factor above 1.
+  std::atomic<uint64_t> use_count;
+};
+
+/// Names a file that holds a WorkSlowdown.
 inline constexpr const char* slowdown_file_variable = "TRACKSPLIT_SYNTHETIC_SLOWDOWN_FILE";
 
 /// Returns the current factor, at least 1. The first call maps the file; it throws std::runtime_error if the

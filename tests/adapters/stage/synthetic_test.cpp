@@ -133,7 +133,8 @@ TEST(SyntheticCpuDeathTest, SlowdownFollowsTheFile) {
     const std::string path = testing::TempDir() + "slowdown-" + std::to_string(getpid());
     std::ofstream file(path, std::ios::binary);
     const auto write_factor = [&](double factor) {
-      file.seekp(0).write(reinterpret_cast<const char*>(&factor), sizeof factor).flush();
+      const WorkSlowdown slowdown{factor, 0};
+      file.seekp(0).write(reinterpret_cast<const char*>(&slowdown), sizeof slowdown).flush();
     };
     write_factor(0);
     setenv(slowdown_file_variable, path.c_str(), 1);

@@ -114,6 +114,7 @@ PendingSync::PendingSync(DataFile file) : file_(std::move(file)), start_time_ns_
 
 void PendingSync::complete() const {
   while (get_time_ns() < start_time_ns_ + control->sync_duration_us * 1000) {
+    count_effect(ShimEffect::delayed_sync);
     std::this_thread::sleep_for(std::chrono::microseconds(500));
   }
   std::vector<UndoRecord> entry_records;
@@ -139,6 +140,7 @@ void PendingSync::complete() const {
 void wait_for_bandwidth(uint64_t size) {
   const uint64_t bandwidth = control->disk_bandwidth;
   if (bandwidth == 0) return;
+  count_effect(ShimEffect::delayed_write);
   std::unique_lock lock(mutex);
   const int64_t now_ns = get_time_ns();
   disk_idle_time_ns =

@@ -13,6 +13,7 @@ namespace {
 std::mutex growth_mutex;
 
 uint64_t measure_free_size(uint64_t quota) {
+  if (quota != control->disk_size) count_effect(ShimEffect::reduced_space);
   return quota - std::min(quota, measure_disk_usage(control->data_directory));
 }
 

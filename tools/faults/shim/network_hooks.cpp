@@ -123,6 +123,7 @@ bool is_transfer_stalled(int descriptor, Direction direction, int flags) {
     const PartitionMode mode = update_mode();
     if (mode == PartitionMode::none) return false;
     if (mode == PartitionMode::one_way && direction == Direction::receive) return false;
+    count_effect(ShimEffect::stalled_transfer);
     if ((flags & MSG_DONTWAIT) != 0 || (fcntl(descriptor, F_GETFL) & O_NONBLOCK) != 0) break;
   }
   errno = EAGAIN;

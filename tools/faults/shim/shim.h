@@ -20,6 +20,8 @@ namespace tracksplit::shim {
 /// Null before the shim is initialized, and in the node's child processes.
 extern ShimControl* control;
 
+inline void count_effect(ShimEffect effect) { ++control->effect_counts[static_cast<size_t>(effect)]; }
+
 /// While one exists on a thread, that thread's libc calls pass through. It also preserves errno.
 class PassThroughScope {
  public:
