@@ -4,6 +4,7 @@ add_test(NAME audit.checker COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/audit_
 add_test(NAME audit.media_checker COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/media_checker_test.py)
 add_test(NAME audit.shortage_checker COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/shortage_checker_test.py)
 add_test(NAME audit.quorum_loss COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/quorum_loss_test.py)
+add_test(NAME audit.shim COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/shim_test.py $<TARGET_FILE:tracksplit>)
 
 set(run_audit ${python} ${CMAKE_CURRENT_SOURCE_DIR}/run_audit.py $<TARGET_FILE:tracksplit>)
 add_test(NAME audit.cluster COMMAND ${run_audit})

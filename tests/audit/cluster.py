@@ -15,7 +15,7 @@ from typing import Any
 from connections import Endpoint
 from credentials import Credentials
 from record import Outage
-from shim import CONNECTED, Shim
+from shim import CONNECTED, Shim, list_missing_effects
 
 VIDEO_PROCESSOR_COUNT = 3
 MAX_VIDEO_TRACKS = 5
@@ -221,6 +221,11 @@ class Cluster:
                                                   if name in mergers]
                             for each in entries}
             await asyncio.sleep(0.2)
+
+    def check_fault_effects(self) -> None:
+        shims = [node.shim for node in self.list_nodes() + self.replaced_nodes if node.shim]
+        if missing_effects := list_missing_effects(shims):
+            raise RuntimeError(f"faults had no effect: {missing_effects=}")
 
     def check_processes(self) -> None:
         for node in self.list_nodes():

@@ -38,6 +38,7 @@ async def run_scenario(scenario_class: type[Scenario], cluster: Cluster, record:
             await scenario.run_with_events(round_count)
             stall_recorder.cancel()
         cluster.check_processes()
+        cluster.check_fault_effects()
     finally:
         record.outages = [outage for node in cluster.list_nodes() + cluster.replaced_nodes
                           for outage in node.outages]

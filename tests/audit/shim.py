@@ -10,6 +10,10 @@ CONTROL_HEADER = struct.Struct("<4096s4096sH2xII")
 # The sync duration, the disk bandwidth, the disk size and the disk quota, after the partition mode.
 DISK_FIELDS = struct.Struct("<q3Q")
 DISK_FIELDS_OFFSET = CONTROL_HEADER.size + 4
+# The shim counts what it does to the node. These counts follow the disk fields and the sync count.
+EFFECTS = ("stalled_transfer", "delayed_sync", "delayed_write", "reduced_space")
+EFFECT_COUNTS = struct.Struct(f"<{len(EFFECTS)}Q")
+EFFECT_COUNTS_OFFSET = DISK_FIELDS_OFFSET + DISK_FIELDS.size + 8
 # Sparse, and larger than the shim's ring of sync records.
 CONTROL_FILE_SIZE = 1 << 30
 UNDO_RANGE = struct.Struct("<3Q")
@@ -20,6 +24,7 @@ RESTORE_CONTENT, REMOVE_ENTRY, RENAME_ENTRY = range(3)
 class Shim:
     def __init__(self, program: Path, data_directory: Path, peer_port: int, can_lose_power: bool) -> None:
         self.data_directory = data_directory
+        self.expected_effects: set[str] = set()
         self.control_path = Path(f"{data_directory}.control")
         self.undo_directory = Path(f"{data_directory}.undo/0")
         self.undo_directory.mkdir(parents=True)
@@ -32,16 +37,27 @@ class Shim:
                                f"TRACKSPLIT_FAULT_CONTROL={self.control_path}"]
 
     def set_partition_mode(self, mode: int) -> None:
+        self.expect_effects(stalled_transfer=mode != CONNECTED)
         with self.control_path.open("r+b") as control:
             os.pwrite(control.fileno(), bytes([mode]), CONTROL_HEADER.size)
 
     def limit_disk(self, size: int, is_full: bool = False, sync_duration_s: float = 0,
                    bytes_per_second: int = 0) -> None:
         """On a full disk, another program also takes whatever the node frees."""
+        self.expect_effects(delayed_sync=sync_duration_s > 0, delayed_write=bytes_per_second > 0,
+                            reduced_space=is_full)
         with self.control_path.open("r+b") as control:
             fields = DISK_FIELDS.pack(int(sync_duration_s * 1e6), bytes_per_second, size,
                                       1 if is_full else size)
             os.pwrite(control.fileno(), fields, DISK_FIELDS_OFFSET)
+
+    def expect_effects(self, **is_expected: bool) -> None:
+        self.expected_effects.update(effect for effect in is_expected if is_expected[effect])
+
+    def list_observed_effects(self) -> set[str]:
+        with self.control_path.open("rb") as control:
+            fields = os.pread(control.fileno(), EFFECT_COUNTS.size, EFFECT_COUNTS_OFFSET)
+        return {effect for effect, count in zip(EFFECTS, EFFECT_COUNTS.unpack(fields)) if count > 0}
 
     def clear_undo_logs(self) -> None:
         shutil.rmtree(self.undo_directory)
@@ -81,3 +97,9 @@ class Shim:
             elif os.path.exists(data):
                 os.rename(data, entry_path)
         return len(records) + sum(map(self.revert_changes, list(path.iterdir()) if path.is_dir() else []))
+
+
+def list_missing_effects(shims: list[Shim]) -> set[str]:
+    """Returns the kinds of fault that were injected, but that no node noticed."""
+    return ({effect for shim in shims for effect in shim.expected_effects}
+            - {effect for shim in shims for effect in shim.list_observed_effects()})
