@@ -280,6 +280,9 @@ void PublisherConnection::handle_message(const CloseStream& message) {
   if (!is_current_stream(message.stream)) return;
   stream_->close(false);
   if (message.error.code == ErrorCode::unavailable) {
+    // Withdrawing the leader closes all streams of the channel, possibly the one that this session waits for.
+    // handle_tick opens this stream again instead.
+    if (message.error.retry_after > 0us && context_.count_connections(message.stream.channel) > 1) return;
     return context_.leaders.report_unavailable(message.stream.channel);
   }
   if (message.error.code == ErrorCode::channel_ended) return handle_channel_end(message.error);
@@ -315,7 +318,7 @@ void PublisherConnection::handle_tick() {
   if (state_ == State::delaying_takeover && !is_closed() &&
       context_.runtime.get_observed_time() - state_start_time_ >= context_.options.links.heartbeat_interval)
     resolve_channel();
-  if (state_ == State::awaiting_takeover && stream_ && stream_->get_link() == nullptr) {
+  if (stream_ && stream_->get_link() == nullptr) {
     if (Link* link = context_.leaders.find_leader_link(stream_->get_key().channel)) handle_leader(*link);
   }
   if (stream_) check_leader();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/core/timing.h"
 #include "roles/merger/unit_rules.h"
 
 namespace tracksplit {
@@ -91,7 +92,8 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
     return refuse(ErrorCode::replaced, "another publisher has taken the channel over");
   } else if (is_continuation && publisher_) {
     // One of the two is a delayed request, whose connection closes without a unit.
-    return refuse(ErrorCode::unavailable, "another session is about to publish");
+    // retry_after tells the ingest that this concerns only one session, and not the leader.
+    return link.send(CloseStream{message.stream, {ErrorCode::unavailable, "another session is about to publish", default_timing.get_min_jitter()}});
   } else if (timeline_.is_continuation && !timeline_.floor && !message.has_timestamp_offset && !has_unit()) {
     // The earlier incarnation failed before it reported a unit, so this session needs a new timeline.
     disconnect_ingest(ErrorCode::replaced, "a newer connection publishes this channel");
