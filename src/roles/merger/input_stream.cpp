@@ -93,7 +93,9 @@ void InputStream::handle_message(Link& link, const OpenInput& message) {
   } else if (is_continuation && publisher_) {
     // One of the two is a delayed request, whose connection closes without a unit.
     // retry_after tells the ingest that this concerns only one session, and not the leader.
-    return link.send(CloseStream{message.stream, {ErrorCode::unavailable, "another session is about to publish", default_timing.get_min_jitter()}});
+    return link.send(CloseStream{
+        message.stream,
+        {ErrorCode::unavailable, "another session is about to publish", default_timing.get_min_jitter()}});
   } else if (timeline_.is_continuation && !timeline_.floor && !message.has_timestamp_offset && !has_unit()) {
     // The earlier incarnation failed before it reported a unit, so this session needs a new timeline.
     disconnect_ingest(ErrorCode::replaced, "a newer connection publishes this channel");

@@ -335,14 +335,16 @@ TEST_F(QuorumLossTest, AContinuationThatWaitsDoesNotBlockANewSessionAtItsIngest)
   const ChannelRequest request{.name = "sport", .rates = {.video = {40ms, 100}}};
   std::vector<std::unique_ptr<Connection>> connections;
   std::vector<uint64_t> accepted_sessions;
-  for (const PublishRequest& message :
-       {PublishRequest{.channel = request, .session = {.id = 1}},
-        PublishRequest{.channel = request, .session = {.id = 2, .timestamp_offset = 5s}, .lost_incarnation = ChannelId{1}}}) {
+  for (const PublishRequest& message : {PublishRequest{.channel = request, .session = {.id = 1}},
+                                        PublishRequest{.channel = request,
+                                        .session = {.id = 2, .timestamp_offset = 5s},
+                                        .lost_incarnation = ChannelId{1}}}) {
     Connection& connection = *connections.emplace_back(get_workload().get_viewer_host().connect(
         get_cluster().list_nodes(Role::ingest).front()->get_client_address()));
-    connection.set_handlers({.on_frame = [&accepted_sessions, id = message.session.id](const Frame& frame) {
-                               if (frame.type == PublishAccepted::type) accepted_sessions.push_back(id);
-                             },
+    connection.set_handlers({.on_frame =
+                                 [&accepted_sessions, id = message.session.id](const Frame& frame) {
+                                   if (frame.type == PublishAccepted::type) accepted_sessions.push_back(id);
+                                 },
                              .on_close = [](const std::string&) {}});
     connection.send(message);
     run_for(1ms);
