@@ -31,9 +31,12 @@ Instant Track::get_late_time(const Lease& lease, Instant now) const {
   if (now - lease.get_last_send_time() > 2 * unit_interval) {
     threshold = std::max(threshold, config_.stage.max_latency);
   }
-  // A lease that works through a backlog is not late as long as it delivers.
+  // A lease that works through a backlog is not late as long as it delivers, which on one core it can do only
+  // once per cpu_per_unit.
   const Duration progress_interval =
-      config_.lane ? get_result_interval() : context_.timing.get_hedge_margin();
+      config_.lane
+          ? get_result_interval()
+          : std::max(context_.timing.get_hedge_margin(), std::min(config_.stage.cpu_per_unit, unit_interval));
   return std::max(*send_time + threshold, lease.get_last_progress_time() + progress_interval) +
          get_hedge_margin();
 }

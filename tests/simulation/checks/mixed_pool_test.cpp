@@ -49,6 +49,21 @@ TEST_P(MixedPoolTest, LanesOfFourFrameRatesSurviveAFailure) {
   expect_no_fallback(400ms);
 }
 
+TEST_P(MixedPoolTest, TrackThatNearlyFillsACoreWorksOffItsBacklog) {
+  start_channels(8, {.cpu = 60ms, .delay = 10ms, .decode_cpu = 300us}, {15});
+  offer_counts.clear();
+  const auto set_paused = [&](bool is_paused) {
+    for (SimulatedNode* node : get_cluster().list_nodes(Role::video_processor))
+      is_paused ? node->host.pause() : node->host.resume();
+  };
+  set_paused(true);
+  run_for(100ms * GetParam());
+  set_paused(false);
+  run_for(3s);
+  EXPECT_LE(offer_counts[Eviction::none], 2);
+  expect_no_fallback(400ms);
+}
+
 /// Its frames cost as much to decode as to process, so its tracks are never split.
 constexpr SyntheticWork indivisible_work{.cpu = 10ms, .decode_cpu = 10ms};
 
