@@ -69,7 +69,7 @@ TEST(StatusCounters, SumsLateFramesAndTheBytesThatCrossZones) {
   StatusCounters counters;
   for (const auto& [name, zone] : {std::pair("a", "x"), {"b", "x"}, {"c", "y"}})
     counters.set_zone(name, zone);
-  const json merger = json::parse(R"({"name": "a", "node_id": 1, "counters": {},
+  const json merger = json::parse(R"({"name": "a", "node_id": 1, "counters": {}, "process": {"unix_time_us": 2},
       "late_frames": [{"hop": "input", "node": "b", "count": 7}],
       "links": [{"link_id": 1, "peer_id": 2, "received_bytes": 100},
                 {"link_id": 2, "peer_id": 3, "received_bytes": 20}]})");
@@ -78,6 +78,10 @@ TEST(StatusCounters, SumsLateFramesAndTheBytesThatCrossZones) {
                                    json::parse(R"({"name": "c", "node_id": 3, "counters": {}})")};
   counters.update(statuses);
   counters.update(statuses);
+  json older = merger;
+  older["process"]["unix_time_us"] = 1;
+  older["links"][0]["received_bytes"] = 90;
+  counters.update({older});
   UsageSample sample;
   counters.fill_sample(sample);
   EXPECT_EQ(sample.totals.counters[peer_bytes_name], 120);

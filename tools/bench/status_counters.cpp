@@ -25,9 +25,15 @@ void StatusCounters::set_zone(const std::string& node_name, std::string zone) {
 
 void StatusCounters::update(const std::vector<json>& statuses) {
   const std::lock_guard lock(mutex_);
+  std::vector<const json*> new_statuses;
   for (const json& status : statuses) {
     if (!status.contains("counters")) continue;
     const std::string name = status.at("name");
+    // Several threads query the nodes, and an older status would look like a restart.
+    const int64_t time_us = status.value("/process/unix_time_us"_json_pointer, int64_t{0});
+    if (time_us < status_times_us_[name]) continue;
+    status_times_us_[name] = time_us;
+    new_statuses.push_back(&status);
     json counters = status["counters"];
     if (status.contains("false_alarm_count")) counters["false_alarm_count"] = status["false_alarm_count"];
     stage_cpu_us_.update(name, counters.value("stage_cpu_us", uint64_t{0}));
@@ -40,8 +46,8 @@ void StatusCounters::update(const std::vector<json>& statuses) {
     if (const auto zone = zones_by_name_.find(name); zone != zones_by_name_.end())
       zones_by_id_[status.at("node_id")] = zone->second;
   }
-  for (const json& status : statuses) {
-    if (status.contains("links")) update_traffic(status);
+  for (const json* status : new_statuses) {
+    if (status->contains("links")) update_traffic(*status);
   }
 }
 

@@ -37,6 +37,7 @@ class StatusCounters {
   CounterSum fenced_result_count_;
   std::map<std::string, CounterSum> totals_;
   std::map<DelaySource, CounterSum> late_frame_counts_;
+  std::map<std::string, int64_t> status_times_us_;
   std::map<std::string, std::string> zones_by_name_;
   std::map<uint64_t, std::string> zones_by_id_;
 };

@@ -37,6 +37,7 @@ def parse_pairs(text: str) -> dict[str, int]:
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--program", required=True)
+parser.add_argument("--shard-program", help="for the load, so that one generator measures several releases")
 parser.add_argument("--scenario", type=Path, required=True)
 parser.add_argument("--layout", type=parse_pairs, required=True,
                     help="ROLE=COUNT,... in machine order: coordinators first, then the other roles, shard, "
@@ -148,7 +149,7 @@ def run_shard() -> None:
         "credentials": arguments.credentials,
     }
     sleep_until(-15)
-    subprocess.run([arguments.program, "bench-shard", arguments.scenario,
+    subprocess.run([arguments.shard_program or arguments.program, "bench-shard", arguments.scenario,
                     *(f"--{name}={value}" for name, value in options.items() if value is not None)],
                    stdout=log_file, stderr=log_file)
 
