@@ -1,5 +1,3 @@
-#include <gmock/gmock.h>
-
 #include <nlohmann/json.hpp>
 
 #include "adapters/links/status_query.h"
@@ -103,7 +101,24 @@ TEST_P(NodeHealthTest, SinglePauseAvoidsNoNode) {
   finish_run();
 }
 
-class DelayAttributionTest : public NodeHealthTest {};
+class DelayAttributionTest : public NodeHealthTest {
+ protected:
+  /// The six audio tracks fill their pool, because a hedge would hide the pause of a processor.
+  DelayAttributionTest() {
+    plan.cluster.max_track_counts.audio = 2;
+    plan.cluster.policy.headroom = {0, 0, 0};
+  }
+
+  /// The translators on the other processors wait for this one.
+  SimulatedNode& find_denoiser() {
+    const nlohmann::json tracks = query_channel_status().at("tracks");
+    const auto track = std::find_if(tracks.begin(), tracks.end(),
+                                    [](const auto& item) { return item.at("name") == "denoise"; });
+    const std::vector<SimulatedNode*> nodes = get_cluster().list_nodes(Role::audio_processor);
+    return **std::ranges::find(nodes, track->at("processor").get<std::string>(),
+                               [](const SimulatedNode* node) { return node->host.get_name(); });
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(Roles, DelayAttributionTest,
                          testing::Values(Role::ingest, Role::merger, Role::video_processor,
@@ -119,15 +134,10 @@ TEST_P(DelayAttributionTest, LateFramesNameThePausedNode) {
       {Role::audio_processor, {"processing", 240ms}}};
   const auto& [hop, pause] = hops_and_pauses.at(GetParam());
   EXPECT_EQ(list_delay_causes(), std::set<std::string>{});
-  // A hedge would hide the pause of one audio processor.
-  const std::vector nodes = GetParam() == Role::audio_processor ? get_cluster().list_nodes(GetParam())
-                                                                : std::vector{&find_busiest_node()};
-  std::vector<std::string> expected_causes;
-  expected_causes.reserve(nodes.size());
-  for (const SimulatedNode* node : nodes) expected_causes.push_back(hop + ' ' + node->host.get_name());
-  pause_nodes(nodes, pause);
+  SimulatedNode& node = GetParam() == Role::audio_processor ? find_denoiser() : find_busiest_node();
+  pause_nodes({&node}, pause);
   run_for(1s);
-  EXPECT_THAT(list_delay_causes(), testing::ElementsAre(testing::AnyOfArray(expected_causes)));
+  EXPECT_EQ(list_delay_causes(), std::set{hop + ' ' + node.host.get_name()});
 }
 
 using MergerHealthTest = NodeHealthTest;
