@@ -17,6 +17,9 @@ constexpr Duration max_reconnect_delay = default_timing.silence_timeout;
 /// Deadlines that are closer together than this share one pass over the links.
 constexpr Duration min_check_interval = default_timing.get_min_jitter() / 4;
 constexpr Duration echo_interval = default_timing.get_operation_timeout();
+/// A lost packet that no later one follows then costs no more than one that a heartbeat follows. A value
+/// below TCP's acknowledgement delay of 40 ms adds a fifth more packets (journal/packet-loss.md).
+constexpr Duration min_retransmission_timeout = default_timing.heartbeat_interval;
 constexpr size_t max_handshake_body_size = 4096;
 constexpr size_t max_unidentified_connection_count = 4096;
 
@@ -196,7 +199,10 @@ class LinkPool::Impl {
     link.urgent_connection_ = runtime_.connect(link.address);
     link.urgent_connection_->set_handlers({
         .on_frame =
-            [&link](const Frame& frame) { link.is_urgent_connection_up_ = frame.type == Hello::type; },
+            [&link](const Frame& frame) {
+              link.is_urgent_connection_up_ = frame.type == Hello::type;
+              link.urgent_connection_->set_min_retransmission_timeout(min_retransmission_timeout);
+            },
         .on_close = [&link](const std::string&) { close_urgent_connection(link); },
     });
     Hello hello = self_;
@@ -336,6 +342,7 @@ class LinkPool::Impl {
     link.is_identified = true;
     link.reconnect_delay = min_reconnect_delay;
     link.connection_->set_max_body_size(max_frame_body_size);
+    link.connection_->set_min_retransmission_timeout(min_retransmission_timeout);
     if (hello.is_urgent) {
       link.is_up_ = true;
     } else {

@@ -61,6 +61,8 @@ class Connection {
   /// For input that comes in bursts more than 200 ms apart, whose segments TCP would otherwise acknowledge
   /// one by one.
   virtual void delay_acknowledgements() {}
+  /// Lowers TCP's minimum of 200 ms, where the kernel allows that. Call it once the connection is open.
+  virtual void set_min_retransmission_timeout(Duration /*timeout*/) {}
   /// "host:port" of the other end, or empty if it is unknown.
   virtual std::string get_remote_address() const { return ""; }
   /// When the last byte arrived, even of an incomplete frame; the creation time before that.

@@ -131,6 +131,13 @@ void apply_transport_options(int listening_socket, const TransportOptions& optio
                               : "load the module tcp_" + algorithm);
 }
 
+void set_min_retransmission_timeout(int socket, Duration timeout) {
+  // TCP_RTO_MIN_US, which older headers lack.
+  constexpr int option = 45;
+  const auto timeout_us = static_cast<int>(timeout / 1us);
+  setsockopt(socket, IPPROTO_TCP, option, &timeout_us, sizeof timeout_us);
+}
+
 int send_queue(int socket, ByteQueue& output) {
   while (!output.empty()) {
     std::array<iovec, IOV_MAX> vectors;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/core/byte_queue.h"
+#include "base/core/time.h"
 #include "base/net/transport_options.h"
 
 namespace tracksplit {
@@ -57,6 +58,8 @@ std::string get_remote_address(int socket);
 /// Accepted sockets inherit the options. Setting them later is not the same: a socket that starts with BBR
 /// keeps its pacing timer. An option that the kernel refuses keeps the system's default.
 void apply_transport_options(int listening_socket, const TransportOptions& options);
+/// Has no effect before Linux 6.15, or above the kernel's default of 200 ms.
+void set_min_retransmission_timeout(int socket, Duration timeout);
 
 inline iovec to_iovec(const Bytes& bytes) { return {const_cast<uint8_t*>(bytes.data()), bytes.size()}; }
 /// Sends and consumes as much of `output` as `socket` accepts. Returns zero or the errno of a failure.

@@ -47,6 +47,9 @@ class TcpConnection final : public FramedConnection {
   std::string get_remote_address() const override { return tracksplit::get_remote_address(socket_.get()); }
   void set_reading_paused(bool is_paused) override;
   void delay_acknowledgements() override;
+  void set_min_retransmission_timeout(Duration timeout) override {
+    tracksplit::set_min_retransmission_timeout(socket_.get(), timeout);
+  }
   Instant get_last_receive_time() const override { return last_receive_time_; }
   CertificateNames get_certificate_names() const override {
     return tls_ ? tls_->get_certificate_names() : CertificateNames{};

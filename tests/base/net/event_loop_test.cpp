@@ -120,6 +120,17 @@ TEST_F(EventLoopTest, AcceptedSocketsStartWithTheListenersCongestionControl) {
   EXPECT_EQ(algorithm, "reno");
 }
 
+TEST(SocketTest, LowersTheMinimumRetransmissionTimeout) {
+  const UniqueDescriptor socket = create_listening_socket("127.0.0.1:0");
+  set_min_retransmission_timeout(socket.get(), 40ms);
+  constexpr int tcp_rto_min_us = 45;
+  int timeout_us = 0;
+  socklen_t size = sizeof timeout_us;
+  if (getsockopt(socket.get(), IPPROTO_TCP, tcp_rto_min_us, &timeout_us, &size) != 0)
+    GTEST_SKIP() << "this kernel has no TCP_RTO_MIN_US";
+  EXPECT_EQ(timeout_us, 40'000);
+}
+
 TEST_F(EventLoopTest, EvictsTheLargestIncompleteMessagesBeyondTheBudget) {
   ByteQueue queue;
   write_frame(queue, Error{.message = "ordinary"});
