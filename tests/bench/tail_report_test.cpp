@@ -69,7 +69,8 @@ TEST(StatusCounters, SumsLateFramesAndTheBytesThatCrossZones) {
   StatusCounters counters;
   for (const auto& [name, zone] : {std::pair("a", "x"), {"b", "x"}, {"c", "y"}})
     counters.set_zone(name, zone);
-  const json merger = json::parse(R"({"name": "a", "node_id": 1, "counters": {}, "process": {"unix_time_us": 2},
+  const json merger =
+      json::parse(R"({"name": "a", "node_id": 1, "counters": {}, "process": {"unix_time_us": 2},
       "late_frames": [{"hop": "input", "node": "b", "count": 7}],
       "links": [{"link_id": 1, "peer_id": 2, "received_bytes": 100},
                 {"link_id": 2, "peer_id": 3, "received_bytes": 20}]})");

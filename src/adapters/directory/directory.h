@@ -99,10 +99,11 @@ class Directory {
     const auto found = get_nodes().find(id);
     return found == get_nodes().end() ? nullptr : &found->second;
   }
-  bool is_self_avoided() const {
-    const NodeEntry* self = find_node(get_self_id());
-    return self != nullptr && self->is_avoided;
+  bool is_node_avoided(NodeId id) const {
+    const NodeEntry* node = find_node(id);
+    return node != nullptr && node->is_avoided;
   }
+  bool is_self_avoided() const { return is_node_avoided(get_self_id()); }
   bool is_node_lost(NodeId id) const {
     const NodeEntry* node = find_node(id);
     return node != nullptr && node->state == NodeState::lost;

@@ -211,8 +211,10 @@ bool Replica::should_grant_pre_vote(NodeId peer, const VoteRequest& request) con
   const bool is_tie = std::holds_alternative<Campaign>(state_) &&
                       request.last_entry == log_.get_last_entry() &&
                       get_leaderless_time() < environment_.timing.get_reply_timeout();
-  return !is_tie || compute_candidate_rank(log_.get_channel(), peer) >
-                        compute_candidate_rank(log_.get_channel(), environment_.self);
+  const auto get_rank = [&](NodeId node) {
+    return std::pair(!environment_.is_avoided(node), compute_candidate_rank(log_.get_channel(), node));
+  };
+  return !is_tie || get_rank(peer) > get_rank(environment_.self);
 }
 
 void Replica::handle_message(NodeId peer, const VoteRequest& message) {
@@ -229,6 +231,7 @@ void Replica::handle_message(NodeId peer, const VoteRequest& message) {
     }
     if (get_role() == ReplicaRole::pre_candidate) std::get<Campaign>(state_).repeat_request_once(peer);
   } else {
+    const bool is_new_term = message.term > get_term();
     observe_term(message.term);
     const NodeId voted_for = log_.get_state().voted_for;
     // A request may arrive after the first append of its term, and must not end the state Following then.
@@ -239,6 +242,11 @@ void Replica::handle_message(NodeId peer, const VoteRequest& message) {
       unsent_vote_ = peer;
       return yield_to_peer();
     }
+    // This log is ahead, so the candidate may have deposed the leader without being able to win:
+    //   1. Both followers suspect the leader, and this one grants the other's pre-vote.
+    //   2. The leader wakes, and its next append reaches this follower before the candidate's request.
+    //   3. The leader and this follower refuse their votes.
+    if (is_new_term) delay_campaign(environment_.timing.get_fast_retry_delay());
   }
   environment_.send(peer, VoteReply{log_.get_channel(), get_term(), message.is_pre_vote, false});
 }

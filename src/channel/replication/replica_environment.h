@@ -55,6 +55,8 @@ struct ReplicaEnvironment {
   NodeId self = NodeId::none;
   ReplicationTiming timing;
   std::function<PeerState(NodeId)> get_peer_state;
+  /// See NodeEntry::is_avoided. Such a node yields to another candidate.
+  std::function<bool(NodeId)> is_avoided = [](NodeId) { return false; };
   /// Does not advance while the node is stalled, so that its own pause causes no timeout of a peer.
   Instant now;
   bool is_store_congested = false;

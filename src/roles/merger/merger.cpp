@@ -46,6 +46,7 @@ class Merger::Impl {
                          {.self = directory.get_self_id(),
                           .timing = {options.links},
                           .get_peer_state = [this](NodeId node) { return peers_.get_state(node); },
+                          .is_avoided = [&directory](NodeId node) { return directory.is_node_avoided(node); },
                           .generate_random = std::mt19937_64(runtime.generate_random())}},
         lease_context_{runtime, {&video_pool_, &audio_pool_}, {options.links}, options.duplicates},
         channels_(replica_context_, lease_context_, directory,

@@ -83,6 +83,8 @@ std::string ReplicaGroup::run_command(const std::string& line) {
          get_node().replica->handle_tick();
        }},
       {"settle", [&] { run_until_idle(); }},
+      {"step", [&] { run_step(get_node()); }},
+      {"avoid", [&] { avoided_nodes_.insert(NodeId{arguments.at(0)}); }},
       {"status", [&] { print_status(); }},
       {"append", [&] { append_records(BarrierRecord{}, arguments.at(1)); }},
       {"checkpoint",
@@ -138,6 +140,7 @@ void ReplicaGroup::publish_placement(const std::vector<uint64_t>& replicas) {
     };
     node.environment = {.self = id,
                         .get_peer_state = get_peer_state,
+                        .is_avoided = [this](NodeId peer) { return avoided_nodes_.contains(peer); },
                         .now = now_,
                         .generate_random = std::mt19937_64(to_integer(id))};
     node.synced_state = placement_.version == 1
@@ -184,13 +187,16 @@ void ReplicaGroup::run_for(Duration duration) {
 void ReplicaGroup::run_until_idle() {
   for (bool has_progress = true; std::exchange(has_progress, false);) {
     for (auto& [id, node] : nodes_) {
-      if (node.health != Health::running) continue;
-      node.replica->count_votes();
-      node.replica->flush();
-      has_progress |= apply_effects(node);
-      has_progress |= sync_writes(node);
+      if (node.health == Health::running) has_progress |= run_step(node);
     }
   }
+}
+
+bool ReplicaGroup::run_step(Node& node) {
+  node.replica->count_votes();
+  node.replica->flush();
+  const bool has_effects = apply_effects(node);
+  return sync_writes(node) || has_effects;
 }
 
 bool ReplicaGroup::sync_writes(Node& node) {

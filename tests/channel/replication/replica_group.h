@@ -13,6 +13,7 @@ namespace tracksplit {
 ///   run MS              ticks the running nodes every 10 ms and settles, without printing messages
 ///   tick NODE MS        advances the time, and ticks one node
 ///   settle              syncs and delivers until nothing moves, and prints each message
+///   step NODE           delivers one node's pending messages, and syncs its writes
 ///   status              prints each replica
 ///   append NODE COUNT   appends entries at the leader
 ///   checkpoint NODE     appends a checkpoint that needs no earlier entry
@@ -22,7 +23,7 @@ namespace tracksplit {
 ///   roll_back NODE      empties the disk of a killed founder, which keeps its identity
 ///   lose NODE           declares a node lost; it runs on unless it is killed
 ///   suspect NODE PEER   PEER has missed a heartbeat to NODE
-///   hold_syncs|release_syncs|congest|drain NODE
+///   hold_syncs|release_syncs|congest|drain|avoid NODE
 class ReplicaGroup {
  public:
   ReplicaGroup();
@@ -49,6 +50,7 @@ class ReplicaGroup {
   void run_for(Duration duration);
   void advance_time(Duration duration);
   void run_until_idle();
+  bool run_step(Node& node);
   static bool sync_writes(Node& node);
   bool apply_effects(Node& node);
   void deliver_message(NodeId sender, NodeId receiver, ReplicaMessage message);
@@ -56,6 +58,7 @@ class ReplicaGroup {
 
   std::map<NodeId, Node> nodes_;
   std::set<NodeId> lost_nodes_;
+  std::set<NodeId> avoided_nodes_;
   Placement placement_;
   Instant now_;
   std::string output_;
