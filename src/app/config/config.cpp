@@ -68,7 +68,6 @@ void read_edge(const ConfigTable& table, EdgeOptions& options) {
   table.read("cache_duration_s", options.cache_duration, 1s, 60s);
   table.read("max_replay_count", options.max_replay_count, 1, 4096);
   table.read("max_direct_edge_count", options.max_direct_edge_count, 1);
-  table.read("second_path_viewer_count", options.second_path_viewer_count);
   table.read("relay_fanout", options.relay_fanout, 2, 64);
   table.read("spread_viewer_count", options.spread_viewer_count, 1);
   table.read("max_hls_stream_count", options.max_hls_stream_count, 1);

@@ -51,9 +51,6 @@ struct EdgeOptions {
   uint32_t relay_fanout = 8;
   /// With more edges: the viewers of one channel beyond which an edge passes new ones to its children.
   uint32_t spread_viewer_count = 2'000;
-  /// If nonzero, an edge that serves this many viewers of a channel through a relay also subscribes to the
-  /// leader. That hides the relay's failures, but the leader sends one more copy for each such edge.
-  uint32_t second_path_viewer_count = 0;
   /// The channels that the edge packages as HLS at one time, and its HTTP connections.
   uint32_t max_hls_stream_count = 256;
   uint32_t max_http_connection_count = 16'000;

@@ -36,8 +36,7 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
     throw ProtocolError(fmt::format("output_count={} is not from 1 to {}", output_count, max_output_count));
   }
   const BundleIndex expected_index = make_subscription(0).first_bundle.value_or(accepted.first_bundle);
-  // A second path may have advanced the cache since the request.
-  if (cache_ ? accepted.first_bundle > expected_index : accepted.first_bundle != expected_index) {
+  if (accepted.first_bundle != expected_index) {
     throw ProtocolError(
         fmt::format("accepted first_bundle={} instead of {}", accepted.first_bundle, expected_index));
   }

@@ -100,14 +100,9 @@ bool FeedPool::handle_frame(Link& link, const Frame& frame) {
                                        Route* route = find_route(link, message.stream);
                                        if (route == nullptr) return;
                                        if constexpr (std::is_same_v<Message, CloseStream>) {
-                                         if (message.stream.serial == route->second_serial) {
-                                           route->second_link = LinkId::none;
-                                           return leaders_.report_unavailable(message.stream.channel);
-                                         }
                                          handle_close(*route, message.error);
                                        } else {
                                          if constexpr (std::is_same_v<Message, SubscribeAccepted>) {
-                                           if (message.stream.serial == route->second_serial) return;
                                            route->relay_accept_deadline.reset();
                                            if (route->is_tracking_leader)
                                              leaders_.confirm_leader(message.stream.channel);
@@ -171,7 +166,6 @@ FeedPool::Route* FeedPool::find_live_route(ChannelId channel) const {
 FeedPool::Route* FeedPool::find_route(const Link& link, const StreamKey& stream) const {
   for (const auto& [key, route] : get_routes(stream.channel)) {
     if (route->serial == stream.serial && route->link == link.get_id()) return route.get();
-    if (route->second_serial == stream.serial && route->second_link == link.get_id()) return route.get();
   }
   return nullptr;
 }
@@ -246,7 +240,6 @@ void FeedPool::handle_leader(ChannelId channel, Link& link) {
 void FeedPool::handle_leader_loss(ChannelId channel) {
   for (const auto& [key, route] : get_routes(channel)) {
     if (route->is_tracking_leader) close_subscription(*route);
-    close_second_subscription(*route);
   }
 }
 
@@ -265,9 +258,6 @@ void FeedPool::maintain_feeds() {
            .message = fmt::format("incarnation={} has expired", to_integer(feed.get_channel()))});
     }
     feed.is_incomplete() ? maintain_relay(route) : stop_following(route);
-    maintain_second_path(route, options_.second_path_viewer_count != 0 && route.relay != NodeId::none &&
-                                    feed.get_cache() != nullptr &&
-                                    feed.count_viewers() >= options_.second_path_viewer_count);
     report_audience(route);
     feed.evict_bundles(options_.cache_duration);
     feed.set_status(compute_status(route));
@@ -283,7 +273,6 @@ void FeedPool::maintain_feeds() {
       continue;
     }
     stop_following(route);
-    maintain_second_path(route, false);
     TRACKSPLIT_CHECK(!feed.has_readers() && (!feed.get_range() || replay_feed_count_ > 0));
     if (feed.get_range()) --replay_feed_count_;
     item = routes_.erase(item);
@@ -331,25 +320,6 @@ void FeedPool::maintain_relay(Route& route) {
   } else if (parent->id != route.relay) {
     // The current source is kept until the parent is known to be reachable.
     if (Link& link = dial_relay(*parent); link.is_up() && !link.is_suspected()) follow_relay(route, link);
-  }
-}
-
-void FeedPool::maintain_second_path(Route& route, bool is_needed) {
-  const ChannelId channel = route.feed->get_channel();
-  if (std::exchange(route.has_second_path, is_needed) != is_needed)
-    is_needed ? leaders_.track_channel(channel) : leaders_.untrack_channel(channel);
-  if (!is_needed) return close_second_subscription(route);
-  Link* link = leaders_.find_leader_link(channel);
-  if (link == nullptr || route.second_link != LinkId::none) return;
-  route.second_link = link->get_id();
-  route.second_serial = ++last_serial_;
-  link->send(route.feed->make_subscription(route.second_serial));
-}
-
-void FeedPool::close_second_subscription(Route& route) {
-  if (Link* link = links_.find(std::exchange(route.second_link, LinkId::none))) {
-    link->send(CloseStream{.stream = {route.feed->get_channel(), route.second_serial},
-                           .error = {.code = ErrorCode::unavailable, .message = "closed by the subscriber"}});
   }
 }
 

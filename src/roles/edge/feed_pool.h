@@ -62,10 +62,6 @@ class FeedPool {
     LinkId link = LinkId::none;
     uint64_t serial = 0;
     uint32_t reported_viewer_count = 0;
-    /// A second subscription, to the leader, beside that to the relay. The feed drops the later copy.
-    bool has_second_path = false;
-    LinkId second_link = LinkId::none;
-    uint64_t second_serial = 0;
     // Observed times.
     Instant next_audience_report_time;
     std::optional<Instant> relay_accept_deadline;
@@ -105,8 +101,6 @@ class FeedPool {
   void discard_feed_if_stale(Route& route);
   void report_audience(Route& route);
   void maintain_relay(Route& route);
-  void maintain_second_path(Route& route, bool is_needed);
-  void close_second_subscription(Route& route);
   FeedStatus compute_status(Route& route);
   void evaluate_outage(const Feed& feed, FeedStatus& status) const;
 
