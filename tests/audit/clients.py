@@ -23,6 +23,8 @@ LARGE_KEYFRAME_SIZE = 17_000
 FULL_RATE_PREFIX = "full-rate-"
 FULL_RATE_KBPS = 2500
 FULL_RATE_FRAME_SIZE = 10_000
+# A server that was silent is skipped for this long, unless the others fail too.
+SILENCE_MEMORY_S = 5
 RETRIED_VIEWER_ERRORS = (ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN_CHANNEL, ErrorCode.CAPACITY_EXHAUSTED,
                          ErrorCode.TOO_SLOW)
 # Longer than the 500 ms for which units on the earlier connection may count.
@@ -68,18 +70,29 @@ class ReconnectingClient:
 
     async def run_until_finished(self) -> None:
         self.endpoints.rotate(self.random.randrange(len(self.endpoints)))
-        silence_timeout_s = 0.45
+        silence_timeout_s, last_timeout_time = 0.45, 0.0
+        skip_end_times: dict[Endpoint, float] = {}
         while not self.is_finished:
-            self.endpoints.rotate()
             start = time.monotonic()
+            skip_end_times = {endpoint: end for endpoint, end in skip_end_times.items() if end > start}
+            if start - last_timeout_time > SILENCE_MEMORY_S:
+                silence_timeout_s = 0.45
+            self.endpoints.rotate()
+            while self.endpoints[0] in skip_end_times and len(skip_end_times) < len(self.endpoints):
+                self.endpoints.rotate()
             try:
                 async with open_connection(self.client, self.endpoints[0], silence_timeout_s) as opened:
                     self.connection = opened
                     await self.exchange_messages(opened)
+                answer = self.client.events[-1].message
+                if isinstance(answer, Error) and answer.code == ErrorCode.UNAVAILABLE:
+                    skip_end_times.clear()
             except TimeoutError:
+                last_timeout_time = time.monotonic()
+                skip_end_times[self.endpoints[0]] = last_timeout_time + SILENCE_MEMORY_S
                 silence_timeout_s = min(2 * silence_timeout_s, 3.2)
             except CONNECTION_FAILURES:
-                pass
+                skip_end_times.clear()
             if time.monotonic() - start > 4:
                 silence_timeout_s = 0.45
             else:
