@@ -102,12 +102,21 @@ struct SuspendInput {
   std::string reason;
 };
 
+struct InputSuspension {
+  std::string reason;
+  /// As far as this leader has seen it.
+  Duration duration{};
+};
+
 struct InputProgress {
   static constexpr MessageType type = 313;
+  static constexpr size_t base_field_count = 3;
   StreamKey stream;
   PublishProgress progress;
   /// With progress.is_ended: what the publisher is told if the cluster has ended the stream for a cause.
   std::optional<Error> end_cause;
+  /// Set while the log says so, for a publisher that has reconnected.
+  std::optional<InputSuspension> suspension;
 };
 
 /// Sent to ingests, edges and mergers when it changes. Ingests limit the units in flight of each channel

@@ -58,11 +58,11 @@ void LoadHistory::add_report(Role role, const NodeLoad& load, int64_t channel_co
     slow_disk_.add_sample(sync_delay >= max_sync_delay);
     congestion_.add_sample(load.disk.is_congested);
   }
-  recent_shortages_ <<= 1;
-  recent_shortages_[0] = has_shortage;
   // A shortage that two consecutive reports show has also lasted through the reports that it prevented.
   shortage_report_count_ =
       has_shortage ? shortage_report_count_ + (shortage_report_count_ == 0 ? 1 : sample_count) : 0;
+  recent_shortages_ <<= 1;
+  recent_shortages_[0] = shortage_report_count_ > 1;
   is_disk_stalled_ = load.disk.is_congested || sync_delay >= stalled_sync_delay;
   const double headroom =
       std::clamp(1 - std::chrono::duration<double>(load.queueing_delay) / limit, 0.0, 1.0);

@@ -14,7 +14,7 @@ constexpr Duration decrease_interval = 4 * load_report_interval;
 bool is_starved(const NodeStatus& status) {
   return status.history.has_shortage(2) &&
          ((status.load.disk.lacks_bandwidth && !status.load.disk.is_copying_history) ||
-          status.load.queueing_delay >= max_queueing_delay);
+          status.load.queueing_delay >= max_queueing_delay * 2 / 3);
 }
 
 }  // namespace
@@ -50,13 +50,16 @@ const char* MergerFitness::find_ineligibility_reason(NodeId merger) {
 
 // If all work left, the merger would look idle and get it back.
 bool MergerFitness::exceeds_load_limit(NodeId merger) {
-  const auto has_idle_time = [this](const auto& item) {
-    const auto& [id, node] = item;
-    return node.role == Role::merger && state_.is_available(id) && !state_.is_overloaded(id) &&
-           !state_.get_status(id).history.has_recent_shortage() &&
-           state_.get_status(id).load.queueing_delay < max_queueing_delay / 3;
-  };
   const NodeStatus& status = state_.get_status(merger);
+  const auto has_idle_time = [&](const auto& item) {
+    const auto& [id, node] = item;
+    const NodeStatus& other = state_.get_status(id);
+    // A disk with the same limit and a little less load is not overloaded yet, but its syncs are long too.
+    return node.role == Role::merger && state_.is_available(id) && !state_.is_overloaded(id) &&
+           !other.history.has_shortage() && !other.history.has_recent_shortage() &&
+           other.load.queueing_delay < max_queueing_delay / 3 &&
+           (!status.load.disk.lacks_bandwidth || other.load.disk.sync_delay < max_queueing_delay / 2);
+  };
   // A move costs both mergers time, so none starts among busy ones.
   if (!(state_.is_overloaded(merger) || is_starved(status)) ||
       std::ranges::none_of(state_.get_view().get_nodes(), has_idle_time))

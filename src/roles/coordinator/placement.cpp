@@ -222,8 +222,10 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
   std::vector<NodeId> members = channel.replicas;
   std::erase(members, leaving);
   const Candidate& chosen = choose_member(state, candidates, members, demand.weight);
-  const bool is_busy =
-      chosen.incoming_count >= max_planned_incoming_count || state.get_status(chosen.node->id).was_evacuated;
+  // The copies cost the target time too, and it may be nearly as loaded as the source.
+  const bool is_load_move = leaving != NodeId::none && state.get_status(leaving).history.has_shortage();
+  const bool is_busy = chosen.incoming_count >= (is_load_move ? 1 : max_planned_incoming_count) ||
+                       state.get_status(chosen.node->id).was_evacuated;
   return can_wait && is_busy ? NodeId::none : chosen.node->id;
 }
 

@@ -1,23 +1,24 @@
 #include "roles/ingest/cutoff_controller.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/core/timing.h"
+
+// journal/overload.md has the measurements behind these values.
 
 namespace tracksplit {
 namespace {
 
-/// The result of a unit needs one more commit before viewers get it.
-constexpr Duration max_lateness = max_output_delay - max_commit_queue_time / 2;
-/// The source time of each channel that is in flight, and must pass the node before a decrease has an effect.
-constexpr Duration in_flight_time = max_output_delay / 20;
+/// The units in flight delay the channels that stay for one more commit after a decrease.
+constexpr Duration max_lateness = max_output_delay * 4 / 5;
+/// The node logs the suspensions before it gains from them, which costs as much as this much of its load.
+constexpr Duration suspension_cost = 100ms;
+/// A node that serves nothing for longer has paused or failed, and fewer channels would not help.
 constexpr Duration max_progress_interval = default_timing.get_reply_timeout();
-constexpr Duration min_measurement_time = max_progress_interval + 2 * in_flight_time;
-constexpr Duration max_measurement_time = max_output_delay / 2;
-constexpr Duration raise_interval = max_output_delay / 2;
 /// The channels that stay need the rest of the capacity to catch up.
 constexpr double kept_capacity_share = 0.85;
+constexpr double min_raise_share = (1 - kept_capacity_share) / 2;
+constexpr Duration raise_interval = max_output_delay / 2;
 /// A node is less efficient the further it is behind, so a lower measurement says little.
 constexpr double min_speed = 0.1;
 /// A constant lateness is a latency, which fewer channels would not shorten.
@@ -27,11 +28,40 @@ size_t count_served(const std::vector<ChannelRank>& ranks, const ChannelRank& cu
   return std::ranges::lower_bound(ranks, cutoff) - ranks.begin();
 }
 
+/// Rounds up only from three quarters, because a node that carries no less than its capacity never catches
+/// up.
 size_t scale_count(size_t count, double factor) {
-  return static_cast<size_t>(std::lround(static_cast<double>(count) * factor));
+  return static_cast<size_t>(static_cast<double>(count) * factor + 0.25);
+}
+
+/// Returns by how much more than usual the lateness grows between a decrease and its effect.
+Duration estimate_lead_time(const LatenessSample& sample, double speed) {
+  return std::max({std::chrono::round<Duration>(suspension_cost * (1 / speed - 2)),
+                   sample.in_flight_time - max_commit_queue_time / 2, Duration{}});
+}
+
+/// Returns the mean speeds of the late channels. The latest tenth may have a cause of its own, such as a
+/// publisher's burst, and does not count.
+LatenessSample summarize_samples(std::vector<LatenessSample> samples) {
+  if (samples.empty()) return {};
+  std::ranges::sort(samples, {}, &LatenessSample::lateness);
+  samples.resize(samples.size() - samples.size() / 10);
+  LatenessSample summary{samples.back().lateness, 0, 0};
+  std::erase_if(samples,
+                [&](const LatenessSample& sample) { return sample.lateness < summary.lateness / 2; });
+  for (const LatenessSample& sample : samples) {
+    summary.in_flight_time = std::max(summary.in_flight_time, sample.in_flight_time);
+    summary.speed += sample.speed / static_cast<double>(samples.size());
+    summary.recent_speed += sample.recent_speed / static_cast<double>(samples.size());
+  }
+  return summary;
 }
 
 }  // namespace
+
+void CutoffController::record_progress(Instant observed_time) {
+  has_stalled_ |= observed_time - std::exchange(progress_time_, observed_time) > max_progress_interval;
+}
 
 void CutoffController::set_announced_cutoff(const ChannelRank& cutoff, Instant now) {
   // Adopting it lets this ingest prevent a raise while its own channels are late.
@@ -39,59 +69,74 @@ void CutoffController::set_announced_cutoff(const ChannelRank& cutoff, Instant n
   announced_cutoff_ = cutoff;
 }
 
-void CutoffController::update_proposal(Instant now, const ListRanks& list_ranks) {
-  if (!samples_.empty()) {
-    const Duration lateness = std::ranges::max(samples_, {}, &LatenessSample::lateness).lateness;
-    if (lateness > max_commit_queue_time) next_raise_time_ = now + raise_interval / 2;
-    const std::optional<double> speed = measure_speed(lateness, now);
-    samples_.clear();
-    // Waiting pays only while the overload may be a brief one.
-    const Duration limit = get_cutoff() == no_cutoff ? max_lateness : max_lateness * 2 / 3;
-    if (speed && *speed < max_speed && lateness + in_flight_time / *speed >= limit) {
-      const std::vector<ChannelRank> ranks = list_ranks();
-      // Suspending the only channel would help no other.
-      if (const size_t count = count_served(ranks, get_cutoff()); count > 1)
-        lower_proposal(
-            ranks[std::clamp<size_t>(scale_count(count, *speed * kept_capacity_share), 1, count - 1)], now);
-    }
-  }
-  if (proposal_ == no_cutoff || proposal_ > announced_cutoff_ || now < next_raise_time_) return;
+void CutoffController::update_proposal(Instant now, Instant observed_time, const Conditions& conditions,
+                                       const ListRanks& list_ranks) {
+  const double active_share =
+      static_cast<double>(samples_.size()) /
+      static_cast<double>(std::max<size_t>(samples_.size() + std::exchange(waiting_count_, 0), 1));
+  const LatenessSample sample = summarize_samples(std::exchange(samples_, {}));
+  if (std::exchange(has_stalled_, false) || observed_time - progress_time_ > max_progress_interval)
+    stall_end_time_ = now + LatenessMeter::window;
+  if (conditions.is_overloaded) overload_time_ = now;
+  if (sample.lateness <= max_commit_queue_time)
+    return raise_proposal(conditions.is_overloaded, now, list_ranks);
+  late_time_ = now;
+  if (sample.in_flight_time > max_progress_interval && now - decrease_time_ < max_output_delay)
+    drain_end_time_ = std::max(drain_end_time_, now);
+  if (now < stall_end_time_) return;
+  const bool is_speed_current = now - drain_end_time_ >= LatenessMeter::window;
+  // The speed at which the channels catch up shows the spare capacity, which the ingests share.
+  if (is_speed_current && raise_time_ < decrease_time_)
+    raise_share_ += ((sample.speed - 1) / 2 - raise_share_) / 4;
+  const double speed = std::max(is_speed_current ? sample.speed : sample.recent_speed, min_speed);
+  if (std::max(speed, sample.recent_speed) >= max_speed || now - drain_end_time_ < LatenessMeter::window / 2)
+    return;
+
+  const Duration lead_time = conditions.can_move_channels ? 0us : estimate_lead_time(sample, speed);
+  // A recent speed is inexact, so it must show a large error of the last decrease.
+  const bool is_deadline_near = is_speed_current ? sample.lateness + lead_time >= max_lateness
+                                                 : sample.lateness >= max_lateness && speed < 2.0 / 3;
+  // An overload that has already suspended channels is not a brief one, so waiting would not pay.
+  const bool has_raise_failed =
+      carried_cutoffs_[0] < get_cutoff() && is_speed_current && sample.lateness > 2 * max_commit_queue_time;
+  const bool was_decrease_too_small = get_cutoff() != no_cutoff && is_speed_current &&
+                                      speed < kept_capacity_share && sample.lateness > max_lateness * 3 / 4;
+  if (!is_deadline_near && !has_raise_failed && !was_decrease_too_small) return;
   const std::vector<ChannelRank> ranks = list_ranks();
-  const size_t count = count_served(ranks, proposal_);
-  const size_t raised_count = count + std::max<size_t>(scale_count(count, raise_share_), 1);
-  proposal_ = raised_count < ranks.size() ? ranks[raised_count] : no_cutoff;
-  raise_share_ = std::min(2 * raise_share_, 2.0);
-  next_raise_time_ = now + raise_interval;
-}
-
-void CutoffController::record_progress(Instant now) {
-  // A node that serves nothing has paused or failed, and fewer channels would not help.
-  if (now - std::exchange(progress_time_, now) > max_progress_interval) measurements_.clear();
-}
-
-std::optional<double> CutoffController::measure_speed(Duration lateness, Instant now) {
-  if (lateness < in_flight_time || now < drain_end_time_ || now - progress_time_ > max_progress_interval) {
-    measurements_.clear();
-    return std::nullopt;
-  }
-  Duration lost_time = measurements_.empty() ? 0us : measurements_.back().lost_time;
-  for (const LatenessSample& sample : samples_) lost_time += sample.growth / std::ssize(samples_);
-  const bool has_progress = measurements_.empty() || progress_time_ > measurements_.back().time;
-  measurements_.push_back({now, lost_time});
-  while (measurements_.size() > 2 && now - measurements_[1].time >= max_measurement_time)
-    measurements_.pop_front();
-  const Measurement& first = measurements_.front();
-  if (!has_progress || now - first.time < min_measurement_time) return std::nullopt;
-  return std::max(1 - (lost_time - first.lost_time) / std::chrono::duration<double>(now - first.time),
-                  min_speed);
+  const size_t count = count_served(ranks, get_cutoff());
+  // Suspending the only channel would help no other.
+  if (count <= 1) return;
+  const double kept_share =
+      active_share * (is_speed_current ? speed : std::max(speed, 0.6)) * kept_capacity_share;
+  const ChannelRank& cutoff = ranks[std::clamp<size_t>(scale_count(count, kept_share), 1, count - 1)];
+  lower_proposal(is_deadline_near || was_decrease_too_small ? cutoff : std::max(cutoff, carried_cutoffs_[0]),
+                 now);
 }
 
 void CutoffController::lower_proposal(const ChannelRank& cutoff, Instant now) {
   proposal_ = cutoff;
-  measurements_.clear();
+  for (ChannelRank& carried : carried_cutoffs_) carried = std::min(carried, cutoff);
+  decrease_time_ = late_time_ = now;
   drain_end_time_ = now + max_commit_queue_time;
-  next_raise_time_ = now + raise_interval;
-  raise_share_ = 1 - kept_capacity_share;
+  raise_share_ = 0;
+}
+
+void CutoffController::raise_proposal(bool is_overloaded, Instant now, const ListRanks& list_ranks) {
+  if (proposal_ == no_cutoff && now - raise_time_ > 2 * max_output_delay) carried_cutoffs_.fill(no_cutoff);
+  // A node that has carried two small steps without any overload has its capacity back.
+  const bool has_recovered =
+      !is_overloaded && now - std::max(overload_time_, late_time_) > 3 * raise_interval;
+  if (proposal_ == no_cutoff || proposal_ > announced_cutoff_ || now - late_time_ < raise_interval / 2 ||
+      now - raise_time_ < (has_recovered ? raise_interval / 2 : raise_interval))
+    return;
+  if (!has_recovered) carried_cutoffs_ = {carried_cutoffs_[1], proposal_};
+  const std::vector<ChannelRank> ranks = list_ranks();
+  const size_t count = count_served(ranks, proposal_);
+  const double share = has_recovered ? 1 : std::max(raise_share_, (is_overloaded ? 1 : 3) * min_raise_share);
+  const size_t raised_count = count + std::max<size_t>(scale_count(count, share), 1);
+  proposal_ = raised_count < ranks.size() ? ranks[raised_count] : no_cutoff;
+  raise_time_ = now;
+  raise_share_ = 0;
 }
 
 }  // namespace tracksplit

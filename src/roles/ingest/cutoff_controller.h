@@ -1,57 +1,68 @@
 #pragma once
 
-#include <deque>
+#include <array>
 #include <functional>
 
 #include "protocol/peer/channel_rank.h"
+#include "roles/ingest/lateness_meter.h"
 
 namespace tracksplit {
 
-/// How late one channel is, and how much later than at its previous sample.
-struct LatenessSample {
-  Duration lateness{};
-  Duration growth{};
-};
-
 /// Finds the cutoff of one overloaded node from the lateness of the units that pass it. It falls at once to
-/// what the node carries when channels are about to miss max_output_delay, and rises in growing steps while
-/// they are on time. It performs no I/O.
+/// what the node carries when channels are about to miss max_output_delay, and rises in steps while they are
+/// on time. It performs no I/O.
 class CutoffController {
  public:
   /// Returns the sorted ranks of the channels that wait for the node, suspended ones included.
   using ListRanks = std::function<std::vector<ChannelRank>()>;
 
+  struct Conditions {
+    /// By its own measurement.
+    bool is_overloaded = false;
+    /// Other nodes seem to have room, and a move is better than a suspension.
+    bool can_move_channels = false;
+  };
+
   /// Call it for each served channel before update_proposal.
   void add_sample(const LatenessSample& sample) { samples_.push_back(sample); }
+  /// Call it instead for a channel that the cutoff allows, but that waits for its keyframe.
+  void add_waiting_channel() { ++waiting_count_; }
   /// A unit has passed the node.
-  void record_progress(Instant now);
+  void record_progress(Instant observed_time);
   /// `cutoff` is the smallest proposal of all ingests.
   void set_announced_cutoff(const ChannelRank& cutoff, Instant now);
   /// Call it several times per second.
-  void update_proposal(Instant now, const ListRanks& list_ranks);
+  void update_proposal(Instant now, Instant observed_time, const Conditions& conditions,
+                       const ListRanks& list_ranks);
 
   const ChannelRank& get_proposal() const { return proposal_; }
   ChannelRank get_cutoff() const { return std::min(proposal_, announced_cutoff_); }
+  /// No channel is suspended, and none has just resumed.
+  bool is_idle() const { return get_cutoff() == no_cutoff && carried_cutoffs_[0] == no_cutoff; }
 
  private:
-  struct Measurement {
-    Instant time;
-    /// The sum of the mean growths so far.
-    Duration lost_time{};
-  };
-
-  /// Returns the share of its load that the node carries, once channels have been late for long enough.
-  std::optional<double> measure_speed(Duration lateness, Instant now);
   void lower_proposal(const ChannelRank& cutoff, Instant now);
+  void raise_proposal(bool is_overloaded, Instant now, const ListRanks& list_ranks);
 
   ChannelRank proposal_ = no_cutoff;
   ChannelRank announced_cutoff_ = no_cutoff;
+  /// The proposals before the last two small steps. A step shows its effect only at the next keyframes.
+  std::array<ChannelRank, 2> carried_cutoffs_{no_cutoff, no_cutoff};
   std::vector<LatenessSample> samples_;
+  size_t waiting_count_ = 0;
+  /// In observed time.
   Instant progress_time_;
-  std::deque<Measurement> measurements_;
-  /// Until then, units that were in flight at the last decrease still delay the others.
+  bool has_stalled_ = false;
+  /// Until then, speeds also cover a stall.
+  Instant stall_end_time_;
+  Instant decrease_time_;
+  /// When the node had served what was in flight at the last decrease.
   Instant drain_end_time_;
-  Instant next_raise_time_;
+  Instant raise_time_;
+  /// When the proposal last fell, or channels were last late.
+  Instant late_time_;
+  Instant overload_time_;
+  /// The share of channels that the next step adds.
   double raise_share_ = 0;
 };
 

@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "adapters/directory/switch_schedule.h"
 #include "adapters/status/status_document.h"
 #include "roles/ingest/publisher_connection.h"
@@ -21,7 +23,7 @@ class Ingest::Impl {
         links_(
             runtime, Hello{directory.get_self_id(), Role::ingest},
             {.on_frame = [this](Link& link, const Frame& frame) { handle_link_frame(link, frame); },
-             .on_up = [this](Link& link) { leaders_.handle_link_up(link); },
+             .on_up = [this](Link& link) { handle_link_up(link); },
              .on_down = [this](Link& link, LinkLoss loss) { handle_link_down(link, loss); },
              .on_status = [this](const StatusRequest& request) { return format_status(get_status(request)); },
              // The answer is then ready for LeaderTracker::describe_outage.
@@ -60,6 +62,7 @@ class Ingest::Impl {
                                                  const std::string& address) { move_publisher(id, address); },
                      .measure_activity = [this] { return measure_activity(); }});
     runtime.set_overrun_handler([this] {
+      overload_.announce_overrun(true);
       for (const auto& [id, publisher] : publishers_) publisher->send_heartbeat();
     });
   }
@@ -157,6 +160,27 @@ class Ingest::Impl {
     leaders_.handle_frame(link, frame);
   }
 
+  void update_overload_control() {
+    const Instant now = context_.runtime.now();
+    const Duration interval = now - std::exchange(overload_update_time_, now);
+    const Duration iteration_time =
+        context_.runtime.is_overrunning() ? interval - OverloadControl::update_interval : 0us;
+    for (const auto& [id, publisher] : publishers_) publisher->report_lateness(iteration_time);
+    overload_.update_cutoffs();
+    apply_overload_control();
+    end_expired_channels();
+  }
+
+  /// An end costs the mergers time, so only the lowest tenth ends at once. The highest may then still resume.
+  void end_expired_channels() {
+    std::multimap<ChannelRank, PublisherConnection*, std::greater<>> expired;
+    for (const auto& [id, publisher] : publishers_) {
+      if (const auto rank = publisher->find_expired_rank()) expired.emplace(*rank, publisher.get());
+    }
+    for (const auto& [rank, publisher] : expired | std::views::take(expired.size() / 10 + 1))
+      publisher->end_suspended_stream();
+  }
+
   void apply_overload_control() {
     for (const auto& [id, publisher] : publishers_) publisher->apply_overload_control();
   }
@@ -168,8 +192,13 @@ class Ingest::Impl {
     return channels;
   }
 
+  void handle_link_up(Link& link) {
+    overload_.handle_link_up(link.get_peer());
+    leaders_.handle_link_up(link);
+  }
+
   void handle_link_down(Link& link, LinkLoss loss) {
-    if (loss == LinkLoss::closed) overload_.remove_merger(link.get_peer());
+    overload_.handle_link_down(link.get_peer(), loss);
     leaders_.handle_link_down(link, loss);
   }
 
@@ -226,12 +255,9 @@ class Ingest::Impl {
   std::unique_ptr<Listener> listener_;
   std::string client_address_;
   PeriodicTimer tick_timer_;
-  PeriodicTimer overload_timer_{context_.runtime, OverloadControl::update_interval, [this] {
-                                  for (const auto& [id, publisher] : publishers_)
-                                    publisher->report_lateness();
-                                  overload_.update_cutoffs();
-                                  apply_overload_control();
-                                }};
+  Instant overload_update_time_ = context_.runtime.now();
+  PeriodicTimer overload_timer_{context_.runtime, OverloadControl::update_interval,
+                                [this] { update_overload_control(); }};
   std::unique_ptr<Timer> announcement_timer_ =
       context_.runtime.create_timer([this] { apply_overload_control(); });
   std::unique_ptr<Timer> drain_timer_;

@@ -23,7 +23,7 @@ void LeaderStream::close(bool should_notify) {
   if (link_ != nullptr && should_notify) link_->send(CloseStream{key_, {.code = ErrorCode::unavailable}});
   link_ = nullptr;
   deferred_units_.clear();
-  set_queue(nullptr, rank_);
+  set_queue(nullptr);
 }
 
 void LeaderStream::send_unit(Unit unit) {
@@ -41,6 +41,13 @@ void LeaderStream::send_unit(Unit unit) {
   window_.push(std::move(message.unit));
 }
 
+void LeaderStream::discard_unit(const Unit& unit) {
+  discarded_end_[unit.source] = unit.sequence + 1;
+  discarded_size_ += unit.payload.size();
+  // Each report costs the overloaded mergers a commit, but it frees the publisher's buffer.
+  if (discarded_size_ >= input_window_size) report_suspension(suspension_reason_);
+}
+
 void LeaderStream::discard_unforwarded_units() {
   std::erase_if(deferred_units_,
                 [this](const Unit& unit) { return unit.sequence >= forwarded_end_[unit.source]; });
@@ -55,6 +62,7 @@ void LeaderStream::discard_unforwarded_units() {
 void LeaderStream::report_suspension(std::string reason) {
   suspension_reason_ = std::move(reason);
   is_suspension_due_ = true;
+  discarded_size_ = 0;
   flush_messages();
 }
 
@@ -65,8 +73,7 @@ void LeaderStream::send_end(std::string reason) {
   flush_messages();
 }
 
-void LeaderStream::set_queue(SendQueue* queue, const ChannelRank& rank) {
-  rank_ = rank;
+void LeaderStream::set_queue(SendQueue* queue) {
   if (SendQueue* previous = std::exchange(queue_, queue); previous != queue) {
     if (previous != nullptr) previous->remove_stream(*this);
     if (queue != nullptr) queue->add_stream(*this);

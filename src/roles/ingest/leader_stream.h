@@ -2,7 +2,6 @@
 
 #include "adapters/links/link_pool.h"
 #include "client/unit_window.h"
-#include "protocol/peer/channel_rank.h"
 #include "protocol/peer/stream_messages.h"
 #include "roles/ingest/send_queue.h"
 
@@ -32,15 +31,15 @@ class LeaderStream {
   /// For the next request of a waiting backup.
   void record_new_input() { has_new_input_ = true; }
   void send_unit(Unit unit);
-  /// `unit` is rejected with the next report_suspension.
-  void discard_unit(const Unit& unit) { discarded_end_[unit.source] = unit.sequence + 1; }
+  /// `unit` is rejected with the next report of the suspension.
+  void discard_unit(const Unit& unit);
   /// Does the same for the units that no leader has been sent.
   void discard_unforwarded_units();
   /// See SuspensionRecord.
   void report_suspension(std::string reason);
   void send_end(std::string reason = "");
   /// Units wait for `queue` to send them, unless it is null. Closing the stream resets it.
-  void set_queue(SendQueue* queue, const ChannelRank& rank);
+  void set_queue(SendQueue* queue);
   /// Returns the number of units sent. `in_flight_count` is that of the whole queue.
   size_t send_deferred_units(size_t max_count, size_t in_flight_count);
   /// How long the oldest deferred unit has waited, and the oldest unacknowledged one.
@@ -50,10 +49,9 @@ class LeaderStream {
   size_t count_units_in_flight() const { return sends_.size(); }
   /// The stream waits for a failover, not for its turn.
   bool is_stalled() const {
-    return link_ == nullptr ||
-           (!sends_.empty() && runtime_.now() - sends_.front().time > default_timing.get_stall_timeout());
+    return link_ == nullptr || get_in_flight_time() > default_timing.get_stall_timeout();
   }
-  const ChannelRank& get_rank() const { return rank_; }
+  Duration get_in_flight_time() const { return sends_.empty() ? 0us : runtime_.now() - sends_.front().time; }
   /// Lets the stream end after the units that the leader already has.
   void discard_deferred_units() { deferred_units_.clear(); }
   void apply_progress(const PublishProgress& progress);
@@ -63,6 +61,7 @@ class LeaderStream {
   Link* get_link() const { return link_; }
   /// The current leader has accepted the stream.
   bool is_answered() const { return is_answered_; }
+  bool is_suspended() const { return !suspension_reason_.empty(); }
   bool is_end_sent() const { return is_end_sent_; }
   bool has_unacknowledged_units() const { return !window_.empty(); }
   size_t count_unacknowledged_units() const { return window_.size(); }
@@ -103,7 +102,6 @@ class LeaderStream {
   /// The units of `window_` that it has been sent.
   std::deque<Send> sends_;
   SendQueue* queue_ = nullptr;
-  ChannelRank rank_;
   /// When each unit of `window_` was added.
   PerSource<std::deque<UnitTime>> unit_times_;
   /// The sequence numbers after the last unit that is settled, that `link_` has been sent, that any leader
@@ -112,6 +110,8 @@ class LeaderStream {
   PerSource<uint64_t> sent_end_;
   PerSource<uint64_t> forwarded_end_;
   PerSource<uint64_t> discarded_end_;
+  /// Of the units that were discarded since the last report.
+  size_t discarded_size_ = 0;
   std::string suspension_reason_;
   bool is_answered_ = false;
   bool is_end_sent_ = false;

@@ -5,13 +5,17 @@
 namespace tracksplit {
 namespace {
 
-/// An earlier merger ignores a SuspensionRecord, and as a leader would acknowledge its units.
 constexpr uint16_t min_suspension_version = 3;
+constexpr Duration recovery_time = 3 * max_output_delay;
 
 }  // namespace
 
 bool OverloadControl::handle_message(NodeId merger, const MergerLag& message) {
-  return std::exchange(nodes_[merger].lag, message) != message;
+  Node& node = nodes_[merger];
+  // After a deep loss of CPU time, the work in flight delays every acknowledgement. Only this then shows that
+  // the merger has not paused.
+  if (message.is_overrunning && node.controller.is_idle()) record_progress(merger);
+  return std::exchange(node.lag, message) != message;
 }
 
 bool OverloadControl::handle_message(NodeId merger, const MergerCutoff& message) {
@@ -20,21 +24,58 @@ bool OverloadControl::handle_message(NodeId merger, const MergerCutoff& message)
   return get_cutoff(merger) != previous;
 }
 
+void OverloadControl::announce_overrun(bool is_overrunning) {
+  is_overrun_announced_ = is_overrunning;
+  for (const NodeId merger : connected_mergers_) {
+    if (Link* link = links_.find_dialed(merger)) link->send(MergerLag{.is_overrunning = is_overrunning});
+  }
+}
+
+void OverloadControl::handle_link_up(NodeId merger) {
+  std::erase_if(connected_mergers_, [this](NodeId id) { return links_.find_dialed(id) == nullptr; });
+  connected_mergers_.insert(merger);
+  if (const auto found = recovery_end_times_.find(merger); found != recovery_end_times_.end())
+    found->second = runtime_.now() + recovery_time;
+}
+
+void OverloadControl::handle_link_down(NodeId merger, LinkLoss loss) {
+  if (loss == LinkLoss::closed) nodes_.erase(merger);
+  recovery_end_times_[merger] = Instant::max();
+}
+
 void OverloadControl::add_sample(NodeId node, const LatenessSample& sample) {
   if (const auto found = nodes_.find(node); found != nodes_.end())
     found->second.controller.add_sample(sample);
 }
 
+void OverloadControl::add_waiting_channel(NodeId node) {
+  if (const auto found = nodes_.find(node); found != nodes_.end())
+    found->second.controller.add_waiting_channel();
+}
+
 void OverloadControl::record_progress(NodeId node) {
   if (const auto found = nodes_.find(node); found != nodes_.end())
-    found->second.controller.record_progress(runtime_.now());
+    found->second.controller.record_progress(runtime_.get_observed_time());
 }
 
 void OverloadControl::update_cutoffs() {
   std::erase_if(queues_, [](const auto& item) { return item.second.empty(); });
+  std::erase_if(recovery_end_times_, [this](const auto& item) {
+    return item.second <= runtime_.now() || links_.find_dialed(item.first) == nullptr;
+  });
+  if (runtime_.is_overrunning() != is_overrun_announced_) announce_overrun(runtime_.is_overrunning());
   nodes_[directory_.get_self_id()].lag.is_lagging = runtime_.is_overrunning();
+  const auto is_spare = [this](const auto& item) {
+    return item.second.role == Role::merger && item.second.state == NodeState::up &&
+           !is_overloaded(item.first) && get_cutoff(item.first) == no_cutoff;
+  };
+  has_spare_mergers_ =
+      nodes_.size() > 1 && directory_.is_coordinator_reachable() &&
+      std::ranges::count_if(directory_.get_nodes(), is_spare) >= std::ptrdiff_t{replication_factor};
   for (auto& [id, node] : nodes_) {
-    node.controller.update_proposal(runtime_.now(), [this, node_id = id] { return list_ranks(node_id); });
+    node.controller.update_proposal(runtime_.now(), runtime_.get_observed_time(),
+                                    {is_overloaded(id), id != directory_.get_self_id() && has_spare_mergers_},
+                                    [this, node_id = id] { return list_ranks(node_id); });
     const ChannelRank& proposal = node.controller.get_proposal();
     if (Link* link = links_.find_dialed(id);
         link != nullptr && std::exchange(node.sent_proposal, proposal) != proposal)
@@ -42,9 +83,21 @@ void OverloadControl::update_cutoffs() {
   }
   std::erase_if(nodes_, [this](const auto& item) {
     const auto& [id, node] = item;
-    return (node.lag == MergerLag{} && node.controller.get_cutoff() == no_cutoff) ||
+    return (node.lag == MergerLag{} && node.controller.is_idle()) ||
            (id != directory_.get_self_id() && links_.find_dialed(id) == nullptr);
   });
+}
+
+SendQueue* OverloadControl::find_queue(NodeId leader, const std::vector<NodeId>& mergers) {
+  if (mergers.empty()) return nullptr;
+  SendQueue& queue = queues_.try_emplace(leader, runtime_).first->second;
+  SendQueue::Conditions conditions;
+  for (const NodeId merger : mergers) {
+    conditions.is_disk_limited |= nodes_.at(merger).lag.lacks_disk_bandwidth;
+    conditions.has_cutoff |= get_cutoff(merger) != no_cutoff;
+  }
+  queue.set_conditions(conditions);
+  return &queue;
 }
 
 ChannelRank OverloadControl::get_cutoff(NodeId node) const {
@@ -80,13 +133,30 @@ NodeId OverloadControl::find_suspending_node(const ChannelEntry& channel,
   return merger == mergers.end() ? NodeId::none : *merger;
 }
 
+bool OverloadControl::is_overloaded(NodeId node) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() && found->second.lag != MergerLag{};
+}
+
+bool OverloadControl::is_overrunning(NodeId node) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() && found->second.lag.is_overrunning;
+}
+
+bool OverloadControl::is_quorum_recovering(const ChannelEntry& channel) const {
+  const auto is_recovering = [this](NodeId merger) { return recovery_end_times_.contains(merger); };
+  return 2 * std::ranges::count_if(channel.replicas, is_recovering) >= std::ssize(channel.replicas);
+}
+
+bool OverloadControl::can_suspend() const {
+  return std::ranges::none_of(directory_.get_nodes(), [](const auto& item) {
+    const NodeEntry& node = item.second;
+    return node.role == Role::merger && node.state != NodeState::lost &&
+           node.protocol_version < min_suspension_version;
+  });
+}
+
 std::vector<ChannelRank> OverloadControl::list_ranks(NodeId node) const {
-  const auto is_outdated = [](const auto& item) {
-    const NodeEntry& entry = item.second;
-    return entry.role == Role::merger && entry.state != NodeState::lost &&
-           entry.protocol_version < min_suspension_version;
-  };
-  if (std::ranges::any_of(directory_.get_nodes(), is_outdated)) return {};
   std::vector<ChannelRank> ranks;
   if (node == directory_.get_self_id()) {
     for (const ChannelId id : list_own_channels_()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "adapters/directory/directory.h"
 #include "adapters/links/link_pool.h"
@@ -28,19 +29,34 @@ class OverloadControl {
   /// Each returns true if the message is news.
   bool handle_message(NodeId merger, const MergerLag& message);
   bool handle_message(NodeId merger, const MergerCutoff& message);
-  void remove_merger(NodeId merger) { nodes_.erase(merger); }
+  /// Leaders that took this ingest for silent would hand their channels over. It only sends.
+  void announce_overrun(bool is_overrunning);
+  void handle_link_up(NodeId merger);
+  void handle_link_down(NodeId merger, LinkLoss loss);
   /// See CutoffController. A node that is not overloaded ignores these.
   void add_sample(NodeId node, const LatenessSample& sample);
+  void add_waiting_channel(NodeId node);
   void record_progress(NodeId node);
   /// Updates the cutoffs, and sends each merger its changed proposal.
   void update_cutoffs();
 
-  SendQueue& get_queue(NodeId leader) { return queues_.try_emplace(leader, runtime_).first->second; }
+  /// Returns the queue of the streams to `leader` that wait for `mergers`, or null if that is empty.
+  SendQueue* find_queue(NodeId leader, const std::vector<NodeId>& mergers);
   ChannelRank get_cutoff(NodeId node) const;
   /// Returns the overloaded mergers that the commits of `channel` wait for.
   std::vector<NodeId> list_limiting_mergers(const ChannelEntry& channel, NodeId leader) const;
   /// Returns this ingest or one of `mergers` if its cutoff suspends `channel`, and otherwise none.
   NodeId find_suspending_node(const ChannelEntry& channel, const std::vector<NodeId>& mergers) const;
+  /// The node still measures its overload, so its cutoff is not merely on its way up.
+  bool is_overloaded(NodeId node) const;
+  /// Its event loop takes so long that even a channel without an acknowledgement may only wait its turn.
+  bool is_overrunning(NodeId node) const;
+  /// The commits of `channel` may wait for a merger that catches up, which fewer channels would not shorten.
+  bool is_quorum_recovering(const ChannelEntry& channel) const;
+  /// A new incarnation could avoid the overloaded mergers.
+  bool has_spare_mergers() const { return has_spare_mergers_; }
+  /// False while a merger of an earlier version runs. As a leader, it would acknowledge discarded units.
+  bool can_suspend() const;
 
  private:
   struct Node {
@@ -57,6 +73,11 @@ class OverloadControl {
   std::function<std::vector<ChannelId>()> list_own_channels_;
   std::map<NodeId, Node> nodes_;
   std::map<NodeId, SendQueue> queues_;
+  bool has_spare_mergers_ = false;
+  std::set<NodeId> connected_mergers_;
+  bool is_overrun_announced_ = false;
+  /// Until when each merger that has been away may be catching up; the maximum while it is away.
+  std::map<NodeId, Instant> recovery_end_times_;
 };
 
 }  // namespace tracksplit

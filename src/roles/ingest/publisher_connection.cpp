@@ -15,8 +15,9 @@ constexpr int stream_counter_bit_count = 24;
 
 constexpr Duration request_timeout = default_timing.close_timeout;
 constexpr Duration idle_timeout = 6 * default_timing.close_timeout;
-/// Each report costs the overloaded mergers a commit, and frees the publisher's buffer.
-constexpr Duration suspension_report_interval = max_output_delay;
+/// The source time that an overloaded ingest reads per connection between two updates of its cutoff. Reading
+/// everything would make each iteration longer than the last, and the update too late.
+constexpr Duration max_read_duration = 4 * OverloadControl::update_interval;
 
 std::string explain_suspension(const Directory& directory, NodeId node) {
   const NodeEntry* entry = directory.find_node(node);
@@ -111,7 +112,11 @@ void PublisherConnection::handle_message(PublishUnit&& message) {
   const Instant now = context_.runtime.now();
   const bool may_have_waited = context_.runtime.is_overrunning() || now < unread_backlog_end_time_;
   read_delay_ = now - arrivals_.estimate_arrival(message.unit, now, may_have_waited);
-  if (!resume_at(message.unit)) return stream_->discard_unit(message.unit);
+  if (context_.runtime.is_overrunning()) read_durations_[message.unit.source] += message.unit.get_duration();
+  if (!resume_at(message.unit)) {
+    stream_->discard_unit(message.unit);
+    return update_reading();
+  }
   if (may_have_waited) context_.overload.record_progress(context_.directory.get_self_id());
   stream_->send_unit(std::move(message.unit));
   update_reading();
@@ -121,7 +126,7 @@ bool PublisherConnection::resume_at(const Unit& unit) {
   if (!suspension_.is_active()) return true;
   const bool can_start =
       unit.source == Source::video ? unit.has_flag(unit_flags::keyframe) : arrivals_.is_video_silent();
-  if (!can_start || !suspension_.try_resume(read_delay_)) return false;
+  if (!can_start || !suspension_.try_resume(read_delay_, context_.runtime.now())) return false;
   stream_->report_suspension("");
   send(ChannelSuspension{});
   return true;
@@ -222,7 +227,7 @@ void PublisherConnection::handle_leader(Link& link) {
   if (const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel)) {
     limiting_mergers_ = context_.overload.list_limiting_mergers(*entry, link.get_peer());
     stream_->close(false);
-    pace_stream(*entry, link.get_peer());
+    pace_stream(link.get_peer());
   }
   stream_->open(link, to_integer(id_) << stream_counter_bit_count | counter);
 }
@@ -260,6 +265,12 @@ void PublisherConnection::handle_message(const InputProgress& message) {
     references_ = context_.references.get_references(request_.channel.name, message.stream.channel,
                                                      request_.session.id);
     send(PublishAccepted{message.stream.channel, progress});
+    if (message.suspension) {
+      suspension_.inherit(message.suspension->duration, context_.runtime.now());
+      stream_->report_suspension(message.suspension->reason);
+      send(ChannelSuspension{message.suspension->reason});
+    }
+    apply_overload_control();
   }
   if (pending_error_ && !stream_->has_unacknowledged_units()) return close_with_error(*pending_error_);
   if (progress.is_ended) return close();
@@ -384,40 +395,68 @@ void PublisherConnection::apply_overload_control() {
                           ? NodeId::none
                           : context_.overload.find_suspending_node(*entry, limiting_mergers_);
   const bool was_active = suspension_.is_active();
+  if (node != NodeId::none && !was_active && !context_.overload.can_suspend()) {
+    return end_stream(
+        {.code = ErrorCode::capacity_exhausted, .message = explain_suspension(context_.directory, node)});
+  }
   // An overloaded ingest cannot afford even to discard input.
   if (is_suspended_by_ingest()) unread_backlog_end_time_ = now + context_.options.links.get_reply_timeout();
   suspension_.set_node(node, now);
-  if (node != NodeId::none && (!was_active || now >= next_suspension_report_time_)) {
+  if (node != NodeId::none && !was_active) {
+    ++context_.counters.suspension_count;
     const std::string reason = explain_suspension(context_.directory, node);
-    if (!was_active) ++context_.counters.suspension_count;
     stream_->discard_unforwarded_units();
     stream_->report_suspension(reason);
     send(ChannelSuspension{reason});
-    next_suspension_report_time_ = now + suspension_report_interval;
   }
-  if (suspension_.has_expired()) {
-    end_stream({.code = ErrorCode::capacity_exhausted,
-                .message = fmt::format("suspended for {} s: {}", max_suspension_time / 1s,
-                                       explain_suspension(context_.directory, node))});
-  }
-  pace_stream(*entry, leader);
+  pace_stream(leader);
   update_reading();
 }
 
-void PublisherConnection::pace_stream(const ChannelEntry& entry, NodeId leader) {
-  stream_->set_queue(limiting_mergers_.empty() ? nullptr : &context_.overload.get_queue(leader),
-                     get_channel_rank(entry));
+std::optional<ChannelRank> PublisherConnection::find_expired_rank() const {
+  if (!stream_ || stream_->is_end_sent() || !suspension_.has_expired() ||
+      !context_.overload.is_overloaded(suspension_.get_node()))
+    return std::nullopt;
+  const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel);
+  return entry == nullptr ? std::nullopt : std::optional(get_channel_rank(*entry));
 }
 
-void PublisherConnection::report_lateness() {
+void PublisherConnection::end_suspended_stream() {
+  end_stream({.code = ErrorCode::capacity_exhausted,
+              .message = fmt::format("suspended for {} s: {}", max_suspension_time / 1s,
+                                     explain_suspension(context_.directory, suspension_.get_node()))});
+}
+
+void PublisherConnection::pace_stream(NodeId leader) {
+  stream_->set_queue(context_.overload.find_queue(leader, limiting_mergers_));
+}
+
+void PublisherConnection::report_lateness(Duration iteration_time) {
+  read_durations_ = {};
   if (!stream_ || state_ != State::accepted) return;
-  const Duration lateness = stream_->get_lateness();
-  const Duration growth = lateness - std::exchange(reported_lateness_, lateness);
-  const Duration read_growth = read_delay_ - std::exchange(reported_read_delay_, read_delay_);
-  if (suspension_.is_active()) return;
-  context_.overload.add_sample(context_.directory.get_self_id(), {read_delay_, read_growth});
-  if (stream_->is_stalled()) return;
-  for (const NodeId merger : limiting_mergers_) context_.overload.add_sample(merger, {lateness, growth});
+  const Instant now = context_.runtime.now();
+  if (suspension_.is_active()) {
+    read_meter_ = commit_meter_ = {};
+    if (suspension_.get_node() != NodeId::none) return;
+    context_.overload.add_waiting_channel(context_.directory.get_self_id());
+    for (const NodeId merger : limiting_mergers_) context_.overload.add_waiting_channel(merger);
+    return;
+  }
+  LatenessSample read_sample = read_meter_.add_lateness(read_delay_, now);
+  // `now` is the start of this iteration, and a unit may be the last of it.
+  read_sample.lateness += iteration_time;
+  read_sample.in_flight_time = iteration_time;
+  context_.overload.add_sample(context_.directory.get_self_id(), read_sample);
+  // The time that a failover takes says nothing about the capacity.
+  if (!stream_->is_answered()) commit_meter_ = {};
+  LatenessSample sample = commit_meter_.add_lateness(stream_->get_lateness(), now);
+  sample.in_flight_time = stream_->get_in_flight_time();
+  if (limiting_mergers_.empty() || stream_->get_link() == nullptr ||
+      (stream_->is_stalled() && !context_.overload.is_overrunning(stream_->get_link()->get_peer())))
+    return;
+  const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel);
+  if (entry == nullptr || context_.overload.is_quorum_recovering(*entry)) return;
+  for (const NodeId merger : limiting_mergers_) context_.overload.add_sample(merger, sample);
 }
 
 bool PublisherConnection::is_limited_by_ingest() const {
@@ -473,7 +512,10 @@ void PublisherConnection::check_leader() {
 
   const Instant now = context_.runtime.get_observed_time();
   if (!stream_->is_awaiting_progress()) last_progress_time_ = now;
-  if (outage_policy_.should_report_backlog(stream_->get_deferred_time(), now))
+  const bool could_resume_elsewhere = suspension_.get_node() != NodeId::none && !is_suspended_by_ingest() &&
+                                      context_.overload.has_spare_mergers();
+  if (outage_policy_.should_report_backlog(
+          could_resume_elsewhere ? max_output_delay : stream_->get_deferred_time(), now))
     return request_successor({.id = channel, .is_only_stalled = true});
   if (now - last_progress_time_ < context_.options.links.heartbeat_interval) {
     is_switch_advised_ = false;
@@ -565,7 +607,9 @@ void PublisherConnection::set_state(State state) {
 }
 
 void PublisherConnection::update_reading() {
-  const bool should_pause = pending_error_ || end_cause_ || is_suspended_by_ingest() ||
+  const bool has_read_share = std::max(read_durations_.video, read_durations_.audio) >=
+                              (suspension_.is_active() ? 2 : 1) * max_read_duration;
+  const bool should_pause = pending_error_ || end_cause_ || has_read_share || is_suspended_by_ingest() ||
                             stream_->is_window_full() || rates_.is_throttled(context_.runtime.now());
   if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
     connection_->set_reading_paused(should_pause);

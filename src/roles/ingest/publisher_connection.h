@@ -30,9 +30,12 @@ class PublisherConnection {
   /// Closes the connection with `unavailable` and `address`, by default that of any other ingest.
   void redirect_publisher(std::string reason, const std::string& address = "");
   /// Gives each overloaded node on the stream's path one LatenessSample.
-  void report_lateness();
-  /// Paces, suspends or ends the stream as the overloaded nodes on its path require.
+  void report_lateness(Duration iteration_time);
+  /// Paces or suspends the stream as the overloaded nodes on its path require.
   void apply_overload_control();
+  /// Returns the channel's rank if it has been suspended for too long, and the overload lasts.
+  std::optional<ChannelRank> find_expired_rank() const;
+  void end_suspended_stream();
   /// The channel is late or suspended because of this ingest, so another one would serve it better.
   bool is_limited_by_ingest() const;
   /// Sends ServerBusy or a heartbeat if one is due. It only sends, so it may interrupt an iteration.
@@ -87,7 +90,7 @@ class PublisherConnection {
 
   /// Returns false if the channel is suspended and cannot resume at `unit`.
   bool resume_at(const Unit& unit);
-  void pace_stream(const ChannelEntry& entry, NodeId leader);
+  void pace_stream(NodeId leader);
   bool is_suspended_by_ingest() const { return suspension_.get_node() == context_.directory.get_self_id(); }
 
   void check_state_timeout();
@@ -126,13 +129,14 @@ class PublisherConnection {
   ArrivalClock arrivals_;
   /// How long the latest unit waited in the socket.
   Duration read_delay_{};
-  Duration reported_read_delay_{};
-  Duration reported_lateness_{};
+  /// The source time that has been read since report_lateness, while the ingest was overloaded.
+  PerSource<Duration> read_durations_;
+  LatenessMeter read_meter_;
+  LatenessMeter commit_meter_;
   /// Until then, the connection may deliver what arrived while it was not read.
   Instant unread_backlog_end_time_;
   std::vector<NodeId> limiting_mergers_;
   Suspension suspension_;
-  Instant next_suspension_report_time_;
   std::optional<LeaderStream> stream_;
   /// The latest incarnation that this connection must not publish to.
   ChannelId lost_incarnation_ = ChannelId::none;

@@ -2,48 +2,57 @@
 
 #include <algorithm>
 
+#include "protocol/stored/directory_entries.h"
 #include "roles/ingest/leader_stream.h"
 
 namespace tracksplit {
 namespace {
 
-constexpr Duration max_shared_backlog = max_output_delay * 2 / 5;
-/// The units of a channel that share one commit. Most of a merger's cost is per commit.
+/// The units of a channel that share one commit. Most of a merger's CPU time is per commit, but a large batch
+/// puts its channel ahead of the others.
 constexpr size_t max_batch_size = 16;
-/// Less in flight would only leave the mergers idle between round trips.
-constexpr size_t min_limit = 2 * max_batch_size;
+constexpr size_t min_batch_size = 4;
+/// A leader admits a publisher's burst only slowly, which must not use up the limit of the others.
+constexpr size_t max_stream_in_flight_count = 3 * max_batch_size;
 
-auto get_send_order(const LeaderStream* stream) {
-  const Duration backlog = stream->get_deferred_time();
-  return std::pair(-std::min(backlog, max_shared_backlog), stream->get_rank());
+bool can_send(const LeaderStream& stream) {
+  return stream.has_deferred_units() && stream.count_units_in_flight() < max_stream_in_flight_count;
 }
 
 }  // namespace
 
 void SendQueue::record_acknowledgement(size_t in_flight_count, Duration delay, Duration round_trip_time) {
   // A queue that is further behind tolerates more delay, and so takes capacity from those of other ingests.
-  const Duration target_delay = max_commit_queue_time *
-                                    (max_output_delay + std::min(max_backlog_, max_output_delay)).count() /
-                                    (2 * max_output_delay).count() +
-                                2 * round_trip_time;
-  measured_limit_ = in_flight_count * target_delay / std::max(delay, 1000us);
+  const Duration target_delay =
+      (max_output_delay + std::min(max_backlog_, max_output_delay)) / 12 + 2 * round_trip_time;
+  const double estimate = static_cast<double>(in_flight_count * target_delay / std::max(delay, 1000us));
+  // The other queues see the same spare capacity, and the results of a unit cost their time only later. So
+  // the limit grows by at most a quarter per round trip.
+  limit_ = std::max(std::min(estimate, limit_ + 0.25), min_limit_);
 }
 
 void SendQueue::send_units() {
   size_t in_flight_count = 0;
+  size_t served_count = 0;
   std::vector<LeaderStream*> waiting;
   max_backlog_ = {};
   for (LeaderStream* stream : streams_) {
     // A channel without a quorum must not hold back the others.
     if (stream->is_stalled()) continue;
     in_flight_count += stream->count_units_in_flight();
+    served_count += stream->is_suspended() ? 0 : 1;
     max_backlog_ = std::max(max_backlog_, stream->get_deferred_time());
-    if (stream->has_deferred_units()) waiting.push_back(stream);
+    if (can_send(*stream)) waiting.push_back(stream);
   }
-  while (!waiting.empty() && in_flight_count < std::max(measured_limit_, min_limit)) {
-    const auto next = std::ranges::min_element(waiting, {}, get_send_order);
-    in_flight_count += (*next)->send_deferred_units(max_batch_size, in_flight_count);
-    if (!(*next)->has_deferred_units()) waiting.erase(next);
+  // A smaller limit cannot shorten the fixed part of a commit, which is long on a starved event loop.
+  const size_t batch_size = conditions_.is_disk_limited ? min_batch_size : max_batch_size;
+  min_limit_ =
+      static_cast<double>(2 * batch_size * (conditions_.has_cutoff ? std::max<size_t>(served_count, 1) : 1));
+  const auto limit = static_cast<size_t>(std::max(limit_, min_limit_));
+  while (!waiting.empty() && in_flight_count + batch_size <= limit) {
+    const auto next = std::ranges::max_element(waiting, {}, &LeaderStream::get_deferred_time);
+    in_flight_count += (*next)->send_deferred_units(batch_size, in_flight_count);
+    if (!can_send(**next)) waiting.erase(next);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/timing.h"
 #include "protocol/stored/directory_entries.h"
 
 namespace tracksplit {
@@ -14,14 +15,21 @@ class Suspension {
   void set_node(NodeId node, Instant now) {
     const Duration elapsed = now - std::exchange(update_time_, now);
     // A brief resumption does not restart the count, or a channel could be interrupted without end.
-    suspended_time_ =
-        node_ != NodeId::none ? suspended_time_ + elapsed : std::max(suspended_time_ - elapsed / 2, 0us);
+    suspended_time_ = is_active_ ? suspended_time_ + elapsed : std::max(suspended_time_ - elapsed, 0us);
     node_ = node;
     is_active_ = is_active_ || node != NodeId::none;
   }
+  /// Continues the suspension of an earlier connection, which has lasted for `duration`.
+  void inherit(Duration duration, Instant now) {
+    is_active_ = true;
+    suspended_time_ = duration;
+    update_time_ = now;
+    // The publisher first resends its backlog, which would be late.
+    min_resume_time_ = now + default_timing.get_reply_timeout();
+  }
   /// Ends the suspension if the cutoff allows it, and `lateness` leaves the unit time to be processed.
-  bool try_resume(Duration lateness) {
-    is_active_ = node_ != NodeId::none || lateness > max_output_delay / 2;
+  bool try_resume(Duration lateness, Instant now) {
+    is_active_ = node_ != NodeId::none || lateness > max_output_delay / 2 || now < min_resume_time_;
     return !is_active_;
   }
 
@@ -34,6 +42,7 @@ class Suspension {
   NodeId node_ = NodeId::none;
   bool is_active_ = false;
   Instant update_time_;
+  Instant min_resume_time_;
   Duration suspended_time_{};
 };
 

@@ -132,7 +132,10 @@ HostedChannel::FlushResult HostedChannel::flush() {
   }
   is_last_copy_&& leader_ == nullptr ? publish_last_copy() : last_copy_.reset();
   if (replica_.has_live_leader() && !replica_.is_recovering()) {
-    result.tick_interval = replica_.is_leader() ? leader_tick_interval : follower_tick_interval;
+    // An overloaded merger cannot afford to tick its suspended and ended channels as often.
+    const bool is_idle = leader_ != nullptr && (leader_->is_finished() ||
+                                                !leader_->get_state().get_input().suspension_reason.empty());
+    result.tick_interval = replica_.is_leader() && !is_idle ? leader_tick_interval : follower_tick_interval;
   }
   return result;
 }

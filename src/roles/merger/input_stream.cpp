@@ -357,9 +357,15 @@ void InputStream::acknowledge_units(LogIndex commit_index) {
     const bool is_superseded = !uncommitted.empty() && uncommitted.front().first <= commit_index;
     if (!is_superseded || !progress.rejected.empty()) {
       std::optional<Error> cause = progress.is_ended ? end_cause_ : std::nullopt;
-      publisher_->link->send(InputProgress{publisher_->stream, std::move(progress), std::move(cause)});
+      publisher_->link->send(
+          InputProgress{publisher_->stream, std::move(progress), std::move(cause), describe_suspension()});
     }
   }
+}
+
+std::optional<InputSuspension> InputStream::describe_suspension() const {
+  if (input_.suspension_reason.empty()) return std::nullopt;
+  return InputSuspension{input_.suspension_reason, runtime_.now() - last_unit_time_};
 }
 
 void InputStream::handle_tick() {

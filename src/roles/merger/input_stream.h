@@ -120,6 +120,7 @@ class InputStream {
   /// A video gap counts as the start too: it releases bundles without video, and no frame may precede those.
   bool has_video_started() const { return input_.sources.video.get_end_time() != SourceTime::min(); }
   void queue_progress();
+  std::optional<InputSuspension> describe_suspension() const;
 
   Runtime& runtime_;
   ChannelId channel_;

@@ -236,13 +236,13 @@ class Merger::Impl {
   void handle_frame(Link& link, const Frame& frame) {
     if (batch_.add_frame(link, frame)) return;
     batch_.handle_messages();
-    bool is_known = false;
+    bool is_known = dispatch_frame<MergerLag>(
+        frame, [&](const MergerLag& lag) { links_.set_peer_lagging(link, lag.is_overrunning); });
+    if (is_known) return;
     if (link.get_peer_role() == Role::merger) {
       is_known = dispatch_frame<VoteRequest, VoteReply, TakeLeadership, RecoveryQuery, RecoveryAnswer,
                                 RecoveryFetch, RecoveryEntries, HistoryRequest, HistoryReply>(
-                     frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); }) ||
-                 dispatch_frame<MergerLag>(
-                     frame, [&](const MergerLag& lag) { links_.set_peer_lagging(link, lag.is_overrunning); });
+          frame, [&](auto message) { handle_replication(link.get_peer(), std::move(message)); });
     } else if (ProcessorPool* pool = find_pool(link)) {
       is_known =
           dispatch_frame<LeaseAccepted, LeaseRefused, LeaseWarm>(

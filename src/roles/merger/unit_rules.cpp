@@ -1,5 +1,7 @@
 #include "roles/merger/unit_rules.h"
 
+#include <ranges>
+
 namespace tracksplit {
 namespace {
 
@@ -19,6 +21,14 @@ bool is_late(const SourceState& source, SourceTime timestamp) {
   return timestamp < source.gap_until || timestamp <= source.last_timestamp;
 }
 
+/// The timestamps of a suspended channel have gone on, whatever time this leader has seen pass.
+bool follows_suspension(const InputState& input, const Unit& unit) {
+  const auto ranges = input.rejected | std::views::reverse;
+  const auto last = std::ranges::find(ranges, unit.source, &RejectedRange::source);
+  return last != ranges.end() && last->reason == RejectReason::suspended &&
+         last->end_sequence == unit.sequence;
+}
+
 }  // namespace
 
 Duration choose_timestamp_offset(const InputState& input, const Unit& first_unit, Duration requested_offset) {
@@ -36,7 +46,7 @@ std::optional<RejectReason> find_reject_reason(const InputState& input, const Un
                                                Duration tolerated_step) {
   if (is_late(input.sources[unit.source], unit.timestamp)) return RejectReason::late;
   const std::optional<SourceTime> end = find_timeline_end(input);
-  if ((end && unit.timestamp - *end > tolerated_step) ||
+  if ((end && unit.timestamp - *end > tolerated_step && !follows_suspension(input, unit)) ||
       std::chrono::abs(unit.timestamp.time_since_epoch()) > max_timestamp_magnitude) {
     return RejectReason::timestamp_jump;
   }

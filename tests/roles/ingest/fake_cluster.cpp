@@ -40,7 +40,7 @@ FakeMerger::FakeMerger(SimulatedRuntime& host, FakeClusterState& state, NodeId i
       links_(host, {id, Role::merger},
              {.on_frame =
                   [this](Link& link, const Frame& frame) {
-                    dispatch_frame<WatchLeader, OpenInput, InputUnit, EndInput>(
+                    dispatch_frame<WatchLeader, OpenInput, InputUnit, SuspendInput, EndInput>(
                         frame, [&](const auto& message) { handle_message(link, message); });
                   },
               .on_up = [](Link&) {},
@@ -100,8 +100,29 @@ void FakeMerger::handle_message(Link& link, const InputUnit& message) {
   } else {
     log->units.push_back(unit);
   }
-  if (is_lagging_) return queue_.push_back({link.get_id(), {message.stream, log->progress}});
-  if (!state_.is_withholding_acks) link.send(InputProgress{message.stream, log->progress});
+  acknowledge_input(link, {message.stream, log->progress});
+}
+
+void FakeMerger::handle_message(Link& link, const SuspendInput& message) {
+  FakeLog* log = find_log(link, message.stream);
+  if (log == nullptr) return;
+  for (const Source source : all_sources) {
+    uint64_t& next_sequence = log->progress.next_sequence[source];
+    ASSERT_LE(message.first_sequence[source], next_sequence);
+    if (message.end_sequence[source] <= next_sequence) continue;
+    log->progress.rejected.push_back(
+        {source, RejectReason::suspended, next_sequence, message.end_sequence[source]});
+    next_sequence = message.end_sequence[source];
+  }
+  acknowledge_input(link, {message.stream, log->progress});
+}
+
+void FakeMerger::acknowledge_input(Link& link, const InputProgress& progress) {
+  if (is_lagging_) {
+    queue_.emplace_back(link.get_id(), progress);
+  } else if (!state_.is_withholding_acks) {
+    link.send(progress);
+  }
 }
 
 void FakeMerger::handle_message(Link& link, const EndInput& message) {

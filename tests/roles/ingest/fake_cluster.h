@@ -83,7 +83,9 @@ class FakeMerger {
   void handle_message(Link& link, const WatchLeader& message);
   void handle_message(Link& link, const OpenInput& message);
   void handle_message(Link& link, const InputUnit& message);
+  void handle_message(Link& link, const SuspendInput& message);
   void handle_message(Link& link, const EndInput& message);
+  void acknowledge_input(Link& link, const InputProgress& progress);
   FakeLog* find_log(Link& link, const StreamKey& stream);
 
   FakeClusterState& state_;

@@ -4,6 +4,13 @@
 namespace tracksplit {
 namespace {
 
+using testing::AllOf;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::IsSupersetOf;
+using testing::Not;
+
 /// Six channels send 100 units/s each through one ingest to a lagging merger.
 class InputPacingTest : public FakeClusterTest {
  protected:
@@ -14,14 +21,28 @@ class InputPacingTest : public FakeClusterTest {
       publishers.emplace_back(
           client_host,
           PublisherOptions{.addresses = {addresses[0]}, .channel = make_request(std::to_string(index))},
-          Publisher::Handlers{.on_finished = [](const std::optional<Error>& error) { EXPECT_FALSE(error); }});
+          Publisher::Handlers{.on_finished =
+                                  [this, index](const std::optional<Error>& error) {
+                                    if (error) errors[index] = *error;
+                                  },
+                              .on_suspension =
+                                  [this, index](const ChannelSuspension& suspension) {
+                                    if (suspension.reason.empty())
+                                      return void(suspended_indexes.erase(index));
+                                    suspended_indexes.insert(index);
+                                    ++suspension_count;
+                                  }});
       simulation.run_for(500ms);
     }
+    for (auto& [id, channel] : state.channels) channel.timeline_start = id;
+    for (auto& [id, node] : state.nodes) node.protocol_version = peer_protocol_version;
     source_timer.emplace(client_host, 20ms, [this] {
       const uint64_t sequence = published.size() / 2;
       for (const Source source : all_sources) {
         published.push_back(make_unit(source, sequence));
-        for (Publisher& publisher : publishers) EXPECT_TRUE(publisher.publish(published.back()));
+        if (source == Source::video) published.back().flags = sequence % 50 == 0 ? unit_flags::keyframe : 0;
+        for (size_t index = 0; index < channel_count; ++index)
+          EXPECT_EQ(publishers[index].publish(published.back()), !errors.contains(index));
       }
     });
     mergers[0]->announce_lag({.is_lagging = true});
@@ -31,6 +52,7 @@ class InputPacingTest : public FakeClusterTest {
     for (; duration > 0us; duration -= 10ms) {
       mergers[0]->process_units(units_per_second / 100);
       simulation.run_for(10ms);
+      max_backlog = std::max(max_backlog, get_backlog(ChannelId{1}));
     }
   }
 
@@ -44,6 +66,7 @@ class InputPacingTest : public FakeClusterTest {
   }
 
   void expect_complete_streams() {
+    EXPECT_THAT(errors, IsEmpty());
     EXPECT_EQ(state.logs.size(), channel_count);
     for (const auto& [channel, log] : state.logs) {
       EXPECT_TRUE(log.units == published) << "channel=" << to_integer(channel);
@@ -51,21 +74,84 @@ class InputPacingTest : public FakeClusterTest {
     }
   }
 
+  std::map<size_t, Error> errors;
+  std::set<size_t> suspended_indexes;
+  size_t suspension_count = 0;
+  /// Of the oldest channel.
+  Duration max_backlog{};
   std::deque<Publisher> publishers;
   std::vector<Unit> published;
   std::optional<PeriodicTimer> source_timer;
 };
 
-TEST_F(InputPacingTest, WithMergersOfAnEarlierVersionOldestChannelsKeepUpAndEndsFollowDeferredUnits) {
-  for (auto& [id, node] : state.nodes) node.protocol_version = 2;
-  for (auto& [id, channel] : state.channels) channel.timeline_start = id;
-  run_merger(300, 8s);
-  EXPECT_LT(get_backlog(ChannelId{1}), max_output_delay / 2);
-  EXPECT_LT(get_backlog(ChannelId{2}), max_output_delay / 2);
-  EXPECT_GT(get_backlog(ChannelId{channel_count}), 3s);
-  finish_publishers();
-  run_merger(300, 10s);
-  expect_complete_streams();
+TEST_F(InputPacingTest, WithoutCoordinatorLowestChannelsAreSuspendedAndTheOthersCatchUp) {
+  state.is_coordinator_reachable = false;
+  state.channels[ChannelId{channel_count}].priority = 1;
+  run_merger(300, 2500ms);
+  EXPECT_THAT(suspended_indexes, IsEmpty());
+  run_merger(300, 6500ms);
+  EXPECT_THAT(suspended_indexes, AllOf(IsSupersetOf({3, 4}), Not(Contains(0)), Not(Contains(5))));
+  EXPECT_LT(max_backlog, max_output_delay);
+  EXPECT_LT(get_backlog(ChannelId{1}), 400ms);
+  EXPECT_LT(get_backlog(ChannelId{channel_count}), 400ms);
+}
+
+TEST_F(InputPacingTest, SuspendedChannelsResumeAtKeyframesAfterTheOverload) {
+  run_merger(200, 5s);
+  ASSERT_THAT(suspended_indexes, Contains(5));
+  mergers[0]->announce_lag({});
+  simulation.run_for(8s);
+  EXPECT_THAT(suspended_indexes, IsEmpty());
+  EXPECT_THAT(errors, IsEmpty());
+  const std::vector<Unit>& units = state.logs[ChannelId{channel_count}].units;
+  const auto last_before_gap = std::ranges::adjacent_find(
+      units, [](const Unit& first, const Unit& second) { return second.timestamp - first.timestamp > 1s; });
+  ASSERT_NE(last_before_gap, units.end());
+  EXPECT_TRUE(last_before_gap[1].has_flag(unit_flags::keyframe));
+  EXPECT_LE(published.back().timestamp - units.back().timestamp, 20ms);
+}
+
+TEST_F(InputPacingTest, ChannelEndsWithAReasonAfterTenSecondsOfSuspension) {
+  run_merger(200, 11s);
+  EXPECT_THAT(errors, IsEmpty());
+  run_merger(200, 4s);
+  EXPECT_THAT(errors.at(5).message, HasSubstr("suspended for 10 s"));
+  EXPECT_EQ(errors.at(5).code, ErrorCode::capacity_exhausted);
+  EXPECT_FALSE(errors.contains(0));
+}
+
+TEST_F(InputPacingTest, LowestChannelsEndAtOnceWhileAMergerCannotLogSuspensions) {
+  state.nodes[get_merger_id(2)].protocol_version = 2;
+  run_merger(200, 4s);
+  EXPECT_THAT(suspended_indexes, IsEmpty());
+  EXPECT_EQ(errors.at(5).code, ErrorCode::capacity_exhausted);
+  EXPECT_FALSE(errors.contains(0));
+  EXPECT_LT(max_backlog, max_output_delay);
+}
+
+TEST_F(InputPacingTest, PauseAndItsBacklogSuspendNothing) {
+  run_merger(0, 2500ms);
+  run_merger(700, 20s);
+  EXPECT_EQ(suspension_count, 0);
+  EXPECT_LE(get_backlog(ChannelId{channel_count}), 20ms);
+}
+
+TEST_F(InputPacingTest, RepeatedDeficitsThatMakeNoChannelLateSuspendNothing) {
+  for (const auto& [units_per_second, duration] : {std::pair(0, 500ms), {300, 2000ms}, {500, 6000ms}}) {
+    run_merger(units_per_second, duration);
+    run_merger(1200, 3s);
+  }
+  EXPECT_EQ(suspension_count, 0);
+}
+
+TEST_F(InputPacingTest, QuorumThatCatchesUpAfterAFailureSuspendsNothing) {
+  merger_hosts[1]->pause();
+  run_merger(1200, 2s);
+  merger_hosts[1]->resume();
+  crash_merger(2);
+  run_merger(100, 4s);
+  run_merger(1200, 6s);
+  EXPECT_EQ(suspension_count, 0);
 }
 
 TEST_F(InputPacingTest, ShortDeficitIsSharedByAllChannels) {

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "protocol/stored/directory_entries.h"
+
+namespace tracksplit {
+
+/// How late one channel is at one node. A speed is source time per real time: below 1, it falls behind.
+struct LatenessSample {
+  Duration lateness{};
+  /// Over LatenessMeter::window, and over its last third.
+  double speed = 1;
+  double recent_speed = 1;
+  /// The part of `lateness` that a unit has spent beyond the ingest.
+  Duration in_flight_time{};
+};
+
+/// Derives the speeds of one channel from its successive latenesses.
+class LatenessMeter {
+ public:
+  /// Several commits of an overloaded merger, and yet early enough to suspend channels in time.
+  static constexpr Duration window = 2 * max_commit_queue_time;
+
+  LatenessSample add_lateness(Duration lateness, Instant now) {
+    history_.push_back({now, lateness});
+    while (history_.size() > 2 && now - history_[1].time >= window) history_.pop_front();
+    return {lateness, compute_speed(window), compute_speed(window / 3)};
+  }
+
+ private:
+  struct Entry {
+    Instant time;
+    Duration lateness{};
+  };
+
+  double compute_speed(Duration duration) const {
+    const Entry& last = history_.back();
+    const auto first = std::find_if(history_.rbegin(), history_.rend(),
+                                    [&](const Entry& entry) { return last.time - entry.time >= duration; });
+    if (first == history_.rend()) return 1;
+    return 1 - (last.lateness - first->lateness) / std::chrono::duration<double>(last.time - first->time);
+  }
+
+  std::deque<Entry> history_;
+};
+
+}  // namespace tracksplit
