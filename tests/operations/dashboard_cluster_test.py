@@ -40,6 +40,27 @@ class DashboardClusterTest(DashboardTestCase, ClusterTestCase):
         self.run_action("Stop news")
         self.wait_for_text("#channels", "stopped")
         self.assertEqual(self.run_query("channel", "list")["stopped_channels"], ["news"])
+        self.wait_for_text("#timeline a", "refused until it is allowed again")
+
+    def test_lost_quorum_has_no_leader_and_outlasts_a_coordinator(self) -> None:
+        self.start_cluster()
+        self.start_publisher("news")
+        self.run_query("channel", "inspect", "news")
+        edge = next(node for node in self.run_query("node", "list")["nodes"] if node["role"] == "edge")
+        self.start_process(PROGRAM, "watch", "news", "--languages=es", f"--edges={edge['client_address']}")
+        name = self.find_active_coordinator()
+        addresses = self.cluster.get_addresses("admin")
+        del addresses[name]
+        self.open_dashboard(f"http://{addresses.popitem()[1]}/")
+        self.wait_for_text("#summary", "1 viewers")
+        for index in range(3):
+            self.cluster.signal_node(f"merger-{index}", signal.SIGKILL)
+        self.wait_for_text("#timeline", "the log has no quorum")
+        [channel] = self.run_query("channel", "list")["channels"]
+        self.assertEqual((channel["leader"], channel["viewer_count"]), (None, 1))
+        self.cluster.signal_node(name, signal.SIGKILL)
+        # The successor's first answer comes before any merger could have registered with it.
+        self.assertEqual(self.run_query("status")["channels_by_problem"]["no_quorum"], ["news"])
 
     def test_hung_coordinator_is_marked_and_the_others_are_offered(self) -> None:
         self.start_cluster()
@@ -55,7 +76,7 @@ class DashboardClusterTest(DashboardTestCase, ClusterTestCase):
             setTimeout(() => resolve(document.getElementById("stale").checkVisibility()), 4000))"""))
         self.assertCountEqual(self.query_elements("#stale a", "element.host"), addresses.values())
         self.click_element("#stale a")
-        self.wait_for_text("body:not(.stale) #coordinators", "unreachable")
+        self.wait_for_text("body:not(.stale) #coordinators", f"{name}: unreachable")
         self.wait_for_text("#timeline", 'node "merger-0" joined')
 
     def test_expiry_and_sign_out_remove_all_data(self) -> None:

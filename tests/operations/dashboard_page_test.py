@@ -7,7 +7,7 @@ from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
+from urllib.parse import parse_qsl, urlsplit
 
 from dashboard_driver import DashboardTestCase
 
@@ -37,26 +37,48 @@ def make_responses() -> dict[str, Any]:
             "channels_by_problem": {name: by_condition[name] for name in PROBLEMS} | {
                 "under_replicated": ["under_replicated", "fallback"]},
         },
-        "/v1/events": {"events": [{"id": "1", "time": "2026-01-01T00:00:00.000Z", "type": "cluster.notice",
-                                   "text": "<b>" + LONG_NAME}]},
         "/v1/channels": {"channels": [channel]},
         f"/v1/channels/{LONG_NAME}": channel,
     }
+
+
+def select_events(events: list[dict[str, str]], query: str) -> dict[str, Any]:
+    """The id of an event is its index plus one."""
+    parameters = {name: int(value) for name, value in parse_qsl(query)}
+    end = parameters.get("before", len(events) + 1) - 1
+    first = parameters.get("cursor", max(end - parameters.get("last", 0), 0))
+    end = min(end, first + parameters.get("limit", end))
+    return {"events": events[first:end], "next_cursor": str(end), "has_more": end < len(events)}
 
 
 class DashboardPageTest(DashboardTestCase):
     def setUp(self) -> None:
         responses = make_responses()
         self.cluster = responses["/v1/cluster"]
+        self.channel = responses[f"/v1/channels/{LONG_NAME}"]
+        self.events: list[dict[str, str]] = []
+        self.add_event("cluster.notice", "<b>" + LONG_NAME)
+        self.answer_permission = threading.Event()
+        self.addCleanup(self.answer_permission.set)
+        events, answer_permission = self.events, self.answer_permission
 
         class Handler(SimpleHTTPRequestHandler):
             def do_GET(self) -> None:
                 path = urlsplit(self.path).path
                 if not path.startswith("/v1/"):
                     return super().do_GET()
-                self.send_response_only(200 if path in responses else 404)
+                if path == "/v1/events":
+                    return self.send_json(200, select_events(events, urlsplit(self.path).query))
+                self.send_json(200 if path in responses else 404, responses.get(path, {"error": "not found"}))
+
+            def do_DELETE(self) -> None:
+                answer_permission.wait()
+                self.send_json(200, {})
+
+            def send_json(self, status: int, body: Any) -> None:
+                self.send_response_only(status)
                 self.end_headers()
-                self.wfile.write(json.dumps(responses.get(path, {"error": "not found"})).encode())
+                self.wfile.write(json.dumps(body).encode())
 
         handler = partial(Handler, directory=str(ROOT_DIRECTORY / "web/dashboard"))
         server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), handler))
@@ -64,6 +86,10 @@ class DashboardPageTest(DashboardTestCase):
         self.addCleanup(server.shutdown)
         self.open_dashboard(f"http://127.0.0.1:{server.server_port}/#channel={LONG_NAME}")
         self.wait_for_text("#diagnosis", LONG_NAME)
+
+    def add_event(self, event_type: str, text: str, **fields: str) -> None:
+        self.events.append({"id": str(len(self.events) + 1), "time": "2026-01-01T00:00:00.000Z",
+                            "type": event_type, "text": text, **fields})
 
     def wait_for_refresh(self) -> None:
         self.cluster["gauges"]["cluster_viewer_count"] += 1
@@ -103,6 +129,56 @@ class DashboardPageTest(DashboardTestCase):
         self.browser.evaluate_expression("new Promise((resolve) => setTimeout(resolve, 2500))")
         self.send_mouse_event("mouseReleased", position)
         self.wait_for_text("#detail-title", "lagging")
+
+    def test_incident_of_many_channels_keeps_its_cause_in_view(self) -> None:
+        self.add_event("node.failed", "merger-7 has failed", node="merger-7")
+        for index in range(2500):
+            self.add_event("channel.degraded", f"show-{index} stalls", channel=f"show-{index}",
+                           reason="no_quorum")
+        for is_reloaded in (False, True):
+            if is_reloaded:
+                self.query_elements("#timeline tr", "element.remove()")
+                self.browser.call_method("Page.reload")
+            self.wait_for_text("#timeline tr:nth-child(1)", "2,500 channels: degraded (no quorum)")
+            self.wait_for_text("#timeline tr:nth-child(2)", "merger-7 has failed")
+        self.click_element("#timeline button")
+        self.wait_for_text("#timeline tr:nth-child(2) a", "show-2499 stalls")
+
+    def test_timeline_pages_back(self) -> None:
+        for index in range(150):
+            self.add_event("node.joined", f"edge-{index} joined", node=f"edge-{index}")
+        self.wait_for_text("#timeline", "edge-149 joined")
+        self.assertEqual(len(self.query_elements("#timeline tr")), 100)
+        self.click_element("#older-events")
+        self.wait_for_text("#timeline", "<b>W")
+        self.assertEqual(self.query_elements("#older-events", "element.hidden"), [True])
+
+    def test_pending_action_cannot_be_cancelled_and_leaves_a_later_dialog_open(self) -> None:
+        self.click_element("[data-action=Stop]")
+        self.click_element("#confirm")
+        self.assertEqual(self.query_elements("#cancel", "element.disabled"), [True])
+        self.query_elements("#confirmation", "element.close()")
+        self.click_element("[data-action=End]")
+        self.answer_permission.set()
+        for _ in range(2):
+            self.wait_for_refresh()
+        self.wait_for_text("dialog[open]:has(#cancel:enabled) #question", "End")
+
+    def test_ended_channel_can_be_stopped(self) -> None:
+        self.channel.update(state="ended", condition="ended")
+        self.wait_for_text("#detail-title", "ended")
+        self.assertEqual(self.query_elements("#detail-actions button"), ["Stop"])
+
+    def test_merger_filter_ignores_case(self) -> None:
+        self.click_element("#channel-filter")
+        self.cluster["nodes"][0]["name"] = self.channel["replicas"][0] = "Merger-A"
+        self.browser.call_method("Input.insertText", text="mERGER-a")
+        self.wait_for_text("#channels tr:only-child", LONG_NAME)
+
+    def test_overview_cells_can_be_tapped_on_a_phone(self) -> None:
+        self.browser.call_method("Emulation.setDeviceMetricsOverride", width=390, height=800,
+                                 deviceScaleFactor=1, mobile=True)
+        self.assertGreaterEqual(min(self.query_elements("#overview a", "element.offsetHeight")), 24)
 
     def test_long_names_stay_text_and_fit_every_width(self) -> None:
         self.wait_for_text("#timeline", "<b>W")

@@ -80,7 +80,7 @@ export function renderDetail(detail, cluster) {
   const { name, channel, error } = detail;
   updateChildren(getElement("detail-title"), [createText("", name, " "), ...channel ? [createBadge(channel.condition)] : []]);
   const actions = cluster.channels_by_condition.stopped?.includes(name) ? ["Allow"]
-    : channel?.state === "live" ? ["End", "Stop"] : [];
+    : channel?.state === "live" ? ["End", "Stop"] : channel ? ["Stop"] : [];
   updateChildren(getElement("detail-actions"), actions.map((action) => createActionButton(action, name)));
   const findings = error ? [error.message] : channel.diagnosis.length > 0 ? channel.diagnosis : ["No problem found"];
   updateChildren(getElement("diagnosis"), findings.map((text) => createElement("li", {}, text)));

@@ -1,14 +1,7 @@
-// The summary tiles, the nodes and the timeline.
+// The summary tiles and the nodes.
 
 import { createElement, createRow, createText, formatNumber, getElement, updateChildren } from "./dom.js";
-import {
-  compareNames, createActionButton, createBadge, createMeter, filterRows, formatState, getChannelUrl,
-} from "./widgets.js";
-
-const EVENT_CLASSES = {
-  "channel.degraded": "bad", "channel.fell_back": "bad", "node.failed": "bad", "channel.refused": "warning",
-  "channel.continued": "warning", "node.avoided": "warning", "channel.recovered": "good",
-};
+import { compareNames, createActionButton, createBadge, createMeter, filterRows, formatState } from "./widgets.js";
 
 function getNodeState(node) {
   if (node.is_drained && node.state !== "lost") return "drained";
@@ -54,7 +47,7 @@ export function renderSummary(cluster) {
     createTile("Channels", gauges.live_channel_count, "",
       createText("muted", `${formatNumber(cluster.channels_by_condition.healthy?.length ?? 0)} healthy`),
       createText("muted", `${formatNumber(gauges.cluster_viewer_count)} viewers`)),
-    createProblemTile("No output", ["no_quorum", "stalled", "no_input", "no_edge"], "bad", cluster),
+    createProblemTile("No output", ["no_quorum", "stalled", "suspended", "no_input", "no_edge"], "bad", cluster),
     createProblemTile("Degraded", ["falling_behind", "no_picture", "no_audio", "fallback", "lagging"], "bad", cluster),
     createProblemTile("Under-replicated", ["under_replicated"], "warning", cluster),
     createTile("Nodes up", countNodes("up"), "",
@@ -71,19 +64,4 @@ export function renderNodes(cluster) {
   updateChildren(getElement("nodes"), nodes.map((node) => createRow(
     node.node_id, node.name, node.role.replace("_processor", ""), createBadge(getNodeState(node)), node.zone,
     node.item_count, createMeter(node.pressure), node.state === "up" ? createActionButton("Drain", node.name) : "")));
-}
-
-function createEventRow({ id, time, type, channel, text }) {
-  const date = new Date(time);
-  const day = date.toDateString() === new Date().toDateString() ? {} : { month: "short", day: "numeric" };
-  const className = EVENT_CLASSES[type] ?? "";
-  return createRow(id,
-    createElement("time", { datetime: time, title: time, class: "muted" }, date.toLocaleTimeString("en-GB", day)),
-    channel ? createElement("a", { href: getChannelUrl(channel), class: className }, text) : createText(className, text));
-}
-
-/** Moves are recorded about a second after they happened, so the order is that of the times, not of the ids. */
-export function renderTimeline(events) {
-  const newestFirst = events.toReversed().sort((first, second) => second.time.localeCompare(first.time));
-  updateChildren(getElement("timeline"), newestFirst.map(createEventRow));
 }

@@ -2,9 +2,10 @@
 // mergers nothing that grows with the number of channels.
 
 import { filterChannels, renderChannels, renderDetail, selectPage } from "./channel_view.js";
-import { renderNodes, renderSummary, renderTimeline } from "./cluster_view.js";
+import { renderNodes, renderSummary } from "./cluster_view.js";
 import { createElement, createText, getElement, updateChildren } from "./dom.js";
 import { callApi, getToken, hasTokenExpired, removeToken, storeToken } from "./session.js";
+import { Timeline } from "./timeline.js";
 import { formatAge } from "./widgets.js";
 
 const REFRESH_INTERVAL_MS = 1500;
@@ -12,7 +13,6 @@ const MAX_CURRENT_AGE_MS = 3500;
 const AGE_UPDATE_INTERVAL_MS = 250;
 const TYPING_DELAY_MS = 200;
 const ACTION_TIMEOUT_MS = 15_000;
-const TIMELINE_EVENT_COUNT = 200;
 // The active coordinator builds the whole channel list on its event loop, so it is fetched rarely.
 const REPLICA_LIFETIME_MS = 10_000;
 
@@ -24,7 +24,7 @@ const ACTIONS = {
 };
 
 const createEmptyData = () => ({
-  cluster: null, events: [], figures: new Map(), replicas: new Map(), replicaExpiryMs: 0, detail: null, error: null,
+  cluster: null, timeline: new Timeline(), figures: new Map(), replicas: new Map(), replicaExpiryMs: 0, detail: null, error: null,
   // When the shown data was requested. Date.now() keeps running while the machine sleeps.
   timeMs: Date.now(),
 });
@@ -68,7 +68,7 @@ function renderPage() {
   renderSummary(data.cluster);
   renderChannels(channels, page, data.figures);
   renderNodes(data.cluster);
-  renderTimeline(data.events);
+  data.timeline.render();
   renderDetail(data.detail?.name === getSelectedName() ? data.detail : null, data.cluster);
 }
 
@@ -87,8 +87,9 @@ function signOut(message) {
 
 /** Fetches each channel's mergers, which only a filter that names a merger needs. */
 async function fetchReplicas(cluster) {
-  const text = getElement("channel-filter").value.trim();
-  if (!cluster.nodes.some((node) => node.role === "merger" && node.name === text)) return { replicas: new Map(), replicaExpiryMs: 0 };
+  const text = getElement("channel-filter").value.trim().toLowerCase();
+  const isNamed = (node) => node.role === "merger" && node.name.toLowerCase() === text;
+  if (!cluster.nodes.some(isNamed)) return { replicas: new Map(), replicaExpiryMs: 0 };
   if (Date.now() < data.replicaExpiryMs) return { replicas: data.replicas };
   const { channels } = await callApi("channels");
   return {
@@ -99,12 +100,12 @@ async function fetchReplicas(cluster) {
 
 async function fetchData() {
   const timeMs = Date.now();
-  const [cluster, { events }] = await Promise.all([callApi("cluster"), callApi(`events?last=${TIMELINE_EVENT_COUNT}`)]);
+  const [cluster] = await Promise.all([callApi("cluster"), data.timeline.fetchEvents()]);
   const replicaData = await fetchReplicas(cluster);
   const names = selectPage(filterChannels(cluster, replicaData.replicas), pageIndex).channels.map(({ name }) => name);
   const { channels } = names.length > 0 ? await callApi(`channels?${new URLSearchParams({ names })}`) : { channels: [] };
   const figures = new Map(channels.filter((channel) => channel.is_current).map((channel) => [channel.name, channel]));
-  return { cluster, events, figures, timeMs, error: null, ...replicaData };
+  return { cluster, figures, timeMs, error: null, ...replicaData };
 }
 
 /** Runs beside the refreshes, because a hung merger delays only this request. */
@@ -141,6 +142,11 @@ function showPage(index) {
   scheduleRefresh(TYPING_DELAY_MS);
 }
 
+/** A request cannot be cancelled once it is sent. */
+function setActionPending(isPending) {
+  for (const id of ["confirm", "cancel"]) getElement(id).disabled = isPending;
+}
+
 function confirmAction(action, name) {
   const { method, path, effect } = ACTIONS[action];
   const button = getElement("confirm");
@@ -148,17 +154,19 @@ function confirmAction(action, name) {
   getElement("effect").textContent = effect;
   getElement("action-error").textContent = "";
   button.textContent = action;
-  button.onclick = async () => {
-    button.disabled = true;
-    try {
-      await callApi(path.replace("NAME", encodeURIComponent(name)), { method, timeoutMs: ACTION_TIMEOUT_MS });
-      getElement("confirmation").close();
-    } catch (error) {
-      getElement("action-error").textContent = error.status ? error.message : `${error.message}; the request may have taken effect`;
-    }
-    button.disabled = false;
+  const sendRequest = async () => {
+    setActionPending(true);
+    const error = await callApi(path.replace("NAME", encodeURIComponent(name)), { method, timeoutMs: ACTION_TIMEOUT_MS })
+      .then(() => null, (reason) => reason);
     scheduleRefresh(0);
+    // Browsers let a repeated Escape close any dialog, so it may belong to another action by now.
+    if (button.onclick !== sendRequest) return;
+    setActionPending(false);
+    if (!error) return getElement("confirmation").close();
+    getElement("action-error").textContent = error.status ? error.message : `${error.message}; the request may have taken effect`;
   };
+  button.onclick = sendRequest;
+  setActionPending(false);
   getElement("confirmation").showModal();
 }
 
@@ -178,6 +186,10 @@ function signIn(event) {
 
 document.addEventListener("click", ({ target: { dataset } }) => {
   if (dataset.action) confirmAction(dataset.action, dataset.name);
+  if (dataset.group) {
+    data.timeline.toggleGroup(dataset.group);
+    renderPage();
+  }
   if (!dataset.filter) return;
   getElement("channel-filter").value = dataset.filter;
   showPage(0);
@@ -191,6 +203,13 @@ getElement("next-page").addEventListener("click", () => showPage(pageIndex + 1))
 getElement("channel-filter").addEventListener("input", () => showPage(0));
 getElement("node-filter").addEventListener("input", renderPage);
 getElement("cancel").addEventListener("click", () => getElement("confirmation").close());
+getElement("confirmation").addEventListener("cancel", (event) => {
+  if (getElement("cancel").disabled) event.preventDefault();
+});
+getElement("older-events").addEventListener("click", () => {
+  data.timeline.addPage();
+  scheduleRefresh(0);
+});
 getElement("login").addEventListener("submit", signIn);
 getElement("sign-out").addEventListener("click", () => signOut(""));
 window.addEventListener("hashchange", () => {

@@ -4,7 +4,7 @@ import { createElement, createText, getElement } from "./dom.js";
 
 /** The conditions of a channel, the worst first, with their colours. */
 export const CONDITION_CLASSES = {
-  no_quorum: "bad", stalled: "bad", no_input: "bad", no_edge: "bad",
+  no_quorum: "bad", stalled: "bad", suspended: "bad", no_input: "bad", no_edge: "bad",
   falling_behind: "bad", no_picture: "bad", no_audio: "bad",
   fallback: "bad", lagging: "warning", under_replicated: "warning", unknown: "muted", starting: "muted",
   healthy: "good", stopping: "muted", stopped: "muted", ended: "muted",

@@ -70,7 +70,10 @@ class AdminServer::Impl {
                 [this](auto id, const HttpRequest& request) { handle_request(id, request); },
                 {.max_connection_count = max_connection_count, .tls = make_tls_context(TlsUsage::server)}),
         address_(server_.get_address()),
-        thread_([this] { loop_.run(); }) {}
+        thread_([this] {
+          cluster_.fetch_coordinator_names();
+          loop_.run();
+        }) {}
   ~Impl() { loop_.stop(); }
   Impl(const Impl&) = delete;
   Impl& operator=(const Impl&) = delete;

@@ -22,13 +22,13 @@ bool is_leader(const json& status) { return status.is_object() && status.value("
 /// A query to a node that the coordinator knows to have failed would only wait for its timeout.
 bool is_running(const json& node) { return node.at("state") == "up" || node.at("state") == "draining"; }
 
-json describe_coordinator(const std::string& address, const json& status) {
-  if (!status.is_object()) return {{"address", address}, {"name", nullptr}, {"state", "unreachable"}};
+json describe_coordinator(const std::string& address, const json& name, const json& status) {
+  if (!status.is_object()) return {{"address", address}, {"name", name}, {"state", "unreachable"}};
   const char* state = is_leader(status)                 ? "active"
                       : status.value("is_ready", false) ? "standby"
                                                         : "not_ready";
   return {{"address", address},
-          {"name", status.value("name", "")},
+          {"name", name},
           {"state", state},
           {"admin_address", status.value("admin_address", "")}};
 }
@@ -67,6 +67,24 @@ ClusterClient::ClusterClient(Runtime& runtime, std::vector<std::string> coordina
     : runtime_(runtime), coordinator_addresses_(std::move(coordinator_addresses)) {}
 
 ClusterClient::~ClusterClient() = default;
+
+void ClusterClient::fetch_coordinator_names() {
+  query_statuses(coordinator_addresses_, "", [this](const Answers& answers) {
+    store_coordinator_names(answers);
+    const auto is_unnamed = [this](const std::string& address) {
+      return coordinator_names_[address].is_null();
+    };
+    if (std::ranges::any_of(coordinator_addresses_, is_unnamed))
+      start_operation(status_timeout, [this](Operation&) { fetch_coordinator_names(); });
+  });
+}
+
+void ClusterClient::store_coordinator_names(const Answers& answers) {
+  for (size_t index = 0; index < answers.statuses.size(); ++index) {
+    if (const json& status = answers.statuses[index]; status.is_object())
+      coordinator_names_[coordinator_addresses_[index]] = status.value("name", "");
+  }
+}
 
 void ClusterClient::get_cluster(const Handler& on_result) {
   query_leader("!", on_result, [on_result](json status) {
@@ -200,14 +218,16 @@ void ClusterClient::query_statuses(const std::vector<std::string>& addresses, co
 void ClusterClient::query_leader(const std::string& channel, const Handler& on_result,
                                  LeaderHandler on_leader) {
   const auto on_answers = [this, channel, on_result, on_leader = std::move(on_leader)](Answers answers) {
+    store_coordinator_names(answers);
     json coordinators = json::array();
     std::vector<std::string> states;
     std::vector<std::string> leader_addresses;
     for (size_t index = 0; index < answers.statuses.size(); ++index) {
       const json& status = answers.statuses[index];
-      coordinators.push_back(describe_coordinator(coordinator_addresses_[index], status));
+      const std::string& address = coordinator_addresses_[index];
+      coordinators.push_back(describe_coordinator(address, coordinator_names_[address], status));
       const std::string state = coordinators.back()["state"];
-      states.push_back(coordinator_addresses_[index] + " is " + state);
+      states.push_back(fmt::format("{} is {}", address, state));
       if (state == "unreachable") states.back() += " (" + answers.errors[index] + ")";
       if (state == "standby") leader_addresses = {status.value("leader_address", "")};
     }

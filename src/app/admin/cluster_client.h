@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/net/runtime.h"
@@ -26,6 +27,9 @@ class ClusterClient {
   ClusterClient(Runtime& runtime, std::vector<std::string> coordinator_addresses);
   ~ClusterClient();
 
+  /// Asks in the background until every coordinator has told its name, so that it can be named after a
+  /// failure.
+  void fetch_coordinator_names();
   /// Coordinators, pools, nodes, gauges and recent events, and the condition of every channel.
   void get_cluster(const Handler& on_result);
   /// `nodes`: every node in the directory.
@@ -52,6 +56,7 @@ class ClusterClient {
   /// Stops waiting for the other nodes shortly after the active coordinator has answered.
   void query_statuses(const std::vector<std::string>& addresses, const std::string& channel,
                       std::function<void(Answers)> on_done);
+  void store_coordinator_names(const Answers& answers);
   /// Passes the status of the active coordinator, with `coordinators` added, or fails `on_result`.
   void query_leader(const std::string& channel, const Handler& on_result, LeaderHandler on_leader);
   /// `status` is the active coordinator's; `findings` are those of the ingests.
@@ -66,6 +71,8 @@ class ClusterClient {
 
   Runtime& runtime_;
   std::vector<std::string> coordinator_addresses_;
+  /// By address, as last reported.
+  std::map<std::string, nlohmann::json> coordinator_names_;
   std::list<Operation> operations_;
 };
 

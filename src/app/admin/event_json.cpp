@@ -50,6 +50,10 @@ EventQuery parse_event_query(const std::map<std::string, std::string>& parameter
         throw std::invalid_argument(
             fmt::format("cursor={:?} is neither a next_cursor nor an event's id", text));
       query.cursor = number;
+    } else if (name == "before") {
+      if (!number || number == 0U)
+        throw std::invalid_argument(fmt::format("before={:?} is not an event's id", text));
+      query.end_id = *number;
     } else if (name == "limit" || name == "last") {
       if (!number || number == 0U || number > max_event_page_size)
         throw std::invalid_argument(
@@ -57,11 +61,12 @@ EventQuery parse_event_query(const std::map<std::string, std::string>& parameter
       query.max_count = *number;
     } else {
       throw std::invalid_argument(
-          fmt::format("unknown parameter {:?}; expected cursor, limit or last", name));
+          fmt::format("unknown parameter {:?}; expected cursor, limit, last or before", name));
     }
   }
   if (parameters.contains("last")) {
-    if (parameters.size() > 1) throw std::invalid_argument("last cannot be combined with cursor or limit");
+    if (parameters.contains("cursor") || parameters.contains("limit"))
+      throw std::invalid_argument("last cannot be combined with cursor or limit");
     query.cursor.reset();
   }
   return query;

@@ -55,9 +55,12 @@ inline constexpr uint32_t max_event_page_size = 1000;
 /// Asks the active coordinator for committed events. Any other coordinator answers with an AdminReply.
 struct EventQuery {
   static constexpr MessageType type = 231;
+  static constexpr size_t base_field_count = 2;
   /// The id of the last event that the caller has; zero starts at the oldest one. Empty selects the newest.
   std::optional<uint64_t> cursor;
   uint32_t max_count = 100;
+  /// Unless zero, only events with a lower id are selected.
+  uint64_t end_id = 0;
 };
 
 struct EventPage {

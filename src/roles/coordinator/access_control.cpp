@@ -19,6 +19,14 @@ std::string describe_block(const AccessBlock& block) {
   return fmt::format("{} {:?}", block.kind == BlockKind::channel ? "channel" : "token or key", block.name);
 }
 
+AdminReply announce_block(const ClusterState& state, const AccessBlock& block, std::string_view predicate) {
+  const std::string message = fmt::format("{} {}", describe_block(block), predicate);
+  state.record_event(ClusterEvent{.type = event_types::cluster_notice,
+                                  .channel = block.kind == BlockKind::channel ? block.name : "",
+                                  .text = message});
+  return {AdminOutcome::ok, message};
+}
+
 AdminReply add_block(ClusterState& state, const AccessBlock& block) {
   const std::set<AccessBlock>& blocks = state.get_view().get_blocks();
   const bool is_token = block.kind == BlockKind::credential && is_token_id(block.name);
@@ -29,24 +37,21 @@ AdminReply add_block(ClusterState& state, const AccessBlock& block) {
                         describe_block(block), limit)};
   }
   state.set_blocked(block, true);
-  const std::string message =
-      fmt::format("{} is {}, and refused until it is allowed again", describe_block(block),
-                  block.kind == BlockKind::channel ? "stopping" : "revoked");
-  state.record_event(message);
-  return {AdminOutcome::ok, message};
+  return announce_block(state, block,
+                        fmt::format("is {}, and refused until it is allowed again",
+                                    block.kind == BlockKind::channel ? "stopping" : "revoked"));
 }
 
 }  // namespace
 
 AdminReply stop_channel(ClusterState& state, const std::string& name) {
   const AccessBlock block{BlockKind::channel, name};
-  if (state.get_view().find_channel_by_name(name) == nullptr &&
-      !state.get_view().get_blocks().contains(block))
-    return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
   std::vector<ChannelEntry> incarnations;
   for (const auto& [id, channel] : state.get_view().get_channels()) {
     if (channel.name == name) incarnations.push_back(channel);
   }
+  if (incarnations.empty() && !state.get_view().get_blocks().contains(block))
+    return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
   for (ChannelEntry& channel : incarnations) {
     channel.is_stopped = true;
     if (channel.state == ChannelState::live) {
@@ -76,9 +81,7 @@ AdminReply remove_block(ClusterState& state, const AccessBlock& block) {
   if (!state.get_view().get_blocks().contains(block))
     return {AdminOutcome::not_found, describe_block(block) + " is not blocked"};
   state.set_blocked(block, false);
-  const std::string message = describe_block(block) + " is allowed again";
-  state.record_event(message);
-  return {AdminOutcome::ok, message};
+  return announce_block(state, block, "is allowed again");
 }
 
 AdminReply adopt_channel(ClusterState& state, ChannelId id, const ChannelRequest& request) {

@@ -65,6 +65,8 @@ class ChannelHealth {
 
   /// Null unless a leader has reported lately.
   const OutputActivity* get_output() const { return is_reported_ ? &output_ : nullptr; }
+  /// As last reported. Viewers stay connected while the channel has no leader.
+  uint32_t get_viewer_count() const { return output_.viewer_count; }
   const std::optional<PublisherActivity>& get_publisher() const { return publisher_; }
   NodeId get_ingest() const { return publisher_ ? ingest_ : NodeId::none; }
   /// The time since the output last advanced, as of the last update; empty before it has.

@@ -27,7 +27,7 @@ ChannelMonitor::ChannelMonitor(ClusterState& state, const std::vector<StoreWrite
   for (const StoreWrite& entry : stored_entries) {
     if (!entry.key.starts_with(key_prefix)) continue;
     auto stored = decode_value<StoredIncident>(entry);
-    incidents_[stored.channel].problem_names = std::move(stored.problem_names);
+    incidents_[stored.channel] = {.problem_names = std::move(stored.problem_names), .is_inherited = true};
   }
 }
 
@@ -108,6 +108,11 @@ void ChannelMonitor::announce_changes(const ChannelEntry& channel, const Channel
   std::erase(problems, ChannelProblem::under_replicated);
   if (problems.empty() && (!incidents_.contains(channel.id) || !health.get_output_age())) return;
   Incident& incident = incidents_[channel.id];
+  // A stall is detected only after the channel has been watched for a while.
+  const OutputActivity* output = health.get_output();
+  if (!problems.empty() ||
+      (output != nullptr && output->output_age && *output->output_age < max_normal_interruption))
+    incident.is_inherited = false;
   const auto is_announced = [&](const char* name) {
     return std::ranges::count(incident.problem_names, name) != 0;
   };
@@ -152,13 +157,32 @@ const ChannelHealth* ChannelMonitor::find_health(const ChannelEntry& channel) co
   return item == healths_.end() || !is_live(&channel) ? nullptr : &item->second;
 }
 
+std::vector<ChannelProblem> ChannelMonitor::list_problems(const ChannelEntry& channel) const {
+  if (!is_live(&channel)) return {};
+  const ChannelHealth* health = find_health(channel);
+  std::vector<ChannelProblem> problems =
+      health == nullptr ? std::vector<ChannelProblem>() : health->get_problems();
+  if (health == nullptr && assess_replicas(channel).is_under_replicated)
+    problems = {ChannelProblem::under_replicated};
+  const auto incident = incidents_.find(channel.id);
+  if (incident == incidents_.end() || !incident->second.is_inherited) return problems;
+  std::vector<ChannelProblem> all_problems;
+  for (size_t index = 0; index < channel_problem_names.size(); ++index) {
+    const auto problem = static_cast<ChannelProblem>(index);
+    if (std::ranges::count(problems, problem) != 0 ||
+        std::ranges::count(incident->second.problem_names, get_problem_name(problem)) != 0)
+      all_problems.push_back(problem);
+  }
+  return all_problems;
+}
+
 const char* ChannelMonitor::get_condition(const ChannelEntry& channel) const {
   if (channel.is_stopped && state_.get_view().get_blocks().contains({BlockKind::channel, channel.name}))
     return "stopped";
   if (channel.state != ChannelState::live) return channel_state_names.at(to_integer(channel.state));
+  if (const auto problems = list_problems(channel); !problems.empty())
+    return get_problem_name(problems.front());
   const ChannelHealth* health = find_health(channel);
-  if (health != nullptr && !health->get_problems().empty())
-    return get_problem_name(health->get_problems().front());
   if (health != nullptr && health->get_output_age()) return "healthy";
   const bool was_live_at_election = state_.get_status(channel.id).state_time == Instant();
   return was_live_at_election ? "unknown" : "starting";

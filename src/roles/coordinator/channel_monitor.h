@@ -23,6 +23,8 @@ class ChannelMonitor {
 
   /// Null unless the channel is live and has been checked.
   const ChannelHealth* find_health(const ChannelEntry& channel) const;
+  /// The worst first. After an election they are the predecessor's, until the channel has been judged again.
+  std::vector<ChannelProblem> list_problems(const ChannelEntry& channel) const;
   /// The name of its worst problem, or else "healthy", "unknown", "stopped" or the name of its state.
   const char* get_condition(const ChannelEntry& channel) const;
 
@@ -32,6 +34,8 @@ class ChannelMonitor {
     std::vector<std::string> problem_names;
     /// Since then, none of them has been present.
     std::optional<Instant> improvement_time;
+    /// An earlier coordinator announced it, and this one has no verdict yet.
+    bool is_inherited = false;
   };
 
   /// Returns null unless the channel is live.

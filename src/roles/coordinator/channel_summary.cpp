@@ -30,10 +30,9 @@ std::map<std::string_view, const ChannelEntry*> select_current_incarnations(cons
   return channels;
 }
 
-std::vector<const char*> list_problem_names(const ChannelHealth* health) {
+std::vector<const char*> list_problem_names(const ChannelMonitor& monitor, const ChannelEntry& channel) {
   std::vector<const char*> names;
-  if (health != nullptr)
-    std::ranges::transform(health->get_problems(), std::back_inserter(names), get_problem_name);
+  std::ranges::transform(monitor.list_problems(channel), std::back_inserter(names), get_problem_name);
   return names;
 }
 
@@ -45,16 +44,28 @@ void add_figures(json& description, const ClusterState& state, const ChannelEntr
     description["ingest"] = get_node_name(state, health.get_ingest());
   }
   if (const auto age = health.get_output_age()) description["output_age_ms"] = *age / 1ms;
+  if (health.get_output() != nullptr || health.get_output_age())
+    description["viewer_count"] = health.get_viewer_count();
   const OutputActivity* output = health.get_output();
   if (output == nullptr) return;
   description["video_kbps"] = output->kbps.video;
   description["audio_kbps"] = output->kbps.audio;
-  description["viewer_count"] = output->viewer_count;
   if (output->picture_size != PictureSize{}) description["picture_size"] = output->picture_size.format();
   if (health.is_output_advancing()) {
     const Duration delay = output->delay + (publisher ? publisher->backlog : 0us);
     description["delay_ms"] = std::max(delay, channel.config->request.playout_delay) / 1ms;
   }
+}
+
+/// The directory keeps the last leader, also when that merger has failed or lost its quorum.
+NodeId find_current_leader(const ClusterState& state, const ChannelEntry& channel,
+                           const ChannelHealth* health) {
+  const NodeId leader = state.get_status(channel.id).leader;
+  const bool has_quorum =
+      health == nullptr || std::ranges::count(health->get_problems(), ChannelProblem::no_quorum) == 0;
+  const bool is_connected =
+      state.get_view().find_node(leader) != nullptr && state.get_status(leader).is_connected;
+  return has_quorum && is_connected ? leader : NodeId::none;
 }
 
 json describe_channel(const ClusterState& state, const ChannelMonitor& monitor, const ChannelEntry& channel) {
@@ -65,10 +76,10 @@ json describe_channel(const ClusterState& state, const ChannelMonitor& monitor, 
   description["incarnation"] = to_integer(channel.id);
   description["state"] = channel_state_names.at(to_integer(channel.state));
   description["condition"] = monitor.get_condition(channel);
-  description["problems"] = list_problem_names(health);
+  description["problems"] = list_problem_names(monitor, channel);
   description["diagnosis"] = json::array();
   description["languages"] = json::array();
-  description["leader"] = get_node_name(state, state.get_status(channel.id).leader);
+  description["leader"] = get_node_name(state, find_current_leader(state, channel, health));
   description["replicas"] = list_node_names(state, channel.replicas);
   description["retiring"] = list_node_names(state, channel.retiring);
   description["placement_version"] = channel.placement_version;
@@ -92,10 +103,10 @@ void add_channel_gauges(StatusDocument& status, const ClusterState& state, const
   for (const auto& [id, channel] : state.get_view().get_channels()) {
     ++state_counts.at(to_integer(channel.state));
     moving_count += channel.state == ChannelState::live && !channel.retiring.empty();
-    const ChannelHealth* health = monitor.find_health(channel);
-    if (health == nullptr) continue;
-    for (const ChannelProblem problem : health->get_problems()) ++problem_counts.at(to_integer(problem));
-    if (const OutputActivity* output = health->get_output()) viewer_count += output->viewer_count;
+    for (const ChannelProblem problem : monitor.list_problems(channel))
+      ++problem_counts.at(to_integer(problem));
+    if (const ChannelHealth* health = monitor.find_health(channel))
+      viewer_count += health->get_viewer_count();
   }
   const auto add_gauges = [&](const auto& names, const auto& counts) {
     for (size_t index = 0; index < names.size(); ++index)
@@ -114,8 +125,7 @@ void add_name_lists(json& details, const ClusterState& state, const ChannelMonit
   const auto channels = select_current_incarnations(state);
   for (const auto& [name, channel] : channels) {
     by_condition[monitor.get_condition(*channel)].push_back(name);
-    for (const char* problem : list_problem_names(monitor.find_health(*channel)))
-      by_problem[problem].push_back(name);
+    for (const char* problem : list_problem_names(monitor, *channel)) by_problem[problem].push_back(name);
   }
   // A stop outlasts the channel's entry.
   for (const AccessBlock& block : state.get_view().get_blocks()) {

@@ -65,9 +65,13 @@ void EventLog::handle_commit() {
 
 EventPage EventLog::list_events(const EventQuery& query) const {
   const ptrdiff_t max_count = std::min(query.max_count, max_event_page_size);
-  const auto first = query.cursor ? std::ranges::upper_bound(committed_, *query.cursor, {}, &ClusterEvent::id)
-                                  : committed_.end() - std::min(max_count, std::ssize(committed_));
-  const auto end = first + std::min(max_count, committed_.end() - first);
+  const auto limit = query.end_id == 0
+                         ? committed_.end()
+                         : std::ranges::lower_bound(committed_, query.end_id, {}, &ClusterEvent::id);
+  const auto first =
+      query.cursor ? std::ranges::upper_bound(committed_.begin(), limit, *query.cursor, {}, &ClusterEvent::id)
+                   : limit - std::min(max_count, limit - committed_.begin());
+  const auto end = first + std::min(max_count, limit - first);
   const uint64_t cursor = query.cursor.value_or(0);
   const uint64_t previous_id = first == committed_.begin() ? 0 : std::prev(first)->id;
   return {.events = {first, end},
