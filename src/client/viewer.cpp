@@ -34,6 +34,7 @@ class Viewer::Impl {
   void set_reading_paused(bool is_paused) { connection_.set_reading_paused(is_paused); }
   void set_addresses(std::vector<std::string> addresses) { connection_.set_addresses(std::move(addresses)); }
   std::optional<Cursor> get_cursor() const { return options_.cursor; }
+  RenditionIndex get_rendition() const { return rendition_; }
 
  private:
   void send_request(ServerConnection& server, uint8_t redirect_count) const {
@@ -42,13 +43,14 @@ class Viewer::Impl {
                              .token = options_.token,
                              .cursor = options_.cursor,
                              .pin_incarnation = options_.pin_incarnation,
-                             .redirect_count = redirect_count});
+                             .redirect_count = redirect_count,
+                             .rendition = options_.is_adaptive ? std::optional(rendition_) : std::nullopt});
   }
 
   // Each path calls the application last, because a handler may destroy the viewer.
   void handle_frame(const Frame& frame) {
-    dispatch_frame<Bundle, WatchAccepted, SalvageAvailable, WatchEnded, ChannelSuspension>(
-        frame, [this](const auto& message) { handle_message(message); });
+    dispatch_frame<Bundle, WatchAccepted, SalvageAvailable, WatchEnded, ChannelSuspension, RenditionChange,
+                   BundlesSkipped>(frame, [this](const auto& message) { handle_message(message); });
   }
 
   void handle_message(const Bundle& bundle) {
@@ -57,12 +59,34 @@ class Viewer::Impl {
       return reject_server(fmt::format("received bundle index={}, expected {}", bundle.index, next_index_));
     }
     if (next_index_++ < options_.cursor->next_bundle) return;
+    if (rendition_ != connection_rendition_ && has_decoder_state_ &&
+        connection_rendition_ != audio_only_rendition && !bundle.video.is_independent()) {
+      // The rendition changed on only one of the two connections of a hedge.
+      return reject_server(
+          fmt::format("received rendition={}, expected {}", connection_rendition_, rendition_));
+    }
+    rendition_ = connection_rendition_;
+    has_decoder_state_ = true;
     ++options_.cursor->next_bundle;
     if (!bundle.video.frames.empty()) {
       lag_.add_bundle(runtime_.now(), bundle.video.frames.back().unit.timestamp);
       connection_.set_lag(lag_.get_lag());
     }
     if (handlers_.on_bundle) handlers_.on_bundle(bundle);
+  }
+
+  void handle_message(const RenditionChange& change) { connection_rendition_ = change.rendition; }
+
+  void handle_message(const BundlesSkipped& skipped) {
+    if (!options_.is_adaptive || !connection_.is_accepted() || skipped.first_bundle != next_index_ ||
+        skipped.end_bundle < next_index_) {
+      return reject_server(fmt::format("received a skip from bundle={} to {} at bundle={}",
+                                       skipped.first_bundle, skipped.end_bundle, next_index_));
+    }
+    next_index_ = skipped.end_bundle;
+    if (next_index_ <= options_.cursor->next_bundle) return;
+    const BundleIndex first_bundle = std::exchange(options_.cursor->next_bundle, next_index_);
+    if (handlers_.on_skip) handlers_.on_skip({first_bundle, next_index_});
   }
 
   void handle_message(WatchAccepted accepted) {
@@ -79,7 +103,11 @@ class Viewer::Impl {
                       to_integer(options_.cursor->incarnation), options_.cursor->next_bundle));
     }
     has_been_accepted_ = true;
-    if (options_.cursor != accepted.cursor) lag_ = {};
+    connection_rendition_ = best_rendition;
+    if (options_.cursor != accepted.cursor) {
+      lag_ = {};
+      has_decoder_state_ = false;
+    }
     options_.cursor = accepted.cursor;
     connection_.mark_accepted(accepted.write_interval);
     connection_.set_lag(lag_.get_lag());
@@ -136,6 +164,10 @@ class Viewer::Impl {
   LagEstimator lag_;
   /// Of the current connection.
   BundleIndex next_index_ = 0;
+  RenditionIndex connection_rendition_ = best_rendition;
+  /// Of the last delivered bundle.
+  RenditionIndex rendition_ = best_rendition;
+  bool has_decoder_state_ = false;
   bool has_been_accepted_ = false;
 };
 
@@ -146,5 +178,6 @@ Viewer::~Viewer() = default;
 void Viewer::set_addresses(std::vector<std::string> addresses) { impl_->set_addresses(std::move(addresses)); }
 void Viewer::set_reading_paused(bool is_paused) { impl_->set_reading_paused(is_paused); }
 std::optional<Cursor> Viewer::get_cursor() const { return impl_->get_cursor(); }
+RenditionIndex Viewer::get_rendition() const { return impl_->get_rendition(); }
 
 }  // namespace tracksplit

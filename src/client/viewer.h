@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/net/runtime.h"
-#include "protocol/client/client_messages.h"
+#include "protocol/client/rendition_messages.h"
 
 namespace tracksplit {
 
@@ -16,6 +16,8 @@ struct ViewerOptions {
   bool pin_incarnation = false;
   /// Keeps retrying while the channel does not exist yet.
   bool wait_for_channel = false;
+  /// Lets the edge send a lower rendition or audio alone, and skip bundles, while the link is too slow.
+  bool is_adaptive = false;
 };
 
 /// Watches one output. It reconnects by itself and resumes at its cursor, so each bundle arrives once.
@@ -37,6 +39,8 @@ class Viewer {
     std::function<void(const Cursor& cursor)> on_salvage;
     /// The cluster has suspended or resumed the channel.
     std::function<void(const ChannelSuspension& suspension)> on_suspension;
+    /// With `is_adaptive`. The next bundle's video starts with a keyframe.
+    std::function<void(const BundlesSkipped& skipped)> on_skip;
   };
 
   Viewer(Runtime& runtime, ViewerOptions options, Handlers handlers);
@@ -47,6 +51,8 @@ class Viewer {
   /// Replaces the addresses for later reconnects.
   void set_addresses(std::vector<std::string> addresses);
   std::optional<Cursor> get_cursor() const;
+  /// Of the last bundle. A new one starts with a keyframe.
+  RenditionIndex get_rendition() const;
 
  private:
   class Impl;

@@ -8,12 +8,14 @@ function(add_browser_tests script browser)
     add_test(NAME player.${browser}.${name} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script}
                                                     $<TARGET_FILE:tracksplit> ${browser} -k test_${name})
     set_tests_properties(player.${browser}.${name} PROPERTIES LABELS fault_scenario PROCESSORS 4 TIMEOUT 300
+                         SKIP_RETURN_CODE 77
                          ENVIRONMENT_MODIFICATION PYTHONPATH=set:${PROJECT_SOURCE_DIR}/tools/player_bench)
   endforeach()
 endfunction()
 
 foreach(browser chromium firefox)
   add_browser_tests(browser_test.py ${browser} faults encoders)
+  add_browser_tests(weak_link_test.py ${browser} weak_link)
   add_browser_tests(viewer_test.py ${browser} takeover return)
 endforeach()
 add_browser_tests(viewer_test.py chromium edge hls page)

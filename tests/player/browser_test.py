@@ -7,49 +7,16 @@ import signal
 import statistics
 import sys
 import unittest
-from contextlib import ExitStack
 from dataclasses import replace
 
 from browsers import wait_for_page
 from local_cluster import wait_until
-from recording import Recording, record_beeps, take_recording
+from sync_fixture import BEEP_COUNT, MAX_SKEW_S, SyncFixture
 from timed_encoder import FRAME_RATE
-from viewing_session import CHANNEL, ROLES, ViewingSession
-
-MAX_SKEW_S = 0.04
-# A busy machine delays single callbacks of the probe, so sync is the median of this many beeps.
-BEEP_COUNT = 7
-STATE_EXPRESSION = """[player.state, player.marks, video.readyState, video.playbackRate, video.currentTime,
-  Array.from(video.buffered, (_, index) => [video.buffered.start(index), video.buffered.end(index)]),
-  video.error?.message, probe.records.pictures.at(-1)]"""
+from viewing_session import CHANNEL, ROLES
 
 
-class BrowserTest(unittest.TestCase):
-    program = ""
-    browser_name = ""
-
-    def setUp(self) -> None:
-        self.session = ViewingSession(self.enterContext(ExitStack()), self.program, self.browser_name)
-        self.browser = self.session.browser
-        self.encoder = self.session.start_encoder(height=180)
-        self.session.open_player()
-        self.addCleanup(lambda: print("final state:", self.browser.evaluate_expression(STATE_EXPRESSION)))
-        record_beeps(self.browser)
-        self.recording = Recording([], [], [], [])
-
-    def expect_sync(self, step: str) -> None:
-        self.recording.extend(take_recording(self.browser))
-        recording = Recording([], [], [], [])
-
-        def has_enough_beeps() -> bool:
-            recording.extend(take_recording(self.browser))
-            return len(recording.get_skews_s()) >= BEEP_COUNT
-
-        wait_until(has_enough_beeps, f"beeps with their pictures after step={step}")
-        print(f"{step}: skews_ms={[round(1000 * skew) for skew in recording.get_skews_s()]}")
-        self.assertLessEqual(abs(statistics.median(recording.get_skews_s())), MAX_SKEW_S, step)
-        self.recording.extend(recording)
-
+class BrowserTest(SyncFixture):
     def test_faults_of_each_role_lose_no_frame_and_keep_sync(self) -> None:
         self.expect_sync("start")
         self.browser.evaluate_expression("player.language = 'fr'")

@@ -20,7 +20,7 @@ function startPrefetcher(context, { duration, getResponse }) {
     if (response) resolve(response);
   }));
   const fragments = [];
-  const hls = Object.assign(new EventEmitter(), { levels: [{ details: { fragments } }] });
+  const hls = Object.assign(new EventEmitter(), { loadLevel: 0, levels: [{ details: { fragments } }] });
   const lifetime = new AbortController();
   context.after(() => lifetime.abort());
   const prefetcher = new SegmentPrefetcher(hls, { Events }, lifetime.signal);

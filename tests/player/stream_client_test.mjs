@@ -5,6 +5,7 @@ import { EdgeList } from '../../web/player/edge_list.js';
 import { StreamClient } from '../../web/player/stream_client.js';
 
 const [UNAUTHORIZED, UNAVAILABLE, UNKNOWN_LANGUAGE, CURSOR_EXPIRED] = [8, 10, 12, 16];
+const KEYFRAME = 1;
 let sockets, events, client, isHttpReachable;
 
 const encodeInteger = (size, value) => Array.from({ length: size }, (_, index) => Number(BigInt(value) >> BigInt(8 * index) & 255n));
@@ -44,6 +45,10 @@ globalThis.WebSocket = class {
   sendFrame(index, timeMs) {
     const frame = [...encodeInteger(10, 0), ...encodeInteger(8, 1000 * timeMs), ...encodeInteger(21, 0)];
     this.sendMessage(22, encodeInteger(8, index), encodeInteger(8, 0), encodeList([frame]));
+  }
+
+  sendVideo(index, flags) {
+    this.sendMessage(33, encodeInteger(8, index), encodeInteger(8, 0), encodeList([[flags, ...encodeInteger(12, 0)]]));
   }
 
   sendError(code, redirect = '', text = '') {
@@ -90,7 +95,7 @@ afterEach(() => mock.timers.reset());
 test('resumes at its cursor on another edge', () => {
   startWatching();
   sockets[0].onclose();
-  assert.deepEqual(sockets[1].request, { host: 'b', incarnation: '7', next_bundle: '1', redirect_count: '254' });
+  assert.deepEqual(sockets[1].request, { host: 'b', incarnation: '7', next_bundle: '1', redirect_count: '254', rendition: '0' });
   sockets[1].acceptRequest(1).sendBundles(1, 2);
   assert.deepEqual(events, [1, 2]);
 });
@@ -159,7 +164,7 @@ test('drops a refused language or cursor', () => {
   sockets[0].sendError(UNKNOWN_LANGUAGE);
   sockets[1].acceptRequest(0).sendBundles(0);
   sockets[1].sendError(CURSOR_EXPIRED);
-  assert.deepEqual(sockets[2].request, { host: 'b', redirect_count: '0' });
+  assert.deepEqual(sockets[2].request, { host: 'b', redirect_count: '0', rendition: '0' });
 });
 
 test('keeps its language and its connection if the token has expired before a switch', () => {
@@ -227,4 +232,27 @@ test('does not replay an ended stream, and reports a token that expires meanwhil
   mock.timers.tick(2000);
   sockets.at(-1).sendError(UNAUTHORIZED, '', 'the token has expired');
   assert.deepEqual([events, getOpenHosts()], [['ended', 'ended', 'token-expired'], []]);
+});
+
+test('resumes in its rendition, and leaves a connection that continues another', () => {
+  startWatching();
+  sockets[0].sendMessage(25, 2);
+  sockets[0].sendVideo(1, KEYFRAME);
+  sockets[0].sendMessage(3, encodeString('b'));
+  assert.equal(sockets[1].request.rendition, '2');
+  sockets[0].sendMessage(25, 1);
+  sockets[0].sendVideo(2, KEYFRAME);
+  sockets[1].acceptRequest(2).sendMessage(25, 2);
+  sockets[1].sendMessage(33, encodeInteger(8, 2), encodeInteger(12, 0));
+  sockets[1].sendVideo(3, 0);
+  assert.deepEqual([events, client.rendition, sockets[1].isClosed], [[1, 2], 1, true]);
+});
+
+test('follows a skip only from its own position', () => {
+  startWatching();
+  sockets[0].sendMessage(26, encodeInteger(8, 1), encodeInteger(8, 50));
+  sockets[0].sendBundles(50);
+  assert.deepEqual(events, ['discontinuity', 50]);
+  sockets[0].sendMessage(26, encodeInteger(8, 60), encodeInteger(8, 70));
+  assert.deepEqual([sockets[0].isClosed, sockets[1].request.next_bundle], [true, '51']);
 });

@@ -12,7 +12,6 @@ class RunPlan;
 struct RunRecord;
 
 inline double to_milliseconds(Duration duration) { return duration / 1.0ms; }
-inline double to_seconds(Duration duration) { return duration / 1.0s; }
 
 /// Returns the report of docs/operating/benchmarking.md. Its `passed` is the verdict, which disregards the
 /// scenario's limits unless `applies_expectations`.

@@ -19,6 +19,7 @@ std::string format_handshake(const WatchRequest& request, const std::string& add
   if (const std::optional<Cursor>& cursor = request.cursor)
     target +=
         fmt::format("&incarnation={}&next_bundle={}", to_integer(cursor->incarnation), cursor->next_bundle);
+  if (request.rendition) target += fmt::format("&rendition={}", *request.rendition);
   return fmt::format(
       "GET {} HTTP/1.1\r\nHost: {}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
       "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n",

@@ -3,11 +3,15 @@
 import base64
 import json
 import os
+import signal
 import socket
 import subprocess
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
+from urllib.error import HTTPError, URLError
+from urllib.request import ProxyHandler, build_opener
 
 from local_cluster import wait_until
 from sound_device import SoundDevice
@@ -130,14 +134,62 @@ class Firefox:
         self.sound_device.close()
 
 
-Browser = Chromium | Firefox
-BROWSER_NAMES = ("chromium", "firefox")
+class WebKit:
+    """Uses WebDriver. It needs Debian's webkit2gtk-driver, gstreamer1.0-libav and xvfb."""
+
+    def __init__(self, profile_directory: Path) -> None:
+        profile_directory.mkdir()
+        self.sound_device = SoundDevice(profile_directory)
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            port = server.getsockname()[1]
+        self._process = subprocess.Popen(
+            ["xvfb-run", "--auto-servernum", "WebKitWebDriver", f"--port={port}"], process_group=0,
+            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env=self.sound_device.environment)
+        self._url = f"http://127.0.0.1:{port}/session"
+        capabilities = {"acceptInsecureCerts": True, "pageLoadStrategy": "none", "webkitgtk:browserOptions": {
+            "binary": str(next(Path("/usr/lib").glob("*/webkit2gtk-4.*/MiniBrowser"))),
+            "args": ["--automation", "--autoplay-policy=allow"]}}
+
+        def create_session() -> Any:
+            with suppress(URLError):
+                return self.call_method("", capabilities={"alwaysMatch": capabilities})
+
+        session: dict[str, str] = wait_until(create_session, "WebKit")
+        self._url += "/" + session["sessionId"]
+
+    def call_method(self, path: str, **parameters: Any) -> Any:
+        with build_opener(ProxyHandler({})).open(self._url + path, json.dumps(parameters).encode()) as reply:
+            return json.load(reply)["value"]
+
+    def open_page(self, url: str) -> None:
+        self.call_method("/url", url=url)
+
+    def evaluate_expression(self, expression: str) -> Any:
+        """Returns None if the expression throws."""
+        with suppress(HTTPError):
+            return self.call_method("/execute/sync", script="return window.eval(arguments[0])",
+                                    args=[expression])
+
+    def take_screenshot(self) -> bytes:
+        with build_opener(ProxyHandler({})).open(self._url + "/screenshot") as reply:
+            return base64.b64decode(json.load(reply)["value"])
+
+    def close(self) -> None:
+        os.killpg(self._process.pid, signal.SIGTERM)
+        self._process.wait()
+        self.sound_device.close()
+
+
+Browser = Chromium | Firefox | WebKit
+BROWSER_NAMES = ("chromium", "firefox", "webkit")
 
 
 def start_browser(name: str, profile_directory: Path) -> Browser:
     """Its pages may play sound without a gesture, and it accepts the certificates of a local cluster."""
     if name == "firefox":
         return Firefox(profile_directory)
+    if name == "webkit":
+        return WebKit(profile_directory)
     return Chromium(profile_directory, "--autoplay-policy=no-user-gesture-required",
                     "--ignore-certificate-errors")
 

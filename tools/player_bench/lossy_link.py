@@ -14,6 +14,7 @@ import select
 import socket
 import struct
 import subprocess
+import sys
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -27,6 +28,14 @@ SOURCE_PORT_BYTES = slice(20, 22)
 
 def run_ip_commands(*commands: str) -> None:
     subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def enter_network_namespace() -> None:
+    """Runs this program again in a network namespace of its own, which needs root."""
+    if os.environ.get("PLAYER_BENCH_NAMESPACE") != "own":
+        os.environ["PLAYER_BENCH_NAMESPACE"] = "own"
+        os.execvp("unshare", ["unshare", "--net", *sys.orig_argv])
+    run_ip_commands("link set lo up")
 
 
 class LossyLink:

@@ -7,7 +7,7 @@ cd "$(dirname "$0")/../.."
 # Each measurement runs a cluster, an encoder and a browser.
 readonly cores_per_job=5
 if (($# == 0)); then
-  set -- {faults,'faults --duplicate',steady,link}' --browser='{chromium,firefox} \
+  set -- {faults,'faults --duplicate',steady,link,weak,steps,'faults --kbps=1000'}' --browser='{chromium,firefox} \
     'network --transport='{frames,hls}' --round-trip-ms='{80,160,300} {reconnect,backup}' --protocol='{rtmp,srt}
 fi
 # shellcheck disable=SC2016

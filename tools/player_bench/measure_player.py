@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
 """Measures the player in a real browser: delay from the encoder's input to the picture, and freezes.
 
-It exits with status 1 if a figure misses its target. `network` and `link` need root.
+It exits with status 1 if a figure misses its target. Those that shape the link need root.
 """
 
 import argparse
 import math
-import os
 import signal
 import statistics
 import sys
@@ -17,11 +16,13 @@ from functools import partial
 from itertools import pairwise
 
 from browsers import BROWSER_NAMES
+from figures import missed_steps, report_figures
 from local_cluster import wait_until
-from lossy_link import LossyLink, run_ip_commands
+from lossy_link import LossyLink, enter_network_namespace
 from recording import FREEZE_THRESHOLD_S, take_recording
 from timed_encoder import FRAME_RATE, TimedEncoder
 from viewing_session import DUPLICATE_CONFIG, ROLES, ViewingSession
+from weak_link import measure_link_steps, measure_weak_links
 
 DEFAULT_TARGETS = {"delay_ms": 500, "freeze_ms": 1000 * FREEZE_THRESHOLD_S}
 WARMUP_S = 6
@@ -36,15 +37,6 @@ COUNT_HEDGES_SCRIPT = """{
     }
   };
 }"""
-missed_steps: list[str] = []
-
-
-def report_figures(step: str, figures: dict[str, float], targets: dict[str, float]) -> None:
-    missed_names = [name for name, target in targets.items() if not figures[name] <= target]
-    print(f"{step}:", *(f"{name}={value:g}" for name, value in figures.items()),
-          "MISSED" if missed_names else "", flush=True)
-    if missed_names:
-        missed_steps.append(step)
 
 
 def compute_median_ms(durations_s: list[float]) -> float:
@@ -94,7 +86,15 @@ def measure_steady(session: ViewingSession, _: argparse.Namespace) -> None:
     measure_step(session, encoder, "lowest", 20, {**DEFAULT_TARGETS, "delay_ms": 300})
 
 
-def measure_faults(session: ViewingSession, _: argparse.Namespace) -> None:
+def measure_faults(session: ViewingSession, options: argparse.Namespace) -> None:
+    if not options.kbps:
+        return measure_each_fault(session, DEFAULT_TARGETS)
+    with closing(LossyLink(session.list_http_ports(), options.round_trip_ms / 1000, 0)) as link:
+        link.rate_bps.value = 1000 * options.kbps[0]
+        measure_each_fault(session, {**DEFAULT_TARGETS, "delay_ms": 1000})
+
+
+def measure_each_fault(session: ViewingSession, targets: dict[str, float]) -> None:
     encoder = session.start_encoder()
     time.sleep(WARMUP_S)
 
@@ -111,7 +111,7 @@ def measure_faults(session: ViewingSession, _: argparse.Namespace) -> None:
             # A page that has seen earlier faults would have a larger buffer.
             session.open_player(f"attempt={action}-{role}")
             time.sleep(3)
-            measure_step(session, encoder, f"{action} {role}", FAULT_DURATION_S, DEFAULT_TARGETS,
+            measure_step(session, encoder, f"{action} {role}", FAULT_DURATION_S, targets,
                          partial(inject_fault, session.find_node(role)))
 
 
@@ -152,18 +152,14 @@ def measure_backup(session: ViewingSession, options: argparse.Namespace) -> None
         report_figures(f"{options.protocol} backup {fault.name}", {"freeze_ms": round(1000 * freeze_s)}, {})
 
 
-def list_http_ports(session: ViewingSession) -> list[int]:
-    return [int(address.split(":")[1]) for address in session.cluster.get_addresses("http").values()]
-
-
 def measure_link(session: ViewingSession, options: argparse.Namespace) -> None:
-    """An outage, and links that are slower than the stream's peaks or its average."""
+    """An outage, and then for a player that keeps the best rendition, links that are slower than that."""
     evaluate = session.browser.evaluate_expression
-    with closing(LossyLink(list_http_ports(session), 0.02, 0)) as link:
+    with closing(LossyLink(session.list_http_ports(), 0.02, 0)) as link:
         encoder = session.start_encoder()
 
         def find_live_time_s() -> float | None:
-            return next((time_s for time_s, _, index in take_recording(session.browser).pictures
+            return next((time_s for time_s, _, index, _ in take_recording(session.browser).pictures
                          if index and time_s - encoder.origin_s - index / FRAME_RATE < 1), None)
 
         def measure_recovery(step: str, targets: dict[str, float]) -> None:
@@ -174,11 +170,12 @@ def measure_link(session: ViewingSession, options: argparse.Namespace) -> None:
 
         time.sleep(3)
         session.open_player()
-        evaluate(COUNT_HEDGES_SCRIPT)
-        time.sleep(2)
+        time.sleep(3)
         link.rate_bps.value = 0
         time.sleep(options.outage_s)
         measure_recovery("an outage", {"recovery_ms": 2000})
+        session.open_player("rendition=best")
+        evaluate(COUNT_HEDGES_SCRIPT)
         for kbps in (4000, 1000):
             link.rate_bps.value = 1000 * kbps
             time.sleep(5)
@@ -194,7 +191,7 @@ def measure_link(session: ViewingSession, options: argparse.Namespace) -> None:
 
 
 def measure_network(session: ViewingSession, options: argparse.Namespace) -> None:
-    ports = list_http_ports(session)
+    ports = session.list_http_ports()
     with closing(LossyLink(ports, options.round_trip_ms / 1000, options.loss_percent / 100)):
         encoder = session.start_encoder()
         # HLS starts up to 11 s behind the live edge.
@@ -207,7 +204,8 @@ def measure_network(session: ViewingSession, options: argparse.Namespace) -> Non
 
 def main() -> None:
     measurements = {"steady": measure_steady, "faults": measure_faults, "network": measure_network,
-                    "reconnect": measure_reconnect, "backup": measure_backup, "link": measure_link}
+                    "reconnect": measure_reconnect, "backup": measure_backup, "link": measure_link,
+                    "weak": measure_weak_links, "steps": measure_link_steps}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurement", choices=measurements)
     parser.add_argument("--program", default="build/release/tracksplit")
@@ -217,15 +215,13 @@ def main() -> None:
     parser.add_argument("--outage-s", type=float, default=10, help="of `link`")
     network = parser.add_argument_group("network")
     network.add_argument("--transport", choices=("frames", "hls"), default="frames")
-    network.add_argument("--round-trip-ms", type=int, default=160)
+    network.add_argument("--round-trip-ms", type=int, default=40)
+    network.add_argument("--kbps", type=int, nargs="+", help="the slow links of `weak`, `steps` and `faults`")
     network.add_argument("--loss-percent", type=float, default=1, help="in each direction")
     network.add_argument("--duration-s", type=float, default=60)
     options = parser.parse_args()
-    if options.measurement in ("network", "link"):
-        if os.environ.get("PLAYER_BENCH_NAMESPACE") != "own":
-            os.environ["PLAYER_BENCH_NAMESPACE"] = "own"
-            os.execvp("unshare", ["unshare", "--net", *sys.orig_argv])
-        run_ip_commands("link set lo up")
+    if options.kbps or options.measurement in ("network", "link", "weak", "steps"):
+        enter_network_namespace()
     with ExitStack() as stack:
         session = ViewingSession(stack, options.program, options.browser,
                                  DUPLICATE_CONFIG if options.duplicate else "")

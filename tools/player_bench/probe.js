@@ -14,8 +14,8 @@
     return code & 1 ? code >> 1 : null;
   };
 
-  video.requestVideoFrameCallback(function recordPicture(_, { expectedDisplayTime, mediaTime }) {
-    records.pictures.push([(performance.timeOrigin + expectedDisplayTime) / 1000, mediaTime, readFrameIndex()]);
+  video.requestVideoFrameCallback(function recordPicture(_, { expectedDisplayTime, mediaTime, height }) {
+    records.pictures.push([(performance.timeOrigin + expectedDisplayTime) / 1000, mediaTime, readFrameIndex(), height]);
     video.requestVideoFrameCallback(recordPicture);
   });
 

@@ -7,7 +7,7 @@ from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
-from browsers import Browser, Firefox, wait_for_page
+from browsers import Browser, Chromium, wait_for_page
 from timed_encoder import BEEP_INTERVAL_S, FRAME_RATE
 
 FREEZE_THRESHOLD_S = 0.15
@@ -20,6 +20,7 @@ class Picture(NamedTuple):
     media_time_s: float
     # None if the picture is withheld.
     frame_index: int | None
+    height: int
 
 
 class Append(NamedTuple):
@@ -91,7 +92,7 @@ def install_probe(browser: Browser) -> None:
 
 def record_beeps(browser: Browser) -> None:
     # Firefox changes the rate in other code for Web Audio than for a device, so its device is recorded.
-    has_device = isinstance(browser, Firefox)
+    has_device = not isinstance(browser, Chromium)
     wait_for_page(browser,
                   "probe.sampleClock(() => Date.now() / 1000)" if has_device else "probe.recordBeeps()")
 
@@ -99,7 +100,7 @@ def record_beeps(browser: Browser) -> None:
 def take_recording(browser: Browser) -> Recording:
     """Returns the records since the previous call."""
     pictures, clock_samples, beep_times_s, appends = browser.evaluate_expression("probe.takeRecords()")
-    if isinstance(browser, Firefox):
+    if not isinstance(browser, Chromium):
         beep_times_s = browser.sound_device.take_beep_times_s()
     return Recording([Picture(*row) for row in pictures], clock_samples, beep_times_s,
                      [Append(*row) for row in appends])

@@ -76,6 +76,9 @@ class ViewingSession:
 
         return wait_until(find_running_node, f"a node with role={role}")
 
+    def list_http_ports(self) -> list[int]:
+        return [int(address.split(":")[1]) for address in self.cluster.get_addresses("http").values()]
+
     def find_replicas(self) -> list[str]:
         text = self.cluster.run_command("channel", "inspect", CHANNEL)
         return re.findall(r"^merger-\d+", text, re.MULTILINE)

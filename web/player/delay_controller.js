@@ -20,6 +20,9 @@ const JITTER_FACTOR = 1.25;
 const BACKLOG_STEP_S = 0.01;
 const MAX_ERROR_S = 0.02;
 const SEEK_ERROR_S = 0.8;
+// A slow link delivers its first backlog while playback runs, and the rate would need over 8 s to remove this much.
+const START_SEEK_ERROR_S = 0.25;
+const START_INTERVAL_COUNT = 2;
 // Half a semitone.
 const RATE_STEP = 0.03;
 const SMOOTHING_S = 0.4;
@@ -85,7 +88,8 @@ export class DelayController {
   planCorrection(now, position) {
     const targetPosition = this.getTargetPosition(now);
     const error = targetPosition - position;
-    if (error > SEEK_ERROR_S) return { rate: 1, seekPosition: targetPosition };
+    const isStarting = this.#intervals.length === START_INTERVAL_COUNT;
+    if (error > (isStarting ? START_SEEK_ERROR_S : SEEK_ERROR_S)) return { rate: 1, seekPosition: targetPosition };
     // Firefox reports its position in steps of 40 ms, so the measured error only nudges the predicted one.
     const elapsed = Math.min(now - this.#correctionTime, SMOOTHING_S);
     const predictedError = this.#smoothedError - this.#direction * RATE_STEP * elapsed;

@@ -1,15 +1,17 @@
 // One WebSocket to an edge. It tracks its cursor, attaches headers and fillers to their bundle, and detects silence.
 
-import { decodeMessage } from './messages.js';
+import { decodeMessage, Rendition } from './messages.js';
 
 /**
  * @import { LinkMonitor } from './link_monitor.js'
  * @import { Message, TrackHeader } from './messages.js'
  * @typedef {{incarnation: bigint, nextBundle: bigint}} Cursor
  * @typedef {Extract<Message, {type: 'header' | 'filler'}>[]} VideoPrefix
- * @typedef {Extract<Message, {type: 'bundle'}> & {videoPrefix: VideoPrefix, audioHeader: TrackHeader, time?: number}} Bundle
+ * @typedef {Extract<Message, {type: 'bundle'}> & {videoPrefix: VideoPrefix, audioHeader: TrackHeader, rendition: number,
+ *   time?: number}} Bundle
  *   `time` is that of its frame, or else of its first packet.
- * @typedef {Exclude<Message, {type: 'header' | 'filler' | 'bundle'}> | Bundle | {type: 'silence'} | {type: 'failure'}} EdgeEvent
+ * @typedef {Exclude<Message, {type: 'header' | 'filler' | 'rendition' | 'bundle'}> | Bundle | {type: 'silence'} |
+ *   {type: 'failure'}} EdgeEvent
  */
 
 // A healthy edge is silent for at most 80 ms.
@@ -37,6 +39,8 @@ export class EdgeConnection {
   #videoPrefix = [];
   /** @type {TrackHeader | null} */
   #audioHeader = null;
+  /** An edge of an earlier release has only the best. @type {number} */
+  #rendition = Rendition.best;
 
   /**
    * @param {URL} url
@@ -96,6 +100,13 @@ export class EdgeConnection {
         if (message.type === 'header' && !message.isVideo) this.#audioHeader = message;
         else this.#videoPrefix.push(message);
         return null;
+      case 'rendition':
+        this.#rendition = message.rendition;
+        return null;
+      case 'skip':
+        if (message.firstBundle !== this.cursor?.nextBundle) return { type: 'failure' };
+        this.cursor.nextBundle = message.endBundle;
+        return message;
       case 'bundle':
         if (!this.#audioHeader || message.index !== this.cursor?.nextBundle) return { type: 'failure' };
         ++this.cursor.nextBundle;
@@ -103,6 +114,7 @@ export class EdgeConnection {
           ...message,
           videoPrefix: this.#videoPrefix.splice(0),
           audioHeader: this.#audioHeader,
+          rendition: this.#rendition,
           time: (message.frames.at(-1) ?? message.packets.at(0))?.time,
         };
       default:

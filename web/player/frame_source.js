@@ -3,7 +3,7 @@
 import { CaptionTrack } from './caption_track.js';
 import { DelayController, STALL_LEVELS_S } from './delay_controller.js';
 import { MediaWriter } from './media_writer.js';
-import { UnitFlag } from './messages.js';
+import { Rendition, UnitFlag } from './messages.js';
 import { PlaybackSteering } from './playback_steering.js';
 import { ReplayGate } from './replay_gate.js';
 import { IS_FIREFOX, makeChannelUrl, MediaSourceClass, RETRY_DELAY_MS } from './source.js';
@@ -28,6 +28,7 @@ const MAX_GAP_S = 12;
 const MAX_LIVE_LAG_MS = 1500;
 // Less than a frame, so that the last picture before a replay is shown.
 const REPLAY_LEAD_TIME_S = 0.02;
+const OMITTED_VIDEO = { track: 'video', content: 'omitted' };
 
 /** @param {string} track @param {Unit | undefined} unit @returns {Mark[]} */
 function getUnitMarks(track, unit) {
@@ -95,6 +96,10 @@ export class FrameSource {
     return this.#client.address;
   }
 
+  get rendition() {
+    return this.#client.rendition;
+  }
+
   get isBehind() {
     return this.#client.lagMs > MAX_LIVE_LAG_MS;
   }
@@ -155,9 +160,11 @@ export class FrameSource {
       const isBacklog = timeline.controller.addArrival(now, Math.min(timeline.writer.audioEnd || time, time));
       timeline.controller.setHandshakeTime(this.#client.handshakeMs / 1000);
       timeline.writer.writeBundle(bundle, time);
-      timeline.bundleMarks.push({ time, marks: [...getUnitMarks('video', frame), ...getUnitMarks('audio', bundle.packets[0])] });
+      const videoMarks = bundle.rendition === Rendition.audioOnly ? [OMITTED_VIDEO] : getUnitMarks('video', frame);
+      timeline.bundleMarks.push({ time, marks: [...videoMarks, ...getUnitMarks('audio', bundle.packets[0])] });
       timeline.replayGate.checkPosition();
-      if (!isBacklog) timeline.steering.steerPlayback(now, timeline.writer.audioEnd);
+      if (timeline.steering.cannotStart) return this.#fallBackToHls();
+      timeline.steering.steerPlayback(now, timeline.writer.audioEnd, isBacklog);
     }
     for (const caption of bundle.captions) this.#captions.addCaption(caption);
   }

@@ -91,6 +91,10 @@ export class HlsSource {
     return this.#address;
   }
 
+  get rendition() {
+    return this.hls && this.hls.currentLevel >= 0 ? this.hls.levels.length - 1 - this.hls.currentLevel : undefined;
+  }
+
   get isBehind() {
     return !!this.hls && this.hls.latency > this.hls.maxLatency;
   }
@@ -189,7 +193,7 @@ export class HlsSource {
     // The video element never ends if the last part is a gap, so the wait starts when the playlist ends.
     hls.on(Events.LEVEL_LOADED, (_, { details }) => {
       this.#playlists.video = details;
-      if (!details.live) this.#pollForStream(hls.levels[0].uri);
+      if (!details.live) this.#pollForStream(hls.levels.map(({ uri }) => uri));
     });
     hls.on(Events.FRAG_PARSED, (_, data) =>
       keepSegmentPartial(data, this.#playlists[data.frag.type === 'audio' ? 'audio' : 'video']));
@@ -207,8 +211,8 @@ export class HlsSource {
     this.#listener.onAttach();
   }
 
-  /** @param {string} [endedPlaylistUrl] A channel that continues does so as a new incarnation, under other URLs. */
-  async #pollForStream(endedPlaylistUrl) {
+  /** @param {string[]} [endedPlaylistUrls] A channel that continues does so as a new incarnation, under other URLs. */
+  async #pollForStream(endedPlaylistUrls) {
     if (this.#isPolling) return;
     this.#isPolling = true;
     const { signal } = this.#loading;
@@ -219,11 +223,11 @@ export class HlsSource {
       if (signal.aborted) return;
       if (!response) this.#checkEdge();
       const playlistUrl = response?.ok && new URL(text.trim().split('\n').pop() ?? '', response.url).href;
-      if (attempt > 0 && playlistUrl && playlistUrl !== endedPlaylistUrl) return this.#listener.onRestart();
+      if (attempt > 0 && playlistUrl && !endedPlaylistUrls?.includes(playlistUrl)) return this.#listener.onRestart();
       const problem = response?.status === 403 ? getTokenProblem(text) : PROBLEMS_BY_STATUS[response?.status ?? 0] ?? 'reconnecting';
       // hls.js would attach its media again, and load it from the browser's cache.
       if (problem === 'stopped') this.#destroyHls();
-      this.#listener.onProblem(endedPlaylistUrl && ['offline', 'reconnecting'].includes(problem) ? 'ended' : problem);
+      this.#listener.onProblem(endedPlaylistUrls && ['offline', 'reconnecting'].includes(problem) ? 'ended' : problem);
       if (!this.#video.src) this.hls?.stopLoad();
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS * (1 + Math.random())));
     }

@@ -1,11 +1,11 @@
 // Writes the bundles of one timeline into a MediaSource, as "Playing" in docs/integrating/browser-protocol.md specifies.
 
+import { makeAudioFragment, SAMPLES_PER_PACKET } from './audio_fragment.js';
 import { UnitFlag } from './messages.js';
 import { TrackBuffer } from './track_buffer.js';
 
 /** @import { Bundle } from './edge_connection.js' */
 
-const SAMPLES_PER_PACKET = 1024;
 // No later bundle has audio from this long before the current frame.
 const MAX_AUDIO_LAG_S = 0.06;
 const BACK_BUFFER_S = 10;
@@ -63,7 +63,7 @@ export class MediaWriter {
   }
 
   /** @param {Bundle} bundle @param {number} bundleTime */
-  #writeAudio({ packets, audioHeader: announcedHeader }, bundleTime) {
+  #writeAudio({ packets, isCompact, audioHeader: announcedHeader }, bundleTime) {
     // A new connection announces a default format until its first packet.
     if (!this.#audioHeader || packets.some(({ payload }) => payload.length > 0)) this.#audioHeader = announcedHeader;
     const audioHeader = this.#audioHeader;
@@ -80,7 +80,8 @@ export class MediaWriter {
     for (const { time, payload } of packets) {
       if (payload.length === 0 || this.audioEnd - time > tolerance) continue;
       addSilenceUntil(time);
-      this.#audio.addFragment(payload, this.audioEnd - time);
+      const fragment = isCompact ? makeAudioFragment(payload, Math.round(time * audioHeader.sampleRate)) : payload;
+      this.#audio.addFragment(fragment, this.audioEnd - time);
       this.audioEnd += duration;
     }
     addSilenceUntil(bundleTime - MAX_AUDIO_LAG_S);

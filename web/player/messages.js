@@ -4,6 +4,7 @@ export const ErrorCode = Object.freeze({
   invalidRequest: 7, unauthorized: 8, unknownChannel: 11, unknownLanguage: 12, channelEnded: 14, cursorExpired: 16, tooSlow: 17,
 });
 export const UnitFlag = Object.freeze({ keyframe: 0x01, fallback: 0x04, withheld: 0x08, untranslated: 0x10, repeated: 0x20 });
+export const Rendition = Object.freeze({ best: 0, audioOnly: 255 });
 
 const FRAME_TYPE_OFFSET = 6;
 const MEDIA_TIME_MARGIN_S = 10;
@@ -60,6 +61,24 @@ function readUnit(reader) {
   return { flags, time, payload };
 }
 
+/** @param {FieldReader} reader @returns {Unit} */
+function readCompactUnit(reader) {
+  return { flags: reader.readU8(), time: reader.readSeconds() + MEDIA_TIME_MARGIN_S, payload: reader.readBytes() };
+}
+
+/** @param {FieldReader} reader @param {boolean} isCompact */
+function readBundle(reader, isCompact) {
+  const readUnits = () => reader.readList(isCompact ? readCompactUnit : readUnit);
+  return /** @type {const} */ ({
+    type: 'bundle',
+    isCompact,
+    index: reader.readU64(),
+    packets: readUnits(),
+    captions: readUnits().map(({ time, payload }) => ({ time, text: textDecoder.decode(payload) })),
+    frames: readUnits(),
+  });
+}
+
 /**
  * Returns null for an unknown type, and throws a RangeError for a truncated message.
  * @param {ArrayBuffer} buffer
@@ -91,15 +110,13 @@ export function decodeMessage(buffer) {
         writeIntervalMs: 1000 * reader.readSeconds(),
       });
     case 22:
-      return /** @type {const} */ ({
-        type: 'bundle',
-        index: reader.readU64(),
-        packets: reader.readList(readUnit),
-        captions: reader.readList(readUnit).map(({ time, payload }) => ({ time, text: textDecoder.decode(payload) })),
-        frames: reader.readList(readUnit),
-      });
+      return readBundle(reader, false);
     case 23:
       return /** @type {const} */ ({ type: 'ended' });
+    case 25:
+      return /** @type {const} */ ({ type: 'rendition', rendition: reader.readU8() });
+    case 26:
+      return /** @type {const} */ ({ type: 'skip', firstBundle: reader.readU64(), endBundle: reader.readU64() });
     case 30:
       return /** @type {const} */ ({
         type: 'description',
@@ -119,6 +136,8 @@ export function decodeMessage(buffer) {
       });
     case 32:
       return /** @type {const} */ ({ type: 'filler', payload: reader.readBytes() });
+    case 33:
+      return readBundle(reader, true);
     default:
       return null;
   }

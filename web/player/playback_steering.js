@@ -15,6 +15,8 @@ const MIN_RESUME_TIME_S = 0.05;
 const NORMAL_RATE = IS_FIREFOX ? 1.0001 : 1;
 // After this the element may run out of media, so that it shows its spinner or ends.
 const MAX_HOLD_MS = 1500;
+// WebKitGTK shows the picture at each seek, but never starts to play.
+const MAX_START_SEEK_COUNT = 4;
 
 export class PlaybackSteering {
   #video;
@@ -22,6 +24,9 @@ export class PlaybackSteering {
   /** While `filling`, a picture waits for the live position. @type {'loading' | 'filling' | 'playing'} */
   #phase = 'loading';
   #holdTimer = 0;
+  /** The seeks that have ended without playback; NaN once it has started. */
+  #startSeekCount = 0;
+  #listening = new AbortController();
 
   /** @param {HTMLVideoElement} video @param {DelayController} controller */
   constructor(video, controller) {
@@ -29,17 +34,25 @@ export class PlaybackSteering {
     this.#controller = controller;
     // Keeping the pitch at another rate moves sounds by up to 50 ms against the picture.
     video.preservesPitch = false;
-    video.addEventListener('waiting', this.#handleStall);
+    const { signal } = this.#listening;
+    video.addEventListener('waiting', this.#handleStall, { signal });
+    video.addEventListener('seeked', () => ++this.#startSeekCount, { signal });
+    video.addEventListener('canplay', () => { this.#startSeekCount = NaN; }, { signal });
+  }
+
+  get cannotStart() {
+    return this.#startSeekCount > MAX_START_SEEK_COUNT;
   }
 
   /**
    * Runs on arrivals, because hidden pages get few timer events.
    * @param {number} now @param {number} mediaEnd Includes what is still being appended.
+   * @param {boolean} isBacklog The first seek waits for its end, unless a slow link interrupts it.
    */
-  steerPlayback(now, mediaEnd) {
+  steerPlayback(now, mediaEnd, isBacklog) {
     const video = this.#video;
     const { buffered, currentTime } = video;
-    if (buffered.length === 0) return;
+    if (buffered.length === 0 || (isBacklog && this.#phase === 'loading')) return;
     const targetPosition = this.#controller.getTargetPosition(now);
     const lastIndex = buffered.length - 1;
     const lastStart = buffered.start(lastIndex);
@@ -64,7 +77,7 @@ export class PlaybackSteering {
   destroy() {
     clearTimeout(this.#holdTimer);
     Object.assign(this.#video, { playbackRate: 1, preservesPitch: true });
-    this.#video.removeEventListener('waiting', this.#handleStall);
+    this.#listening.abort();
   }
 
   // After each stall Chromium doubles the audio that it needs to resume, from 0.4 to 3 s. A rate of 0 avoids the stall.

@@ -85,6 +85,7 @@ function formatLanguageOption({ name, spokenLanguage }) {
 
 /** @param {Mark} mark */
 function formatMark({ track, content }) {
+  if (content === 'omitted') return 'Sound only: your connection is too slow for the picture.';
   return { withheld: `${track === 'video' ? 'Picture' : 'Sound'} withheld`, unprocessed: `Unprocessed ${track}` }[content];
 }
 
@@ -104,6 +105,7 @@ function startPlayer(channel) {
     language,
     showsCaptions: preferences.showsCaptions,
     delay: parameters.get('delay') === 'lowest' ? 'lowest' : 'default',
+    isAdaptive: parameters.get('rendition') !== 'best',
     transport: parameters.get('transport') === 'hls' ? 'hls' : 'frames',
   });
   /** @type {Language[] | null} */

@@ -59,12 +59,13 @@ export class SegmentPrefetcher {
   }
 
   #updateRequests() {
+    const fragments = this.#hls.levels[this.#hls.loadLevel]?.details?.fragments ?? [];
     for (const [path, { number, request }] of this.#segments) {
-      if (number >= this.#loadingNumber) continue;
+      if (number >= this.#loadingNumber && fragments.some(({ url }) => new URL(url).pathname === path)) continue;
       request.abort();
       this.#segments.delete(path);
     }
-    for (const { sn: number, url, duration } of this.#hls.levels[0]?.details?.fragments ?? []) {
+    for (const { sn: number, url, duration } of fragments) {
       const path = new URL(url).pathname;
       const distance = number - this.#loadingNumber;
       if (distance < 0 || distance > PREFETCH_SEGMENT_COUNT || this.#segments.has(path)) continue;

@@ -15,6 +15,7 @@
  * @property {'default' | 'lowest'} [delay]
  * @property {'frames' | 'hls'} [transport]
  * @property {boolean} [isProxied]
+ * @property {boolean} [isAdaptive]
  *
  * @typedef {object} SourceListener
  * @property {() => void} onAttach The element has new media, which needs `play()`.
@@ -26,6 +27,7 @@
  * @property {Language[]} languages
  * @property {string | undefined} language
  * @property {string | undefined} edgeAddress
+ * @property {number | undefined} rendition
  * @property {boolean} isBehind Whether the network has left playback far behind the live position.
  * @property {() => Mark[]} updateMarks Returns the marks at the element's position.
  * @property {() => void} applySettings

@@ -7,7 +7,7 @@
 
 import { EdgeConnection } from './edge_connection.js';
 import { LinkMonitor } from './link_monitor.js';
-import { ErrorCode } from './messages.js';
+import { ErrorCode, Rendition, UnitFlag } from './messages.js';
 import { getTokenProblem, RETRY_DELAY_MS } from './source.js';
 
 /**
@@ -36,10 +36,13 @@ const MIN_BACKOFF_MS = 20;
 export class StreamClient {
   /** The shortest so far; 0 while no WebSocket has opened. */
   handshakeMs = 0;
+  /** Of the last bundle. @type {number} */
+  rendition = Rendition.best;
 
   #url;
   #language;
   #isProxied;
+  #isAdaptive;
   #listener;
   /** @type {Cursor | null} */
   #cursor = null;
@@ -49,6 +52,7 @@ export class StreamClient {
   #connections = new Set();
   /** The connection that last caught up. The others are hedges. @type {EdgeConnection | null} */
   #current = null;
+  #hasDecoderState = false;
   #isCurrentSilent = false;
   #isSwitchAdvised = false;
   #edges;
@@ -65,14 +69,15 @@ export class StreamClient {
   #retryTimer = 0;
 
   /**
-   * @param {URL} url @param {{language?: string, isProxied?: boolean}} options
+   * @param {URL} url @param {{language?: string, isProxied?: boolean, isAdaptive?: boolean}} options
    * @param {EdgeList} edges @param {StreamListener} listener
    */
-  constructor(url, { language = '', isProxied = false }, edges, listener) {
+  constructor(url, { language = '', isProxied = false, isAdaptive = true }, edges, listener) {
     this.#edges = edges;
     this.#url = url;
     this.#language = language;
     this.#isProxied = isProxied;
+    this.#isAdaptive = isAdaptive;
     this.#listener = listener;
     this.#openConnection(url.host, 0);
   }
@@ -109,6 +114,7 @@ export class StreamClient {
     url.host = address;
     if (this.#language) url.searchParams.set('language', this.#language);
     url.searchParams.set('redirect_count', String(this.#isProxied ? REDIRECT_DECLINED : redirectCount));
+    if (this.#isAdaptive) url.searchParams.set('rendition', String(this.rendition));
     if (this.#cursor && performance.now() - this.#contactTime + this.lagMs < MAX_BACKLOG_MS) {
       url.searchParams.set('incarnation', String(this.#cursor.incarnation));
       url.searchParams.set('next_bundle', String(this.#cursor.nextBundle));
@@ -186,6 +192,8 @@ export class StreamClient {
         return this.#listener.onDescription(event);
       case 'bundle':
         return this.#handleBundle(connection, event);
+      case 'skip':
+        return this.#handleSkip(connection, event.endBundle);
       case 'heartbeat':
         if (connection !== this.#current) return;
         this.#link.addHeartbeat();
@@ -215,7 +223,18 @@ export class StreamClient {
       if (incarnation < this.#cursor.incarnation || nextBundle > this.#cursor.nextBundle) this.#handleFailure(connection, 0);
       return;
     }
-    this.#cursor = { incarnation, nextBundle };
+    this.#continueAt(connection, { incarnation, nextBundle }, isSkip);
+  }
+
+  /** @param {EdgeConnection} connection @param {bigint} nextBundle */
+  #handleSkip(connection, nextBundle) {
+    if (this.#cursor && nextBundle > this.#cursor.nextBundle) this.#continueAt(connection, { ...this.#cursor, nextBundle }, true);
+  }
+
+  /** @param {EdgeConnection} connection @param {Cursor} cursor @param {boolean} isSkip */
+  #continueAt(connection, cursor, isSkip) {
+    this.#cursor = cursor;
+    this.#hasDecoderState = false;
     this.#contactTime = performance.now();
     this.#link.restartTimeline();
     this.#promoteConnection(connection);
@@ -226,11 +245,24 @@ export class StreamClient {
   #handleBundle(connection, bundle) {
     if (!this.#cursor || bundle.index + 1n < this.#cursor.nextBundle) return;
     const isNew = bundle.index === this.#cursor.nextBundle;
+    if (isNew && !this.#followRendition(bundle)) return this.#handleFailure(connection, 0);
     if (isNew) ++this.#cursor.nextBundle;
     if (isNew && bundle.time !== undefined) this.#link.addBundle(performance.now(), 1000 * bundle.time);
     if (connection !== this.#current) this.#promoteConnection(connection);
     this.#handleContact();
     if (isNew) this.#listener.onBundle(bundle);
+  }
+
+  /** Returns false if the bundle continues another rendition, as after a change on only one of two connections. @param {Bundle} bundle */
+  #followRendition(bundle) {
+    if (this.#hasDecoderState && bundle.rendition !== this.rendition) {
+      if (!(bundle.frames[0]?.flags & (UnitFlag.keyframe | UnitFlag.withheld))) return false;
+      // A filler repeats a picture of the new rendition, which the decoder does not have.
+      bundle.videoPrefix = bundle.videoPrefix.filter(({ type }) => type !== 'filler');
+    }
+    this.rendition = bundle.rendition;
+    this.#hasDecoderState = true;
+    return true;
   }
 
   #handleContact() {

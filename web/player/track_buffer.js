@@ -85,7 +85,8 @@ export class TrackBuffer {
     if (!buffer || buffer.updating || this.#appends[0]?.barrierTime) return;
     const append = this.#appends.shift();
     if (append) {
-      if (append.mimeType) buffer.changeType(append.mimeType);
+      // WebKitGTK lacks this method, and needs none for another H.264 level.
+      if (append.mimeType) buffer.changeType?.(append.mimeType);
       if (Math.abs(append.offset - buffer.timestampOffset) >= OFFSET_TOLERANCE_S) buffer.timestampOffset = append.offset;
       buffer.appendBuffer(concatenateChunks(append.chunks));
     } else if (this.#evictionEnd > 0) {

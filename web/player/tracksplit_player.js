@@ -69,6 +69,11 @@ export class TracksplitPlayer extends EventTarget {
     return this.#source?.edgeAddress;
   }
 
+  /** For diagnostics: 0 is the best video, and 255 is audio alone. */
+  get rendition() {
+    return this.#source?.rendition;
+  }
+
   /** For diagnostics: the hls.js instance. */
   get hls() {
     return this.#source instanceof HlsSource ? this.#source.hls : null;

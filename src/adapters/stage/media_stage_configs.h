@@ -14,13 +14,25 @@ inline constexpr std::string_view transcribe_stage_kind = "transcribe";
 inline constexpr Duration media_stage_idle_timeout = 400ms;
 inline constexpr Duration media_stage_max_latency = media_stage_idle_timeout + 100ms;
 
-inline constexpr Duration face_blur_cpu_per_megapixel = 13ms;
+struct LowerRendition {
+  /// In pixels.
+  int short_side = 0;
+  int max_kbps = 0;
+
+  /// A rendition is omitted unless the picture is half as large again.
+  bool applies_to(int width, int height) const { return 2 * std::min(width, height) >= 3 * short_side; }
+};
+
+/// Of `face_blur` and `render`. With audio, they fit in 80% of 1 Mbit/s and of 400 kbit/s.
+inline constexpr std::array<LowerRendition, 2> lower_renditions{{{360, 520}, {180, 140}}};
+
+inline constexpr Duration face_blur_cpu_per_megapixel = 14ms;
 /// 1080p at 60 frames/s. Decoding and detection share one thread, which sets the limit.
 inline constexpr uint32_t face_blur_max_megapixels_per_second = 126;
 
 inline StageConfig get_face_blur_config() {
   return {
-      .kind = "face_blur", .cpu_per_unit = 6500us, .max_latency = media_stage_max_latency, .privacy = true};
+      .kind = "face_blur", .cpu_per_unit = 8500us, .max_latency = media_stage_max_latency, .privacy = true};
 }
 
 inline StageConfig get_denoise_config() {
@@ -43,6 +55,15 @@ inline StageConfig get_translate_config() {
           .parameters = R"({"suppression_db":15})",
           .cpu_per_unit = 700us,
           .max_latency = media_stage_max_latency};
+}
+
+/// What the stage's results may have beyond the best rendition.
+inline int get_lower_rendition_kbps(const StageConfig& stage, PictureSize size) {
+  if (stage.kind != get_face_blur_config().kind && stage.kind != "render") return 0;
+  int kbps = 0;
+  for (const LowerRendition& rendition : lower_renditions)
+    kbps += rendition.applies_to(size.width, size.height) ? rendition.max_kbps : 0;
+  return kbps;
 }
 
 inline bool reads_transcripts(const StageConfig& stage) {

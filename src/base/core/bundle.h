@@ -41,6 +41,10 @@ struct BundleVideo {
   /// decode-only raw frames since the source keyframe, which start a fallback span.
   std::vector<OutputUnit> frames;
 
+  /// It has a frame, which needs no earlier bundle.
+  bool is_independent() const {
+    return !frames.empty() && frames.front().unit.has_flag(unit_flags::keyframe | unit_flags::withheld);
+  }
   bool operator==(const BundleVideo&) const = default;
 };
 

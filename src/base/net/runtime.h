@@ -7,9 +7,11 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/net/certificate_names.h"
+#include "base/net/delivery_status.h"
 #include "base/net/shared_frames.h"
 #include "base/net/transport_options.h"
 #include "base/wire/frame.h"
@@ -55,6 +57,8 @@ class Connection {
     for (const Bytes& slice : frames->slices) send_encoded(slice);
   }
   size_t get_queued_size() const { return output_.size(); }
+  /// Empty unless the transport is TCP. It costs two system calls.
+  virtual std::optional<DeliveryStatus> get_delivery_status() const { return std::nullopt; }
 
   /// While paused, no frame is delivered and the peer eventually blocks.
   virtual void set_reading_paused(bool is_paused) = 0;

@@ -5,6 +5,8 @@
 
 #include <system_error>
 
+#include "base/net/tcp_delivery.h"
+
 namespace tracksplit {
 namespace {
 
@@ -77,6 +79,12 @@ void TcpConnection::send_shared(const SharedFramesPointer& frames) {
   if (state_ != State::open || is_write_blocked_ || !output_.empty() || find_shared_write() != nullptr)
     return Connection::send_shared(frames);
   shared_write_index_ = context_.shared_writes.add_write(*this, socket_.get(), tls_.get(), frames);
+}
+
+std::optional<DeliveryStatus> TcpConnection::get_delivery_status() const {
+  std::optional<DeliveryStatus> status = read_delivery_status(socket_.get());
+  if (status) status->written_size += get_queued_size();
+  return status;
 }
 
 void TcpConnection::set_reading_paused(bool is_paused) {

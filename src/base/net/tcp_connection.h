@@ -45,6 +45,7 @@ class TcpConnection final : public FramedConnection {
 
   void send_shared(const SharedFramesPointer& frames) override;
   std::string get_remote_address() const override { return tracksplit::get_remote_address(socket_.get()); }
+  std::optional<DeliveryStatus> get_delivery_status() const override;
   void set_reading_paused(bool is_paused) override;
   void delay_acknowledgements() override;
   void set_min_retransmission_timeout(Duration timeout) override {

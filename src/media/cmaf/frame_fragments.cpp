@@ -91,6 +91,11 @@ Bytes write_video_fragment(const MediaSample& sample) {
   return fragment;
 }
 
+Bytes get_sample_data(const Bytes& fragment) {
+  return fragment.slice(sizeof(FragmentHead),
+                        fragment.size() - std::min(sizeof(FragmentHead), fragment.size()));
+}
+
 std::optional<TrackHeader> make_video_header(std::span<const uint8_t> keyframe) {
   const CmafMuxer& muxer = load_cmaf_muxer();
   try {

@@ -11,6 +11,9 @@ namespace tracksplit {
 /// `sample` is H.264 in Annex B. The result is empty if it has no NAL unit or a negative decode time.
 Bytes write_video_fragment(const MediaSample& sample);
 
+/// Returns the data of a fragment's only sample.
+Bytes get_sample_data(const Bytes& fragment);
+
 /// These return nothing if the muxer refuses the format.
 std::optional<TrackHeader> make_video_header(std::span<const uint8_t> keyframe);
 std::optional<TrackHeader> make_audio_header(const AacFormat& format);

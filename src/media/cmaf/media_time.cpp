@@ -10,9 +10,6 @@ std::optional<MediaSpan> get_media_span(const Bundle& bundle) {
   return MediaSpan{to_media_time(first.timestamp), to_media_time(last.timestamp) + last.get_duration()};
 }
 
-bool is_random_access_point(const Bundle& bundle) {
-  return !bundle.video.frames.empty() &&
-         bundle.video.frames.front().unit.has_flag(unit_flags::keyframe | unit_flags::withheld);
-}
+bool is_random_access_point(const Bundle& bundle) { return bundle.video.is_independent(); }
 
 }  // namespace tracksplit

@@ -68,6 +68,8 @@ HttpResponse convert_error(const Error& error) {
 
 std::optional<HttpResponse> get_multivariant_playlist(const HlsStream& stream, const HlsResource& resource) {
   for (const NamedRendition& named : stream.get_renditions()) {
+    // A lower video that has appeared during the show is listed from its first segment on.
+    if (named.kind == NamedRendition::Kind::video && &named != &stream.get_renditions().front()) continue;
     if (!stream.is_ready(named)) return std::nullopt;
     if (named.rendition.get_segments().empty()) return make_text_response(404, "the stream has ended");
   }

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "media/h264/renditions.h"
+
 namespace tracksplit {
 namespace {
 
-constexpr size_t video_index = 0;
+constexpr size_t max_early_bundle_count = 150;
 /// The listed segments and the open one, the packagers' warm-up, and the window in which it ends.
 constexpr Duration backfill_duration =
     (Rendition::listed_segment_count + 3) * Rendition::window_duration + Packager::max_memory;
@@ -119,8 +121,10 @@ void HlsStream::start_outputs() {
   using Kind = NamedRendition::Kind;
   connections_.clear();
   renditions_.clear();
-  renditions_.push_back(
-      {Kind::video, "video", "", {make_video_packager(load_cmaf_muxer(), earlier_video_), first_index_}});
+  renditions_.reserve(max_rendition_count + 2 * description_.languages.size() + 1);
+  video_renditions_.clear();
+  early_bundles_.clear();
+  add_video_rendition(first_index_);
   output_renditions_.assign(description_.languages.size(), {});
   for (size_t index = 0; index < description_.languages.size(); ++index) {
     const auto add_rendition = [&](Kind kind, std::string name, std::string language) {
@@ -155,9 +159,9 @@ void HlsStream::handle_output_frame(size_t output_index, const Frame& frame) {
 }
 
 void HlsStream::add_bundle(size_t output_index, const Bundle& bundle) {
-  const auto add_to_rendition = [&](size_t index) {
+  const auto add_to_rendition = [&](size_t index, const Bundle& content) {
     NamedRendition& named = renditions_[index];
-    if (!named.rendition.add_bundle(bundle) && bundle.index != live_index_) return;
+    if (!named.rendition.add_bundle(content) && bundle.index != live_index_) return;
     named.cached_playlist = {};
     // Every playlist has the marks of all renditions.
     if (std::ranges::any_of(renditions_, has_marks)) {
@@ -166,14 +170,53 @@ void HlsStream::add_bundle(size_t output_index, const Bundle& bundle) {
     on_change_(&named);
   };
   // The video comes from whichever output is first, so that no language holds it back.
-  add_to_rendition(video_index);
-  std::ranges::for_each(output_renditions_[output_index], add_to_rendition);
+  if (bundle.index == renditions_.front().rendition.get_next_index()) {
+    const std::vector<Bundle> videos = split_video(bundle);
+    for (size_t index = 0; index < videos.size(); ++index)
+      add_to_rendition(video_renditions_[index], videos[index]);
+  }
+  for (const size_t index : output_renditions_[output_index]) add_to_rendition(index, bundle);
+}
+
+std::vector<Bundle> HlsStream::split_video(const Bundle& bundle) {
+  const auto videos = h264::split_renditions(bundle.video);
+  while (video_renditions_.size() < videos.size()) {
+    add_video_rendition(bundle.index - early_bundles_.size());
+    for (const Bundle& early : early_bundles_) renditions_.back().rendition.add_bundle(early);
+  }
+  if (videos.empty() && bundle.index < first_index_ + max_early_bundle_count &&
+      bundle.index == first_index_ + early_bundles_.size()) {
+    early_bundles_.push_back(bundle);
+  } else {
+    early_bundles_ = {};
+  }
+  std::vector<Bundle> bundles(video_renditions_.size(), bundle);
+  for (size_t index = 0; index < bundles.size() && !videos.empty(); ++index) {
+    BundleVideo& video = bundles[index].video = videos[std::min(index, videos.size() - 1)];
+    // A keyframe of its own would start a segment that the other renditions do not have.
+    if (!bundle.video.is_independent()) video.frames.front().unit.flags &= ~unit_flags::keyframe;
+  }
+  return bundles;
+}
+
+void HlsStream::add_video_rendition(BundleIndex first_index) {
+  const size_t count = video_renditions_.size();
+  video_renditions_.push_back(renditions_.size());
+  renditions_.push_back({NamedRendition::Kind::video,
+                         count == 0 ? "video" : "video-" + std::to_string(count),
+                         "",
+                         {make_video_packager(load_cmaf_muxer(), count == 0 || first_index == first_index_
+                                                                     ? earlier_video_
+                                                                     : EarlierVideo::possible),
+                          first_index}});
 }
 
 void HlsStream::finish_output(size_t output_index) {
   connections_[output_index].reset();
   for (const size_t index : output_renditions_[output_index]) renditions_[index].rendition.finish();
-  if (std::ranges::all_of(connections_, std::logical_not())) renditions_[video_index].rendition.finish();
+  if (std::ranges::all_of(connections_, std::logical_not())) {
+    for (const size_t index : video_renditions_) renditions_[index].rendition.finish();
+  }
   for (const NamedRendition& named : renditions_) named.cached_playlist = {};
   on_change_(nullptr);
 }

@@ -58,6 +58,9 @@ class HlsStream {
   void start_outputs();
   void handle_output_frame(size_t output_index, const Frame& frame);
   void add_bundle(size_t output_index, const Bundle& bundle);
+  /// Returns the bundle in each rendition that has been seen, best first, and starts the new ones.
+  std::vector<Bundle> split_video(const Bundle& bundle);
+  void add_video_rendition(BundleIndex first_index);
   void finish_output(size_t output_index);
   void handle_error(const Error& error);
 
@@ -77,8 +80,12 @@ class HlsStream {
   EarlierVideo earlier_video_ = EarlierVideo::possible;
   /// The probe, and then one per output until it finishes.
   std::vector<std::unique_ptr<Connection>> connections_;
-  /// The video is first.
+  /// The best video is first. Its capacity covers the lower ones, which are added at their first frame.
   std::vector<NamedRendition> renditions_;
+  /// The indices of the videos in `renditions_`, best first.
+  std::vector<size_t> video_renditions_;
+  /// The first bundles, for a lower rendition whose first frame follows soon after them.
+  std::vector<Bundle> early_bundles_;
   /// For each output, the indices of its audio and its captions in `renditions_`.
   std::vector<std::vector<size_t>> output_renditions_;
   std::optional<Error> error_;

@@ -115,8 +115,9 @@ std::optional<HttpResponse> HttpWorker::open_web_socket(HttpServer::RequestId id
   if (!response) return make_text_response(400, "this URL needs a WebSocket of version 13");
   std::optional<WatchRequest> watch_request = parse_stream_request(request);
   if (!watch_request) {
-    return make_text_response(
-        400, "expected numbers for both incarnation and next_bundle, and a redirect_count of at most 255");
+    return make_text_response(400,
+                              "expected numbers for both incarnation and next_bundle, and a redirect_count "
+                              "and a rendition of at most 255");
   }
   on_browser_(http_.release_connection(id), Bytes::copy_from(*response), std::move(*watch_request));
   return std::nullopt;

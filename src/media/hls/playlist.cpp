@@ -17,8 +17,6 @@ constexpr size_t detailed_segment_count = 3;
 /// Leaves room for a processor failover on top of the three parts that the specification requires.
 constexpr Duration part_hold_back = 1s;
 
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 /// Edges share no wall clock with the publisher, so dates are media times counted from 1970.
 std::string format_date(Duration media_time) {
   const Duration time = std::clamp<Duration>(media_time, 0s, std::chrono::years(8000));
@@ -120,33 +118,40 @@ std::string write_multivariant_playlist(ChannelId incarnation, const std::string
                                         const std::vector<NamedRendition>& renditions) {
   std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
   const auto output = std::back_inserter(text);
-  std::string video_uri;
-  std::map<Kind, PackagedPart> formats;
-  std::map<Kind, BitRates> rates;
+  const auto get_uri = [&](const NamedRendition& named) {
+    return fmt::format("{}/{}/playlist.m3u8", to_integer(incarnation), encode_url_component(named.name));
+  };
+  const auto get_format = [](const NamedRendition& named) -> const PackagedPart& {
+    return named.rendition.get_segments().back().parts[0].content;
+  };
+  std::string audio_codec;
+  BitRates audio_rates;
   for (const NamedRendition& named : renditions) {
-    const std::string uri =
-        fmt::format("{}/{}/playlist.m3u8", to_integer(incarnation), encode_url_component(named.name));
-    const PackagedPart& format = named.rendition.get_segments().back().parts[0].content;
-    const bool is_first = formats.emplace(named.kind, format).second;
-    include_bit_rates(rates[named.kind], named.rendition);
-    if (named.kind == Kind::video) {
-      video_uri = uri;
-    } else if (named.kind == Kind::captions) {
+    if (named.kind == Kind::captions) {
       fmt::format_to(output, "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"captions\",{},URI=\"{}\"\n",
-                     describe_alternative(named, source_language, false), uri);
-    } else {
+                     describe_alternative(named, source_language, false), get_uri(named));
+    } else if (named.kind == Kind::audio) {
+      const bool is_first = audio_codec.empty();
+      if (is_first) audio_codec = get_format(named).codec;
+      include_bit_rates(audio_rates, named.rendition);
       fmt::format_to(output, "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"audio\",{},URI=\"{}\",CHANNELS=\"{}\"\n",
-                     describe_alternative(named, source_language, is_first), uri, format.channel_count);
+                     describe_alternative(named, source_language, is_first), get_uri(named),
+                     get_format(named).channel_count);
     }
   }
-  const PackagedPart& video = formats[Kind::video];
-  fmt::format_to(output, "#EXT-X-STREAM-INF:BANDWIDTH={:.0f},AVERAGE-BANDWIDTH={:.0f},RESOLUTION={},",
-                 rates[Kind::video].peak + rates[Kind::audio].peak,
-                 rates[Kind::video].average + rates[Kind::audio].average, video.picture_size.format());
-  if (video.frame_duration > 0us)
-    fmt::format_to(output, "FRAME-RATE={:.3f},", 1 / to_seconds(video.frame_duration));
-  fmt::format_to(output, "CODECS=\"{},{}\",AUDIO=\"audio\",SUBTITLES=\"captions\"\n{}\n", video.codec,
-                 formats[Kind::audio].codec, video_uri);
+  for (const NamedRendition& named : renditions) {
+    if (named.kind != Kind::video || named.rendition.get_segments().empty()) continue;
+    BitRates rates;
+    include_bit_rates(rates, named.rendition);
+    const PackagedPart& video = get_format(named);
+    fmt::format_to(output, "#EXT-X-STREAM-INF:BANDWIDTH={:.0f},AVERAGE-BANDWIDTH={:.0f},RESOLUTION={},",
+                   rates.peak + audio_rates.peak, rates.average + audio_rates.average,
+                   video.picture_size.format());
+    if (video.frame_duration > 0us)
+      fmt::format_to(output, "FRAME-RATE={:.3f},", 1 / to_seconds(video.frame_duration));
+    fmt::format_to(output, "CODECS=\"{},{}\",AUDIO=\"audio\",SUBTITLES=\"captions\"\n{}\n", video.codec,
+                   audio_codec, get_uri(named));
+  }
   return text;
 }
 

@@ -19,7 +19,7 @@ struct NamedRendition {
   std::string_view get_extension() const { return kind == Kind::captions ? "vtt" : "m4s"; }
 };
 
-/// Every rendition must have a segment. `source_language` may be empty.
+/// Every rendition but a lower video must have a segment. `source_language` may be empty.
 std::string write_multivariant_playlist(ChannelId incarnation, const std::string& source_language,
                                         const std::vector<NamedRendition>& renditions);
 /// Returns the EXT-X-DATERANGE tags that mark the parts of all `renditions`.

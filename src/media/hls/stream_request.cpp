@@ -14,6 +14,11 @@ std::optional<WatchRequest> parse_stream_request(const HttpRequest& request) {
                       .token = get_parameter("token"),
                       .redirect_count = static_cast<uint8_t>(*redirect_count)};
   if (const std::string_view token = request.get_bearer_token(); !token.empty()) result.token = token;
+  if (request.query.contains("rendition")) {
+    const std::optional<uint64_t> rendition = parse_number(get_parameter("rendition"));
+    if (!rendition || *rendition > UINT8_MAX) return std::nullopt;
+    result.rendition = *rendition;
+  }
   if (!request.query.contains("incarnation") && !request.query.contains("next_bundle")) return result;
   const std::optional<uint64_t> incarnation = parse_number(get_parameter("incarnation"));
   const std::optional<uint64_t> next_bundle = parse_number(get_parameter("next_bundle"));

@@ -28,10 +28,11 @@ constexpr const char* x264_parameters =
 }  // namespace
 
 H264Encoder::H264Encoder(StageParameters& parameters)
-    : preset_(parameters.take_choice("preset", {"ultrafast", "superfast", "veryfast", "faster", "fast",
-                                                "medium", "slow", "slower", "veryslow", "placebo"})),
-      max_kbps_(parameters.take_integer("max_kbps", 0, 0, 100'000)),
-      thread_count_(parameters.take_integer("encoder_thread_count", 0, 0, max_thread_count)) {}
+    : options_{
+          .preset = parameters.take_choice("preset", {"ultrafast", "superfast", "veryfast", "faster", "fast",
+                                                      "medium", "slow", "slower", "veryslow", "placebo"}),
+          .max_kbps = parameters.take_integer("max_kbps", 0, 0, 100'000),
+          .thread_count = parameters.take_integer("encoder_thread_count", 0, 0, max_thread_count)} {}
 
 void H264Encoder::encode_picture(const AVFrame& picture, int frame_rate,
                                  const std::function<void(const AVPacket&)>& on_packet) {
@@ -72,14 +73,16 @@ void H264Encoder::configure_encoder(AVCodecContext& encoder) const {
   // Slice threads add no delay; frame threads would.
   encoder.thread_type = FF_THREAD_SLICE;
   encoder.thread_count =
-      thread_count_ != 0 ? thread_count_
-                         : std::min(static_cast<int>(std::ceil(pixel_rate / pixels_per_second_per_thread)),
-                                    max_thread_count);
+      options_.thread_count != 0
+          ? options_.thread_count
+          : std::min(static_cast<int>(std::ceil(pixel_rate / pixels_per_second_per_thread)),
+                     max_thread_count);
   encoder.rc_max_rate =
-      max_kbps_ != 0 ? int64_t{1000} * max_kbps_
-                     : std::llround(std::max(default_bits_per_pixel * pixel_rate, min_default_bit_rate));
-  encoder.rc_buffer_size = static_cast<int>(encoder.rc_max_rate);
-  set_codec_option(encoder, "preset", preset_.c_str());
+      options_.max_kbps != 0
+          ? int64_t{1000} * options_.max_kbps
+          : std::llround(std::max(default_bits_per_pixel * pixel_rate, min_default_bit_rate));
+  encoder.rc_buffer_size = static_cast<int>(encoder.rc_max_rate * options_.rate_buffer_duration / 1s);
+  set_codec_option(encoder, "preset", options_.preset.c_str());
   set_codec_option(encoder, "tune", "zerolatency");
   set_codec_option(encoder, "crf", "21");
   set_codec_option(encoder, "forced-idr", "1");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/time.h"
 #include "media/stages/picture.h"
 #include "media/stages/stage_parameters.h"
 
@@ -9,7 +10,19 @@ namespace tracksplit {
 /// one of type AV_PICTURE_TYPE_I become IDR frames, each with parameter sets.
 class H264Encoder {
  public:
+  struct Options {
+    std::string preset;
+    /// Zero selects a default from the pixel rate, as it does for `thread_count`.
+    int max_kbps = 0;
+    int thread_count = 0;
+    /// The time over which `max_kbps` holds.
+    Duration rate_buffer_duration = 1s;
+  };
+
+  explicit H264Encoder(Options options) : options_(std::move(options)) {}
   explicit H264Encoder(StageParameters& parameters);
+
+  const Options& get_options() const { return options_; }
 
   /// `picture` is YUV420P with `pts` in microseconds. Calls `on_packet` exactly once.
   void encode_picture(const AVFrame& picture, int frame_rate,
@@ -18,10 +31,7 @@ class H264Encoder {
  private:
   void configure_encoder(AVCodecContext& encoder) const;
 
-  const std::string preset_;
-  /// Zero selects a default from the pixel rate, as it does for `thread_count_`.
-  const int max_kbps_;
-  const int thread_count_;
+  const Options options_;
   PictureDescription description_;
   int frame_rate_ = 0;
   FfmpegPointer<AVCodecContext> encoder_;

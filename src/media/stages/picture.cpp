@@ -4,10 +4,14 @@
 
 namespace tracksplit {
 
-const int* PictureDescription::get_matrix_coefficients() const {
+AVColorSpace PictureDescription::get_assumed_matrix() const {
   constexpr int high_definition_height = 720;
   const bool assumes_bt709 = matrix == AVCOL_SPC_UNSPECIFIED && size.height >= high_definition_height;
-  return sws_getCoefficients(assumes_bt709 ? AVCOL_SPC_BT709 : matrix);
+  return assumes_bt709 ? AVCOL_SPC_BT709 : matrix;
+}
+
+const int* PictureDescription::get_matrix_coefficients() const {
+  return sws_getCoefficients(get_assumed_matrix());
 }
 
 PictureDescription describe_picture(const AVFrame& picture) {

@@ -18,7 +18,9 @@ struct PictureDescription {
   AVChromaLocation chroma_location = AVCHROMA_LOC_UNSPECIFIED;
 
   bool operator==(const PictureDescription&) const = default;
-  /// Returns libswscale's coefficients of the matrix, or of the one that players assume if it is unspecified.
+  /// Returns the matrix, or BT.709 where players assume that for an unspecified one.
+  AVColorSpace get_assumed_matrix() const;
+  /// Returns libswscale's coefficients of that matrix.
   const int* get_matrix_coefficients() const;
 };
 

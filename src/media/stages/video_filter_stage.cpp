@@ -96,10 +96,9 @@ void VideoFilterStage::write_picture(const Presentation& presentation) {
   const int frame_rate = get_nominal_frame_rate(decoder_, unit.get_duration());
   const uint8_t flags = presentation.is_repeated || !is_accepted ? unit_flags::repeated : 0;
   encoding_ = std::async(std::launch::async, [this, picture = std::move(picture), frame_rate, flags] {
-    encoder_.encode_picture(*picture, frame_rate, [&](const AVPacket& packet) {
-      write_result_({packet.data, static_cast<size_t>(packet.size)},
-                    flags | ((packet.flags & AV_PKT_FLAG_KEY) != 0 ? unit_flags::keyframe : 0));
-    });
+    const RenditionEncoder::Result result = encoder_.encode_picture(*picture, frame_rate);
+    write_result_({reinterpret_cast<const uint8_t*>(result.payload.data()), result.payload.size()},
+                  flags | (result.is_keyframe ? unit_flags::keyframe : 0));
   });
 }
 

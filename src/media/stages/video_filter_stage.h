@@ -5,9 +5,9 @@
 #include <optional>
 
 #include "media/stages/h264_decoder.h"
-#include "media/stages/h264_encoder.h"
 #include "media/stages/picture_converter.h"
 #include "media/stages/presentation_queue.h"
+#include "media/stages/rendition_encoder.h"
 #include "media/stages/stage_main.h"
 
 namespace tracksplit {
@@ -50,7 +50,7 @@ class VideoFilterStage : public MediaStage {
   H264Decoder decoder_;
   PresentationQueue queue_;
   PictureConverter converter_;
-  H264Encoder encoder_;
+  RenditionEncoder encoder_;
   std::deque<PastPicture> history_;
   FfmpegPointer<AVFrame> last_result_;
   /// Empty until the first result.

@@ -37,4 +37,21 @@ struct VideoFiller {
   Bytes fragment;
 };
 
+struct CompactUnit {
+  uint8_t flags = 0;
+  SourceTime timestamp;
+  Bytes payload;
+};
+
+/// Takes the place of Bundle below the best rendition, where a Bundle's headers would exceed its audio.
+struct CompactBundle {
+  static constexpr MessageType type = 33;
+  BundleIndex index = 0;
+  /// Raw AAC frames instead of fragments.
+  std::vector<CompactUnit> packets;
+  /// Only those with text.
+  std::vector<CompactUnit> captions;
+  std::vector<CompactUnit> frames;
+};
+
 }  // namespace tracksplit

@@ -3,6 +3,7 @@
 // The public protocol of publishers and viewers, specified in docs/integrating/protocol.md.
 
 #include "base/core/bundle.h"
+#include "base/core/rendition_index.h"
 #include "base/wire/error_message.h"
 
 namespace tracksplit {
@@ -157,6 +158,7 @@ inline constexpr uint8_t declined = 255;
 
 struct WatchRequest {
   static constexpr MessageType type = 20;
+  static constexpr size_t base_field_count = 6;
   std::string channel;
   std::string language;
   std::string token;
@@ -166,6 +168,9 @@ struct WatchRequest {
   bool pin_incarnation = false;
   /// Redirects followed since the last accepted request; edges stop redirecting when it is high.
   uint8_t redirect_count = 0;
+  /// If set, the edge may change the rendition and skip bundles (rendition_messages.h). With a cursor, it is
+  /// the rendition of the bundle before that.
+  std::optional<RenditionIndex> rendition;
 };
 
 /// Bundles follow from `cursor` on. A change of incarnation, here or in a later WatchAccepted on the same

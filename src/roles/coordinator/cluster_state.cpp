@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "adapters/stage/media_stage_configs.h"
 #include "base/core/check.h"
 
 namespace tracksplit {
@@ -39,6 +40,7 @@ ReplicaDemand compute_replica_demand(const ChannelConfig& config) {
         lane_kbps += rate.kbps / 2;
       } else {
         ++copy_count;
+        demand.kbps += get_lower_rendition_kbps(track.stage, config.request.get_picture_size());
       }
     }
     const int64_t record_rate = (copy_count + analyser_count) * 1s / rate.unit_interval;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/core/checksum.h"
+#include "media/h264/renditions.h"
 
 namespace tracksplit {
 namespace {
@@ -14,14 +15,12 @@ constexpr size_t max_byte_count = 64 * 1024 * 1024;
 constexpr size_t max_entry_count = 8192;
 constexpr size_t audio_offset = frame_header_size + sizeof(BundleIndex);
 
-Bytes withhold_pictures(const Bytes& encoded_video) {
-  auto video = decode<BundleVideo>(encoded_video);
+void withhold_pictures(BundleVideo& video) {
   for (OutputUnit& frame : video.frames) {
     frame.unit.flags |= unit_flags::withheld;
     frame.unit.payload = {};
     frame.unit.checksum = compute_checksum({});
   }
-  return encode_to_bytes(video);
 }
 
 Bytes encode_frame_prefix(BundleIndex index, const Bytes& audio, size_t video_size) {
@@ -42,8 +41,22 @@ Bytes BundleCache::Entry::get_audio(size_t output_index) const {
   return prefix.slice(audio_offset, prefix.size() - audio_offset);
 }
 
-BundleCache::BundleCache(BundleIndex first_index, size_t output_count)
-    : first_index_(first_index),
+const Bytes& BundleCache::Entry::get_video(RenditionIndex rendition) const {
+  static const Bytes no_video = encode_to_bytes(BundleVideo{});
+  if (rendition == audio_only_rendition) return no_video;
+  if (rendition == best_rendition || other_videos.empty()) return video;
+  return other_videos[rendition == all_renditions ? 0 : std::min<size_t>(rendition, other_videos.size() - 1)];
+}
+
+size_t BundleCache::Entry::get_video_size() const {
+  size_t size = video.size();
+  for (const Bytes& other : other_videos) size += other.size();
+  return size;
+}
+
+BundleCache::BundleCache(BundleIndex first_index, size_t output_count, MediaFormat format)
+    : format_(format),
+      first_index_(first_index),
       outputs_(output_count, {first_index, first_index, first_index == 0 ? 0 : no_join_point}) {}
 
 bool BundleCache::add_video(const EncodedVideoPart& part, Instant now) {
@@ -51,18 +64,35 @@ bool BundleCache::add_video(const EncodedVideoPart& part, Instant now) {
   if (part.index > get_video_end()) {
     throw ProtocolError(fmt::format("video part index={} skips index={}", part.index, get_video_end()));
   }
-  // The copy keeps the cache from retaining receive buffers that hold mostly other channels' data.
-  entries_.push_back({.release_time = now + part.hold_time,
-                      .is_join_point = part.is_join_point,
-                      .video = part.is_private ? withhold_pictures(part.body.bytes)
-                                               : Bytes::copy_from(part.body.bytes.as_text()),
-                      .frame_prefixes = std::vector<Bytes>(outputs_.size())});
-  byte_count_ += entries_.back().video.size();
+  Entry entry{.release_time = now + part.hold_time,
+              .is_join_point = part.is_join_point,
+              .frame_prefixes = std::vector<Bytes>(outputs_.size())};
+  split_video(entry, part);
+  byte_count_ += entries_.emplace_back(std::move(entry)).get_video_size();
   for (Output& output : outputs_) {
     // The cache's first join point applies before its release, because new viewers have no earlier one.
     if (part.is_join_point && output.join_point == no_join_point) output.join_point = part.index;
   }
   return true;
+}
+
+void BundleCache::split_video(Entry& entry, const EncodedVideoPart& part) {
+  auto video = decode<BundleVideo>(part.body.bytes);
+  if (part.is_private) withhold_pictures(video);
+  // A copy, which keeps the cache from retaining receive buffers that hold mostly other channels' data.
+  entry.video = part.is_private ? encode_to_bytes(video) : Bytes::copy_from(part.body.bytes.as_text());
+  if (video.frames.empty()) return;
+  entry.frame_duration = video.frames.back().unit.get_duration();
+  if (video.is_independent()) entry.keyframes.set();
+  if (format_ != MediaFormat::h264_aac) return;
+  const auto renditions = h264::split_renditions(video);
+  lowest_rendition_ = std::max<size_t>(renditions.size(), 1) - 1;
+  if (renditions.empty()) return;
+  entry.other_videos.push_back(std::exchange(entry.video, encode_to_bytes(renditions.front())));
+  for (size_t index = 1; index < max_rendition_count; ++index) {
+    if (index < renditions.size()) entry.other_videos.push_back(encode_to_bytes(renditions[index]));
+    entry.keyframes[index] = renditions[std::min<size_t>(index, lowest_rendition_)].is_independent();
+  }
 }
 
 bool BundleCache::add_audio(const EncodedAudioPart& part) {
@@ -113,20 +143,56 @@ void BundleCache::evict_bundles(Instant now, Duration duration) {
     const Entry& entry = entries_.front();
     const bool is_expired = first_index_ < join_point && entry.last_release_time + duration <= now;
     if (!is_expired && byte_count_ <= max_byte_count && entries_.size() <= max_entry_count) return;
-    byte_count_ -= entry.video.size();
+    byte_count_ -= entry.get_video_size();
     for (const Bytes& prefix : entry.frame_prefixes) byte_count_ -= prefix.size();
   }
   TRACKSPLIT_CHECK(!entries_.empty() || byte_count_ == 0);
 }
 
-SharedFramesPointer BundleCache::collect_frames(size_t output_index, BundleRange range) const {
+SharedFramesPointer BundleCache::collect_frames(size_t output_index, BundleRange range,
+                                                RenditionIndex rendition) const {
   auto frames = std::make_shared<SharedFrames>();
   frames->slices.reserve(2 * (range.end - range.first));
   for (BundleIndex index = range.first; index < range.end; ++index) {
-    frames->append(get_entry(index).frame_prefixes[output_index]);
-    frames->append(get_entry(index).video);
+    const Entry& entry = get_entry(index);
+    const Bytes& video = entry.get_video(rendition);
+    frames->append(&video == &entry.video
+                       ? entry.frame_prefixes[output_index]
+                       : encode_frame_prefix(index, entry.get_audio(output_index), video.size()));
+    frames->append(video);
   }
   return frames;
+}
+
+Bundle BundleCache::make_first_bundle(size_t output_index, BundleIndex index,
+                                      RenditionIndex rendition) const {
+  Bundle bundle{.index = index, .audio = decode<BundleAudio>(get_entry(index).get_audio(output_index))};
+  std::vector<OutputUnit>& frames = bundle.video.frames;
+  for (BundleIndex next = find_keyframe(rendition, {first_index_, index + 1}).value_or(index); next <= index;
+       ++next) {
+    for (OutputUnit& frame : decode<BundleVideo>(get_entry(next).get_video(rendition)).frames) {
+      if (next < index) frame.unit.flags |= unit_flags::decode_only;
+      frames.push_back(std::move(frame));
+    }
+  }
+  return bundle;
+}
+
+std::optional<BundleIndex> BundleCache::find_keyframe(RenditionIndex rendition, BundleRange range) const {
+  for (BundleIndex end = range.end; end > range.first; --end) {
+    if (rendition == audio_only_rendition || get_entry(end - 1).keyframes[rendition]) return end - 1;
+  }
+  return std::nullopt;
+}
+
+double BundleCache::get_byte_rate(size_t output_index, RenditionIndex rendition) const {
+  size_t size = 0;
+  Duration duration{};
+  for (const Entry& entry : entries_) {
+    size += entry.frame_prefixes[output_index].size() + entry.get_video(rendition).size();
+    duration += entry.frame_duration;
+  }
+  return duration > 0us ? static_cast<double>(size) / to_seconds(duration) : 0;
 }
 
 bool BundleCache::is_untranslated(size_t output_index) const {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 
 #include "base/core/check.h"
+#include "base/core/rendition_index.h"
 #include "base/net/shared_frames.h"
 #include "protocol/peer/stream_messages.h"
 
@@ -17,6 +19,9 @@ struct BundleRange {
   bool operator==(const BundleRange&) const = default;
 };
 
+/// For relays and the HLS packager: the video as its stage has returned it.
+inline constexpr RenditionIndex all_renditions = 254;
+
 /// The consecutive bundles of one subscription, encoded once for all viewers. Parts may arrive again after a
 /// resubscription; each is kept once.
 ///
@@ -28,15 +33,24 @@ class BundleCache {
     /// When the slowest output so far released the bundle, which is later if that output was stalled.
     Instant last_release_time;
     bool is_join_point = false;
-    /// An encoded BundleVideo, shared by all outputs. Private pictures have been removed.
+    /// By rendition: the video is decodable without earlier bundles.
+    std::bitset<max_rendition_count> keyframes;
+    /// Zero without a frame.
+    Duration frame_duration{};
+    /// The best rendition's encoded BundleVideo, shared by all outputs. Private pictures have been removed.
     Bytes video;
+    /// The same with all renditions in each payload, and then each lower rendition. Empty if there is none.
+    std::vector<Bytes> other_videos;
     /// By output: the start of the Bundle frame, which `video` completes. Empty until the audio arrives.
     std::vector<Bytes> frame_prefixes;
 
     Bytes get_audio(size_t output_index) const;
+    /// A bundle without `rendition` has its lowest one instead.
+    const Bytes& get_video(RenditionIndex rendition) const;
+    size_t get_video_size() const;
   };
 
-  BundleCache(BundleIndex first_index, size_t output_count);
+  BundleCache(BundleIndex first_index, size_t output_count, MediaFormat format);
 
   /// These return false for a duplicate, and throw ProtocolError for a part that skips an index.
   bool add_video(const EncodedVideoPart& part, Instant now);
@@ -64,7 +78,16 @@ class BundleCache {
     return entries_[index - first_index_];
   }
   /// Returns the output's Bundle frames in the cached `range`, in two slices each.
-  SharedFramesPointer collect_frames(size_t output_index, BundleRange range) const;
+  SharedFramesPointer collect_frames(size_t output_index, BundleRange range, RenditionIndex rendition) const;
+  /// Returns the bundle with the rendition's frames since its cached keyframe, the earlier ones as
+  /// decode-only.
+  Bundle make_first_bundle(size_t output_index, BundleIndex index, RenditionIndex rendition) const;
+  /// Returns the last bundle in `range` at which the rendition can start. Audio alone can start at any.
+  std::optional<BundleIndex> find_keyframe(RenditionIndex rendition, BundleRange range) const;
+  /// Of the last frame.
+  RenditionIndex get_lowest_rendition() const { return lowest_rendition_; }
+  /// The mean bytes per second of the output's cached bundles; zero without video.
+  double get_byte_rate(size_t output_index, RenditionIndex rendition) const;
   size_t get_byte_count() const { return byte_count_; }
 
  private:
@@ -76,6 +99,11 @@ class BundleCache {
     BundleIndex join_point = no_join_point;
   };
 
+  /// Fills in the entry's video.
+  void split_video(Entry& entry, const EncodedVideoPart& part);
+
+  const MediaFormat format_;
+  RenditionIndex lowest_rendition_ = best_rendition;
   BundleIndex first_index_;
   std::deque<Entry> entries_;
   std::vector<Output> outputs_;

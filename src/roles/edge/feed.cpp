@@ -41,7 +41,7 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
         fmt::format("accepted first_bundle={} instead of {}", accepted.first_bundle, expected_index));
   }
   if (cache_) return handle_message(OutputSuspension{});
-  cache_.emplace(accepted.first_bundle, output_count);
+  cache_.emplace(accepted.first_bundle, output_count, accepted.format);
   format_ = accepted.format;
   languages_ = accepted.languages;
   notify_all_readers();
@@ -91,17 +91,33 @@ void Feed::set_status(const FeedStatus& status) {
 
 void Feed::evict_bundles(Duration cache_duration) {
   if (cache_ && !range_) cache_->evict_bundles(runtime_.now(), cache_duration);
-  if (fragments_ != nullptr) fragments_->evict_bundles();
+  for (auto& [rendition, fragments] : fragments_) fragments.evict_bundles();
 }
 
 SharedFramesPointer Feed::collect_frames(ViewerProtocol protocol, size_t output_index, BundleRange range,
-                                         AnnouncedFormat& announced_format) {
+                                         AnnouncedFormat& announced_format, RenditionIndex rendition) {
   // A viewer never receives video without its audio, or before the playout delay has passed.
   TRACKSPLIT_CHECK(cache_->get_first_index() <= range.first &&
                    range.end <= cache_->get_released_end(output_index));
-  if (protocol == ViewerProtocol::native) return cache_->collect_frames(output_index, range);
-  if (fragments_ == nullptr) fragments_ = std::make_unique<FragmentCache>(*cache_, format_);
-  return fragments_->collect_frames(output_index, range, announced_format);
+  if (protocol == ViewerProtocol::native) return cache_->collect_frames(output_index, range, rendition);
+  return get_fragments(rendition).collect_frames(output_index, range, announced_format);
+}
+
+SharedFramesPointer Feed::collect_first_frames(ViewerProtocol protocol, size_t output_index,
+                                               BundleIndex index, AnnouncedFormat& announced_format,
+                                               RenditionIndex rendition) {
+  TRACKSPLIT_CHECK(index < cache_->get_released_end(output_index));
+  if (protocol == ViewerProtocol::browser)
+    return get_fragments(rendition).collect_first_frames(output_index, index, announced_format);
+  ByteQueue output;
+  write_frame(output, cache_->make_first_bundle(output_index, index, rendition));
+  auto frames = std::make_shared<SharedFrames>();
+  frames->append(output.take_all());
+  return frames;
+}
+
+FragmentCache& Feed::get_fragments(RenditionIndex rendition) {
+  return fragments_.try_emplace(rendition, *cache_, format_, rendition).first->second;
 }
 
 void Feed::attach_to_output(FeedReader& reader, size_t output_index) {

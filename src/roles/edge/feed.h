@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <map>
 
 #include "adapters/status/duration_histogram.h"
 #include "roles/edge/fragment_cache.h"
@@ -64,7 +65,11 @@ class Feed {
 
   /// Returns the output's messages for the released `range`. Only browsers use `announced_format`.
   SharedFramesPointer collect_frames(ViewerProtocol protocol, size_t output_index, BundleRange range,
-                                     AnnouncedFormat& announced_format);
+                                     AnnouncedFormat& announced_format,
+                                     RenditionIndex rendition = best_rendition);
+  /// Like collect_frames, for a viewer whose rendition starts at bundle `index`.
+  SharedFramesPointer collect_first_frames(ViewerProtocol protocol, size_t output_index, BundleIndex index,
+                                           AnnouncedFormat& announced_format, RenditionIndex rendition);
 
   ChannelId get_channel() const { return channel_; }
   const std::optional<BundleRange>& get_range() const { return range_; }
@@ -92,6 +97,7 @@ class Feed {
   using ReaderList = boost::intrusive::list<FeedReader, boost::intrusive::constant_time_size<false>>;
 
   static void notify_readers(ReaderList& readers);
+  FragmentCache& get_fragments(RenditionIndex rendition);
   void notify_all_readers();
   void handle_progress();
   void release_bundles();
@@ -102,8 +108,8 @@ class Feed {
   DurationHistogram& gaps_;
   std::optional<Instant> last_bundle_time_;
   std::optional<BundleCache> cache_;
-  /// Null until a browser reads this feed.
-  std::unique_ptr<FragmentCache> fragments_;
+  /// Of the renditions that browsers have read.
+  std::map<RenditionIndex, FragmentCache> fragments_;
   MediaFormat format_ = MediaFormat::synthetic;
   std::vector<std::string> languages_;
   Duration frame_interval_ = max_unit_duration;

@@ -10,6 +10,37 @@ Bytes encode_header(const std::optional<TrackHeader>& header) {
   return header ? web_socket::encode_message(*header) : Bytes();
 }
 
+/// A media element needs video to play audio, so every fourth bundle of audio alone has a black frame. It
+/// outlasts four bundles of any length.
+constexpr BundleIndex black_frame_interval = 4;
+constexpr Duration black_frame_duration = 400ms;
+
+std::vector<CompactUnit> make_black_frames(const Bundle& bundle) {
+  const std::optional<MediaSpan> span = get_media_span(bundle);
+  if (!span) return {};
+  const MediaSample sample{.data = get_black_frame(bundle.index / black_frame_interval),
+                           .decode_time = span->start - reorder_delay,
+                           .presentation_time = span->start,
+                           .duration = black_frame_duration};
+  return {{unit_flags::keyframe, SourceTime(span->start - to_media_time({})), write_video_fragment(sample)}};
+}
+
+std::vector<CompactUnit> compact_units(const std::vector<OutputUnit>& units) {
+  std::vector<CompactUnit> result;
+  result.reserve(units.size());
+  for (const OutputUnit& each : units)
+    result.push_back({each.unit.flags, each.unit.timestamp, each.unit.payload});
+  return result;
+}
+
+Bytes encode_compact_audio(BundleAudio audio) {
+  std::erase_if(audio.captions, [](const OutputUnit& caption) { return caption.unit.payload.empty(); });
+  ByteQueue output;
+  encode(output, compact_units(audio.packets));
+  encode(output, compact_units(audio.captions));
+  return output.take_all();
+}
+
 }  // namespace
 
 const Bytes& FragmentCache::get_default_audio_header() {
@@ -19,23 +50,54 @@ const Bytes& FragmentCache::get_default_audio_header() {
 
 SharedFramesPointer FragmentCache::collect_frames(size_t output_index, BundleRange range,
                                                   AnnouncedFormat& announced_format) {
-  evict_bundles();
-  while (first_index_ + entries_.size() < range.end) add_entry(output_index);
+  add_entries(output_index, range.end);
   auto frames = std::make_shared<SharedFrames>();
   for (BundleIndex index = range.first; index < range.end; ++index) {
     Entry& entry = entries_[index - first_index_];
-    const Output& output = entry.outputs[output_index];
-    if (entry.video.empty()) convert_video(index, entry);
-    if (output.prefix.empty()) convert_audio(index, output_index, entry);
-    for (const Bytes* message : {&entry.filler_header, &entry.filler, &entry.video_header}) {
-      if (!message->empty()) frames->append(*message);
-    }
-    if (output.format && std::exchange(announced_format, output.format) != output.format)
-      frames->append(get_audio_header(output_index, *output.format));
-    frames->append(output.prefix);
-    frames->append(entry.video);
+    if (entry.video.empty()) convert_video(read_bundle(index, output_index), false, entry);
+    if (entry.outputs[output_index].prefix.empty()) convert_audio(index, output_index, entry);
+    append_messages(*frames, entry, output_index, announced_format);
   }
   return frames;
+}
+
+SharedFramesPointer FragmentCache::collect_first_frames(size_t output_index, BundleIndex index,
+                                                        AnnouncedFormat& announced_format) {
+  add_entries(output_index, index + 1);
+  std::unique_ptr<Entry>& entry = entries_[index - first_index_].first;
+  if (entry == nullptr) {
+    entry = std::make_unique<Entry>();
+    entry->outputs.resize(entries_.back().outputs.size());
+    convert_video(rendition_ == audio_only_rendition
+                      ? read_bundle(index, output_index)
+                      : bundles_.make_first_bundle(output_index, index, rendition_),
+                  true, *entry);
+  }
+  if (entry->outputs[output_index].prefix.empty()) convert_audio(index, output_index, *entry);
+  auto frames = std::make_shared<SharedFrames>();
+  append_messages(*frames, *entry, output_index, announced_format);
+  return frames;
+}
+
+void FragmentCache::append_messages(SharedFrames& frames, const Entry& entry, size_t output_index,
+                                    AnnouncedFormat& announced_format) {
+  const Output& output = entry.outputs[output_index];
+  for (const Bytes* message : {&entry.filler_header, &entry.filler, &entry.video_header}) {
+    if (!message->empty()) frames.append(*message);
+  }
+  if (output.format && std::exchange(announced_format, output.format) != output.format)
+    frames.append(get_audio_header(output_index, *output.format));
+  frames.append(output.prefix);
+  frames.append(entry.video);
+}
+
+Bundle FragmentCache::read_bundle(BundleIndex index, size_t output_index) const {
+  const BundleCache::Entry& source = bundles_.get_entry(index);
+  // Black frames take their times from the video, whose bundles are the same in all outputs.
+  const RenditionIndex rendition = rendition_ == audio_only_rendition ? best_rendition : rendition_;
+  Bundle bundle{.index = index, .video = decode<BundleVideo>(source.get_video(rendition))};
+  if (bundle.video.frames.empty()) bundle.audio = decode<BundleAudio>(source.get_audio(output_index));
+  return bundle;
 }
 
 void FragmentCache::evict_bundles() {
@@ -46,38 +108,57 @@ void FragmentCache::evict_bundles() {
   pause_filler_ = {};
 }
 
+void FragmentCache::add_entries(size_t output_index, BundleIndex end) {
+  evict_bundles();
+  while (first_index_ + entries_.size() < end) add_entry(output_index);
+}
+
 void FragmentCache::add_entry(size_t output_index) {
   const BundleIndex index = first_index_ + entries_.size();
   const BundleCache::Entry& source = bundles_.get_entry(index);
   Entry& entry = entries_.emplace_back();
   entry.outputs.resize(source.frame_prefixes.size());
-  if (format_ != MediaFormat::h264_aac) return;
-  Bundle bundle{.index = index, .video = decode<BundleVideo>(source.video)};
-  if (bundle.video.frames.empty()) bundle.audio = decode<BundleAudio>(source.get_audio(output_index));
-  const PauseFiller::Filler filler = pause_filler_.add_bundle(bundle, source.is_join_point);
+  if (format_ != MediaFormat::h264_aac || rendition_ == audio_only_rendition) return;
+  const PauseFiller::Filler filler =
+      pause_filler_.add_bundle(read_bundle(index, output_index), source.is_join_point);
   if (filler.fragment.empty()) return;
   if (filler.is_black) entry.filler_header = web_socket::encode_message(get_black_video_header());
   entry.filler = web_socket::encode_message(VideoFiller{filler.fragment});
 }
 
-void FragmentCache::convert_video(BundleIndex index, Entry& entry) const {
-  entry.video = bundles_.get_entry(index).video;
-  if (format_ != MediaFormat::h264_aac) return;
-  auto video = decode<BundleVideo>(entry.video);
-  entry.video_header = encode_header(convert_to_fragments(video));
-  entry.video = encode_to_bytes(video);
+void FragmentCache::convert_video(Bundle bundle, bool is_first, Entry& entry) const {
+  const bool is_media = format_ == MediaFormat::h264_aac;
+  if (rendition_ == audio_only_rendition) {
+    const bool has_black_frame = is_media && (is_first || bundle.index % black_frame_interval == 0);
+    if (is_media && is_first) entry.video_header = encode_header(get_black_video_header());
+    entry.video = encode_to_bytes(has_black_frame ? make_black_frames(bundle) : std::vector<CompactUnit>());
+  } else if (!is_media && rendition_ == best_rendition && !is_first) {
+    entry.video = bundles_.get_entry(bundle.index).video;
+  } else {
+    if (is_media) entry.video_header = encode_header(convert_to_fragments(bundle.video));
+    entry.video = rendition_ == best_rendition ? encode_to_bytes(bundle.video)
+                                               : encode_to_bytes(compact_units(bundle.video.frames));
+  }
 }
 
 void FragmentCache::convert_audio(BundleIndex index, size_t output_index, Entry& entry) const {
   Output& output = entry.outputs[output_index];
   auto audio = decode<BundleAudio>(bundles_.get_entry(index).get_audio(output_index));
-  if (format_ == MediaFormat::h264_aac) output.format = convert_to_fragments(audio);
-  const size_t body_size = sizeof index + get_encoded_size(audio) + entry.video.size();
+  const bool is_compact = rendition_ != best_rendition;
+  if (format_ == MediaFormat::h264_aac) {
+    output.format = convert_to_fragments(audio);
+    if (is_compact) {
+      for (OutputUnit& packet : audio.packets) packet.unit.payload = get_sample_data(packet.unit.payload);
+    }
+  }
+  const Bytes encoded_audio = is_compact ? encode_compact_audio(std::move(audio)) : encode_to_bytes(audio);
+  const size_t body_size = sizeof index + encoded_audio.size() + entry.video.size();
   ByteQueue prefix;
   web_socket::write_header(prefix, web_socket::Opcode::binary, frame_header_size + body_size);
-  encode(prefix, FrameHeader{.body_size = static_cast<uint32_t>(body_size), .type = Bundle::type});
+  encode(prefix, FrameHeader{.body_size = static_cast<uint32_t>(body_size),
+                             .type = is_compact ? CompactBundle::type : Bundle::type});
   encode(prefix, index);
-  encode(prefix, audio);
+  prefix.append(encoded_audio);
   output.prefix = prefix.take_all();
 }
 

@@ -46,7 +46,7 @@ class RelayServer::Subscriber final : public FeedReader {
                                   .index = next_video_,
                                   .is_join_point = entry.is_join_point,
                                   .hold_time = std::max(entry.release_time - server_.runtime_.now(), 0us),
-                                  .body = {entry.video}});
+                                  .body = {entry.get_video(all_renditions)}});
     }
     send_audio(*cache);
     const std::string& reason = feed_.get_suspension_reason();

@@ -49,9 +49,9 @@ ViewerSession::~ViewerSession() {
 }
 
 void ViewerSession::handle_feed_change() {
-  const bool was_blocked = is_blocked_;
+  const bool was_polling = is_polling();
   advance_state();
-  if (was_blocked != is_blocked_) schedule_timer();
+  if (was_polling != is_polling()) schedule_timer();
 }
 
 void ViewerSession::handle_group_exit(BundleIndex next_bundle, Instant last_send_time) {
@@ -134,6 +134,15 @@ void ViewerSession::handle_request(WatchRequest request) {
     enforce_token_verdict();
     if (state_ == State::closing) return;
   }
+  if (const std::optional<RenditionIndex> rendition = request_.rendition) {
+    if (rendition >= max_rendition_count && rendition != audio_only_rendition) {
+      return close({.code = ErrorCode::invalid_request,
+                    .message = fmt::format("rendition={} is neither below {} nor {}", *rendition,
+                                           max_rendition_count, audio_only_rendition)});
+    }
+    adaptive_sender_ = std::make_unique<AdaptiveSender>(context_.runtime, *connection_, protocol_, *rendition,
+                                                        context_.counters.adaptation);
+  }
   state_ = State::awaiting_channel;
   transition_time_ = context_.runtime.get_observed_time();
   resolve_channel();
@@ -170,6 +179,10 @@ void ViewerSession::handle_timer() {
   schedule_timer();
 }
 
+bool ViewerSession::is_polling() const {
+  return is_blocked_ || (adaptive_sender_ != nullptr && adaptive_sender_->is_probing());
+}
+
 void ViewerSession::schedule_timer() {
   if (write_group_ != nullptr) return;
   const Instant now = context_.runtime.now();
@@ -180,7 +193,7 @@ void ViewerSession::schedule_timer() {
   }
   if (state_ == State::awaiting_request) {
     deadline = now + viewer_heartbeat_interval;
-  } else if (state_ == State::watching && !is_blocked_) {
+  } else if (state_ == State::watching && !is_polling()) {
     deadline = last_send_time_ + viewer_heartbeat_interval;
   }
   timer_->start_at(deadline +
@@ -389,7 +402,11 @@ bool ViewerSession::accept_request() {
   if (can_switch_ && next_bundle_ > feed_->get_cache()->get_video_end() && feed_->is_incomplete() &&
       context_.runtime.get_observed_time() - transition_time_ < context_.options.links.silence_timeout)
     return false;
-  if (!next_bundle_) next_bundle_ = feed_->get_cache()->find_join_point(output_index_);
+  if (!next_bundle_) {
+    next_bundle_ = feed_->get_cache()->find_join_point(output_index_);
+    if (next_bundle_ && adaptive_sender_ != nullptr)
+      next_bundle_ = adaptive_sender_->choose_first_bundle(*feed_->get_cache(), output_index_, *next_bundle_);
+  }
   // Without a join point, the viewer waits for the next one, unless the stream has ended.
   if (!next_bundle_ && feed_->is_ended()) next_bundle_ = feed_->get_cache()->get_video_end();
   if (!next_bundle_) return false;
@@ -399,6 +416,7 @@ bool ViewerSession::accept_request() {
                              .format = feed_->get_format(),
                              .write_interval = context_.options.write_interval});
   if (protocol_ == ViewerProtocol::browser) send_channel_description();
+  if (adaptive_sender_ != nullptr) adaptive_sender_->start_stream();
   is_feed_described_ = false;
   return true;
 }
@@ -436,22 +454,29 @@ void ViewerSession::announce_suspension() {
 bool ViewerSession::send_bundles(BundleIndex end) {
   TRACKSPLIT_CHECK(is_admitted_ && is_accepted_ && write_group_ == nullptr);
   BundleIndex& index = *next_bundle_;
-  const BundleIndex first_index = index;
   if (is_internal_ && index < end) send_feed_description();
-  for (; index < end && connection_->get_queued_size() < max_viewer_queue_size; ++index) {
-    const SharedFramesPointer frames =
-        feed_->collect_frames(protocol_, output_index_, {index, index + 1}, announced_format_);
-    for (const Bytes& slice : frames->slices) connection_->send_encoded(slice);
+  size_t sent_count = 0;
+  if (adaptive_sender_ != nullptr) {
+    sent_count = adaptive_sender_->send_bundles(*feed_, output_index_, index, announced_format_);
+  } else {
+    for (; index < end && connection_->get_queued_size() < max_viewer_queue_size; ++index, ++sent_count) {
+      const SharedFramesPointer frames =
+          feed_->collect_frames(protocol_, output_index_, {index, index + 1}, announced_format_,
+                                is_internal_ ? all_renditions : best_rendition);
+      for (const Bytes& slice : frames->slices) connection_->send_encoded(slice);
+    }
   }
-  if (index != first_index) last_send_time_ = context_.runtime.now();
-  context_.counters.sent_bundle_count += index - first_index;
+  if (sent_count > 0) last_send_time_ = context_.runtime.now();
+  context_.counters.sent_bundle_count += sent_count;
   is_blocked_ = index < end;
-  return index != first_index;
+  return sent_count > 0;
 }
 
 void ViewerSession::join_write_group() {
   TRACKSPLIT_CHECK(next_bundle_ == feed_->get_cache()->get_released_end(output_index_));
-  write_group_ = context_.write_groups.add_member(*this, *connection_, *feed_, output_index_, protocol_);
+  if (!can_share_writes()) return;
+  write_group_ = context_.write_groups.add_member(*this, *connection_, *feed_, output_index_, protocol_,
+                                                  adaptive_sender_ != nullptr);
   if (write_group_ == nullptr) return;
   announced_format_.reset();
   unlink();

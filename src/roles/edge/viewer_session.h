@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/edge/adaptive_sender.h"
 #include "roles/edge/viewer_admission.h"
 #include "roles/edge/write_group.h"
 
@@ -12,6 +13,7 @@ struct ViewerCounters {
   uint64_t cut_off_viewer_count = 0;
   uint64_t switch_advice_count = 0;
   uint64_t sent_bundle_count = 0;
+  AdaptationCounters adaptation;
 };
 
 enum class ViewerOrigin : uint8_t { network, browser, internal };
@@ -42,6 +44,9 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   void handle_request(WatchRequest request);
   void handle_feed_change() override;
   void handle_group_exit(BundleIndex next_bundle, Instant last_send_time) override;
+  bool can_share_writes() override {
+    return adaptive_sender_ == nullptr || adaptive_sender_->can_share_writes();
+  }
   /// Sends `error` after the queued output and finishes later. Does nothing if the session is closing.
   void close(const Error& error);
   /// Closes the session with the address of another edge.
@@ -69,6 +74,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   void handle_frame(const Frame& frame);
   void handle_browser_input(const Bytes& input);
   void handle_timer();
+  /// The session waits for its link, which gives no event.
+  bool is_polling() const;
   void schedule_timer();
   void resolve_channel();
   void start_incarnation(ChannelId channel, std::optional<BundleIndex> first_bundle);
@@ -99,6 +106,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
 
   ViewerContext& context_;
   std::unique_ptr<Connection> connection_;
+  /// Null unless the request has a `rendition`.
+  std::unique_ptr<AdaptiveSender> adaptive_sender_;
   Feed* feed_ = nullptr;
   /// Empty until the join point is known.
   std::optional<BundleIndex> next_bundle_;

@@ -83,7 +83,7 @@ void WriteGroup::send_bundles(BundleIndex end) {
     Entry entry = entries_[index];
     // Otherwise this write would skip or repeat a bundle for the member.
     TRACKSPLIT_CHECK(next_bundle_ <= entry.next_bundle && entry.next_bundle <= end);
-    if (has_backlog(*entry.connection)) {
+    if (has_backlog(*entry.connection) || (entry.is_adaptive && !entry.member->can_share_writes())) {
       slow_entries.push_back(entry);
       continue;
     }
@@ -124,7 +124,7 @@ void WriteGroup::release_members(const std::vector<Entry>& entries) {
 }
 
 WriteGroup* WriteGroupPool::add_member(WriteGroup::Member& member, Connection& connection, Feed& feed,
-                                       size_t output_index, ViewerProtocol protocol) {
+                                       size_t output_index, ViewerProtocol protocol, bool is_adaptive) {
   if (!is_healthy(feed) || has_backlog(connection)) return nullptr;
   std::list<WriteGroup>& groups = groups_[&feed];
   auto group = std::ranges::find_if(groups, [&](const WriteGroup& candidate) {
@@ -135,7 +135,8 @@ WriteGroup* WriteGroupPool::add_member(WriteGroup::Member& member, Connection& c
     group = groups.emplace(groups.end(), *this, feed, output_index, protocol, groups.size());
   // The new member may not have had the audio header yet.
   group->announced_format_.reset();
-  group->entries_.push_back({&connection, &member, feed.get_cache()->get_released_end(output_index)});
+  group->entries_.push_back(
+      {&connection, &member, feed.get_cache()->get_released_end(output_index), is_adaptive});
   return &*group;
 }
 

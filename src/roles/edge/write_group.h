@@ -19,6 +19,8 @@ class WriteGroup final : public FeedReader {
     virtual ~Member() = default;
     /// The member has been removed from its group, and continues on its own.
     virtual void handle_group_exit(BundleIndex next_bundle, Instant last_send_time) = 0;
+    /// Asked before each write.
+    virtual bool can_share_writes() = 0;
   };
 
   /// `phase` offsets the bundle indexes that trigger coalesced writes, so that a feed's groups alternate.
@@ -36,6 +38,8 @@ class WriteGroup final : public FeedReader {
     Member* member;
     /// Ahead of the group's cursor if the member joined while the group held bundles.
     BundleIndex next_bundle;
+    /// Otherwise `member` is not asked before a write, which saves a cache miss.
+    bool is_adaptive;
   };
 
   /// Returns true if the unsent bundles below `end` should wait to share a write with the next one.
@@ -67,7 +71,7 @@ class WriteGroupPool {
   /// `connection` must have been sent all released bundles of the output. Returns null, and adds nothing, if
   /// the feed is not live and healthy, or the connection has a backlog.
   WriteGroup* add_member(WriteGroup::Member& member, Connection& connection, Feed& feed, size_t output_index,
-                         ViewerProtocol protocol);
+                         ViewerProtocol protocol, bool is_adaptive);
 
   Duration get_write_interval() const { return controller_.get_interval(); }
   uint64_t get_sent_bundle_count() const { return sent_bundle_count_; }

@@ -1,6 +1,7 @@
 pkg_check_modules(clip_ffmpeg REQUIRED IMPORTED_TARGET libavformat libavcodec libavutil)
-add_component_test(hls tracksplit_edge tracksplit_hls tracksplit_stage PkgConfig::clip_ffmpeg)
+add_component_test(hls tracksplit_edge tracksplit_hls tracksplit_simulation tracksplit_stage PkgConfig::clip_ffmpeg)
 target_sources(hls_test PRIVATE ../stages/clip.cpp)
+add_dependencies(hls_test stage_programs)
 target_compile_definitions(hls_test PRIVATE STAGE_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
 
 foreach(name cache cdn browser page_frames page_hls fallback privacy)

@@ -52,14 +52,14 @@ class FragmentCacheTest : public testing::Test {
  protected:
   /// Returns what an edge whose cache starts at `first_index` sends from `cursor` on.
   Tracks read_edge(BundleIndex first_index = 0, BundleIndex cursor = 0) const {
-    BundleCache cache(first_index, 1);
+    BundleCache cache(first_index, 1, MediaFormat::h264_aac);
     for (BundleIndex index = first_index; index < bundles.size(); ++index) {
       cache.add_video({.index = index, .body = {encode_to_bytes(bundles[index].video)}}, {});
       cache.add_audio({.index = index, .body = {encode_to_bytes(bundles[index].audio)}});
     }
     AnnouncedFormat format;
-    const SharedFramesPointer frames =
-        FragmentCache(cache, MediaFormat::h264_aac).collect_frames(0, {cursor, bundles.size()}, format);
+    const SharedFramesPointer frames = FragmentCache(cache, MediaFormat::h264_aac, best_rendition)
+                                           .collect_frames(0, {cursor, bundles.size()}, format);
     ByteQueue queue;
     for (const Bytes& slice : frames->slices) queue.append(slice);
     Tracks tracks;

@@ -191,10 +191,10 @@ class PlaybackTest(unittest.TestCase):
         return f"127.0.0.1:{port}"
 
     def wait_for_playlist(self, address: str, segment_count: int, path: str = "news/index.m3u8") -> str:
-        """Returns the URL of the video playlist."""
+        """Returns the URL of the best video's playlist."""
         index_url = f"http://{address}/live/{path}"
         playlist = wait_until(lambda: fetch_url(index_url), "the playlist")
-        url = urljoin(index_url, playlist.decode().split()[-1])
+        url = urljoin(index_url, re.findall(r"#EXT-X-STREAM-INF.*\n(.*)", playlist.decode())[0])
         wait_until(lambda: (fetch_url(url) or b"").count(b"#EXTINF") >= segment_count, "segments")
         return url
 
@@ -227,7 +227,7 @@ class PlaybackTest(unittest.TestCase):
         # The second edge has not packaged the channel yet, and gets its past from another merger.
         self.kill_node(wait_until(self.find_channel_leader, "a channel leader"))
         self.wait_for_playlist(self.edge_addresses[1], 3)
-        for rendition in ("video", "audio-es", "audio-ja", "captions"):
+        for rendition in ("video", "video-1", "audio-es", "audio-ja", "captions"):
             url = first_url.replace("video", rendition)
             for name in re.findall(r"(?:init|segment|part)-\d+\.\w+", (fetch_url(url) or b"").decode())[:-1]:
                 file_url = url.replace("playlist.m3u8", name)
@@ -248,7 +248,8 @@ class PlaybackTest(unittest.TestCase):
         decoder = subprocess.run(
             ["ffmpeg", "-nostdin", "-v", "error", "-xerror",
              "-i", f"http://{proxy_address}/live/news/index.m3u8",
-             "-t", "14", "-map", "0:v", "-map", "0:a:1", "-fps_mode", "passthrough", "-f", "framecrc", "-"],
+             "-t", "14", "-map", "0:v:0", "-map", "0:a:1", "-fps_mode", "passthrough",
+             "-f", "framecrc", "-"],
             capture_output=True, text=True, timeout=120)
         kill_timer.join()
         self.assertEqual((decoder.returncode, decoder.stderr), (0, ""))
@@ -444,9 +445,10 @@ class PlaybackTest(unittest.TestCase):
         first_number = int(outage_time_s / SEGMENT_WINDOW_S) + 1
         # Three segments are longer than the pause between two sentences.
         numbers = range(first_number, first_number + 3)
-        pictures = decode_segments("video", numbers, picture_arguments)
-        self.assertGreaterEqual(len(pictures), 32 * 18 * 4 * 30)
-        self.assertLess(max(pictures), 20)
+        for rendition in ("video", "video-1"):
+            pictures = decode_segments(rendition, numbers, picture_arguments)
+            self.assertGreaterEqual(len(pictures), 32 * 18 * 4 * 30)
+            self.assertLess(max(pictures), 20)
         assert_marked_as_withheld(numbers)
         for language in LANGUAGES:
             samples = decode_segments(f"audio-{language}", numbers, "-ac 1 -f u8")

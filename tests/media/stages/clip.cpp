@@ -92,7 +92,7 @@ std::vector<Unit> ClipDirectory::generate_units(const std::string& arguments) co
 std::string ClipDirectory::convert_video(const std::vector<Unit>& units,
                                          const std::string& output_arguments) const {
   write_file("stream.h264", join_payloads(units));
-  return run_ffmpeg("-threads 1 -i stream.h264 -fps_mode passthrough " + output_arguments + " -");
+  return run_ffmpeg("-threads 1 -f h264 -i stream.h264 -fps_mode passthrough " + output_arguments + " -");
 }
 
 std::vector<std::string> ClipDirectory::decode_video(const std::vector<Unit>& units, int width,

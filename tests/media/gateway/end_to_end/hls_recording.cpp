@@ -17,9 +17,9 @@ PerSource<std::vector<Unit>> HlsRecording::read_units(size_t language_index) {
 std::string HlsRecording::format_arguments(const std::string& url) const {
   // With -xerror, a timestamp that goes back is an error instead of being corrected.
   std::string arguments = fmt::format(
-      "-xerror -copyts -copytb 1 -live_start_index 0 -i {0} -map 0:v -c copy -bsf h264_mp4toannexb -f h264 "
+      "-xerror -copyts -copytb 1 -live_start_index 0 -i {0} -map 0:v:0 -c copy -bsf h264_mp4toannexb -f h264 "
       "{1} "
-      "-map 0:v -c copy -bsf h264_mp4toannexb -f framecrc {2}",
+      "-map 0:v:0 -c copy -bsf h264_mp4toannexb -f framecrc {2}",
       url, video_.payloads.path, video_.packet_list.path);
   for (size_t index = 0; index < audio_.size(); ++index) {
     arguments += fmt::format(" -map 0:a:{0} -c copy -f adts {1} -map 0:a:{0} -c copy -f framecrc {2}", index,

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/core/time.h"
+
+namespace tracksplit {
+
+/// How much of a connection's output has reached its peer.
+struct DeliveryStatus {
+  /// Both count from the start of the connection. The first includes queued output.
+  uint64_t written_size = 0;
+  uint64_t delivered_size = 0;
+  Duration min_round_trip{};
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,78 @@
+#include "media/stages/rendition_encoder.h"
+
+#include <future>
+
+#include "adapters/stage/media_stage_configs.h"
+#include "media/h264/renditions.h"
+
+namespace tracksplit {
+namespace {
+
+/// A viewer starts or moves down at the lowest rendition's last keyframe, on a link of a few hundred kbit/s.
+constexpr Duration lowest_keyframe_interval = 490ms;
+/// Bounds a keyframe's time on a link that just carries its rendition.
+constexpr Duration rate_buffer_duration = 400ms;
+
+FfmpegPointer<AVFrame> reduce_picture(const AVFrame& picture, int short_side) {
+  const double scale = static_cast<double>(short_side) / std::min(picture.width, picture.height);
+  const auto scale_side = [scale](int side) { return 2 * static_cast<int>(std::lround(side * scale / 2)); };
+  auto result = allocate_picture(AV_PIX_FMT_YUV420P, scale_side(picture.width), scale_side(picture.height));
+  check_ffmpeg_call(av_frame_copy_props(result.get(), &picture), "av_frame_copy_props");
+  // A player would assume another matrix for the smaller picture.
+  result->colorspace = describe_picture(picture).get_assumed_matrix();
+  for (int index = 0; index < color_plane_count; ++index) {
+    const cv::Mat plane = get_plane(*result, index);
+    reduce_plane(get_plane(picture, index), plane.size()).copyTo(plane);
+  }
+  return result;
+}
+
+}  // namespace
+
+RenditionEncoder::RenditionEncoder(StageParameters& parameters) : best_encoder_(parameters) {
+  const int count = lower_renditions.size();
+  for (const LowerRendition& rendition :
+       std::span(lower_renditions).last(parameters.take_integer("lower_rendition_count", count, 0, count))) {
+    lower_encoders_.emplace_back(H264Encoder::Options{.preset = best_encoder_.get_options().preset,
+                                                      .max_kbps = rendition.max_kbps,
+                                                      .thread_count = 1,
+                                                      .rate_buffer_duration = rate_buffer_duration});
+  }
+}
+
+RenditionEncoder::Result RenditionEncoder::encode_picture(AVFrame& picture, int frame_rate) {
+  // A new description restarts the best encoder, and the others must start with it.
+  if (std::exchange(description_, describe_picture(picture)) != describe_picture(picture))
+    picture.pict_type = AV_PICTURE_TYPE_I;
+  auto lower_payload =
+      std::async(std::launch::async, [&] { return encode_lower_renditions(picture, frame_rate); });
+  Result result;
+  best_encoder_.encode_picture(picture, frame_rate, [&](const AVPacket& packet) {
+    result.payload.assign(reinterpret_cast<const char*>(packet.data), packet.size);
+    result.is_keyframe = (packet.flags & AV_PKT_FLAG_KEY) != 0;
+  });
+  result.payload += lower_payload.get();
+  return result;
+}
+
+std::string RenditionEncoder::encode_lower_renditions(const AVFrame& picture, int frame_rate) {
+  const auto renditions = std::span(lower_renditions).last(lower_encoders_.size());
+  std::string payload;
+  RenditionIndex payload_index = 0;
+  FfmpegPointer<AVFrame> reduced;
+  for (size_t index = 0; index < renditions.size(); ++index) {
+    if (!renditions[index].applies_to(picture.width, picture.height)) continue;
+    reduced = reduce_picture(reduced != nullptr ? *reduced : picture, renditions[index].short_side);
+    if (index + 1 == renditions.size()) {
+      const Duration time(picture.pts);
+      if (time - lowest_keyframe_time_ >= lowest_keyframe_interval) reduced->pict_type = AV_PICTURE_TYPE_I;
+      if (reduced->pict_type == AV_PICTURE_TYPE_I) lowest_keyframe_time_ = time;
+    }
+    lower_encoders_[index].encode_picture(*reduced, frame_rate, [&](const AVPacket& packet) {
+      h264::append_rendition(payload, ++payload_index, {packet.data, static_cast<size_t>(packet.size)});
+    });
+  }
+  return payload;
+}
+
+}  // namespace tracksplit

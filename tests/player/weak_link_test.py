@@ -1,0 +1,57 @@
+"""Watches in a browser while the link's rate changes. measure_player.py checks delay and freezes.
+
+Usage: PYTHONPATH=tools/player_bench weak_link_test.py TRACKSPLIT BROWSER [UNITTEST_ARGUMENT...]
+"""
+
+import math
+import os
+import signal
+import sys
+import unittest
+from contextlib import closing
+
+from browsers import wait_for_page
+from lossy_link import LossyLink, enter_network_namespace
+from sync_fixture import SyncFixture
+
+SKIP_STATUS = 77
+
+
+class WeakLinkTest(SyncFixture):
+    source_height = 540
+
+    def expect_height(self, height: int, step: str) -> None:
+        wait_for_page(self.browser, f"video.videoHeight == {height} && player.marks.length == 0")
+        self.expect_sync(step)
+
+    def test_weak_link_changes_the_rendition_and_keeps_sync(self) -> None:
+        link = self.enterContext(closing(LossyLink(self.session.list_http_ports(), 0.02, 0)))
+        self.browser.evaluate_expression("video.onerror = () => { window.hasFailed = true; }")
+        self.expect_height(540, "start")
+        link.rate_bps.value = 400_000
+        self.expect_height(180, "400 kbit/s")
+        self.session.cluster.signal_node(self.session.find_node("video"), signal.SIGKILL)
+        self.expect_height(180, "new video processor")
+        link.rate_bps.value = 1_000_000
+        self.expect_height(360, "1 Mbit/s")
+        self.session.cluster.signal_node(self.session.find_node("edge"), signal.SIGKILL)
+        self.expect_height(360, "new edge")
+
+        link.rate_bps.value = 150_000
+        wait_for_page(self.browser, "fallback.textContent.includes('Sound only')")
+        position = self.browser.evaluate_expression("video.currentTime")
+        wait_for_page(self.browser, f"video.currentTime > {position + 4} && player.state == 'live'")
+        self.assertEqual(self.browser.evaluate_expression("player.rendition"), 255)
+        link.rate_bps.value = math.inf
+        self.expect_height(540, "recovery")
+        self.assertEqual(self.recording.find_older_pictures(), [])
+        self.assertIsNone(self.browser.evaluate_expression("window.hasFailed"))
+
+
+if __name__ == "__main__":
+    if not os.access("/dev/net/tun", os.W_OK) or os.geteuid() != 0:
+        print("skipped: the link needs root and /dev/net/tun")
+        sys.exit(SKIP_STATUS)
+    enter_network_namespace()
+    WeakLinkTest.program, WeakLinkTest.browser_name = sys.argv.pop(1), sys.argv.pop(1)
+    unittest.main()
