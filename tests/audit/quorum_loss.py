@@ -11,7 +11,10 @@ QUORUM_TIMEOUT_S = 0.7
 
 
 class LostIncarnation(NamedTuple):
-    """`released_timestamp_us` is that of the last frame that a viewer had before a successor could exist."""
+    """`released_timestamp_us` is that of the last frame that a viewer had before a successor could exist.
+
+    After a salvage, it is that of the last frame of the shortest output.
+    """
 
     released_timestamp_us: float
 
@@ -32,15 +35,19 @@ def find_lost_incarnation(record: Record, channel: str, incarnation: int) -> Los
     successor_time = min((event.time for each, event in events if each > incarnation), default=None)
     if successor_time is None:
         return None
-    release_times = [loss.interval.start + QUORUM_TIMEOUT_S for loss in record.quorum_losses
-                     if loss.incarnation == incarnation
-                     and loss.interval.start + QUORUM_TIMEOUT_S <= successor_time <= loss.interval.end]
-    if is_salvage_justified(record, incarnation, successor_time) and any(
-            each == incarnation and isinstance(event.message, SalvageAvailable) for each, event in events):
-        release_times.append(successor_time)
-    if not release_times:
-        return None
-    return LostIncarnation(max((
-        frame.unit.timestamp_us for each, (time, message) in events
-        if each == incarnation and time < release_times[0] and isinstance(message, Bundle)
-        for frame in message.video_frames[-1:]), default=float("-inf")))
+    frames: list[tuple[float, int]] = []
+    # The last copy's output may end before bundles that the lost leader has released.
+    salvage_timestamps_us: list[int] = []
+    for time, message in (event for each, event in events if each == incarnation):
+        if isinstance(message, Bundle):
+            frames += [(time, frame.unit.timestamp_us) for frame in message.video_frames[-1:]]
+        elif isinstance(message, SalvageAvailable):
+            salvage_timestamps_us += [timestamp_us for _, timestamp_us in frames[-1:]]
+    if salvage_timestamps_us and is_salvage_justified(record, incarnation, successor_time):
+        return LostIncarnation(min(salvage_timestamps_us))
+    for loss in record.quorum_losses:
+        timeout_time = loss.interval.start + QUORUM_TIMEOUT_S
+        if loss.incarnation == incarnation and timeout_time <= successor_time <= loss.interval.end:
+            return LostIncarnation(max((timestamp_us for time, timestamp_us in frames if time < timeout_time),
+                                       default=float("-inf")))
+    return None
