@@ -103,6 +103,6 @@ class ShortageScenario(Scenario):
         await hedges
         await self.run_deep_shortage(LONG_DURATION_S)
         self.record.continuous_intervals.append(Interval(start, time.monotonic()))
+        await self.read_all_outputs()
         if len(self.channels) == len(self.record.channel_order):
             raise RuntimeError(f"a shortage of {LONG_DURATION_S} s ended no channel: {self.write_rate=}")
-        await self.read_all_outputs()
