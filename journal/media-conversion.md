@@ -54,6 +54,9 @@ Other encoders published a clip with a flash and a beep every 2 s. The skew is t
 Each skew was constant throughout its stream. GStreamer's exceed ffmpeg's 6 ms by about the delay of each audio encoder
 (21, 25 and 6.5 ms), which its timestamps apparently leave out.
 
+A second series after the changes of the timeline gave 27, 30 and 9 to 12 ms for GStreamer, and 39 ms with `voaacenc` over SRT.
+OBS gave -38 ms over RTMP and -16 ms over SRT (-37 ms for the first flash), each within 4 ms of its own recording.
+
 FFmpeg 9 published Enhanced RTMP with HEVC, AV1, VP9, Opus in stereo and 5.1, AC-3, E-AC-3, FLAC and two tracks of each source,
 all within 18 ms.
 

@@ -8,7 +8,7 @@ import media_decoder
 from check_admin import check_events, check_parameter_changes
 from check_browser import check_descriptions, check_fragments
 from check_hls import HlsHistory
-from check_media import check_media_output, list_units
+from check_media import TRANSLATED_LANGUAGE, check_media_output, list_units
 from check_publishers import (ACKNOWLEDGED, SourceHistory, SourceUnit, UnitKey, Violation, check_last_message,
                               get_unit_key)
 from check_salvage import is_salvage_justified
@@ -149,13 +149,15 @@ class Checker:
             yield Violation("incomplete_output", f"{len(bundles)=} {end_index=}")
         reference_bundles = self.outputs.get((channel, incarnation, LANGUAGES[0]), {})
         last_epochs: dict[tuple[str, int], Epoch] = {}
+        has_subtitles = channel in self.record.real_channels and language == TRANSLATED_LANGUAGE
+        stage_counts = {"video": 1, language: 2, "captions": 3 if has_subtitles else 2}
         for index, bundle in sorted(bundles.items()):
             found: list[Violation] = []
             if reference_bundles.get(index, bundle).video_frames != bundle.video_frames:
                 found.append(Violation("divergent_video", f"differs from language={LANGUAGES[0]}"))
             found += check_skew(bundle)
             for track, output in list_track_units(bundle, language):
-                found += check_epochs(track, output, 1 if track == "video" else 2, last_epochs)
+                found += check_epochs(track, output, stage_counts[track], last_epochs)
             yield from (Violation(kind, f"bundle {index}: {evidence}") for kind, evidence in found)
 
     def check_real_output(self, channel: str, incarnation: int, language: str) -> Iterator[Violation]:

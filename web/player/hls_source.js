@@ -235,6 +235,7 @@ export class HlsSource {
 
   /** @param {Hls} hls */
   #findCaptionIndex(hls) {
-    return hls.subtitleTracks.findIndex((track) => ['Captions', this.language].includes(getOutputName(track)));
+    const names = hls.subtitleTracks.map(getOutputName);
+    return names.indexOf(names.find((name) => name === this.language) ?? 'Captions');
   }
 }

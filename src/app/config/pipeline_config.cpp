@@ -73,6 +73,7 @@ PipelineConfig read_pipeline(const ConfigTable& table) {
   table.read("languages", pipeline.languages);
   table.read("audio_output", pipeline.audio_output);
   table.read("caption_output", pipeline.caption_output);
+  table.read("subtitle_output", pipeline.subtitle_output);
   for (const ConfigTable& stage : table.get_tables("stages")) pipeline.stages.push_back(read_stage(stage));
   add_default_original_output(pipeline);
   table.read("original_output", pipeline.original_output);

@@ -138,8 +138,12 @@ void HlsStream::start_outputs() {
     };
     const std::string& language = description_.languages[index];
     // Outputs may carry a late caption in different bundles, so shared captions always come from the first.
-    if (!description_.has_per_language_captions && index == 0) add_rendition(Kind::captions, "captions", "");
-    if (description_.has_per_language_captions && language != original_language)
+    const std::vector<std::string>& sharing_outputs =
+        description_.has_per_language_captions ? description_.source_caption_outputs : description_.languages;
+    const auto shared = std::ranges::find(sharing_outputs, language);
+    if (!sharing_outputs.empty() && shared == sharing_outputs.begin())
+      add_rendition(Kind::captions, "captions", "");
+    if (shared == sharing_outputs.end() && language != original_language)
       add_rendition(Kind::captions, "captions-" + language, language);
     add_rendition(Kind::audio, "audio-" + language, language);
     connections_.push_back(open_connection(

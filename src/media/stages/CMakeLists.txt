@@ -10,8 +10,9 @@ find_path(SPHINXBASE_INCLUDE_DIRECTORY sphinx_config.h PATH_SUFFIXES sphinxbase 
 find_program(FLATC_PROGRAM flatc REQUIRED)
 
 add_library(tracksplit_stages STATIC
-  aac_codec.cpp audio_block.cpp audio_filter_stage.cpp ffmpeg.cpp hum_filter.cpp noise_estimator.cpp
-  noise_suppressor.cpp stage_main.cpp stage_parameters.cpp transcript.cpp)
+  aac_codec.cpp audio_block.cpp audio_model.cpp data_element.cpp ffmpeg.cpp hum_filter.cpp model_process.cpp
+  noise_estimator.cpp noise_suppressor.cpp sentence.cpp sentence_stream.cpp stage_main.cpp stage_parameters.cpp
+  transcript.cpp voice_over.cpp)
 target_link_libraries(tracksplit_stages PUBLIC
   tracksplit_aac tracksplit_net nlohmann_json::nlohmann_json PkgConfig::stage_ffmpeg)
 
@@ -55,8 +56,10 @@ function(add_stage_program kind)
   add_media_program(tracksplit-stage-${kind} ${kind}_main.cpp ${ARGN})
 endfunction()
 
-add_media_program(tracksplit-analyser analyser_main.cpp model_process.cpp)
+add_media_program(tracksplit-analyser analyser_main.cpp)
 target_link_libraries(tracksplit-analyser PRIVATE tracksplit_video_coding)
+
+add_media_program(tracksplit-audio-model audio_model_main.cpp)
 
 add_stage_program(captions)
 
@@ -76,5 +79,5 @@ target_include_directories(tracksplit-stage-transcribe SYSTEM PRIVATE
   ${POCKETSPHINX_INCLUDE_DIRECTORY} ${SPHINXBASE_INCLUDE_DIRECTORY})
 target_link_libraries(tracksplit-stage-transcribe PRIVATE pocketsphinx sphinxbase)
 
-add_stage_program(translate speech_translator.cpp voice_over.cpp)
+add_stage_program(translate speech_translator.cpp translation_queue.cpp)
 target_compile_definitions(tracksplit-stage-translate PRIVATE BOOST_PROCESS_USE_STD_FS)

@@ -10,25 +10,24 @@
 namespace tracksplit {
 namespace {
 
-constexpr int model_protocol_version = 1;
 constexpr size_t rgb_pixel_size = 3;
 
 class ModelStage final : public AnalyserStage {
  public:
   ModelStage(StageStart& start, ResultWriter write_result, ModelProcess& model)
       : AnalyserStage(start, std::move(write_result)), model_(model) {
-    write_line({{"version", model_protocol_version},
-                {"parameters", start.parameters.take_object("model", nlohmann::json::object())}});
+    model_.write_line({{"version", ModelProcess::protocol_version},
+                       {"parameters", start.parameters.take_object("model", nlohmann::json::object())}});
   }
 
  private:
   std::optional<std::string> analyse_picture(const AVFrame& picture, SourceTime timestamp,
                                              nlohmann::json input_annotation) override {
     const int64_t timestamp_us = timestamp.time_since_epoch().count();
-    write_line({{"timestamp_us", timestamp_us},
-                {"width", picture.width},
-                {"height", picture.height},
-                {"input", std::move(input_annotation)}});
+    model_.write_line({{"timestamp_us", timestamp_us},
+                       {"width", picture.width},
+                       {"height", picture.height},
+                       {"input", std::move(input_annotation)}});
     write_pixels(picture);
 
     std::string answer = model_.read_line();
@@ -41,10 +40,6 @@ class ModelStage final : public AnalyserStage {
                       annotation["timestamp_us"].dump(), timestamp_us));
     }
     return answer;
-  }
-
-  void write_line(const nlohmann::json& message) {
-    model_.write_bytes(Bytes::copy_from(std::string_view(message.dump() + '\n')));
   }
 
   void write_pixels(const AVFrame& picture) {

@@ -40,4 +40,20 @@ int Resampler::convert_samples(SampleFormat input_format, const uint8_t* const* 
       "resample");
 }
 
+std::vector<int16_t> Resampler::convert_block(const AudioBlock& block, int sample_rate, int channel_count) {
+  std::vector<const uint8_t*> planes;
+  planes.reserve(block.channels.size());
+  for (const auto& channel : block.channels)
+    planes.push_back(reinterpret_cast<const uint8_t*>(channel.data()));
+  // The resampler also returns samples that it has held back.
+  const int capacity = 2 * samples_per_packet * sample_rate / block.sample_rate;
+  std::vector<int16_t> samples(static_cast<size_t>(capacity) * channel_count);
+  auto* output = reinterpret_cast<uint8_t*>(samples.data());
+  const size_t sample_count =
+      convert_samples({AV_SAMPLE_FMT_FLTP, block.sample_rate, static_cast<int>(planes.size())}, planes.data(),
+                      samples_per_packet, {AV_SAMPLE_FMT_S16, sample_rate, channel_count}, &output, capacity);
+  samples.resize(sample_count * channel_count);
+  return samples;
+}
+
 }  // namespace tracksplit

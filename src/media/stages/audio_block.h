@@ -35,6 +35,8 @@ class Resampler {
   /// Returns the number of samples per channel that it has written to `output`, at most `output_capacity`.
   int convert_samples(SampleFormat input_format, const uint8_t* const* input, int input_count,
                       SampleFormat output_format, uint8_t** output, int output_capacity);
+  /// Returns interleaved samples.
+  std::vector<int16_t> convert_block(const AudioBlock& block, int sample_rate, int channel_count);
 
  private:
   FfmpegPointer<SwrContext> context_;

@@ -1,21 +1,24 @@
 // tracksplit-stage-denoise: suppresses stationary noise.
 
-#include "media/stages/audio_filter_stage.h"
+#include "media/stages/audio_model.h"
 #include "media/stages/noise_suppressor.h"
 
 namespace tracksplit {
 namespace {
 
-class DenoiseStage final : public AudioFilterStage {
+class DenoiseModel final : public AudioModel {
  public:
-  DenoiseStage(StageStart& start, ResultWriter write_result)
-      : AudioFilterStage(start, std::move(write_result), NoiseSuppressor::delay_block_count),
-        suppressor_(
+  explicit DenoiseModel(StageStart& start)
+      : suppressor_(
             start.parameters.take_integer("suppression_db", 15, 1, NoiseSuppressor::max_suppression_db)) {}
 
- private:
-  void filter_block(AudioBlock& block) override { suppressor_.suppress_noise(block); }
+  Traits get_traits() const override { return {.delay_block_count = NoiseSuppressor::delay_block_count}; }
 
+  void process_block(AudioBlock& block, SourceTime, std::vector<Sentence>&) override {
+    suppressor_.suppress_noise(block);
+  }
+
+ private:
   NoiseSuppressor suppressor_;
 };
 
@@ -24,5 +27,5 @@ class DenoiseStage final : public AudioFilterStage {
 
 int main() {
   using namespace tracksplit;
-  return run_stage_program(Source::audio, make_media_stage<DenoiseStage>);
+  return run_audio_model(make_audio_model<DenoiseModel>);
 }

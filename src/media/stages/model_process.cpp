@@ -4,6 +4,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/core/unit.h"
 
 namespace tracksplit {
@@ -43,17 +45,30 @@ void ModelProcess::write_bytes(std::span<const uint8_t> bytes) const {
     bytes = bytes.subspan(check_transfer(send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL)));
 }
 
+void ModelProcess::write_line(const nlohmann::json& message) const {
+  write_bytes(Bytes::copy_from(std::string_view(message.dump() + '\n')));
+}
+
 std::string ModelProcess::read_line() {
   while (unread_text_.find('\n') == std::string::npos) {
     if (unread_text_.size() > max_payload_size)
       throw std::runtime_error(
           fmt::format("the model sent no newline in byte_count={}", unread_text_.size()));
-    std::array<char, 4096> buffer{};
-    unread_text_.append(buffer.data(), check_transfer(recv(socket_.get(), buffer.data(), buffer.size(), 0)));
+    receive_bytes();
   }
-  std::string line = unread_text_.substr(0, unread_text_.find('\n') + 1);
-  unread_text_.erase(0, line.size());
-  return line;
+  return read_bytes(unread_text_.find('\n') + 1);
+}
+
+std::string ModelProcess::read_bytes(size_t size) {
+  while (unread_text_.size() < size) receive_bytes();
+  std::string bytes = unread_text_.substr(0, size);
+  unread_text_.erase(0, size);
+  return bytes;
+}
+
+void ModelProcess::receive_bytes() {
+  std::array<char, 4096> buffer{};
+  unread_text_.append(buffer.data(), check_transfer(recv(socket_.get(), buffer.data(), buffer.size(), 0)));
 }
 
 }  // namespace tracksplit

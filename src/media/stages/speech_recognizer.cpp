@@ -37,6 +37,27 @@ Decoder load_decoder(const std::string& model_directory) {
   return decoder;
 }
 
+std::optional<Sentence> read_hypothesis(ps_decoder_t& decoder, SourceTime origin, bool is_final) {
+  constexpr Duration frame_duration = 10ms;
+  std::vector<TimedText> words;
+  for (ps_seg_t* segment = ps_seg_iter(&decoder); segment != nullptr; segment = ps_seg_next(segment)) {
+    int first_frame = 0;
+    int last_frame = 0;
+    ps_seg_frames(segment, &first_frame, &last_frame);
+    // Silence and noise are in brackets, and a variant of a pronunciation has its number in parentheses.
+    const std::string_view name = ps_seg_word(segment);
+    const std::string word(name.substr(0, name.find_first_of("<[(")));
+    if (!word.empty())
+      words.push_back(
+          {word, origin + first_frame * frame_duration, origin + (last_frame + 1) * frame_duration});
+  }
+  if (words.empty()) return std::nullopt;
+  Sentence sentence{{.start = words.front().start, .end = words.back().end}, is_final};
+  for (const TimedText& word : words) sentence.text += (sentence.text.empty() ? "" : " ") + word.text;
+  if (is_final) sentence.words = std::move(words);
+  return sentence;
+}
+
 }  // namespace
 
 SpeechRecognizer::SpeechRecognizer(StageParameters& parameters)
@@ -54,25 +75,17 @@ SpeechRecognizer::SpeechRecognizer(StageParameters& parameters)
         }
       }) {}
 
-void SpeechRecognizer::add_audio(const AudioBlock& block) {
-  std::vector<const uint8_t*> planes;
-  planes.reserve(block.channels.size());
-  for (const auto& channel : block.channels)
-    planes.push_back(reinterpret_cast<const uint8_t*>(channel.data()));
-  // Room for the lowest AAC sample rate, 7,350 Hz.
-  std::array<int16_t, 3 * samples_per_packet> samples;
-  auto* output = reinterpret_cast<uint8_t*>(samples.data());
-  const int sample_count = resampler_.convert_samples(
-      {AV_SAMPLE_FMT_FLTP, block.sample_rate, static_cast<int>(planes.size())}, planes.data(),
-      samples_per_packet, {AV_SAMPLE_FMT_S16, model_sample_rate, 1}, &output, samples.size());
-
-  for (const int16_t sample : std::span(samples).first(sample_count)) {
-    partial_chunk_.push_back(sample);
-    if (partial_chunk_.size() == chunk_sample_count) queue_chunk(std::exchange(partial_chunk_, {}));
+void SpeechRecognizer::add_audio(const AudioBlock& block, SourceTime timestamp) {
+  const std::vector<int16_t> samples = resampler_.convert_block(block, model_sample_rate, 1);
+  for (int64_t index = 0; index < std::ssize(samples); ++index) {
+    if (partial_chunk_.samples.empty())
+      partial_chunk_.timestamp = timestamp + Duration(1s) * index / model_sample_rate;
+    partial_chunk_.samples.push_back(samples[index]);
+    if (partial_chunk_.samples.size() == chunk_sample_count) queue_chunk(std::exchange(partial_chunk_, {}));
   }
 }
 
-void SpeechRecognizer::queue_chunk(std::vector<int16_t> samples) {
+void SpeechRecognizer::queue_chunk(Chunk chunk) {
   std::unique_lock lock(mutex_);
   if (chunks_.size() >= max_queued_chunk_count_) {
     const auto deadline = chunks_.front().deadline;
@@ -81,7 +94,7 @@ void SpeechRecognizer::queue_chunk(std::vector<int16_t> samples) {
   }
   if (error_) std::rethrow_exception(error_);
   const auto now = std::chrono::steady_clock::now();
-  chunks_.push_back({.samples = std::move(samples), .deadline = now + max_lag_});
+  chunks_.emplace_back(std::move(chunk)).deadline = now + max_lag_;
   if (chunks_.front().deadline <= now) {
     // One long gap leaves whole sentences after it; discarding only the late chunks would cut every word.
     chunks_.erase(chunks_.begin(), chunks_.end() - std::min(chunks_.size() - 1, resumption_chunk_count));
@@ -96,12 +109,9 @@ void SpeechRecognizer::stop_recognition() {
   if (error_) std::rethrow_exception(error_);
 }
 
-std::optional<Transcript> SpeechRecognizer::take_transcript() {
+std::vector<Sentence> SpeechRecognizer::take_sentences() {
   const std::lock_guard lock(mutex_);
-  if (transcripts_.empty()) return std::nullopt;
-  Transcript transcript = std::move(transcripts_.front());
-  transcripts_.pop_front();
-  return transcript;
+  return std::exchange(sentences_, {});
 }
 
 std::optional<SpeechRecognizer::Chunk> SpeechRecognizer::take_chunk(const std::stop_token& stop) {
@@ -116,11 +126,15 @@ std::optional<SpeechRecognizer::Chunk> SpeechRecognizer::take_chunk(const std::s
 
 void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
   const Decoder decoder = load_decoder(model_directory_);
+  // The time that the decoder's first sample would have if the audio had had no gap.
+  SourceTime origin;
+  Duration decoded_duration{};
   const auto report_text = [&](bool is_final) {
-    const char* const text = ps_get_hyp(decoder.get(), nullptr);
+    std::optional<Sentence> sentence = read_hypothesis(*decoder, origin, is_final);
     const std::lock_guard lock(mutex_);
-    if (text != nullptr && *text != '\0') transcripts_.push_back({.text = text, .is_final = is_final});
+    if (sentence) sentences_.push_back(std::move(*sentence));
   };
+  ps_start_stream(decoder.get());
   ps_start_utt(decoder.get());
   int utterance_chunk_count = 0;
   const auto end_utterance = [&] {
@@ -131,6 +145,8 @@ void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
   };
   while (const std::optional<Chunk> chunk = take_chunk(stop)) {
     if (chunk->follows_gap && utterance_chunk_count != 0) end_utterance();
+    origin = chunk->timestamp - decoded_duration;
+    decoded_duration += Duration(1s) * std::ssize(chunk->samples) / model_sample_rate;
     ps_process_raw(decoder.get(), chunk->samples.data(), chunk->samples.size(), FALSE, FALSE);
     const bool is_speech = ps_get_in_speech(decoder.get()) != 0;
     if (!is_speech && utterance_chunk_count == 0) continue;

@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "media/stages/audio_block.h"
+#include "media/stages/sentence.h"
 #include "media/stages/stage_parameters.h"
-#include "media/stages/transcript.h"
 
 namespace tracksplit {
 
@@ -19,22 +19,22 @@ class SpeechRecognizer {
 
   /// Discards the audio that has waited for the recognizer longer than `max_lag_ms`. Only audio that is far
   /// ahead of real time blocks, and no longer than that. Throws if the recognizer has failed.
-  void add_audio(const AudioBlock& block);
-  /// Returns the oldest new transcript. An utterance has about one per second while it grows, and a final
-  /// one.
-  std::optional<Transcript> take_transcript();
+  void add_audio(const AudioBlock& block, SourceTime timestamp);
+  /// An utterance yields about one sentence per second while it grows, and a final one with its words.
+  std::vector<Sentence> take_sentences();
   /// Waits for the model to load, and throws if the recognizer has failed.
   void stop_recognition();
 
  private:
   struct Chunk {
     std::vector<int16_t> samples;
+    SourceTime timestamp;
     std::chrono::steady_clock::time_point deadline;
     /// The audio before it has been discarded.
     bool follows_gap = false;
   };
 
-  void queue_chunk(std::vector<int16_t> samples);
+  void queue_chunk(Chunk chunk);
   void recognize_until_stopped(const std::stop_token& stop);
   /// Returns nothing when `stop` is requested.
   std::optional<Chunk> take_chunk(const std::stop_token& stop);
@@ -43,12 +43,12 @@ class SpeechRecognizer {
   const std::chrono::milliseconds max_lag_;
   const size_t max_queued_chunk_count_;
   Resampler resampler_;
-  std::vector<int16_t> partial_chunk_;
+  Chunk partial_chunk_;
   std::mutex mutex_;
   std::condition_variable_any change_signal_;
   std::deque<Chunk> chunks_;
-  /// Bounded by `chunks_`, if one is taken for each block.
-  std::deque<Transcript> transcripts_;
+  /// Bounded by `chunks_`, if they are taken after each block.
+  std::vector<Sentence> sentences_;
   std::exception_ptr error_;
   std::jthread thread_;
 };

@@ -8,8 +8,8 @@
 #include <boost/process/search_path.hpp>
 #include <cstring>
 #include <filesystem>
-
-#include "media/stages/audio_block.h"
+#include <iterator>
+#include <sstream>
 
 namespace tracksplit {
 namespace {
@@ -79,13 +79,15 @@ std::string SpeechTranslator::translate_text(std::string text) {
     apertium_ = std::make_unique<FilterProcess>(description, "bash",
                                                 std::vector<std::string>{"-c", script, "apertium", "-n"});
   }
-  // Most other characters are markup in Apertium's stream format.
+  // Most punctuation is markup in Apertium's stream format.
   std::ranges::replace_if(
-      text, [](unsigned char character) { return std::isalnum(character) == 0 && character != '\''; }, ' ');
-  return apertium_->exchange_message(text + ".\n");
+      text, [](unsigned char character) { return std::ispunct(character) != 0 && character != '\''; }, ' ');
+  std::istringstream words(apertium_->exchange_message(text + ".\n"));
+  return fmt::format("{}",
+                     fmt::join(std::vector<std::string>(std::istream_iterator<std::string>(words), {}), " "));
 }
 
-std::vector<float> SpeechTranslator::speak_translation(const std::string& text, int sample_rate) {
+Sentence SpeechTranslator::speak_translation(const std::string& text) {
   // First, because Apertium would otherwise inherit the input of eSpeak NG and keep it open.
   const std::string translation = translate_text(text);
   const std::string wav = FilterProcess("espeak-ng voice=" + config_.voice, "espeak-ng",
@@ -97,14 +99,12 @@ std::vector<float> SpeechTranslator::speak_translation(const std::string& text, 
   std::memcpy(&voice_sample_rate, &wav[wav_sample_rate_offset], sizeof voice_sample_rate);
   if (voice_sample_rate <= 0)
     throw std::runtime_error(fmt::format("espeak-ng wrote sample_rate={}", voice_sample_rate));
-  const auto voice_sample_count = static_cast<int>((wav.size() - wav_header_size) / sizeof(int16_t));
-  std::vector<float> samples(av_rescale(voice_sample_count, sample_rate, voice_sample_rate));
-  const auto* input = reinterpret_cast<const uint8_t*>(&wav[wav_header_size]);
-  auto* output = reinterpret_cast<uint8_t*>(samples.data());
-  samples.resize(Resampler().convert_samples({AV_SAMPLE_FMT_S16, voice_sample_rate, 1}, &input,
-                                             voice_sample_count, {AV_SAMPLE_FMT_FLT, sample_rate, 1}, &output,
-                                             static_cast<int>(samples.size())));
-  return samples;
+  Sentence sentence{{.text = translation}};
+  sentence.speech = {voice_sample_rate,
+                     std::vector<int16_t>((wav.size() - wav_header_size) / sizeof(int16_t))};
+  std::copy_n(&wav[wav_header_size], sentence.speech.samples.size() * sizeof(int16_t),
+              reinterpret_cast<char*>(sentence.speech.samples.data()));
+  return sentence;
 }
 
 }  // namespace tracksplit

@@ -2,7 +2,8 @@
 
 #include <memory>
 #include <string>
-#include <vector>
+
+#include "media/stages/sentence.h"
 
 namespace tracksplit {
 
@@ -19,9 +20,10 @@ class SpeechTranslator {
   explicit SpeechTranslator(TranslatorConfig config);
   ~SpeechTranslator();
 
-  /// Returns mono samples at `sample_rate`. The first call starts Apertium, which then keeps running, because
-  /// its start costs far more than an utterance. Throws std::runtime_error if a program is missing or fails.
-  std::vector<float> speak_translation(const std::string& text, int sample_rate);
+  /// Returns the translation with its speech. The first call starts Apertium, which then keeps running,
+  /// because its start costs far more than an utterance. Throws std::runtime_error if a program is missing or
+  /// fails.
+  Sentence speak_translation(const std::string& text);
 
  private:
   class FilterProcess;

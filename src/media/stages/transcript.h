@@ -1,7 +1,6 @@
 #pragma once
 
-// The transcribe stage passes its text to later stages inside the audio, in an AAC data stream element (DSE).
-// Decoders skip that element, so the packet stays playable if a later stage falls back to it.
+// The form in which the stage programs of release 0.2.0 pass text on; sentence_stream.h has the current one.
 
 #include <optional>
 #include <span>

@@ -2,80 +2,64 @@
 
 #include <algorithm>
 
-#include "base/core/time.h"
-
 namespace tracksplit {
 namespace {
 
 constexpr float attenuated_gain = 0.2F;
 constexpr float gain_ramp_seconds = 0.05F;
-/// An utterance is skipped while this much speech still waits, which bounds the lag of the translation.
-constexpr size_t max_queued_speech_seconds = 10;
-constexpr size_t max_queued_utterance_count = 8;
-/// Above the default `max_lag_ms`, so that audio in real time does not wait.
-constexpr int default_max_lead_s = 8;
-/// The audio then waits without a limit, so that the lease moves away from a translator that hangs.
-constexpr Duration translator_timeout = 60s;
-/// No AAC stream has this rate, so the speech of the first translation is discarded.
-constexpr int self_test_sample_rate = 4000;
+/// Bounds the lag of a translation.
+constexpr Duration max_waiting_duration = 10s;
+
+Duration get_duration(size_t sample_count, int sample_rate) {
+  return Duration(1s) * static_cast<int64_t>(sample_count) / sample_rate;
+}
 
 }  // namespace
 
-VoiceOver::VoiceOver(TranslatorConfig config, StageParameters& parameters)
-    : max_lag_(take_max_lag(parameters)),
-      max_lead_s_(take_max_lead_s(parameters, default_max_lead_s)),
-      translator_(std::move(config)) {
-  // Fails the lease at once if the mode or the voice is not installed, instead of at the first utterance.
-  start_translation("hello", self_test_sample_rate);
-}
-
-void VoiceOver::add_utterance(std::string text) {
-  if (utterances_.size() < max_queued_utterance_count) utterances_.push_back(std::move(text));
-}
-
-void VoiceOver::mix_speech(AudioBlock& block) {
-  advance_translations(block.sample_rate);
+void VoiceOver::mix_speech(AudioBlock& block, SourceTime timestamp, std::vector<Sentence>& sentences) {
+  if (std::exchange(sample_rate_, block.sample_rate) != block.sample_rate) samples_.clear();
+  queue_sentences(sentences);
+  if (samples_.empty() && !waiting_sentences_.empty()) sentences.push_back(start_sentence(timestamp));
   const float gain_step = 1 / (gain_ramp_seconds * block.sample_rate);
   for (size_t index = 0; index < samples_per_packet; ++index) {
-    gain_ = std::clamp(gain_ + (speech_.empty() ? gain_step : -gain_step), attenuated_gain, 1.0F);
-    const float speech_sample = speech_.empty() ? 0 : speech_.front();
-    if (!speech_.empty()) speech_.pop_front();
+    const bool is_speaking = !samples_.empty() || !waiting_sentences_.empty();
+    gain_ = std::clamp(gain_ + (is_speaking ? -gain_step : gain_step), attenuated_gain, 1.0F);
+    const float speech_sample = samples_.empty() ? 0 : samples_.front();
+    if (!samples_.empty()) samples_.pop_front();
     for (auto& channel : block.channels)
       channel[index] = channel[index] * gain_ + speech_sample * (1 - gain_);
   }
 }
 
-void VoiceOver::finish_translation() {
-  if (translation_.valid()) translation_.get();
-}
-
-void VoiceOver::start_translation(std::string text, int sample_rate) {
-  translation_sample_rate_ = sample_rate;
-  translation_start_time_ = std::chrono::steady_clock::now();
-  translation_delay_sample_count_ = 0;
-  translation_ = std::async(std::launch::async, [this, text = std::move(text), sample_rate] {
-    return translator_.speak_translation(text, sample_rate);
-  });
-}
-
-void VoiceOver::advance_translations(int sample_rate) {
-  if (translation_.valid()) {
-    translation_delay_sample_count_ += samples_per_packet;
-    const bool is_overdue = translation_delay_sample_count_ > max_lead_s_ * sample_rate;
-    if (translation_.wait_until(translation_start_time_ + (is_overdue ? max_lag_ : 0ms)) !=
-            std::future_status::ready &&
-        std::chrono::steady_clock::now() - translation_start_time_ < translator_timeout) {
-      return;
-    }
-    const std::vector<float> samples = translation_.get();
-    if (speech_.size() < max_queued_speech_seconds * sample_rate) {
-      speech_.insert(speech_.end(), samples.begin(), samples.end());
+void VoiceOver::queue_sentences(std::vector<Sentence>& sentences) {
+  for (Sentence& sentence : std::exchange(sentences, {})) {
+    Duration waiting_duration = get_duration(samples_.size(), sample_rate_);
+    for (const Sentence& waiting : waiting_sentences_)
+      waiting_duration += get_duration(waiting.speech.samples.size(), waiting.speech.sample_rate);
+    if (sentence.speech.samples.empty()) {
+      sentences.push_back(std::move(sentence));
+    } else if (waiting_duration < max_waiting_duration) {
+      waiting_sentences_.push_back(std::move(sentence));
     }
   }
-  if (sample_rate != translation_sample_rate_) speech_.clear();
-  if (utterances_.empty()) return;
-  start_translation(std::move(utterances_.front()), sample_rate);
-  utterances_.pop_front();
+}
+
+Sentence VoiceOver::start_sentence(SourceTime timestamp) {
+  Sentence sentence = std::move(waiting_sentences_.front());
+  waiting_sentences_.pop_front();
+  const Speech speech = std::exchange(sentence.speech, {});
+  const auto input_count = static_cast<int>(speech.samples.size());
+  std::vector<float> samples(av_rescale(input_count, sample_rate_, speech.sample_rate));
+  const auto* input = reinterpret_cast<const uint8_t*>(speech.samples.data());
+  auto* output = reinterpret_cast<uint8_t*>(samples.data());
+  samples.resize(Resampler().convert_samples({AV_SAMPLE_FMT_S16, speech.sample_rate, 1}, &input, input_count,
+                                             {AV_SAMPLE_FMT_FLT, sample_rate_, 1}, &output,
+                                             static_cast<int>(samples.size())));
+  samples_.assign(samples.begin(), samples.end());
+  sentence.start = timestamp;
+  sentence.end = timestamp + get_duration(samples_.size(), sample_rate_);
+  sentence.words.clear();
+  return sentence;
 }
 
 }  // namespace tracksplit

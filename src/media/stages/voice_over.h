@@ -1,43 +1,27 @@
 #pragma once
 
 #include <deque>
-#include <future>
 
 #include "media/stages/audio_block.h"
-#include "media/stages/speech_translator.h"
-#include "media/stages/stage_parameters.h"
+#include "media/stages/sentence.h"
 
 namespace tracksplit {
 
-/// Speaks translations over audio, which keeps its timing and is attenuated meanwhile. Translation runs on
-/// another thread, so it does not delay the audio.
+/// Speaks sentences one after another over audio, which keeps its timing and is attenuated meanwhile.
 class VoiceOver {
  public:
-  VoiceOver(TranslatorConfig config, StageParameters& parameters);
-
-  /// Skips `text` if too many utterances are waiting.
-  void add_utterance(std::string text);
-  /// Audio that is far ahead of real time waits for a translation until that is `max_lag_ms` old; other audio
-  /// never waits. Throws if a translation has failed.
-  void mix_speech(AudioBlock& block);
-  /// Waits for the translation in progress, and throws if it fails.
-  void finish_translation();
+  /// Takes the `sentences` that have speech, and adds each again, with the times of its speech, in the call
+  /// in which that starts. It skips a sentence while too much speech is waiting.
+  void mix_speech(AudioBlock& block, SourceTime timestamp, std::vector<Sentence>& sentences);
 
  private:
-  void start_translation(std::string text, int sample_rate);
-  void advance_translations(int sample_rate);
+  void queue_sentences(std::vector<Sentence>& sentences);
+  Sentence start_sentence(SourceTime timestamp);
 
-  const std::chrono::milliseconds max_lag_;
-  const int max_lead_s_;
-  SpeechTranslator translator_;
-  std::deque<std::string> utterances_;
-  std::future<std::vector<float>> translation_;
-  /// Of `translation_`; speech for another rate than the audio's is discarded.
-  int translation_sample_rate_ = 0;
-  std::chrono::steady_clock::time_point translation_start_time_;
-  /// The samples that have been mixed since `translation_` started.
-  int translation_delay_sample_count_ = 0;
-  std::deque<float> speech_;
+  std::deque<Sentence> waiting_sentences_;
+  /// What remains of the current sentence.
+  std::deque<float> samples_;
+  int sample_rate_ = 0;
   float gain_ = 1;
 };
 

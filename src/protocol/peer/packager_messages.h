@@ -18,6 +18,7 @@ struct FeedDescription {
   bool has_per_language_captions = false;
   /// The first bundle of the output that the edge has not released.
   BundleIndex released_end = 0;
+  std::vector<std::string> source_caption_outputs;
 };
 
 /// What operators have stopped or revoked.

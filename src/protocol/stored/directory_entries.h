@@ -113,6 +113,8 @@ struct ChannelEntry {
   int16_t priority = 0;
   /// The publisher sends more than it reserved, and the cluster has no room for a larger reservation.
   bool exceeds_reservation = false;
+  /// With `has_per_language_captions`, the outputs whose captions are in the source language all the same.
+  std::vector<std::string> source_caption_outputs;
 
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.

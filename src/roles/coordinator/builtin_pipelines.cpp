@@ -37,7 +37,13 @@ PipelineConfig make_media_pipeline() {
                   .input = "transcribe",
                   .is_per_language = true,
                   .config = get_translate_config(),
+                  .supported_languages = {"es"}},
+                 {.name = "subtitles",
+                  .input = "translate",
+                  .is_per_language = true,
+                  .config = get_captions_config(),
                   .supported_languages = {"es"}}}};
+  pipeline.subtitle_output = "subtitles";
   pipeline.original_output = "denoise";
   pipeline.source_language = "en";
   return pipeline;

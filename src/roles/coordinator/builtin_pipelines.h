@@ -17,7 +17,7 @@ PipelineConfig make_synthetic_pipeline(const DefaultStages& stages);
 /// The same with the default synthetic work.
 PipelineConfig make_synthetic_pipeline();
 
-/// The bundled stages for H.264 and AAC, named "media": the default graph with "transcribe" after "denoise".
+/// The bundled stages for H.264 and AAC, named "media", as docs/integrating/stages.md shows them.
 PipelineConfig make_media_pipeline();
 
 /// If the bundled translator gives `pipeline` its audio, offers the English audio that it reads as the

@@ -116,9 +116,15 @@ void ClusterState::remove_node(NodeId id) {
 
 ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<NodeId> replicas) {
   const ChannelId id = std::exchange(next_channel_id_, ChannelId{to_integer(next_channel_id_) + 1});
-  const bool has_per_language_captions = std::ranges::any_of(config.outputs, [&](const OutputConfig& output) {
-    return output.caption_track && config.tracks[*output.caption_track].name.ends_with('.' + output.language);
-  });
+  bool has_per_language_captions = false;
+  std::vector<std::string> source_caption_outputs;
+  for (const OutputConfig& output : config.outputs) {
+    if (!output.caption_track) continue;
+    const bool has_own_captions = config.tracks[*output.caption_track].name.ends_with('.' + output.language);
+    has_per_language_captions |= has_own_captions;
+    if (!has_own_captions) source_caption_outputs.push_back(output.language);
+  }
+  if (!has_per_language_captions) source_caption_outputs.clear();
   put_channel({.id = id,
                .name = config.request.name,
                .placement_version = 1,
@@ -127,7 +133,8 @@ ChannelId ClusterState::add_channel(const ChannelConfig& config, std::vector<Nod
                .timeline_start = id,
                .is_stopped = view_.get_blocks().contains({BlockKind::channel, config.request.name}),
                .source_language = config.source_language,
-               .has_per_language_captions = has_per_language_captions});
+               .has_per_language_captions = has_per_language_captions,
+               .source_caption_outputs = std::move(source_caption_outputs)});
   return id;
 }
 

@@ -1,6 +1,7 @@
 #include "roles/coordinator/pipeline.h"
 #include <algorithm>
 #include "adapters/stage/media_stage_configs.h"
+#include "adapters/stage/synthetic_work.h"
 
 namespace tracksplit {
 
@@ -17,6 +18,15 @@ bool is_analyser(const PipelineConfig& pipeline, const PipelineStage& stage) {
 bool reads_transcribe_stage(const PipelineConfig& pipeline, const PipelineStage& stage) {
   const PipelineStage* input = find_stage(pipeline, stage.input);
   return input != nullptr && input->config.kind == transcribe_stage_kind;
+}
+
+bool has_sentence_input(const PipelineConfig& pipeline, const PipelineStage& stage) {
+  const PipelineStage* input = find_stage(pipeline, stage.input);
+  if (input == nullptr) return false;
+  const std::string& kind = input->config.kind;
+  return kind == transcribe_stage_kind || kind == get_translate_config().kind ||
+         !(is_bundled_program(input->config) || kind == untranslated_stage_kind ||
+           kind == synthetic_stage_kind);
 }
 
 // Untranslated audio needs no transcript, so a failure of that stage must not delay it.

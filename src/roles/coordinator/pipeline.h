@@ -42,6 +42,9 @@ struct PipelineConfig {
   std::string audio_output = "translate";
   /// The stage whose result is the captions of each output, or empty.
   std::string caption_output = "captions";
+  /// A stage that runs per language, or empty. Its result replaces those captions in the languages that it
+  /// supports, and it has no track for any other.
+  std::string subtitle_output;
   /// The stage whose result is the audio of the output "original", or empty for no such output.
   std::string original_output;
   /// Labels the original output and shared captions; empty if unknown.
@@ -53,6 +56,8 @@ const PipelineStage* find_stage(const PipelineConfig& pipeline, const std::strin
 /// Whether `stage` is a video stage whose results another one reads.
 bool is_analyser(const PipelineConfig& pipeline, const PipelineStage& stage);
 bool reads_transcribe_stage(const PipelineConfig& pipeline, const PipelineStage& stage);
+/// Whether the input of `stage` is a bundled stage that writes sentences, or a user's stage, which may.
+bool has_sentence_input(const PipelineConfig& pipeline, const PipelineStage& stage);
 /// Returns the name of the stage whose audio `stage` passes on for a language that it does not support.
 const std::string& get_untranslated_input(const PipelineConfig& pipeline, const PipelineStage& stage);
 

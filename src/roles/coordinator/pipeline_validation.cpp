@@ -12,8 +12,13 @@ constexpr Duration max_stage_latency = 60s;
 
 size_t count_tracks(const PipelineConfig& pipeline, size_t language_count) {
   size_t track_count = 0;
-  for (const PipelineStage& stage : pipeline.stages)
-    track_count += stage.is_per_language ? language_count : 1;
+  for (const PipelineStage& stage : pipeline.stages) {
+    if (stage.name == pipeline.subtitle_output && !stage.supported_languages.empty()) {
+      track_count += std::min(language_count, stage.supported_languages.size());
+    } else {
+      track_count += stage.is_per_language ? language_count : 1;
+    }
+  }
   return track_count;
 }
 
@@ -35,9 +40,10 @@ void validate_stages(const PipelineConfig& pipeline) {
         stage.source == Source::video ||
             (stage.cpu_per_megapixel == 0us && stage.max_megapixels_per_second == 0),
         "audio stage \"{}\" can have neither cpu_per_megapixel_us nor max_megapixels_per_second", stage.name);
-    require_condition(!reads_transcripts(stage.config) || reads_transcribe_stage(pipeline, stage),
-                      "stage \"{}\" of kind \"{}\" needs an input of kind \"{}\"", stage.name,
-                      stage.config.kind, transcribe_stage_kind);
+    require_condition(
+        !reads_transcripts(stage.config) || has_sentence_input(pipeline, stage),
+        "stage \"{}\" of kind \"{}\" needs an input of kind \"{}\", or a model that writes sentences",
+        stage.name, stage.config.kind, transcribe_stage_kind);
     require_condition(stage.config.min_lane_count == 1 || is_analyser(pipeline, stage) ||
                           (stage.source == Source::video && stage.input.empty() &&
                            stage.config.kind == synthetic_stage_kind),
@@ -52,7 +58,7 @@ void validate_stages(const PipelineConfig& pipeline) {
       require_condition(stage.is_per_language || !input->is_per_language,
                         "stage \"{}\" must run per language, because its input \"{}\" does", stage.name,
                         stage.input);
-      require_condition(stage.input != pipeline.caption_output,
+      require_condition(stage.input != pipeline.caption_output && stage.input != pipeline.subtitle_output,
                         "stage \"{}\" reads the captions of stage \"{}\" as audio", stage.name, stage.input);
       depth += depths[stage.input];
     }
@@ -119,6 +125,12 @@ void validate_pipeline(const PipelineConfig& pipeline) {
     validate_output(pipeline, "audio_output", pipeline.audio_output);
     if (!pipeline.caption_output.empty())
       validate_output(pipeline, "caption_output", pipeline.caption_output);
+    if (const std::string& subtitles = pipeline.subtitle_output; !subtitles.empty()) {
+      validate_output(pipeline, "subtitle_output", subtitles);
+      require_condition(find_stage(pipeline, subtitles)->is_per_language &&
+                            subtitles != pipeline.audio_output && subtitles != pipeline.caption_output,
+                        "subtitle_output \"{}\" must run per language, and be no other output", subtitles);
+    }
     if (!pipeline.source_language.empty())
       validate_name("source_language", pipeline.source_language, max_identifier_size, "-_");
     if (const std::string& original = pipeline.original_output; !original.empty()) {

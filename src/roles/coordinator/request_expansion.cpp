@@ -155,15 +155,21 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
     const size_t offset = find_stage(pipeline, stage_name)->is_per_language ? language_index : 0;
     return static_cast<TrackIndex>(first_tracks.at(stage_name) + offset);
   };
+  std::map<size_t, TrackIndex> subtitle_tracks;
   config.tracks.resize(video_track + 1);
   for (const PipelineStage& stage : pipeline.stages) {
     if (stage.source != Source::audio) continue;
     first_tracks[stage.name] = static_cast<TrackIndex>(config.tracks.size());
     for (size_t index = 0; index < (stage.is_per_language ? languages.size() : 1); ++index) {
+      const bool is_supported = !stage.is_per_language || supports_language(stage, languages[index]);
+      if (stage.name == pipeline.subtitle_output) {
+        const PipelineStage* input = find_stage(pipeline, stage.input);
+        if (!is_supported || (input != nullptr && !supports_language(*input, languages[index]))) continue;
+        subtitle_tracks[index] = static_cast<TrackIndex>(config.tracks.size());
+      }
       TrackConfig& track = config.tracks.emplace_back();
       track.name = stage.is_per_language ? stage.name + "." + languages[index] : stage.name;
       track.source = Source::audio;
-      const bool is_supported = !stage.is_per_language || supports_language(stage, languages[index]);
       track.stage = is_supported ? stage.config : get_untranslated_config();
       const std::string& input = is_supported ? stage.input : get_untranslated_input(pipeline, stage);
       if (!input.empty()) track.input = get_track(input, index);
@@ -182,6 +188,7 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
     output.language = languages[index];
     output.audio_track = get_track(pipeline.audio_output, index);
     if (!pipeline.caption_output.empty()) output.caption_track = get_track(pipeline.caption_output, index);
+    if (subtitle_tracks.contains(index)) output.caption_track = subtitle_tracks[index];
   }
   add_video_tracks(config, pipeline, request.get_picture_size());
   return config;

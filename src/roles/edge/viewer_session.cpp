@@ -442,7 +442,8 @@ void ViewerSession::send_feed_description() {
                                .languages = feed_->get_languages(),
                                .source_language = channel->source_language,
                                .has_per_language_captions = channel->has_per_language_captions,
-                               .released_end = feed_->get_cache()->get_released_end(output_index_)});
+                               .released_end = feed_->get_cache()->get_released_end(output_index_),
+                               .source_caption_outputs = channel->source_caption_outputs});
 }
 
 void ViewerSession::announce_suspension() {

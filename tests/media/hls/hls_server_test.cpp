@@ -68,8 +68,8 @@ class HlsServerTest : public testing::Test {
     if (cursor.next_bundle < first_retained_index)
       return viewer.connection->send(Error{ErrorCode::cursor_expired});
     viewer.connection->send(WatchAccepted{cursor, format});
-    viewer.connection->send(
-        FeedDescription{42, {"original", "es", "fr"}, "en", has_per_language_captions, released_end});
+    viewer.connection->send(FeedDescription{
+        42, {"original", "es", "fr"}, "en", has_per_language_captions, released_end, source_caption_outputs});
     viewer.next_index = cursor.next_bundle;
     viewer.language = request.language;
     release_bundles(released_end);
@@ -88,6 +88,7 @@ class HlsServerTest : public testing::Test {
   ChannelId incarnation{7};
   MediaFormat format = MediaFormat::h264_aac;
   bool has_per_language_captions = false;
+  std::vector<std::string> source_caption_outputs;
   std::optional<WatchRequest> browser_request;
   EventLoop loop;
   std::list<Viewer> viewers;
@@ -161,6 +162,16 @@ TEST_F(HlsServerTest, EachLanguageHasItsOwnCaptions) {
     EXPECT_THAT(fetch_url("/live/news/7/captions-" + language + "/segment-6.vtt"),
                 HasSubstr("text in " + language));
   }
+}
+
+TEST_F(HlsServerTest, LanguagesWithoutSubtitlesShareTheCaptionsOfTheSource) {
+  has_per_language_captions = true;
+  source_caption_outputs = {"original", "fr"};
+  const std::string index = fetch_url("/live/news/index.m3u8");
+  EXPECT_THAT(index, HasSubstr(R"(LANGUAGE="en",AUTOSELECT=YES,DEFAULT=NO,URI="7/captions/)"));
+  EXPECT_THAT(index, testing::Not(HasSubstr("captions-fr")));
+  EXPECT_THAT(fetch_url("/live/news/7/captions/segment-6.vtt"), HasSubstr("text in original"));
+  EXPECT_THAT(fetch_url("/live/news/7/captions-es/segment-6.vtt"), HasSubstr("text in es"));
 }
 
 TEST_F(HlsServerTest, StopRemovesEveryProtectedFileAtOnce) {

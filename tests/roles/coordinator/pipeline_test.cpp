@@ -87,6 +87,29 @@ TEST(PipelineTest, OnlyCaptionsAndTranslatedLanguagesDependOnTheTranscript) {
   EXPECT_EQ(config.tracks.at(config.outputs.at(2).audio_track).stage.kind, "untranslated");
 }
 
+TEST(PipelineTest, OnlyTranslatedLanguagesGetASubtitleTrack) {
+  PipelineConfig pipeline = make_media_pipeline();
+  ChannelRequest request = make_request("news");
+  request.format = MediaFormat::h264_aac;
+  request.languages = {"fr", "es", "de"};
+  // Either its own languages or those of its input limit the stage.
+  for (const auto& supported_languages : {std::vector<std::string>{"es"}, {}}) {
+    pipeline.stages.back().supported_languages = supported_languages;
+    validate_pipeline(pipeline);
+    const ChannelConfig config = expand_request(request, {pipeline}, 30s);
+    std::vector<std::string> names;
+    names.reserve(config.outputs.size());
+    for (const OutputConfig& output : config.outputs)
+      names.push_back(config.tracks.at(*output.caption_track).name);
+    EXPECT_THAT(names, testing::ElementsAre("captions", "captions", "subtitles.es", "captions"));
+    EXPECT_EQ(config.tracks.back().input, config.outputs[2].audio_track);
+    EXPECT_EQ(config.tracks.size(), 8);
+  }
+  pipeline.subtitle_output = "captions";
+  EXPECT_THAT([&] { validate_pipeline(pipeline); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("must run per language")));
+}
+
 TEST(PipelineTest, OriginalLanguageIsTheFirstOutputOfRealChannels) {
   ChannelRequest request = make_request("news");
   request.format = MediaFormat::h264_aac;
@@ -103,6 +126,8 @@ TEST(PipelineTest, OriginalLanguageIsTheFirstOutputOfRealChannels) {
 
 TEST(PipelineTest, OriginalOutputGetsCaptionsOfTheSourceLanguage) {
   PipelineConfig pipeline = make_media_pipeline();
+  pipeline.stages.pop_back();
+  pipeline.subtitle_output = "";
   pipeline.stages.push_back(
       {.name = "listen", .input = "translate", .is_per_language = true, .config = {.kind = "listen"}});
   pipeline.stages.push_back(

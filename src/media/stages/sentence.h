@@ -1,0 +1,49 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/core/time.h"
+
+namespace tracksplit {
+
+/// UTF-8 without control characters, and when it is spoken.
+struct TimedText {
+  std::string text;
+  SourceTime start;
+  SourceTime end;
+
+  bool operator==(const TimedText&) const = default;
+};
+
+/// Mono samples.
+struct Speech {
+  int sample_rate = 0;
+  std::vector<int16_t> samples;
+
+  bool operator==(const Speech&) const = default;
+};
+
+/// The annotation that audio stages pass to each other.
+struct Sentence : TimedText {
+  /// Otherwise the next sentence is a longer version of this one.
+  bool is_final = true;
+  /// Optional.
+  std::vector<TimedText> words;
+  /// To be spoken over the audio, which also sets the times. It is not passed on.
+  Speech speech;
+
+  bool operator==(const Sentence&) const = default;
+};
+
+inline constexpr size_t max_sentence_text_size = 2048;
+inline constexpr size_t max_sentence_word_count = 256;
+
+nlohmann::json format_sentence(const Sentence& sentence);
+/// Absent times are `default_time`. Throws std::invalid_argument that names what is wrong with `object`.
+Sentence parse_sentence(const nlohmann::json& object, SourceTime default_time);
+
+}  // namespace tracksplit

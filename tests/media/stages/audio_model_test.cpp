@@ -1,0 +1,250 @@
+// Python programs behind tracksplit-audio-model, and the sentences that they exchange with the bundled
+// stages.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <boost/process/child.hpp>
+#include <boost/process/io.hpp>
+#include <boost/process/search_path.hpp>
+
+#include "media/stages/clip.h"
+#include "media/stages/sentence_stream.h"
+#include "media/stages/transcript.h"
+
+namespace tracksplit {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::vector<Sentence> read_sentences(const std::vector<Unit>& units) {
+  SentenceReader reader;
+  std::vector<Sentence> sentences;
+  for (Unit unit : units) {
+    if (auto sentence = reader.extract_sentence(unit.payload, unit.timestamp)) sentences.push_back(*sentence);
+  }
+  return sentences;
+}
+
+std::vector<Unit> write_sentences(std::vector<Unit> units, const std::vector<Sentence>& sentences) {
+  SentenceWriter writer(false);
+  for (const Sentence& sentence : sentences) writer.add_sentence(sentence);
+  for (Unit& unit : units) unit.payload = writer.embed_fragment(unit.payload);
+  return units;
+}
+
+/// Returns the results of the stage `captions` that have a text, without repetitions.
+std::vector<std::string> list_captions(const std::vector<Unit>& input) {
+  std::vector<std::string> lines;
+  for (const Unit& unit : process_units(make_stage_offer("captions", Source::audio), input)) {
+    if (!unit.payload.empty() && (lines.empty() || lines.back() != unit.payload.as_text()))
+      lines.emplace_back(unit.payload.as_text());
+  }
+  return lines;
+}
+
+std::string repeat_text(const std::string& text, int count) {
+  return fmt::format("{}", fmt::join(std::vector(count, text), ""));
+}
+
+class AudioModelTest : public testing::Test {
+ protected:
+  AudioModelTest() {
+    setenv("PATH", fmt::format("{}:{}", STAGE_PROGRAM_DIRECTORY, getenv("PATH")).c_str(), 1);
+  }
+
+  /// The Python `statements` may change `answer`, and set `data` to the bytes that follow it.
+  void install_model(const std::string& declaration, const std::string& statements) const {
+    clips.write_file("tracksplit-stage-model", R"(#!/usr/bin/env -S tracksplit-audio-model python3
+import array, json, os, sys
+sys.stdin.buffer.readline()
+os.write(3, b')" + declaration + R"(\n')
+for index, line in enumerate(sys.stdin.buffer):
+    block = json.loads(line)
+    samples = array.array("h", sys.stdin.buffer.read(2 * block["channel_count"] * block["sample_count"]))
+    answer, data = block, b""
+    )" + statements + R"(
+    os.write(3, json.dumps(answer).encode() + b"\n" + data))");
+    std::filesystem::permissions(clips.get_path("tracksplit-stage-model"), std::filesystem::perms::owner_all);
+  }
+
+  std::vector<Unit> run_model(std::vector<Unit> units) const {
+    StageHarness harness(clips.get_path(""), offer);
+    for (size_t index = 0; index < units.size(); ++index)
+      harness.stage->submit(Position{index}, units[index]);
+    EXPECT_TRUE(harness.wait_for_results(units.size())) << harness.failure.value_or("");
+    for (const StageResult& result : harness.results)
+      units[to_integer(result.position)].payload = result.payload;
+    return units;
+  }
+
+  std::vector<Unit> generate_silence(int duration_s) const {
+    return clips.generate_units(
+        fmt::format("-f lavfi -i anullsrc=r=48000:cl=mono:d={} -c:a aac", duration_s));
+  }
+
+  /// Returns the time of the first sample above a tenth of the full scale from `start` on.
+  SourceTime find_onset(const std::vector<Unit>& units, SourceTime start = {}) const {
+    const std::vector<float> samples = clips.decode_audio(units);
+    int64_t index = std::max<int64_t>((start - units[0].timestamp) * 48'000 / 1s, 0);
+    while (index < std::ssize(samples) && std::abs(samples[index]) < 0.1) ++index;
+    return units[0].timestamp + Duration(1s) * index / 48'000;
+  }
+
+  const ClipDirectory clips;
+  const OfferLease offer = make_stage_offer("model", Source::audio);
+};
+
+TEST_F(AudioModelTest, FilterReplacesSamplesWithoutAShift) {
+  // Only the right channel has a beep. The model moves it to the left, and delays it by one block.
+  const std::vector<Unit> input =
+      clips.generate_units("-f lavfi -i 'aevalsrc=0|0.8*sin(6000*t)*gt(t\\,1):s=48000:d=2' -c:a aac");
+  install_model(R"({"mode": "filter", "delay_block_count": 1})",
+                "samples.append(0); samples.pop(0); samples[1::2] = array.array('h', bytes(2048)); "
+                "data, previous = previous if index else bytes(4096), samples.tobytes()");
+  const std::vector<Unit> output = run_model(input);
+  EXPECT_LT(abs(find_onset(output) - find_onset(input)), 1ms);
+  std::string stream;
+  for (const Unit& unit : output) stream += unit.payload.as_text();
+  clips.write_file("output.aac", stream);
+  EXPECT_THAT(clips.run_ffmpeg("-i output.aac -af 'pan=mono|c0=c1' -f s8 -"),
+              testing::Each(testing::AnyOf(0, 1, -1)));
+}
+
+TEST_F(AudioModelTest, AnnotatorGetsResampledAudioAndLeavesItUnchanged) {
+  const std::vector<Unit> input = clips.generate_units(
+      "-f lavfi -i 'aevalsrc=0.8*sin(6000*t)*between(t\\,1\\,1.005):s=48000:d=2' -c:a aac");
+  install_model(R"({"mode": "annotate", "sample_rate": 8000})",
+                "answer['sentences'] = [{'text': f'音\\n{block[\"sample_rate\"]}'}] * (max(samples) > 9000)");
+  const std::vector<Unit> output = run_model(input);
+  EXPECT_TRUE(clips.decode_audio(output) == clips.decode_audio(input));
+  const Sentence sentence = read_sentences(output).at(0);
+  EXPECT_EQ(sentence.text, "音 8000");
+  EXPECT_LT(abs(sentence.start - find_onset(input)), 25ms);
+}
+
+TEST_F(AudioModelTest, LongSentencesPassThroughEveryModeWithTheirWords) {
+  Sentence sentence{{repeat_text("größe ", 200), SourceTime(1s), SourceTime(9s)}};
+  sentence.words.assign(100, {"größe", SourceTime(2s), SourceTime(3s)});
+  const std::vector<Sentence> sentences{{{"¿qué", SourceTime(1s), SourceTime(1s)}, false}, sentence};
+  for (const std::string mode : {"annotate", "speak", "filter"}) {
+    install_model(R"({"mode": ")" + mode + "\"}", mode == "filter" ? "data = samples.tobytes()" : "pass");
+    EXPECT_EQ(read_sentences(run_model(write_sentences(generate_silence(2), sentences))), sentences) << mode;
+  }
+}
+
+TEST_F(AudioModelTest, SentenceWithAMissingFragmentIsSkipped) {
+  const std::vector<Unit> silence = generate_silence(1);
+  for (const size_t lost_index : {0, 1, 2}) {
+    std::vector<Unit> units = write_sentences(silence, {{{std::string(600, 'x')}}, {{"next"}}});
+    units[lost_index] = silence[lost_index];
+    EXPECT_THAT(read_sentences(units), ElementsAre(Sentence{{"next"}})) << lost_index;
+  }
+}
+
+TEST_F(AudioModelTest, RecognizerGivesTheTimesOfWords) {
+  const std::vector<Unit> input = clips.generate_units(
+      "-f lavfi -i \"flite=text='good morning and welcome to the show':voice=slt\" "
+      "-af aresample=48000,adelay=2000,apad=whole_dur=6,aloop=1:288000,apad=whole_dur=25 -c:a aac");
+  std::vector<Sentence> sentences = read_sentences(
+      process_units(make_stage_offer("transcribe", Source::audio, {{"max_lag_ms", 120'000}}), input));
+  std::erase_if(sentences, [](const Sentence& sentence) { return !sentence.is_final; });
+  ASSERT_EQ(sentences.size(), 2);
+  for (size_t index = 0; index < sentences.size(); ++index) {
+    const std::vector<TimedText>& words = sentences[index].words;
+    ASSERT_GE(words.size(), 2);
+    EXPECT_THAT(sentences[index].text, testing::EndsWith(" " + words.back().text));
+    EXPECT_LT(abs(words.front().start - find_onset(input, input[index * 280].timestamp)), 200ms) << index;
+    EXPECT_GT(words.back().start, words.front().start + 1s);
+  }
+}
+
+TEST_F(AudioModelTest, CaptionsShowEveryWordWhileItIsSpoken) {
+  const std::vector<Unit> silence = generate_silence(10);
+  for (const std::string& text : {repeat_text("añ ", 10) + repeat_text("más ", 25) + "fin",
+                                  repeat_text("語", 20) + repeat_text("字", 50)}) {
+    const std::vector<std::string> lines =
+        list_captions(write_sentences(silence, {{{text, silence[0].timestamp, silence[0].timestamp + 9s}}}));
+    EXPECT_EQ(fmt::format("{}", fmt::join(lines, text.ends_with("fin") ? " " : "")), text);
+    EXPECT_THAT(lines, testing::Each(testing::SizeIs(testing::AllOf(testing::Ge(30), testing::Le(80)))));
+  }
+}
+
+TEST_F(AudioModelTest, BundledTranslationHasSubtitlesInItsLanguage) {
+  std::vector<Unit> input = generate_silence(20);
+  input[0].payload = embed_transcript(input[0].payload, {"the house is red", true}).value();
+  EXPECT_THAT(list_captions(process_units(
+                  make_stage_offer("translate", Source::audio, {{"max_lag_ms", 120'000}}), input)),
+              ElementsAre(testing::ContainsRegex("^[Ll]a casa es roja\\.$")));
+}
+
+TEST_F(AudioModelTest, FailureNamesItsCause) {
+  const std::vector<Unit> input = generate_silence(1);
+  const std::string speech =
+      "answer['sentences'] = [{'text': '', 'speech': {'sample_rate': 5, 'sample_count': 1}}]";
+  const std::array<std::string, 3> cases[] = {
+      {"ready", "pass", "no JSON object"},
+      {R"({"mode": "dub"})", "pass", "annotate, speak, filter"},
+      {"{}", "sys.exit()", "the model has exited"},
+      {"{}", "answer['timestamp_us'] += 1", "instead of expected_timestamp_us"},
+      {"{}", "answer['sentences'] = [{'text': 5}]", "a sentence is malformed"},
+      {"{}", "answer['sentences'] = [{'text': 'x' * 3000}]", "text_size=3000"},
+      {"{}", "answer['sentences'] = [{'text': 'x'}] * 10", "sentences are waiting"},
+      {"{}", speech, "mode=annotate cannot send speech"},
+      {R"({"mode": "speak"})", speech, "sample_rate=5"}};
+  for (const auto& [declaration, statements, expected] : cases) {
+    install_model(declaration, statements);
+    EXPECT_THAT(get_failure_reason(offer, input, clips.get_path("")), HasSubstr(expected));
+  }
+}
+
+TEST_F(AudioModelTest, ExampleSpeaksInOrderWhileItsServiceIsSlowAndFails) {
+  namespace process = boost::process;
+  process::opstream service_input;
+  process::ipstream service_output;
+  const process::child service(process::search_path("python3"),
+                               DATA_DIRECTORY "/../stages/mock_translation_service.py",
+                               (process::std_in < service_input), (process::std_out > service_output));
+  int port = 0;
+  ASSERT_TRUE(service_output >> port);
+  std::filesystem::create_symlink(EXAMPLE_DIRECTORY "/http_dub.py",
+                                  clips.get_path("tracksplit-stage-http_dub"));
+  StageHarness harness(clips.get_path(""),
+                       make_stage_offer("http_dub", Source::audio,
+                                        {{"model", {{"url", fmt::format("http://127.0.0.1:{}/", port)}}}}));
+  std::vector<Unit> units = write_sentences(
+      generate_silence(120), {{{"unfinished"}, false}, {{"slow"}}, {{"flaky"}}, {{"fast"}}, {{"broken"}}});
+
+  // The audio runs in real time, and each result is awaited, so a model that waited for the service would
+  // have the translations in its first packets.
+  constexpr size_t lookahead_count = 2;
+  const auto start_time = std::chrono::steady_clock::now();
+  size_t submitted_count = 0;
+  size_t sentence_count = 0;
+  SentenceReader reader;
+  for (size_t index = 0, end = units.size() - lookahead_count; index < end; ++index) {
+    ASSERT_TRUE(
+        harness.run_until([&] { return std::chrono::steady_clock::now() >= start_time + index * 21ms; }));
+    for (; submitted_count <= index + lookahead_count; ++submitted_count)
+      harness.stage->submit(Position{submitted_count}, units[submitted_count]);
+    ASSERT_TRUE(harness.wait_for_results(index + 1)) << harness.failure.value_or("");
+    Bytes packet = units[index].payload = harness.results[index].payload;
+    if (reader.extract_sentence(packet, {}) && ++sentence_count == 4) end = std::min(end, index + 10);
+    if (index + 1 == end) units.resize(end);
+  }
+
+  std::vector<Sentence> sentences = read_sentences(units);
+  ASSERT_EQ(std::erase_if(sentences, [](const Sentence& sentence) { return sentence.text == "broken"; }), 1);
+  const auto has_text = [](const char* text) { return testing::Field(&Sentence::text, text); };
+  ASSERT_THAT(sentences, ElementsAre(has_text("«slow» es"), has_text("«flaky» es"), has_text("«fast» es")));
+  EXPECT_GT(sentences[0].start, units[0].timestamp + 2s);
+  EXPECT_LT(abs(find_onset(units) - sentences[0].start), 40ms);
+  for (size_t index = 0; index < sentences.size(); ++index) {
+    EXPECT_LT(abs(sentences[index].end - sentences[index].start - 500ms), 5ms);
+    EXPECT_TRUE(index == 0 || sentences[index].start >= sentences[index - 1].end);
+  }
+}
+
+}  // namespace
+}  // namespace tracksplit
