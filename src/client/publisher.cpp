@@ -112,7 +112,10 @@ class Publisher::Impl {
   }
 
   void handle_message(const PublishWaiting&) { notifications_.is_waiting = true; }
-  void handle_message(const ChannelSuspension& suspension) { notifications_.suspension = suspension; }
+  void handle_message(const ChannelSuspension& suspension) {
+    is_suspended_ = !suspension.reason.empty();
+    notifications_.suspension = suspension;
+  }
 
   void handle_message(const PublishAccepted& accepted) {
     // Resending to another incarnation could output a unit twice.
@@ -135,6 +138,8 @@ class Publisher::Impl {
     is_continuation_ = false;
     connection_.mark_accepted();
     notifications_.accepted_address = connection_.get_address();
+    // The ingest repeats a suspension that still lasts.
+    if (is_suspended_) handle_message(ChannelSuspension{});
     apply_progress(accepted.progress);
     if (is_finished_) return;
     is_streaming_ = true;
@@ -276,6 +281,7 @@ class Publisher::Impl {
   bool is_streaming_ = false;
   /// The latest request was a hedge.
   bool is_request_hedged_ = false;
+  bool is_suspended_ = false;
   bool is_end_requested_ = false;
   bool is_finished_ = false;
 

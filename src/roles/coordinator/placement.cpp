@@ -26,6 +26,11 @@ constexpr int64_t max_planned_incoming_count = 8;
 /// About a second of copying. Further repairs go to another zone, and rebalancing brings them back.
 constexpr int64_t max_zone_incoming_count = 32;
 
+/// One report is too little to move work away from a merger, but enough to prefer another.
+bool is_likely_overloaded(const NodeStatus& status) {
+  return status.was_evacuated || (status.history.has_shortage() && status.load.queueing_delay >= max_queueing_delay / 2);
+}
+
 struct Candidate {
   const NodeEntry* node;
   const MergerUsage* usage;
@@ -62,7 +67,7 @@ const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>
   const bool has_avoided_member = count_avoided_members(state, members) != 0;
   keep_minimal(candidates, [&](const Candidate& candidate) {
     return std::tuple(shares_machine(state, members, NodeId::none, *candidate.node),
-                      state.get_status(candidate.node->id).was_evacuated,
+                      is_likely_overloaded(state.get_status(candidate.node->id)),
                       has_avoided_member && candidate.node->is_avoided,
                       candidate.incoming_count / max_zone_incoming_count,
                       count_members_in_zone(state, members, NodeId::none, candidate.node->zone),
@@ -87,7 +92,7 @@ NodeId choose_leader(const ClusterState& state, const std::vector<Candidate>& ca
     int64_t leader_weight = candidate.usage->leader_weight;
     if (ingest_entry != nullptr && candidate.node->zone == ingest_entry->zone)
       leader_weight -= weight / 2 + leader_weight * zone_slack_percent / 100;
-    return std::tuple(state.get_status(candidate.node->id).was_evacuated, candidate.node->is_avoided,
+    return std::tuple(is_likely_overloaded(state.get_status(candidate.node->id)), candidate.node->is_avoided,
                       leader_weight, candidate.usage->demand.weight);
   };
   return std::ranges::min(candidates, {}, get_rank).node->id;
