@@ -28,7 +28,8 @@ constexpr int64_t max_zone_incoming_count = 32;
 
 /// One report is too little to move work away from a merger, but enough to prefer another.
 bool is_likely_overloaded(const NodeStatus& status) {
-  return status.was_evacuated || (status.history.has_shortage() && status.load.queueing_delay >= max_queueing_delay / 2);
+  return status.was_evacuated ||
+         (status.history.has_shortage() && status.load.queueing_delay >= max_queueing_delay / 2);
 }
 
 struct Candidate {

@@ -35,7 +35,8 @@ size_t scale_count(size_t count, double factor) {
 }
 
 /// Returns by how much more than usual the lateness grows between a decrease and its effect.
-Duration estimate_lead_time(const LatenessSample& sample, double speed) {
+Duration estimate_lead_time(const LatenessSample& sample) {
+  const double speed = std::max(sample.speed, min_speed);
   return std::max({std::chrono::round<Duration>(suspension_cost * (1 / speed - 2)),
                    sample.in_flight_time - max_commit_queue_time / 2, Duration{}});
 }
@@ -78,39 +79,49 @@ void CutoffController::update_proposal(Instant now, Instant observed_time, const
   if (std::exchange(has_stalled_, false) || observed_time - progress_time_ > max_progress_interval)
     stall_end_time_ = now + LatenessMeter::window;
   if (conditions.is_overloaded) overload_time_ = now;
+  min_lateness_ = now <= drain_end_time_ ? sample.lateness : std::min(min_lateness_, sample.lateness);
   if (sample.lateness <= max_commit_queue_time)
     return raise_proposal(conditions.is_overloaded, now, list_ranks);
   late_time_ = now;
   if (sample.in_flight_time > max_progress_interval && now - decrease_time_ < max_output_delay)
     drain_end_time_ = std::max(drain_end_time_, now);
   if (now < stall_end_time_) return;
-  const bool is_speed_current = now - drain_end_time_ >= LatenessMeter::window;
   // The speed at which the channels catch up shows the spare capacity, which the ingests share.
-  if (is_speed_current && raise_time_ < decrease_time_)
+  if (is_speed_current(now) && raise_time_ < decrease_time_)
     raise_share_ += ((sample.speed - 1) / 2 - raise_share_) / 4;
-  const double speed = std::max(is_speed_current ? sample.speed : sample.recent_speed, min_speed);
-  if (std::max(speed, sample.recent_speed) >= max_speed || now - drain_end_time_ < LatenessMeter::window / 2)
-    return;
 
-  const Duration lead_time = conditions.can_move_channels ? 0us : estimate_lead_time(sample, speed);
-  // A recent speed is inexact, so it must show a large error of the last decrease.
-  const bool is_deadline_near = is_speed_current ? sample.lateness + lead_time >= max_lateness
-                                                 : sample.lateness >= max_lateness && speed < 2.0 / 3;
-  // An overload that has already suspended channels is not a brief one, so waiting would not pay.
-  const bool has_raise_failed =
-      carried_cutoffs_[0] < get_cutoff() && is_speed_current && sample.lateness > 2 * max_commit_queue_time;
-  const bool was_decrease_too_small = get_cutoff() != no_cutoff && is_speed_current &&
-                                      speed < kept_capacity_share && sample.lateness > max_lateness * 3 / 4;
-  if (!is_deadline_near && !has_raise_failed && !was_decrease_too_small) return;
+  const bool is_urgent = is_deadline_near(sample, conditions.can_move_channels, now);
+  if (!is_urgent && !has_raise_failed(sample, now)) return;
   const std::vector<ChannelRank> ranks = list_ranks();
   const size_t count = count_served(ranks, get_cutoff());
   // Suspending the only channel would help no other.
   if (count <= 1) return;
-  const double kept_share =
-      active_share * (is_speed_current ? speed : std::max(speed, 0.6)) * kept_capacity_share;
-  const ChannelRank& cutoff = ranks[std::clamp<size_t>(scale_count(count, kept_share), 1, count - 1)];
-  lower_proposal(is_deadline_near || was_decrease_too_small ? cutoff : std::max(cutoff, carried_cutoffs_[0]),
-                 now);
+  // A recent speed is too inexact for a deep cut.
+  const double speed =
+      is_speed_current(now) ? std::max(sample.speed, min_speed) : std::max(sample.recent_speed, 0.6);
+  const ChannelRank& cutoff =
+      ranks[std::clamp<size_t>(scale_count(count, active_share * speed * kept_capacity_share), 1, count - 1)];
+  lower_proposal(is_urgent ? cutoff : std::max(cutoff, carried_cutoffs_[0]), now);
+}
+
+bool CutoffController::is_deadline_near(const LatenessSample& sample, bool can_move_channels,
+                                        Instant now) const {
+  if (sample.recent_speed >= max_speed) return false;
+  const Duration lost_time = sample.lateness - min_lateness_;
+  if (!is_speed_current(now)) return lost_time > max_commit_queue_time / 2 && sample.lateness >= max_lateness;
+  if (sample.speed >= max_speed) return false;
+  // An overload that has already suspended channels is not a brief one, so waiting would not pay. But batches
+  // make the lateness vary while the channels catch up.
+  if (get_cutoff() != no_cutoff)
+    return sample.lateness >= max_lateness * 3 / 4 &&
+           lost_time > (sample.lateness >= max_lateness ? max_commit_queue_time / 2 : max_commit_queue_time);
+  return sample.lateness + (can_move_channels ? 0us : estimate_lead_time(sample)) >= max_lateness;
+}
+
+bool CutoffController::has_raise_failed(const LatenessSample& sample, Instant now) const {
+  return carried_cutoffs_[0] < get_cutoff() && is_speed_current(now) &&
+         sample.lateness - min_lateness_ > 2 * max_commit_queue_time &&
+         std::max(sample.speed, sample.recent_speed) < max_speed;
 }
 
 void CutoffController::lower_proposal(const ChannelRank& cutoff, Instant now) {

@@ -41,6 +41,11 @@ class CutoffController {
   bool is_idle() const { return get_cutoff() == no_cutoff && carried_cutoffs_[0] == no_cutoff; }
 
  private:
+  /// The speeds no longer cover the channels that the last decrease has suspended.
+  bool is_speed_current(Instant now) const { return now - drain_end_time_ >= LatenessMeter::window; }
+  /// Whether channels would miss max_output_delay if the cutoff fell any later.
+  bool is_deadline_near(const LatenessSample& sample, bool can_move_channels, Instant now) const;
+  bool has_raise_failed(const LatenessSample& sample, Instant now) const;
   void lower_proposal(const ChannelRank& cutoff, Instant now);
   void raise_proposal(bool is_overloaded, Instant now, const ListRanks& list_ranks);
 
@@ -58,6 +63,8 @@ class CutoffController {
   Instant decrease_time_;
   /// When the node had served what was in flight at the last decrease.
   Instant drain_end_time_;
+  /// The smallest lateness since then.
+  Duration min_lateness_{};
   Instant raise_time_;
   /// When the proposal last fell, or channels were last late.
   Instant late_time_;
