@@ -79,6 +79,7 @@ TEST(Shortage, AllowsAnEndOnlyAfterTenSecondsOfRecentSuspensionAndDuringTheStarv
   const auto check_end = [](std::vector<TimeInterval> suspensions, TimeInterval starvation = {}) {
     std::vector<ChannelService> services = make_services(1);
     services[0].suspensions = std::move(suspensions);
+    services[0].stop_time = 45s;
     services[0].forced_end_time = 50s;
     return check_services(services, starvation);
   };

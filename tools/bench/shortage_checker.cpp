@@ -82,8 +82,10 @@ void check_durations(const ChannelService& channel, std::span<const Starvation> 
   }
 }
 
-void check_end(const ChannelService& channel, Duration end_time, std::span<const Starvation> starvations,
+void check_end(ChannelService channel, Duration end_time, std::span<const Starvation> starvations,
                ViolationLog& violations) {
+  // A publisher that has stopped stays suspended until its end has been read.
+  channel.stop_time = end_time;
   const Duration suspended_time =
       channel.is_suspended() ? channel.get_suspended_time(end_time - suspension_count_window) : 0us;
   const Duration recovery_time = get_time_since_starvation(starvations, end_time);

@@ -213,10 +213,10 @@ void draw_fleet_plan(Random& random, RunPlan& plan) {
 /// Leaves the nodes what `carried_count` channels need.
 FaultSpec draw_starvation(Random& random, Duration start_time, Duration duration, double carried_count) {
   // Measured without faults, for the channels of draw_shortage_plan.
-  constexpr double idle_merger_cores = 0.05;
-  constexpr double merger_cores_per_channel = 0.0135;
-  constexpr double idle_ingest_cores = 0.006;
-  constexpr double ingest_cores_per_channel = 0.0036;
+  constexpr double idle_merger_cores = 0.07;
+  constexpr double merger_cores_per_channel = 0.019;
+  constexpr double idle_ingest_cores = 0.011;
+  constexpr double ingest_cores_per_channel = 0.0065;
   constexpr double disk_bytes_per_channel = 58'000;
   FaultSpec fault{.at = start_time,
                   .action = FaultAction::starve,

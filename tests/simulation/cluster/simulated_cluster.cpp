@@ -15,12 +15,9 @@ constexpr std::array host_name_prefixes{"coordinator", "ingest", "merger", "vide
 
 /// Fitted to real runs; see journal/simulated-cpu.md. A merger's costs include those of its log.
 CpuCosts get_cpu_costs(Role role, uint32_t scale) {
-  const bool is_merger = role == Role::merger;
-  return {.iteration = is_merger ? 25us : 8us,
-          .read = 3us,
-          .write = is_merger ? 12us : 7us,
-          .received_message = (is_merger ? 4500ns : 1500ns) * scale,
-          .transferred_kibibyte = (is_merger ? 600ns : 250ns) * scale};
+  if (role == Role::merger) return {35us, 4200ns, 17us, 6300ns * scale, 840ns * scale};
+  if (role == Role::ingest) return {14us, 5400ns, 13us, 2700ns * scale, 450ns * scale};
+  return {8us, 3us, 7us, 1500ns * scale, 250ns * scale};
 }
 
 }  // namespace
