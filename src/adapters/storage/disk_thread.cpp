@@ -5,6 +5,8 @@
 
 #include <csignal>
 
+#include "base/core/time_slice.h"
+
 namespace tracksplit::storage {
 
 std::jthread start_disk_thread(const char* name, std::function<void()> body) {
@@ -15,6 +17,7 @@ std::jthread start_disk_thread(const char* name, std::function<void()> body) {
   pthread_sigmask(SIG_SETMASK, &all_signals, &caller_signals);
   std::jthread thread([name, body = std::move(body)] {
     pthread_setname_np(pthread_self(), name);
+    request_short_time_slices();
     try {
       body();
     } catch (const std::exception& error) {

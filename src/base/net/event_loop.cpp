@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/core/process_usage.h"
+#include "base/core/time_slice.h"
 #include "base/core/timing.h"
 #include "base/net/handshake_pool.h"
 #include "base/net/loop_meter.h"
@@ -177,6 +178,7 @@ EventLoop::EventLoop(const EventLoopOptions& options) : impl_(std::make_unique<I
 EventLoop::~EventLoop() { impl_->tasks->discard_tasks(); }
 
 void EventLoop::run() {
+  if (impl_->options.priority != CorePriority::background) request_short_time_slices();
   impl_->advance_clocks({});
   impl_->is_running = true;
   impl_->tcp.flush_connections();
