@@ -2,7 +2,7 @@
 
 **Problem.** With eight led channels per merger, little batches by itself. One channel-second took 1,400 data segments and 110
 commits, although only 30 commits release a bundle. The target was 2.5 times the channels per core of 92903f1. **It is missed:
-the gain is 1.4 to 1.5 times.**
+the gain is 1.4 to 1.5 times on one machine, and at most 1.2 times on separate ones.**
 
 **Method.** `scenarios/sparse_layout.toml` in its own network namespace, with the logs on tmpfs, on a shared machine at a load of
 7 to 15. Segments come from `/proc/net`, and include 250 between edges and viewers. CPU time and wake-ups come from each thread's
@@ -53,11 +53,53 @@ their time goes to cache misses.
 | Not adopted: also 1.1 ms between iterations of mergers and ingests | 2.7 | 16.2 | 39 |
 | Not adopted: also a channel's tick together with its audio batch | 2.3 | 12.2 | 33 |
 
+## On an otherwise idle machine
+
+`sparse_layout` with its logs on disk, alternately, on 32 cores of a shared host:
+
+| Version | Channels per core | Added p50, ms |
+| --- | --- | --- |
+| 92903f1 | 16.0, 17.5, 15.8 | 8.2, 4.8, 5.1 |
+| All three changes (bc02601) | 21.5, 23.4, 24.3 | 5.8, 4.5, 4.4 |
+| Not adopted: also 1 ms between iterations of mergers and ingests | 24.9, 27.2, 26.9 | 6.5, 5.6, 5.6 |
+
+## On separate machines
+
+333 channels on two-core virtual machines with user-space tunnels, at 14bd547, one run each. The smaller layouts ran side by side on two
+halves of the machines, with one merger failure and only the verifying viewers.
+
+| Ingests, mergers and processors | Version | Channels per core | Mergers, cores | Added p50 / p99 / p99.9, ms | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| 81, of which 41 mergers | Default | 26.5 | 8.8 | 18 / 45 / 84 | |
+| | Batch intervals of 1 to 1.2 ms | 28.4 | 8.3 | 22 / 56 / 99 | Not adopted: 7% for 3.6 ms |
+| 39, of which 20 mergers | 92903f1 | 40.5 | 5.0 | 35 / 86 / 155 | Its machines paused more |
+| | Default | 41.5 | 5.2 | 24 / 68 / 140 | |
+| 20, of which 10 mergers | 92903f1 | 55.8 | 4.0 | 67 / 481 / 1,019 | The merger's failure ended 54 shows |
+| | Default | 57.8 | 4.0 | 83 / 361 / 804 | The merger's failure caused 40 suspensions |
+
+So the gain nearly vanishes here, and both versions need between 20 and 39 machines. A merger costs about 0.15 cores whatever it
+carries, plus 7 ms per channel-second. The first part is wake-ups, which only longer batch intervals reduce. The second is mostly bytes:
+a frame crosses the network eight times, or ten with a duplicate, and none of the changes removes a crossing. At 20 machines each merger
+sends and receives over 1 Gbit/s through its tunnel. Halving the machines would need fewer bytes, such as a third replica without payloads.
+
+A wrong guess: heartbeats on idle links were expected to be half of all messages in the largest layout. The simulator counts 91 of 1,230
+messages per channel-second at the mergers, so one connection for each pair of mergers was not built.
+
 ## The disk
 
-The p99 of 70 to 129 ms in some series of `steady` did not recur in one run, which wrote 515 MB/s at 0.2 ms per write. The cause is
-unknown. One guess is untested: the slow series in `figures-by-commit.md` ran right after another scenario, and the file system is
-mounted with `discard`. While a run's data was being deleted, a flush took 2 to 3 ms instead of 0.2.
+`steady` has a p99 of 8 ms in some series and of 70 to 1,000 ms in others. **The slow series come from the host's virtual disk.**
+
+| Experiment | Result |
+| --- | --- |
+| `steady` on a contended host, whose virtual CPUs waited 12 to 880 s per round; three runs each of 92903f1 and bc02601 | p99 of 159 to 1,034 ms in all six. A separate process that synced 4 KiB every 5 ms stalled 20 to 103 times for 20 to 80 ms, in bursts, while the writes stayed at 515 MiB/s |
+| `steady` on a quiet host, whose virtual CPUs waited 0.3 s; three runs | p99 of 8.0 to 8.4 ms |
+| The same without the benchmark's log audit, which reads all 515 MiB/s back | 7.8 to 8.0 ms, so the audit is not the cause |
+| A plain writer of the same rate and syncs, without Tracksplit, on a quiet host | p99 of 0.7 to 4 ms per commit, with 0.8 GB or 8 GB of files |
+| The same right after writing and deleting 24 GB | 0.8 to 1.0 ms, so discards of an earlier run are not the cause |
+
+All three mergers share that disk, so a stall reaches every quorum; on separate disks a commit takes the faster follower. The contended
+series ran after `peak_churn` and the quiet one did not, so only the last experiment separates the host from the order.
+Neither the syncs nor the bytes were cut further: results are half of the bytes and [cannot be recomputed](processed-payloads.md).
 
 ## Not tried
 

@@ -26,3 +26,9 @@ channels at two units a second, and killed all video processors and one audio pr
 An open dashboard received 1.2 MB in its first 20 s, where each of the ten refreshes had taken 424 kB. `status` now asks
 the mergers too, which raised it from 13 to 23 ms with 2,000 channels. `channel list` is as slow as before (44 ms).
 Mergers that the coordinator knows to be down are not asked, so they cost no timeout.
+
+## Incidents in the timeline
+
+An incident has one event for each channel, so 110 channels pushed their cause out of the 200 rows within 10 s. Summing them up in the
+coordinator was rejected, because webhooks need each channel's event. The page groups them instead, fetches only new events, and reads
+back 1,000 at a time until it has enough rows.
