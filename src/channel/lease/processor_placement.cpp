@@ -156,6 +156,23 @@ PackedProcessor get_packing(const ProcessorView& processor, Reservation reservat
   return packing;
 }
 
+/// Returns the highest channel that `request` would preempt there, if the lowest ones go first.
+std::optional<ChannelRank> find_highest_preempted_rank(const ProcessorView& processor,
+                                                       const PlacementRequest& request) {
+  std::vector<std::pair<ChannelRank, uint64_t>> leases;
+  for (const CostClass& item : processor.load->cost_classes) {
+    for (const ChannelRank& rank : item.last_ranks) leases.emplace_back(rank, item.cost_microcores);
+  }
+  std::ranges::sort(leases, std::greater());
+  LeaseUsage usage = processor.load->reserved + processor.offered + LeaseUsage{request.cost_microcores, 1};
+  const uint64_t limit = get_limit_microcores(Reservation::failover, processor.entry.capacity_microcores);
+  for (const auto& [rank, cost_microcores] : leases) {
+    usage = usage - LeaseUsage{cost_microcores, 1};
+    if (usage.is_within(limit, processor.entry.max_item_count)) return rank;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 ProcessorHandle ProcessorPlacement::find_processor(NodeId node) const {
@@ -301,28 +318,29 @@ ProcessorHandle ProcessorPlacement::choose_displacement_target(const PlacementRe
 ProcessorHandle ProcessorPlacement::find_preemption_target(const PlacementRequest& request) const {
   if (!covers_pool_) return nullptr;
   ProcessorHandle best;
-  std::pair<bool, ChannelRank> best_victim;
+  ChannelRank best_rank = request.rank;
   for (const auto& [id, processor] : processors_) {
     if (!supports_eviction(*processor) || contains(request.excluded, id)) continue;
-    // An upper bound of what the processor can free, because a class may also hold higher channels.
-    LeaseUsage usage =
-        processor->load->reserved + processor->offered + LeaseUsage{request.cost_microcores, 1};
-    for (const CostClass& item : processor->load->cost_classes) {
-      if (item.last_rank <= request.rank) continue;
-      usage = usage - LeaseUsage{item.cost_microcores * item.track_count, item.track_count};
-      if (!usage.is_within(get_limit_microcores(Reservation::failover, processor->entry.capacity_microcores),
-                           processor->entry.max_item_count)) {
-        continue;
-      }
-      const std::pair victim(item.cost_microcores >= request.cost_microcores, item.last_rank);
-      if (best == nullptr || victim > best_victim) {
-        best = processor;
-        best_victim = victim;
-      }
-      break;
+    if (const auto rank = find_highest_preempted_rank(*processor, request); rank && *rank > best_rank) {
+      best = processor;
+      best_rank = *rank;
     }
   }
   return best;
+}
+
+ProcessorHandle ProcessorPlacement::choose_preemption_target(const PlacementRequest& request) {
+  const ProcessorHandle target = find_preemption_target(request);
+  return target == nullptr ? nullptr : count_offer(target, request);
+}
+
+bool ProcessorPlacement::has_pending_changes() const {
+  return std::ranges::any_of(processors_, [](const auto& item) {
+    const ProcessorView& processor = *item.second;
+    return supports_eviction(processor) &&
+           (processor.offered.track_count != 0 || processor.load->leaving.track_count != 0 ||
+            !processor.load->displaced.empty());
+  });
 }
 
 ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& holder, PlacementRequest request,

@@ -97,8 +97,12 @@ class ProcessorPlacement {
   ProcessorHandle find_displacement_target(const PlacementRequest& request, Instant now) const;
   /// Also counts the lease against it.
   ProcessorHandle choose_displacement_target(const PlacementRequest& request, Instant now);
-  /// Returns the processor with the lowest channel below `request.rank`, or null. It may still refuse.
+  /// Returns the processor on which the lowest channels below `request.rank` make enough room, or null.
   ProcessorHandle find_preemption_target(const PlacementRequest& request) const;
+  /// Also counts the lease against it.
+  ProcessorHandle choose_preemption_target(const PlacementRequest& request);
+  /// True while offers or moves are under way, so that the reported loads are about to change.
+  bool has_pending_changes() const;
   /// Returns where to move a lease that `holder` should shed, or null.
   ProcessorHandle choose_move_target(const ProcessorView& holder, PlacementRequest request, Instant now);
   /// Returns where to move a lane whose frames queue on `holder`, or null. A processor is a target only

@@ -44,6 +44,7 @@ struct TrackContext : LeaseEnvironment {
   /// The entries that this term has inherited are committed.
   bool is_term_committed = false;
   ChannelRank rank{};
+  bool follows_interruption = false;
 };
 
 /// The holder is the lease of the track's latest grant. The candidate is a second lease, with a higher epoch,

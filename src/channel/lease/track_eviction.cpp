@@ -6,14 +6,17 @@
 namespace tracksplit {
 namespace {
 
-/// Hedges and moves reserve a track twice for about this long, so a shorter shortage may not be real.
-constexpr Duration preemption_delay = LeaseTiming::max_replay_time;
+/// Hedges and moves reserve a track twice for about this long, and concurrent offers collide, so a shorter
+/// shortage may not be real.
+constexpr Duration min_shortage_duration = LeaseTiming::max_replay_time;
 
 }  // namespace
 
 Track::Target Track::choose_full_processor(const PlacementRequest& request, Instant now) {
   if (is_preemptible(request.reservation)) return {};
   if (state_ == TrackState::moving) return {share_holder_reservation()};
+  // Viewers are waiting, and the predecessor releases its processors once this incarnation is live.
+  if (is_new() && context_.follows_interruption) return {};
   // A hedge against a processor that still works does not justify disturbing other tracks.
   if (holder_ && holder_->get_processor().is_responsive() && !holder_->is_displaced() &&
       !holder_->get_processor().is_draining()) {
@@ -21,25 +24,28 @@ Track::Target Track::choose_full_processor(const PlacementRequest& request, Inst
   }
   if (ProcessorHandle processor = get_placement().choose_displacement_target(request, now))
     return {std::move(processor), Eviction::smaller_tracks};
-  if (is_new() || (holder_ && holder_->get_processor().is_responsive())) return {};
+  if (holder_ && holder_->get_processor().is_responsive()) return {};
   if (!shortage_time_) shortage_time_ = now;
-  if (now - *shortage_time_ < preemption_delay || (holder_ && holder_->get_processor().is_up())) return {};
-  return {get_placement().find_preemption_target(request), Eviction::lower_channels};
+  if (is_new() || now - *shortage_time_ < min_shortage_duration ||
+      (holder_ && holder_->get_processor().is_up())) {
+    return {};
+  }
+  return {get_placement().choose_preemption_target(request), Eviction::lower_channels};
 }
 
 bool Track::expects_eviction(Instant now) const {
+  if (!shortage_time_) return false;
   const PlacementRequest request{.cost_microcores = config_.cost_microcores, .rank = context_.rank};
-  if (is_new()) return get_placement().find_displacement_target(request, now) != nullptr;
-  return now - shortage_time_.value_or(now) < 2 * preemption_delay &&
-         (get_placement().find_displacement_target(request, now) != nullptr ||
-          get_placement().find_preemption_target(request) != nullptr);
+  if (get_placement().find_displacement_target(request, now) != nullptr) return true;
+  if (now - *shortage_time_ < min_shortage_duration && get_placement().has_pending_changes()) return true;
+  return !is_new() && get_placement().find_preemption_target(request) != nullptr;
 }
 
 bool Track::is_candidate_blocked(Instant now) const {
   if (candidate_->has_input() || !candidate_->is_accepted()) return false;
   // The displaced stages start elsewhere while this one does, and probably take as long.
   return candidate_->is_displaced() || (candidate_->is_awaiting_capacity() && candidate_->is_ready() &&
-                                        now - candidate_->get_last_progress_time() > preemption_delay);
+                                        now - candidate_->get_last_progress_time() > min_shortage_duration);
 }
 
 }  // namespace tracksplit

@@ -74,7 +74,8 @@ struct LeaseAccepted {
   static constexpr MessageType type = 401;
   LeaseKey lease;
   bool is_ready = false;
-  /// How long such a stage takes to start. Unknown if each one on this processor was ready before its input.
+  /// How long such a stage takes to start; unless is_ready, how much of that remains. Unknown if each one on
+  /// this processor was ready before its input.
   std::optional<Duration> startup_time;
   uint32_t parameters_version = 0;
 };
@@ -175,8 +176,8 @@ struct LeaseUsage {
 struct CostClass {
   uint64_t cost_microcores = 0;
   uint32_t track_count = 0;
-  /// Of the lowest channel among them.
-  ChannelRank last_rank;
+  /// Of the lowest channels among them, the lowest first.
+  std::vector<ChannelRank> last_ranks;
 };
 
 /// Sent to each merger when its link comes up, and within 50 ms of any change.

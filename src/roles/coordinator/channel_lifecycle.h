@@ -38,7 +38,8 @@ class ChannelLifecycle {
  private:
   struct Start {
     ChannelConfig config;
-    /// Set unless the lanes are inherited. They are chosen at admission, for the space that is free then.
+    /// Set unless the lanes are inherited. They are chosen again at admission, for the space that is free
+    /// then.
     std::optional<ChannelConfig> unsplit_config;
     ChannelId lost_incarnation = ChannelId::none;
     /// The broadcast comes from an earlier incarnation, even if that is no longer live.

@@ -185,6 +185,7 @@ ChannelConfig choose_lanes(const ChannelConfig& config, const ProcessorCapacity&
   // Equal channels get equal lanes, whose failovers displace nothing. Fewer lanes than that are a last
   // resort: they would fit only by displacing the others.
   const size_t usual_index = find_best_split(config, splits, 0, video_pool, {}).value_or(0);
+  if (usage.track_count == 0) return split_into_lanes(config, splits[usual_index]);
   std::optional<size_t> index = find_best_split(config, splits, usual_index, video_pool, usage);
   if (!index) index = find_best_split(config, splits, 0, video_pool, usage);
   return split_into_lanes(config, splits[index.value_or(usual_index)]);

@@ -41,7 +41,7 @@ class ChannelLeader {
 
   void follow_entry(const ChannelEntry& entry) {
     input_.follow_entry(entry);
-    leases_.set_rank(get_channel_rank(entry));
+    leases_.follow_entry(entry);
     if (entry.timeline_start != ChannelId::none && entry.timeline_start != entry.id)
       leases_.mark_continuation();
   }

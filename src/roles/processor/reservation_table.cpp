@@ -9,6 +9,9 @@
 namespace tracksplit {
 namespace {
 
+/// Per cost class. It bounds the size of a load report, and what one offer is expected to preempt.
+constexpr size_t max_reported_rank_count = 8;
+
 LeaseUsage get_usage(const ReserveLease& request) { return {request.cost_microcores, 1}; }
 
 }  // namespace
@@ -37,11 +40,22 @@ ReservationTable::Outcome ReservationTable::reserve(const ReserveLease& request,
       outcome.refusal = check_capacity(request, costlier);
     }
     if (outcome.refusal) return {.refusal = std::move(outcome.refusal)};
+    if (eviction == Eviction::lower_channels) spare_leases(request, remaining, outcome.preempted);
   }
   for (const LeaseKey& key : outcome.preempted) release(key);
   reservations_.emplace(request.lease, request);
   total = total + get_usage(request);
   return outcome;
+}
+
+void ReservationTable::spare_leases(const ReserveLease& request, LeaseUsage remaining,
+                                    std::vector<LeaseKey>& preempted) const {
+  for (auto key = preempted.end(); key != preempted.begin();) {
+    const LeaseUsage usage = remaining + get_usage(reservations_.at(*--key));
+    if (check_capacity(request, usage)) continue;
+    remaining = usage;
+    key = preempted.erase(key);
+  }
 }
 
 bool ReservationTable::is_track_running(const ReserveLease& request) const {
@@ -61,7 +75,9 @@ std::vector<const ReserveLease*> ReservationTable::list_staying() const {
   for (const auto& [key, lease] : reservations_) {
     if (!is_preemptible(lease.reservation) && !lease.is_leaving) leases.push_back(&lease);
   }
-  std::ranges::stable_sort(leases, std::greater(), &ReserveLease::cost_microcores);
+  std::ranges::stable_sort(leases, std::greater(), [](const ReserveLease* lease) {
+    return std::tie(lease->cost_microcores, lease->rank);
+  });
   return leases;
 }
 
@@ -139,10 +155,10 @@ ProcessorLoad ReservationTable::compute_load() const {
   };
   for (const ReserveLease* lease : list_staying()) {
     if (load.cost_classes.empty() || load.cost_classes.back().cost_microcores != lease->cost_microcores)
-      load.cost_classes.push_back({lease->cost_microcores, 0, lease->rank});
+      load.cost_classes.push_back({lease->cost_microcores});
     CostClass& cost_class = load.cost_classes.back();
     ++cost_class.track_count;
-    cost_class.last_rank = std::max(cost_class.last_rank, lease->rank);
+    if (cost_class.last_ranks.size() < max_reported_rank_count) cost_class.last_ranks.push_back(lease->rank);
     check_displacement(*lease);
   }
   for (const auto& [key, lease] : reservations_) {

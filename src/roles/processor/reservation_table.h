@@ -39,9 +39,13 @@ class ReservationTable {
   bool is_reclaimable(const ReserveLease& lease) const;
   /// Returns the leases that `request` may preempt, in that order.
   std::vector<const ReserveLease*> list_preemptible(const ReserveLease& request, Eviction eviction) const;
+  /// Removes the leases from `preempted` that still fit beside `request` and `remaining`, the last one first.
+  void spare_leases(const ReserveLease& request, LeaseUsage remaining,
+                    std::vector<LeaseKey>& preempted) const;
   /// True if the track already runs here, under this lease or under one that `request` takes over from.
   bool is_track_running(const ReserveLease& request) const;
-  /// Returns the planned and failover reservations that are not leaving, from the highest cost to the lowest.
+  /// Returns the planned and failover reservations that are not leaving: the highest cost first, and then the
+  /// lowest channel.
   std::vector<const ReserveLease*> list_staying() const;
   LeaseUsage& get_total(Reservation reservation) {
     return reservation == Reservation::standby ? standby_usage_ : usage_;
