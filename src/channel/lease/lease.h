@@ -60,6 +60,9 @@ class Lease {
     parameters_version_ = parameters_version;
   }
   void mark_ready(Instant now);
+  void set_expected_ready_time(Instant time) { expected_ready_time_ = time; }
+  /// Its stage is still starting, and on its processor has never been fast enough to finish that by `time`.
+  bool is_starting_until(Instant time) const { return !is_ready_ && expected_ready_time_ > time; }
   /// Tells the processor, if anything differs from the current reservation.
   void reserve_capacity(Reservation reservation, uint32_t viewer_count, uint64_t cost_microcores);
   /// Tells the processor whether a planned move is taking the track away, so that no merger counts it twice.
@@ -141,6 +144,7 @@ class Lease {
   Phase phase_ = Phase::idle;
   bool is_accepted_ = false;
   bool is_ready_ = false;
+  Instant expected_ready_time_ = Instant::min();
   bool has_input_ = false;
   bool is_flushed_ = false;
   bool is_displacing_ = false;

@@ -17,11 +17,14 @@ Track::Track(TrackContext& context, TrackIndex index, Duration pending_span, Ins
       schedule_(context.state.get_config(), index, context.timing),
       next_standby_time_(now + LeaseTiming::speculation_interval) {
   const Position watermark = get_watermark();
-  if (watermark >= buffers_.get_units()[source_].get_first() + lane_.count) {
+  if (watermark >= Position{lane_.count} && pending_span > 0us) {
     const Duration past_stall = std::max(pending_span - get_declared_delay(), 0us);
     const Duration max_stall =
         std::max(LeaseTiming::max_stall / 2 - past_stall, LeaseTiming::max_replay_time);
-    if (pending_span > 0us) schedule_.set_inherited_delay(pending_span, max_stall);
+    schedule_.set_inherited_delay(pending_span, max_stall);
+  }
+  // The buffers may begin at the keyframe, and then lack the previous decision.
+  if (watermark >= buffers_.get_units()[source_].get_first() + lane_.count) {
     is_last_decision_fallback_ =
         buffers_.get_decision(index, watermark - lane_.count).fallback_reason != FallbackReason::none;
   }
@@ -74,7 +77,7 @@ void Track::handle_message(NodeId processor, const LeaseAccepted& message, Insta
   lease->mark_accepted(message.parameters_version);
   if (last_node_ == NodeId::none) last_node_ = processor;
   excluded_.clear();
-  if (!message.is_ready) return;
+  if (!message.is_ready) return lease->set_expected_ready_time(now + message.startup_time.value_or(0us));
   lease->mark_ready(now);
   if (message.startup_time) startup_time_ = message.startup_time;
   is_slow_to_start_ = !startup_time_ || *startup_time_ > LeaseTiming::max_replay_time;

@@ -98,8 +98,9 @@ Instant Track::get_fallback_time(Instant now) const {
     bool is_awaited = fallback_reason_ == FallbackReason::none;
     if (candidate_) {
       const Position first_position = candidate_->get_first_position();
-      is_awaited = is_last_decision_fallback_ ? candidate_->is_ready() && watermark == first_position
-                                              : watermark >= first_position;
+      is_awaited = is_last_decision_fallback_
+                       ? candidate_->is_ready() && watermark == first_position
+                       : watermark >= first_position && !candidate_->is_starting_until(stall_deadline);
     }
     return is_awaited ? stall_deadline : admission_time + schedule_.get_passthrough_delay();
   }

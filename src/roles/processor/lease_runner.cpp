@@ -80,10 +80,13 @@ void LeaseRunner::check_readiness() {
 }
 
 void LeaseRunner::send_acceptance() {
-  const auto found = statistics_.startup_times.find(stage_key_);
-  link_->send(LeaseAccepted{
-      key_, is_ready_, found == statistics_.startup_times.end() ? std::nullopt : std::optional(found->second),
-      parameters_version_});
+  std::optional<Duration> startup_time;
+  if (const auto found = statistics_.startup_times.find(stage_key_);
+      found != statistics_.startup_times.end()) {
+    const Duration elapsed = is_ready_ ? 0us : runtime_.get_observed_time() - start_time_;
+    startup_time = std::max(found->second - elapsed, 0us);
+  }
+  link_->send(LeaseAccepted{key_, is_ready_, startup_time, parameters_version_});
 }
 
 void LeaseRunner::handle_result(StageResult result) {

@@ -172,7 +172,7 @@ void ScriptedChannel::handle_message(Processor& processor, const Message& messag
                          version == 0 ? "" : fmt::format(" with parameters {}", version)));
     processor.last_lease = lease;
     stages_[lease.epoch].ready_time = now_ + startup_time_;
-    processor.answers.emplace(now_, LeaseAccepted{.lease = lease, .parameters_version = version});
+    processor.answers.emplace(now_, LeaseAccepted{lease, false, startup_time_, version});
     processor.answers.emplace(now_ + startup_time_, LeaseAccepted{lease, true, startup_time_, version});
   } else if constexpr (std::is_same_v<Message, ResumeLease>) {
     add_line(fmt::format("resume {} in term {} at", subject, message.term), message.watermark);
