@@ -18,9 +18,3 @@ The mergers' costs were then raised and the others' lowered. The comparison was 
 With the first guess and one seed each, the code of 92903f1 ended shows in `repair_on_busy_disks`, `short_shortages` and
 `starved_mergers`, and 25 and 26 of 30 in `capacity_loss` and `disk_capacity_loss`. The failures of the two ingest scenarios did not
 appear. A scale of four also hid a failure of a repair that a scale of one and a real run both showed.
-
-## Open stalls
-
-At 92903f1, seeds 15643 and 18333 stall for 2.1 and 2.6 s. In both, a merger with a slow disk meets the failure of a second merger
-and of an ingest. One of 600 `double_failures` seeds stalled for 2.6 s when a partition cut off a majority with an edge.
-None is fixed or has a scripted test.

@@ -22,8 +22,9 @@ constexpr Duration max_silence_step = 100ms;
 constexpr Duration gap_margin = 200ms;
 /// A source that keeps arriving may lag this far, which bounds the buffered units of the other.
 constexpr Duration max_source_lag = 10s;
-/// How long to wait for reference frames from the session's previous ingest, which may have none to send.
-constexpr Duration reference_timeout = silence_timeout / 3;
+/// How long to wait for reference frames from the session's previous ingest, which may have failed too.
+/// That ingest learns of the incarnation before the publisher does, and the wait adds to every viewer's gap.
+constexpr Duration reference_timeout = 3 * default_timing.heartbeat_interval;
 /// Covers a commit and the round trip to a distant publisher.
 constexpr Duration overlap_timeout = silence_timeout / 2;
 
@@ -150,7 +151,10 @@ std::optional<Duration> InputStream::find_requested_offset(const OpenInput& mess
 
 void InputStream::handle_message(Link& /*link*/, const ReferenceFrame& message) {
   if (has_video_started() || message.unit.source != Source::video) return;
-  if (message.session_id == timeline_.session_id) references_.add_frame(message.unit);
+  if (message.session_id != timeline_.session_id) return;
+  references_.add_frame(message.unit);
+  // A group of pictures can take longer than the timeout to arrive.
+  if (publisher_) publisher_->reference_deadline = runtime_.now() + reference_timeout;
 }
 
 bool InputStream::accept_input(const Link& link, const StreamKey& stream) {
@@ -305,6 +309,12 @@ bool InputStream::admit_unit(Unit unit) {
   if (reason) {
     if (reason == RejectReason::timestamp_jump) activity.jump_timestamp = timestamp;
     append_(RejectionRecord{source, *reason});
+    // No earlier frame can follow, so audio need not wait for the next keyframe.
+    const std::optional<SourceTime> audio_timestamp = input_.sources.audio.last_timestamp;
+    if (reason == RejectReason::missing_keyframe && audio_timestamp) {
+      const SourceTime until = std::min(timestamp, *audio_timestamp);
+      if (until > input_.sources.video.get_end_time()) append_(GapRecord{source, until});
+    }
     return true;
   }
   last_unit_time_ = now;

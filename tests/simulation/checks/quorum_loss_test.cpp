@@ -75,6 +75,18 @@ TEST_P(DoubleFailureTest, VideoContinuesWithoutAKeyframe) {
   EXPECT_EQ(run->get_statistics().at("expired_viewers"), 0);
 }
 
+TEST_P(DoubleFailureTest, AudioContinuesIfTheReferenceFramesAreLostToo) {
+  start_run();
+  for (SimulatedNode* merger : list_majority()) merger->host.pause();
+  for (SimulatedNode* ingest : get_cluster().list_nodes(Role::ingest)) {
+    SimulatedCluster::kill_node(*ingest);
+    get_cluster().start_node(*ingest);
+  }
+  run_for(3s);
+  expect_live_viewer(1500ms);
+  EXPECT_GT(get_workload().get_outcome_count(UnitOutcome::rejected), 0);
+}
+
 TEST_P(DoubleFailureTest, PartitionedMajorityCommitsForItsEdgeAndReturns) {
   start_run();
   std::vector<SimulatedNode*> side = list_majority();
