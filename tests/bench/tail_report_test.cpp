@@ -27,6 +27,20 @@ TEST(TailReport, NamesTheChannelTimeAndEdgeOfAGap) {
   EXPECT_NEAR(report["late_frames_by_edge"][0]["count"].get<double>(), 14, 1);
 }
 
+TEST(TailReport, PercentilesOfSingleFailuresLeaveOutTheStalledChannel) {
+  VerifiedRun run;
+  run.stall = {3s, 4s};
+  RunRecord record{.measurements = run.measure_bundles(run.make_bundles()),
+                   .merger_failures = {{"a", 3s, {"channel-0"}}, {"b", 3s, {"channel-0"}}}};
+  // Another channel's frame.
+  record.measurements.added_delay.add(7ms);
+  const auto report = make_report(run.plan, decode_record(encode_record(record)), false);
+  EXPECT_GT(report["added_delay_p999_ms"], 900);
+  EXPECT_NEAR(report["single_failure_added_delay_p999_ms"].get<double>(), 7, 0.1);
+  EXPECT_EQ(report["double_failure_gap_ms"], report["output_gap_ms"]);
+  EXPECT_TRUE(report["longest_gaps"].empty());
+}
+
 TEST(TailReport, SeparatesOnlyTheGapsOfADoubleFailure) {
   struct Case {
     const char* name;

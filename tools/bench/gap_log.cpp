@@ -16,15 +16,6 @@ void GapLog::merge(const GapLog& other) {
   for (const auto& [key, gap] : other.gaps) add(gap.channel_index, gap.start, gap.length, gap.edge);
 }
 
-std::vector<Gap> GapLog::list_longest(size_t max_count) const {
-  std::vector<Gap> longest;
-  longest.reserve(gaps.size());
-  for (const auto& [key, gap] : gaps) longest.push_back(gap);
-  std::ranges::stable_sort(longest, std::greater(), &Gap::length);
-  longest.resize(std::min(longest.size(), max_count));
-  return longest;
-}
-
 DoubleFailureSummary summarize_double_failures(const GapLog& log,
                                                const std::vector<MergerFailure>& failures) {
   std::map<std::string, std::vector<Duration>> second_failure_times;
@@ -37,8 +28,8 @@ DoubleFailureSummary summarize_double_failures(const GapLog& log,
       }
     }
   }
-  DoubleFailureSummary summary{.channel_count = second_failure_times.size(),
-                               .other_gap = log.longest_unlisted};
+  DoubleFailureSummary summary{.other_gap = log.longest_unlisted};
+  for (const auto& [channel, times] : second_failure_times) summary.channels.insert(channel);
   for (const auto& [key, gap] : log.gaps) {
     const auto times = second_failure_times.find(get_channel_name(gap.channel_index));
     const auto overlaps_gap = [start = gap.start, end = gap.start + gap.length](Duration time) {
@@ -47,6 +38,7 @@ DoubleFailureSummary summarize_double_failures(const GapLog& log,
     const bool is_double_failure =
         times != second_failure_times.end() && std::ranges::any_of(times->second, overlaps_gap);
     raise_maximum(is_double_failure ? summary.gap : summary.other_gap, gap.length);
+    if (!is_double_failure) summary.other_gaps.push_back(gap);
   }
   return summary;
 }

@@ -38,8 +38,6 @@ struct GapLog {
 
   void add(uint32_t channel_index, Duration start, Duration length, const std::string& edge);
   void merge(const GapLog& other);
-  /// The longest first.
-  std::vector<Gap> list_longest(size_t max_count) const;
 
   /// Shorter gaps occur in every second, so only their maximum is kept.
   static constexpr Duration min_listed_length = 100ms;
@@ -50,9 +48,11 @@ struct GapLog {
 
 /// The longest gaps with and without those of channels that lost two replicas in close succession.
 struct DoubleFailureSummary {
-  uint64_t channel_count = 0;
+  std::set<std::string> channels;
   std::optional<Duration> gap;
   std::optional<Duration> other_gap;
+  /// The listed gaps behind `other_gap`.
+  std::vector<Gap> other_gaps;
 };
 
 /// Two failures within this time are a double failure. Gaps that start within it of the second belong to it.

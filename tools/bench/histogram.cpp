@@ -13,6 +13,11 @@ void Histogram::merge(const Histogram& other) {
   maximum = std::max(maximum, other.maximum);
 }
 
+void Histogram::subtract(const Histogram& part) {
+  for (size_t index = 0; index < part.bucket_counts.size(); ++index)
+    bucket_counts.at(index) -= part.bucket_counts[index];
+}
+
 uint64_t Histogram::get_sample_count() const {
   return std::accumulate(bucket_counts.begin(), bucket_counts.end(), uint64_t{0});
 }

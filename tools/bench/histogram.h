@@ -22,6 +22,8 @@ struct Histogram {
     maximum = std::max(maximum, value);
   }
   void merge(const Histogram& other);
+  /// Removes the samples of `part`, which was merged before. The maximum stays.
+  void subtract(const Histogram& part);
 
   uint64_t get_sample_count() const;
   /// `quantile` is from 0 to 1. Returns nothing if there is no sample.

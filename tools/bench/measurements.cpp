@@ -23,6 +23,8 @@ void Measurements::merge(const Measurements& other) {
         &Self::ack_delay, &Self::join_delay, &Self::warmup_join_delay, &Self::generator_lag}) {
     (this->*histogram).merge(other.*histogram);
   }
+  for (const auto& [index, histogram] : other.stalled_channel_delays)
+    stalled_channel_delays[index].merge(histogram);
   gaps.merge(other.gaps);
   for (const auto& [edge, frames] : other.edge_frames) {
     edge_frames[edge].total_count += frames.total_count;

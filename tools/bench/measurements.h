@@ -59,6 +59,9 @@ struct Measurements {
   Histogram warmup_join_delay;
   Histogram generator_lag;
 
+  /// The part of `added_delay` from each channel that has stalled, by channel index.
+  std::map<uint32_t, Histogram> stalled_channel_delays;
+
   GapLog gaps;
   /// By the edge's address.
   std::map<std::string, EdgeFrames> edge_frames;

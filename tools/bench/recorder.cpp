@@ -3,6 +3,9 @@
 namespace tracksplit::bench {
 namespace {
 
+/// A lost quorum costs more than this. The histograms of all channels would make a record too large.
+constexpr Duration min_stall_delay = 400ms;
+
 /// Runs after the load, because a viewer may learn of a forced end before the publisher does.
 void check_end_time(const ClusterState& cluster, const ChannelModel& channel, Duration end_time,
                     ViolationLog& violations) {
@@ -96,6 +99,7 @@ Measurements merge_recorders(const std::vector<const Recorder*>& recorders) {
   }
   for (const auto& [index, histogram] : added_delays) {
     merged.added_delay.merge(histogram);
+    if (histogram.maximum >= min_stall_delay) merged.stalled_channel_delays[index] = histogram;
     raise_maximum(merged.worst_channel_added_delay, histogram.get_percentile(0.99));
   }
   return merged;

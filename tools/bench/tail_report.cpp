@@ -42,16 +42,24 @@ void add_gaps(Json& report, const RunRecord& record) {
   const GapLog& log = record.measurements.gaps;
   const DoubleFailureSummary summary = summarize_double_failures(log, record.merger_failures);
   report["merger_failure_count"] = record.merger_failures.size();
-  report["double_failure_channel_count"] = summary.channel_count;
+  report["double_failure_channel_count"] = summary.channels.size();
   report["double_failure_gap_ms"] = to_metric(summary.gap);
   report["single_failure_gap_ms"] = to_metric(summary.other_gap);
-  Json& rows = report["longest_gaps"] = Json::array();
-  for (const Gap& gap : log.list_longest(max_row_count)) {
+  Histogram delay = record.measurements.added_delay;
+  for (const auto& [index, histogram] : record.measurements.stalled_channel_delays) {
+    if (summary.channels.contains(get_channel_name(index))) delay.subtract(histogram);
+  }
+  report["single_failure_added_delay_p99_ms"] = get_percentile(delay, 0.99);
+  report["single_failure_added_delay_p999_ms"] = get_percentile(delay, 0.999);
+  std::vector<Json> rows;
+  rows.reserve(summary.other_gaps.size());
+  for (const Gap& gap : summary.other_gaps) {
     rows.push_back({{"channel", get_channel_name(gap.channel_index)},
                     {"time_s", round_metric(to_seconds(gap.start))},
                     {"gap_ms", to_metric(gap.length)},
                     {"edge", gap.edge}});
   }
+  report["longest_gaps"] = keep_largest(std::move(rows), "gap_ms");
 }
 
 Json describe_shard(const ShardSummary& shard, const Scenario& scenario) {

@@ -4,6 +4,9 @@
 
 namespace tracksplit {
 
+/// A standby replaces a coordinator that has been silent for this long, so its nodes leave it then too.
+inline constexpr Duration coordinator_takeover_timeout = 4 * control_timing.heartbeat_interval;
+
 inline bool is_processor(Role role) { return role == Role::video_processor || role == Role::audio_processor; }
 
 /// Returns a random value whose zero, which means "none", is excluded.

@@ -28,11 +28,12 @@ class DirectoryClient::Impl {
       : runtime_(runtime),
         options_(std::move(options)),
         cache_(decode_directory_cache(options_.cache)),
-        links_(runtime, Hello{NodeId{generate_nonzero_random(runtime)}, Role::coordinator},
-               {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
-                .on_up = [this](Link& link) { handle_link_up(link); },
-                .on_down = [this](Link& link, LinkLoss) { handle_link_down(link); }},
-               control_timing),
+        links_(
+            runtime, Hello{NodeId{generate_nonzero_random(runtime)}, Role::coordinator},
+            {.on_frame = [this](Link& link, const Frame& frame) { handle_frame(link, frame); },
+             .on_up = [this](Link& link) { handle_link_up(link); },
+             .on_down = [this](Link& link, LinkLoss) { handle_link_down(link); }},
+            {control_timing.heartbeat_interval, coordinator_takeover_timeout, control_timing.close_timeout}),
         dial_timer_(runtime.create_timer([this] { dial_coordinator(); })),
         fetch_timer_(runtime.create_timer([this] { fetch_view(); })),
         open_timer_(runtime.create_timer([this] { expire_opens(); })) {}

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/core/timing.h"
+#include "adapters/directory/control_link.h"
 
 namespace tracksplit {
 namespace {
@@ -11,7 +11,7 @@ constexpr Duration poll_interval = control_timing.heartbeat_interval / 4;
 constexpr Duration renewal_interval = control_timing.heartbeat_interval;
 /// A standby takes over once the record has not changed for takeover_timeout, and the store has answered for
 /// min_reachable_time, so that a store outage alone does not depose the leader.
-constexpr Duration takeover_timeout = 4 * renewal_interval;
+constexpr Duration takeover_timeout = coordinator_takeover_timeout;
 constexpr Duration min_reachable_time = takeover_timeout / 2;
 /// A standby redirects nodes only to a leader that has renewed the record this recently.
 constexpr Duration redirect_timeout = 2 * renewal_interval;

@@ -151,6 +151,18 @@ void NodeRegistry::start_grace_period() {
   state_.is_awaiting_nodes = true;
 }
 
+bool NodeRegistry::has_heard_from_mergers() const {
+  if (!is_in_grace_period()) return true;
+  size_t up_count = 0;
+  size_t connected_count = 0;
+  for (const auto& [id, node] : state_.get_view().get_nodes()) {
+    if (node.role != Role::merger || node.state != NodeState::up) continue;
+    ++up_count;
+    connected_count += state_.get_status(id).is_connected ? 1 : 0;
+  }
+  return 2 * connected_count >= up_count;
+}
+
 void NodeRegistry::check_timeouts() {
   state_.is_awaiting_nodes =
       is_in_grace_period() && std::ranges::any_of(state_.get_view().get_nodes(), [&](const auto& item) {

@@ -25,6 +25,9 @@ class NodeRegistry {
   /// Gives every node time to reconnect, after an election or an outage of this coordinator.
   void start_grace_period();
   bool is_in_grace_period() const { return state_.now() < grace_end_time_; }
+  /// The grace period has ended, or half of the mergers have connected. Nodes find a new coordinator at
+  /// nearly the same time, so the absence of another one then confirms an ingest's report of its failure.
+  bool has_heard_from_mergers() const;
   /// Marks, declares lost or removes the nodes that have been disconnected for long enough.
   void check_timeouts();
 

@@ -5,7 +5,7 @@
 namespace tracksplit {
 
 /// Returns a refusal unless the coordinator's own view confirms what an ingest reports. `is_link_state_known`
-/// is false while nodes are still reconnecting to this coordinator.
+/// is false while most mergers are still reconnecting to this coordinator.
 std::optional<Error> check_quorum_loss(const ClusterState& state, const LostIncarnation& lost,
                                        bool is_link_state_known);
 
