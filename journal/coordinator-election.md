@@ -30,3 +30,17 @@ Real coordinators and etcd; 600 directory clients in one process, whose mergers 
 | Idle CPU of the active coordinator, cores | 0.071 | 0.079 | 0.064 |
 
 The takeover includes etcd's election, loading 2,622 entries and the reconnection of all 600 nodes.
+
+## A lost quorum during a takeover
+
+On 100 machines, a zone with the active coordinator was cut off while another merger was down. The 27 channels that had lost two replicas
+stalled for up to 5.9 s, although a standby was elected after 0.9 s. Two waits followed it:
+
+| Wait | Change |
+| --- | --- |
+| Nodes left the silent coordinator only after 1.5 s | They leave after 800 ms, when a standby replaces it anyway |
+| For its first 3 s, the new coordinator took every absent merger for a running one, and refused successors | It trusts the absence once half of the mergers have registered |
+
+A wrong guess costs a needless discontinuity and no unit, as at any other time. `double_failure_without_coordinator`, shortened to 17 s, had
+gaps of 4,471, 4,303 and 4,197 ms with 195 to 603 violations. With both changes it has 1,506, 1,507 and 1,499 ms and none. Their separate
+gains were not measured.

@@ -27,3 +27,12 @@ Votes without a disk sync were considered for planned moves and dropped: a power
 These include leases that outlive their leader. With hedged elections alone, `merger_failover` had gaps of 276 ms for the pause
 and 481 ms for the partition, at machine load 55.
 With both, its longest gap was 147 ms at load 35.
+
+## An overtaken candidate
+
+When `stuttering_nodes` began to pause a merger, some runs had a gap of 240 to 320 ms. Both followers suspected the leader, and one won the
+pre-vote. The leader then woke, and its next append reached the other follower before the vote request. That request deposed the leader, but
+the candidate's log was now behind both others. Nobody campaigned again for 150 to 225 ms.
+
+A replica that refuses a vote in a new term because its log is ahead now campaigns after 20 to 30 ms. `overtaken_candidate.txt` replays the race.
+On eight busy cores, 4 of 17 runs had a gap over 200 ms before (239, 295, 305 and 317), and none of 8 afterwards (131 to 170).

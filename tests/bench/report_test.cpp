@@ -37,7 +37,8 @@ TEST(Report, LimitFailsOnExcessAndOnMissingFigureUnlessIgnored) {
 
 TEST(Report, ViolationOrCrashFailsRunAndIsPrintedBeforeHeadline) {
   const RunPlan plan(make_scenario());
-  RunRecord record{.failures = {"merger-1 was killed by SIGSEGV"}};
+  RunRecord record;
+  record.failures = {"merger-1 was killed by SIGSEGV"};
   EXPECT_EQ(make_report(plan, record, false)["passed"], false);
   record.failures.clear();
   record.measurements.violations.add(Violation::skew, "channel-0/es", "bundle={}", 4);

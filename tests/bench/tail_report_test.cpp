@@ -73,7 +73,9 @@ TEST(MergerWatch, RecordsTheReplicasFromBeforeTheFailureOnce) {
   status["channels"][0]["replicas"] = {"b", "c"};
   watch.update(status, 8s);
   watch.update(status, 11s);
-  const RunRecord record = decode_record(encode_record({.merger_failures = watch.get_failures()}));
+  RunRecord record;
+  record.merger_failures = watch.get_failures();
+  record = decode_record(encode_record(record));
   ASSERT_EQ(record.merger_failures.size(), 1);
   EXPECT_EQ(record.merger_failures[0].time, 6s);
   EXPECT_EQ(record.merger_failures[0].channels, std::set<std::string>{"news"});
