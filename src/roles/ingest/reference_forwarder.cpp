@@ -34,7 +34,8 @@ void ReferenceForwarder::handle_tick() {
 
 void ReferenceForwarder::forward_frames(Session& session) {
   Link* link = leaders_.find_leader_link(session.successor);
-  if (link == nullptr || std::exchange(session.is_forwarded, true)) return;
+  const LinkId link_id = link == nullptr ? LinkId::none : link->get_id();
+  if (std::exchange(session.leader_link, link_id) == link_id || link == nullptr) return;
   for (const Unit& frame : session.references->get_frames())
     link->send(ReferenceFrame{{session.successor}, session.id, frame});
 }
@@ -44,7 +45,7 @@ void ReferenceForwarder::set_successor(Session& session, ChannelId successor) {
   if (session.successor != ChannelId::none) leaders_.untrack_channel(session.successor);
   if (successor != ChannelId::none) leaders_.track_channel(successor);
   session.successor = successor;
-  session.is_forwarded = false;
+  session.leader_link = LinkId::none;
 }
 
 }  // namespace tracksplit

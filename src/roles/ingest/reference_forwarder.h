@@ -27,7 +27,8 @@ class ReferenceForwarder {
     Instant last_use_time;
     /// Tracked while it is set.
     ChannelId successor = ChannelId::none;
-    bool is_forwarded = false;
+    /// The frames were sent on it. A leader keeps them only in memory, so the next one needs them again.
+    LinkId leader_link = LinkId::none;
   };
 
   void forward_frames(Session& session);

@@ -257,6 +257,22 @@ TEST_F(IngestFailoverTest, QuorumLossMovesToNewIncarnation) {
   EXPECT_LE(max_outcome_gap, 5200ms);
 }
 
+TEST_F(IngestFailoverTest, EachLeaderOfASuccessorGetsTheReferenceFramesOnce) {
+  start_publisher(addresses);
+  state.last_lost_channel = ChannelId{1};
+  state.channels[ChannelId{1}].is_interrupted = true;
+  source_timer.reset();
+  publisher.reset();
+  state.channels[ChannelId{2}] = state.channels[ChannelId{1}];
+  state.channels[ChannelId{2}].id = ChannelId{2};
+  state.channels[ChannelId{2}].timeline_start = ChannelId{1};
+  for (size_t index = 0; index < 2; ++index) {
+    elect_merger(index);
+    simulation.run_for(500ms);
+    EXPECT_EQ(mergers[index]->get_reference_frame_count(), published.size() / 2) << index;
+  }
+}
+
 TEST_F(IngestFailoverTest, LaggingQuorumOnlyDelaysIfNoNewIncarnationCanBePlaced) {
   start_publisher(addresses);
   state.can_place_channel = false;

@@ -40,7 +40,7 @@ FakeMerger::FakeMerger(SimulatedRuntime& host, FakeClusterState& state, NodeId i
       links_(host, {id, Role::merger},
              {.on_frame =
                   [this](Link& link, const Frame& frame) {
-                    dispatch_frame<WatchLeader, OpenInput, InputUnit, SuspendInput, EndInput>(
+                    dispatch_frame<WatchLeader, OpenInput, InputUnit, SuspendInput, ReferenceFrame, EndInput>(
                         frame, [&](const auto& message) { handle_message(link, message); });
                   },
               .on_up = [](Link&) {},

@@ -73,6 +73,7 @@ class FakeMerger {
   /// The same for a leader that waits for its followers.
   void queue_acknowledgements() { is_lagging_ = true; }
   size_t count_queued_units() const { return queue_.size(); }
+  size_t get_reference_frame_count() const { return reference_frame_count_; }
   /// Acknowledges the next `unit_count` units in the queue of a lagging merger.
   void process_units(size_t unit_count);
 
@@ -84,6 +85,7 @@ class FakeMerger {
   void handle_message(Link& link, const OpenInput& message);
   void handle_message(Link& link, const InputUnit& message);
   void handle_message(Link& link, const SuspendInput& message);
+  void handle_message(Link& /*link*/, const ReferenceFrame& /*message*/) { ++reference_frame_count_; }
   void handle_message(Link& link, const EndInput& message);
   void acknowledge_input(Link& link, const InputProgress& progress);
   FakeLog* find_log(Link& link, const StreamKey& stream);
@@ -92,6 +94,7 @@ class FakeMerger {
   NodeId id_;
   LinkPool links_;
   bool is_lagging_ = false;
+  size_t reference_frame_count_ = 0;
   /// While lagging: the acknowledgement of each unit.
   std::deque<std::pair<LinkId, InputProgress>> queue_;
   std::vector<std::pair<LinkId, ChannelId>> watches_;
