@@ -43,9 +43,11 @@ bool Track::expects_eviction(Instant now) const {
 
 bool Track::is_candidate_blocked(Instant now) const {
   if (candidate_->has_input() || !candidate_->is_accepted()) return false;
-  // The displaced stages start elsewhere while this one does, and probably take as long.
-  return candidate_->is_displaced() || (candidate_->is_awaiting_capacity() && candidate_->is_ready() &&
-                                        now - candidate_->get_last_progress_time() > min_shortage_duration);
+  // The displaced stages start elsewhere while this one does, and probably take as long. Giving up
+  // early would hand the room that they have freed to other tracks.
+  return candidate_->is_displaced() ||
+         (candidate_->is_awaiting_capacity() && candidate_->is_ready() &&
+          now - candidate_->get_last_progress_time() > context_.timing.get_failover_budget());
 }
 
 }  // namespace tracksplit

@@ -49,6 +49,15 @@ TEST_P(MixedPoolTest, LanesOfFourFrameRatesSurviveAFailure) {
   expect_no_fallback(400ms);
 }
 
+TEST_P(MixedPoolTest, ConcurrentStartsFillThePool) {
+  plan.seed = GetParam();
+  plan.workloads.front().may_be_refused = true;
+  start_channels(12, {.cpu = 30ms, .decode_cpu = 150us}, {60, 50, 50, 30, 25, 25, 24, 24, 15, 15});
+  run_for(2s);
+  for (const ChannelWorkload& workload : run->get_workloads()) EXPECT_FALSE(workload.lacks_capacity());
+  expect_no_fallback(400ms);
+}
+
 TEST_P(MixedPoolTest, TrackThatNearlyFillsACoreWorksOffItsBacklog) {
   start_channels(8, {.cpu = 60ms, .delay = 10ms, .decode_cpu = 300us}, {15});
   offer_counts.clear();
