@@ -30,5 +30,15 @@ All ten paused nodes were avoided within 1.4 s of each other, before the load be
 and some of those returned after 17 to 55 s. The gap of 626 ms came in the warm-up, at 11 s, when the viewers joined; its cause is not
 known. After the warm-up no frame was more than 295 ms late.
 
-**Not done.** The delay of a frame is not attributed to a hop. Placement ignores zones. Packet loss and the loss of a zone were not
-measured, nor was a second, always-open path to the edge. A duplicate stays on an avoided processor, and RTMP and SRT encoders stay on an avoided ingest.
+**What the simulator's tests found.**
+- A translator stayed on an avoided processor if every other one held another language of its channel. Sharing now costs less than stuttering.
+- When all mergers stuttered, the one busy node of another role was avoided: only it had links to see late round trips on. A node must now
+  also be three times worse than the median merger.
+
+**Further changes.** Duplicates leave avoided processors, except for stages that are slow to start. An avoided merger yields in a tied election.
+Neither gain was measured alone. The gap of 626 ms was not seen again. It came as the stutter met new channels, and may have been
+[an overtaken candidate](hedged-elections.md#an-overtaken-candidate).
+
+[Attribution](delay-attribution.md), [zones](zones.md), [packet loss](packet-loss.md) and [a second path](second-path.md) have their own entries.
+
+**Not done.** RTMP and SRT encoders stay on an avoided ingest, because those protocols have no redirect.
