@@ -105,3 +105,27 @@ mark. And the exemption allows a distance of two pictures, although the audit's 
 expected a picture there. 24 busy loops on its four cores reproduced that. It now waits for a picture, and requires the `withheld` mark
 on each black segment instead of anywhere in the playlist. After 14 s of that starvation the release build recovered in four of four
 runs. The TSan build recovered in two of six; its stage is probably too slow to catch up, which was not traced.
+
+## Salvages, noisy machines and shortages
+
+**The 39 unjustified salvages were the checker's error.** It accepted a salvage only after two lost disks. But an erased disk beside an
+intact restart leaves the same disks as an erased disk beside a rollback, so the log must end in both cases. The checker now
+records outages and placements, and requires an erased holder and the restart of another within 3 s. A first replacement for the simulator's
+checker was rejected: it never forgot a restart, so faults 20 s apart excused any early end. We suspected that ended logs are never
+repaired, and would be salvaged after a much later restart. A wipe followed by five spaced restarts gave no salvage.
+
+New seeds and the scenarios `--noisy` and `--shortage` found these defects:
+
+| Run | Defect |
+| --- | --- |
+| `--seed 2 --round-count 2` | A new and a continuing session at one ingest took the leader from each other without end, and the channel stayed off air. 0.2.0 has this too |
+| `--fleet --seed 2` | A report from a leader whose followers were both paused withdrew the successor, which gave a gap of 2.5 s |
+| `--media --seed 5` | After a salvage, an edge published a shorter last part and segment under names that another edge had used |
+| `--shortage`, seeds 2 and 3 | A publisher's reconnect ended its suspension, so units were rejected as late and lower channels were served |
+| `--shortage --seed 3 --round-count 2` | With two slow disks, nothing was suspended for 11 s, and all channels were up to 8.1 s late |
+
+The audit had two defects of its own. It looked for open HLS parts under names that included their query. Its clients returned to
+a paused ingest with a timeout of 1.8 s, and so caused gaps of 2.9 s.
+
+The C++ clients of 0.2.0 stayed connected through a suspension, resumed, and got the reason of an end. The audit does not limit CPU time:
+its ten channels need too little of it for a quota to bind.
