@@ -84,7 +84,9 @@ class SimulatedLogStore final : public LogStore {
     return options_.is_congested || disk_.get_used_size() >= options_.capacity;
   }
   bool is_low_on_space() const override { return disk_.get_used_size() >= options_.capacity / 16 * 15; }
-  bool lacks_bandwidth() const override { return runtime_.now() < bandwidth_shortage_end_time_; }
+  bool lacks_bandwidth() const override {
+    return (syncing_count_ > 0 ? sync_start_time_ : runtime_.now()) < bandwidth_shortage_end_time_;
+  }
   DiskLoad measure_load() override;
 
  private:

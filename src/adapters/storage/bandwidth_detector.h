@@ -17,6 +17,10 @@ class BandwidthDetector {
   /// Both of the latest series of commits with a similar rate.
   double bytes_per_second_ = 0;
   Duration min_duration_{};
+  size_t last_size_ = 0;
+  Duration last_duration_{};
+  /// The rate at which the latest long commits were limited, or zero.
+  double limited_bytes_per_second_ = 0;
 };
 
 }  // namespace tracksplit::storage

@@ -55,7 +55,7 @@ class WriteAheadLog : public LogStore {
   bool is_congested() const override;
   bool has_reserve() const override;
   bool is_low_on_space() const override { return policy_.is_low_on_space(pool_.count_spare_segments()); }
-  bool lacks_bandwidth() const override { return runtime_.now() < writer_.get_bandwidth_shortage_end_time(); }
+  bool lacks_bandwidth() const override { return writer_.lacks_bandwidth(runtime_.now()); }
   DiskLoad measure_load() override;
 
   WriteAheadLogStatistics get_statistics() const;

@@ -138,9 +138,10 @@ bool OverloadControl::is_overloaded(NodeId node) const {
   return found != nodes_.end() && found->second.lag != MergerLag{};
 }
 
-bool OverloadControl::is_overrunning(NodeId node) const {
+bool OverloadControl::has_long_queue(NodeId node) const {
   const auto found = nodes_.find(node);
-  return found != nodes_.end() && found->second.lag.is_overrunning;
+  return found != nodes_.end() &&
+         (found->second.lag.is_overrunning || found->second.lag.lacks_disk_bandwidth);
 }
 
 bool OverloadControl::is_quorum_recovering(const ChannelEntry& channel) const {

@@ -452,7 +452,9 @@ void PublisherConnection::report_lateness(Duration iteration_time) {
   LatenessSample sample = commit_meter_.add_lateness(stream_->get_lateness(), now);
   sample.in_flight_time = stream_->get_in_flight_time();
   if (limiting_mergers_.empty() || stream_->get_link() == nullptr ||
-      (stream_->is_stalled() && !context_.overload.is_overrunning(stream_->get_link()->get_peer())))
+      (stream_->is_stalled() && std::ranges::none_of(limiting_mergers_, [this](NodeId merger) {
+         return context_.overload.has_long_queue(merger);
+       })))
     return;
   const ChannelEntry* entry = context_.directory.find_channel(stream_->get_key().channel);
   if (entry == nullptr || context_.overload.is_quorum_recovering(*entry)) return;

@@ -29,6 +29,14 @@ TEST(BandwidthDetectorTest, DetectsAShortageBeforeTheQueueTakesASecondToWrite) {
   }
 }
 
+TEST(BandwidthDetectorTest, LimitLastsWhileOtherWritesMakeTheRateVary) {
+  BandwidthDetector detector;
+  EXPECT_FALSE(detector.add_commit(100'000, 50ms));
+  EXPECT_TRUE(detector.add_commit(200'000, 160ms));
+  EXPECT_TRUE(detector.add_commit(300'000, 150ms));
+  EXPECT_FALSE(detector.add_commit(10'000, 150ms)) << "a smaller commit that takes as long shows a latency";
+}
+
 TEST(BandwidthDetectorTest, IgnoresLatency) {
   for (const Duration latency : {1ms, 50ms, 300ms, 800ms}) EXPECT_FALSE(run_commits(latency, 1000));
 }

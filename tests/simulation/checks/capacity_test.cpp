@@ -79,6 +79,19 @@ TEST_F(CapacityTest, ExcessThatDoesNotFitEndsOnlyItsOwnChannel) {
   expect_live_viewer(200ms);
 }
 
+TEST_F(CapacityTest, EncoderAFifthAboveItsBitrateInAFullClusterContinuesLastInTheOrder) {
+  start_run();
+  start_publisher();
+  run_for(1s);
+  set_disk_capacity(5'000'000);
+  publish_video(120s, 40ms, 600);
+  EXPECT_FALSE(error);
+  EXPECT_EQ(get_entry().config.value().request.rates.video.kbps, 100);
+  EXPECT_TRUE(get_entry().exceeds_reservation);
+  EXPECT_LT(publisher.value().get_buffered_size(), 5 * 600);
+  expect_live_viewer(1s);
+}
+
 TEST_F(CapacityTest, PublisherWithOnlyHeartbeatsLosesItsReservation) {
   plan.workloads.front().source.has_full_payloads = false;
   start_run();
