@@ -1,4 +1,6 @@
-# Admission and shedding by measurement
+# Overload
+
+The sections up to "Still failing at 95c0272" describe the load shedder, which [suspension](#suspension-at-the-ingest) has replaced.
 
 ## Problem
 
@@ -123,3 +125,42 @@ They are unchanged, and out of CTest until the product passes them.
 Neither turning `Reachability` off nor growing a recently starved node by a quarter instead of doubling it helped `starved_ingests`.
 Nor did refusing the starts of a disconnected ingest. b796b7f, before fe319cd, also failed 4 of 4, so the earlier pass was probably luck.
 The likely cause, not traced, is that an ingest's queueing delay stays low until its CPU quota is exhausted. The other two are not bisected.
+
+## Suspension at the ingest
+
+The shedder acted once, irreversibly, and from a coordinator two reports away. Now each ingest measures two things per channel: the age of its
+oldest unacknowledged unit, and the speed at which that age grows. The added delay at viewers proved nearly equal to that age (1.43 s against
+1.46 s), because processing overlaps the commit. After a decrease the age grows for as long as the units in flight take, so the length of
+that queue decides how late the decision may come. `short_shortages` builds 1.2 s of backlog, which leaves a window of 1.3 to 1.6 s.
+
+All figures are single runs on 8 cores of a machine with a load average of 50 to 150, so they show effects and not their sizes.
+
+| Step | Result |
+| --- | --- |
+| The draft: strict priority from 0.8 s of backlog | `capacity_loss` passed. `short_shortages` suspended 12: priority makes the lowest late sooner than sharing does |
+| Oldest unit first throughout | Still suspended. Batches of 16 units put some channels 200 ms ahead, and so others as far behind |
+| Batches of 4 on a limited disk | 0.5 s without any acknowledgement: six queues each measured an idle disk, and each took all of it |
+| The limit grows by a quarter per round trip | `short_shortages` passed, with a gap of 0.36 s instead of 0.8 to 1.4 s. `disk_capacity_loss` fell from 2.1 to 1.6 s |
+| A floor of 8 units in flight (dropped for CPU) | A starved loop takes 200 ms for any commit, so the limit collapsed and one channel ran at 0.6 of real time |
+| Report discarded units every 2 s (dropped) | 110 commits at once made the survivors late again. Now one per 8 MiB |
+| Double the cutoff every 0.5 s while the disk reports no limit (dropped) | A step shows only at the next keyframes, so 113 of 120 resumed onto room for 30. Now it doubles only after 3 s of small steps, and a failed step returns to the last carried cutoff |
+| Halve again when the lateness passes 1.7 s (dropped) | It fired while the first decrease still drained, and kept 12 of 30. Now it needs lost time after the drain |
+| Round the kept count to the nearest | With 6 channels it kept exactly the capacity, and they stayed 1.3 s late. Rounding down costs the 70% of a control run in some small seeds |
+| No lead time while other mergers have room; successors avoid a merger with one bad report | `partial_capacity_loss` went from 96 suspensions to none in two runs, and had 2 and 7 in two runs before the second change |
+| An overloaded ingest reads 200 ms per connection and iteration (dropped for 400 ms) | Reading everything made each iteration longer than the last, and simulated channels 10 s late. 200 ms halved the real throughput |
+| Ignore channels whose quorum needs a merger that returned within 6 s | `lagging_quorum` went from 108 suspensions to none |
+
+Three bugs appeared on the way. A new leader rejected the resuming keyframe as a timestamp jump. A publisher that reconnected escaped its suspension.
+And a disk's flag expired during a commit of over 1 s, after which its channels counted as stalled and gave no samples, so that all resumed 8 s late.
+
+### What still fails
+
+- **`capacity_loss`.** When the quota starts, about 200 ms of load is already admitted: 150 ms of results at the processors, and what is sent until
+  the first announcement. At a tenth of the needed CPU time that takes under 1.5 s, and two early runs kept the limit. With the machine busier the same quota carried 4 to 6 of
+  120 channels, the first acknowledgement took 1.6 to 2.3 s, and channels were 2.2 to 3.2 s late. A third of the merger's samples were the stops and
+  restarts of its threads. Whether the later runs were also slower because of a change is not bisected. No rule at the ingest can shorten admitted
+  work; the leader would have to serve results in the order of channels.
+- **`simulate --profile shortages`** fails about a fifth of its seeds: four mergers whose disks all lack bandwidth and between which replicas move, survivors
+  at 50 to 69% of a control run with under ten channels, and suspensions of 13 to 19 s on disks that report no limit.
+- **`ingest_capacity_loss`** suspends nothing on a fast machine, where 0.03 cores carry 60 channels in large batches, so it misses its expected ends.
+- The coordinator's `load_history`, `merger_fitness` and `start_pacing` remain, with their own thresholds, and so do the separate flags of `MergerLag`.
