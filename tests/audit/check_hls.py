@@ -43,6 +43,7 @@ class OpenSegment(NamedTuple):
     """The parts that a playlist lists after its last complete segment."""
 
     previous_number: int
+    duration_s: float
     part_names: list[str]
     header_name: str
 
@@ -91,8 +92,10 @@ class HlsHistory:
                 segment, previous_number = Segment(header_name, date, duration_s), int(match[1])
                 if (known := self.segments[rendition].setdefault(int(match[1]), segment)) != segment:
                     yield Violation("hls_changed_segment", f"{rendition}{line} {segment} {known=}")
-        part_names = re.findall(r'#EXT-X-PART:.*URI="([^?"]*)', playlist.rpartition("\nsegment-")[2])
-        open_segment = OpenSegment(previous_number, part_names, header_name)
+        parts = re.findall(r'#EXT-X-PART:DURATION=([\d.]+).*URI="([^?"]*)',
+                           playlist.rpartition("\nsegment-")[2])
+        open_segment = OpenSegment(previous_number, sum(float(duration) for duration, _ in parts),
+                                   [name for _, name in parts], header_name)
         self.open_segments[rendition] = max(self.open_segments.get(rendition, open_segment), open_segment)
         if "#EXT-X-ENDLIST" in playlist:
             self.ended_renditions.add(rendition)

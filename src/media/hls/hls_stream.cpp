@@ -155,6 +155,8 @@ void HlsStream::start_outputs() {
 void HlsStream::handle_output_frame(size_t output_index, const Frame& frame) {
   if (frame.type == Bundle::type) {
     add_bundle(output_index, decode<Bundle>(frame.body));
+  } else if (frame.type == SalvageAvailable::type) {
+    is_truncated_ = true;
   } else if (frame.type == WatchEnded::type ||
              (frame.type == WatchAccepted::type &&
               decode<WatchAccepted>(frame.body).cursor.incarnation != incarnation_)) {
@@ -217,10 +219,13 @@ void HlsStream::add_video_rendition(BundleIndex first_index) {
 
 void HlsStream::finish_output(size_t output_index) {
   connections_[output_index].reset();
-  for (const size_t index : output_renditions_[output_index]) renditions_[index].rendition.finish();
-  if (std::ranges::all_of(connections_, std::logical_not())) {
-    for (const size_t index : video_renditions_) renditions_[index].rendition.finish();
-  }
+  const auto finish_rendition = [this](size_t index) {
+    Rendition& rendition = renditions_[index].rendition;
+    is_truncated_ ? rendition.truncate() : rendition.finish();
+  };
+  std::ranges::for_each(output_renditions_[output_index], finish_rendition);
+  if (std::ranges::all_of(connections_, std::logical_not()))
+    std::ranges::for_each(video_renditions_, finish_rendition);
   for (const NamedRendition& named : renditions_) named.cached_playlist = {};
   on_change_(nullptr);
 }

@@ -78,6 +78,8 @@ class HlsStream {
   BundleIndex live_index_ = 0;
   BundleIndex first_index_ = 0;
   EarlierVideo earlier_video_ = EarlierVideo::possible;
+  /// The output stops early, so other edges may have received more of it.
+  bool is_truncated_ = false;
   /// The probe, and then one per output until it finishes.
   std::vector<std::unique_ptr<Connection>> connections_;
   /// The best video is first. Its capacity covers the lower ones, which are added at their first frame.

@@ -83,11 +83,10 @@ void write_segment(std::string& text, const Segment& segment, std::string_view s
   const auto output = std::back_inserter(text);
   fmt::format_to(output, "#EXT-X-PROGRAM-DATE-TIME:{}\n", format_date(segment.parts.front().span.start));
   for (const Rendition::Part& part : segment.parts) {
-    const auto& [span, content] = part;
-    const double duration = to_seconds(span.end - span.start);
+    const double duration = to_seconds(part.span.end - part.span.start);
     if (!lists_parts) continue;
     fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}\n", duration, part.get_id(),
-                   suffix, content.is_independent ? ",INDEPENDENT=YES" : "");
+                   suffix, part.content.is_independent ? ",INDEPENDENT=YES" : "");
   }
   if (!segment.is_complete) return;
   fmt::format_to(output, "#EXTINF:{:.5f},\nsegment-{}.{}\n", to_seconds(segment.get_duration()),

@@ -91,6 +91,14 @@ void Rendition::finish() {
   is_finished_ = true;
 }
 
+void Rendition::truncate() {
+  end_preview();
+  const bool has_open_part = pending_part_.span.start != pending_part_.span.end;
+  complete_part();
+  if (has_open_part && !segments_.empty()) segments_.back().parts.back().is_truncated = true;
+  is_finished_ = true;
+}
+
 void Rendition::start_timeline(Duration time, Duration warmup_duration) {
   if (time < 0s) {
     throw std::runtime_error(fmt::format("timestamp_us={} is below the minimum of {}",

@@ -23,9 +23,11 @@ class Rendition {
   struct Part {
     MediaSpan span;
     PackagedPart content;
+    bool is_truncated = false;
 
-    /// The start in microseconds, which is known before the part's first bundle.
-    uint64_t get_id() const { return span.start.count(); }
+    /// The start in microseconds, which is known before the part's first bundle; the last microsecond if it
+    /// is truncated.
+    uint64_t get_id() const { return is_truncated ? span.end.count() - 1 : span.start.count(); }
   };
   struct Segment {
     uint64_t number = 0;
@@ -45,6 +47,9 @@ class Rendition {
   /// std::runtime_error for media that cannot be packaged.
   bool add_bundle(const Bundle& bundle);
   void finish();
+  /// Ends an output that other edges may have received further. The open part gets an id of its own and the
+  /// segment stays incomplete, so that no name has two contents.
+  void truncate();
   /// Allows gaps of a further `duration` to be filled; beyond that, a gap restarts the timeline. The owner
   /// passes the real time that has elapsed, so that a source may pause for as long as it likes.
   void extend_gap_budget(Duration duration);

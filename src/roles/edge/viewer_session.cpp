@@ -384,6 +384,9 @@ const ChannelEntry* ViewerSession::find_successor() const {
 bool ViewerSession::move_to_successor() {
   const ChannelEntry* successor = find_successor();
   if (successor == nullptr || successor->state == ChannelState::starting) return false;
+  // The packager must know whether every edge ends at this bundle.
+  const bool has_common_end = feed_ != nullptr && feed_->is_ended() && !feed_->has_salvage();
+  if (is_internal_ && is_accepted_ && !has_common_end) send_message(SalvageAvailable{});
   has_changed_incarnation_ = true;
   start_incarnation(successor->id, 0);
   return true;

@@ -255,6 +255,31 @@ TEST_F(HlsServerTest, ShortRetentionShortensThePlaylist) {
   EXPECT_THAT(fetch_url("/live/news/7/video/playlist.m3u8"), HasSubstr("#EXT-X-MEDIA-SEQUENCE:9\n"));
 }
 
+TEST_F(HlsServerTest, SalvagePublishesNoShorterVersionOfAFile) {
+  std::map<std::string, std::string> playlists;
+  for (const std::string name : {"video", "audio-es", "captions"})
+    playlists[name] = fetch_url("/live/news/7/" + name + "/playlist.m3u8");
+  const UniqueDescriptor reload = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=12");
+  for (Viewer& viewer : viewers) {
+    viewer.connection->send(SalvageAvailable{});
+    viewer.connection->send(WatchEnded{});
+  }
+  ASSERT_THAT(receive_response(reload), testing::EndsWith("#EXT-X-ENDLIST\n"));
+  const auto get_part_name = [](const std::string& playlist, const char* tag) {
+    const size_t start = playlist.find("part-", playlist.rfind(tag));
+    return playlist.substr(start, playlist.find('?', start) - start);
+  };
+  for (const auto& [name, playlist] : playlists) {
+    const std::string directory = "/live/news/7/" + name + "/";
+    const std::string last_name = get_part_name(fetch_url(directory + "playlist.m3u8"), "#EXT-X-PART:");
+    EXPECT_NE(last_name, get_part_name(playlist, "#EXT-X-PART:"));
+    EXPECT_THAT(fetch_url(directory + last_name), StartsWith("HTTP/1.1 200 "));
+    EXPECT_THAT(fetch_url(directory + get_part_name(playlist, "#EXT-X-PRELOAD-HINT")),
+                StartsWith("HTTP/1.1 404 "));
+  }
+  EXPECT_THAT(fetch_url("/live/news/7/video/segment-11.m4s"), StartsWith("HTTP/1.1 404 "));
+}
+
 TEST_F(HlsServerTest, NewIncarnationEndsThePlaylistsAndGetsItsOwn) {
   ASSERT_THAT(fetch_url("/live/news/index.m3u8"), HasSubstr("\n7/video/"));
   const UniqueDescriptor playlist = send_request("/live/news/7/video/playlist.m3u8?_HLS_msn=12");
