@@ -1,6 +1,6 @@
 # Each bug is a patch to a copy of one production source file. The copy's symbols take precedence over the
-# library's, so production code has no switch for it. The target check_planted_bugs requires that the ordinary
-# seeds report each bug as one of `expected_kinds`.
+# library's, so production code has no switch for it. The target check_planted_bugs requires that the
+# seeds report each bug as one of `expected_kinds`. Further arguments go to the simulator.
 add_custom_target(check_planted_bugs)
 
 function(add_planted_bug name source expected_kinds)
@@ -15,7 +15,7 @@ function(add_planted_bug name source expected_kinds)
   target_link_libraries(simulate_${name} PRIVATE simulation_runner)
   add_custom_target(
     check_${name}
-    COMMAND $<TARGET_FILE:simulate_${name}> --seed-count 3000 --max-failures 20 | grep -E "failed: (${expected_kinds}):"
+    COMMAND $<TARGET_FILE:simulate_${name}> --seed-count 3000 --max-failures 20 ${ARGN} | grep -E "failed: (${expected_kinds}):"
     DEPENDS simulate_${name}
     VERBATIM)
   add_dependencies(check_planted_bugs check_${name})
@@ -27,3 +27,5 @@ add_planted_bug(acknowledgement_before_sync channel/replication/following.cpp "u
 add_planted_bug(release_before_commit roles/merger/channel_leader.cpp "uncommitted_output")
 add_planted_bug(vote_from_rolled_back_disk channel/replication/replica.cpp "divergent_history|divergent_log|missing_unit")
 add_planted_bug(skipped_backfill channel/replication/replica_log_history.cpp "missing_history")
+add_planted_bug(ignored_priority roles/coordinator/active_coordinator.cpp "wrong_survivor" --profile shortages)
+add_planted_bug(early_suspension roles/ingest/cutoff_controller.cpp "needless_suspension: channel[0-9]+" --profile shortages)
