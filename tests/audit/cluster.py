@@ -17,6 +17,7 @@ from credentials import Credentials
 from record import Outage
 from shim import CONNECTED, Shim, list_missing_effects
 
+NODE_DOWN_TIMEOUT_S = 30
 VIDEO_PROCESSOR_COUNT = 3
 MAX_VIDEO_TRACKS = 5
 # Admission keeps the largest processor of a pool free.
@@ -180,7 +181,10 @@ class Cluster:
     async def remove_replaced_nodes(self) -> None:
         """Declares them lost, as the cluster does by itself only after ten minutes."""
         for node in self.replaced_nodes:
-            await self.run_command("node", "remove", node.name)
+            # The coordinator refuses until it has noticed the node's failure.
+            async with asyncio.timeout(NODE_DOWN_TIMEOUT_S):
+                while "is not down" in (await self.run_command("node", "remove", node.name)).stderr:
+                    await asyncio.sleep(0.2)
 
     def enable_media(self) -> None:
         """Adds the RTMP and SRT ports, and loads the fault shim into every node."""
