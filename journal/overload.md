@@ -153,6 +153,20 @@ All figures are single runs on 8 cores of a machine with a load average of 50 to
 Three bugs appeared on the way. A new leader rejected the resuming keyframe as a timestamp jump. A publisher that reconnected escaped its suspension.
 And a disk's flag expired during a commit of over 1 s, after which its channels counted as stalled and gave no samples, so that all resumed 8 s late.
 
+### Ten runs each
+
+Each run had an idle machine of 8 slower cores. They predate the fix of the disk's flag and the two changes below.
+
+| Scenario | Passed | The others |
+| --- | --- | --- |
+| `starved_ingests` | 10 | |
+| `disk_capacity_loss`, `repair_on_busy_disks` | 9 each | |
+| `short_shortages` | 6 | 15 of 20 suspended in the last 0.1 s, at 1.4 s of delay. The lead time is 0.1 to 0.17 s shorter since |
+| `starved_mergers` | 2 | 14 to 18 were admitted, which these mergers do not carry; the first 24 starts need no measurement |
+| `partial_capacity_loss` | 0 | 12 to 82 suspended |
+| `capacity_loss` | 0 | 1 to 9 survivors, gaps of 2 to 6 s |
+| `ingest_capacity_loss` | 0 | Up to 17 s late, and some units rejected as `late`. The likely cause of the former, since changed but not measured, is that a channel resumed inside its unread backlog |
+
 ### What still fails
 
 - **`capacity_loss`.** When the quota starts, about 200 ms of load is already admitted: 150 ms of results at the processors, and what is sent until
@@ -162,5 +176,7 @@ And a disk's flag expired during a commit of over 1 s, after which its channels 
   work; the leader would have to serve results in the order of channels.
 - **`simulate --profile shortages`** fails about a fifth of its seeds: four mergers whose disks all lack bandwidth and between which replicas move, survivors
   at 50 to 69% of a control run with under ten channels, and suspensions of 13 to 19 s on disks that report no limit.
+- **A failure during an overload.** In the audit, a pause of the only healthy merger beside two slow disks made the highest channel 4.5 s late, and the
+  ingests disagreed about the cutoff for 5 s.
 - **`ingest_capacity_loss`** suspends nothing on a fast machine, where 0.03 cores carry 60 channels in large batches, so it misses its expected ends.
 - The coordinator's `load_history`, `merger_fitness` and `start_pacing` remain, with their own thresholds, and so do the separate flags of `MergerLag`.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/core/lifetime.h"
 #include "client/lag_estimator.h"
 #include "client/reconnecting_connection.h"
 
@@ -111,7 +112,12 @@ class Viewer::Impl {
     options_.cursor = accepted.cursor;
     connection_.mark_accepted(accepted.write_interval);
     connection_.set_lag(lag_.get_lag());
+    // The edge repeats a suspension that still lasts.
+    auto end_suspension = lifetime_.guard_callback([this] {
+      if (is_suspended_) handle_message(ChannelSuspension{});
+    });
     if (handlers_.on_accepted) handlers_.on_accepted(accepted, connection_.get_address());
+    end_suspension();
   }
 
   void handle_message(const SalvageAvailable&) {
@@ -120,7 +126,8 @@ class Viewer::Impl {
       on_salvage({options_.cursor->incarnation, first_salvage_bundle});
   }
 
-  void handle_message(const ChannelSuspension& suspension) const {
+  void handle_message(const ChannelSuspension& suspension) {
+    is_suspended_ = !suspension.reason.empty();
     if (handlers_.on_suspension) handlers_.on_suspension(suspension);
   }
 
@@ -169,6 +176,8 @@ class Viewer::Impl {
   RenditionIndex rendition_ = best_rendition;
   bool has_decoder_state_ = false;
   bool has_been_accepted_ = false;
+  bool is_suspended_ = false;
+  Lifetime lifetime_;
 };
 
 Viewer::Viewer(Runtime& runtime, ViewerOptions options, Handlers handlers)

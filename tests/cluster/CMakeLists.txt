@@ -42,6 +42,7 @@ add_scenario_test(slow_startup 3 fault_scenario)
 add_scenario_test(slow_translation 3 fault_scenario)
 add_scenario_test(small_disks 3 fault_scenario)
 add_scenario_test(stale_worker 12 fault_scenario)
+add_scenario_test(starved_ingests 8 fault_scenario)
 add_scenario_test(starved_mergers 8 fault_scenario)
 add_scenario_test(storage_faults 8 fault_scenario)
 add_scenario_test(total_power_loss 8 fault_scenario)
@@ -51,4 +52,10 @@ add_scenario_test(translation_failure 12 fault_scenario)
 # promise to resume within 2 s.
 set_tests_properties(scenario.smoke scenario.cpu_bound scenario.overload scenario.rebalance PROPERTIES RUN_SERIAL ON)
 
-# Not registered, because the product still fails them (docs/guarantees.md): starved_ingests and *capacity_loss.
+add_test(NAME scenario.brief_contention
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_contended_scenario.sh $<TARGET_FILE:tracksplit>
+                 ${PROJECT_SOURCE_DIR}/scenarios/brief_contention.toml)
+set_tests_properties(scenario.brief_contention PROPERTIES LABELS fault_scenario RUN_SERIAL ON TIMEOUT 400)
+
+# Not registered, because they do not pass ten runs of ten (journal/overload.md): short_shortages, repair_on_busy_disks
+# and *capacity_loss.

@@ -37,8 +37,8 @@ size_t scale_count(size_t count, double factor) {
 /// Returns by how much more than usual the lateness grows between a decrease and its effect.
 Duration estimate_lead_time(const LatenessSample& sample) {
   const double speed = std::max(sample.speed, min_speed);
-  return std::max({std::chrono::round<Duration>(suspension_cost * (1 / speed - 2)),
-                   sample.in_flight_time - max_commit_queue_time / 2, Duration{}});
+  return std::max({std::chrono::round<Duration>(suspension_cost * (1 / speed - 3)),
+                   sample.in_flight_time - max_commit_queue_time, Duration{}});
 }
 
 /// Returns the mean speeds of the late channels. The latest tenth may have a cause of its own, such as a

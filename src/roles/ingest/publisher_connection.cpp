@@ -127,6 +127,7 @@ bool PublisherConnection::resume_at(const Unit& unit) {
   const bool can_start =
       unit.source == Source::video ? unit.has_flag(unit_flags::keyframe) : arrivals_.is_video_silent();
   if (!can_start || !suspension_.try_resume(read_delay_, context_.runtime.now())) return false;
+  unread_backlog_end_time_ = {};
   stream_->report_suspension("");
   send(ChannelSuspension{});
   return true;
@@ -400,7 +401,7 @@ void PublisherConnection::apply_overload_control() {
         {.code = ErrorCode::capacity_exhausted, .message = explain_suspension(context_.directory, node)});
   }
   // An overloaded ingest cannot afford even to discard input.
-  if (is_suspended_by_ingest()) unread_backlog_end_time_ = now + context_.options.links.get_reply_timeout();
+  if (is_suspended_by_ingest()) unread_backlog_end_time_ = now + max_suspension_time;
   suspension_.set_node(node, now);
   if (node != NodeId::none && !was_active) {
     ++context_.counters.suspension_count;
