@@ -9,7 +9,9 @@
 
 #include "app/launcher/cluster.h"
 #include "base/net/event_loop.h"
+#include "base/process/child_process.h"
 #include "client/viewer.h"
+#include "faults/fault_injector.h"
 #include "media/gateway/clip/ffmpeg_process.h"
 #include "media/gateway/clip/flash_and_beep.h"
 #include "media/gateway/end_to_end/hls_recording.h"
@@ -24,18 +26,21 @@ constexpr size_t frame_rate = 30;
 struct Recording {
   Recording(Runtime& runtime, const Cluster& cluster, const std::string& output_language)
       : language(output_language),
-        viewer(runtime,
-               {.addresses = cluster.get_client_addresses(Role::edge),
-                .channel = channel_name,
-                .language = output_language,
-                .cursor = Cursor{},
-                .wait_for_channel = true},
-               {.on_bundle = [this](const Bundle& bundle) { record_bundle(bundle); },
-                .on_finished =
-                    [this](const std::optional<Error>& error) {
-                      EXPECT_FALSE(error) << error->message;
-                      is_finished = true;
-                    }}) {}
+        viewer(
+            runtime,
+            {.addresses = cluster.get_client_addresses(Role::edge),
+             .channel = channel_name,
+             .language = output_language,
+             .cursor = Cursor{},
+             .wait_for_channel = true},
+            {.on_bundle = [this](const Bundle& bundle) { record_bundle(bundle); },
+             .on_finished =
+                 [this](const std::optional<Error>& error) {
+                   EXPECT_FALSE(error) << error->message;
+                   is_finished = true;
+                 },
+             .on_suspension =
+                 [this](const ChannelSuspension& notice) { suspension_reasons.push_back(notice.reason); }}) {}
 
   void record_bundle(const Bundle& bundle) {
     for (const OutputUnit& packet : bundle.audio.packets) record_unit(packet.unit);
@@ -59,21 +64,40 @@ struct Recording {
   SourceTime last_picture_time = SourceTime::min();
   PerSource<size_t> unit_counts;
   PerSource<std::vector<Unit>> playable_units;
+  std::vector<std::string> suspension_reasons;
   bool is_finished = false;
   ClipAnalysis analysis;
   Viewer viewer;
 };
 
+/// HLS fills a suspension with one earlier picture, which may be a flash.
+void remove_repeated_flash(ClipAnalysis& analysis) {
+  const auto repeated = std::ranges::find_if(analysis.flash_times, [&](const auto& flash) {
+    return std::ranges::none_of(analysis.beep_times,
+                                [&](const auto& beep) { return std::chrono::abs(flash - beep) <= max_skew; });
+  });
+  if (repeated != analysis.flash_times.end()) analysis.flash_times.erase(repeated);
+}
+
 class RealMediaTest : public testing::Test {
  protected:
-  explicit RealMediaTest(std::string text = "") : config_text(std::move(text)) {}
+  explicit RealMediaTest(std::string text = "", std::vector<FaultSpec> faults = {})
+      : config_text(std::move(text)), injector(std::move(faults), 1) {}
 
   void SetUp() override {
     ASSERT_TRUE(cluster.wait_until_ready());
     for (const char* language : {"original", "es", "fr", "de", "ja"})
       recordings.emplace_back(loop, cluster, language);
   }
-  void TearDown() override { EXPECT_THAT(cluster.take_unexpected_exits(), testing::IsEmpty()); }
+  void TearDown() override {
+    injector.stop();
+    EXPECT_THAT(cluster.take_unexpected_exits(), testing::IsEmpty());
+  }
+
+  ClusterOptions add_injector(ClusterOptions options) {
+    injector.configure_cluster(options);
+    return options;
+  }
 
   FfmpegProcess& start_encoder(std::string_view protocol, const ClipOptions& clip, size_t ingest_index = 0) {
     const auto addresses = cluster.get_nodes(Role::ingest).at(ingest_index).other_addresses;
@@ -164,7 +188,9 @@ class RealMediaTest : public testing::Test {
         EXPECT_EQ(std::ranges::adjacent_find(units[source], std::greater_equal(), &Unit::timestamp),
                   units[source].end());
       }
-      const ClipAnalysis analysis = analyze_clip(units);
+      ClipAnalysis analysis = analyze_clip(units);
+      for (auto count = std::ranges::count(recording.suspension_reasons, ""); count > 0; --count)
+        remove_repeated_flash(analysis);
       EXPECT_EQ(analysis.errors, "");
       EXPECT_GE(analysis.flash_times.size(), 3);
       EXPECT_EQ(analysis.flash_times.size(), recording.analysis.flash_times.size());
@@ -176,7 +202,8 @@ class RealMediaTest : public testing::Test {
 
   const std::string config_text;
   std::string stream_key = channel_name;
-  Cluster cluster{
+  FaultInjector injector;
+  Cluster cluster{add_injector(
       {.executable = std::filesystem::read_symlink("/proc/self/exe").replace_filename("tracksplit"),
        .config_text = config_text,
        .node_counts = {{Role::coordinator, 1},
@@ -186,7 +213,7 @@ class RealMediaTest : public testing::Test {
                        {Role::audio_processor, 2},
                        {Role::edge, 1}},
        .processor_cores = 2,
-       .enable_gateways = true}};
+       .enable_gateways = true})};
   EventLoop loop;
   std::list<Recording> recordings;
   std::optional<HlsRecording> hls;
@@ -263,6 +290,40 @@ TEST_F(VoiceOverTest, DoesNotShiftTheOriginalAudio) {
   expect_synchronized_outputs(duration_s * frame_rate);
   for (const Recording& recording : recordings) EXPECT_EQ(recording.analysis.beep_times.size(), duration_s);
   EXPECT_TRUE(has_voice_over(std::next(recordings.begin())->analysis, recordings.front().analysis));
+}
+
+/// The disks briefly carry less than an older channel needs by itself.
+class SuspensionTest : public RealMediaTest {
+ protected:
+  SuspensionTest()
+      : RealMediaTest("", {{.action = FaultAction::starve,
+                            .role = Role::merger,
+                            .selector = FaultSelector::all,
+                            .duration = 4s,
+                            .disk_bandwidth = 600'000}}) {}
+};
+
+TEST_F(SuspensionTest, EncoderViewersAndHlsContinueAfterIt) {
+  constexpr size_t duration_s = 20;
+  ChildProcess older_channel(
+      {(get_program_directory() / "tracksplit").string(), "publish", "older", "--video-kbps=10000",
+       "--ingests=" + cluster.get_client_addresses(Role::ingest).front()},
+      cluster.get_directory() / "older.log");
+  const Instant start_time = loop.now() + 1s;
+  run_until([&] { return loop.now() >= start_time; });
+  start_encoder("rtmp", {.duration_s = duration_s, .b_frame_count = 2});
+  wait_for_frames(3 * frame_rate);
+  ASSERT_TRUE(older_channel.is_running());
+  injector.start(cluster, loop.now(), 1s,
+                 {.on_event = [](const FaultEvent& event) { EXPECT_EQ(event.error, ""); }});
+  expect_synchronized_outputs(std::nullopt);
+  for (const Recording& recording : recordings) {
+    ASSERT_THAT(recording.suspension_reasons, testing::Contains(testing::HasSubstr("is overloaded")));
+    EXPECT_EQ(recording.suspension_reasons.back(), "");
+    EXPECT_LT(recording.unit_counts.video, (duration_s - 2) * frame_rate);
+    EXPECT_GT(recording.last_picture_time - recording.playable_units.video.front().timestamp,
+              (duration_s - 1) * 1s);
+  }
 }
 
 TEST_F(RealMediaTest, WithoutVideoProcessorsPictureIsWithheldAndAudioContinues) {
