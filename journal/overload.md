@@ -174,7 +174,7 @@ Each run had an idle machine of 8 slower cores. They predate the fix of the disk
   120 channels, the first acknowledgement took 1.6 to 2.3 s, and channels were 2.2 to 3.2 s late. A third of the merger's samples were the stops and
   restarts of its threads. Whether the later runs were also slower because of a change is not bisected. No rule at the ingest can shorten admitted
   work; the leader would have to serve results in the order of channels.
-- **`simulate --profile shortages`** fails about a fifth of its seeds: four mergers whose disks all lack bandwidth and between which replicas move, survivors
+- **`simulate --profile shortages`** fails 13 of its first 48 seeds: four mergers whose disks all lack bandwidth and between which replicas move, survivors
   at 50 to 69% of a control run with under ten channels, and suspensions of 13 to 19 s on disks that report no limit.
 - **A failure during an overload.** In the audit, a pause of the only healthy merger beside two slow disks made the highest channel 4.5 s late, and the
   ingests disagreed about the cutoff for 5 s.
