@@ -41,6 +41,24 @@ lanes of lower channels hold on several. Displacement followed by preemption wou
 A standby does not displace. With stages that start in 1 s, nearly every seed of the sweep therefore has some marked fallback after a failure, with
 gaps of at most 1,251 ms and no violation.
 
+## Real runs
+
+All were on a machine that builds and other tests kept busy, so they show admission and safety, but **not the delay limits**. None had a
+violation. `packed_processors` was not run, and none of the three scenarios has passed at full size since this change.
+
+| Scenario | Added p50 / p99, ms | Longest gap, ms | Fallback |
+| --- | --- | --- | --- |
+| `mixed_video`, 12 of 12 admitted; two runs before the fix for whole tracks, which the second one revealed | 394 / 886, 40 / 701 | 539, 235 | 0.7%, 0 |
+| `heavy_video`, one run | 335 / 968 | 444 | 0.5% |
+| One of its channels on four processors, alternating: this version | 25 / 257, 28 / 184, 20 / 265 | 350, 272, 360 | 0 |
+| The same with 0.2.0 | 348 / 824, 32 / 461, 19 / 179 | 368, 421, 186 | 0.3%, 0, 0 |
+
+The last row shows that the noise alone can cause such a miss. The slowest recovery of those runs was 313 to 362 ms in this version, 236 and 313 in
+two more, and 131 to 259 in 0.2.0; the cause of that difference is not known.
+
+`tracksplit local` on six cores now admits four of six 720p channels, which used 4.7 cores. One run, on the same busy machine, had 196 fallbacks
+in its 16 outputs over 32 s, start-up included.
+
 ## What failed
 
 - **The fewest lanes that fit the free space.** The last channels of a uniform pool then became whole tracks, whose failover displaced a
