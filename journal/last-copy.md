@@ -38,3 +38,16 @@ a repair. The copy is bound by bandwidth. Answering a new member's first query s
 
 The lease model found a hole that no seed had. A leader that committed nothing could send a resumed candidate a unit, and the next
 leader could have an older log whose watermark was past that position. A candidate now resumes only after the term's first commit.
+
+## A copy without a quorum
+
+On 100 machines, a zone was cut off for 25 s while mergers were replaced with empty disks. Seven logs lost one voter to the partition,
+a second 0.6 s later and the third after 19 s. The units that those two had acknowledged alone were gone: 724 `missing_unit`. For those 19 s
+they were on one disk, because the coordinator changed no placement without a quorum.
+
+Now it replaces a failed member of an interrupted log whose last copy is the only running holder. After 1 s without enough answers, the new
+replica fetches the most current log. It adopts no term from that and stays recovering, so the restart rule is unchanged. If the quorum returns,
+the leader follows the new placement; otherwise the copy can become the last copy. The models do not include this fetch.
+
+The first two versions of the test passed without the coordinator's change. In one, a paused follower read the missing entries from its socket. In
+the other, the coordinator noticed the failures 400 ms apart and placed a replica in between.

@@ -31,6 +31,12 @@ bool Recovery::may_receive_entries() const {
   });
 }
 
+bool Recovery::may_fetch() const {
+  return has_adopted_term() ||
+         (environment_.now >= first_answer_deadline_ && find_most_current_peer() != NodeId::none &&
+          !is_voter(get_most_current_membership(), environment_.self));
+}
+
 void Recovery::handle_tick(bool has_leader) {
   const Instant now = environment_.now;
   first_answer_deadline_ = std::min(first_answer_deadline_, now + environment_.timing.get_stall_timeout());
@@ -46,8 +52,9 @@ void Recovery::handle_tick(bool has_leader) {
     }
   }
   // The fetch continues during a reopened round, which may never complete because a member has failed.
-  if (has_adopted_term() && !has_required_entry() && !has_leader && now >= next_fetch_time_)
-    send_fetch(log_.get_last_entry());
+  if (!may_fetch() || has_required_entry() || has_leader || now < next_fetch_time_) return;
+  if (!has_adopted_term()) source_ = find_most_current_peer();
+  send_fetch(log_.get_last_entry());
 }
 
 void Recovery::repeat_query(NodeId peer) {
@@ -188,7 +195,7 @@ NodeId Recovery::choose_fetch_peer() {
 void Recovery::handle_entries(RecoveryEntries message) {
   // Merging may truncate the local log. That is safe only if the sender's log is more current, because it
   // then holds every committed entry.
-  if (!has_adopted_term() || message.nonce != nonce_ || message.last_entry <= log_.get_last_entry()) return;
+  if (!may_fetch() || message.nonce != nonce_ || message.last_entry <= log_.get_last_entry()) return;
   if (message.suffix.entries.count == 0 || environment_.is_store_congested) return;
   last_progress_time_ = environment_.now;
   const EntryId previous = message.suffix.previous;

@@ -24,6 +24,9 @@ class Recovery {
   /// This replica and lost voters form a majority, which may have committed entries that no disk holds now.
   bool is_unverifiable() const { return is_unverifiable_; }
   bool is_complete() const { return has_required_entry() && !is_unverifiable_; }
+  /// A replica that is no voter copies the most current log even if too few peers answer, so that a log
+  /// without a quorum regains a second disk. The copy alone does not let it follow a leader or vote.
+  bool may_fetch() const;
   /// A reachable peer has a more current log, or some peer has had no time to answer yet.
   bool may_receive_entries() const;
 

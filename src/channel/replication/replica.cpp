@@ -288,7 +288,7 @@ void Replica::handle_message(NodeId peer, const RecoveryFetch& message) {
 
 void Replica::handle_message(NodeId, RecoveryEntries message) {
   // While a leader is known, only it may change the log, or an acknowledgement could become untrue.
-  if (!is_recovering() || !recovery_->has_adopted_term() || has_live_leader()) return;
+  if (!is_recovering() || !recovery_->may_fetch() || has_live_leader()) return;
   observe_term(message.term);
   recovery_->handle_entries(std::move(message));
   finish_recovery_if_complete();

@@ -126,17 +126,20 @@ void ChannelLifecycle::extend_timeline(ChannelEntry channel, const ChannelReport
   state_.put_channel(std::move(channel));
 }
 
-// Withdraws a pending successor of `channel`, whose leader has reported and therefore has a quorum. The
+// Withdraws a pending successor of `channel`, whose leader has reported and seems to have a quorum. The
 // publisher stays on `channel` and loses no unit.
 void ChannelLifecycle::cancel_successor(const ChannelEntry& channel) {
   const auto start = starts_.find(channel.name);
   if (start == starts_.end() || start->second.lost_incarnation != channel.id) return;
-  // A starved quorum also reports, but commits too slowly.
-  const auto was_evacuated = [this](NodeId merger) {
-    return state_.is_available(merger) && state_.get_status(merger).was_evacuated;
+  // A leader also reports for a second after it has lost its followers, and while they commit too slowly.
+  const auto is_failing = [this](NodeId merger) {
+    if (state_.get_node_state(merger) == NodeState::lost) return true;
+    const NodeStatus& status = state_.get_status(merger);
+    return !status.is_connected || status.is_suspected ||
+           (state_.is_available(merger) && status.was_evacuated);
   };
-  if (std::ranges::count_if(channel.replicas, was_evacuated) +
-          std::ranges::count_if(channel.retiring, was_evacuated) >
+  if (std::ranges::count_if(channel.replicas, is_failing) +
+          std::ranges::count_if(channel.retiring, is_failing) >
       1)
     return;
   constexpr const char* reason = "the previous incarnation has a quorum again";

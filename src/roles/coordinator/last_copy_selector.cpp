@@ -46,7 +46,8 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
   bool has_all_reports = true;
   for (const NodeId merger : holders) {
     const OrphanReport* report = find_report(channel, merger);
-    if (report != nullptr && (best_report == nullptr || *report > *best_report))
+    if (report != nullptr && (best_report == nullptr || *report > *best_report ||
+                              (*report == *best_report && merger == channel.last_copy)))
       std::tie(last_copy, best_report) = std::pair(merger, report);
     if (report != nullptr) continue;
     has_all_reports = false;

@@ -173,12 +173,17 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   // A single remaining holder that has been examined without a loss of the majority is a sole voter.
   const bool has_sole_voter =
       list_remaining_holders(channel, state_.get_view().get_nodes()) == std::vector{channel.last_copy};
-  if (count_running(channel.replicas) + count_running(channel.retiring) < 2 && !has_sole_voter) return;
+  const bool has_one_holder = count_running(channel.replicas) + count_running(channel.retiring) < 2;
+  // Once the broadcast has moved on, a new holder copies the acknowledged units that were never output.
+  const bool needs_copy = has_one_holder && !has_sole_voter && channel.is_interrupted &&
+                          channel.state == ChannelState::stopping && channel.last_copy != NodeId::none &&
+                          is_running(channel.last_copy);
+  if (has_one_holder && !has_sole_voter && !needs_copy) return;
   // A log with two voters may be adding two members, and its placement never settles while one has failed.
   const bool is_failed_target =
       (leaving == channel.replicas.back() || channel.has_two_voters || has_sole_voter) &&
       !is_running(leaving);
-  if (is_changing_member(channel) && !is_failed_target &&
+  if (is_changing_member(channel) && !is_failed_target && !needs_copy &&
       state_.now() - status.placement_time < settle_timeout)
     return;
 

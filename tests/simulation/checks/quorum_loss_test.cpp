@@ -368,6 +368,33 @@ TEST_F(QuorumLossTest, AContinuationThatWaitsDoesNotBlockANewSessionAtItsIngest)
   EXPECT_EQ(accepted_sessions, (std::vector<uint64_t>{1, 2}));
 }
 
+TEST_F(QuorumLossTest, ASpareMergerCopiesALogWithoutAQuorum) {
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  get_network().partition(replicas[2]->host, replicas[0]->host);
+  run_for(400ms);
+  for (SimulatedNode* follower : {replicas[1], replicas[2]}) SimulatedCluster::kill_node(*follower);
+  run_for(6s);
+  const auto get_last_entry = [](const SimulatedNode& merger) {
+    const auto found = merger.data.disk.replicas.find(ChannelId{1});
+    return found == merger.data.disk.replicas.end() ? EntryId{} : found->second.get_last_entry();
+  };
+  const EntryId last_entry = get_last_entry(*replicas[0]);
+  ASSERT_LT(get_last_entry(*replicas[2]), last_entry);
+  erase_disks({replicas[0], replicas[1]});
+  EXPECT_GT(std::ranges::count(get_cluster().get_nodes(), last_entry, get_last_entry), 0);
+  get_network().heal_partitions();
+  get_cluster().start_node(*replicas[2]);
+  run_for(5s);
+  const Directory& directory = *get_cluster().list_nodes(Role::edge).front()->process->directory;
+  const ChannelEntry& entry = *directory.find_channel(ChannelId{1});
+  EXPECT_TRUE(entry.has_lost_majority);
+  ASSERT_NE(entry.last_copy, NodeId::none);
+  EXPECT_EQ(get_last_entry(*get_cluster().find_node(entry.last_copy)), last_entry);
+  EXPECT_GT(count_bundles({ChannelId{1}, first_salvage_bundle}), 0);
+  finish_run();
+}
+
 TEST_F(QuorumLossTest, RestartsBeforeAWipeAndAfterItsRepairExcuseNoSalvage) {
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
