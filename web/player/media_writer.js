@@ -2,6 +2,7 @@
 
 import { makeAudioFragment, SAMPLES_PER_PACKET } from './audio_fragment.js';
 import { UnitFlag } from './messages.js';
+import { IS_FIREFOX } from './source.js';
 import { TrackBuffer } from './track_buffer.js';
 
 /** @import { Bundle } from './edge_connection.js' */
@@ -9,6 +10,8 @@ import { TrackBuffer } from './track_buffer.js';
 // No later bundle has audio from this long before the current frame.
 const MAX_AUDIO_LAG_S = 0.06;
 const BACK_BUFFER_S = 10;
+// At any rate but 1, Firefox plays sound this much before its picture.
+const AUDIO_DELAY_S = IS_FIREFOX ? 0.02 : 0;
 
 export class MediaWriter {
   /** The media time at which the audio ends; NaN before the first bundle. */
@@ -72,7 +75,7 @@ export class MediaWriter {
     /** @param {number} time */
     const addSilenceUntil = (time) => {
       for (; time - this.audioEnd > tolerance; this.audioEnd += duration) {
-        this.#audio.addFragment(audioHeader.silence, this.audioEnd);
+        this.#audio.addFragment(audioHeader.silence, this.audioEnd + AUDIO_DELAY_S);
       }
     };
     if (Number.isNaN(this.audioEnd)) this.audioEnd = packets[0]?.time ?? bundleTime - MAX_AUDIO_LAG_S;
@@ -81,7 +84,7 @@ export class MediaWriter {
       if (payload.length === 0 || this.audioEnd - time > tolerance) continue;
       addSilenceUntil(time);
       const fragment = isCompact ? makeAudioFragment(payload, Math.round(time * audioHeader.sampleRate)) : payload;
-      this.#audio.addFragment(fragment, this.audioEnd - time);
+      this.#audio.addFragment(fragment, this.audioEnd - time + AUDIO_DELAY_S);
       this.audioEnd += duration;
     }
     addSilenceUntil(bundleTime - MAX_AUDIO_LAG_S);
