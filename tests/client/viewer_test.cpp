@@ -52,15 +52,16 @@ struct ScriptedEdge {
 class ViewerTest : public testing::Test {
  protected:
   void start_viewer(ViewerOptions options = {.addresses = {"first:1", "second:1"}}) {
-    viewer.emplace(
-        host, std::move(options),
-        Viewer::Handlers{.on_bundle = [this](const Bundle& bundle) { indexes.push_back(bundle.index); },
-                         .on_interrupted = [this](const Error& cause) { causes.push_back(cause.message); },
-                         .on_finished =
-                             [this](std::optional<Error> error) {
-                               final_error = std::move(error);
-                               viewer.reset();
-                             }});
+    viewer.emplace(host, std::move(options),
+                   Viewer::Handlers{
+                       .on_bundle = [this](const Bundle& bundle) { indexes.push_back(bundle.index); },
+                       .on_interrupted = [this](const Error& cause) { causes.push_back(cause.message); },
+                       .on_finished =
+                           [this](std::optional<Error> error) {
+                             final_error = std::move(error);
+                             viewer.reset();
+                           },
+                       .on_suspension = [this](const auto& message) { reasons.push_back(message.reason); }});
     simulation.run_for(3s);
   }
 
@@ -77,6 +78,7 @@ class ViewerTest : public testing::Test {
   }
 
   BundleIndex next_index = 12;
+  std::vector<std::string> reasons;
   Simulation simulation;
   SimulatedRuntime& host = simulation.add_host("viewer");
   ScriptedEdge first{simulation, "first"};
@@ -179,6 +181,14 @@ TEST_F(ViewerTest, DoesNotHedgeOnAFullLinkUntilItHasCaughtUp) {
   send_frames(400, 1ms);
   simulation.run_for(130ms);
   EXPECT_EQ(second.requests.size(), 1);
+}
+
+TEST_F(ViewerTest, EndsASuspensionThatTheNextEdgeDoesNotRepeat) {
+  start_viewer();
+  first.connection->send(ChannelSuspension{"overload"});
+  first.connection.reset();
+  simulation.run_for(1s);
+  EXPECT_EQ(reasons, (std::vector<std::string>{"overload", ""}));
 }
 
 TEST_F(ViewerTest, HedgesAtOnceAfterAPauseOfTheSource) {
