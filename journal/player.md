@@ -82,6 +82,18 @@ A page whose main thread is later than that can still show an older picture, and
 A channel with one viewer has no duplicate, and starting `face_blur` took 97 ms. Processors now keep a spare program. In Chromium, the
 longest freeze of eight pauses was 467 and 400 ms in two runs without it, and 150 ms in one run with it.
 
+## Firefox's sound
+
+Its steady -20 ms, plus up to 16 ms by which a new encoder's packets are moved onto the sample grid, once gave -41 ms. The player now
+appends Firefox's audio 20 ms later, and the medians are -7 to +4 ms through the faults of each role.
+
+## WebKit
+
+WebKitGTK 2.50 under Xvfb has no `changeType`, and with frames its `readyState` stays at 2: it shows the picture at each seek and never
+plays. These changed nothing: no rate changes, a single seek, 9 s of buffer, an infinite or a finite duration, and a second `play()`. The cause is
+not known. HLS plays there, so the player changes to it after five seeks without `canplay`. This says little about Safari, whose media
+engine is another; its reported stutter at each change of `playbackRate` could not be examined.
+
 ## Full links
 
 Four native viewers of 2.5 Mbit/s on a link of 4 Mbit/s timed out with "no data for 437 ms". With timeouts that grow with the lag, their
