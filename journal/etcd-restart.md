@@ -131,3 +131,14 @@ membership, the member with fewer failures goes first, and timeouts double with 
 500 of 500 starts of three coordinators formed, three clusters at a time on four cores. The 250 beside four busy loops and a
 writer that synced 4 MiB every 50 ms took 0.63 s at the median and at most 0.87 s; the others took 0.50 and 0.71 s. None needed a
 second attempt, so that load did not reproduce the fault. The regression test does, by delaying each learner for 5.5 s.
+
+## A learner that exits at once
+
+After joins were serialized, 2 of about 95 local clusters on other machines still never formed, with the same three messages as before.
+All three have one cause. The learner's etcd exited at once, so its promotion failed and it was removed. etcd derives a member's id from its
+URL and the current second, so adding it again within that second gave "member not found".
+
+The launcher chose ports below 32768 and assumed that no outgoing connection takes those. With the ephemeral range set to 10240 to 32767
+and 3,500 outgoing connections, 4 of 6 starts hung, and etcd logged "address already in use". The launcher now keeps each port bound
+until it exits, and 6 of 6 start. The range of the two machines was not recorded, so this is their likely cause and not a proven one.
+A coordinator now also logs etcd's last line when it exits.

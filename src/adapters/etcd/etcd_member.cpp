@@ -133,7 +133,8 @@ class EtcdMember::Supervisor {
       try {
         return request();
       } catch (const EtcdError&) {
-        if (!etcd_.is_running() || Clock::now() >= deadline) throw;
+        if (!etcd_.is_running()) throw std::runtime_error("etcd has exited: " + etcd_.read_last_log_line());
+        if (Clock::now() >= deadline) throw;
       }
     }
   }

@@ -73,6 +73,13 @@ void EtcdProgram::limit_log_size() const {
   if (fs::file_size(log_path_, ignored) > max_log_size) fs::resize_file(log_path_, 0, ignored);
 }
 
+std::string EtcdProgram::read_last_log_line() const {
+  std::ifstream file(log_path_);
+  std::string last_line;
+  for (std::string line; std::getline(file, line);) last_line = std::move(line);
+  return last_line;
+}
+
 std::string EtcdProgram::make_url(const std::string& address) const {
   return (options_.tls ? "https://" : "http://") + address;
 }

@@ -27,6 +27,8 @@ class EtcdProgram {
   bool is_running() { return process_ && process_->is_running(); }
   void stop_process() { process_.reset(); }
   void limit_log_size() const;
+  /// After an exit, it has the cause.
+  std::string read_last_log_line() const;
 
  private:
   std::string make_url(const std::string& address) const;

@@ -22,13 +22,15 @@ constexpr int port_count = end_port - first_port;
 /// After its launcher is killed, a node such as an etcd member keeps its ports until it has finished exiting.
 constexpr Duration release_timeout = 3s;
 
-bool is_port_free(uint16_t port) {
-  const UniqueDescriptor probe(check_system_call(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+/// Returns a closed descriptor if the port is in use.
+UniqueDescriptor bind_port(uint16_t port) {
+  UniqueDescriptor probe(check_system_call(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
   const int enabled = 1;
   setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
   const sockaddr_in address{
       .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+  if (bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) return {};
+  return probe;
 }
 
 }  // namespace
@@ -60,7 +62,10 @@ uint16_t PortAllocator::get_port(const std::string& key) {
 }
 
 bool PortAllocator::reserve_port(uint16_t port) {
-  return reserve_block(port / block_size) && is_port_free(port);
+  UniqueDescriptor holder = reserve_block(port / block_size) ? bind_port(port) : UniqueDescriptor();
+  if (!holder.is_open()) return false;
+  port_holders_[port] = std::move(holder);
+  return true;
 }
 
 bool PortAllocator::reserve_block(int block_index) {

@@ -8,8 +8,8 @@
 
 namespace tracksplit {
 
-/// Assigns loopback ports that stay reserved while their node is down. They lie below the ephemeral range, so
-/// no outgoing connection takes them, and in blocks that no other allocator on this machine holds.
+/// Assigns loopback ports that stay reserved while their node is down. They lie in blocks that no other
+/// allocator on this machine holds.
 class PortAllocator {
  public:
   /// Loads and saves the assignments at `path`.
@@ -27,6 +27,9 @@ class PortAllocator {
   std::filesystem::path path_;
   std::map<std::string, uint16_t> ports_;
   std::map<int, UniqueDescriptor> block_locks_;
+  /// Bound but not listening. A server with SO_REUSEADDR can still take the port, but an outgoing connection
+  /// cannot, whatever the ephemeral range is.
+  std::map<uint16_t, UniqueDescriptor> port_holders_;
   int next_port_ = 0;
 };
 

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -66,6 +67,17 @@ TEST(PortAllocatorTest, AReservedPortIsExclusiveAndIsNotSaved) {
   EXPECT_FALSE(second.reserve_port(port));
   EXPECT_TRUE(first.reserve_port(port));
   EXPECT_EQ(read_text_file(directory.get_path() / "first"), "node " + std::to_string(port) + "\n");
+}
+
+TEST(PortAllocatorTest, AnOutgoingConnectionCannotTakeAPortBeforeItsServer) {
+  const TemporaryDirectory directory;
+  PortAllocator ports(directory.get_path() / "ports");
+  const uint16_t port = ports.get_port("node");
+  const UniqueDescriptor client(socket(AF_INET, SOCK_STREAM, 0));
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  EXPECT_NE(bind(client.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
+  EXPECT_TRUE(create_listening_socket("127.0.0.1:" + std::to_string(port)).is_open());
 }
 
 TEST(PortAllocatorTest, WaitsForAnExitingProcessToReleaseASavedPort) {
