@@ -37,8 +37,8 @@ captions. At 400 kbit/s the lowest rendition then arrives at about 230 kbit/s.
 | --- | --- | --- |
 | One freeze of 0.3 to 0.5 s at the start at 400 kbit/s, and a delay of 1.04 to 1.43 s just after it | The first picture is shown while the buffer fills, and the slow handshake raises the buffer | Steering during the first backlog, and one early seek, together: the greatest delay stayed at 1.07 s in the benchmark, and the freeze went from 532 to 440 ms, in single runs |
 | Over 2 s behind after a step | A keyframe and 100 ms of video are written before the queue shows. 100 kB are 2 s at 400 kbit/s | Nothing. A smaller rate buffer for the best rendition would bound the keyframe |
-| Firefox without video for 2.4 and 5.5 s after two of three steps to 400 kbit/s | Not traced. Probably TCP's loss recovery makes the link look too slow for the lowest video | Nothing |
-| One older picture in Firefox at a step | Not traced. Probably a decode-only frame of the switch | Nothing |
+| Firefox without video for 2.4 and 5.5 s after two of three steps to 400 kbit/s | In three traces, the frames of the best rendition that were already written took 2 to 3.5 s to arrive. Meanwhile the player opened three or four hedges, and each skip then restarted its MediaSource | Nothing. The player still hedges in the first seconds of a step, before it has seen any lag |
+| One older picture in Firefox at a step | It recurred in one of five traced steps, after a skip. Probably the element had started to play the new timeline, and the first seek then went back to its start | Nothing |
 | A paused edge freezes the picture for up to 317 ms at 1 Mbit/s | The hedge's handshake takes three round trips | Nothing |
 
 Synthetic channels have no lower renditions, and audio has only one, so stereo at 128 kbit/s does not fit in 150 kbit/s.
