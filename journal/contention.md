@@ -20,7 +20,7 @@ adf20e1 reports no stalls, so compare the gaps and not the violations.
 Most of the delay is the wait for a core after each wake-up, of which a frame has about a dozen. Since Linux 6.12 a thread may ask for a
 shorter time slice without a privilege, and then preempts sooner. Event loops and disk threads now ask for 0.1 ms. With 40 channels on eight
 cores and two busy loops each, that alone took the median from 19.8 to 11.6 ms and the p99 from 56 to 34 ms, in one run each. That trial gave
-the short slice to every thread. A higher priority would gain more, but needs a privilege.
+the short slice to every thread. The comparison above was not repeated with it. A higher priority would gain more, but needs a privilege.
 
 ## Stalls after a merger's failure
 

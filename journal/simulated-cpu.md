@@ -36,4 +36,5 @@ passed `starved_mergers`. Four other scenarios exceeded the 300 s of a seed on a
 
 The profile `shortages` scales each message's cost by 32, so that a seed takes about a second. That also scales the heartbeats, so its
 quotas add an idle node's measured use; without that, a quota could be less than an idle merger needs. The first suspension rule failed 16 of
-48 seeds, and b83a6e6 about a fifth. With other faults in addition and no limit on stalls, 1,000 of 1,000 seeds passed.
+48 seeds, and 132023c fails 43 of 300: 25 stalls, 16 needless suspensions and 2 late resumptions. The profile is therefore not in the
+test suite. With other faults in addition and no limit on stalls, 1,000 seeds passed on 679e7c5 and 250 on 132023c.
