@@ -60,7 +60,9 @@ export class PlaybackSteering {
       currentTime > buffered.end(lastIndex - 1) + MAX_STALL_DISTANCE_S);
     if (this.#phase === 'loading' || isAtHole) {
       const position = Math.min(targetPosition + SEEK_DURATION_S, buffered.end(lastIndex) - POSITION_ROUNDING_S);
-      video.currentTime = Math.max(position, lastStart + POSITION_ROUNDING_S);
+      const startPosition = Math.max(position, lastStart + POSITION_ROUNDING_S);
+      // On a slow link, the element may have played past that during the first backlog.
+      if (startPosition > currentTime) video.currentTime = startPosition;
       this.#phase = 'filling';
     }
     if (this.#phase === 'filling' && targetPosition < video.currentTime) return this.#holdPlayback();
