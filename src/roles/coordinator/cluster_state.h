@@ -50,6 +50,9 @@ struct NodeStatus {
   /// That of its latest RegisterNode.
   std::optional<Duration> start_time;
   NodeLoad load;
+  /// When `load` arrived, and the latest report with a `sync_delay` of at least slow_sync_delay.
+  Instant report_time = Instant::min();
+  Instant slow_sync_time = Instant::min();
   LoadHistory history;
   /// Mergers: empty until one has reported on its current connection.
   std::optional<StorageActivity> storage;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/core/timing.h"
+#include "roles/coordinator/quorum_loss.h"
 
 namespace tracksplit {
 namespace {
@@ -108,6 +109,8 @@ void NodeRegistry::handle_load(NodeId id, const NodeLoad& load) {
   NodeStatus& status = state_.get_status(id);
   status.stutter.add_report(load);
   status.load = load;
+  status.report_time = state_.now();
+  if (load.disk.sync_delay >= slow_sync_delay) status.slow_sync_time = state_.now();
   status.history.add_report(node->role, load, state_.count_channels(*node), state_.now());
 }
 

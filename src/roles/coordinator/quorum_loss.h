@@ -4,6 +4,9 @@
 
 namespace tracksplit {
 
+/// A vote and the first commit take up to three syncs. With these, a successor is faster than a failover.
+inline constexpr Duration slow_sync_delay = 200ms;
+
 /// Returns a refusal unless the coordinator's own view confirms what an ingest reports. `is_link_state_known`
 /// is false while most mergers are still reconnecting to this coordinator.
 std::optional<Error> check_quorum_loss(const ClusterState& state, const LostIncarnation& lost,

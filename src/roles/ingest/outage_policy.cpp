@@ -12,10 +12,17 @@ OutageAction OutagePolicy::decide_action(const ChannelOutage& outage, Instant no
       outage.has_failed_majority() ||
       (outage.leaderless_time >= quorum_loss_timeout_ && now >= recovery_end_time_);
   const bool is_request_due = now >= next_request_time_ || (is_loss_confirmed && !is_loss_confirmed_);
-  if (outage.stall_time >= failover_time && outage.is_coordinator_responsive && is_request_due &&
+  // Healthy mergers commit again just after they detect a failure. The coordinator knows whether a slow disk
+  // prevents that, and the output may have stalled before the merger failed, so it is asked early.
+  const bool is_failing_over =
+      outage.has_unconfirmed_failure || (!outage.unreachable_mergers.empty() && outage.leaderless_time > 0us);
+  const Duration min_stall_time = is_failing_over && !is_loss_confirmed ? failover_time / 2 : failover_time;
+  if (outage.stall_time >= min_stall_time && outage.is_coordinator_responsive && is_request_due &&
       !is_request_pending_) {
     is_request_pending_ = true;
     next_request_time_ = now + std::min(outage.stall_time / 4, failover_time);
+    if (outage.stall_time < failover_time)
+      next_request_time_ = std::min(next_request_time_, now + failover_time - outage.stall_time);
     is_loss_confirmed_ = is_loss_confirmed;
     return is_loss_confirmed_ ? OutageAction::request_successor : OutageAction::report_stall;
   }

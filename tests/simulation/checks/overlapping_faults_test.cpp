@@ -30,10 +30,9 @@ class OverlappingFaultsTest : public ScriptedRunTest, public testing::WithParamI
     return [&latency, normal_latency = std::exchange(latency, 700ms)] { latency = normal_latency; };
   }
 
-  /// The goal is 2 s, which some timings still miss; see journal/overlapping-faults.md.
   void expect_recovery() {
     run_for(4s);
-    EXPECT_LT(get_live_viewer().longest_gap / 1ms, 2600);
+    EXPECT_LT(get_live_viewer().longest_gap / 1ms, 2000);
     finish_run();
   }
 };

@@ -260,6 +260,47 @@ TEST_F(QuorumLossTest, SuccessorDoesNotWaitForLanesThatAreSlowToStart) {
   expect_live_viewer(1700ms);
 }
 
+class SlowFailoverTest : public QuorumLossTest {
+ protected:
+  static void set_sync_latency(SimulatedNode& merger, Duration latency) {
+    auto& options = merger.process->log_store->get_options();
+    options.min_sync_latency = options.max_sync_latency = latency;
+  }
+
+  /// Returns whether a successor exists 480 ms later, before an ordinary failover has used up its time.
+  bool fail_leader() {
+    run_for(600ms);
+    const Directory& directory = *get_cluster().list_nodes(Role::ingest).back()->process->directory;
+    const ChannelId incarnation = directory.find_channel_by_name("news")->id;
+    SimulatedCluster::cut_power(*list_replicas().front());
+    run_for(480ms);
+    return directory.find_channel_by_name("news")->id != incarnation;
+  }
+};
+
+TEST_F(SlowFailoverTest, SuccessorStartsEarlyBesideASlowDisk) {
+  start_run();
+  set_sync_latency(*list_replicas().back(), 250ms);
+  EXPECT_TRUE(fail_leader());
+}
+
+TEST_F(SlowFailoverTest, FailoverGetsItsTimeBesideAModeratelySlowDisk) {
+  start_run();
+  set_sync_latency(*list_replicas().back(), 150ms);
+  EXPECT_FALSE(fail_leader());
+}
+
+TEST_F(SlowFailoverTest, FailoverGetsItsTimeIfAllDisksAreSlow) {
+  // Only a merger with replicas measures its disk.
+  for (int index = 0; index < 5; ++index) {
+    plan.workloads.push_back(plan.workloads.front());
+    plan.workloads.back().request.name = fmt::format("other{}", index);
+  }
+  start_run();
+  for (SimulatedNode* merger : get_cluster().list_nodes(Role::merger)) set_sync_latency(*merger, 250ms);
+  EXPECT_FALSE(fail_leader());
+}
+
 TEST_F(QuorumLossTest, SuccessorStartsOnTwoMergersIfTheThirdIsUnfit) {
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
