@@ -10,7 +10,7 @@
 #include "media/gateway/media_gateway.h"
 #include "media/gateway/rtmp_connection.h"
 #include "media/gateway/srt_access.h"
-#include "roles/coordinator/request_expansion.h"
+#include "roles/coordinator/pipelines/request_expansion.h"
 #include "roles/ingest/ingest.h"
 
 namespace tracksplit {

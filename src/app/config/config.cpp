@@ -4,7 +4,7 @@
 
 #include "app/config/pipeline_config.h"
 #include "base/core/usable_cores.h"
-#include "roles/coordinator/builtin_pipelines.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
 
 namespace tracksplit {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include "adapters/stage/media_stage_configs.h"
-#include "roles/coordinator/builtin_pipelines.h"
-#include "roles/coordinator/pipeline_validation.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
+#include "roles/coordinator/pipelines/pipeline_validation.h"
 
 namespace tracksplit {
 namespace {

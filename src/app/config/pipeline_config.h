@@ -2,7 +2,7 @@
 
 #include "adapters/stage/synthetic_work.h"
 #include "app/config/config_table.h"
-#include "roles/coordinator/pipeline.h"
+#include "roles/coordinator/pipelines/pipeline.h"
 
 namespace tracksplit {
 

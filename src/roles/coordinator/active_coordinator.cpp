@@ -4,13 +4,13 @@
 
 #include "adapters/directory/control_link.h"
 #include "base/core/check.h"
-#include "roles/coordinator/access_control.h"
-#include "roles/coordinator/admission.h"
-#include "roles/coordinator/node_health.h"
-#include "roles/coordinator/quorum_loss.h"
-#include "roles/coordinator/reservation_change.h"
-#include "roles/coordinator/start_pacing.h"
-#include "roles/coordinator/stored_directory.h"
+#include "roles/coordinator/admission/admission.h"
+#include "roles/coordinator/admission/reservation_change.h"
+#include "roles/coordinator/admission/start_pacing.h"
+#include "roles/coordinator/channels/access_control.h"
+#include "roles/coordinator/channels/quorum_loss.h"
+#include "roles/coordinator/metadata/stored_directory.h"
+#include "roles/coordinator/nodes/node_health.h"
 
 namespace tracksplit {
 namespace {

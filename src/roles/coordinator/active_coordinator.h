@@ -1,15 +1,15 @@
 #pragma once
 
 #include "adapters/etcd/metadata_store.h"
-#include "roles/coordinator/channel_lifecycle.h"
-#include "roles/coordinator/cluster_monitor.h"
-#include "roles/coordinator/directory_publisher.h"
-#include "roles/coordinator/directory_recovery.h"
-#include "roles/coordinator/disk_space_shedder.h"
-#include "roles/coordinator/merger_fitness.h"
-#include "roles/coordinator/node_registry.h"
-#include "roles/coordinator/parameter_changes.h"
-#include "roles/coordinator/replica_mover.h"
+#include "roles/coordinator/channels/channel_lifecycle.h"
+#include "roles/coordinator/channels/disk_space_shedder.h"
+#include "roles/coordinator/channels/parameter_changes.h"
+#include "roles/coordinator/metadata/directory_publisher.h"
+#include "roles/coordinator/metadata/directory_recovery.h"
+#include "roles/coordinator/monitoring/cluster_monitor.h"
+#include "roles/coordinator/nodes/node_registry.h"
+#include "roles/coordinator/placement/merger_fitness.h"
+#include "roles/coordinator/placement/replica_mover.h"
 
 namespace tracksplit {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "roles/coordinator/builtin_pipelines.h"
-#include "roles/coordinator/processor_capacity.h"
+#include "roles/coordinator/admission/processor_capacity.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
 
 namespace tracksplit {
 

@@ -6,8 +6,8 @@
 #include "protocol/peer/activity_messages.h"
 #include "protocol/stored/cluster_event.h"
 #include "roles/coordinator/cluster_policy.h"
-#include "roles/coordinator/load_history.h"
-#include "roles/coordinator/stutter_history.h"
+#include "roles/coordinator/nodes/load_history.h"
+#include "roles/coordinator/nodes/stutter_history.h"
 
 namespace tracksplit {
 

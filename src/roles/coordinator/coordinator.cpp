@@ -5,10 +5,10 @@
 #include "adapters/directory/control_link.h"
 #include "adapters/status/status_document.h"
 #include "roles/coordinator/active_coordinator.h"
-#include "roles/coordinator/cluster_status.h"
-#include "roles/coordinator/leader_election.h"
-#include "roles/coordinator/pipeline_validation.h"
-#include "roles/coordinator/stored_directory.h"
+#include "roles/coordinator/metadata/leader_election.h"
+#include "roles/coordinator/metadata/stored_directory.h"
+#include "roles/coordinator/monitoring/cluster_status.h"
+#include "roles/coordinator/pipelines/pipeline_validation.h"
 
 namespace tracksplit {
 

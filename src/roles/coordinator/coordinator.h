@@ -5,8 +5,8 @@
 #include "adapters/directory/service.h"
 #include "adapters/etcd/metadata_store.h"
 #include "base/net/runtime.h"
-#include "roles/coordinator/cluster_monitor.h"
 #include "roles/coordinator/cluster_policy.h"
+#include "roles/coordinator/monitoring/cluster_monitor.h"
 
 namespace tracksplit {
 

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "adapters/stage/synthetic_work.h"
-#include "roles/coordinator/request_expansion.h"
+#include "roles/coordinator/pipelines/request_expansion.h"
 
 namespace tracksplit {
 namespace {

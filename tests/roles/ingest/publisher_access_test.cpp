@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "app/config/config.h"
-#include "roles/coordinator/request_expansion.h"
+#include "roles/coordinator/pipelines/request_expansion.h"
 #include "roles/ingest/fake_cluster.h"
 
 namespace tracksplit {

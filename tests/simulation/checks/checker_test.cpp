@@ -2,8 +2,8 @@
 
 #include "adapters/stage/synthetic_payload.h"
 #include "base/core/checksum.h"
-#include "roles/coordinator/builtin_pipelines.h"
-#include "roles/coordinator/request_expansion.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
+#include "roles/coordinator/pipelines/request_expansion.h"
 #include "simulation/cluster/channel_checker.h"
 
 namespace tracksplit {

@@ -9,7 +9,7 @@
 #include "protocol/client/client_messages.h"
 #include "protocol/peer/lease_messages.h"
 #include "protocol/peer/replication_messages.h"
-#include "roles/coordinator/builtin_pipelines.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
 
 namespace tracksplit {
 namespace {

@@ -1,6 +1,6 @@
 #include "adapters/stage/synthetic_work.h"
 #include "protocol/peer/lease_messages.h"
-#include "roles/coordinator/builtin_pipelines.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {

@@ -2,7 +2,7 @@
 
 #include "adapters/stage/synthetic_work.h"
 #include "app/admin/cluster_client.h"
-#include "roles/coordinator/builtin_pipelines.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/checks/scripted_run.h"
 
 namespace tracksplit {

@@ -3,8 +3,8 @@
 #include "adapters/stage/synthetic_payload.h"
 #include "adapters/stage/synthetic_work.h"
 #include "base/core/checksum.h"
-#include "roles/coordinator/lanes.h"
-#include "roles/coordinator/request_expansion.h"
+#include "roles/coordinator/admission/lanes.h"
+#include "roles/coordinator/pipelines/request_expansion.h"
 
 namespace tracksplit {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/publisher.h"
-#include "roles/coordinator/pipeline.h"
+#include "roles/coordinator/pipelines/pipeline.h"
 #include "simulation/cluster/log_checker.h"
 
 namespace tracksplit {

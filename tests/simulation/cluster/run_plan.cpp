@@ -2,7 +2,7 @@
 
 #include "adapters/stage/synthetic_work.h"
 #include "bench/scenario.h"
-#include "roles/coordinator/builtin_pipelines.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
 
 namespace tracksplit {
 namespace {

@@ -1,7 +1,7 @@
 #include "simulation/cluster/scenario_plan.h"
 
 #include "bench/scenario.h"
-#include "roles/coordinator/builtin_pipelines.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
 
 namespace tracksplit {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "client/publisher.h"
 #include "client/viewer.h"
-#include "roles/coordinator/builtin_pipelines.h"
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace tracksplit {

@@ -1,0 +1,133 @@
+#include "roles/coordinator/admission/admission.h"
+
+#include <fmt/format.h>
+
+#include "base/core/timing.h"
+#include "roles/coordinator/admission/start_pacing.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration capacity_retry_delay = 5s;
+constexpr Duration unavailable_retry_delay = control_timing.heartbeat_interval;
+
+using NodeList = std::vector<const NodeEntry*>;
+
+NodeList list_processors(const ClusterState& state, Source pool, NodeState node_state) {
+  const Role role = pool == Source::video ? Role::video_processor : Role::audio_processor;
+  NodeList nodes;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role == role && node.state == node_state) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+std::optional<Error> check_pool(const ClusterState& state, Source pool, const PoolUsage& usage) {
+  const auto refuse = [pool](std::string_view resource, const std::string& detail) {
+    return make_capacity_refusal(fmt::format("{} processor {}", get_pool_name(pool), resource), detail);
+  };
+  const NodeList nodes = list_processors(state, pool, NodeState::up);
+  if (nodes.empty()) {
+    if (list_processors(state, pool, NodeState::down).empty()) return refuse("pool", "node_count=0");
+    return make_unavailable_error(fmt::format("every {} processor is down", get_pool_name(pool)));
+  }
+  if (const auto shortage = compute_pool_capacity(state, pool).find_shortage(usage))
+    return refuse(shortage->resource, shortage->detail);
+  const size_t pressure_count =
+      std::ranges::count_if(nodes, [&](const NodeEntry* node) { return state.is_overloaded(node->id); });
+  if (pressure_count * 2 > nodes.size()) {
+    return refuse(
+        "CPU", fmt::format("{} of {} nodes measure sustained high pressure", pressure_count, nodes.size()));
+  }
+  return std::nullopt;
+}
+
+/// The first channel is exempt, so that a small machine can still run one.
+std::optional<Error> check_shared_cores(const ClusterState& state, int64_t added_microcores) {
+  const std::optional<double> limit = state.get_policy().max_stage_cores;
+  const int64_t reserved_microcores =
+      state.get_pool_usage(Source::video).microcores + state.get_pool_usage(Source::audio).microcores;
+  const double needed_cores = static_cast<double>(reserved_microcores + added_microcores) / 1e6;
+  if (!limit || reserved_microcores == 0 || added_microcores <= 0 || needed_cores <= *limit)
+    return std::nullopt;
+  return make_capacity_refusal(
+      "shared processor CPU",
+      fmt::format("needed_cores={:.3f} max_stage_cores={:.3f}", needed_cores, *limit));
+}
+
+}  // namespace
+
+ProcessorCapacity compute_pool_capacity(const ClusterState& state, Source pool) {
+  std::vector<PoolNode> nodes;
+  for (const NodeEntry* node : list_processors(state, pool, NodeState::up)) {
+    nodes.push_back({static_cast<int64_t>(node->capacity_microcores),
+                     static_cast<int64_t>(state.get_status(node->id).load.unreserved_microcores),
+                     node->max_item_count, node->zone});
+  }
+  return {std::move(nodes), state.get_policy().headroom};
+}
+
+std::optional<Error> check_processor_capacity(const ClusterState& state, const ChannelConfig& config,
+                                              const std::vector<TrackConfig>& released) {
+  int64_t added_microcores = 0;
+  for (const Source pool : all_sources) {
+    const auto is_in_pool = [pool](const TrackConfig& track) { return track.source == pool; };
+    const bool is_reserved = std::ranges::all_of(config.tracks, [&](const TrackConfig& track) {
+      return !is_in_pool(track) || std::ranges::count(released, track) != 0;
+    });
+    if (is_reserved) continue;
+    PoolUsage usage = state.get_pool_usage(pool);
+    for (const TrackConfig& track : released) {
+      if (is_in_pool(track)) usage.count_track(track, -1);
+    }
+    for (const TrackConfig& track : config.tracks) {
+      if (is_in_pool(track)) usage.count_track(track, 1);
+    }
+    if (auto refusal = check_pool(state, pool, usage)) return refusal;
+    added_microcores += usage.microcores - state.get_pool_usage(pool).microcores;
+  }
+  return check_shared_cores(state, added_microcores);
+}
+
+std::optional<Error> check_ingest_capacity(const ClusterState& state, NodeId ingest) {
+  const NodeEntry* node = state.get_view().find_node(ingest);
+  if (node == nullptr || !state.is_overloaded(ingest)) return std::nullopt;
+  if (const NodeEntry* spare = find_spare_ingest(state)) {
+    return Error{.code = ErrorCode::unavailable,
+                 .message = "this ingest is overloaded",
+                 .redirect = spare->client_address};
+  }
+  return make_capacity_refusal("ingest CPU (measured queueing delay)",
+                               fmt::format("ingest {:?} is overloaded, and no other has room", node->name));
+}
+
+const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& merger,
+                                    const ReplicaDemand& demand,
+                                    const std::optional<ReplicaDemand>& released) {
+  const NodeStatus& status = state.get_status(merger.id);
+  const auto exceeds = [](int64_t amount, uint64_t limit) {
+    return limit != 0 && std::cmp_greater(amount, limit);
+  };
+  const ReplicaDemand freed = released.value_or(ReplicaDemand{});
+  if (!released && exceeds(status.usage.replica_count + 1, merger.max_item_count)) return "merger replicas";
+  if (exceeds(status.usage.demand.kbps + demand.kbps - freed.kbps, merger.max_kbps))
+    return "merger bandwidth";
+  const int64_t disk_size = status.usage.demand.disk_bytes + demand.disk_bytes - freed.disk_bytes;
+  if (exceeds(disk_size, merger.max_disk_bytes) ||
+      std::cmp_greater(disk_size, status.load.disk.capacity.value_or(UINT64_MAX)))
+    return "merger disk";
+  return state.is_overloaded(merger.id) ? overloaded_merger_resource : status.ineligibility_reason;
+}
+
+Error make_capacity_refusal(std::string_view resource, std::string_view detail) {
+  return {.code = ErrorCode::capacity_exhausted,
+          .message = fmt::format("{} exhausted: {}", resource, detail),
+          .retry_after = capacity_retry_delay};
+}
+
+Error make_unavailable_error(std::string message) {
+  return {
+      .code = ErrorCode::unavailable, .message = std::move(message), .retry_after = unavailable_retry_delay};
+}
+
+}  // namespace tracksplit

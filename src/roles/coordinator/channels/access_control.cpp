@@ -1,0 +1,109 @@
+#include "roles/coordinator/channels/access_control.h"
+
+#include <fmt/format.h>
+
+#include "adapters/directory/directory.h"
+#include "base/core/channel_settings.h"
+#include "base/core/token_id.h"
+
+namespace tracksplit {
+namespace {
+
+/// Every snapshot of the directory carries the blocks.
+constexpr size_t max_block_count = 100'000;
+/// Backends revoke single tokens in bulk, which must leave room to stop channels and to revoke keys.
+constexpr size_t max_block_count_for_tokens = max_block_count / 2;
+constexpr size_t max_credential_id_size = 128;
+
+std::string describe_block(const AccessBlock& block) {
+  return fmt::format("{} {:?}", block.kind == BlockKind::channel ? "channel" : "token or key", block.name);
+}
+
+AdminReply announce_block(const ClusterState& state, const AccessBlock& block, std::string_view predicate) {
+  const std::string message = fmt::format("{} {}", describe_block(block), predicate);
+  state.record_event(ClusterEvent{.type = event_types::cluster_notice,
+                                  .channel = block.kind == BlockKind::channel ? block.name : "",
+                                  .text = message});
+  return {AdminOutcome::ok, message};
+}
+
+AdminReply add_block(ClusterState& state, const AccessBlock& block) {
+  const std::set<AccessBlock>& blocks = state.get_view().get_blocks();
+  const bool is_token = block.kind == BlockKind::credential && is_token_id(block.name);
+  const size_t limit = is_token ? max_block_count_for_tokens : max_block_count;
+  if (blocks.size() >= limit && !blocks.contains(block)) {
+    return {AdminOutcome::capacity_exhausted,
+            fmt::format("{} is not blocked: the directory has max_block_count={}; allow unused ones first",
+                        describe_block(block), limit)};
+  }
+  state.set_blocked(block, true);
+  return announce_block(state, block,
+                        fmt::format("is {}, and refused until it is allowed again",
+                                    block.kind == BlockKind::channel ? "stopping" : "revoked"));
+}
+
+}  // namespace
+
+AdminReply stop_channel(ClusterState& state, const std::string& name) {
+  const AccessBlock block{BlockKind::channel, name};
+  std::vector<ChannelEntry> incarnations;
+  for (const auto& [id, channel] : state.get_view().get_channels()) {
+    if (channel.name == name) incarnations.push_back(channel);
+  }
+  if (incarnations.empty() && !state.get_view().get_blocks().contains(block))
+    return {AdminOutcome::not_found, fmt::format("no channel is named {:?}", name)};
+  for (ChannelEntry& channel : incarnations) {
+    channel.is_stopped = true;
+    if (channel.state == ChannelState::live) {
+      channel.state = ChannelState::stopping;
+      state.record_event(make_channel_event(event_types::channel_stopping, channel,
+                                            fmt::format("is stopping: {}", stopped_channel_message)));
+    }
+    state.put_channel(std::move(channel));
+  }
+  return add_block(state, block);
+}
+
+AdminReply revoke_credential(ClusterState& state, const std::string& id) {
+  if (id.empty() || id.size() > max_credential_id_size) {
+    return {AdminOutcome::invalid_request,
+            fmt::format("the id has {} bytes; expected 1 to {}", id.size(), max_credential_id_size)};
+  }
+  return add_block(state, {BlockKind::credential, id});
+}
+
+AdminReply check_credential(const ClusterState& state, const TokenVerdict& verdict) {
+  const std::optional<std::string> refusal = find_token_refusal(verdict, state.get_view().get_blocks());
+  return {refusal ? AdminOutcome::conflict : AdminOutcome::ok, refusal.value_or("")};
+}
+
+AdminReply remove_block(ClusterState& state, const AccessBlock& block) {
+  if (!state.get_view().get_blocks().contains(block))
+    return {AdminOutcome::not_found, describe_block(block) + " is not blocked"};
+  state.set_blocked(block, false);
+  return announce_block(state, block, "is allowed again");
+}
+
+AdminReply adopt_channel(ClusterState& state, ChannelId id, const ChannelRequest& request) {
+  if (ChannelEntry channel = *state.get_view().find_channel(id); channel.config) {
+    ChannelConfig& config = *channel.config;
+    if (auto conflict = describe_conflict(request, config))
+      return {AdminOutcome::conflict, std::move(*conflict)};
+    config.defaults = apply_defaults(get_requested_settings(request), config.defaults);
+    config.is_created_by_operator = true;
+    config.operator_kbps = {request.rates.video.kbps, request.rates.audio.kbps};
+    state.put_channel(std::move(channel));
+  }
+  return {AdminOutcome::ok, fmt::format("the channel is live: incarnation={}", to_integer(id))};
+}
+
+void inherit_operator_settings(ChannelConfig& config, const ChannelEntry& previous) {
+  if (!previous.config || !previous.config->is_created_by_operator ||
+      describe_conflict(config.request, *previous.config))
+    return;
+  config.defaults = previous.config->defaults;
+  config.is_created_by_operator = true;
+  config.operator_kbps = previous.config->operator_kbps;
+}
+
+}  // namespace tracksplit

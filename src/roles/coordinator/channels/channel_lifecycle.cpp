@@ -1,0 +1,343 @@
+#include "roles/coordinator/channels/channel_lifecycle.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/core/reservation.h"
+#include "base/core/timing.h"
+#include "roles/coordinator/admission/admission.h"
+#include "roles/coordinator/admission/lanes.h"
+#include "roles/coordinator/admission/reservation_change.h"
+#include "roles/coordinator/admission/start_pacing.h"
+#include "roles/coordinator/channels/access_control.h"
+#include "roles/coordinator/channels/parameter_changes.h"
+#include "roles/coordinator/pipelines/request_expansion.h"
+#include "roles/coordinator/placement/placement.h"
+
+namespace tracksplit {
+namespace {
+
+/// Further starts queue, so that a burst cannot push every start past its timeout.
+constexpr size_t max_concurrent_start_count = 256;
+constexpr size_t max_queued_start_count = 20'000;
+constexpr size_t max_handler_count = 64;
+constexpr size_t max_channel_count = 100'000;
+constexpr Duration start_timeout = default_timing.get_operation_timeout();
+constexpr int max_attempt_count = 2;
+
+}  // namespace
+
+ChannelLifecycle::ChannelLifecycle(ClusterState& state, CoordinatorCounters& counters)
+    : state_(state), counters_(counters) {
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    if (channel.state == ChannelState::starting && channel.config) {
+      starts_[channel.name] = {.config = *channel.config, .attempt_count = 1};
+    }
+  }
+}
+
+void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId lost_incarnation, NodeId ingest,
+                                    OpenHandler on_open) {
+  if (state_.get_view().get_blocks().contains({BlockKind::channel, request.name}))
+    return on_open(Error{.code = ErrorCode::unauthorized, .message = stopped_channel_message});
+  if (const auto start = starts_.find(request.name); start != starts_.end()) {
+    if (start->second.handlers.size() >= max_handler_count) {
+      return on_open(make_unavailable_error(
+          fmt::format("max_waiting_request_count={} requests wait for this channel", max_handler_count)));
+    }
+    // A publisher whose request has timed out retries elsewhere, and its load follows the latest request.
+    if (ingest != NodeId::none) start->second.ingest = ingest;
+    return start->second.handlers.push_back(std::move(on_open));
+  }
+  const ChannelEntry* latest = state_.get_view().find_channel_by_name(request.name);
+  const bool is_live = latest != nullptr && latest->state == ChannelState::live;
+  if (is_live && latest->id != lost_incarnation) {
+    const ChannelId id = latest->id;
+    const auto refusal = latest->config ? raise_reservation(state_, id, request) : std::nullopt;
+    return refusal ? on_open(*refusal) : on_open(id);
+  }
+  if (queued_names_.size() >= max_queued_start_count) {
+    return on_open(
+        make_unavailable_error(fmt::format("max_queued_start_count={} reached", max_queued_start_count)));
+  }
+
+  Start start{
+      .lost_incarnation = lost_incarnation,
+      .is_continuation = lost_incarnation != ChannelId::none || (latest != nullptr && latest->is_interrupted),
+      .ingest = ingest};
+  try {
+    const bool keeps_reservation = start.is_continuation && latest != nullptr && latest->config;
+    start.config =
+        expand_request(keeps_reservation ? combine_reservations(request, latest->config->request) : request,
+                       state_.get_policy().pipelines, state_.get_policy().retention);
+    if (!keeps_reservation) start.unsplit_config = start.config;
+    start.config = keeps_reservation
+                       ? split_into_lanes(start.config, get_lane_counts(*latest->config))
+                       : choose_lanes(start.config, compute_pool_capacity(state_, Source::video), {});
+    if (keeps_reservation) inherit_parameters(start.config, *latest->config);
+    if (start.is_continuation && latest != nullptr) inherit_operator_settings(start.config, *latest);
+  } catch (const std::invalid_argument& error) {
+    return on_open(Error{.code = ErrorCode::invalid_request, .message = error.what()});
+  }
+  start.handlers.push_back(std::move(on_open));
+  // A broadcast that is under way adds no load, so it does not wait.
+  start.is_continuation ? queued_names_.push_front(request.name) : queued_names_.push_back(request.name);
+  is_pacing_ = is_pacing_ && !start.is_continuation;
+  starts_.emplace(request.name, std::move(start));
+  admit_queued_starts();
+}
+
+void ChannelLifecycle::handle_report(const ChannelReport& report) {
+  const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
+  const std::string name = channel.name;
+  if (channel.state != ChannelState::starting) {
+    if (report.timeline_limit) extend_timeline(channel, report);
+    if (report.is_ended && channel.state != ChannelState::ended) {
+      if (!report.end_reason.empty() && channel.shed_reason.empty())
+        shed_channel(channel.id, report.end_reason);
+      state_.set_channel_state(channel.id, ChannelState::ended);
+      if (!report.is_interrupted) end_broadcast(channel);
+    }
+    if (!channel.is_interrupted) cancel_successor(channel);
+    return;
+  }
+  // A successor goes live even if its pool is full, because its predecessor may hold the processors until the
+  // successor interrupts it.
+  if (report.is_started || (report.exhausted_pool && channel.follows_interruption)) {
+    state_.set_channel_state(report.channel, report.is_ended ? ChannelState::ended : ChannelState::live);
+    ++counters_.admitted_channel_count;
+    count_start(state_, channel.replicas);
+    interrupt_predecessors(channel);
+    if (channel.is_stopped) stop_channel(channel.id, stopped_channel_message);
+    finish_start(name, report.channel);
+  } else if (report.exhausted_pool) {
+    withdraw_start(report.channel, "no processor accepts one of its tracks");
+    finish_start(
+        name, make_capacity_refusal(fmt::format("{} processor pool", get_pool_name(*report.exhausted_pool)),
+                                    "no processor accepts a track of the channel"));
+  }
+  admit_queued_starts();
+}
+
+void ChannelLifecycle::extend_timeline(ChannelEntry channel, const ChannelReport& report) {
+  if (report.timeline_limit <= channel.timeline_limit && report.session_id == channel.session_id) return;
+  channel.timeline_limit = std::max(channel.timeline_limit, report.timeline_limit);
+  channel.session_id = report.session_id;
+  channel.timestamp_offset = report.timestamp_offset;
+  state_.put_channel(std::move(channel));
+}
+
+// Withdraws a pending successor of `channel`, whose leader has reported and seems to have a quorum. The
+// publisher stays on `channel` and loses no unit.
+void ChannelLifecycle::cancel_successor(const ChannelEntry& channel) {
+  const auto start = starts_.find(channel.name);
+  if (start == starts_.end() || start->second.lost_incarnation != channel.id) return;
+  // A leader also reports for a second after it has lost its followers, and while they commit too slowly.
+  const auto is_failing = [this](NodeId merger) {
+    if (state_.get_node_state(merger) == NodeState::lost) return true;
+    const NodeStatus& status = state_.get_status(merger);
+    return !status.is_connected || status.is_suspected ||
+           (state_.is_available(merger) && status.was_evacuated);
+  };
+  if (std::ranges::count_if(channel.replicas, is_failing) +
+          std::ranges::count_if(channel.retiring, is_failing) >
+      1)
+    return;
+  constexpr const char* reason = "the previous incarnation has a quorum again";
+  const ChannelEntry& latest = *state_.get_view().find_channel_by_name(channel.name);
+  if (latest.state == ChannelState::starting) withdraw_start(latest.id, reason);
+  std::erase(queued_names_, channel.name);
+  finish_start(channel.name, make_unavailable_error(reason));
+}
+
+void ChannelLifecycle::end_broadcast(const ChannelEntry& channel) {
+  ChannelEntry latest = *state_.get_view().find_channel_by_name(channel.name);
+  if (latest.id != channel.id && std::exchange(latest.follows_interruption, false))
+    state_.put_channel(std::move(latest));
+}
+
+// Predecessors are interrupted only once `successor` has started, so a failed start leaves them running.
+void ChannelLifecycle::interrupt_predecessors(const ChannelEntry& successor) {
+  const auto& channels = state_.get_view().get_channels();
+  for (auto item = channels.lower_bound(successor.timeline_start); item->first < successor.id; ++item) {
+    const ChannelEntry& channel = item->second;
+    if (channel.state != ChannelState::live || channel.name != successor.name) continue;
+    ++counters_.superseded_channel_count;
+    state_.record_event(
+        fmt::format("channel {:?} incarnation={} has no quorum and continues as incarnation={}", channel.name,
+                    to_integer(channel.id), to_integer(successor.id)));
+    state_.interrupt_channel(channel.id, ChannelState::stopping);
+  }
+}
+
+void ChannelLifecycle::stop_channel(ChannelId id, std::string_view reason) {
+  const ChannelEntry* channel = state_.get_view().find_channel(id);
+  if (channel == nullptr || channel->state != ChannelState::live) return;
+  state_.record_event(
+      make_channel_event(event_types::channel_stopping, *channel, fmt::format("is stopping: {}", reason)));
+  state_.set_channel_state(id, ChannelState::stopping);
+}
+
+void ChannelLifecycle::shed_channel(ChannelId id, const std::string& reason) {
+  ++counters_.shed_channel_count;
+  ChannelEntry channel = *state_.get_view().find_channel(id);
+  channel.shed_reason = reason;
+  state_.put_channel(std::move(channel));
+  stop_channel(id, reason);
+}
+
+void ChannelLifecycle::check_timeouts(bool is_link_state_known) {
+  const auto is_lost = [&](NodeId merger) { return state_.get_node_state(merger) == NodeState::lost; };
+  const auto is_disconnected = [&](NodeId merger) {
+    return is_lost(merger) || !state_.get_status(merger).is_connected;
+  };
+  std::vector<std::pair<ChannelId, std::string_view>> failed_starts;
+  std::vector<ChannelId> expired;
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    const Duration age = state_.now() - state_.get_status(id).state_time;
+    if (channel.state == ChannelState::starting) {
+      if (is_link_state_known && std::ranges::any_of(channel.replicas, is_disconnected)) {
+        failed_starts.emplace_back(id, "one of its mergers is unreachable");
+      } else if (age >= start_timeout) {
+        failed_starts.emplace_back(id, "its leader reported no start in time");
+      }
+    } else if (channel.state == ChannelState::ended) {
+      const Duration retention = channel.config ? channel.config->retention : state_.get_policy().retention;
+      // The entry of an interrupted broadcast keeps its timeline and its viewers until the publisher returns.
+      const bool awaits_publisher =
+          channel.is_interrupted && state_.get_view().find_channel_by_name(channel.name) == &channel;
+      if (age >= retention && (!awaits_publisher || age >= publisher_timeout)) expired.push_back(id);
+    }
+    if (channel.last_copy != NodeId::none || is_lost(channel.replicas.front()))
+      last_copies_.check_channel(channel);
+  }
+  last_copies_.expire_reports();
+  for (const ChannelId id : expired) remove_expired_channel(id);
+  for (const auto& [id, reason] : failed_starts) retry_start(id, reason);
+  is_pacing_ = false;
+  admit_queued_starts();
+}
+
+void ChannelLifecycle::remove_expired_channel(ChannelId id) {
+  const ChannelEntry expired = *state_.get_view().find_channel(id);
+  state_.remove_channel(id);
+  if (expired.is_interrupted) return;
+  // The broadcast has ended, so the viewers of a predecessor that remains must not wait for a continuation.
+  const auto& channels = state_.get_view().get_channels();
+  for (auto item = channels.lower_bound(expired.timeline_start); item != channels.lower_bound(id); ++item) {
+    if (item->second.name != expired.name) continue;
+    ChannelEntry predecessor = item->second;
+    if (std::exchange(predecessor.is_interrupted, false)) state_.put_channel(std::move(predecessor));
+  }
+}
+
+void ChannelLifecycle::admit_queued_starts() {
+  if (is_pacing_) return;
+  size_t index = 0;
+  while (index < queued_names_.size() && starts_.size() - queued_names_.size() < max_concurrent_start_count) {
+    const std::string name = queued_names_[index];
+    Start& start = starts_.at(name);
+    const NodeId unmeasured_node =
+        start.is_continuation ? NodeId::none : find_unmeasured_node(state_, start.config, start.ingest);
+    if (unmeasured_node != NodeId::none) {
+      is_pacing_ = true;
+      // Only the publishers of another ingest may pass.
+      if (unmeasured_node != start.ingest) return;
+      ++index;
+      continue;
+    }
+    const auto refusal = admit_start(start);
+    // The capacity may only be on its way to this coordinator.
+    if (refusal && state_.is_awaiting_nodes) return;
+    queued_names_.erase(queued_names_.begin() + static_cast<ptrdiff_t>(index));
+    if (refusal) finish_start(name, *refusal);
+  }
+}
+
+std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
+  if (state_.get_view().get_channels().size() >= max_channel_count) {
+    return make_capacity_refusal("directory", fmt::format("max_channel_count={}", max_channel_count));
+  }
+  if (!start.is_continuation) {
+    if (auto refusal = check_ingest_capacity(state_, start.ingest)) return refusal;
+  }
+  if (start.unsplit_config) {
+    start.config.tracks = choose_lanes(*start.unsplit_config, compute_pool_capacity(state_, Source::video),
+                                       state_.get_pool_usage(Source::video))
+                              .tracks;
+  }
+  // A channel that continues on a new incarnation keeps its processor reservation.
+  const ChannelEntry* predecessor = find_predecessor(start);
+  const bool has_reservation = predecessor != nullptr && predecessor->state == ChannelState::live &&
+                               predecessor->config && predecessor->config->tracks == start.config.tracks;
+  if (!has_reservation) {
+    if (auto refusal = check_processor_capacity(state_, start.config)) return refusal;
+  }
+  const bool follows_interruption =
+      predecessor != nullptr && (predecessor->state == ChannelState::live || predecessor->is_interrupted);
+  auto placement = choose_replicas(state_, compute_replica_demand(start.config), start.ingest,
+                                   follows_interruption ? predecessor : nullptr);
+  if (const Error* refusal = std::get_if<Error>(&placement)) return *refusal;
+  const ChannelEntry* latest = state_.get_view().find_channel_by_name(start.config.request.name);
+  const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
+  ChannelEntry channel = *state_.get_view().find_channel(id);
+  if (latest != nullptr) channel.priority = latest->priority;
+  count_start(state_, {start.ingest});
+  count_processor_start(state_);
+  if (predecessor != nullptr) {
+    channel.timeline_start = predecessor->timeline_start;
+    channel.follows_interruption = follows_interruption;
+    channel.has_two_voters = channel.replicas.size() < replication_factor;
+    channel.timeline_floor = predecessor->timeline_limit;
+    if (channel.timeline_floor) channel.timeline_limit = *channel.timeline_floor + timeline_reservation;
+    channel.session_id = predecessor->session_id;
+    channel.timestamp_offset = predecessor->timestamp_offset;
+  } else if (latest == nullptr && start.lost_incarnation != ChannelId::none) {
+    channel.timeline_start = std::min(start.lost_incarnation, id);
+  }
+  state_.put_channel(std::move(channel));
+  ++start.attempt_count;
+  return std::nullopt;
+}
+
+const ChannelEntry* ChannelLifecycle::find_predecessor(const Start& start) const {
+  const ChannelEntry* latest = state_.get_view().find_channel_by_name(start.config.request.name);
+  if (latest == nullptr) return nullptr;
+  const bool is_named =
+      start.lost_incarnation != ChannelId::none && latest->timeline_start <= start.lost_incarnation;
+  return is_named || latest->state == ChannelState::live || latest->is_interrupted ? latest : nullptr;
+}
+
+void ChannelLifecycle::withdraw_start(ChannelId id, std::string_view reason) {
+  spdlog::warn("withdrew the start of channel {:?} incarnation={}: {}",
+               state_.get_view().find_channel(id)->name, to_integer(id), reason);
+  ++counters_.withdrawn_start_count;
+  state_.remove_channel(id);
+}
+
+void ChannelLifecycle::retry_start(ChannelId id, std::string_view reason) {
+  const std::string name = state_.get_view().find_channel(id)->name;
+  withdraw_start(id, reason);
+  const auto start = starts_.find(name);
+  if (start == starts_.end()) return;
+  if (start->second.handlers.empty() || start->second.attempt_count >= max_attempt_count) {
+    return finish_start(name, make_unavailable_error(fmt::format("the channel did not start: {}", reason)));
+  }
+  queued_names_.push_front(name);
+}
+
+void ChannelLifecycle::finish_start(const std::string& name, OpenResult result) {
+  const auto start = starts_.extract(name);
+  if (start.empty()) return;
+  if (const Error* error = std::get_if<Error>(&result);
+      error && error->code == ErrorCode::capacity_exhausted) {
+    // A refusal is final for the publisher, so a channel that was already admitted is told to retry instead.
+    if (start.mapped().is_continuation) {
+      result = make_unavailable_error(error->message);
+    } else {
+      ++counters_.refused_channel_count;
+    }
+  }
+  for (const OpenHandler& handler : start.mapped().handlers) handler(result);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+
+#include "roles/coordinator/channels/last_copy_selector.h"
+#include "roles/coordinator/cluster_state.h"
+#include "roles/coordinator/coordinator_counters.h"
+
+namespace tracksplit {
+
+/// Takes channels from admission through starting, live, stopping and ended to removal.
+class ChannelLifecycle {
+ public:
+  using OpenResult = std::variant<ChannelId, Error>;
+  /// Runs once, possibly inside open_channel. The result is not committed yet.
+  using OpenHandler = std::function<void(const OpenResult&)>;
+
+  ChannelLifecycle(ClusterState& state, CoordinatorCounters& counters);
+
+  /// `ingest` is none for an operator's request.
+  void open_channel(const ChannelRequest& request, ChannelId lost_incarnation, NodeId ingest,
+                    OpenHandler on_open);
+  /// `report` must name a channel of the view.
+  void handle_report(const ChannelReport& report);
+  void handle_orphan_report(NodeId merger, const ChannelReport& report) {
+    last_copies_.handle_report(merger, report);
+  }
+  /// Makes the leader of a live channel end it.
+  void stop_channel(ChannelId id, std::string_view reason);
+  /// Like stop_channel, but the publisher gets `reason` with capacity_exhausted.
+  void shed_channel(ChannelId id, const std::string& reason);
+  /// `id` must have ended.
+  void remove_expired_channel(ChannelId id);
+  /// Withdraws overdue starts and removes expired channels. `is_link_state_known` is false while nodes are
+  /// still reconnecting to this coordinator.
+  void check_timeouts(bool is_link_state_known);
+
+ private:
+  struct Start {
+    ChannelConfig config;
+    /// Set unless the lanes are inherited. They are chosen again at admission, for the space that is free
+    /// then.
+    std::optional<ChannelConfig> unsplit_config;
+    ChannelId lost_incarnation = ChannelId::none;
+    /// The broadcast comes from an earlier incarnation, even if that is no longer live.
+    bool is_continuation = false;
+    NodeId ingest = NodeId::none;
+    int attempt_count = 0;
+    std::vector<OpenHandler> handlers;
+  };
+
+  void admit_queued_starts();
+  std::optional<Error> admit_start(Start& start);
+  /// Returns the latest incarnation of the name, if `start` continues its timeline.
+  const ChannelEntry* find_predecessor(const Start& start) const;
+  void interrupt_predecessors(const ChannelEntry& successor);
+  void cancel_successor(const ChannelEntry& channel);
+  /// The stream of `channel` has ended regularly, so a successor need not wait for its publisher.
+  void end_broadcast(const ChannelEntry& channel);
+  void extend_timeline(ChannelEntry channel, const ChannelReport& report);
+  /// Removes a starting channel. Nothing has been published to it, because no ingest has received its id.
+  void withdraw_start(ChannelId id, std::string_view reason);
+  void retry_start(ChannelId id, std::string_view reason);
+  void finish_start(const std::string& name, OpenResult result);
+
+  ClusterState& state_;
+  CoordinatorCounters& counters_;
+  LastCopySelector last_copies_{state_};
+  std::map<std::string, Start> starts_;
+  std::deque<std::string> queued_names_;
+  /// The queued starts wait for load reports, so only check_timeouts() examines them again.
+  bool is_pacing_ = false;
+};
+
+}  // namespace tracksplit

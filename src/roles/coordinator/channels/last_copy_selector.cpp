@@ -1,0 +1,90 @@
+#include "roles/coordinator/channels/last_copy_selector.h"
+
+#include <fmt/format.h>
+
+#include "adapters/directory/orphans.h"
+
+namespace tracksplit {
+namespace {
+
+/// A replica that has stopped reporting may have a leader again.
+constexpr Duration report_lifetime = 3 * orphan_report_interval;
+
+bool has_pending_output(const ChannelEntry& channel) {
+  return channel.state == ChannelState::live || channel.state == ChannelState::stopping;
+}
+
+}  // namespace
+
+void LastCopySelector::handle_report(NodeId merger, const ChannelReport& report) {
+  copies_[{report.channel, merger}] = {*report.orphan, report.settled_placement_version, state_.now()};
+  check_channel(*state_.get_view().find_channel(report.channel));
+}
+
+const OrphanReport* LastCopySelector::find_report(const ChannelEntry& channel, NodeId merger) const {
+  const auto found = copies_.find({channel.id, merger});
+  // A merger that has restarted since its report may have been rolled back, and `has_quorum` holds only for
+  // the placement that it knew.
+  const bool is_valid = found != copies_.end() &&
+                        found->second.report_time > state_.get_status(merger).disconnect_time &&
+                        found->second.placement_version == channel.placement_version;
+  return is_valid ? &found->second.report : nullptr;
+}
+
+void LastCopySelector::check_channel(const ChannelEntry& channel) {
+  const auto& nodes = state_.get_view().get_nodes();
+  if (channel.state == ChannelState::starting) return;
+  const std::vector<NodeId> holders = list_remaining_holders(channel, nodes);
+  if (holders.empty() && has_pending_output(channel)) {
+    state_.record_event(fmt::format("channel {:?} incarnation={} has ended: all of its mergers are lost",
+                                    channel.name, to_integer(channel.id)));
+    return state_.interrupt_channel(channel.id, ChannelState::ended);
+  }
+
+  NodeId last_copy = NodeId::none;
+  const OrphanReport* best_report = nullptr;
+  bool has_all_reports = true;
+  for (const NodeId merger : holders) {
+    const OrphanReport* report = find_report(channel, merger);
+    if (report != nullptr && (best_report == nullptr || *report > *best_report ||
+                              (*report == *best_report && merger == channel.last_copy)))
+      std::tie(last_copy, best_report) = std::pair(merger, report);
+    if (report != nullptr) continue;
+    has_all_reports = false;
+    // A connected merger that sends no report has a leader.
+    if (!state_.get_status(merger).is_connected) continue;
+    last_copy = NodeId::none;
+    break;
+  }
+  // A less current copy must not end the output while a more current one may return.
+  if (channel.has_lost_majority && !has_all_reports) return;
+  // Only a replica itself knows that it cannot vote, so every holder of the most current log is asked.
+  const auto reports_no_quorum = [&](NodeId merger) {
+    return *find_report(channel, merger) ==
+           OrphanReport{best_report->last_term, best_report->last_index, /*has_quorum=*/false};
+  };
+  const bool loses_majority = !channel.has_lost_majority && has_all_reports &&
+                              std::ranges::any_of(holders, reports_no_quorum) &&
+                              has_lost_holder(channel, nodes);
+  // A live log with several holders is probably in an election, which a last copy would only prolong for
+  // edges.
+  if (channel.state == ChannelState::live && holders.size() > 1 && !loses_majority) last_copy = NodeId::none;
+  if (last_copy == channel.last_copy && !loses_majority) return;
+
+  ChannelEntry updated = channel;
+  updated.last_copy = last_copy;
+  updated.has_lost_majority |= loses_majority;
+  state_.put_channel(std::move(updated));
+  if (!loses_majority) return;
+  state_.record_event(
+      fmt::format("channel {:?} incarnation={} has lost a majority of its mergers; {:?} serves its last copy",
+                  channel.name, to_integer(channel.id), state_.get_view().find_node(last_copy)->name));
+  if (has_pending_output(channel)) state_.interrupt_channel(channel.id, ChannelState::stopping);
+}
+
+void LastCopySelector::expire_reports() {
+  std::erase_if(
+      copies_, [this](const auto& item) { return state_.now() - item.second.report_time > report_lifetime; });
+}
+
+}  // namespace tracksplit

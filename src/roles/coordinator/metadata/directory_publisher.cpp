@@ -1,0 +1,125 @@
+#include "roles/coordinator/metadata/directory_publisher.h"
+
+#include "adapters/directory/control_link.h"
+#include "roles/coordinator/cluster_state.h"
+
+namespace tracksplit {
+namespace {
+
+Bytes encode_without_configs(DirectoryUpdate update) {
+  for (ChannelEntry& channel : update.channels) channel.config.reset();
+  return encode_to_bytes(update);
+}
+
+bool needs_config(const DirectoryPublisher::Subscriber& subscriber, const ChannelEntry& channel) {
+  return channel.config &&
+         (subscriber.role == Role::ingest || contains_node(channel.replicas, subscriber.node) ||
+          contains_node(channel.retiring, subscriber.node));
+}
+
+/// A processor needs its own entry, and those of the mergers that it must fence.
+bool is_needed_by_processor(NodeId processor, const NodeEntry& node) {
+  return node.id == processor || node.state == NodeState::lost;
+}
+
+}  // namespace
+
+DirectoryPublisher::DirectoryPublisher(LinkPool& links, DirectoryUpdate snapshot)
+    : links_(links), changes_(Changes{snapshot.version}) {
+  view_.apply_update(std::move(snapshot));
+}
+
+void DirectoryPublisher::add_subscriber(Link& link, const RegisterNode& registration) {
+  const Subscriber subscriber{registration.node.id, registration.node.role};
+  subscribers_[link.get_id()] = subscriber;
+  if (is_processor(subscriber.role)) {
+    DirectoryUpdate update = make_empty_update();
+    update.is_snapshot = true;
+    for (const auto& [id, node] : view_.get_nodes()) {
+      if (is_needed_by_processor(subscriber.node, node)) update.nodes.push_back(node);
+    }
+    return link.send(update);
+  }
+  const auto send_config = [&](const ChannelEntry& channel) {
+    if (needs_config(subscriber, channel)) link.send(ChannelConfigNotice{channel.id, *channel.config});
+  };
+  if (registration.has_configs && changes_ && registration.version == changes_->base_version) {
+    DirectoryUpdate update = make_update(*changes_);
+    std::ranges::for_each(update.channels, send_config);
+    return link.send(EncodedDirectoryUpdate{{encode_without_configs(std::move(update))}});
+  }
+  for (const auto& [id, channel] : view_.get_channels()) send_config(channel);
+  if (encoded_snapshot_.empty()) encoded_snapshot_ = encode_without_configs(view_.make_snapshot());
+  link.send(EncodedDirectoryUpdate{{encoded_snapshot_}});
+}
+
+void DirectoryPublisher::publish(const DirectoryUpdate& update) {
+  DirectoryUpdate processor_update{.version = update.version, .next_channel_id = update.next_channel_id};
+  for (const NodeId id : update.removed_nodes) {
+    const NodeEntry* node = view_.find_node(id);
+    if (node != nullptr && node->state == NodeState::lost) processor_update.removed_nodes.push_back(id);
+  }
+  // A node keeps a configuration that it has, so only a changed one is sent again.
+  std::map<ChannelId, ChannelEntry> previous_entries;
+  for (const ChannelEntry& channel : update.channels) {
+    const ChannelEntry* previous = view_.find_channel(channel.id);
+    if (previous != nullptr && previous->config == channel.config)
+      previous_entries.emplace(channel.id, *previous);
+  }
+  record_changes(update);
+  view_.apply_update(update);
+  encoded_snapshot_ = {};
+  const EncodedDirectoryUpdate encoded{{encode_without_configs(update)}};
+  for (const auto& [link_id, subscriber] : subscribers_) {
+    Link* link = links_.find(link_id);
+    if (link == nullptr) continue;
+    if (!is_processor(subscriber.role)) {
+      for (const ChannelEntry& channel : update.channels) {
+        if (!needs_config(subscriber, channel)) continue;
+        const auto previous = previous_entries.find(channel.id);
+        if (previous == previous_entries.end() || !needs_config(subscriber, previous->second))
+          link->send(ChannelConfigNotice{channel.id, *channel.config});
+      }
+      link->send(encoded);
+    } else {
+      processor_update.nodes.clear();
+      for (const NodeEntry& node : update.nodes) {
+        if (is_needed_by_processor(subscriber.node, node)) processor_update.nodes.push_back(node);
+      }
+      if (!processor_update.nodes.empty() || !processor_update.removed_nodes.empty())
+        link->send(processor_update);
+    }
+  }
+}
+
+void DirectoryPublisher::record_changes(const DirectoryUpdate& update) {
+  if (!changes_) return;
+  for (const NodeEntry& node : update.nodes) changes_->nodes.insert(node.id);
+  for (const ChannelEntry& channel : update.channels) changes_->channels.insert(channel.id);
+  changes_->nodes.insert(update.removed_nodes.begin(), update.removed_nodes.end());
+  changes_->channels.insert(update.removed_channels.begin(), update.removed_channels.end());
+  const bool is_larger_than_snapshot = changes_->nodes.size() + changes_->channels.size() >
+                                       view_.get_nodes().size() + view_.get_channels().size();
+  if (is_larger_than_snapshot || update.is_snapshot || !update.blocks.empty() ||
+      !update.removed_blocks.empty())
+    changes_.reset();
+}
+
+DirectoryUpdate DirectoryPublisher::make_update(const Changes& changes) const {
+  DirectoryUpdate update = make_empty_update();
+  for (const NodeId id : changes.nodes) {
+    const NodeEntry* node = view_.find_node(id);
+    node != nullptr ? update.nodes.push_back(*node) : update.removed_nodes.push_back(id);
+  }
+  for (const ChannelId id : changes.channels) {
+    const ChannelEntry* channel = view_.find_channel(id);
+    channel != nullptr ? update.channels.push_back(*channel) : update.removed_channels.push_back(id);
+  }
+  return update;
+}
+
+DirectoryUpdate DirectoryPublisher::make_empty_update() const {
+  return {.version = view_.get_version(), .next_channel_id = view_.get_next_channel_id()};
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,64 @@
+#include "roles/coordinator/metadata/stored_directory.h"
+
+#include <fmt/format.h>
+
+#include "roles/coordinator/metadata/stored_value.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr std::string_view cluster_key = "cluster";
+constexpr std::string_view node_prefix = "node/";
+constexpr std::string_view channel_prefix = "channel/";
+constexpr std::string_view block_prefix = "block/";
+
+struct ClusterRecord {
+  ViewVersion version;
+  ChannelId next_channel_id = ChannelId::none;
+};
+
+template <class Id>
+std::string make_key(std::string_view prefix, Id id) {
+  return fmt::format("{}{:016x}", prefix, to_integer(id));
+}
+
+std::string make_key(const AccessBlock& block) {
+  return fmt::format("{}{}/{}", block_prefix, to_integer(block.kind), block.name);
+}
+
+}  // namespace
+
+std::vector<StoreWrite> encode_store_writes(const DirectoryUpdate& update) {
+  std::vector<StoreWrite> writes{
+      {std::string(cluster_key), encode_value(ClusterRecord{update.version, update.next_channel_id})}};
+  for (const NodeEntry& node : update.nodes)
+    writes.push_back({make_key(node_prefix, node.id), encode_value(node)});
+  for (const NodeId id : update.removed_nodes) writes.push_back({make_key(node_prefix, id), ""});
+  for (const ChannelEntry& channel : update.channels) {
+    writes.push_back({make_key(channel_prefix, channel.id), encode_value(channel)});
+  }
+  for (const ChannelId id : update.removed_channels) writes.push_back({make_key(channel_prefix, id), ""});
+  for (const AccessBlock& block : update.blocks) writes.push_back({make_key(block), encode_value(block)});
+  for (const AccessBlock& block : update.removed_blocks) writes.push_back({make_key(block), ""});
+  return writes;
+}
+
+DirectoryUpdate decode_store_entries(const std::vector<StoreWrite>& entries) {
+  DirectoryUpdate snapshot{.is_snapshot = true};
+  for (const StoreWrite& entry : entries) {
+    if (entry.key == cluster_key) {
+      const auto record = decode_value<ClusterRecord>(entry);
+      snapshot.version = record.version;
+      snapshot.next_channel_id = record.next_channel_id;
+    } else if (entry.key.starts_with(node_prefix)) {
+      snapshot.nodes.push_back(decode_value<NodeEntry>(entry));
+    } else if (entry.key.starts_with(channel_prefix)) {
+      snapshot.channels.push_back(decode_value<ChannelEntry>(entry));
+    } else if (entry.key.starts_with(block_prefix)) {
+      snapshot.blocks.push_back(decode_value<AccessBlock>(entry));
+    }
+  }
+  return snapshot;
+}
+
+}  // namespace tracksplit

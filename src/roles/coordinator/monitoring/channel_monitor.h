@@ -1,0 +1,52 @@
+#pragma once
+
+#include "adapters/etcd/metadata_store.h"
+#include "roles/coordinator/cluster_state.h"
+#include "roles/coordinator/monitoring/channel_health.h"
+
+namespace tracksplit {
+
+/// Keeps the one verdict on each live channel that commands, the API, the dashboard and the metrics show, and
+/// records an event when it changes. What was announced is stored with those events, so that the next active
+/// coordinator neither repeats a problem nor omits its recovery.
+class ChannelMonitor {
+ public:
+  /// Further changes are announced with the next transaction.
+  static constexpr size_t max_write_count = 256;
+
+  ChannelMonitor(ClusterState& state, const std::vector<StoreWrite>& stored_entries);
+
+  /// `now` is the observed time, here and below.
+  void add_report(NodeId node, const ReportActivity& report, Instant now);
+  void check_channels(Instant now);
+  void take_writes(std::vector<StoreWrite>& writes);
+
+  /// Null unless the channel is live and has been checked.
+  const ChannelHealth* find_health(const ChannelEntry& channel) const;
+  /// The worst first. After an election they are the predecessor's, until the channel has been judged again.
+  std::vector<ChannelProblem> list_problems(const ChannelEntry& channel) const;
+  /// The name of its worst problem, or else "healthy", "unknown", "stopped" or the name of its state.
+  const char* get_condition(const ChannelEntry& channel) const;
+
+ private:
+  /// The problems that a channel has had since it last recovered.
+  struct Incident {
+    std::vector<std::string> problem_names;
+    /// Since then, none of them has been present.
+    std::optional<Instant> improvement_time;
+    /// An earlier coordinator announced it, and this one has no verdict yet.
+    bool is_inherited = false;
+  };
+
+  /// Returns null unless the channel is live.
+  ChannelHealth* find_or_add_health(const ChannelEntry* channel, Instant now);
+  ReplicaHealth assess_replicas(const ChannelEntry& channel) const;
+  void announce_changes(const ChannelEntry& channel, const ChannelHealth& health, Instant now);
+
+  ClusterState& state_;
+  std::map<ChannelId, ChannelHealth> healths_;
+  std::map<ChannelId, Incident> incidents_;
+  std::set<ChannelId> changed_incidents_;
+};
+
+}  // namespace tracksplit

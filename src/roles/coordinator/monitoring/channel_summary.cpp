@@ -1,0 +1,159 @@
+#include "roles/coordinator/monitoring/channel_summary.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+namespace tracksplit {
+namespace {
+
+using nlohmann::json;
+
+json get_node_name(const ClusterState& state, NodeId id) {
+  const NodeEntry* node = state.get_view().find_node(id);
+  return node == nullptr ? json() : json(node->name);
+}
+
+json list_node_names(const ClusterState& state, const std::vector<NodeId>& ids) {
+  json names = json::array();
+  for (const NodeId id : ids) names.push_back(get_node_name(state, id));
+  return names;
+}
+
+/// Returns the incarnation that stands for each name: the live one, or else the latest.
+std::map<std::string_view, const ChannelEntry*> select_current_incarnations(const ClusterState& state) {
+  std::map<std::string_view, const ChannelEntry*> channels;
+  for (const auto& [id, channel] : state.get_view().get_channels()) {
+    const ChannelEntry*& current = channels[channel.name];
+    if (current == nullptr || current->state != ChannelState::live || channel.state == ChannelState::live)
+      current = &channel;
+  }
+  return channels;
+}
+
+std::vector<const char*> list_problem_names(const ChannelMonitor& monitor, const ChannelEntry& channel) {
+  std::vector<const char*> names;
+  std::ranges::transform(monitor.list_problems(channel), std::back_inserter(names), get_problem_name);
+  return names;
+}
+
+void add_figures(json& description, const ClusterState& state, const ChannelEntry& channel,
+                 const ChannelHealth& health) {
+  const std::optional<PublisherActivity>& publisher = health.get_publisher();
+  if (publisher) {
+    description["publisher_address"] = publisher->address;
+    description["ingest"] = get_node_name(state, health.get_ingest());
+  }
+  if (const auto age = health.get_output_age()) description["output_age_ms"] = *age / 1ms;
+  if (health.get_output() != nullptr || health.get_output_age())
+    description["viewer_count"] = health.get_viewer_count();
+  const OutputActivity* output = health.get_output();
+  if (output == nullptr) return;
+  description["video_kbps"] = output->kbps.video;
+  description["audio_kbps"] = output->kbps.audio;
+  if (output->picture_size != PictureSize{}) description["picture_size"] = output->picture_size.format();
+  if (health.is_output_advancing()) {
+    const Duration delay = output->delay + (publisher ? publisher->backlog : 0us);
+    description["delay_ms"] = std::max(delay, channel.config->request.playout_delay) / 1ms;
+  }
+}
+
+/// The directory keeps the last leader, also when that merger has failed or lost its quorum.
+NodeId find_current_leader(const ClusterState& state, const ChannelEntry& channel,
+                           const ChannelHealth* health) {
+  const NodeId leader = state.get_status(channel.id).leader;
+  const bool has_quorum =
+      health == nullptr || std::ranges::count(health->get_problems(), ChannelProblem::no_quorum) == 0;
+  const bool is_connected =
+      state.get_view().find_node(leader) != nullptr && state.get_status(leader).is_connected;
+  return has_quorum && is_connected ? leader : NodeId::none;
+}
+
+json describe_channel(const ClusterState& state, const ChannelMonitor& monitor, const ChannelEntry& channel) {
+  const ChannelHealth* health = monitor.find_health(channel);
+  // Initializer lists would copy every member, for thousands of channels, on the event loop.
+  json description;
+  description["name"] = channel.name;
+  description["incarnation"] = to_integer(channel.id);
+  description["state"] = channel_state_names.at(to_integer(channel.state));
+  description["condition"] = monitor.get_condition(channel);
+  description["problems"] = list_problem_names(monitor, channel);
+  description["diagnosis"] = json::array();
+  description["languages"] = json::array();
+  description["leader"] = get_node_name(state, find_current_leader(state, channel, health));
+  description["replicas"] = list_node_names(state, channel.replicas);
+  description["retiring"] = list_node_names(state, channel.retiring);
+  description["placement_version"] = channel.placement_version;
+  if (!channel.shed_reason.empty())
+    description["diagnosis"].push_back("the cluster has ended it: " + channel.shed_reason);
+  if (!channel.config) return description;
+  for (const OutputConfig& output : channel.config->outputs)
+    description["languages"].push_back(output.language);
+  if (health == nullptr) return description;
+  for (const ChannelProblem problem : health->get_problems())
+    description["diagnosis"].push_back(health->explain_problem(problem, *channel.config));
+  add_figures(description, state, channel, *health);
+  return description;
+}
+
+void add_channel_gauges(StatusDocument& status, const ClusterState& state, const ChannelMonitor& monitor) {
+  std::array<size_t, channel_state_names.size()> state_counts{};
+  std::array<size_t, channel_problem_names.size()> problem_counts{};
+  size_t moving_count = 0;
+  uint64_t viewer_count = 0;
+  for (const auto& [id, channel] : state.get_view().get_channels()) {
+    ++state_counts.at(to_integer(channel.state));
+    moving_count += channel.state == ChannelState::live && !channel.retiring.empty();
+    for (const ChannelProblem problem : monitor.list_problems(channel))
+      ++problem_counts.at(to_integer(problem));
+    if (const ChannelHealth* health = monitor.find_health(channel))
+      viewer_count += health->get_viewer_count();
+  }
+  const auto add_gauges = [&](const auto& names, const auto& counts) {
+    for (size_t index = 0; index < names.size(); ++index)
+      status.gauges[fmt::format("{}_channel_count", names.at(index))] = counts.at(index);
+  };
+  add_gauges(channel_state_names, state_counts);
+  add_gauges(channel_problem_names, problem_counts);
+  status.gauges.update({{"moving_channel_count", moving_count}, {"cluster_viewer_count", viewer_count}});
+  status.item_count = state_counts.at(to_integer(ChannelState::live));
+}
+
+void add_name_lists(json& details, const ClusterState& state, const ChannelMonitor& monitor) {
+  json& by_condition = details["channels_by_condition"] = json::object();
+  json& by_problem = details["channels_by_problem"];
+  for (const char* problem : channel_problem_names) by_problem[problem] = json::array();
+  const auto channels = select_current_incarnations(state);
+  for (const auto& [name, channel] : channels) {
+    by_condition[monitor.get_condition(*channel)].push_back(name);
+    for (const char* problem : list_problem_names(monitor, *channel)) by_problem[problem].push_back(name);
+  }
+  // A stop outlasts the channel's entry.
+  for (const AccessBlock& block : state.get_view().get_blocks()) {
+    if (block.kind == BlockKind::channel && !channels.contains(block.name))
+      by_condition["stopped"].push_back(block.name);
+  }
+}
+
+}  // namespace
+
+void add_channel_summary(StatusDocument& status, const ClusterState& state, const ChannelMonitor& monitor,
+                         const std::string& selector) {
+  add_channel_gauges(status, state, monitor);
+  if (selector.empty()) return;
+  json& descriptions = status.details["channels"] = json::array();
+  if (selector == "!") return add_name_lists(status.details, state, monitor);
+  const std::set<std::string> names = absl::StrSplit(selector, ',');
+  const auto current_incarnations = select_current_incarnations(state);
+  for (const auto& [id, channel] : state.get_view().get_channels()) {
+    if (selector != "*" && !names.contains(channel.name)) continue;
+    descriptions.emplace_back(describe_channel(state, monitor, channel))["is_current"] =
+        current_incarnations.at(channel.name) == &channel;
+  }
+  if (selector != "*") return;
+  status.details["stopped_channels"] = status.details["revoked_ids"] = json::array();
+  for (const AccessBlock& block : state.get_view().get_blocks())
+    status.details[block.kind == BlockKind::channel ? "stopped_channels" : "revoked_ids"].push_back(
+        block.name);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,216 @@
+#include "roles/coordinator/nodes/node_registry.h"
+
+#include <fmt/format.h>
+
+#include "base/core/timing.h"
+#include "roles/coordinator/channels/quorum_loss.h"
+
+namespace tracksplit {
+namespace {
+
+/// A node whose link was reset reconnects well within this time.
+constexpr Duration down_delay = 5 * control_timing.heartbeat_interval;
+/// Covers the silence timeout after which nodes leave a paused coordinator, and their search for this one.
+constexpr Duration grace_period = control_timing.get_reply_timeout();
+/// A lost merger's entry stays this long, so that operators and other nodes see it.
+constexpr Duration lost_entry_lifetime = 1min;
+constexpr size_t max_node_count = 10'000;
+constexpr size_t max_text_size = 255;
+/// Bounds capacities so that their sum over all nodes cannot overflow.
+constexpr uint64_t max_capacity_microcores = uint64_t{1} << 40;
+
+std::optional<std::string> validate_entry(const NodeEntry& node) {
+  if (node.id == NodeId::none || node.name.empty()) return "the node has no id or no name";
+  if (node.role == Role::coordinator || node.role > Role::edge) {
+    return fmt::format("role={} cannot register", to_integer(node.role));
+  }
+  if (node.state != NodeState::up && node.state != NodeState::draining) {
+    return fmt::format("state={} is neither up nor draining", to_integer(node.state));
+  }
+  if (node.capacity_microcores > max_capacity_microcores) {
+    return fmt::format("capacity_microcores={} exceeds {}", node.capacity_microcores,
+                       max_capacity_microcores);
+  }
+  for (const std::string* text : {&node.name, &node.zone, &node.peer_address, &node.client_address,
+                                  &node.http_address, &node.machine}) {
+    if (text->size() > max_text_size)
+      return fmt::format("a name, zone or address exceeds {} bytes", max_text_size);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+NodeRegistry::NodeRegistry(ClusterState& state) : state_(state) { start_grace_period(); }
+
+std::optional<std::string> NodeRegistry::register_node(NodeEntry node, Duration start_time) {
+  if (auto rejection = validate_entry(node)) return rejection;
+  const auto& nodes = state_.get_view().get_nodes();
+  const NodeEntry* previous = state_.get_view().find_node(node.id);
+  if (previous == nullptr && nodes.size() >= max_node_count) {
+    return fmt::format("the cluster has max_node_count={}", max_node_count);
+  }
+  if (previous != nullptr && previous->role != node.role) {
+    return fmt::format("node_id={:x} is registered with another role", to_integer(node.id));
+  }
+  if (previous != nullptr && previous->state == NodeState::lost) {
+    return fmt::format("merger {:?} was declared lost; restart it with an empty data directory", node.name);
+  }
+
+  const NodeEntry* same_name_node = find_node_by_name(node.name);
+  if (same_name_node != nullptr && same_name_node->id != node.id) {
+    const NodeEntry& other = *same_name_node;
+    // Only a node that is known to be gone is replaced; a duplicate name must not evict a running one.
+    const bool is_disconnected = !state_.get_status(other.id).is_connected &&
+                                 (other.state == NodeState::down || other.peer_address == node.peer_address);
+    if (!is_disconnected)
+      return fmt::format("name {:?} is in use by the node at {}", node.name, other.peer_address);
+    retire_node(other.id, "a node with its name and a new data directory has registered");
+  }
+
+  // check_timeouts does not see a restart that takes less than down_delay.
+  const bool has_restarted = previous != nullptr && previous->state < NodeState::down &&
+                             state_.get_status(node.id).start_time.value_or(start_time) != start_time;
+  if (has_restarted && !previous->is_drained)
+    state_.record_event(make_node_event(event_types::node_failed, node, "has restarted without a drain"));
+  if (previous == nullptr || previous->state != node.state || has_restarted) {
+    state_.record_event(
+        node.state == NodeState::draining
+            ? make_node_event(event_types::node_draining, node, "is draining")
+            : make_node_event(event_types::node_joined, node, previous ? "is up again" : "joined"));
+  }
+  if (node.is_drained && (previous == nullptr || !previous->is_drained))
+    state_.record_event(make_node_event(event_types::node_drained, node, "has drained, and exits"));
+  if (previous != nullptr && previous->state == NodeState::down)
+    state_.get_status(node.id).return_time = state_.now();
+  node.is_avoided = previous != nullptr && previous->is_avoided;
+  state_.put_node(node);
+  state_.get_status(node.id).is_connected = true;
+  state_.get_status(node.id).start_time = start_time;
+  return std::nullopt;
+}
+
+void NodeRegistry::handle_disconnect(NodeId id, Duration silence) {
+  if (state_.get_view().find_node(id) == nullptr) return;
+  NodeStatus& status = state_.get_status(id);
+  status.is_connected = false;
+  status.disconnect_time = state_.now();
+  // A node that exits after a drain is not expected back soon, so its repair need not wait.
+  const bool has_drained = state_.get_node_state(id) == NodeState::draining;
+  status.repair_time = state_.now() + (has_drained ? 0us : state_.get_policy().repair_delay - silence);
+  status.load = {};
+  status.history = {};
+  status.storage.reset();
+}
+
+void NodeRegistry::handle_load(NodeId id, const NodeLoad& load) {
+  const NodeEntry* node = state_.get_view().find_node(id);
+  if (node == nullptr) return;
+  NodeStatus& status = state_.get_status(id);
+  status.stutter.add_report(load);
+  status.load = load;
+  status.report_time = state_.now();
+  if (load.disk.sync_delay >= slow_sync_delay) status.slow_sync_time = state_.now();
+  status.history.add_report(node->role, load, state_.count_channels(*node), state_.now());
+}
+
+const NodeEntry* NodeRegistry::find_node_by_name(const std::string& name) const {
+  for (const auto& [id, node] : state_.get_view().get_nodes()) {
+    if (node.name == name && node.state != NodeState::lost) return &node;
+  }
+  return nullptr;
+}
+
+std::optional<std::string> NodeRegistry::start_drain(NodeId id, bool is_forced) {
+  if (!state_.is_available(id)) return std::nullopt;
+  const NodeEntry& node = *state_.get_view().find_node(id);
+  const int min_count = node.role == Role::merger                              ? 2
+                        : node.role == Role::ingest || node.role == Role::edge ? 1
+                                                                               : 0;
+  const auto remaining_count = std::ranges::count_if(state_.get_view().get_nodes(), [&](const auto& item) {
+    return item.first != id && item.second.role == node.role && state_.is_available(item.first);
+  });
+  if (remaining_count < min_count && !is_forced) {
+    return fmt::format(
+        "draining {:?} would take every channel off air: its role has remaining_count={} and min_count={}; "
+        "add a node first, or use --force (force=true in the API)",
+        node.name, remaining_count, min_count);
+  }
+  state_.record_event(make_node_event(event_types::node_draining, node, "is draining"));
+  state_.set_node_state(id, NodeState::draining);
+  return std::nullopt;
+}
+
+void NodeRegistry::retire_node(NodeId id, std::string_view reason) {
+  if (state_.get_view().find_node(id)->role != Role::merger) return remove_node(id, reason);
+  state_.record_event(make_node_event(event_types::node_lost, *state_.get_view().find_node(id),
+                                      fmt::format("is lost: {}", reason)));
+  state_.set_node_state(id, NodeState::lost);
+  state_.get_status(id).disconnect_time = state_.now();
+}
+
+void NodeRegistry::start_grace_period() {
+  grace_end_time_ = state_.now() + grace_period;
+  state_.is_awaiting_nodes = true;
+}
+
+bool NodeRegistry::has_heard_from_mergers() const {
+  if (!is_in_grace_period()) return true;
+  size_t up_count = 0;
+  size_t connected_count = 0;
+  for (const auto& [id, node] : state_.get_view().get_nodes()) {
+    if (node.role != Role::merger || node.state != NodeState::up) continue;
+    ++up_count;
+    connected_count += state_.get_status(id).is_connected ? 1 : 0;
+  }
+  return 2 * connected_count >= up_count;
+}
+
+void NodeRegistry::check_timeouts() {
+  state_.is_awaiting_nodes =
+      is_in_grace_period() && std::ranges::any_of(state_.get_view().get_nodes(), [&](const auto& item) {
+        return item.second.state == NodeState::up && !state_.get_status(item.first).is_connected;
+      });
+  if (is_in_grace_period()) return;
+  std::vector<NodeId> disconnected;
+  size_t merger_count = 0;
+  size_t connected_merger_count = 0;
+  for (const auto& [id, node] : state_.get_view().get_nodes()) {
+    const bool is_connected = state_.get_status(id).is_connected;
+    if (!is_connected) disconnected.push_back(id);
+    if (node.role != Role::merger || node.state == NodeState::lost) continue;
+    ++merger_count;
+    connected_merger_count += is_connected ? 1 : 0;
+  }
+  for (const NodeId id : disconnected) {
+    const NodeEntry& node = *state_.get_view().find_node(id);
+    const Duration silence = state_.now() - state_.get_status(id).disconnect_time;
+    const bool has_replicas = state_.get_status(id).usage.replica_count != 0;
+    if (silence < down_delay) continue;
+    if (node.state < NodeState::down && !node.is_drained)
+      state_.record_event(make_node_event(event_types::node_failed, node, "is down"));
+    if (node.state == NodeState::lost) {
+      if (!has_replicas && silence >= lost_entry_lifetime) remove_node(id, "it is lost and holds no replica");
+    } else if (node.state == NodeState::draining && !has_replicas) {
+      remove_node(id, node.is_drained ? "it has drained" : "it failed while it drained");
+    } else if (node.state != NodeState::down) {
+      state_.set_node_state(id, NodeState::down);
+    } else if (silence >= state_.get_policy().lost_timeout) {
+      constexpr std::string_view reason = "it has been down for the lost timeout";
+      // If most mergers are away, the cause is the network or the power, and their disks will return.
+      if (!has_replicas) {
+        remove_node(id, reason);
+      } else if (connected_merger_count * 2 > merger_count) {
+        retire_node(id, reason);
+      }
+    }
+  }
+}
+
+void NodeRegistry::remove_node(NodeId id, std::string_view reason) {
+  state_.record_event(make_node_event(event_types::node_removed, *state_.get_view().find_node(id),
+                                      fmt::format("is removed: {}", reason)));
+  state_.remove_node(id);
+}
+
+}  // namespace tracksplit

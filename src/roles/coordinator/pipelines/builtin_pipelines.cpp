@@ -1,0 +1,77 @@
+#include "roles/coordinator/pipelines/builtin_pipelines.h"
+#include <algorithm>
+#include "adapters/stage/media_stage_configs.h"
+#include "adapters/stage/synthetic_work.h"
+
+namespace tracksplit {
+
+PipelineConfig make_synthetic_pipeline(const DefaultStages& stages) {
+  return {
+      .name = "synthetic",
+      .format = MediaFormat::synthetic,
+      .stages = {
+          {.name = "video", .source = Source::video, .config = stages.video},
+          {.name = "denoise", .config = stages.denoise},
+          {.name = "captions", .input = "denoise", .config = stages.captions},
+          {.name = "translate", .input = "denoise", .is_per_language = true, .config = stages.translate}}};
+}
+
+PipelineConfig make_synthetic_pipeline() {
+  const StageConfig audio = make_synthetic_stage_config(default_audio_work);
+  return make_synthetic_pipeline({make_synthetic_stage_config(default_video_work), audio, audio, audio});
+}
+
+PipelineConfig make_media_pipeline() {
+  PipelineConfig pipeline{
+      .name = "media",
+      .format = MediaFormat::h264_aac,
+      .stages = {{.name = "video",
+                  .source = Source::video,
+                  .config = get_face_blur_config(),
+                  .cpu_per_megapixel = face_blur_cpu_per_megapixel,
+                  .max_megapixels_per_second = face_blur_max_megapixels_per_second},
+                 {.name = "denoise", .config = get_denoise_config()},
+                 {.name = "transcribe", .config = get_transcribe_config()},
+                 {.name = "captions", .input = "transcribe", .config = get_captions_config()},
+                 {.name = "translate",
+                  .input = "transcribe",
+                  .is_per_language = true,
+                  .config = get_translate_config(),
+                  .supported_languages = {"es"}},
+                 {.name = "subtitles",
+                  .input = "translate",
+                  .is_per_language = true,
+                  .config = get_captions_config(),
+                  .supported_languages = {"es"}}}};
+  pipeline.subtitle_output = "subtitles";
+  pipeline.original_output = "denoise";
+  pipeline.source_language = "en";
+  return pipeline;
+}
+
+void add_default_original_output(PipelineConfig& pipeline) {
+  const PipelineStage* translator = find_stage(pipeline, pipeline.audio_output);
+  if (translator == nullptr || translator->config.kind != get_translate_config().kind ||
+      translator->config.privacy)
+    return;
+  const PipelineStage* original = find_stage(pipeline, get_untranslated_input(pipeline, *translator));
+  if (original == nullptr) original = find_stage(pipeline, translator->input);
+  if (original != nullptr && !original->is_per_language) pipeline.original_output = original->name;
+  pipeline.source_language = "en";
+}
+
+bool blurs_faces(const PipelineConfig& pipeline) {
+  const auto has_kind = [&](std::string_view kind) {
+    return std::ranges::any_of(pipeline.stages, [&](const PipelineStage& stage) {
+      return stage.source == Source::video && stage.config.kind == kind;
+    });
+  };
+  // One private stage makes its whole chain private.
+  const bool is_private = std::ranges::any_of(pipeline.stages, [](const PipelineStage& stage) {
+    return stage.source == Source::video && stage.config.privacy;
+  });
+  return is_private &&
+         (has_kind(get_face_blur_config().kind) || (has_kind("detect_faces") && has_kind("render")));
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "roles/coordinator/pipelines/pipeline.h"
+
+namespace tracksplit {
+
+/// The stages of the default graph: video; denoise -> captions; denoise -> translate.<language>.
+struct DefaultStages {
+  StageConfig video;
+  StageConfig denoise;
+  StageConfig captions;
+  StageConfig translate;
+};
+
+/// The default graph, named "synthetic".
+PipelineConfig make_synthetic_pipeline(const DefaultStages& stages);
+/// The same with the default synthetic work.
+PipelineConfig make_synthetic_pipeline();
+
+/// The bundled stages for H.264 and AAC, named "media", as docs/integrating/stages.md shows them.
+PipelineConfig make_media_pipeline();
+
+/// If the bundled translator gives `pipeline` its audio, offers the English audio that it reads as the
+/// original.
+void add_default_original_output(PipelineConfig& pipeline);
+
+/// The video stage is the bundled blur, and its fallback is withheld.
+bool blurs_faces(const PipelineConfig& pipeline);
+
+}  // namespace tracksplit

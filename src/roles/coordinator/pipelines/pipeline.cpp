@@ -1,0 +1,41 @@
+#include "roles/coordinator/pipelines/pipeline.h"
+#include <algorithm>
+#include "adapters/stage/media_stage_configs.h"
+#include "adapters/stage/synthetic_work.h"
+
+namespace tracksplit {
+
+const PipelineStage* find_stage(const PipelineConfig& pipeline, const std::string& name) {
+  const auto found = std::ranges::find(pipeline.stages, name, &PipelineStage::name);
+  return found == pipeline.stages.end() ? nullptr : &*found;
+}
+
+bool is_analyser(const PipelineConfig& pipeline, const PipelineStage& stage) {
+  return stage.source == Source::video &&
+         std::ranges::count(pipeline.stages, stage.name, &PipelineStage::input) != 0;
+}
+
+bool reads_transcribe_stage(const PipelineConfig& pipeline, const PipelineStage& stage) {
+  const PipelineStage* input = find_stage(pipeline, stage.input);
+  return input != nullptr && input->config.kind == transcribe_stage_kind;
+}
+
+bool has_sentence_input(const PipelineConfig& pipeline, const PipelineStage& stage) {
+  const PipelineStage* input = find_stage(pipeline, stage.input);
+  if (input == nullptr) return false;
+  const std::string& kind = input->config.kind;
+  return kind == transcribe_stage_kind || kind == get_translate_config().kind ||
+         !(is_bundled_program(input->config) || kind == untranslated_stage_kind ||
+           kind == synthetic_stage_kind);
+}
+
+// Untranslated audio needs no transcript, so a failure of that stage must not delay it.
+const std::string& get_untranslated_input(const PipelineConfig& pipeline, const PipelineStage& stage) {
+  if (!reads_transcribe_stage(pipeline, stage)) return stage.input;
+  const std::string& input = find_stage(pipeline, stage.input)->input;
+  // In place of the raw source it takes the original output, if that is an earlier stage.
+  const PipelineStage* original = find_stage(pipeline, pipeline.original_output);
+  return input.empty() && original != nullptr && original < &stage ? original->name : input;
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,238 @@
+#include "roles/coordinator/placement/placement.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "roles/coordinator/admission/admission.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr size_t min_replica_count = replication_factor - 1;
+
+/// A merger shares its channels with about this many others: enough to spread its leaderships when it fails,
+/// and few enough for replication messages to batch.
+constexpr size_t preferred_peer_count = 6;
+/// Locality wins over balance until a merger exceeds the lightest by this share plus this many channels.
+constexpr int64_t balance_slack_percent = 15;
+constexpr int64_t balance_slack_channel_count = 4;
+/// The ingest's zone wins over the balance of leaders by this share, which is too small to start a move.
+constexpr int64_t zone_slack_percent = 5;
+/// A merger receives this many replicas before the others of its zone get their turn, however light it is.
+constexpr int64_t incoming_batch_size = 4;
+/// Planned moves wait while their target receives this many replicas.
+constexpr int64_t max_planned_incoming_count = 8;
+/// About a second of copying. Further repairs go to another zone, and rebalancing brings them back.
+constexpr int64_t max_zone_incoming_count = 32;
+
+/// One report is too little to move work away from a merger, but enough to prefer another.
+bool is_likely_overloaded(const NodeStatus& status) {
+  return status.was_evacuated ||
+         (status.history.has_shortage() && status.load.queueing_delay >= max_queueing_delay / 2);
+}
+
+struct Candidate {
+  const NodeEntry* node;
+  const MergerUsage* usage;
+  int64_t incoming_count = 0;
+};
+
+/// Keeps the candidates for which `get_key` is smallest.
+template <class GetKey>
+void keep_minimal(std::vector<Candidate>& candidates, GetKey get_key) {
+  auto min_key = get_key(candidates.front());
+  for (const Candidate& candidate : candidates) min_key = std::min(min_key, get_key(candidate));
+  std::erase_if(candidates, [&](const Candidate& candidate) { return min_key < get_key(candidate); });
+}
+
+/// Returns the cost of the new pairs of replication peers that `candidate` would form with `members`. It is
+/// negative while those mergers have fewer than preferred_peer_count peers, and positive afterwards.
+int compute_peer_set_cost(const ClusterState& state, const Candidate& candidate,
+                          const std::vector<NodeId>& members) {
+  int cost = 0;
+  for (const NodeId member : members) {
+    if (candidate.usage->replica_peers.contains(member)) continue;
+    const size_t peer_count =
+        std::max(candidate.usage->replica_peers.size(), state.get_status(member).usage.replica_peers.size());
+    cost += peer_count < preferred_peer_count ? -1 : 2;
+  }
+  return cost;
+}
+
+/// Chooses the candidate that joins `members`: by machine, recent evacuation and zone, then pacing, then
+/// balance within a slack, then locality.
+const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>& candidates,
+                               const std::vector<NodeId>& members, int64_t weight) {
+  // A commit takes the faster follower, so one member may stutter.
+  const bool has_avoided_member = count_avoided_members(state, members) != 0;
+  keep_minimal(candidates, [&](const Candidate& candidate) {
+    return std::tuple(shares_machine(state, members, NodeId::none, *candidate.node),
+                      is_likely_overloaded(state.get_status(candidate.node->id)),
+                      has_avoided_member && candidate.node->is_avoided,
+                      candidate.incoming_count / max_zone_incoming_count,
+                      count_members_in_zone(state, members, NodeId::none, candidate.node->zone),
+                      candidate.incoming_count / incoming_batch_size);
+  });
+  int64_t min_weight = std::numeric_limits<int64_t>::max();
+  for (const Candidate& candidate : candidates)
+    min_weight = std::min(min_weight, candidate.usage->demand.weight);
+  const int64_t max_weight =
+      min_weight + min_weight * balance_slack_percent / 100 + weight * balance_slack_channel_count;
+  keep_minimal(candidates, [&](const Candidate& candidate) {
+    return std::tuple(candidate.usage->demand.weight > max_weight,
+                      compute_peer_set_cost(state, candidate, members), candidate.usage->demand.weight);
+  });
+  return candidates.front();
+}
+
+NodeId choose_leader(const ClusterState& state, const std::vector<Candidate>& candidates, int64_t weight,
+                     NodeId ingest) {
+  const NodeEntry* ingest_entry = state.get_view().find_node(ingest);
+  const auto get_rank = [&](const Candidate& candidate) {
+    int64_t leader_weight = candidate.usage->leader_weight;
+    if (ingest_entry != nullptr && candidate.node->zone == ingest_entry->zone)
+      leader_weight -= weight / 2 + leader_weight * zone_slack_percent / 100;
+    return std::tuple(is_likely_overloaded(state.get_status(candidate.node->id)), candidate.node->is_avoided,
+                      leader_weight, candidate.usage->demand.weight);
+  };
+  return std::ranges::min(candidates, {}, get_rank).node->id;
+}
+
+/// A running broadcast may use a merger whose disk space is fully reserved, at the cost of a shorter
+/// retention.
+bool can_shorten_retention(const ClusterState& state, const NodeEntry& merger,
+                           std::string_view exhausted_resource) {
+  return exhausted_resource == "merger disk" && merger.max_disk_bytes == 0 &&
+         !state.is_overloaded(merger.id) && !state.get_status(merger.id).history.has_disk_delay();
+}
+
+/// With fewer machines than replicas, as in a local cluster, sharing one cannot be avoided.
+bool has_enough_machines(const ClusterState& state) {
+  std::set<std::string_view> machines;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (!node.machine.empty() && node.state != NodeState::lost) machines.insert(node.machine);
+    if (machines.size() == replication_factor) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+bool shares_machine(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                    const NodeEntry& merger) {
+  return !merger.machine.empty() && std::ranges::any_of(members, [&](NodeId member) {
+    const NodeEntry* node = state.get_view().find_node(member);
+    return member != excluded && node != nullptr && node->machine == merger.machine;
+  });
+}
+
+bool is_machine_taken(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                      const NodeEntry& merger) {
+  return shares_machine(state, members, excluded, merger) && has_enough_machines(state);
+}
+
+size_t count_avoided_members(const ClusterState& state, const std::vector<NodeId>& members) {
+  return std::ranges::count_if(members, [&](NodeId member) { return state.is_avoided(member); });
+}
+
+size_t count_members_in_zone(const ClusterState& state, const std::vector<NodeId>& members, NodeId excluded,
+                             const std::string& zone) {
+  return std::ranges::count_if(members, [&](NodeId member) {
+    const NodeEntry* node = state.get_view().find_node(member);
+    return member != excluded && node != nullptr && node->zone == zone;
+  });
+}
+
+std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& state,
+                                                         const ReplicaDemand& demand, NodeId ingest,
+                                                         const ChannelEntry* predecessor) {
+  std::vector<Candidate> eligible;
+  std::vector<Candidate> fully_reserved;
+  size_t available_count = 0;
+  const char* exhausted_resource = nullptr;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role != Role::merger || !state.is_available(id) || state.get_status(id).is_suspected) continue;
+    ++available_count;
+    std::optional<ReplicaDemand> released;
+    if (predecessor != nullptr && predecessor->state == ChannelState::live && predecessor->config &&
+        contains_node(predecessor->replicas, id))
+      released = compute_replica_demand(*predecessor->config);
+    if (const char* resource = find_exhausted_resource(state, node, demand, released)) {
+      exhausted_resource = resource;
+      if (predecessor != nullptr && can_shorten_retention(state, node, resource))
+        fully_reserved.push_back({&node, &state.get_status(id).usage});
+    } else {
+      eligible.push_back({&node, &state.get_status(id).usage});
+    }
+  }
+  // Two disks keep the promise, so a broadcast that is under way does not wait for a third merger.
+  const size_t replica_count = predecessor != nullptr ? min_replica_count : replication_factor;
+  if (eligible.size() < replication_factor) std::ranges::copy(fully_reserved, std::back_inserter(eligible));
+  if (available_count < replica_count) {
+    return make_unavailable_error(fmt::format("a new channel needs {} mergers, and available_merger_count={}",
+                                              replica_count, available_count));
+  }
+  if (eligible.size() < replica_count) {
+    return make_capacity_refusal(
+        exhausted_resource,
+        fmt::format("{} of {} mergers can take a replica of kbps={} disk_bytes={}, and {} are needed",
+                    eligible.size(), available_count, demand.kbps, demand.disk_bytes, replica_count));
+  }
+
+  std::vector<NodeId> replicas{choose_leader(state, eligible, demand.weight, ingest)};
+  while (replicas.size() < replication_factor) {
+    std::erase_if(eligible, [&](const Candidate& candidate) {
+      return candidate.node->id == replicas.back() ||
+             is_machine_taken(state, replicas, NodeId::none, *candidate.node);
+    });
+    if (eligible.empty() && replicas.size() >= replica_count) break;
+    if (eligible.empty()) {
+      const std::string detail =
+          fmt::format("the mergers that can take a replica are on {} machines, and {} are needed",
+                      replicas.size(), replica_count);
+      return exhausted_resource == nullptr ? make_unavailable_error(detail)
+                                           : make_capacity_refusal(exhausted_resource, detail);
+    }
+    std::vector<Candidate> candidates = eligible;
+    replicas.push_back(choose_member(state, candidates, replicas, demand.weight).node->id);
+  }
+  return replicas;
+}
+
+NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel, NodeId leaving,
+                          const IncomingCounts& incoming_counts) {
+  // A retiring merger still has the data, so restoring it copies nothing.
+  for (const NodeId merger : channel.retiring) {
+    if (state.is_fit(merger) && !state.get_status(merger).was_evacuated &&
+        !is_machine_taken(state, channel.replicas, leaving, *state.get_view().find_node(merger)))
+      return merger;
+  }
+  const ReplicaDemand demand = compute_replica_demand(*channel.config);
+  std::vector<Candidate> candidates;
+  std::vector<Candidate> fully_reserved;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role != Role::merger || !state.is_available(id) || state.get_status(id).is_suspected ||
+        contains_node(channel.replicas, id) || is_machine_taken(state, channel.replicas, leaving, node))
+      continue;
+    const char* resource = find_exhausted_resource(state, node, demand);
+    if (resource != nullptr && !can_shorten_retention(state, node, resource)) continue;
+    const auto incoming = incoming_counts.find(id);
+    (resource == nullptr ? candidates : fully_reserved)
+        .push_back(
+            {&node, &state.get_status(id).usage, incoming == incoming_counts.end() ? 0 : incoming->second});
+  }
+  const bool can_wait = leaving != NodeId::none && state.get_status(leaving).is_connected;
+  if (candidates.empty() && !can_wait) candidates = std::move(fully_reserved);
+  if (candidates.empty()) return NodeId::none;
+  std::vector<NodeId> members = channel.replicas;
+  std::erase(members, leaving);
+  const Candidate& chosen = choose_member(state, candidates, members, demand.weight);
+  // The copies cost the target time too, and it may be nearly as loaded as the source.
+  const bool is_load_move = leaving != NodeId::none && state.get_status(leaving).history.has_shortage();
+  const bool is_busy = chosen.incoming_count >= (is_load_move ? 1 : max_planned_incoming_count) ||
+                       state.get_status(chosen.node->id).was_evacuated;
+  return can_wait && is_busy ? NodeId::none : chosen.node->id;
+}
+
+}  // namespace tracksplit

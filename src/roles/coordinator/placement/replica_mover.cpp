@@ -1,0 +1,368 @@
+#include "roles/coordinator/placement/replica_mover.h"
+
+#include <spdlog/spdlog.h>
+
+#include "adapters/directory/orphans.h"
+#include "base/core/timing.h"
+#include "roles/coordinator/admission/admission.h"
+
+namespace tracksplit {
+namespace {
+
+constexpr Duration evacuation_interval = control_timing.heartbeat_interval * 3 / 4;
+/// Per draining merger and evacuation interval.
+constexpr int max_leader_move_count = 32;
+/// A former member keeps its copy until this many voters hold the history.
+constexpr size_t min_history_copy_count = 2;
+constexpr Duration handover_timeout = control_timing.close_timeout;
+/// An unsettled placement that is this old no longer blocks the repair of another member.
+constexpr Duration settle_timeout = 6 * handover_timeout;
+
+/// Rebalancing involves only mergers and placements that have been stable for this long.
+constexpr Duration stability_delay = 2 * handover_timeout;
+constexpr Duration rebalance_interval = 2 * load_report_interval;
+/// A leadership move costs the channel's viewers a short gap, so it needs a merger this far above the mean,
+/// and two channels more.
+constexpr int64_t leader_imbalance_percent = 20;
+/// A replica moves to a merger that is lighter by this share.
+constexpr int64_t replica_imbalance_percent = 25;
+/// A merger that still fetches this many histories is not balanced, so that repairs keep the disks.
+constexpr int64_t max_incomplete_count = 4;
+
+bool is_movable(const ChannelEntry& channel) {
+  return channel.state != ChannelState::starting && channel.config && !channel.has_lost_majority;
+}
+
+int64_t get_weight(const ChannelEntry& channel) { return compute_replica_demand(*channel.config).weight; }
+
+/// Weighs what `merger` has in common with the replicas of `channel` apart from `source`. A shared machine
+/// outweighs any zone.
+size_t count_conflicts(const ClusterState& state, const ChannelEntry& channel, NodeId source,
+                       const NodeEntry& merger) {
+  return (shares_machine(state, channel.replicas, source, merger) ? replication_factor : 0) +
+         count_members_in_zone(state, channel.replicas, source, merger.zone);
+}
+
+}  // namespace
+
+void ReplicaMover::handle_report(NodeId leader, const ChannelReport& report) {
+  const ChannelEntry& channel = *state_.get_view().find_channel(report.channel);
+  if (channel.state == ChannelState::starting) return;
+  ChannelStatus& status = state_.get_status(channel.id);
+  status.settled_placement_version = report.settled_placement_version;
+  status.complete_voter_count = report.complete_voter_count;
+  status.backfilling_voters = report.backfilling_voters;
+  if (std::exchange(status.lagging_voter, report.lagging_voter) != report.lagging_voter)
+    status.lagging_since = state_.now();
+  if (!channel.retiring.empty() && !is_changing_member(channel) &&
+      report.complete_voter_count >= min_history_copy_count) {
+    state_.set_placement(channel.id, channel.replicas, {});
+  }
+  if (channel.has_two_voters && channel.replicas.size() == replication_factor &&
+      report.settled_placement_version == channel.placement_version) {
+    ChannelEntry updated = channel;
+    updated.has_two_voters = false;
+    state_.put_channel(std::move(updated));
+  }
+  if (leader == channel.replicas.front()) status.handover_deadline = {};
+  adopt_leader(channel);
+}
+
+void ReplicaMover::plan_moves(bool is_link_state_known) {
+  if (state_.now() < next_evacuation_time_) return;
+  next_evacuation_time_ = state_.now() + evacuation_interval;
+  is_link_state_known_ = is_link_state_known;
+  incoming_counts_.clear();
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    // A channel without a running leader copies nothing.
+    if (is_changing_member(channel) && is_running(state_.get_status(id).leader))
+      ++incoming_counts_[channel.replicas.back()];
+  }
+  MoveCounts move_counts;
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    if (!is_movable(channel)) continue;
+    adopt_leader(channel);
+    evacuate_leader(channel, move_counts);
+    channel.replicas.size() < replication_factor ? add_replica(channel) : evacuate_replica(channel);
+    leave_avoided_mergers(channel, move_counts);
+  }
+  const std::vector<NodeId> stable_mergers = update_stable_mergers();
+  if (stable_mergers.empty() || state_.now() < next_rebalance_time_) return;
+  next_rebalance_time_ = state_.now() + rebalance_interval;
+  rebalance_leaders(stable_mergers);
+  rebalance_replicas(stable_mergers);
+}
+
+bool ReplicaMover::has_failed(NodeId merger) const {
+  const NodeState node_state = state_.get_node_state(merger);
+  if (node_state == NodeState::lost) return true;
+  const NodeStatus& status = state_.get_status(merger);
+  if (status.is_connected || (node_state == NodeState::up && !is_link_state_known_)) return false;
+  return state_.now() >= status.repair_time;
+}
+
+bool ReplicaMover::is_evacuating(NodeId merger) const { return is_running(merger) && !state_.is_fit(merger); }
+
+bool ReplicaMover::is_changing_member(const ChannelEntry& channel) const {
+  return !channel.retiring.empty() &&
+         state_.get_status(channel.id).settled_placement_version != channel.placement_version;
+}
+
+bool ReplicaMover::is_running(NodeId merger) const {
+  return state_.get_node_state(merger) != NodeState::lost && state_.get_status(merger).is_connected;
+}
+
+void ReplicaMover::adopt_leader(const ChannelEntry& channel) {
+  // The replicas elected this leader after a failure. Moving it again would cost a second gap.
+  const ChannelStatus& status = state_.get_status(channel.id);
+  if (status.leader == channel.replicas.front() || !contains_node(channel.replicas, status.leader)) return;
+  const bool is_handover_pending =
+      state_.now() < status.handover_deadline && is_running(channel.replicas.front());
+  if (!is_handover_pending && state_.is_fit(status.leader)) set_preferred_leader(channel, status.leader);
+}
+
+void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move_counts) {
+  const NodeId preferred = channel.replicas.front();
+  // An evacuating leader must also stop waiting for a successor that has failed.
+  if (!is_evacuating(is_running(preferred) ? preferred : state_.get_status(channel.id).leader)) return;
+  const NodeId successor = find_least_leading_follower(channel);
+  if (successor != NodeId::none && move_counts[preferred]++ < max_leader_move_count)
+    move_leader(channel, successor);
+}
+
+void ReplicaMover::add_replica(const ChannelEntry& channel) {
+  // The change needs both voters, or the remaining one if the other is lost.
+  const auto is_away = [this](NodeId merger) {
+    return !is_running(merger) && state_.get_node_state(merger) != NodeState::lost;
+  };
+  if (std::ranges::any_of(channel.replicas, is_away) ||
+      std::ranges::none_of(channel.replicas, [this](NodeId merger) { return is_running(merger); }))
+    return;
+  const NodeId target = choose_replacement(state_, channel, NodeId::none, incoming_counts_);
+  if (target != NodeId::none) move_replica(channel, NodeId::none, target);
+}
+
+void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
+  const ChannelStatus& status = state_.get_status(channel.id);
+  // A merger may reach the coordinator, and yet not the leader or its own disk. It gets longer than a silent
+  // one, because load also makes a voter lag.
+  const auto is_inactive = [&](NodeId merger) {
+    return has_failed(merger) ||
+           (merger == status.lagging_voter && is_running(status.leader) &&
+            state_.now() - status.lagging_since >= state_.get_policy().repair_delay * 3 / 2);
+  };
+  // A backfill can make a merger look unfit. Its replacement would start the same backfill again, so a voter
+  // that keeps up with the leader stays until it has the history.
+  const auto may_leave = [&](NodeId merger) {
+    return merger != status.leader && is_evacuating(merger) &&
+           !(state_.is_available(merger) && state_.get_status(merger).history.has_disk_delay() &&
+             contains_node(status.backfilling_voters, merger));
+  };
+  // An inactive member is replaced before an evacuating one, which still votes.
+  auto member = std::ranges::find_if(channel.replicas, is_inactive);
+  if (member == channel.replicas.end()) {
+    member = std::find_if(channel.replicas.begin() + 1, channel.replicas.end(), may_leave);
+  }
+  if (member == channel.replicas.end()) return;
+  const NodeId leaving = has_failed(channel.replicas.back()) ? channel.replicas.back() : *member;
+
+  const auto count_running = [this](const std::vector<NodeId>& mergers) {
+    return std::ranges::count_if(mergers, [this](NodeId merger) { return is_running(merger); });
+  };
+  // Without a quorum no change can commit, and the members that return must find their placement unchanged.
+  // A single remaining holder that has been examined without a loss of the majority is a sole voter.
+  const bool has_sole_voter =
+      list_remaining_holders(channel, state_.get_view().get_nodes()) == std::vector{channel.last_copy};
+  const bool has_one_holder = count_running(channel.replicas) + count_running(channel.retiring) < 2;
+  // Once the broadcast has moved on, a new holder copies the acknowledged units that were never output.
+  const bool needs_copy = has_one_holder && !has_sole_voter && channel.is_interrupted &&
+                          channel.state == ChannelState::stopping && channel.last_copy != NodeId::none &&
+                          is_running(channel.last_copy);
+  if (has_one_holder && !has_sole_voter && !needs_copy) return;
+  // A log with two voters may be adding two members, and its placement never settles while one has failed.
+  const bool is_failed_target =
+      (leaving == channel.replicas.back() || channel.has_two_voters || has_sole_voter) &&
+      !is_running(leaving);
+  if (is_changing_member(channel) && !is_failed_target && !needs_copy &&
+      state_.now() - status.placement_time < settle_timeout)
+    return;
+
+  const NodeId target = choose_replacement(state_, channel, leaving, incoming_counts_);
+  if (target != NodeId::none) move_replica(channel, leaving, target);
+}
+
+void ReplicaMover::leave_avoided_mergers(const ChannelEntry& channel, MoveCounts& move_counts) {
+  const ChannelStatus& status = state_.get_status(channel.id);
+  const NodeId leader = channel.replicas.front();
+  if (channel.state != ChannelState::live || status.leader != leader) return;
+  if (state_.is_avoided(leader)) {
+    const NodeId successor = find_least_leading_follower(channel);
+    if (successor != NodeId::none && !state_.is_avoided(successor)) {
+      // Handovers in one batch would wait for each other at the successors.
+      if (move_counts[leader]++ <= state_.get_status(leader).usage.leader_count / 8)
+        move_leader(channel, successor);
+      return;
+    }
+  }
+  if (count_avoided_members(state_, channel.replicas) < 2 || !channel.retiring.empty() ||
+      status.complete_voter_count < replication_factor)
+    return;
+  const NodeId leaving = std::ranges::max(std::span(channel.replicas).subspan(1), {}, [this](NodeId merger) {
+    return state_.get_status(merger).stutter.get_share();
+  });
+  const NodeId target = choose_replacement(state_, channel, leaving, incoming_counts_);
+  if (target == NodeId::none || state_.is_avoided(target) || incoming_counts_.contains(target)) return;
+  const DirectoryView& view = state_.get_view();
+  if (count_conflicts(state_, channel, leaving, *view.find_node(target)) <=
+      count_conflicts(state_, channel, leaving, *view.find_node(leaving)))
+    move_replica(channel, leaving, target);
+}
+
+std::vector<NodeId> ReplicaMover::update_stable_mergers() {
+  std::erase_if(fit_since_, [this](const auto& item) { return !state_.is_fit(item.first); });
+  std::vector<NodeId> mergers;
+  for (const auto& [id, node] : state_.get_view().get_nodes()) {
+    if (node.role != Role::merger || !state_.is_fit(id)) continue;
+    if (state_.now() - fit_since_.try_emplace(id, state_.now()).first->second >= stability_delay)
+      mergers.push_back(id);
+  }
+  return mergers;
+}
+
+bool ReplicaMover::is_balanceable(const ChannelEntry& channel) const {
+  return channel.state == ChannelState::live && channel.config && channel.retiring.empty() &&
+         state_.get_status(channel.id).complete_voter_count == replication_factor &&
+         state_.get_status(channel.id).leader == channel.replicas.front() &&
+         state_.now() - state_.get_status(channel.id).placement_time >= stability_delay &&
+         std::ranges::all_of(channel.replicas, [this](NodeId merger) {
+           const auto found = fit_since_.find(merger);
+           return found != fit_since_.end() && state_.now() - found->second >= stability_delay;
+         });
+}
+
+void ReplicaMover::rebalance_leaders(const std::vector<NodeId>& mergers) {
+  const auto get_leader_weight = [this](NodeId merger) {
+    return state_.get_status(merger).usage.leader_weight;
+  };
+  int64_t total_weight = 0;
+  for (const NodeId merger : mergers) total_weight += get_leader_weight(merger);
+  const int64_t mean_weight =
+      total_weight / std::max<int64_t>(mergers.size() - count_avoided_members(state_, mergers), 1);
+  const int64_t max_weight = mean_weight + mean_weight * leader_imbalance_percent / 100;
+
+  std::set<NodeId> involved;
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    const NodeId source = channel.replicas.front();
+    if (involved.contains(source) || !is_balanceable(channel) || get_leader_weight(source) <= max_weight)
+      continue;
+    const int64_t weight = get_weight(channel);
+    const NodeId target = find_least_leading_follower(channel);
+    if (target == NodeId::none || state_.is_avoided(target)) continue;
+    const bool is_imbalanced = get_leader_weight(source) - 2 * weight >= max_weight &&
+                               get_leader_weight(target) + 2 * weight <= get_leader_weight(source);
+    if (!is_imbalanced || involved.contains(target)) continue;
+    involved.insert({source, target});
+    move_leader(channel, target);
+  }
+}
+
+void ReplicaMover::rebalance_replicas(const std::vector<NodeId>& mergers) {
+  IncomingCounts incomplete_counts;
+  for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    if (channel.state == ChannelState::live &&
+        state_.get_status(id).complete_voter_count < replication_factor)
+      ++incomplete_counts[channel.replicas.back()];
+  }
+  // The lightest merger of each zone receives at most one replica per pass.
+  std::map<std::string, const NodeEntry*> targets;
+  for (const NodeId merger : mergers) {
+    const NodeEntry* node = state_.get_view().find_node(merger);
+    const MergerUsage& usage = state_.get_status(merger).usage;
+    if (node->is_avoided || incoming_counts_.contains(merger) ||
+        incomplete_counts[merger] >= max_incomplete_count)
+      continue;
+    const NodeEntry*& lightest = targets.try_emplace(node->zone, node).first->second;
+    if (usage.demand.weight < state_.get_status(lightest->id).usage.demand.weight) lightest = node;
+  }
+  for (const auto& [zone, target] : targets) {
+    // Of the possible moves, prefer one that separates machines or zones, then locality, then the heaviest
+    // source.
+    const ChannelEntry* best_channel = nullptr;
+    NodeId best_source = NodeId::none;
+    std::tuple<size_t, int64_t, int64_t> best_rank;
+    const MergerUsage& target_usage = state_.get_status(target->id).usage;
+    for (const auto& [id, channel] : state_.get_view().get_channels()) {
+      if (contains_node(channel.replicas, target->id) || !is_balanceable(channel)) continue;
+      for (const NodeId source : std::span(channel.replicas).subspan(1)) {
+        const int64_t peer_count = std::ranges::count_if(channel.replicas, [&](NodeId member) {
+          return member != source && target_usage.replica_peers.contains(member);
+        });
+        const std::tuple rank(count_conflicts(state_, channel, source, *state_.get_view().find_node(source)),
+                              peer_count, state_.get_status(source).usage.demand.weight);
+        if ((best_channel == nullptr || rank > best_rank) && should_move(channel, source, *target)) {
+          std::tie(best_channel, best_source, best_rank) = std::tuple(&channel, source, rank);
+        }
+      }
+    }
+    if (best_channel != nullptr) move_replica(*best_channel, best_source, target->id);
+  }
+}
+
+bool ReplicaMover::should_move(const ChannelEntry& channel, NodeId source, const NodeEntry& target) const {
+  if (shares_machine(state_, channel.replicas, source, target) &&
+      target.machine != state_.get_view().find_node(source)->machine)
+    return false;
+  const size_t source_conflict_count =
+      count_conflicts(state_, channel, source, *state_.get_view().find_node(source));
+  const size_t target_conflict_count = count_conflicts(state_, channel, source, target);
+  if (target_conflict_count > source_conflict_count) return false;
+  const ReplicaDemand demand = compute_replica_demand(*channel.config);
+  if (find_exhausted_resource(state_, target, demand) != nullptr) return false;
+  if (target_conflict_count < source_conflict_count) return true;
+  const int64_t source_weight = state_.get_status(source).usage.demand.weight;
+  const int64_t excess = source_weight - state_.get_status(target.id).usage.demand.weight;
+  return excess > source_weight * replica_imbalance_percent / 100 + 4 * demand.weight;
+}
+
+NodeId ReplicaMover::find_least_leading_follower(const ChannelEntry& channel) const {
+  const auto get_rank = [this](NodeId merger) {
+    const NodeStatus& status = state_.get_status(merger);
+    return std::tuple(status.was_evacuated, state_.is_avoided(merger), status.usage.leader_weight);
+  };
+  NodeId best = NodeId::none;
+  for (const NodeId merger : std::span(channel.replicas).subspan(1)) {
+    const bool is_catching_up = is_changing_member(channel) && merger == channel.replicas.back();
+    if (is_catching_up || !state_.is_fit(merger) || state_.get_status(merger).load.is_starved) continue;
+    if (best == NodeId::none || get_rank(merger) < get_rank(best)) best = merger;
+  }
+  return best;
+}
+
+void ReplicaMover::set_preferred_leader(const ChannelEntry& channel, NodeId leader) {
+  std::vector<NodeId> replicas = channel.replicas;
+  const auto position = std::ranges::find(replicas, leader);
+  std::rotate(replicas.begin(), position, position + 1);
+  state_.set_placement(channel.id, std::move(replicas), channel.retiring);
+}
+
+void ReplicaMover::move_leader(const ChannelEntry& channel, NodeId leader) {
+  ++counters_.leader_move_count;
+  state_.get_status(channel.id).handover_deadline = state_.now() + handover_timeout;
+  set_preferred_leader(channel, leader);
+}
+
+void ReplicaMover::move_replica(const ChannelEntry& channel, NodeId source, NodeId target) {
+  spdlog::debug("moving a replica: channel={:?} source={:x} target={:x}", channel.name, to_integer(source),
+                to_integer(target));
+  ++counters_.replica_move_count;
+  ++incoming_counts_[target];
+  std::vector<NodeId> replicas = channel.replicas;
+  std::vector<NodeId> retiring = channel.retiring;
+  std::erase(replicas, source);
+  replicas.push_back(target);
+  std::erase(retiring, target);
+  if (source != NodeId::none) retiring.push_back(source);
+  state_.set_placement(channel.id, std::move(replicas), std::move(retiring));
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "roles/coordinator/coordinator_counters.h"
+#include "roles/coordinator/placement/placement.h"
+
+namespace tracksplit {
+
+/// Changes the placement of channels, by one member per channel at a time: at once when a merger fails, and
+/// at a bounded pace when one drains, is unfit or carries too much.
+class ReplicaMover {
+ public:
+  ReplicaMover(ClusterState& state, CoordinatorCounters& counters) : state_(state), counters_(counters) {}
+
+  /// `report` must name a channel of the view, and come from its latest known leader.
+  void handle_report(NodeId leader, const ChannelReport& report);
+  /// Starts the moves that are due. Call it a few times per second. Without `is_link_state_known`, a merger
+  /// that is not connected may still be looking for this coordinator.
+  void plan_moves(bool is_link_state_known);
+
+ private:
+  using MoveCounts = std::map<NodeId, int>;
+
+  bool has_failed(NodeId merger) const;
+  /// It runs, but is draining or unfit.
+  bool is_evacuating(NodeId merger) const;
+  /// The last of its replicas does not vote yet.
+  bool is_changing_member(const ChannelEntry& channel) const;
+  bool is_running(NodeId merger) const;
+  void adopt_leader(const ChannelEntry& channel);
+  void evacuate_leader(const ChannelEntry& channel, MoveCounts& move_counts);
+  /// For a channel that continued while only two mergers were left.
+  void add_replica(const ChannelEntry& channel);
+  void evacuate_replica(const ChannelEntry& channel);
+  /// Moves the leadership off an avoided merger, and leaves at most one replica on such mergers.
+  void leave_avoided_mergers(const ChannelEntry& channel, MoveCounts& move_counts);
+  /// Returns the mergers that have been fit for a while.
+  std::vector<NodeId> update_stable_mergers();
+  bool is_balanceable(const ChannelEntry& channel) const;
+  void rebalance_leaders(const std::vector<NodeId>& mergers);
+  void rebalance_replicas(const std::vector<NodeId>& mergers);
+  bool should_move(const ChannelEntry& channel, NodeId source, const NodeEntry& target) const;
+  NodeId find_least_leading_follower(const ChannelEntry& channel) const;
+  void set_preferred_leader(const ChannelEntry& channel, NodeId leader);
+  void move_leader(const ChannelEntry& channel, NodeId leader);
+  void move_replica(const ChannelEntry& channel, NodeId source, NodeId target);
+
+  ClusterState& state_;
+  CoordinatorCounters& counters_;
+  Instant next_evacuation_time_;
+  Instant next_rebalance_time_;
+  std::map<NodeId, Instant> fit_since_;
+  /// As of the current pass.
+  IncomingCounts incoming_counts_;
+  bool is_link_state_known_ = false;
+};
+
+}  // namespace tracksplit

@@ -1,0 +1,98 @@
+#include "roles/coordinator/channels/access_control.h"
+
+#include <fmt/format.h>
+
+#include "app/admin/cluster_client.h"
+#include "roles/coordinator/control_plane_fixture.h"
+
+namespace tracksplit {
+namespace {
+
+class AccessControlTest : public ControlPlaneTest {
+ protected:
+  void SetUp() override { start_cluster(4); }
+
+  AdminOutcome execute_request(const AdminRequest& request) {
+    ClusterClient client(operator_host_, coordinator_addresses_);
+    std::optional<AdminOutcome> outcome;
+    client.execute_request(request, [&](const AdminResult& result) { outcome = result.outcome; });
+    EXPECT_TRUE(simulation_.run_until([&] { return outcome.has_value(); }, 60s));
+    simulation_.run_for(10ms);
+    return outcome.value();
+  }
+
+  /// A new node has its view from the active coordinator alone.
+  void expect_blocks(bool is_expected) {
+    simulation_.run_for(8s);
+    const Directory& view = *add_node({.role = Role::edge}).directory;
+    wait_for_nodes();
+    EXPECT_EQ(view.is_blocked(BlockKind::channel, "news"), is_expected);
+    EXPECT_EQ(view.find_token_refusal({.key_id = "token-shop"}).has_value(), is_expected);
+    EXPECT_EQ(view.find_token_refusal({.key_id = "token"}), std::nullopt);
+    EXPECT_EQ(std::holds_alternative<Error>(open_channel(make_request("news"))), is_expected);
+  }
+
+  SimulatedRuntime& operator_host_ = simulation_.add_host("operator");
+};
+
+TEST_F(AccessControlTest, BlocksSurviveAFailoverAndTheLossOfTheStore) {
+  const ChannelId id = start_channel("news");
+  ASSERT_EQ(execute_request({AdminAction::stop_channel, "news"}), AdminOutcome::ok);
+  ASSERT_EQ(execute_request({AdminAction::revoke_credential, "token-shop"}), AdminOutcome::ok);
+  kill_coordinator(get_leader());
+  expect_blocks(true);
+  start_channel("sport");
+
+  for (TestCoordinator& node : coordinators_) kill_coordinator(node);
+  store_state_ = {};
+  for (TestCoordinator& node : coordinators_) start_coordinator(node);
+  expect_blocks(true);
+
+  ASSERT_EQ(execute_request({AdminAction::allow_channel, "news"}), AdminOutcome::ok);
+  ASSERT_EQ(execute_request({AdminAction::allow_credential, "token-shop"}), AdminOutcome::ok);
+  kill_coordinator(get_leader());
+  expect_blocks(false);
+  EXPECT_TRUE(get_entry(id).is_stopped);
+  EXPECT_FALSE(get_view().find_channel_by_name("news")->is_stopped);
+}
+
+TEST_F(AccessControlTest, RevokedTokensLeaveRoomForStopsAndKeys) {
+  DirectoryUpdate snapshot;
+  snapshot.channels.push_back(get_entry(start_channel("news")));
+  for (int index = 0; index < 50'000; ++index)
+    snapshot.blocks.push_back({BlockKind::credential, fmt::format("{:032x}", index)});
+  ClusterState state(policy_, snapshot);
+  EXPECT_EQ(revoke_credential(state, std::string(32, 'f')).outcome, AdminOutcome::capacity_exhausted);
+  EXPECT_EQ(revoke_credential(state, "token-shop").outcome, AdminOutcome::ok);
+  EXPECT_EQ(stop_channel(state, "news").outcome, AdminOutcome::ok);
+  EXPECT_TRUE(state.get_view().get_blocks().contains({BlockKind::channel, "news"}));
+}
+
+TEST_F(AccessControlTest, ChannelThatIsStoppedWhileItStartsNeverGoesLive) {
+  edit_report_ = [](ChannelReport& report) { report.is_started = false; };
+  ingest_->directory->open_channel(make_request("news"), {}, [](const OpenResult&) {});
+  simulation_.run_for(100ms);
+  ASSERT_EQ(execute_request({AdminAction::stop_channel, "news"}), AdminOutcome::ok);
+  edit_report_ = nullptr;
+  refresh_reports();
+  simulation_.run_for(100ms);
+  EXPECT_GT(get_view().find_channel_by_name("news")->state, ChannelState::live);
+}
+
+TEST_F(AccessControlTest, OperatorsSettingsCarryOverToANewIncarnation) {
+  ChannelRequest request = make_request("news");
+  request.languages = {"it"};
+  ASSERT_EQ(execute_request({AdminAction::create_channel, "news", request}), AdminOutcome::ok);
+  ChannelRequest other_request = request;
+  other_request.languages = {"es"};
+  EXPECT_EQ(execute_request({AdminAction::create_channel, "news", other_request}), AdminOutcome::conflict);
+
+  const ChannelId first_id = get_view().find_channel_by_name("news")->id;
+  const ChannelEntry successor = get_entry(std::get<ChannelId>(open_channel(request, first_id)));
+  EXPECT_GT(successor.id, first_id);
+  EXPECT_TRUE(successor.config->is_created_by_operator);
+  EXPECT_EQ(successor.config->defaults, (ChannelSettings{"synthetic", {"it"}}));
+}
+
+}  // namespace
+}  // namespace tracksplit
