@@ -33,9 +33,19 @@ PublisherConnection::PublisherConnection(IngestContext& context, ConnectionId id
     : context_(context),
       id_(id),
       connection_(std::move(connection)),
-      outage_policy_(context.options.links, context.options.quorum_loss_timeout),
-      state_start_time_(context.runtime.get_observed_time()),
-      last_send_time_(context.runtime.now()) {
+      writer_(std::in_place, context, *connection_),
+      resolver_(context, request_,
+                {.on_result = [this](const auto& result) { handle_resolution(result); },
+                 .on_removal = [this](ChannelId channel) { handle_channel_removal(channel); }}),
+      reservation_raiser_(context, rates_, access_,
+                          [this](Error cause) {
+                            if (stream_ && !pending_error_) end_stream(std::move(cause));
+                          }),
+      outage_monitor_(context, request_.channel,
+                      [this] {
+                        if (stream_) check_leader();
+                      }),
+      state_start_time_(context.runtime.get_observed_time()) {
   connection_->set_max_body_size(max_request_size);
   connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
                              .on_close = [this](const std::string&) { close(); }});
@@ -48,8 +58,7 @@ ConnectionId PublisherConnection::get_stream_owner(const StreamKey& key) {
 template <class Message>
 void PublisherConnection::send(const Message& message) {
   TRACKSPLIT_CHECK(!is_closed());
-  connection_->send(message);
-  last_send_time_ = context_.runtime.now();
+  writer_->send_message(message);
 }
 
 void PublisherConnection::handle_frame(const Frame& frame) {
@@ -83,16 +92,13 @@ void PublisherConnection::handle_message(PublishRequest&& request) {
     return close_with_error(*error);
   }
   request_ = std::move(request);
-  lost_incarnation_ = request_.lost_incarnation;
   validator_ = UnitValidator(request_.channel.rates);
   rates_.set_reserved_rates(request_.channel.rates);
   connection_->set_max_body_size(unit_header_size + max_payload_size);
-  if (delay_takeover()) return;
-  if (!is_resuming()) return resolve_channel();
-  if (can_switch_ && context_.should_refuse_resumption(request_.session.resumed_incarnation))
+  if (is_resuming() && can_switch_ && context_.should_refuse_resumption(request_.session.resumed_incarnation))
     return close_with_error({.code = ErrorCode::unavailable, .message = "this ingest lacks CPU time"});
-  set_state(State::awaiting_directory);
-  resume_channel();
+  set_state(State::resolving_channel);
+  resolver_.start_resolution(!is_backup_ && !is_continuation_);
 }
 
 void PublisherConnection::handle_message(PublishUnit&& message) {
@@ -107,7 +113,7 @@ void PublisherConnection::handle_message(PublishUnit&& message) {
   rates_.add_unit(message.unit, context_.runtime.now());
   ++context_.counters.unit_count;
   context_.counters.payload_byte_count += message.unit.payload.size();
-  if (!stream_->is_awaiting_progress()) last_progress_time_ = last_frame_time_;
+  if (!stream_->is_awaiting_progress()) outage_monitor_.record_progress(last_frame_time_);
   keep_reference(message.unit);
   const Instant now = context_.runtime.now();
   const bool may_have_waited = context_.runtime.is_overrunning() || now < unread_backlog_end_time_;
@@ -142,47 +148,10 @@ void PublisherConnection::handle_message(PublishEnd&&) {
   if (!stream_->is_end_sent()) stream_->send_end();
 }
 
-// A takeover is final for the session that it replaces, so the connection must first stay open for a moment:
-//   1. An encoder sends its request to an ingest that is paused or cut off.
-//   2. The encoder restarts, and publishes through another ingest.
-//   3. The first request arrives, directly followed by the close of its connection.
-bool PublisherConnection::delay_takeover() {
-  const ChannelEntry* entry = context_.directory.find_channel_by_name(request_.channel.name);
-  if (is_resuming() || is_backup_ || is_continuation_ || lost_incarnation_ != ChannelId::none ||
-      entry == nullptr || entry->state != ChannelState::live)
-    return false;
-  set_state(State::delaying_takeover);
-  return true;
-}
-
-void PublisherConnection::resolve_channel() {
-  // A live channel needs no admission, so its publisher can be replaced while no coordinator is reachable.
-  const ChannelEntry* entry = context_.directory.find_channel_by_name(request_.channel.name);
-  if (entry != nullptr && entry->state == ChannelState::live && entry->id > lost_incarnation_ &&
-      entry->config && entry->config->request == request_.channel) {
-    return attach_channel(entry->id);
-  }
-  set_state(State::awaiting_admission);
-  context_.directory.open_channel(
-      request_.channel, {lost_incarnation_},
-      lifetime_.guard_callback([this](const std::variant<ChannelId, Error>& result) {
-        if (is_closed()) return;
-        if (const auto* error = std::get_if<Error>(&result)) return close_with_error(*error);
-        attach_channel(std::get<ChannelId>(result));
-      }));
-}
-
-// A session resumes its own incarnation or none: another one could output its resent units a second time.
-void PublisherConnection::resume_channel() {
-  const ChannelId channel = request_.session.resumed_incarnation;
-  if (const ChannelEntry* entry = context_.directory.find_channel(channel)) {
-    if (entry->name == request_.channel.name) return attach_channel(channel);
-    close_with_error({.code = ErrorCode::invalid_request,
-                      .message = fmt::format("session.resumed_incarnation={} belongs to another channel",
-                                             to_integer(channel))});
-  } else if (context_.directory.is_channel_removed(channel)) {
-    handle_channel_removal(channel);
-  }
+void PublisherConnection::handle_resolution(const std::variant<ChannelId, Error>& result) {
+  if (is_closed()) return;
+  if (const auto* error = std::get_if<Error>(&result)) return close_with_error(*error);
+  attach_channel(std::get<ChannelId>(result));
 }
 
 void PublisherConnection::handle_channel_removal(ChannelId channel) {
@@ -206,7 +175,7 @@ void PublisherConnection::attach_channel(ChannelId channel) {
   }
   set_state(State::awaiting_leader);
   stream_.emplace(context_.runtime, channel, request_, is_backup_, is_continuation_);
-  last_progress_time_ = context_.runtime.get_observed_time();
+  outage_monitor_.record_progress(context_.runtime.get_observed_time());
   context_.connections_by_channel.emplace(channel, id_);
   context_.leaders.track_channel(channel);
   if (Link* link = context_.leaders.find_leader_link(channel)) handle_leader(*link);
@@ -243,7 +212,7 @@ void PublisherConnection::handle_message(const InputProgress& message) {
   if (!is_current_stream(message.stream)) return;
   const PublishProgress& progress = message.progress;
   if (!stream_->is_answered()) context_.leaders.confirm_leader(message.stream.channel);
-  last_progress_time_ = context_.runtime.get_observed_time();
+  outage_monitor_.record_progress(context_.runtime.get_observed_time());
   stream_->apply_progress(progress);
   for (const NodeId merger : limiting_mergers_) context_.overload.record_progress(merger);
   validator_.advance_to(progress.next_sequence);
@@ -282,7 +251,7 @@ void PublisherConnection::handle_message(const InputOccupied& message) {
   if (!is_current_stream(message.stream)) return;
   stream_->close(false);
   context_.leaders.confirm_leader(message.stream.channel);
-  last_progress_time_ = context_.runtime.get_observed_time();
+  outage_monitor_.record_progress(context_.runtime.get_observed_time());
   if (state_ == State::awaiting_takeover && !message.is_takeover_near) return;
   set_state(State::awaiting_takeover);
   send(PublishWaiting{});
@@ -326,10 +295,7 @@ void PublisherConnection::handle_tick() {
     return close_with_error(*error);
   if (drain_deadline_ && context_.runtime.get_observed_time() >= *drain_deadline_)
     redirect_publisher("this ingest is draining");
-  if (state_ == State::awaiting_directory && !is_closed()) resume_channel();
-  if (state_ == State::delaying_takeover && !is_closed() &&
-      context_.runtime.get_observed_time() - state_start_time_ >= context_.options.links.heartbeat_interval)
-    resolve_channel();
+  if (state_ == State::resolving_channel && !is_closed()) resolver_.handle_tick();
   if (stream_ && stream_->get_link() == nullptr) {
     if (Link* link = context_.leaders.find_leader_link(stream_->get_key().channel)) handle_leader(*link);
   }
@@ -347,17 +313,11 @@ void PublisherConnection::handle_tick() {
 
 void PublisherConnection::send_heartbeat() {
   if (is_closed() || state_ == State::leaving) return;
-  const Timing& timing = context_.options.links;
   // Reading the request takes another iteration, during which the publisher would time out.
   const bool is_new = state_ == State::awaiting_request;
   const bool is_busy = (can_switch_ || is_new) && context_.runtime.is_overrunning();
   // Publishers that hedged would cost this ingest time, and the others may be as busy.
-  if (std::exchange(is_busy_announced_, is_busy) != is_busy) {
-    send(ServerBusy{is_busy ? timing.get_lag_allowance() : 0us});
-  } else if (!is_new && context_.runtime.now() - last_send_time_ >=
-                            (is_busy ? timing.get_lag_allowance() / 2 : publisher_heartbeat_interval)) {
-    pending_ack_ ? flush_ack() : send(Heartbeat{});
-  }
+  if (!writer_->announce_busy_state(is_busy) && !is_new) writer_->send_heartbeat_if_due();
 }
 
 void PublisherConnection::check_state_timeout() {
@@ -370,13 +330,9 @@ void PublisherConnection::check_state_timeout() {
     // Not final: the publisher of a live channel may just have been paused while it reconnected.
     close_with_error({.code = ErrorCode::unavailable,
                       .message = fmt::format("no PublishRequest within {} s", request_timeout / 1s)});
-  } else if (state_ == State::awaiting_directory && state_age >= context_.options.links.get_stall_timeout()) {
-    redirect_publisher(fmt::format("this ingest does not know incarnation={}",
-                                   to_integer(request_.session.resumed_incarnation)));
-  } else if (state_ == State::awaiting_admission && lost_incarnation_ != ChannelId::none &&
-             state_age >= context_.options.links.heartbeat_interval &&
-             !context_.directory.is_coordinator_responsive()) {
-    redirect_publisher("this ingest cannot ask a coordinator for the channel's next incarnation");
+  } else if (auto reason =
+                 state_ == State::resolving_channel ? resolver_.find_redirect_reason() : std::nullopt) {
+    redirect_publisher(std::move(*reason));
   } else if (state_ != State::accepted || is_reading_paused_) {
     last_frame_time_ = now;
   } else if (now - last_frame_time_ >= idle_timeout) {
@@ -473,28 +429,7 @@ void PublisherConnection::check_rates() {
   if (entry != nullptr && !entry->shed_reason.empty())
     return end_stream({.code = ErrorCode::capacity_exhausted, .message = entry->shed_reason});
   update_reading();
-  auto needed = rates_.find_needed_rates(access_.get_max_kbps());
-  // A request for the reserved rates restores the channel's rank.
-  if (!needed && entry != nullptr && entry->config && entry->exceeds_reservation)
-    needed = entry->config->request.rates;
-  if (!needed || context_.runtime.get_observed_time() < next_raise_time_) return;
-  if (auto error = access_.check_rates(*needed)) return end_stream(std::move(*error));
-  next_raise_time_ = Instant::max();
-  ChannelRequest request = request_.channel;
-  request.rates = *needed;
-  context_.directory.raise_reservation(
-      stream_->get_key().channel, request,
-      lifetime_.guard_callback([this, rates = *needed](const std::variant<ChannelId, Error>& result) {
-        handle_raise_result(rates, std::get_if<Error>(&result));
-      }));
-}
-
-void PublisherConnection::handle_raise_result(const PerSource<SourceRate>& rates, const Error* refusal) {
-  next_raise_time_ = context_.runtime.get_observed_time() + (refusal == nullptr ? 0us : refusal->retry_after);
-  if (refusal == nullptr || refusal->code == ErrorCode::unavailable || !stream_ || pending_error_) return;
-  // The channel is now last in the order, so it uses only capacity that no other needs.
-  if (refusal->code == ErrorCode::capacity_exhausted && rates_.is_unthrottled(rates)) return;
-  end_stream(make_excess_rate_error(rates, refusal->message));
+  reservation_raiser_.raise_if_exceeded(stream_->get_key().channel, request_.channel);
 }
 
 void PublisherConnection::end_stream(Error cause) {
@@ -513,49 +448,20 @@ void PublisherConnection::check_leader() {
   if (entry == nullptr && context_.directory.is_channel_removed(channel))
     return handle_channel_removal(channel);
 
-  const Instant now = context_.runtime.get_observed_time();
-  if (!stream_->is_awaiting_progress()) last_progress_time_ = now;
   const bool could_resume_elsewhere = suspension_.get_node() != NodeId::none && !is_suspended_by_ingest() &&
                                       context_.overload.has_spare_mergers();
-  if (outage_policy_.should_report_backlog(
-          could_resume_elsewhere ? max_output_delay : stream_->get_deferred_time(), now))
-    return request_successor({.id = channel, .is_only_stalled = true});
-  if (now - last_progress_time_ < context_.options.links.heartbeat_interval) {
-    is_switch_advised_ = false;
-    return;
-  }
-  const ChannelOutage outage = context_.leaders.describe_outage(channel, now - last_progress_time_);
-  switch (outage_policy_.decide_action(outage, now)) {
-    case OutageAction::wait:
+  const Duration backlog = could_resume_elsewhere ? max_output_delay : stream_->get_deferred_time();
+  switch (outage_monitor_.check_progress(*stream_, backlog)) {
+    case OutageMonitor::Verdict::wait:
       return;
-    case OutageAction::advise_switch:
-      if (!std::exchange(is_switch_advised_, true)) advise_switch();
+    case OutageMonitor::Verdict::advise_switch:
+      advise_switch();
       return;
-    case OutageAction::redirect_publisher:
+    case OutageMonitor::Verdict::redirect_publisher:
       return redirect_publisher("this ingest cannot reach the channel's leader");
-    case OutageAction::request_successor:
-      // An ended stream needs no successor. Its last acknowledgement is sent when the log has a quorum again.
-      if (entry != nullptr && entry->state == ChannelState::ended)
-        return outage_policy_.handle_answer(true, now);
-      // An operator's stop is final, even if no leader is left to end the stream.
-      if (entry != nullptr && entry->state == ChannelState::stopping)
-        return handle_channel_end({.code = ErrorCode::channel_ended, .message = "the stream has ended"});
-      return request_successor({channel, outage.unreachable_mergers});
-    case OutageAction::report_stall:
-      return request_successor(
-          {.id = channel, .unreachable_mergers = outage.unreachable_mergers, .is_only_stalled = true});
+    case OutageMonitor::Verdict::end_channel:
+      return handle_channel_end({.code = ErrorCode::channel_ended, .message = "the stream has ended"});
   }
-}
-
-void PublisherConnection::request_successor(const LostIncarnation& lost_incarnation) {
-  // A successor interrupts the lost incarnation in the directory.
-  context_.directory.open_channel(
-      request_.channel, lost_incarnation, lifetime_.guard_callback([this](const auto& result) {
-        const Error* error = std::get_if<Error>(&result);
-        outage_policy_.handle_answer(error == nullptr || error->code != ErrorCode::unavailable,
-                                     context_.runtime.get_observed_time());
-        if (stream_) check_leader();
-      }));
 }
 
 void PublisherConnection::leave_incarnation(ChannelId channel) {
@@ -563,8 +469,8 @@ void PublisherConnection::leave_incarnation(ChannelId channel) {
   detach_channel();
   if (state_ != State::accepted && !is_resuming()) {
     // The publisher has sent no unit, so it need not know.
-    lost_incarnation_ = channel;
-    return resolve_channel();
+    set_state(State::resolving_channel);
+    return resolver_.resolve_successor(channel);
   }
   const ChannelEntry* latest = context_.directory.find_channel_by_name(request_.channel.name);
   if (latest != nullptr && latest->id > channel &&
@@ -622,18 +528,7 @@ void PublisherConnection::update_reading() {
 void PublisherConnection::queue_ack(const PublishProgress& progress) {
   // Only the progress that a leader has reported on the current stream is acknowledged.
   TRACKSPLIT_CHECK(state_ == State::accepted && stream_ && stream_->is_answered());
-  // The acknowledgement that this one replaces must not hold a rejection, which would be lost.
-  TRACKSPLIT_CHECK(!pending_ack_ || pending_ack_->progress.rejected.empty());
-  pending_ack_ = PublishAck{progress};
-  // A later acknowledgement covers an earlier one, but does not repeat its rejections.
-  if (progress.is_ended || !progress.rejected.empty() ||
-      context_.runtime.get_utilization() < context_.options.ack_batching_utilization) {
-    flush_ack();
-  }
-}
-
-void PublisherConnection::flush_ack() {
-  if (pending_ack_) send(*std::exchange(pending_ack_, std::nullopt));
+  writer_->queue_ack(progress);
 }
 
 void PublisherConnection::reject_input(Error error) {
@@ -653,13 +548,14 @@ void PublisherConnection::send_error(const Error& error) {
   ++context_.counters.error_count;
   spdlog::info("closed publisher connection: channel={:?} code={} cause={:?}", request_.channel.name,
                to_integer(cause.code), cause.message);
-  flush_ack();
-  connection_->send(cause);
+  writer_->flush_ack();
+  send(cause);
 }
 
 void PublisherConnection::close() {
   detach_channel();
   references_.reset();
+  writer_.reset();
   connection_.reset();
 }
 
@@ -678,7 +574,7 @@ std::optional<PublisherActivity> PublisherConnection::describe_activity() const 
                              .address = connection_->get_remote_address()};
   if (stream_->is_awaiting_progress()) {
     activity.backlog =
-        std::max(context_.runtime.get_observed_time() - last_progress_time_,
+        std::max(outage_monitor_.get_time_without_progress(),
                  std::chrono::duration_cast<Duration>(1s * waiting_count / std::max(unit_rate, 1.0)));
   }
   // The gateway publishes every encoder as a backup.

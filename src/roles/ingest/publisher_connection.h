@@ -1,11 +1,13 @@
 #pragma once
 
-#include "base/core/lifetime.h"
 #include "roles/ingest/arrival_clock.h"
+#include "roles/ingest/channel_resolver.h"
 #include "roles/ingest/ingest_context.h"
 #include "roles/ingest/leader_stream.h"
-#include "roles/ingest/outage_policy.h"
+#include "roles/ingest/outage_monitor.h"
+#include "roles/ingest/publisher_writer.h"
 #include "roles/ingest/rate_enforcer.h"
+#include "roles/ingest/reservation_raiser.h"
 #include "roles/ingest/suspension.h"
 #include "roles/ingest/validation.h"
 
@@ -53,11 +55,7 @@ class PublisherConnection {
  private:
   enum class State : uint8_t {
     awaiting_request,
-    /// The directory view lacks the incarnation that the session resumes.
-    awaiting_directory,
-    /// A new session for a live channel; see delay_takeover.
-    delaying_takeover,
-    awaiting_admission,
+    resolving_channel,
     awaiting_leader,
     /// A backup, while another session is sending units.
     awaiting_takeover,
@@ -77,10 +75,7 @@ class PublisherConnection {
   void handle_message(PublishEnd&&);
   void handle_message(Heartbeat&&) { can_switch_ |= state_ == State::awaiting_request; }
 
-  /// Returns false if the request takes no channel over.
-  bool delay_takeover();
-  void resolve_channel();
-  void resume_channel();
+  void handle_resolution(const std::variant<ChannelId, Error>& result);
   void attach_channel(ChannelId channel);
   void detach_channel();
   bool is_current_stream(const StreamKey& key) const;
@@ -96,10 +91,8 @@ class PublisherConnection {
   void check_state_timeout();
   /// Asks for a higher reservation if the publisher exceeds the current one.
   void check_rates();
-  void handle_raise_result(const PerSource<SourceRate>& rates, const Error* refusal);
   void end_stream(Error cause);
   void check_leader();
-  void request_successor(const LostIncarnation& lost_incarnation);
   /// `channel` is interrupted, so the publisher continues on a later incarnation.
   void leave_incarnation(ChannelId channel);
 
@@ -107,7 +100,6 @@ class PublisherConnection {
   void keep_reference(const Unit& unit);
   void update_reading();
   void queue_ack(const PublishProgress& progress);
-  void flush_ack();
   template <class Message>
   void send(const Message& message);
   /// Stops reading, and sends `error` once the earlier units are acknowledged.
@@ -119,6 +111,8 @@ class PublisherConnection {
   IngestContext& context_;
   ConnectionId id_;
   std::unique_ptr<Connection> connection_;
+  /// Empty once the connection is closed.
+  std::optional<PublisherWriter> writer_;
   State state_ = State::awaiting_request;
   PublishRequest request_;
   PublisherAccess access_{context_.directory, context_.options.publish_policy};
@@ -138,32 +132,23 @@ class PublisherConnection {
   std::vector<NodeId> limiting_mergers_;
   Suspension suspension_;
   std::optional<LeaderStream> stream_;
-  /// The latest incarnation that this connection must not publish to.
-  ChannelId lost_incarnation_ = ChannelId::none;
   /// Set from the acceptance on.
   std::shared_ptr<ReferenceFrames> references_;
   uint32_t stream_open_count_ = 0;
-  OutagePolicy outage_policy_;
-  std::optional<PublishAck> pending_ack_;
+  ChannelResolver resolver_;
+  ReservationRaiser reservation_raiser_;
+  OutageMonitor outage_monitor_;
   std::optional<Error> pending_error_;
   /// Why the cluster ends the stream. No more input is read, and the publisher is told once the end is
   /// durable.
   std::optional<Error> end_cause_;
   bool is_reading_paused_ = false;
   bool can_switch_ = false;
-  bool is_busy_announced_ = false;
-  bool is_switch_advised_ = false;
 
-  // All but last_send_time_ in observed time.
+  // In observed time.
   Instant state_start_time_;
-  Instant last_send_time_;
-  /// The maximum while a request for a higher reservation is unanswered.
-  Instant next_raise_time_;
   std::optional<Instant> drain_deadline_;
   Instant last_frame_time_;
-  /// The last time at which the leader made progress or had nothing to acknowledge.
-  Instant last_progress_time_;
-  Lifetime lifetime_;
 };
 
 }  // namespace tracksplit

@@ -1,0 +1,79 @@
+#include "roles/ingest/channel_resolver.h"
+
+#include <fmt/format.h>
+
+namespace tracksplit {
+
+// A takeover is final for the session that it replaces, so the connection must first stay open for a moment:
+//   1. An encoder sends its request to an ingest that is paused or cut off.
+//   2. The encoder restarts, and publishes through another ingest.
+//   3. The first request arrives, directly followed by the close of its connection.
+void ChannelResolver::start_resolution(bool may_take_over) {
+  lost_incarnation_ = request_.lost_incarnation;
+  if (request_.session.resumed_incarnation != ChannelId::none) {
+    set_state(State::awaiting_directory);
+    return resolve_resumed_incarnation();
+  }
+  const ChannelEntry* entry = context_.directory.find_channel_by_name(request_.channel.name);
+  const bool is_live = entry != nullptr && entry->state == ChannelState::live;
+  if (may_take_over && is_live && lost_incarnation_ == ChannelId::none)
+    return set_state(State::delaying_takeover);
+  resolve_name();
+}
+
+void ChannelResolver::resolve_successor(ChannelId lost_incarnation) {
+  lost_incarnation_ = lost_incarnation;
+  resolve_name();
+}
+
+void ChannelResolver::handle_tick() {
+  if (state_ == State::awaiting_directory) return resolve_resumed_incarnation();
+  if (state_ == State::delaying_takeover && get_state_age() >= context_.options.links.heartbeat_interval)
+    resolve_name();
+}
+
+std::optional<std::string> ChannelResolver::find_redirect_reason() const {
+  const Timing& timing = context_.options.links;
+  if (state_ == State::awaiting_directory && get_state_age() >= timing.get_stall_timeout()) {
+    return fmt::format("this ingest does not know incarnation={}",
+                       to_integer(request_.session.resumed_incarnation));
+  }
+  if (state_ == State::awaiting_admission && lost_incarnation_ != ChannelId::none &&
+      get_state_age() >= timing.heartbeat_interval && !context_.directory.is_coordinator_responsive()) {
+    return "this ingest cannot ask a coordinator for the channel's next incarnation";
+  }
+  return std::nullopt;
+}
+
+void ChannelResolver::resolve_name() {
+  // A live channel needs no admission, so its publisher can be replaced while no coordinator is reachable.
+  const ChannelEntry* entry = context_.directory.find_channel_by_name(request_.channel.name);
+  if (entry != nullptr && entry->state == ChannelState::live && entry->id > lost_incarnation_ &&
+      entry->config && entry->config->request == request_.channel) {
+    return handlers_.on_result(entry->id);
+  }
+  set_state(State::awaiting_admission);
+  context_.directory.open_channel(request_.channel, {lost_incarnation_},
+                                  lifetime_.guard_callback(handlers_.on_result));
+}
+
+// A session resumes its own incarnation or none: another one could output its resent units a second time.
+void ChannelResolver::resolve_resumed_incarnation() {
+  const ChannelId channel = request_.session.resumed_incarnation;
+  if (const ChannelEntry* entry = context_.directory.find_channel(channel)) {
+    if (entry->name == request_.channel.name) return handlers_.on_result(channel);
+    handlers_.on_result(Error{
+        .code = ErrorCode::invalid_request,
+        .message =
+            fmt::format("session.resumed_incarnation={} belongs to another channel", to_integer(channel))});
+  } else if (context_.directory.is_channel_removed(channel)) {
+    handlers_.on_removal(channel);
+  }
+}
+
+void ChannelResolver::set_state(State state) {
+  state_ = state;
+  state_start_time_ = context_.runtime.get_observed_time();
+}
+
+}  // namespace tracksplit
