@@ -3,23 +3,17 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "protocol/client/browser_messages.h"
-#include "protocol/peer/packager_messages.h"
+#include "roles/edge/feed_selection.h"
+#include "roles/edge/watch_resolution.h"
 
 namespace tracksplit {
 namespace {
 
 constexpr size_t max_request_size = 16 * 1024;
 constexpr Duration handshake_timeout = default_timing.close_timeout;
-/// A channel that its publisher has just opened may not be in this edge's directory view yet.
-constexpr Duration directory_timeout = default_timing.get_reply_timeout();
-constexpr Duration channel_start_timeout = control_timing.close_timeout;
 /// For this long after a viewer attaches to a feed, the eviction of its next bundle moves it to a replay feed
 /// instead of closing it with `too_slow`.
 constexpr Duration catch_up_timeout = default_timing.get_stall_timeout();
-/// In bundles ahead of the live feed. The maximum exceeds the longest group of pictures.
-constexpr BundleIndex min_lookahead_distance = 8;
-constexpr BundleIndex max_lookahead_distance = 2048;
 constexpr Duration stall_timeout = 2 * default_timing.close_timeout;
 constexpr Duration closing_timeout = stall_timeout;
 
@@ -29,15 +23,13 @@ ViewerSession::ViewerSession(ViewerContext& context, uint64_t id, std::unique_pt
                              ViewerOrigin origin)
     : context_(context),
       connection_(std::move(connection)),
-      last_send_time_(context.runtime.now()),
+      writer_(context, *connection_, origin),
       id_(id),
-      is_internal_(origin == ViewerOrigin::internal),
-      protocol_(origin == ViewerOrigin::browser ? ViewerProtocol::browser : ViewerProtocol::native),
       can_switch_(origin == ViewerOrigin::browser),
       transition_time_(context.runtime.get_observed_time()),
       timer_(context.runtime.create_timer([this] { handle_timer(); })) {
   connection_->set_max_body_size(max_request_size);
-  if (protocol_ == ViewerProtocol::browser) connection_->disable_input_framing();
+  if (writer_.get_protocol() == ViewerProtocol::browser) connection_->disable_input_framing();
   connection_->set_handlers({.on_frame = [this](const Frame& frame) { handle_frame(frame); },
                              .on_close = [this](const std::string&) { context_.on_finished(id_); }});
   schedule_timer();
@@ -49,16 +41,16 @@ ViewerSession::~ViewerSession() {
 }
 
 void ViewerSession::handle_feed_change() {
-  const bool was_polling = is_polling();
+  const bool was_polling = writer_.is_polling();
   advance_state();
-  if (was_polling != is_polling()) schedule_timer();
+  if (was_polling != writer_.is_polling()) schedule_timer();
 }
 
 void ViewerSession::handle_group_exit(BundleIndex next_bundle, Instant last_send_time) {
   TRACKSPLIT_CHECK(write_group_ != nullptr && next_bundle >= next_bundle_);
   write_group_ = nullptr;
   next_bundle_ = next_bundle;
-  last_send_time_ = last_send_time;
+  writer_.handle_group_exit(last_send_time);
   feed_->attach_to_output(*this, output_index_);
   advance_state();
   schedule_timer();
@@ -67,12 +59,12 @@ void ViewerSession::handle_group_exit(BundleIndex next_bundle, Instant last_send
 void ViewerSession::close(const Error& error) {
   if (state_ == State::closing) return;
   if (!is_admitted_) ++context_.counters.refused_viewer_count;
-  send_message(error);
+  writer_.send_message(error);
   start_closing();
 }
 
 void ViewerSession::redirect_viewer(std::string reason) {
-  close(context_.admission.make_redirect(protocol_, std::move(reason)));
+  close(context_.admission.make_redirect(writer_.get_protocol(), std::move(reason)));
 }
 
 void ViewerSession::handle_channel_stop(ChannelId channel) {
@@ -87,27 +79,12 @@ void ViewerSession::enforce_token_verdict() {
 
 bool ViewerSession::send_switch_server() {
   if (!can_switch_ || state_ != State::watching) return false;
-  std::string address;
-  if (const NodeEntry* edge = context_.topology.find_substitute(request_.channel))
-    address = get_viewer_address(*edge, protocol_);
-  send_message(
-      SwitchServer{address.empty() ? context_.admission.make_redirect(protocol_, {}).redirect : address});
-  ++context_.counters.switch_advice_count;
+  switch_advisor_.send_advice(request_.channel);
   return true;
 }
 
-// SwitchServer is repeated because another edge may reach the mergers again before this one does. The
-// exponential backoff bounds the number of hedges while no edge reaches them.
-void ViewerSession::repeat_switch_server() {
-  const Instant now = context_.runtime.now();
-  if (!switch_backoff_) switch_backoff_ = {now, context_.options.links.silence_timeout};
-  if (now < switch_backoff_->next_time) return;
-  switch_backoff_ = {now + 2 * switch_backoff_->delay, 2 * switch_backoff_->delay};
-  send_switch_server();
-}
-
 void ViewerSession::handle_frame(const Frame& frame) {
-  if (protocol_ == ViewerProtocol::browser) return handle_browser_input(frame.body);
+  if (writer_.get_protocol() == ViewerProtocol::browser) return handle_browser_input(frame.body);
   can_switch_ |= frame.type == Heartbeat::type && state_ == State::awaiting_request;
   if (frame.type == Heartbeat::type || state_ == State::closing) return;
   if (frame.type != WatchRequest::type || state_ != State::awaiting_request) {
@@ -127,7 +104,7 @@ void ViewerSession::handle_browser_input(const Bytes& input) {
 
 void ViewerSession::handle_request(WatchRequest request) {
   request_ = std::move(request);
-  if (is_internal_) {
+  if (writer_.is_internal()) {
     request_.redirect_count = UINT8_MAX;
   } else if (const auto verdict = context_.options.node.evaluate_token(request_.channel, request_.token)) {
     token_verdict_ = std::make_unique<TokenVerdict>(*verdict);
@@ -140,8 +117,7 @@ void ViewerSession::handle_request(WatchRequest request) {
                     .message = fmt::format("rendition={} is neither below {} nor {}", *rendition,
                                            max_rendition_count, audio_only_rendition)});
     }
-    adaptive_sender_ = std::make_unique<AdaptiveSender>(context_.runtime, *connection_, protocol_, *rendition,
-                                                        context_.counters.adaptation);
+    writer_.enable_adaptation(*rendition);
   }
   state_ = State::awaiting_channel;
   transition_time_ = context_.runtime.get_observed_time();
@@ -163,7 +139,8 @@ void ViewerSession::handle_timer() {
       break;
     case State::watching:
       advance_state();
-      if (state_ == State::watching && is_blocked_ && now - last_send_time_ >= stall_timeout)
+      if (state_ == State::watching && writer_.is_blocked() &&
+          now - writer_.get_last_send_time() >= stall_timeout)
         close_as_too_slow();
       break;
     case State::closing:
@@ -171,16 +148,9 @@ void ViewerSession::handle_timer() {
         return context_.on_finished(id_);
   }
   const bool is_waiting = state_ == State::awaiting_channel ||
-                          (state_ == State::watching && !is_blocked_ && write_group_ == nullptr);
-  if (is_waiting && now - last_send_time_ >= viewer_heartbeat_interval) {
-    if (connection_->get_queued_size() == 0) send_message(Heartbeat{});
-    last_send_time_ = now;
-  }
+                          (state_ == State::watching && !writer_.is_blocked() && write_group_ == nullptr);
+  if (is_waiting) writer_.send_heartbeat_if_due();
   schedule_timer();
-}
-
-bool ViewerSession::is_polling() const {
-  return is_blocked_ || (adaptive_sender_ != nullptr && adaptive_sender_->is_probing());
 }
 
 void ViewerSession::schedule_timer() {
@@ -193,8 +163,8 @@ void ViewerSession::schedule_timer() {
   }
   if (state_ == State::awaiting_request) {
     deadline = now + viewer_heartbeat_interval;
-  } else if (state_ == State::watching && !is_polling()) {
-    deadline = last_send_time_ + viewer_heartbeat_interval;
+  } else if (state_ == State::watching && !writer_.is_polling()) {
+    deadline = writer_.get_last_send_time() + viewer_heartbeat_interval;
   }
   timer_->start_at(deadline +
                    (viewer_timer_resolution - deadline.time_since_epoch() % viewer_timer_resolution) %
@@ -202,51 +172,18 @@ void ViewerSession::schedule_timer() {
 }
 
 void ViewerSession::resolve_channel() {
-  const Directory& directory = context_.directory;
-  const ChannelEntry* latest = directory.find_channel_by_name(request_.channel);
-  const ChannelId requested = request_.cursor ? request_.cursor->incarnation : ChannelId::none;
-  const ChannelEntry* channel = requested == ChannelId::none ? latest : directory.find_channel(requested);
-  std::optional<BundleIndex> first_bundle;
-  if (request_.cursor) first_bundle = request_.cursor->next_bundle;
-
-  if (channel == nullptr && requested != ChannelId::none && directory.is_channel_removed(requested)) {
-    if (request_.pin_incarnation || latest == nullptr || !latest->is_continuation_of(requested)) {
-      return close({.code = ErrorCode::cursor_expired,
-                    .message = fmt::format("incarnation={} has expired", to_integer(requested))});
-    }
-    channel = latest;
-    first_bundle.reset();
-  }
-  const bool is_stopped = channel != nullptr && channel->is_stopped;
-  if (directory.is_blocked(BlockKind::channel, request_.channel) ||
-      (is_stopped && requested != ChannelId::none))
-    return close({.code = ErrorCode::channel_ended, .message = stopped_channel_message});
-  if (is_stopped) channel = nullptr;
-  // A starting incarnation has no output yet, and admission may still withdraw it.
-  const bool is_starting =
-      channel != nullptr && channel->id != requested && channel->state == ChannelState::starting;
   const Duration wait_time = context_.runtime.get_observed_time() - transition_time_;
-  if (!request_.cursor && wait_time < directory_timeout && context_.feeds.is_recovering_from_pause()) return;
-  if (channel == nullptr || is_starting) {
-    if (wait_time < (is_starting ? channel_start_timeout : directory_timeout)) return;
-    // `unknown_channel` could be wrong here: a cursor shows that the incarnation has existed, and a directory
-    // view without nodes has not been received yet.
-    if (requested != ChannelId::none || directory.get_nodes().empty()) {
-      return redirect_viewer("this edge's directory view is out of date");
-    }
-    return close({.code = ErrorCode::unknown_channel, .message = "no channel has the requested name"});
-  }
-  if (channel->name != request_.channel) {
-    return close(
-        {.code = ErrorCode::invalid_request,
-         .message = fmt::format("incarnation={} belongs to another channel", to_integer(requested))});
-  }
-  if (const auto refusal = context_.admission.admit_viewer(request_, channel->id, protocol_))
+  const auto result = resolve_watch_request(context_, request_, writer_.get_protocol(), wait_time);
+  if (!result) return;
+  if (const auto* error = std::get_if<Error>(&*result)) return close(*error);
+  const auto& target = std::get<WatchTarget>(*result);
+  if (const auto refusal =
+          context_.admission.admit_viewer(request_, target.incarnation, writer_.get_protocol()))
     return close(*refusal);
   is_admitted_ = true;
   ++context_.counters.admitted_viewer_count;
   state_ = State::watching;
-  start_incarnation(channel->id, first_bundle);
+  start_incarnation(target.incarnation, target.first_bundle);
   advance_state();
 }
 
@@ -274,30 +211,31 @@ bool ViewerSession::read_feed() {
     return false;
   }
   const bool may_be_cut_off = status.may_be_cut_off && can_switch_ && !has_successor;
-  may_be_cut_off ? repeat_switch_server() : switch_backoff_.reset();
+  may_be_cut_off ? switch_advisor_.repeat_advice(request_.channel) : switch_advisor_.reset_backoff();
   // WatchAccepted would make a hedging viewer close its previous connection, although this edge has no
   // output either.
   if (may_be_cut_off && !is_accepted_) return false;
   if (const BundleCache* cache = feed_->get_cache()) {
-    if (next_bundle_ && select_feed()) return true;
+    if (next_bundle_ && update_feed()) return true;
     if (state_ == State::closing) return false;
     if (!is_accepted_ && !accept_request()) {
       return state_ == State::watching && status.is_abandoned && move_to_successor();
     }
-    if (is_suspended_) announce_suspension();
-    const bool has_sent = send_bundles(cache->get_released_end(output_index_));
-    if (is_blocked_) return false;
+    if (writer_.is_suspended()) writer_.announce_suspension(*feed_);
+    TRACKSPLIT_CHECK(is_admitted_ && is_accepted_ && write_group_ == nullptr);
+    const bool has_sent = writer_.send_bundles(*feed_, output_index_, *next_bundle_);
+    if (writer_.is_blocked()) return false;
     // The session joins only after its own write, so that coalescing never delays a viewer's first bundle.
-    if (has_sent && !is_internal_) join_write_group();
+    if (has_sent && !writer_.is_internal()) join_write_group();
     if (write_group_ != nullptr) return false;
     if (feed_->get_range() && *next_bundle_ >= feed_->get_range()->end) return true;
     if (*next_bundle_ < cache->get_received_end(output_index_)) return false;
-    announce_suspension();
+    writer_.announce_suspension(*feed_);
     if (feed_->is_ended()) {
       if (find_successor() != nullptr) return move_to_successor();
       if (feed_->is_interrupted() && may_continue()) return false;
-      if (feed_->has_salvage()) send_message(SalvageAvailable{});
-      send_message(WatchEnded{});
+      if (feed_->has_salvage()) writer_.send_message(SalvageAvailable{});
+      writer_.send_message(WatchEnded{});
       start_closing();
       return false;
     }
@@ -314,49 +252,19 @@ bool ViewerSession::may_continue() const {
   return !request_.pin_incarnation && context_.directory.find_channel(channel_) != nullptr;
 }
 
-bool ViewerSession::select_feed() {
-  const bool is_live = !feed_->get_range();
-  const bool is_salvage = *next_bundle_ >= first_salvage_bundle;
-  if (is_live && !is_salvage && *next_bundle_ >= feed_->get_cache()->get_first_index())
-    return select_lookahead_feed();
-  if (is_live && is_accepted_ && is_blocked_ && !request_.pin_incarnation &&
+bool ViewerSession::update_feed() {
+  const bool has_left_live_feed = !feed_->get_range() && !can_read_live(*feed_, *next_bundle_);
+  if (has_left_live_feed && is_accepted_ && writer_.is_blocked() && !request_.pin_incarnation &&
       context_.runtime.get_observed_time() - transition_time_ >= catch_up_timeout) {
     close_as_too_slow();
     return false;
   }
-  const bool is_in_range = !is_live && feed_->get_range()->contains(*next_bundle_);
-  const ChannelEntry* channel = context_.directory.find_channel(channel_);
-  if (channel == nullptr) {
-    if (!is_in_range) redirect_viewer("the incarnation has left the directory");
+  const auto selection = select_feed(context_, *feed_, channel_, *next_bundle_, writer_.get_protocol());
+  if (const auto* error = std::get_if<Error>(&selection)) {
+    close(*error);
     return false;
   }
-  Feed* feed = &context_.feeds.get_live_feed(*channel, true);
-  if (is_salvage || feed->get_cache() == nullptr || *next_bundle_ < feed->get_cache()->get_first_index()) {
-    if (is_in_range) return false;
-    feed = context_.feeds.get_replay_feed(*channel, *next_bundle_);
-  } else if (is_in_range && *next_bundle_ > feed->get_cache()->get_video_end()) {
-    return false;
-  }
-  if (feed == nullptr) {
-    close({.code = ErrorCode::capacity_exhausted,
-           .message =
-               fmt::format("this edge has reached max_replay_count={}", context_.options.max_replay_count),
-           .retry_after = viewer_heartbeat_interval});
-    return false;
-  }
-  attach_to_feed(*feed);
-  return true;
-}
-
-// A new live feed starts at the last join point, which the leader may have to read from disk. The bundles at
-// the cursor of a viewer that has just left another edge are still in the leader's memory.
-bool ViewerSession::select_lookahead_feed() {
-  const BundleIndex live_end = feed_->get_cache()->get_video_end();
-  if (*next_bundle_ < live_end + min_lookahead_distance ||
-      *next_bundle_ > live_end + max_lookahead_distance || !feed_->is_incomplete())
-    return false;
-  const ChannelEntry* channel = context_.directory.find_channel(channel_);
-  Feed* feed = channel != nullptr ? context_.feeds.get_lookahead_feed(*channel, *next_bundle_) : nullptr;
+  Feed* feed = std::get<Feed*>(selection);
   if (feed != nullptr) attach_to_feed(*feed);
   return feed != nullptr;
 }
@@ -370,8 +278,9 @@ bool ViewerSession::handle_feed_error() {
   }
   if (find_successor() != nullptr) return move_to_successor();
   // The error of a live feed is not final for the viewer, whose cursor may still be valid at another edge.
-  close(feed_->get_range() ? *feed_->get_error()
-                           : context_.admission.make_redirect(protocol_, feed_->get_error()->message));
+  close(feed_->get_range()
+            ? *feed_->get_error()
+            : context_.admission.make_redirect(writer_.get_protocol(), feed_->get_error()->message));
   return false;
 }
 
@@ -386,7 +295,7 @@ bool ViewerSession::move_to_successor() {
   if (successor == nullptr || successor->state == ChannelState::starting) return false;
   // The packager must know whether every edge ends at this bundle.
   const bool has_common_end = feed_ != nullptr && feed_->is_ended() && !feed_->has_salvage();
-  if (is_internal_ && is_accepted_ && !has_common_end) send_message(SalvageAvailable{});
+  if (writer_.is_internal() && is_accepted_ && !has_common_end) writer_.send_message(SalvageAvailable{});
   has_changed_incarnation_ = true;
   start_incarnation(successor->id, 0);
   return true;
@@ -405,84 +314,23 @@ bool ViewerSession::accept_request() {
   if (can_switch_ && next_bundle_ > feed_->get_cache()->get_video_end() && feed_->is_incomplete() &&
       context_.runtime.get_observed_time() - transition_time_ < context_.options.links.silence_timeout)
     return false;
-  if (!next_bundle_) {
-    next_bundle_ = feed_->get_cache()->find_join_point(output_index_);
-    if (next_bundle_ && adaptive_sender_ != nullptr)
-      next_bundle_ = adaptive_sender_->choose_first_bundle(*feed_->get_cache(), output_index_, *next_bundle_);
-  }
+  if (!next_bundle_) next_bundle_ = writer_.choose_first_bundle(*feed_->get_cache(), output_index_);
   // Without a join point, the viewer waits for the next one, unless the stream has ended.
   if (!next_bundle_ && feed_->is_ended()) next_bundle_ = feed_->get_cache()->get_video_end();
   if (!next_bundle_) return false;
   is_accepted_ = true;
   attach_to_feed(*feed_);
-  send_message(WatchAccepted{.cursor = {channel_, *next_bundle_},
-                             .format = feed_->get_format(),
-                             .write_interval = context_.options.write_interval});
-  if (protocol_ == ViewerProtocol::browser) send_channel_description();
-  if (adaptive_sender_ != nullptr) adaptive_sender_->start_stream();
-  is_feed_described_ = false;
+  writer_.start_stream(*feed_, *next_bundle_, request_.language);
   return true;
-}
-
-void ViewerSession::send_channel_description() {
-  ChannelDescription description{.language = request_.language,
-                                 .edges = context_.topology.choose_http_addresses(max_listed_edge_count)};
-  if (const ChannelEntry* channel = context_.directory.find_channel(channel_))
-    description.source_language = channel->source_language;
-  for (const std::string& language : feed_->get_languages())
-    description.outputs.push_back(
-        {language, feed_->get_cache()->is_untranslated(description.outputs.size())});
-  send_message(description);
-  if (feed_->get_format() == MediaFormat::h264_aac)
-    connection_->send_encoded(FragmentCache::get_default_audio_header());
-  announced_format_.reset();
-}
-
-void ViewerSession::send_feed_description() {
-  const ChannelEntry* channel = context_.directory.find_channel(channel_);
-  if (channel == nullptr || std::exchange(is_feed_described_, true)) return;
-  send_message(FeedDescription{.cluster_id = context_.directory.get_cluster_id(),
-                               .languages = feed_->get_languages(),
-                               .source_language = channel->source_language,
-                               .has_per_language_captions = channel->has_per_language_captions,
-                               .released_end = feed_->get_cache()->get_released_end(output_index_),
-                               .source_caption_outputs = channel->source_caption_outputs});
-}
-
-void ViewerSession::announce_suspension() {
-  const std::string& reason = feed_->get_suspension_reason();
-  if (std::exchange(is_suspended_, !reason.empty()) == reason.empty())
-    send_message(ChannelSuspension{reason});
-}
-
-bool ViewerSession::send_bundles(BundleIndex end) {
-  TRACKSPLIT_CHECK(is_admitted_ && is_accepted_ && write_group_ == nullptr);
-  BundleIndex& index = *next_bundle_;
-  if (is_internal_ && index < end) send_feed_description();
-  size_t sent_count = 0;
-  if (adaptive_sender_ != nullptr) {
-    sent_count = adaptive_sender_->send_bundles(*feed_, output_index_, index, announced_format_);
-  } else {
-    for (; index < end && connection_->get_queued_size() < max_viewer_queue_size; ++index, ++sent_count) {
-      const SharedFramesPointer frames =
-          feed_->collect_frames(protocol_, output_index_, {index, index + 1}, announced_format_,
-                                is_internal_ ? all_renditions : best_rendition);
-      for (const Bytes& slice : frames->slices) connection_->send_encoded(slice);
-    }
-  }
-  if (sent_count > 0) last_send_time_ = context_.runtime.now();
-  context_.counters.sent_bundle_count += sent_count;
-  is_blocked_ = index < end;
-  return sent_count > 0;
 }
 
 void ViewerSession::join_write_group() {
   TRACKSPLIT_CHECK(next_bundle_ == feed_->get_cache()->get_released_end(output_index_));
   if (!can_share_writes()) return;
-  write_group_ = context_.write_groups.add_member(*this, *connection_, *feed_, output_index_, protocol_,
-                                                  adaptive_sender_ != nullptr);
+  write_group_ = context_.write_groups.add_member(*this, *connection_, *feed_, output_index_,
+                                                  writer_.get_protocol(), writer_.is_adaptive());
   if (write_group_ == nullptr) return;
-  announced_format_.reset();
+  writer_.handle_group_entry();
   unlink();
   timer_->cancel();
 }
@@ -493,13 +341,14 @@ void ViewerSession::leave_write_group() {
 
 void ViewerSession::attach_to_feed(Feed& feed) {
   feed_ = &feed;
-  is_blocked_ = false;
+  writer_.clear_blocked();
   transition_time_ = context_.runtime.get_observed_time();
   is_accepted_ ? feed.attach_to_output(*this, output_index_) : feed.attach_reader(*this);
 }
 
 void ViewerSession::start_closing() {
-  if (protocol_ == ViewerProtocol::browser) connection_->send_encoded(web_socket::encode_close_frame());
+  if (writer_.get_protocol() == ViewerProtocol::browser)
+    connection_->send_encoded(web_socket::encode_close_frame());
   leave_write_group();
   unlink();
   feed_ = nullptr;

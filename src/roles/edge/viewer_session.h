@@ -1,36 +1,9 @@
 #pragma once
 
-#include "roles/edge/adaptive_sender.h"
-#include "roles/edge/viewer_admission.h"
-#include "roles/edge/write_group.h"
+#include "roles/edge/switch_advisor.h"
+#include "roles/edge/viewer_writer.h"
 
 namespace tracksplit {
-
-struct ViewerCounters {
-  uint64_t admitted_viewer_count = 0;
-  uint64_t refused_viewer_count = 0;
-  uint64_t slow_viewer_count = 0;
-  uint64_t cut_off_viewer_count = 0;
-  uint64_t switch_advice_count = 0;
-  uint64_t sent_bundle_count = 0;
-  AdaptationCounters adaptation;
-};
-
-enum class ViewerOrigin : uint8_t { network, browser, internal };
-
-/// What all sessions of an edge share.
-struct ViewerContext {
-  Runtime& runtime;
-  const Directory& directory;
-  const EdgeOptions& options;
-  FeedPool& feeds;
-  EdgeTopology& topology;
-  ViewerAdmission& admission;
-  WriteGroupPool& write_groups;
-  /// Must destroy the session with this id.
-  std::function<void(uint64_t id)> on_finished;
-  ViewerCounters counters;
-};
 
 /// One viewer's connection. The viewer is a cursor into a feed: its backlog stays in the shared cache, and it
 /// is too slow when the cache evicts its next bundle. While it keeps up, a WriteGroup serves it.
@@ -44,9 +17,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   void handle_request(WatchRequest request);
   void handle_feed_change() override;
   void handle_group_exit(BundleIndex next_bundle, Instant last_send_time) override;
-  bool can_share_writes() override {
-    return adaptive_sender_ == nullptr || adaptive_sender_->can_share_writes();
-  }
+  bool can_share_writes() override { return writer_.can_share_writes(); }
   /// Sends `error` after the queued output and finishes later. Does nothing if the session is closing.
   void close(const Error& error);
   /// Closes the session with the address of another edge.
@@ -61,21 +32,9 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
  private:
   enum class State : uint8_t { awaiting_request, awaiting_channel, watching, closing };
 
-  struct Backoff {
-    Instant next_time;
-    Duration delay;
-  };
-
-  void repeat_switch_server();
-  template <class Message>
-  void send_message(const Message& message) {
-    send_to_viewer(*connection_, protocol_, message);
-  }
   void handle_frame(const Frame& frame);
   void handle_browser_input(const Bytes& input);
   void handle_timer();
-  /// The session waits for its link, which gives no event.
-  bool is_polling() const;
   void schedule_timer();
   void resolve_channel();
   void start_incarnation(ChannelId channel, std::optional<BundleIndex> first_bundle);
@@ -83,8 +42,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   void advance_state();
   /// These return true if the session has moved to another feed, which is then read at once.
   bool read_feed();
-  bool select_feed();
-  bool select_lookahead_feed();
+  bool update_feed();
   bool handle_feed_error();
   bool move_to_successor();
 
@@ -93,11 +51,6 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   /// interrupted.
   bool may_continue() const;
   bool accept_request();
-  void send_channel_description();
-  void send_feed_description();
-  void announce_suspension();
-  /// Returns whether it sent any.
-  bool send_bundles(BundleIndex end);
   void join_write_group();
   void leave_write_group();
   void attach_to_feed(Feed& feed);
@@ -106,8 +59,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
 
   ViewerContext& context_;
   std::unique_ptr<Connection> connection_;
-  /// Null unless the request has a `rendition`.
-  std::unique_ptr<AdaptiveSender> adaptive_sender_;
+  ViewerWriter writer_;
   Feed* feed_ = nullptr;
   /// Empty until the join point is known.
   std::optional<BundleIndex> next_bundle_;
@@ -119,15 +71,8 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   State state_ = State::awaiting_request;
   /// WatchAccepted has been sent for the current incarnation.
   bool is_accepted_ = false;
-  /// Released bundles are waiting for room in the connection's queue.
-  bool is_blocked_ = false;
-  const bool is_internal_;
-  const ViewerProtocol protocol_;
   bool can_switch_;
-  bool is_feed_described_ = false;
-  AnnouncedFormat announced_format_;
   bool is_admitted_ = false;
-  bool is_suspended_ = false;
   bool has_changed_incarnation_ = false;
 
   web_socket::ControlReader control_reader_;
@@ -137,7 +82,7 @@ class ViewerSession final : public FeedReader, public WriteGroup::Member {
   ChannelId channel_ = ChannelId::none;
   /// When the state or the feed last changed, in observed time.
   Instant transition_time_;
-  std::optional<Backoff> switch_backoff_;
+  SwitchAdvisor switch_advisor_{context_, writer_};
   std::unique_ptr<Timer> timer_;
 };
 

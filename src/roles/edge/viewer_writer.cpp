@@ -1,0 +1,86 @@
+#include "roles/edge/viewer_writer.h"
+
+#include "protocol/client/browser_messages.h"
+#include "protocol/peer/packager_messages.h"
+
+namespace tracksplit {
+
+void ViewerWriter::enable_adaptation(RenditionIndex rendition) {
+  adaptive_sender_ = std::make_unique<AdaptiveSender>(context_.runtime, connection_, get_protocol(),
+                                                      rendition, context_.counters.adaptation);
+}
+
+std::optional<BundleIndex> ViewerWriter::choose_first_bundle(const BundleCache& cache, size_t output_index) {
+  const std::optional<BundleIndex> join_point = cache.find_join_point(output_index);
+  if (!join_point || !is_adaptive()) return join_point;
+  return adaptive_sender_->choose_first_bundle(cache, output_index, *join_point);
+}
+
+void ViewerWriter::start_stream(const Feed& feed, BundleIndex first_bundle, const std::string& language) {
+  send_message(WatchAccepted{.cursor = {feed.get_channel(), first_bundle},
+                             .format = feed.get_format(),
+                             .write_interval = context_.options.write_interval});
+  if (origin_ == ViewerOrigin::browser) send_channel_description(feed, language);
+  if (is_adaptive()) adaptive_sender_->start_stream();
+  is_feed_described_ = false;
+}
+
+void ViewerWriter::send_channel_description(const Feed& feed, const std::string& selected_language) {
+  ChannelDescription description{.language = selected_language,
+                                 .edges = context_.topology.choose_http_addresses(max_listed_edge_count)};
+  if (const ChannelEntry* channel = context_.directory.find_channel(feed.get_channel()))
+    description.source_language = channel->source_language;
+  for (const std::string& language : feed.get_languages())
+    description.outputs.push_back({language, feed.get_cache()->is_untranslated(description.outputs.size())});
+  send_message(description);
+  if (feed.get_format() == MediaFormat::h264_aac)
+    connection_.send_encoded(FragmentCache::get_default_audio_header());
+  announced_format_.reset();
+}
+
+void ViewerWriter::send_feed_description(const Feed& feed, size_t output_index) {
+  const ChannelEntry* channel = context_.directory.find_channel(feed.get_channel());
+  if (channel == nullptr || std::exchange(is_feed_described_, true)) return;
+  send_message(FeedDescription{.cluster_id = context_.directory.get_cluster_id(),
+                               .languages = feed.get_languages(),
+                               .source_language = channel->source_language,
+                               .has_per_language_captions = channel->has_per_language_captions,
+                               .released_end = feed.get_cache()->get_released_end(output_index),
+                               .source_caption_outputs = channel->source_caption_outputs});
+}
+
+void ViewerWriter::announce_suspension(const Feed& feed) {
+  const std::string& reason = feed.get_suspension_reason();
+  if (std::exchange(is_suspended_, !reason.empty()) == reason.empty())
+    send_message(ChannelSuspension{reason});
+}
+
+bool ViewerWriter::send_bundles(Feed& feed, size_t output_index, BundleIndex& next_bundle) {
+  const BundleIndex end = feed.get_cache()->get_released_end(output_index);
+  if (is_internal() && next_bundle < end) send_feed_description(feed, output_index);
+  size_t sent_count = 0;
+  if (adaptive_sender_ != nullptr) {
+    sent_count = adaptive_sender_->send_bundles(feed, output_index, next_bundle, announced_format_);
+  } else {
+    for (; next_bundle < end && connection_.get_queued_size() < max_viewer_queue_size;
+         ++next_bundle, ++sent_count) {
+      const SharedFramesPointer frames =
+          feed.collect_frames(get_protocol(), output_index, {next_bundle, next_bundle + 1}, announced_format_,
+                              is_internal() ? all_renditions : best_rendition);
+      for (const Bytes& slice : frames->slices) connection_.send_encoded(slice);
+    }
+  }
+  if (sent_count > 0) last_send_time_ = context_.runtime.now();
+  context_.counters.sent_bundle_count += sent_count;
+  is_blocked_ = next_bundle < end;
+  return sent_count > 0;
+}
+
+void ViewerWriter::send_heartbeat_if_due() {
+  const Instant now = context_.runtime.now();
+  if (now - last_send_time_ < viewer_heartbeat_interval) return;
+  if (connection_.get_queued_size() == 0) send_message(Heartbeat{});
+  last_send_time_ = now;
+}
+
+}  // namespace tracksplit
