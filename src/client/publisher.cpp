@@ -184,8 +184,8 @@ class Publisher::Impl {
     if (is_retryable(cause)) {
       if (is_incarnation_lost(cause.code) && session_.resumed_incarnation != ChannelId::none) {
         leave_incarnation();
-        // It reconnects to the same ingest, which knows the next incarnation. Another ingest may be in a
-        // partition with the lost log.
+        // The publisher reconnects to the same ingest, which knows the next incarnation. Another ingest may
+        // be in a partition with the lost log.
         connection_.reconnect_after(0us);
       } else {
         connection_.retry_connection(cause);

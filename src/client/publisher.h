@@ -19,7 +19,7 @@ struct PublisherOptions {
 enum class UnitOutcome : uint8_t {
   /// Synced on two nodes; it appears exactly once in each output.
   acknowledged,
-  /// It appears in no output.
+  /// The unit appears in no output.
   rejected,
   /// Sent to an incarnation that lost its quorum, or before a final refusal; it is not resent.
   unknown,

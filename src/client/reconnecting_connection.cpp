@@ -7,8 +7,8 @@
 namespace tracksplit {
 namespace {
 
-/// It doubles with each timeout of an address, so that the clients of a server that
-/// is merely overloaded do not keep it busy with reconnects.
+/// The idle timeout doubles with each timeout of an address, so that the clients of a server that is merely
+/// overloaded do not keep it busy with reconnects.
 constexpr Duration min_idle_timeout = 5 * max_edge_silence;
 constexpr uint32_t max_idle_timeout_doubling_count = 3;
 constexpr Duration min_backoff = default_timing.get_min_jitter();

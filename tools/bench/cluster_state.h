@@ -13,7 +13,7 @@ enum class ChannelPhase : uint8_t { pending, live, ended };
 enum class NodeEffect : uint8_t {
   /// The node can carry no channel.
   unavailable,
-  /// It has less capacity, or is draining.
+  /// The node has less capacity, or is draining.
   degraded,
   added,
 };

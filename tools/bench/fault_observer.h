@@ -9,7 +9,8 @@ namespace tracksplit::bench {
 /// Returns the faults that a FaultInjector applies; FaultEvent::spec_index refers to this list.
 std::vector<FaultSpec> get_node_faults(const Scenario& scenario);
 
-/// Works out what each fault touches, tells the load, and counts the tracks that move. Not thread-safe.
+/// Determines what each fault affects, notifies the load generator, and counts the tracks that move. Not
+/// thread-safe.
 class FaultObserver {
  public:
   using NoticeHandler = std::function<void(const std::shared_ptr<const FaultNotice>&)>;

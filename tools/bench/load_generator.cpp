@@ -206,7 +206,7 @@ LoadGenerator::LoadGenerator(const RunPlan& plan, ClusterState& cluster, const L
   };
   for (const ViewerGroup& group : plan.scenario.viewers) impl_->pickers.emplace_back(plan, group);
 
-  // Returns a function that hands out new workers in turn.
+  // Returns a function that returns the new workers in round-robin order.
   const auto add_workers = [&](double core_count, EventLoopOptions loop_options) {
     if (options.credentials) loop_options.tls = options.credentials->make_tls_context(TlsUsage::client);
     const size_t first_index = impl_->workers.size();
@@ -215,8 +215,8 @@ LoadGenerator::LoadGenerator(const RunPlan& plan, ClusterState& cluster, const L
       impl_->workers.push_back(
           std::make_unique<Worker>(plan, cluster, impl_->histories, options, loop_options));
     }
-    return [this, first_index, count, turn = size_t{0}]() mutable -> Worker& {
-      return *impl_->workers[first_index + turn++ % count];
+    return [this, first_index, count, call_count = size_t{0}]() mutable -> Worker& {
+      return *impl_->workers[first_index + call_count++ % count];
     };
   };
 

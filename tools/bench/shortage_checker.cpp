@@ -102,7 +102,7 @@ void check_end(ChannelService channel, Duration end_time, std::span<const Starva
 
 /// A starvation that leaves no channel late may cost only delay. While channels are suspended, the cutoff may
 /// move on weaker evidence.
-void check_grounds(std::span<const ChannelService> channels, ViolationLog& violations) {
+void check_suspension_causes(std::span<const ChannelService> channels, ViolationLog& violations) {
   std::multimap<Duration, std::pair<Duration, const ChannelService*>> suspensions;
   std::vector<TimeInterval> late_intervals;
   for (const ChannelService& channel : channels) {
@@ -162,9 +162,10 @@ std::optional<double> count_survivors(std::span<const ChannelService> channels,
 
 void check_suspensions(std::span<const ChannelService> channels, std::span<const Starvation> starvations,
                        ViolationLog& violations) {
-  if (!starvations.empty()) check_grounds(channels, violations);
+  if (!starvations.empty()) check_suspension_causes(channels, violations);
   for (const ChannelService& channel : channels) {
-    // Such a channel is last in the order, and far above its reservation it is ended without a shortage.
+    // A channel that exceeds its reservation is last in the order, and if the excess is large it is ended
+    // without a shortage.
     if (channel.exceeds_reservation || !channel.is_interrupted()) continue;
     NodeNames nodes;
     for (const Starvation& starvation : starvations) {

@@ -14,7 +14,7 @@ struct ChannelOutage {
   /// reconnected.
   size_t reachable_count = 0;
   size_t restarted_count = 0;
-  /// Those that have not missed a heartbeat.
+  /// The number of mergers that have not missed a heartbeat.
   size_t responsive_count = 0;
   std::vector<NodeId> unreachable_mergers;
   /// The coordinator has not confirmed the failure of one of `unreachable_mergers`.

@@ -16,10 +16,10 @@ namespace tracksplit {
 enum class MemberPhase : uint8_t {
   /// The member is in no cluster.
   waiting,
-  /// It is a learner, or is about to add itself as one.
+  /// The member is a learner, or is about to add itself as one.
   joining,
   voting,
-  /// It copies its metadata into a new cluster.
+  /// The member copies its metadata into a new cluster.
   bootstrapping,
 };
 

@@ -32,7 +32,7 @@ class DurationHistogram {
  private:
   using Seconds = std::chrono::duration<double>;
 
-  /// They include the targets for added delay and gaps, and the limit for a failover.
+  /// The bounds include the targets for added delay and gaps, and the limit for a failover.
   static constexpr std::array<Duration, 13> upper_bounds{5ms,   10ms,  25ms, 50ms, 100ms, 175ms, 250ms,
                                                          350ms, 500ms, 1s,   2s,   5s,    15s};
 

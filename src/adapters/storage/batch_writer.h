@@ -38,7 +38,7 @@ class BatchWriter {
   /// Returns the duration of the shortest commit since the previous call, so that a burst of writes does not
   /// make the disk look slow. Without one, that of the latest commit or the one in progress.
   Duration measure_sync_delay();
-  /// It does not expire during a commit, which on such a disk can take seconds.
+  /// The shortage does not expire during a commit, which on such a disk can take seconds.
   bool lacks_bandwidth(Instant now) const {
     return std::min(now, commit_start_time_.load()) < bandwidth_shortage_end_time_.load();
   }

@@ -137,7 +137,7 @@ void SegmentPool::prepare_segment(std::optional<SegmentId> recycled, std::unique
   try {
     const File file(path, O_WRONLY | O_CREAT);
     if (file.get_size() < options_.segment_size) file.allocate(options_.segment_size);
-    // Otherwise each direct write would have to evict the pages that reads have cached.
+    // Drops the pages that reads have cached, which each direct write would otherwise have to evict.
     file.advise(POSIX_FADV_DONTNEED);
   } catch (const std::system_error& error) {
     if (!is_space_error(error)) throw;

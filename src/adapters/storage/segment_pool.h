@@ -13,8 +13,8 @@ namespace tracksplit::storage {
 /// commit never waits for a directory operation. Thread-safe.
 class SegmentPool {
  public:
-  /// Segments that are kept ready after the one that takes records, so that a disk which fills suddenly
-  /// leaves room for the records that free space.
+  /// Segments that are kept ready after the one that takes records, so that a disk which fills suddenly can
+  /// still store the records that free space.
   static constexpr int64_t min_prepared_count = 4;
 
   /// `used` hold the log, in order; `unused` hold nothing. New segments are consecutive from `first_new`.

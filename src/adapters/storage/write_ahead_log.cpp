@@ -33,7 +33,7 @@ WriteAheadLogOptions prepare_directory(WriteAheadLogOptions options) {
 
 SegmentId choose_first_new_segment(const SegmentTable& table) {
   const auto& segments = table.get_segments();
-  // Not Runtime::generate_random(), whose sequence a seed may repeat.
+  // The salt does not come from Runtime::generate_random(), whose sequence a seed may repeat.
   return {.sequence = segments.empty() ? 1 : segments.back().id.sequence + 1, .salt = std::random_device()()};
 }
 

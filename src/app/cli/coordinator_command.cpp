@@ -92,7 +92,7 @@ void run_coordinator(const CoordinatorFlags& flags) {
     webhook.emplace(runner.get_loop(), config.url, read_config_file(config.secret_file), config.ca_file);
     monitor.send_events = std::bind_front(&WebhookSender::send_events, &*webhook);
   }
-  // The peer port is bound first, so that a second process on the same ports fails before it touches etcd.
+  // The peer port is bound first, so that a second process on the same ports fails before it accesses etcd.
   Coordinator coordinator(runner.get_loop(), store,
                           {.node = runner.get_node_options(),
                            .policy = std::move(policy),

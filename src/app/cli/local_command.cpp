@@ -25,7 +25,7 @@ struct LocalFlags {
                                          {Role::audio_processor, 2},
                                          {Role::edge, 1}},
                          .enable_gateways = true};
-  /// Those that the command line gives.
+  /// Only the counts that the command line sets.
   std::map<Role, std::optional<int>> node_counts;
   std::string config_path;
   std::vector<std::string> stage_directories;

@@ -21,7 +21,7 @@ namespace {
 
 constexpr const char* directory_cache_file_name = "directory_cache";
 
-/// Otherwise other machines would dial the wildcard address, and reach themselves.
+/// Without an advertised host, other machines would dial the wildcard address and reach themselves.
 void require_advertised_host(const NodeOptions& node) {
   const std::string resolved = format_address(resolve_address(node.listen_address));
   if (node.advertised_host.empty() && (resolved.starts_with("0.0.0.0:") || resolved.starts_with("[::]:"))) {

@@ -25,7 +25,7 @@ std::optional<TokenSigner::Time> compute_expiry(const TokenFlags& flags, TokenSc
   if (flags.lifetime_s) return now + std::chrono::seconds(*flags.lifetime_s);
   // A publish token is a stream key, which an encoder stores.
   if (flags.has_no_expiry || scope == TokenScope::publish) return std::nullopt;
-  // The default would take a whole CDN off air a day later.
+  // With the default lifetime, the token of a whole CDN would expire a day later.
   if (flags.channel == any_channel)
     throw CLI::ValidationError("channel", "a token for all channels needs --expires-in-s or --no-expiry");
   return now + default_lifetime;

@@ -43,7 +43,7 @@ class Cluster::Impl {
   struct Node {
     NodeInfo info;
     std::unique_ptr<ProcessGroup> processes;
-    /// It was drained, and has neither been restarted nor replaced.
+    /// The node was drained, and has neither been restarted nor replaced.
     bool is_drained = false;
   };
 

@@ -41,7 +41,7 @@ struct BundleVideo {
   /// decode-only raw frames since the source keyframe, which start a fallback span.
   std::vector<OutputUnit> frames;
 
-  /// It has a frame, which needs no earlier bundle.
+  /// The first frame exists and needs no earlier bundle.
   bool is_independent() const {
     return !frames.empty() && frames.front().unit.has_flag(unit_flags::keyframe | unit_flags::withheld);
   }

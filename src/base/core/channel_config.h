@@ -84,7 +84,7 @@ struct StageConfig {
   Duration decode_cpu_per_unit{};
   /// Video: fewer lanes cannot keep up, however large their processors are.
   uint8_t min_lane_count = 1;
-  /// That of the ParameterChange that set `parameters`; zero for the pipeline's own.
+  /// The version of the ParameterChange that set `parameters`; zero for the pipeline's own.
   uint32_t parameters_version = 0;
 
   bool operator==(const StageConfig&) const = default;

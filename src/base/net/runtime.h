@@ -132,7 +132,7 @@ class Runtime {
   virtual void set_overrun_handler(const std::function<void()>& /*handler*/) {}
   /// Runs that handler if it is due. A callback that can take long calls it between its steps.
   virtual void check_overrun() {}
-  /// That handler has run lately, or the loop is starved.
+  /// The overrun handler has run recently, or the loop is starved.
   virtual bool is_overrunning() const { return false; }
   /// A JSON object with the resource usage of this process, for status replies.
   virtual std::string get_process_status() const { return "{}"; }

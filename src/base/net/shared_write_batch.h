@@ -10,8 +10,8 @@ namespace tracksplit {
 class TcpConnection;
 class TlsSession;
 
-/// One loop iteration's writes of SharedFrames. They lie in one array, so the threads that perform them touch
-/// no connection and no reference count.
+/// One loop iteration's writes of SharedFrames. They lie in one array, so the threads that perform them
+/// access no connection and no reference count.
 class SharedWriteBatch {
  public:
   struct Write {

@@ -27,7 +27,7 @@ void TcpContext::flush_connections() {
     write.connection->requeue_shared_write(write);
   }
   shared_writes.clear();
-  // Flushing runs no handler and touches only its own connection, so the list does not change meanwhile and
+  // Flushing runs no handler and accesses only its own connection, so the list does not change meanwhile and
   // several threads can share it.
   write_threads.run_tasks(dirty_connections.size(), [this](size_t index, size_t /*thread_index*/) {
     TcpConnection* connection = dirty_connections[index];

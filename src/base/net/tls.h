@@ -48,7 +48,7 @@ class TlsContext {
   TlsContext(TlsUsage usage, const TlsFiles& files, size_t thread_count = 1,
              const std::filesystem::path& cipher_module = {});
 
-  /// That of the calling thread.
+  /// Returns the context of the calling thread.
   ssl_ctx_st* get_handle() const;
   TlsUsage get_usage() const { return usage_; }
 

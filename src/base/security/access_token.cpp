@@ -198,7 +198,7 @@ TokenVerdict TokenSigner::check_token(std::string_view channel, std::string_view
   if (token.empty()) return refuse_token("is missing");
   const std::optional<TokenParts> parts = split_token(token);
   if (!parts) return refuse_token(mismatch);
-  // jwt::decode is unfit for input from anyone: it parses before it verifies, aborts on an unknown algorithm,
+  // jwt::decode is unsafe for untrusted input: it parses before it verifies, aborts on an unknown algorithm,
   // and compares signatures in variable time.
   const auto key = std::ranges::find_if(keys_, [&](const TokenKey& candidate) {
     return has_signature(*parts, sign_content(*parts, scope_, channel, candidate));

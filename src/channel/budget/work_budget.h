@@ -52,7 +52,7 @@ class WorkBudget {
   /// Returns null if this node may not fetch a chunk of history now. Hold the pointer until the chunk is
   /// synced. History that `is_needed` for a second copy goes first.
   std::shared_ptr<void> try_fetch_chunk(bool is_needed);
-  /// A fetch was refused lately, so a channel that has had its turn should skip the next one.
+  /// A fetch was refused recently, so a channel that has just fetched should skip its next fetch.
   bool is_contended() const { return now_ < contention_end_time_; }
 
  private:

@@ -120,7 +120,7 @@ bool Lease::send_input(const Input& input, Instant now) {
   }
   if (phase_ == Phase::idle) return true;
   const bool is_processing = phase_ == Phase::processing;
-  // Units that were decided before their turn need only be decoded.
+  // Units that were decided before this lease reached them need only be decoded.
   if (is_processing && next_position_ <= first_position_ && first_position_ < input.watermark) {
     start_processing(input.watermark);
   }

@@ -40,11 +40,11 @@ class Lease {
   Position get_next_position() const { return next_position_; }
   uint32_t get_parameters_version() const { return parameters_version_; }
   bool has_input() const { return has_input_; }
-  /// It must move away, because its processor has taken a costlier track.
+  /// The lease must move away, because its processor has taken a costlier track.
   bool is_displaced() const {
     return processor_->load && std::ranges::count(processor_->load->displaced, key_) != 0;
   }
-  /// It has displaced tracks that are not yet handing over, and would delay them if it started now.
+  /// The lease has displaced tracks that are not yet handing over, and would delay them if it started now.
   bool is_awaiting_capacity() const;
   bool is_accepted() const { return is_accepted_; }
   /// The stage has finished its start-up.

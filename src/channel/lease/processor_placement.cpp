@@ -255,7 +255,7 @@ ProcessorHandle ProcessorPlacement::find_best(const PlacementRequest& request, I
         contains(request.excluded, id) || !processor->is_in_window || !has_capacity(*processor, request)) {
       continue;
     }
-    // It would end at once.
+    // A duplicate lease on an avoided processor would be ended immediately.
     if (request.reservation == Reservation::duplicate && processor->entry.is_avoided) continue;
     const std::tuple rank(!processor->is_responsive(), is_penalized, processor->entry.is_avoided,
                           contains(request.avoided, id), displaces_lane(*processor, request),
@@ -381,7 +381,7 @@ ProcessorHandle ProcessorPlacement::choose_relief_target(const ProcessorView& ho
   const ProcessorHandle target = find_best(request, now);
   if (target == nullptr || !holder.load || !accepts_optional_move(*target, now)) return nullptr;
   if (now - target->last_saturation_time < claim_delay) return nullptr;
-  // The target may become as full as the holder is. In a full pool the free room thus passes from node to
+  // The target may become as full as the holder is. In a full pool the free capacity thus passes from node to
   // node, and each drains its backlog in turn.
   const bool is_less_loaded =
       predict_busy_share(*target, {request.cost_microcores / 2}) < predict_busy_share(holder);

@@ -63,7 +63,7 @@ struct PlacementRequest {
   /// Whether a processor that is suspected, or was slow, may serve as the last resort.
   bool allows_suspect = false;
   std::span<const NodeId> excluded;
-  /// Taken only if no other processor has room.
+  /// Taken only if no other processor has capacity.
   std::span<const NodeId> avoided;
   /// For a renderer: the cost of one of its lanes. It prefers free capacity that is too small for a lane.
   uint64_t lane_microcores = 0;
@@ -78,7 +78,7 @@ class ProcessorPlacement {
   ProcessorHandle find_processor(NodeId node) const;
   /// `covers_pool` tells that the window holds every processor of the pool.
   void set_covers_pool(bool covers_pool) { covers_pool_ = covers_pool; }
-  /// Returns whether a track has found no room since the previous call.
+  /// Returns whether a track has found no capacity since the previous call.
   bool take_shortage() { return std::exchange(has_shortage_, false); }
   /// True if not even a failover of this merger's latest kind of track would fit.
   bool is_full(const ProcessorView& processor) const;
@@ -93,11 +93,12 @@ class ProcessorPlacement {
     return find_best(request, now) != nullptr;
   }
   /// For a request that fits nowhere: returns the processor from which the least load in smaller tracks must
-  /// move, or null if they would find no room in the window.
+  /// move, or null if they would find no capacity in the window.
   ProcessorHandle find_displacement_target(const PlacementRequest& request, Instant now) const;
   /// Also counts the lease against it.
   ProcessorHandle choose_displacement_target(const PlacementRequest& request, Instant now);
-  /// Returns the processor on which the lowest channels below `request.rank` make enough room, or null.
+  /// Returns the processor on which preempting the lowest channels below `request.rank` frees enough
+  /// capacity, or null.
   ProcessorHandle find_preemption_target(const PlacementRequest& request) const;
   /// Also counts the lease against it.
   ProcessorHandle choose_preemption_target(const PlacementRequest& request);

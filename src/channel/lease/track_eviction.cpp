@@ -43,8 +43,8 @@ bool Track::expects_eviction(Instant now) const {
 
 bool Track::is_candidate_blocked(Instant now) const {
   if (candidate_->has_input() || !candidate_->is_accepted()) return false;
-  // The displaced stages start elsewhere while this one does, and probably take as long. Giving up
-  // early would hand the room that they have freed to other tracks.
+  // The displaced stages start elsewhere while this one does, and probably take as long. Giving up early
+  // would let other tracks take the capacity that they have freed.
   return candidate_->is_displaced() ||
          (candidate_->is_awaiting_capacity() && candidate_->is_ready() &&
           now - candidate_->get_last_progress_time() > context_.timing.get_failover_budget());

@@ -83,7 +83,7 @@ void Backfill::handle_reply(NodeId peer, const HistoryReply& reply) {
     std::erase(absent_holders_, peer);
   } else {
     absent_holders_ = merge_nodes(std::move(absent_holders_), {peer});
-    // It may still fetch the entry, from a node that this one cannot reach.
+    // `peer` may still fetch the entry, from a node that this one cannot reach.
     next_absent_request_time_ = now + environment_.timing.get_reply_timeout();
   }
   log_.add_history(reply, now);

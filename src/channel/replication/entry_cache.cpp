@@ -44,7 +44,7 @@ EncodedEntries EntryCache::get_entries(LogIndex first_index, size_t max_size) co
   seal_open_block();
   if (first_index == end_index_) return {};
   uint64_t ordinal = blocks_.get_end() - 1;
-  // Nearly every read is of the last block, and a search would touch memory that is not in the CPU's cache.
+  // Nearly every read is of the last block, and a search would access memory that is not in the CPU's cache.
   if (blocks_[ordinal].first_index > first_index) {
     ordinal = *std::ranges::partition_point(
         std::views::iota(blocks_.get_first(), ordinal),

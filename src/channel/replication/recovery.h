@@ -58,7 +58,7 @@ class Recovery {
   /// From each peer's latest answer in any round.
   std::map<NodeId, EntryId> peer_last_entries_;
   Instant first_answer_deadline_ = Instant::max();
-  /// Those whose loss was known when the round started.
+  /// The members whose loss was known when the round started.
   std::set<NodeId> lost_members_;
   bool has_skipped_terms_ = false;
   bool is_unverifiable_ = false;

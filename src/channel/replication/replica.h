@@ -110,7 +110,7 @@ class Replica {
   std::unique_ptr<Backfill> backfill_;
   /// The candidate that learns of this replica's vote once the vote is synced.
   NodeId unsent_vote_ = NodeId::none;
-  /// Those that arrived before the link back to their sender was up.
+  /// The queries that arrived before the link back to their sender was up.
   std::map<NodeId, RecoveryQuery> unanswered_queries_;
   Instant campaign_time_;
   Instant leader_loss_time_;

@@ -177,7 +177,8 @@ void ReplicaLog::trim_entries(Instant now) {
   const size_t committed_count = count_checkpoints(commit_index_);
   if (committed_count < 2 || checkpoints[committed_count - 1].index == trimmed_checkpoint_index_) return;
   const auto& latest = checkpoints[committed_count - 1];
-  // Otherwise a crash could leave a log with the new base, but without a checkpoint to replay it from.
+  // Trimming before the checkpoint is synced could, after a crash, leave a log with the new base but no
+  // checkpoint to replay it from.
   if (latest.index > get_synced_index()) return;
   trimmed_checkpoint_index_ = latest.index;
 

@@ -26,7 +26,7 @@ class ConverterProcess {
   ConverterProcess& operator=(const ConverterProcess&) = delete;
   ~ConverterProcess();
 
-  /// Replaces the reservation. Returns false, and keeps it, if the pool has no room.
+  /// Replaces the reservation. Returns false, and keeps the previous one, if the pool has too few free cores.
   bool reserve_cores(double cores);
   void send_request(const ConversionRequest& request);
   /// Drops the results of the requests so far.

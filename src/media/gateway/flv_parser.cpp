@@ -124,7 +124,8 @@ std::optional<MediaFrame> FlvParser::parse_video_tag(ByteSpan body) {
     if (frame) frame->follows_loss |= std::exchange(has_lost_video_, false);
     return frame;
   } catch (const TruncationError&) {
-    // It may have held no picture. If it held an H.264 reference frame, the next frame number shows that.
+    // The truncated tag may have held no picture. If it held an H.264 reference frame, the next frame number
+    // shows that.
     has_truncation_ = true;
     return std::nullopt;
   }

@@ -55,7 +55,7 @@ struct MediaFrame {
   bool is_recovery_point = false;
   /// Earlier frames, to which this one may refer, are missing.
   bool follows_loss = false;
-  /// It repeats the previous picture at a time for which the encoder may still send one.
+  /// The frame repeats the previous picture at a time for which the encoder may still send one.
   bool is_repeated = false;
   Duration decode_time{};
   /// Presentation time less decode time.

@@ -116,7 +116,8 @@ void MediaPublisher::handle_normalized_frame(MediaFrame frame) {
   if (state_ != State::discarding) {
     output_.push(std::move(frame));
   } else if (frame.source == Source::audio) {
-    // Its audio clock would otherwise hold the first packets back at a takeover.
+    // The builder also gets discarded audio, because its audio clock would otherwise delay the first packets
+    // after a takeover.
     builder_.add_frame(std::move(frame));
   }
   if (state_ == State::measuring && has_measured_video()) request_channel();

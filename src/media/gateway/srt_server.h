@@ -14,7 +14,7 @@ namespace tracksplit {
 /// Accepts SRT callers on one UDP port until it is destroyed.
 class SrtServer {
  public:
-  /// They run on threads of the module; all but the first on the same one.
+  /// The handlers run on threads of the module; all but the first on the same one.
   struct Handlers {
     /// Returns the passphrase that the caller must use, which may be empty, or nothing to reject it.
     std::function<std::optional<std::string>(const std::string& stream_id)> find_passphrase;

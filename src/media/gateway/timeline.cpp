@@ -271,8 +271,8 @@ Duration Timeline::choose_jump_size(const Step& step) const {
   const Clock& other = clocks_[get_other_source(source)];
   const Duration jitter = clock.cadence.get_jitter();
   if (const auto other_size = find_similar_step(get_other_source(source), step.size)) {
-    // Both clocks jump, and the steadier one measures it. If the steps really differ, the offset leaves room
-    // for both sources.
+    // Both clocks jump, and the steadier one measures it. If the steps really differ, the smaller one is
+    // used, so that neither source goes back in time.
     if (abs(step.size - *other_size) >= max_skew) return std::min(step.size, *other_size);
     return jitter < other.cadence.get_jitter() ? step.size : *other_size;
   }

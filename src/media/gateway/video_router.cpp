@@ -13,7 +13,8 @@ constexpr size_t group_limit_factor = 3;
 constexpr size_t measured_frame_count = 30;
 /// Leaves time for a raise of the limit, so that no frame is dropped if that succeeds.
 constexpr size_t max_fast_frame_count = 10;
-/// Repetitions stay this far behind the stream, so that they leave room for a frame that arrives late.
+/// Repetitions stay this far behind the stream, so that the timestamp of a frame that arrives late is still
+/// unused.
 constexpr Duration repeat_margin = min_video_pause / 2;
 /// Video that has never had a pause is more likely late, and repetitions would displace its frames. With the
 /// converter's start, this must stay below the 1 s after which a merger takes video for silent and rejects

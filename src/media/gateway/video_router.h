@@ -68,7 +68,7 @@ class VideoRouter {
   struct Group {
     size_t frame_count = 0;
     size_t size = 0;
-    /// It has paused or gone back in time.
+    /// The video has paused or gone back in time.
     bool is_irregular = false;
     /// The frames that have passed and that no converter has got.
     std::vector<MediaFrame> history;

@@ -160,7 +160,8 @@ void HttpWorker::expire_requests() {
   for (auto item = wait_lists_.begin(); item != wait_lists_.end();) {
     auto& [entry, requests] = item->second;
     for (; !requests.empty() && requests.front().deadline <= loop_.now(); requests.pop_front()) {
-      // Not 503, for which a proxy would try the other edges, and count it as a failure of each.
+      // The status is 504 because after a 503 a proxy would try the other edges, and count it as a failure of
+      // each.
       http_.send_response(requests.front().id, make_text_response(504, "the channel's output has stalled"));
       --waiting_request_count_;
     }

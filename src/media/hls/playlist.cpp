@@ -14,7 +14,7 @@ using Segment = Rendition::Segment;
 
 /// Parts are listed for this many of the latest segments.
 constexpr size_t detailed_segment_count = 3;
-/// Leaves room for a processor failover on top of the three parts that the specification requires.
+/// Includes a margin for a processor failover on top of the three parts that the specification requires.
 constexpr Duration part_hold_back = 1s;
 
 /// Edges share no wall clock with the publisher, so dates are media times counted from 1970.

@@ -13,7 +13,7 @@ constexpr Duration min_filled_pause = 500ms;
 constexpr Duration max_bridged_pause = 2 * min_filled_pause;
 /// Until then, a new viewer can wait for the next keyframe.
 constexpr Duration min_replayed_pause = 4s;
-/// That of level 5.2. Bounds the size of a black frame.
+/// The frame size limit of H.264 level 5.2. Bounds the size of a black frame.
 constexpr int64_t max_macroblock_count = 36'864;
 
 class VideoPackager final : public Packager {

@@ -10,7 +10,7 @@ AnalyserStage::AnalyserStage(StageStart& start, ResultWriter write_result)
       converter_(start.parameters.take_integer("max_pixel_count", 0, 0, std::numeric_limits<int>::max())) {}
 
 void AnalyserStage::process_unit(const Unit& unit) {
-  // Not in the constructor, because a processor checks the parameters without a lane.
+  // This check is not in the constructor, because a processor checks the parameters without a lane.
   if (!is_analyser_) throw std::invalid_argument("an analyser must be the input of another video stage");
   // No picture is reordered across a keyframe.
   if (unit.has_flag(unit_flags::keyframe)) answer_pending_units();

@@ -10,7 +10,7 @@ namespace tracksplit {
 class AudioModel {
  public:
   struct Traits {
-    /// Otherwise the packets pass unchanged, without a delay or a loss of quality.
+    /// If false, the packets pass unchanged, without a delay or a loss of quality.
     bool changes_audio = true;
     /// process_block returns the audio of this many calls earlier.
     size_t delay_block_count = 0;

@@ -14,9 +14,9 @@ using Planes = std::array<cv::Mat, color_plane_count>;
 
 /// The model predicts one face for each square of this many input pixels.
 constexpr int cell_size = 4;
-/// It halves its input five times.
+/// The model halves its input five times.
 constexpr int input_alignment = 32;
-/// It finds faces of 12 to 100 input pixels. So the first level reduces 48 pixels to 12.8, and further
+/// The model finds faces of 12 to 100 input pixels. So the first level reduces 48 pixels to 12.8, and further
 /// levels cover the faces that are too large for the previous one.
 constexpr double default_scan_scale = 4.0 / 15;
 constexpr int max_input_face_size = 100;
@@ -44,8 +44,8 @@ constexpr int highlight_size = 9;
 constexpr double highlight_to_mean_ratio = 0.48;
 constexpr int flare_size = 7;
 constexpr double subtracted_flare_share = 0.85;
-/// That fades in over this range of highlights below the maximum, because it lowers the scores of bright
-/// faces.
+/// Metering by highlights fades in over this range of highlights below the maximum, because it lowers the
+/// scores of bright faces.
 constexpr double max_dark_highlight = 110;
 constexpr double dark_highlight_range = 30;
 constexpr double max_dark_luma = 70;

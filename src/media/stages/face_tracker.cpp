@@ -20,7 +20,7 @@ constexpr int early_rejection_count = 16;
 constexpr int window_rejection_count = 2;
 /// A larger change, such as a cut, gets an early scan of the whole picture.
 constexpr size_t max_window_count = 4;
-/// So that flashing lights cannot make every picture cost a full scan.
+/// Limits the rate of early scans, so that flashing lights cannot make every picture cost a full scan.
 constexpr Duration mean_early_scan_interval = 300ms;
 constexpr int early_scan_burst_size = 3;
 /// Of known faces, per picture. It bounds the cost of a crowd, whose other faces follow the scans.

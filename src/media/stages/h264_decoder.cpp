@@ -10,7 +10,7 @@ namespace {
 
 /// Makes FFmpeg return the picture that it holds for reordering. Unlike a flush, it keeps the references.
 constexpr std::array<uint8_t, 5> end_of_sequence{0, 0, 0, 1, 10};
-/// That of a B-pyramid. FFmpeg raises it when a stream declares or uses more.
+/// The reorder depth of a B-pyramid. FFmpeg raises it when a stream declares or uses more.
 constexpr int min_reorder_depth = 2;
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace {
 constexpr double default_bits_per_pixel = 0.1;
 /// Headers would take most of that limit for a tiny picture.
 constexpr double min_default_bit_rate = 100e3;
-/// 1080p at 30 frames/s: under half of what one core encodes, which leaves room for catching up.
+/// 1080p at 30 frames/s: under half of what one core encodes, which leaves CPU time for catching up.
 constexpr double pixels_per_second_per_thread = 63e6;
 constexpr int max_thread_count = 16;
 /// Fewer frames get the same default bitrate, because slides need far more bits per pixel than motion does.

@@ -29,7 +29,7 @@ struct Speech {
 
 /// The annotation that audio stages pass to each other.
 struct Sentence : TimedText {
-  /// Otherwise the next sentence is a longer version of this one.
+  /// If false, the next sentence is a longer version of this one.
   bool is_final = true;
   /// Optional.
   std::vector<TimedText> words;

@@ -24,7 +24,7 @@ struct Transcript {
 std::string get_last_words(const std::string& text, size_t max_size);
 
 /// Returns the ADTS frame `packet` with the last 250 bytes of `transcript`, or nothing if `packet` is invalid
-/// or has no room.
+/// or the result would be too large.
 std::optional<Bytes> embed_transcript(std::span<const uint8_t> packet, const Transcript& transcript);
 /// Returns nothing if `packet` has no transcript.
 std::optional<Transcript> extract_transcript(std::span<const uint8_t> packet);

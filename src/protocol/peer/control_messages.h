@@ -144,7 +144,7 @@ struct AdminRequest {
   std::string key_id;
   /// Only for set_priority.
   int16_t priority = 0;
-  /// Only for drain_node: the drain may take every channel off air.
+  /// Only for drain_node: the drain may interrupt every channel.
   bool is_forced = false;
 };
 

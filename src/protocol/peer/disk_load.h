@@ -21,7 +21,7 @@ struct DiskLoad {
   /// The bytes of entries that the log can hold before it is full, which exceeds `capacity`; empty if
   /// unlimited.
   std::optional<uint64_t> max_size;
-  /// It is congested for lack of space.
+  /// The disk is congested for lack of space.
   bool is_full = false;
 };
 

@@ -48,9 +48,9 @@ enum class Reservation : uint8_t {
 /// What an offer that does not fit may remove from its processor.
 enum class Eviction : uint8_t {
   none,
-  /// They are displaced: each keeps running until a planned move has taken it away.
+  /// Smaller tracks are displaced: each keeps running until a planned move has taken it away.
   smaller_tracks,
-  /// They are preempted, the lowest channel first.
+  /// The tracks of lower channels are preempted, the lowest channel first.
   lower_channels,
 };
 
@@ -235,7 +235,8 @@ struct ReserveLease {
   uint64_t cost_microcores = 0;
   bool is_leaving = false;
   ChannelRank rank;
-  /// It was displaced, and the stage that takes over has started, so only a few more units will arrive.
+  /// The lease was displaced, and the stage that takes over has started, so only a few more units will
+  /// arrive.
   bool is_handing_over = false;
 
   bool operator==(const ReserveLease&) const = default;

@@ -126,7 +126,7 @@ struct MergerLag {
   /// Its event loop lags, so ingests and edges tolerate a longer silence.
   bool is_lagging = false;
   bool lacks_disk_bandwidth = false;
-  /// It lags so much that its heartbeats are late. Only then do other mergers delay their elections.
+  /// The merger lags so much that its heartbeats are late. Only then do other mergers delay their elections.
   bool is_overrunning = false;
 
   bool operator==(const MergerLag&) const = default;

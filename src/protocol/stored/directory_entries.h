@@ -48,9 +48,9 @@ struct NodeEntry {
   std::string http_address;
   /// Mergers: equal for those that share a machine; empty if unknown.
   std::string machine;
-  /// It has finished its drain, so its exit is no failure.
+  /// The node has finished its drain, so its exit is no failure.
   bool is_drained = false;
-  /// It stutters more than the others of its role, so work that viewers wait for moves away.
+  /// The node stutters more than the others of its role, so work that viewers wait for moves away.
   bool is_avoided = false;
   /// Its peer_protocol_version. Earlier versions than 3 neither send nor store it.
   uint16_t protocol_version = 2;
@@ -111,7 +111,7 @@ struct ChannelEntry {
   bool has_two_voters = false;
   /// Granted by an operator. These two fields and the age give the channel's ChannelRank.
   int16_t priority = 0;
-  /// The publisher sends more than it reserved, and the cluster has no room for a larger reservation.
+  /// The publisher sends more than it reserved, and the cluster has no capacity for a larger reservation.
   bool exceeds_reservation = false;
   /// With `has_per_language_captions`, the outputs whose captions are in the source language all the same.
   std::vector<std::string> source_caption_outputs;
@@ -129,7 +129,7 @@ struct LostIncarnation {
   /// The mergers that the ingest cannot reach. The coordinator refuses if it hears from one of them.
   std::vector<NodeId> unreachable_mergers;
   /// The ingest knows only that the log commits nothing, so the coordinator refuses unless most of its
-  /// mergers are unfit.
+  /// mergers are unavailable or ineligible.
   bool is_only_stalled = false;
 };
 
@@ -174,7 +174,8 @@ struct ChannelReport {
   bool is_ended = false;
   /// The voters that are reachable, caught up, may vote and hold the history.
   uint8_t complete_voter_count = 0;
-  /// That end is an interruption. The publisher may have ended the stream first, whatever the entry says.
+  /// The end of the stream is an interruption. The publisher may have ended the stream first, whatever the
+  /// entry says.
   bool is_interrupted = false;
   /// The values for the entry, once the current session has logged a unit.
   std::optional<SourceTime> timeline_limit;

@@ -191,7 +191,7 @@ void ActiveCoordinator::handle_message(LinkId link, NodeId node, const OpenChann
     return refusal ? send_reply(*refusal) : send_reply(message.raised_incarnation);
   }
   update_suspicions();
-  if (auto refusal = check_quorum_loss(state_, message.lost_incarnation, registry_.has_heard_from_mergers()))
+  if (auto refusal = check_quorum_loss(state_, message.lost_incarnation, registry_.is_link_state_known()))
     return send_reply(*refusal);
   lifecycle_->open_channel(message.request, message.lost_incarnation.id, node, send_reply);
 }

@@ -36,7 +36,7 @@ struct MergerUsage {
 /// What the active coordinator knows of a node beyond its entry. It is not stored.
 struct NodeStatus {
   bool is_connected = false;
-  /// It is connected, but has missed its last heartbeats.
+  /// The node is connected, but has missed its last heartbeats.
   bool is_suspected = false;
   Instant disconnect_time;
   /// While it is disconnected, its replicas move from this time on.
@@ -47,7 +47,7 @@ struct NodeStatus {
   bool was_evacuated = false;
   /// When it last registered after it had been down.
   std::optional<Instant> return_time;
-  /// That of its latest RegisterNode.
+  /// From the node's latest RegisterNode.
   std::optional<Duration> start_time;
   NodeLoad load;
   /// When `load` arrived, and the latest report with a `sync_delay` of at least slow_sync_delay.
@@ -106,7 +106,7 @@ class ClusterState {
   /// The node is connected, and neither draining nor lost.
   bool is_available(NodeId node) const;
   /// The merger is available, and has no ineligibility_reason.
-  bool is_fit(NodeId merger) const {
+  bool is_eligible(NodeId merger) const {
     return is_available(merger) && get_status(merger).ineligibility_reason == nullptr;
   }
   /// The channels that cause the load of `node`; for a processor, those of its whole pool.

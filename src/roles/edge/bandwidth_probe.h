@@ -10,7 +10,7 @@ namespace tracksplit {
 /// a short queue, so media waits little behind it. Rates are in bytes per second.
 class BandwidthProbe {
  public:
-  /// It sends little more than `sufficient_rate`, and ends once the link has delivered that.
+  /// The probe sends little more than `sufficient_rate`, and ends once the link has delivered that.
   BandwidthProbe(Instant now, double sufficient_rate)
       : sufficient_rate_(sufficient_rate), growth_time_(now), padding_time_(now) {}
 

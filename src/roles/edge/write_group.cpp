@@ -81,7 +81,7 @@ void WriteGroup::send_bundles(BundleIndex end) {
     if (index + prefetch_distance < entries_.size())
       prefetch_object(*entries_[index + prefetch_distance].connection);
     Entry entry = entries_[index];
-    // Otherwise this write would skip or repeat a bundle for the member.
+    // If the member's cursor were outside this range, the write would skip or repeat a bundle.
     TRACKSPLIT_CHECK(next_bundle_ <= entry.next_bundle && entry.next_bundle <= end);
     if (has_backlog(*entry.connection) || (entry.is_adaptive && !entry.member->can_share_writes())) {
       slow_entries.push_back(entry);

@@ -38,7 +38,7 @@ class WriteGroup final : public FeedReader {
     Member* member;
     /// Ahead of the group's cursor if the member joined while the group held bundles.
     BundleIndex next_bundle;
-    /// Otherwise `member` is not asked before a write, which saves a cache miss.
+    /// If false, `member` is not asked before a write, which saves a cache miss.
     bool is_adaptive;
   };
 

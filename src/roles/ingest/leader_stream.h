@@ -47,7 +47,7 @@ class LeaderStream {
   Duration get_lateness() const;
   bool has_deferred_units() const { return !deferred_units_.empty(); }
   size_t count_units_in_flight() const { return sends_.size(); }
-  /// The stream waits for a failover, not for its turn.
+  /// The stream waits for a failover, not for its SendQueue.
   bool is_stalled() const {
     return link_ == nullptr || get_in_flight_time() > default_timing.get_stall_timeout();
   }

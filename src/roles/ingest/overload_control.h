@@ -49,7 +49,7 @@ class OverloadControl {
   NodeId find_suspending_node(const ChannelEntry& channel, const std::vector<NodeId>& mergers) const;
   /// The node still measures its overload, so its cutoff is not merely on its way up.
   bool is_overloaded(NodeId node) const;
-  /// It has lost so much capacity that even a channel without an acknowledgement may only wait its turn.
+  /// `node` has lost so much capacity that a channel without an acknowledgement may be queued, not stalled.
   bool has_long_queue(NodeId node) const;
   /// The commits of `channel` may wait for a merger that catches up, which fewer channels would not shorten.
   bool is_quorum_recovering(const ChannelEntry& channel) const;

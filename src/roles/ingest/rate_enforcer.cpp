@@ -105,7 +105,7 @@ Error make_excess_rate_error(const PerSource<SourceRate>& rates, std::string_vie
     return rate.is_present() ? 1.0s / rate.unit_interval : 0;
   };
   return {.code = ErrorCode::capacity_exhausted,
-          .message = fmt::format("the publisher sends more than it reserved, and there is no room for "
+          .message = fmt::format("the publisher sends more than it reserved, and there is no capacity for "
                                  "frame_rate={:.0f} video_kbps={} packet_rate={:.0f} audio_kbps={}: {}",
                                  get_unit_rate(rates.video), rates.video.kbps, get_unit_rate(rates.audio),
                                  rates.audio.kbps, cause)};

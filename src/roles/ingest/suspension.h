@@ -33,7 +33,7 @@ class Suspension {
     return !is_active_;
   }
 
-  /// It stays active beyond the cutoff, until a unit at which decoding can start.
+  /// The suspension stays active beyond the cutoff, until a unit at which decoding can start.
   bool is_active() const { return is_active_; }
   bool has_expired() const { return node_ != NodeId::none && suspended_time_ >= max_suspension_time; }
   NodeId get_node() const { return node_; }

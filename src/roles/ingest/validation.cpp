@@ -9,7 +9,7 @@
 namespace tracksplit {
 namespace {
 
-/// Leaves room to count on without overflow.
+/// Low enough that the following sequence numbers cannot overflow.
 constexpr uint64_t max_first_sequence = uint64_t{1} << 62;
 /// Less than the merger's threshold for a jump, so that the merger decides the borderline cases.
 constexpr Duration min_outlier_distance = 5s;

@@ -24,7 +24,7 @@ ChannelScheduler::ChannelScheduler(ReplicaContext& replica_context, LeaseContext
       hedge_timer_(runtime_.create_timer([this] { tick_overdue_channels(); })),
       flush_timer_(runtime_.create_timer([this] { flush_channels(); })),
       throttle_timer_(runtime_.create_timer([this] {
-        for (const ChannelId id : std::exchange(throttled_channels_, {})) touch_channel(id);
+        for (const ChannelId id : std::exchange(throttled_channels_, {})) find_channel_for_update(id);
       })) {
   for (StoredReplica& stored : replica_context_.store.take_stored_replicas()) add_channel(std::move(stored));
   replica_context_.store.set_sync_handler([this] { handle_sync(); });
@@ -36,7 +36,7 @@ ChannelScheduler::~ChannelScheduler() {
 
 HostedChannel& ChannelScheduler::add_channel(StoredReplica&& stored) {
   const ChannelId id = stored.channel;
-  HostedChannel::Handlers handlers{.request_flush = [this, id] { touch_channel(id); },
+  HostedChannel::Handlers handlers{.request_flush = [this, id] { find_channel_for_update(id); },
                                    .on_leadership = [this, id] { handlers_.on_leadership(id); }};
   Slot& slot = slots_
                    .try_emplace(id, replica_context_, lease_context_, directory_, std::move(stored),
@@ -57,15 +57,15 @@ void ChannelScheduler::remove_channel(ChannelId id) {
   replica_context_.store.remove_replica(id);
 }
 
-HostedChannel* ChannelScheduler::touch_channel(ChannelId id) {
+HostedChannel* ChannelScheduler::find_channel_for_update(ChannelId id) {
   Slot* slot = find_slot(id);
   if (slot == nullptr) return nullptr;
   schedule_flush(*slot);
   return &slot->channel;
 }
 
-ChannelLeader* ChannelScheduler::touch_leader(ChannelId id) {
-  HostedChannel* channel = touch_channel(id);
+ChannelLeader* ChannelScheduler::find_leader_for_update(ChannelId id) {
+  HostedChannel* channel = find_channel_for_update(id);
   return channel == nullptr ? nullptr : channel->get_leader();
 }
 
@@ -113,7 +113,7 @@ void ChannelScheduler::handle_sync() {
   const WriteTicket synced_ticket = replica_context_.store.get_synced_ticket();
   std::erase_if(sync_waiters_, [&](const auto& waiter) {
     if (waiter.first > synced_ticket) return false;
-    touch_channel(waiter.second);
+    find_channel_for_update(waiter.second);
     return true;
   });
 }

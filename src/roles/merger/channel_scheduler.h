@@ -52,8 +52,8 @@ class ChannelScheduler {
     return found == slot_index_.end() ? nullptr : found->second;
   }
   /// Each returns null if there is none, and otherwise schedules the channel's flush.
-  HostedChannel* touch_channel(ChannelId id);
-  ChannelLeader* touch_leader(ChannelId id);
+  HostedChannel* find_channel_for_update(ChannelId id);
+  ChannelLeader* find_leader_for_update(ChannelId id);
 
   void schedule_flush(Slot& slot);
   /// Ensures a pass in this loop iteration, even if no channel awaits a flush yet.

@@ -24,8 +24,8 @@ struct LeaseContext {
 };
 
 /// Returns the time after `now` of the next audio batch of `channel`. Channels share these times, so that one
-/// write to a processor carries many tracks. On a merger with many channels they form groups that take turns,
-/// because one large batch would delay the video.
+/// write to a processor carries many tracks. On a merger with many channels they form groups with staggered
+/// times, because one large batch would delay the video.
 Instant compute_next_batch_time(ChannelId channel, size_t led_channel_count, Instant now);
 
 /// Runs a LeaseTable on a merger: it supplies the time, and performs the effects of each call.

@@ -152,7 +152,7 @@ class Merger::Impl {
     batch_.handle_messages();
     const NodeId self = directory_.get_self_id();
     const ChannelEntry* entry = directory_.find_channel(id);
-    HostedChannel* channel = channels_.touch_channel(id);
+    HostedChannel* channel = channels_.find_channel_for_update(id);
     if (entry == nullptr) {
       if (channel != nullptr && directory_.is_channel_removed(id)) channels_.remove_channel(id);
       return;
@@ -260,7 +260,7 @@ class Merger::Impl {
   void handle_replication(NodeId peer, Message message) {
     if constexpr (std::is_same_v<Message, HistoryRequest> || std::is_same_v<Message, HistoryReply>)
       history_copy_end_time_ = runtime_.now() + replica_context_.environment.timing.get_stall_timeout();
-    if (HostedChannel* channel = channels_.touch_channel(message.channel)) {
+    if (HostedChannel* channel = channels_.find_channel_for_update(message.channel)) {
       channel->handle_replication(peer, std::move(message));
     } else if constexpr (std::is_same_v<Message, HistoryRequest>) {
       peers_.send(peer, HistoryReply{.channel = message.channel, .last_entry = message.last_entry});
@@ -269,7 +269,7 @@ class Merger::Impl {
 
   template <class Message>
   void handle_lease(NodeId processor, const Message& message) {
-    if (ChannelLeader* leader = channels_.touch_leader(message.lease.channel))
+    if (ChannelLeader* leader = channels_.find_leader_for_update(message.lease.channel))
       leader->get_leases().handle_message(processor, message);
   }
 
@@ -277,14 +277,14 @@ class Merger::Impl {
     link.send(CloseStream{stream, {ErrorCode::unavailable, "this merger does not lead the channel"}});
   }
 
-  OutputStreams* touch_outputs(ChannelId id) {
-    HostedChannel* channel = channels_.touch_channel(id);
+  OutputStreams* find_outputs_for_update(ChannelId id) {
+    HostedChannel* channel = channels_.find_channel_for_update(id);
     return channel == nullptr ? nullptr : channel->get_outputs();
   }
 
   template <class InputMessage>
   void handle_stream(Link& link, InputMessage message) {
-    if (ChannelLeader* leader = channels_.touch_leader(message.stream.channel)) {
+    if (ChannelLeader* leader = channels_.find_leader_for_update(message.stream.channel)) {
       leader->get_input().handle_message(link, std::move(message));
     } else if constexpr (std::is_same_v<InputMessage, OpenInput>) {
       refuse_stream(link, message.stream);
@@ -292,19 +292,20 @@ class Merger::Impl {
   }
 
   void handle_stream(Link& link, const Subscribe& message) {
-    OutputStreams* outputs = touch_outputs(message.stream.channel);
+    OutputStreams* outputs = find_outputs_for_update(message.stream.channel);
     outputs != nullptr ? outputs->open(link, message) : refuse_stream(link, message.stream);
   }
 
   void handle_stream(Link& link, const ReportAudience& message) {
-    if (OutputStreams* outputs = touch_outputs(message.stream.channel))
+    if (OutputStreams* outputs = find_outputs_for_update(message.stream.channel))
       outputs->handle_audience(link, message);
   }
 
   void handle_stream(Link& link, const CloseStream& message) {
-    if (ChannelLeader* leader = channels_.touch_leader(message.stream.channel))
+    if (ChannelLeader* leader = channels_.find_leader_for_update(message.stream.channel))
       leader->get_input().close(link, message.stream);
-    if (OutputStreams* outputs = touch_outputs(message.stream.channel)) outputs->close(link, message.stream);
+    if (OutputStreams* outputs = find_outputs_for_update(message.stream.channel))
+      outputs->close(link, message.stream);
   }
 
   void handle_stream(Link& link, const MergerCutoff& message) {
@@ -313,7 +314,8 @@ class Merger::Impl {
 
   void handle_stream(Link& link, WatchLeader message) {
     leader_watches_.emplace(message.channel, link.get_id());
-    if (channels_.touch_leader(message.channel) != nullptr) send_leader_notice(link, message.channel);
+    if (channels_.find_leader_for_update(message.channel) != nullptr)
+      send_leader_notice(link, message.channel);
   }
 
   void handle_stream(Link& link, UnwatchLeader message) {

@@ -110,7 +110,7 @@ void OutputStreams::publish_read_only(const std::vector<Release>& salvage, std::
 }
 
 void OutputStreams::send(Subscription& subscription, const Release& release) {
-  const auto take_turn = [&](BundleIndex bundle, BundleIndex& next_bundle) {
+  const auto advance_cursor = [&](BundleIndex bundle, BundleIndex& next_bundle) {
     if (bundle < next_bundle || bundle >= subscription.end_bundle) return false;
     TRACKSPLIT_CHECK(bundle == next_bundle);
     ++next_bundle;
@@ -118,11 +118,11 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
   };
   Link& link = *subscription.link;
   if (const auto* audio = std::get_if<AudioRelease>(&release)) {
-    if (!take_turn(audio->bundle, subscription.next_audio[audio->output_index])) return;
+    if (!advance_cursor(audio->bundle, subscription.next_audio[audio->output_index])) return;
     link.send(AudioPartOf<const BundleAudio*>{subscription.stream, audio->bundle, audio->output_index,
                                               &audio->audio});
   } else if (const auto* video = std::get_if<VideoRelease>(&release)) {
-    if (!take_turn(video->bundle, subscription.next_video)) return;
+    if (!advance_cursor(video->bundle, subscription.next_video)) return;
     const Duration delay = log_.get_config().request.playout_delay;
     link.send(VideoPartOf<const BundleVideo*>{
         subscription.stream, video->bundle, video->is_join_point, video->is_private,

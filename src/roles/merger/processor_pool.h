@@ -6,7 +6,8 @@
 
 namespace tracksplit {
 
-/// How many processors of a pool a merger works with while they have room. `merger_count` must be positive.
+/// How many processors of a pool a merger works with while they have capacity. `merger_count` must be
+/// positive.
 size_t compute_window_size(size_t processor_count, size_t merger_count);
 
 /// One merger's links to the video or audio processors, whose state it copies into a ProcessorPlacement. Each
@@ -41,7 +42,7 @@ class ProcessorPool {
 
   bool is_window_stale_ = true;
   bool covers_pool_ = false;
-  /// Doubles whenever the window has no room, and halves again after a quiet minute.
+  /// Doubles whenever the window has no capacity, and halves again after a minute without a shortage.
   size_t window_scale_ = 1;
   Instant window_scale_time_;
   /// How many mergers share a typical processor of the window.

@@ -5,7 +5,7 @@
 namespace tracksplit {
 namespace {
 
-/// Leaves room for the new session's other source to start a little earlier than its first unit.
+/// Allows the new session's other source to start a little earlier than its first unit.
 constexpr Duration session_spacing = 100ms;
 
 std::optional<SourceTime> find_timeline_end(const InputState& input) {

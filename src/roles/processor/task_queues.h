@@ -11,7 +11,7 @@ namespace tracksplit {
 class RunQueue {
  public:
   void push(std::unique_ptr<Task> task);
-  /// The task stays ahead of those of equal rank: taking turns would delay them all.
+  /// The task stays ahead of those of equal rank: round-robin scheduling would delay them all.
   void push_unfinished(std::unique_ptr<Task> task) {
     task->rank -= 1us;
     push(std::move(task));

@@ -34,7 +34,7 @@ StoreTransaction make_transaction(int64_t expected_revision, size_t write_count)
   return transaction;
 }
 
-/// They are the only children of this process.
+/// The etcd members are the only children of this process.
 void signal_etcd_processes(int signal_number) {
   for (const auto& thread : filesystem::directory_iterator("/proc/self/task")) {
     std::ifstream children(thread.path() / "children");

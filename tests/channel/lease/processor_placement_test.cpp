@@ -33,7 +33,7 @@ class ProcessorPlacementTest : public testing::Test {
   ProcessorPlacement placement;
 };
 
-TEST_F(ProcessorPlacementTest, ReplaysTakeIdleProcessorsInTurn) {
+TEST_F(ProcessorPlacementTest, ReplaysTakeIdleProcessorsRoundRobin) {
   for (const uint32_t track_count : {1, 10, 20})
     add_processor({.reserved = {track_count * uint64_t{1000}, track_count}});
   add_lanes(2);

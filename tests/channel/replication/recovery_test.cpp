@@ -99,7 +99,7 @@ TEST_F(RecoveryTest, LossOfAMemberNeedsNewAnswersAndSkipsTerms) {
 // 1. The group replaces other_peer by successor, while lagging_peer receives nothing.
 // 2. The coordinator places the channel on other_peer again, which creates an empty replica.
 // 3. This replica is rolled back, so no founding member knows of the change.
-TEST_F(RecoveryTest, RecreatedMemberCannotVouchForAnObsoleteMembership) {
+TEST_F(RecoveryTest, RecreatedMemberCannotConfirmAnObsoleteMembership) {
   EXPECT_EQ(deliver_answer(lagging_peer, initial_member_answer), std::nullopt);
   EXPECT_EQ(deliver_answer(other_peer, {.created_placement_version = 4}), std::nullopt);
 

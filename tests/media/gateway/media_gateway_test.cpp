@@ -207,7 +207,7 @@ TEST_F(MediaGatewayTest, RtmpEncoderIsToldRefusalOfCluster) {
 
 TEST_F(MediaGatewayTest, RtmpConnectionWithoutHandshakeTimesOut) {
   const auto start_time = std::chrono::steady_clock::now();
-  // It sends nothing, and reads until the connection closes.
+  // The client sends nothing, and reads until the connection closes.
   FfmpegProcess client("-f u8 -i tcp://" + get_gateway().get_rtmp_address() + " -f null -");
   ASSERT_TRUE(run_until([&] { return !client.is_running(); }));
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, 9s) << client.get_errors();

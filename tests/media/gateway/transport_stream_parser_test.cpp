@@ -23,7 +23,7 @@ std::string encode_clip(const std::string& extra_arguments) {
 PerSource<std::vector<MediaFrame>> parse_stream(std::string_view stream) {
   PerSource<std::vector<MediaFrame>> frames;
   TransportStreamParser parser([&](MediaFrame frame) { frames[frame.source].push_back(std::move(frame)); });
-  // Not a multiple of the packet size.
+  // The chunk size is not a multiple of the packet size.
   for (size_t offset = 0; offset < stream.size(); offset += 1000)
     parser.add_input(as_bytes(stream.substr(offset, 1000)));
   parser.finish_stream();

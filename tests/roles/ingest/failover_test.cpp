@@ -286,7 +286,7 @@ TEST_F(IngestFailoverTest, LaggingQuorumOnlyDelaysIfNoNewIncarnationCanBePlaced)
   expect_complete_stream(9s);
 }
 
-// Its offset 0 could precede the timeline of an earlier session.
+// The session's offset 0 could precede the timeline of an earlier session.
 TEST_F(IngestFailoverTest, SessionWithoutAcknowledgementContinuesAsANewSession) {
   state.is_withholding_acks = true;
   start_publisher(addresses);

@@ -73,7 +73,7 @@ TEST_P(MixedPoolTest, TrackThatNearlyFillsACoreWorksOffItsBacklog) {
   expect_no_fallback(400ms);
 }
 
-/// Its frames cost as much to decode as to process, so its tracks are never split.
+/// Decoding costs as much as processing, so tracks with this work are never split.
 constexpr SyntheticWork indivisible_work{.cpu = 10ms, .decode_cpu = 10ms};
 
 TEST_P(MixedPoolTest, SmallTracksMoveAwayForTheFailoverOfALargeOne) {

@@ -301,7 +301,7 @@ TEST_F(SlowFailoverTest, FailoverGetsItsTimeIfAllDisksAreSlow) {
   EXPECT_FALSE(fail_leader());
 }
 
-TEST_F(QuorumLossTest, SuccessorStartsOnTwoMergersIfTheThirdIsUnfit) {
+TEST_F(QuorumLossTest, SuccessorStartsOnTwoMergersIfTheThirdIsIneligible) {
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();
   std::vector<SimulatedNode*> spares = get_cluster().list_nodes(Role::merger);

@@ -66,7 +66,7 @@ TEST_F(RepairTest, SurvivesASilentMergerEveryThreeSecondsAndACursorWaitsForTheHi
   EXPECT_EQ(bundle_count, 0);
   EXPECT_GT(count_recovering_replicas(), 0);
 
-  // It has been replaced, yet keeps its copy.
+  // This member has been replaced, yet keeps its copy.
   initial_members.back()->host.resume();
   const std::vector<SimulatedNode*> replicas = list_replicas();
   const auto& first_viewer = get_workload().get_viewers().front();

@@ -66,7 +66,7 @@ class FaultSchedule {
   void inject_fault(Role role);
   SimulatedNode* choose_node(Role role);
   Duration draw_fault_duration();
-  /// Logs the fault, and calls `undo` after a random time. No other fault touches `node` meanwhile.
+  /// Logs the fault, and calls `undo` after a random time. No other fault affects `node` meanwhile.
   void hold_fault(const char* name, SimulatedNode* node, std::function<void()> undo);
   void release_node(SimulatedNode* node);
 

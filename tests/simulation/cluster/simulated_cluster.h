@@ -59,7 +59,7 @@ struct SimulatedNode {
   SimulatedData data;
   /// Null while the node is down.
   std::unique_ptr<SimulatedProcess> process;
-  /// It never starts again.
+  /// The node never starts again.
   bool is_retired = false;
 
   std::string get_peer_address() const { return host.get_name() + ":7000"; }

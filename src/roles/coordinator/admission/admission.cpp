@@ -97,8 +97,9 @@ std::optional<Error> check_ingest_capacity(const ClusterState& state, NodeId ing
                  .message = "this ingest is overloaded",
                  .redirect = spare->client_address};
   }
-  return make_capacity_refusal("ingest CPU (measured queueing delay)",
-                               fmt::format("ingest {:?} is overloaded, and no other has room", node->name));
+  return make_capacity_refusal(
+      "ingest CPU (measured queueing delay)",
+      fmt::format("ingest {:?} is overloaded, and no other has capacity", node->name));
 }
 
 const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& merger,

@@ -12,7 +12,7 @@
 namespace tracksplit {
 namespace {
 
-/// The mean of a pool stays below planned_utilization_limit, so that hedges and moves find room.
+/// The mean of a pool stays below planned_utilization_limit, so that hedges and moves find capacity.
 constexpr double max_pool_utilization = 0.9;
 /// A failed node's tracks bring up to a failover budget, 800 ms, of undone work to the others, which have 2 s
 /// to catch up.
@@ -151,10 +151,10 @@ std::optional<ProcessorCapacity::Shortage> ProcessorCapacity::find_shortage(cons
     return Shortage{
         "tracks", fmt::format("needed_tracks={} usable_tracks={}", usage.track_count, *usable_track_count_)};
 
-  // A track needs its room on one node, so large tracks fit less often than the sum of cores suggests.
+  // A track needs all its cores on one node, so large tracks fit less often than the sum of cores suggests.
   for (const Reservation reservation : {Reservation::planned, Reservation::failover}) {
     if (const std::optional<uint64_t> cost = find_unplaceable_cost(usage, reservation)) {
-      return Shortage{.detail = fmt::format("no node would have room for a track of track_cores={:.3f}{}",
+      return Shortage{.detail = fmt::format("no node would have capacity for a track of track_cores={:.3f}{}",
                                             to_cores(static_cast<int64_t>(*cost)),
                                             reservation == Reservation::failover ? " after a failure" : "")};
     }

@@ -36,8 +36,8 @@ std::optional<Error> raise_reservation(ClusterState& state, ChannelId id, const 
     if (const char* resource =
             find_exhausted_resource(state, *node, demand, compute_replica_demand(reserved))) {
       return make_capacity_refusal(
-          resource, fmt::format("merger {:?} has no room for a replica of kbps={} disk_bytes={}", node->name,
-                                demand.kbps, demand.disk_bytes));
+          resource, fmt::format("merger {:?} has no capacity for a replica of kbps={} disk_bytes={}",
+                                node->name, demand.kbps, demand.disk_bytes));
     }
   }
   state.record_event(fmt::format(

@@ -5,7 +5,7 @@
 namespace tracksplit {
 
 /// Raises the reservation of the live channel `id` so that it also covers `request`. Returns the refusal, and
-/// changes nothing, if its processor pools or its mergers have no room for that.
+/// changes nothing, if its processor pools or its mergers have too little capacity.
 std::optional<Error> raise_reservation(ClusterState& state, ChannelId id, const ChannelRequest& request);
 
 /// Sets ChannelEntry::exceeds_reservation, if `id` has an entry.

@@ -26,7 +26,8 @@ NodeId find_delayed_processor(const ClusterState& state, Role role) {
   return delayed.size() * 2 > node_count ? delayed.front() : NodeId::none;
 }
 
-/// Such a merger takes no replica, but it is too early to refuse a channel because of it.
+/// A merger whose disk is briefly delayed takes no replica, but it is too early to refuse a channel because
+/// of it.
 NodeId find_briefly_delayed_disk(const ClusterState& state) {
   for (const auto& [id, node] : state.get_view().get_nodes()) {
     const LoadHistory& history = state.get_status(id).history;

@@ -17,7 +17,7 @@ void count_processor_start(ClusterState& state);
 /// Returns the ingest that can take the most further publishers, or null if none can take one.
 const NodeEntry* find_spare_ingest(const ClusterState& state);
 /// Assigns the lower half of the delayed channels of `ingest`, if it is overloaded, to ingests that have
-/// room.
+/// spare capacity.
 std::vector<MovePublisher> plan_publisher_moves(ClusterState& state, NodeId ingest);
 
 }  // namespace tracksplit

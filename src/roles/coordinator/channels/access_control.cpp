@@ -11,7 +11,8 @@ namespace {
 
 /// Every snapshot of the directory carries the blocks.
 constexpr size_t max_block_count = 100'000;
-/// Backends revoke single tokens in bulk, which must leave room to stop channels and to revoke keys.
+/// Backends revoke single tokens in bulk, which must leave entries free for stopped channels and revoked
+/// keys.
 constexpr size_t max_block_count_for_tokens = max_block_count / 2;
 constexpr size_t max_credential_id_size = 128;
 

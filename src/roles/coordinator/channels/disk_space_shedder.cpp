@@ -24,7 +24,7 @@ bool affects_quorum(const ChannelEntry& channel, Predicate is_affected) {
   return 2 * std::ranges::count_if(channel.replicas, is_affected) >= std::ssize(channel.replicas);
 }
 
-/// Whether another merger has room for the replica of `channel` on `source`.
+/// Whether another merger has capacity for the replica of `channel` on `source`.
 bool can_move_replica(const ClusterState& state, const ChannelEntry& channel, NodeId source) {
   if (!channel.config) return false;
   const ReplicaDemand demand = compute_replica_demand(*channel.config);

@@ -7,7 +7,7 @@
 
 namespace tracksplit {
 
-/// Changes the stage parameters of live channels in three steps, so that a bad value cannot take one off air:
+/// Changes the stage parameters of live channels in three steps, so that a bad value cannot interrupt one:
 /// 1. The directory announces the change beside the current parameters, which failovers keep using.
 /// 2. The channel's leader moves each track of the stage to a lease with the new ones, and reports the
 /// result.

@@ -20,7 +20,7 @@ bool has_slow_disk(const ClusterState& state, const NodeStatus& status) {
 bool has_fast_quorum(const ClusterState& state) {
   const auto is_fast = [&](const auto& item) {
     const auto& [id, node] = item;
-    if (node.role != Role::merger || !state.is_fit(id)) return false;
+    if (node.role != Role::merger || !state.is_eligible(id)) return false;
     const NodeStatus& status = state.get_status(id);
     return !status.is_suspected && !has_slow_disk(state, status) &&
            status.load.disk.sync_delay < max_failover_sync_delay;

@@ -93,7 +93,7 @@ class ChannelHealth {
   Instant progress_time_;
   std::optional<Instant> output_time_;
   std::optional<Duration> output_age_;
-  /// They notice a loss of 5% within 10 s, and of 0.7% within 75 s.
+  /// The detectors notice a loss of 5% within 10 s, and of 0.7% within 75 s.
   std::array<DriftDetector, 2> drift_detectors_{DriftDetector(2s), DriftDetector(15s)};
   std::optional<PublisherActivity> publisher_;
   NodeId ingest_ = NodeId::none;

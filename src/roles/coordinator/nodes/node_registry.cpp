@@ -154,7 +154,7 @@ void NodeRegistry::start_grace_period() {
   state_.is_awaiting_nodes = true;
 }
 
-bool NodeRegistry::has_heard_from_mergers() const {
+bool NodeRegistry::is_link_state_known() const {
   if (!is_in_grace_period()) return true;
   size_t up_count = 0;
   size_t connected_count = 0;

@@ -17,7 +17,7 @@ class NodeRegistry {
   /// Returns the node of that name that is not lost, or null.
   const NodeEntry* find_node_by_name(const std::string& name) const;
   /// Marks a connected node as draining, so that the next request no longer counts on it. Unless `is_forced`,
-  /// returns a refusal instead if no channel could stay on air without the node.
+  /// returns a refusal instead if no channel could stay live without the node.
   std::optional<std::string> start_drain(NodeId id, bool is_forced);
   /// Removes a node that is gone for good. A merger is declared lost instead, which never reverts.
   void retire_node(NodeId id, std::string_view reason);
@@ -27,7 +27,7 @@ class NodeRegistry {
   bool is_in_grace_period() const { return state_.now() < grace_end_time_; }
   /// The grace period has ended, or half of the mergers have connected. Nodes find a new coordinator at
   /// nearly the same time, so the absence of another one then confirms an ingest's report of its failure.
-  bool has_heard_from_mergers() const;
+  bool is_link_state_known() const;
   /// Marks, declares lost or removes the nodes that have been disconnected for long enough.
   void check_timeouts();
 

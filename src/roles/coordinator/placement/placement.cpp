@@ -19,7 +19,7 @@ constexpr int64_t balance_slack_percent = 15;
 constexpr int64_t balance_slack_channel_count = 4;
 /// The ingest's zone wins over the balance of leaders by this share, which is too small to start a move.
 constexpr int64_t zone_slack_percent = 5;
-/// A merger receives this many replicas before the others of its zone get their turn, however light it is.
+/// A merger receives this many replicas before the others of its zone receive any, however low its load is.
 constexpr int64_t incoming_batch_size = 4;
 /// Planned moves wait while their target receives this many replicas.
 constexpr int64_t max_planned_incoming_count = 8;
@@ -204,7 +204,7 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
                           const IncomingCounts& incoming_counts) {
   // A retiring merger still has the data, so restoring it copies nothing.
   for (const NodeId merger : channel.retiring) {
-    if (state.is_fit(merger) && !state.get_status(merger).was_evacuated &&
+    if (state.is_eligible(merger) && !state.get_status(merger).was_evacuated &&
         !is_machine_taken(state, channel.replicas, leaving, *state.get_view().find_node(merger)))
       return merger;
   }

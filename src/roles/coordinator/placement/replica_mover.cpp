@@ -101,7 +101,9 @@ bool ReplicaMover::has_failed(NodeId merger) const {
   return state_.now() >= status.repair_time;
 }
 
-bool ReplicaMover::is_evacuating(NodeId merger) const { return is_running(merger) && !state_.is_fit(merger); }
+bool ReplicaMover::is_evacuating(NodeId merger) const {
+  return is_running(merger) && !state_.is_eligible(merger);
+}
 
 bool ReplicaMover::is_changing_member(const ChannelEntry& channel) const {
   return !channel.retiring.empty() &&
@@ -118,7 +120,7 @@ void ReplicaMover::adopt_leader(const ChannelEntry& channel) {
   if (status.leader == channel.replicas.front() || !contains_node(channel.replicas, status.leader)) return;
   const bool is_handover_pending =
       state_.now() < status.handover_deadline && is_running(channel.replicas.front());
-  if (!is_handover_pending && state_.is_fit(status.leader)) set_preferred_leader(channel, status.leader);
+  if (!is_handover_pending && state_.is_eligible(status.leader)) set_preferred_leader(channel, status.leader);
 }
 
 void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move_counts) {
@@ -132,10 +134,10 @@ void ReplicaMover::evacuate_leader(const ChannelEntry& channel, MoveCounts& move
 
 void ReplicaMover::add_replica(const ChannelEntry& channel) {
   // The change needs both voters, or the remaining one if the other is lost.
-  const auto is_away = [this](NodeId merger) {
+  const auto is_temporarily_down = [this](NodeId merger) {
     return !is_running(merger) && state_.get_node_state(merger) != NodeState::lost;
   };
-  if (std::ranges::any_of(channel.replicas, is_away) ||
+  if (std::ranges::any_of(channel.replicas, is_temporarily_down) ||
       std::ranges::none_of(channel.replicas, [this](NodeId merger) { return is_running(merger); }))
     return;
   const NodeId target = choose_replacement(state_, channel, NodeId::none, incoming_counts_);
@@ -151,8 +153,8 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
            (merger == status.lagging_voter && is_running(status.leader) &&
             state_.now() - status.lagging_since >= state_.get_policy().repair_delay * 3 / 2);
   };
-  // A backfill can make a merger look unfit. Its replacement would start the same backfill again, so a voter
-  // that keeps up with the leader stays until it has the history.
+  // A backfill can make a merger temporarily ineligible. Its replacement would start the same backfill again,
+  // so a voter that keeps up with the leader stays until it has the history.
   const auto may_leave = [&](NodeId merger) {
     return merger != status.leader && is_evacuating(merger) &&
            !(state_.is_available(merger) && state_.get_status(merger).history.has_disk_delay() &&
@@ -219,11 +221,11 @@ void ReplicaMover::leave_avoided_mergers(const ChannelEntry& channel, MoveCounts
 }
 
 std::vector<NodeId> ReplicaMover::update_stable_mergers() {
-  std::erase_if(fit_since_, [this](const auto& item) { return !state_.is_fit(item.first); });
+  std::erase_if(eligible_since_, [this](const auto& item) { return !state_.is_eligible(item.first); });
   std::vector<NodeId> mergers;
   for (const auto& [id, node] : state_.get_view().get_nodes()) {
-    if (node.role != Role::merger || !state_.is_fit(id)) continue;
-    if (state_.now() - fit_since_.try_emplace(id, state_.now()).first->second >= stability_delay)
+    if (node.role != Role::merger || !state_.is_eligible(id)) continue;
+    if (state_.now() - eligible_since_.try_emplace(id, state_.now()).first->second >= stability_delay)
       mergers.push_back(id);
   }
   return mergers;
@@ -235,8 +237,8 @@ bool ReplicaMover::is_balanceable(const ChannelEntry& channel) const {
          state_.get_status(channel.id).leader == channel.replicas.front() &&
          state_.now() - state_.get_status(channel.id).placement_time >= stability_delay &&
          std::ranges::all_of(channel.replicas, [this](NodeId merger) {
-           const auto found = fit_since_.find(merger);
-           return found != fit_since_.end() && state_.now() - found->second >= stability_delay;
+           const auto found = eligible_since_.find(merger);
+           return found != eligible_since_.end() && state_.now() - found->second >= stability_delay;
          });
 }
 
@@ -332,7 +334,7 @@ NodeId ReplicaMover::find_least_leading_follower(const ChannelEntry& channel) co
   NodeId best = NodeId::none;
   for (const NodeId merger : std::span(channel.replicas).subspan(1)) {
     const bool is_catching_up = is_changing_member(channel) && merger == channel.replicas.back();
-    if (is_catching_up || !state_.is_fit(merger) || state_.get_status(merger).load.is_starved) continue;
+    if (is_catching_up || !state_.is_eligible(merger) || state_.get_status(merger).load.is_starved) continue;
     if (best == NodeId::none || get_rank(merger) < get_rank(best)) best = merger;
   }
   return best;

@@ -6,7 +6,7 @@
 namespace tracksplit {
 
 /// Changes the placement of channels, by one member per channel at a time: at once when a merger fails, and
-/// at a bounded pace when one drains, is unfit or carries too much.
+/// at a bounded pace when one drains, is ineligible or has too much load.
 class ReplicaMover {
  public:
   ReplicaMover(ClusterState& state, CoordinatorCounters& counters) : state_(state), counters_(counters) {}
@@ -21,7 +21,7 @@ class ReplicaMover {
   using MoveCounts = std::map<NodeId, int>;
 
   bool has_failed(NodeId merger) const;
-  /// It runs, but is draining or unfit.
+  /// `merger` is running, but is draining or ineligible.
   bool is_evacuating(NodeId merger) const;
   /// The last of its replicas does not vote yet.
   bool is_changing_member(const ChannelEntry& channel) const;
@@ -48,7 +48,7 @@ class ReplicaMover {
   CoordinatorCounters& counters_;
   Instant next_evacuation_time_;
   Instant next_rebalance_time_;
-  std::map<NodeId, Instant> fit_since_;
+  std::map<NodeId, Instant> eligible_since_;
   /// As of the current pass.
   IncomingCounts incoming_counts_;
   bool is_link_state_known_ = false;

@@ -56,7 +56,7 @@ TEST_F(AccessControlTest, BlocksSurviveAFailoverAndTheLossOfTheStore) {
   EXPECT_FALSE(get_view().find_channel_by_name("news")->is_stopped);
 }
 
-TEST_F(AccessControlTest, RevokedTokensLeaveRoomForStopsAndKeys) {
+TEST_F(AccessControlTest, RevokedTokensLeaveEntriesForStopsAndKeys) {
   DirectoryUpdate snapshot;
   snapshot.channels.push_back(get_entry(start_channel("news")));
   for (int index = 0; index < 50'000; ++index)

@@ -169,7 +169,7 @@ TEST_F(PlacementTest, FormerMemberKeepsItsCopyUntilTwoVotersHoldTheHistory) {
   EXPECT_TRUE(get_entry(ChannelId{1}).retiring.empty());
 }
 
-TEST_F(PlacementTest, UnfitMergerLosesItsLeadershipsAndWithASpareItsReplicas) {
+TEST_F(PlacementTest, IneligibleMergerLosesItsLeadershipsAndWithASpareItsReplicas) {
   start_with_channels(3, 30);
   const TestNode& ineligible = *mergers_[0];
   DirectoryUpdate snapshot;
