@@ -70,6 +70,14 @@ Operation make_action(AdminAction action) {
   };
 }
 
+/// The command's options fill in the other fields of `request`.
+Operation make_request_action(const std::shared_ptr<AdminRequest>& request) {
+  return [request](ClusterClient& client, const std::string& name, const auto& on_result) {
+    request->name = name;
+    client.execute_request(*request, on_result);
+  };
+}
+
 Operation make_revocation_action(AdminAction action) {
   return [action](ClusterClient& client, const std::string& text, const auto& on_result) {
     client.execute_request({action, get_revocation_id(trim_line_ending(text))}, on_result);
@@ -111,13 +119,9 @@ void add_create_command(CLI::App& parent) {
 
 void add_set_command(CLI::App& parent) {
   const auto request = std::make_shared<AdminRequest>(AdminRequest{AdminAction::set_parameters});
-  CLI::App& command = add_operation(
-      parent, "set", "Change the parameters of a live channel's stage, without a gap", "Channel name",
-      [request](ClusterClient& client, const std::string& name, const auto& on_result) {
-        request->name = name;
-        client.execute_request(*request, on_result);
-      },
-      format_message);
+  CLI::App& command =
+      add_operation(parent, "set", "Change the parameters of a live channel's stage, without a gap",
+                    "Channel name", make_request_action(request), format_message);
   command.add_option("stage", request->stage, "Stage name, such as video")->required();
   command
       .add_option("parameters", request->parameters, "JSON object of the keys to change; null removes one")
@@ -128,12 +132,7 @@ void add_priority_command(CLI::App& parent) {
   const auto request = std::make_shared<AdminRequest>(AdminRequest{AdminAction::set_priority});
   CLI::App& command = add_operation(
       parent, "priority", "Set a channel's priority; under overload the lowest channels are suspended first",
-      "Channel name",
-      [request](ClusterClient& client, const std::string& name, const auto& on_result) {
-        request->name = name;
-        client.execute_request(*request, on_result);
-      },
-      format_message);
+      "Channel name", make_request_action(request), format_message);
   command.add_option("priority", request->priority, "From -32768 to 32767; a channel starts with 0")
       ->required();
 }
