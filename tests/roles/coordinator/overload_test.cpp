@@ -82,6 +82,15 @@ TEST_F(OverloadTest, ShortDelayPostponesAStartWithoutRefusingIt) {
   EXPECT_EQ(mergers_[0]->load.queueing_delay, 0ms);
 }
 
+TEST_F(OverloadTest, StarvedMergersMeasureEightChannelsBeforeTheyGetMore) {
+  start_cluster(3);
+  for (TestNode* merger : mergers_) merger->load = {.queueing_delay = 5ms, .is_starved = true};
+  simulation_.run_for(2s);
+  open_channels(100);
+  simulation_.run_for(15s);
+  EXPECT_THAT(list_live_channels().size(), AllOf(Ge(8), Le(12)));
+}
+
 TEST_F(OverloadTest, NodeWithACutoffRefusesNewChannelsAtOnce) {
   start_loaded_cluster(3, 4);
   for (TestNode* node : {ingest_, mergers_[0]}) {

@@ -10,9 +10,11 @@
 namespace tracksplit {
 namespace {
 
-/// Any node may get this many channels before it reports their load. They need about a tenth of a core.
+/// A node may get this many channels before it reports their load. They need about a tenth of a core.
 constexpr int64_t initial_start_count = 24;
-/// Leaves room for the bursts of a failover.
+/// A node that has had a shortage may not have a tenth of a core.
+constexpr int64_t initial_start_count_after_shortage = 8;
+/// Leaves headroom for the bursts of a failover.
 constexpr Duration max_admission_delay = max_queueing_delay * 2 / 5;
 /// Work threads that are this busy have a queue that does not empty.
 constexpr float max_processor_pressure = 0.95F;
@@ -38,13 +40,13 @@ bool SustainedCondition::has_lasted(Duration duration) const {
 
 void LoadHistory::add_report(Role role, const NodeLoad& load, int64_t channel_count, Instant now) {
   // With few channels, a delay is more likely the noise of a shared machine.
-  const Duration limit = channel_count < initial_start_count ? max_queueing_delay : max_admission_delay;
+  const Duration limit = channel_count < get_initial_start_count() ? max_queueing_delay : max_admission_delay;
   // A disk that writes in bursts has no steady rate.
   const bool has_write_backlog =
       load.disk.is_congested && !load.disk.is_full && load.disk.sync_delay >= max_queueing_delay;
   const bool has_shortage = load.is_starved || load.disk.lacks_bandwidth || has_write_backlog;
-  // A starved loop whose events hardly wait still has room, in larger batches.
-  is_full_ = channel_count >= initial_start_count &&
+  // A starved loop whose events hardly wait can carry more channels in larger batches.
+  is_full_ = channel_count >= get_initial_start_count() &&
              (load.disk.lacks_bandwidth || (load.is_starved && load.queueing_delay >= limit / 2));
   is_full_ = is_full_ || load.has_cutoff;
   // Otherwise a replica would leave each disk that it moves to, and start another copy.
@@ -66,17 +68,23 @@ void LoadHistory::add_report(Role role, const NodeLoad& load, int64_t channel_co
   is_disk_stalled_ = load.disk.is_congested || sync_delay >= stalled_sync_delay;
   const double headroom =
       std::clamp(1 - std::chrono::duration<double>(load.queueing_delay) / limit, 0.0, 1.0);
-  // It falls at once and rises gradually. Otherwise every lull on a full node would admit another channel.
+  // It falls at once and rises gradually. Otherwise one low sample of a full node would admit another
+  // channel.
   headroom_ = std::min(headroom, headroom_ + (headroom - headroom_) / 2);
   std::shift_right(start_counts_.begin(), start_counts_.end(), 1);
   start_counts_.front() = 0;
+}
+
+int64_t LoadHistory::get_initial_start_count() const {
+  return has_recent_shortage() ? initial_start_count_after_shortage : initial_start_count;
 }
 
 int64_t LoadHistory::count_allowed_starts(int64_t channel_count) const {
   if (overload_.is_sustained() || is_full_) return 0;
   const int64_t unmeasured_count = std::accumulate(start_counts_.begin(), start_counts_.end(), int64_t{0});
   const int64_t measured_count = std::max<int64_t>(channel_count - unmeasured_count, 0);
-  const auto window = static_cast<double>(std::max(initial_start_count - measured_count, measured_count));
+  const auto window =
+      static_cast<double>(std::max(get_initial_start_count() - measured_count, measured_count));
   return std::max<int64_t>(static_cast<int64_t>(std::ceil(window * headroom_ * headroom_)) - unmeasured_count,
                            0);
 }

@@ -32,7 +32,7 @@ class LoadHistory {
   /// Returns how many channels the node can get before it has measured those that it has. It may double its
   /// `channel_count` while nothing waits, and fewer the longer its events wait.
   int64_t count_allowed_starts(int64_t channel_count) const;
-  /// The node has no room for more channels.
+  /// The node has no capacity for more channels.
   const SustainedCondition& get_overload() const { return overload_; }
   /// In each of its last `report_count` reports, the node got less CPU time or disk bandwidth than it needed.
   /// A paused node sends no reports.
@@ -44,6 +44,8 @@ class LoadHistory {
   bool has_sustained_disk_delay() const { return slow_disk_.is_sustained() || congestion_.is_sustained(); }
 
  private:
+  int64_t get_initial_start_count() const;
+
   std::optional<Instant> last_report_time_;
   /// The unused share of the tolerated queueing delay.
   double headroom_ = 1;
