@@ -24,7 +24,7 @@ uint64_t count_leading_units(Predicate predicate) {
 }
 
 Duration get_delay_range(const SyntheticWork& work) {
-  return work.jitter + (work.has_bursts() ? work.burst_delay : 0us);
+  return work.jitter + work.sentence_duration + (work.has_bursts() ? work.burst_delay : 0us);
 }
 
 }  // namespace

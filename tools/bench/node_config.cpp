@@ -19,6 +19,11 @@ toml::table make_work_table(const SyntheticWork& work, Source source) {
                     {"burst_delay_ms", to_milliseconds(work.burst_delay)},
                     {"burst_duration_ms", to_milliseconds(work.burst_duration)},
                     {"burst_mean_interval_s", to_seconds(work.burst_mean_interval)}};
+  // Released servers reject these keys.
+  if (work.sentence_duration > 0us) {
+    table.insert("sentence_duration_ms", to_milliseconds(work.sentence_duration));
+    table.insert("sentence_interval_ms", to_milliseconds(work.sentence_interval));
+  }
   if (source == Source::video) table.insert("decode_cpu_us", work.decode_cpu.count());
   return table;
 }

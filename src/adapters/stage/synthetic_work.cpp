@@ -25,6 +25,8 @@ constexpr std::array duration_fields{
     DurationField{"burst_mean_interval_us", &SyntheticWork::burst_mean_interval},
     DurationField{"decode_cpu_us", &SyntheticWork::decode_cpu},
     DurationField{"startup_us", &SyntheticWork::startup},
+    DurationField{"sentence_duration_us", &SyntheticWork::sentence_duration},
+    DurationField{"sentence_interval_us", &SyntheticWork::sentence_interval},
 };
 
 constexpr Duration max_field_value = 24h;
@@ -55,6 +57,13 @@ bool is_in_burst(const SyntheticWork& work, uint64_t track_key, SourceTime times
   return std::max(first_start_us, slot_us - draw_gap_us(Draw::last_burst, slot - 1)) > offset_us;
 }
 
+Duration compute_sentence_delay(const SyntheticWork& work, SourceTime timestamp) {
+  if (work.sentence_duration == 0us) return 0us;
+  const Duration interval = std::max(work.sentence_interval, work.sentence_duration);
+  const Duration offset = (timestamp.time_since_epoch() % interval + interval) % interval;
+  return std::max(work.sentence_duration - offset, 0us);
+}
+
 }  // namespace
 
 StageConfig make_synthetic_stage_config(const SyntheticWork& work) {
@@ -65,7 +74,8 @@ StageConfig make_synthetic_stage_config(const SyntheticWork& work) {
   return {.kind = std::string(synthetic_stage_kind),
           .parameters = parameters.dump(),
           .cpu_per_unit = work.cpu,
-          .max_latency = work.cpu + work.delay + work.jitter + (work.has_bursts() ? work.burst_delay : 0us),
+          .max_latency = work.cpu + work.delay + work.jitter + work.sentence_duration +
+                         (work.has_bursts() ? work.burst_delay : 0us),
           .decode_cpu_per_unit = work.decode_cpu};
 }
 
@@ -91,7 +101,7 @@ SyntheticWork parse_synthetic_work(const std::string& parameters) {
 }
 
 Duration compute_synthetic_delay(const SyntheticWork& work, uint64_t track_key, SourceTime timestamp) {
-  Duration delay = work.delay;
+  Duration delay = work.delay + compute_sentence_delay(work, timestamp);
   if (work.jitter > 0us) {
     const double share = draw_uniform(track_key, Draw::jitter, timestamp.time_since_epoch().count());
     delay += std::chrono::duration_cast<Duration>(work.jitter * share);

@@ -28,6 +28,11 @@ struct SyntheticWork {
   Duration decode_cpu{};
   /// From the start of each lease until it consumes its first unit, as for a program that loads a model.
   Duration startup{};
+  /// Each `sentence_interval` of source time begins with a sentence of this duration, whose units are all
+  /// answered at its end. The other units are not held.
+  Duration sentence_duration{};
+  /// At least `sentence_duration` is used.
+  Duration sentence_interval{};
 
   bool has_bursts() const { return burst_mean_interval > 0us && burst_duration > 0us; }
   bool operator==(const SyntheticWork&) const = default;

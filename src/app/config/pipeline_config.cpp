@@ -105,6 +105,8 @@ void read_synthetic_work(const ConfigTable& table, Source source, SyntheticWork&
   table.read("burst_delay_ms", work.burst_delay, 0us, max_stage_time);
   table.read("burst_duration_ms", work.burst_duration);
   table.read("burst_mean_interval_s", work.burst_mean_interval);
+  table.read("sentence_duration_ms", work.sentence_duration, 0us, max_stage_time);
+  table.read("sentence_interval_ms", work.sentence_interval);
   table.read("startup_ms", work.startup, 0us, max_stage_time);
   if (source == Source::video) table.read("decode_cpu_us", work.decode_cpu, 0us, max_stage_time);
 }

@@ -22,7 +22,8 @@ FallbackSchedule::FallbackSchedule(const ChannelConfig& config, TrackIndex index
 Duration FallbackSchedule::get_stall_deadline() const {
   if (!can_stall_output_) return get_deadline();
   const Duration visible_delay = std::max(current_delay_, playout_delay_);
-  return std::min(get_deadline(), visible_delay + max_stall_ + upstream_margin_);
+  return std::min(get_deadline(),
+                  std::max(visible_delay + max_stall_ + upstream_margin_, min_stall_deadline_));
 }
 
 }  // namespace tracksplit

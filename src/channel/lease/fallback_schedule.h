@@ -20,7 +20,10 @@ class FallbackSchedule {
     current_delay_ = delay;
     is_measured_ = true;
     max_stall_ = LeaseTiming::max_stall;
+    min_stall_deadline_ = 0us;
   }
+  /// Applies until the next processed unit.
+  void set_min_stall_deadline(Duration deadline) { min_stall_deadline_ = deadline; }
   /// Continues at the `delay` of a failed leader. The election has already used part of `max_stall`.
   void set_inherited_delay(Duration delay, Duration max_stall) {
     current_delay_ = std::min(delay, declared_delay_);
@@ -56,6 +59,7 @@ class FallbackSchedule {
   Duration declared_delay_{};
   Duration current_delay_{};
   Duration max_stall_ = LeaseTiming::max_stall;
+  Duration min_stall_deadline_{};
   Duration upstream_margin_{};
   Duration playout_delay_{};
   /// False for a track that only captions depend on.

@@ -14,8 +14,9 @@ namespace tracksplit {
 class LatencyEstimator {
  public:
   /// One sample of a lane stands for `units_per_sample` units, so that it learns as soon as a whole track.
-  explicit LatencyEstimator(Duration declared_latency, uint8_t units_per_sample = 1)
-      : declared_latency_(declared_latency), units_per_sample_(units_per_sample) {}
+  /// With `is_bursty`, no latency within `declared_latency` is an outlier.
+  explicit LatencyEstimator(Duration declared_latency, uint8_t units_per_sample = 1, bool is_bursty = false)
+      : declared_latency_(declared_latency), units_per_sample_(units_per_sample), is_bursty_(is_bursty) {}
 
   void add_sample(Duration latency, Instant now) {
     const Duration elapsed = std::min(now - std::exchange(last_sample_time_, now), noise_decay_time);
@@ -34,7 +35,8 @@ class LatencyEstimator {
   Duration get_peak_latency() const { return std::max(get_stage_latency(), noise_peak_); }
   /// A result that takes longer was delayed by the machine or the network.
   Duration get_stage_threshold() const {
-    return std::min(get_stage_latency() + declared_tolerance, declared_latency_);
+    return is_bursty_ ? declared_latency_
+                      : std::min(get_stage_latency() + declared_tolerance, declared_latency_);
   }
   /// A result that takes longer is an outlier.
   Duration get_outlier_threshold() const { return std::max(get_stage_threshold(), noise_peak_); }
@@ -48,6 +50,7 @@ class LatencyEstimator {
 
   Duration declared_latency_;
   uint8_t units_per_sample_;
+  bool is_bursty_;
   Duration stage_peak_{};
   Duration noise_peak_{};
   Instant last_sample_time_;

@@ -13,9 +13,14 @@ Track::Track(TrackContext& context, TrackIndex index, Duration pending_span, Ins
       index_(index),
       source_(config_.source),
       lane_(config_.get_lane()),
-      latency_(config_.stage.max_latency, lane_.count),
+      latency_(config_.stage.max_latency, lane_.count, is_bursty()),
       schedule_(context.state.get_config(), index, context.timing),
       next_standby_time_(now + LeaseTiming::speculation_interval) {
+  if (config_.input) {
+    const Track& upstream = context.tracks.at(*config_.input);
+    has_bursty_input_ = upstream.is_bursty() || upstream.has_bursty_input_;
+  }
+  observed_input_end_ = buffers_.get_input_end(index);
   const Position watermark = get_watermark();
   if (watermark >= Position{lane_.count} && pending_span > 0us) {
     const Duration past_stall = std::max(pending_span - get_declared_delay(), 0us);
@@ -137,7 +142,17 @@ void Track::detach_leases() {
   state_ = TrackState::finished;
 }
 
+void Track::observe_input(Instant now) {
+  const Position watermark = get_watermark();
+  const Position previous_end = std::exchange(observed_input_end_, buffers_.get_input_end(index_));
+  // A unit that has fallen back upstream has already used the time for which the output may stall.
+  if (previous_end <= watermark && watermark < observed_input_end_ &&
+      !buffers_.get_output(*config_.input, watermark).unit.has_flag(unit_flags::fallback))
+    schedule_.set_min_stall_deadline(now - get_admission_time(watermark) + LeaseTiming::max_replay_time);
+}
+
 bool Track::send_input(Instant now) {
+  if (has_bursty_input_) observe_input(now);
   const auto& units = buffers_.get_units()[source_];
   // A candidate does not hold the buffers back.
   if (candidate_ && candidate_->has_lost_input(units.get_first())) end_candidate();
@@ -179,6 +194,7 @@ void Track::handle_tick(Instant now) {
     state_ = TrackState::finished;
     return;
   }
+  if (has_bursty_input_) observe_input(now);
   if (candidate_) supervise_candidate(now);
   if (holder_) supervise_holder(now);
   if (state_ == TrackState::unassigned) find_processor(now);

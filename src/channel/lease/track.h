@@ -102,6 +102,13 @@ class Track {
   void set_viewer_count(uint32_t viewer_count) { viewer_count_ = viewer_count; }
 
   Duration get_declared_delay() const { return schedule_.get_declared_delay(); }
+  /// Its stage may hold units for seconds, as for a sentence. Earlier latencies then predict nothing, so only
+  /// the declared latency and the processor's heartbeats show a failure.
+  bool is_bursty() const {
+    return source_ == Source::audio && config_.stage.max_latency > LeaseTiming::max_steady_latency;
+  }
+  /// One of the tracks before it is bursty.
+  bool has_bursty_input() const { return has_bursty_input_; }
   Duration get_peak_latency() const { return latency_.get_peak_latency(); }
   TrackState get_state() const { return state_; }
   const Lease* get_holder() const { return holder_.get(); }
@@ -200,6 +207,8 @@ class Track {
   // Changing state: track.cpp
   std::unique_ptr<Lease> resume_lease(Epoch epoch, NodeId node, std::optional<Position> watermark,
                                       Instant now);
+  /// Units that a bursty stage has held get the time for a failover on this track, too.
+  void observe_input(Instant now);
   void supervise_holder(Instant now);
   void supervise_candidate(Instant now);
   void start_hedge(Symptom symptom, Instant now);
@@ -229,11 +238,14 @@ class Track {
   FallbackReason last_fallback_reason_ = FallbackReason::none;
   bool is_last_decision_fallback_ = false;
   bool has_accepted_lease_ = false;
+  bool has_bursty_input_ = false;
   /// A new lease would cause a long gap or a fallback, so the track keeps a standby.
   bool is_slow_to_start_ = false;
   std::unique_ptr<Lease> holder_;
   std::unique_ptr<Lease> candidate_;
   Position decided_end_{};
+  /// As of the last observe_input().
+  Position observed_input_end_{};
   Position committed_end_{};
   Position next_committed_end_{};
   /// Grows with each failed lease, and shrinks with each result.

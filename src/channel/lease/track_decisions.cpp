@@ -100,6 +100,7 @@ void Track::decide_fallbacks(Instant now) {
         DecisionRecord{.track = index_, .fallback_reason = fallback_reason_, .position = watermark});
     decided_end_ = watermark + lane_.count;
     is_last_decision_fallback_ = true;
+    schedule_.set_min_stall_deadline(0us);
     last_fallback_reason_ = fallback_reason_;
     ++fallback_count_;
     ++context_.counters.fallback_count;

@@ -111,8 +111,9 @@ Instant Track::get_fallback_time(Instant now) const {
   const Duration threshold = latency_.get_outlier_threshold();
   // The holder of a lane gets the frames of a failed move late, so their send time understates the stall.
   const Instant start_time = config_.lane ? admission_time : holder_->find_oldest_send_time().value_or(now);
+  // One late heartbeat must not discard the seconds of work that a bursty stage holds.
   const bool is_usual = (!config_.lane || latency_.is_measured()) &&
-                        holder_->get_processor().is_responsive() &&
+                        (is_bursty() || holder_->get_processor().is_responsive()) &&
                         now - start_time <= latency_.get_stage_threshold() + get_hedge_margin();
   // The time in which a candidate's stage was still starting does not count.
   const bool is_reproduced = state_ == TrackState::hedging && candidate_->get_processor().is_up() &&

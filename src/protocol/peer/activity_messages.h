@@ -47,6 +47,8 @@ struct OutputActivity {
   FallbackReason fallback_reason = FallbackReason::none;
   /// See ChannelSuspension.
   std::string suspension_reason;
+  /// A healthy stage may stop its output for up to `declared_delay`.
+  bool has_bursty_stage = false;
 };
 
 /// A channel's current publisher at its ingest.

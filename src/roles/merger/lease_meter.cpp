@@ -15,9 +15,11 @@ void LeaseMeter::measure_tracks(const LeaseTable& leases, const MergeState& stat
                                 OutputActivity& activity, std::vector<TrackMove>& moves) {
   const std::vector<Track>& tracks = leases.get_tracks();
   activity.declared_delay = tracks[video_track].get_declared_delay();
-  for (const OutputConfig& output : state.get_config().outputs)
-    activity.declared_delay =
-        std::max(activity.declared_delay, tracks[output.audio_track].get_declared_delay());
+  for (const OutputConfig& output : state.get_config().outputs) {
+    const Track& track = tracks[output.audio_track];
+    activity.declared_delay = std::max(activity.declared_delay, track.get_declared_delay());
+    activity.has_bursty_stage |= track.is_bursty() || track.has_bursty_input();
+  }
 
   fallback_counts_.resize(tracks.size());
   for (size_t index = 0; index < tracks.size(); ++index) {

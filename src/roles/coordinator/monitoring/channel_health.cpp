@@ -58,8 +58,11 @@ std::optional<ChannelProblem> ChannelHealth::detect_outage(Instant now) {
   // The ages are those at the time of the report, so a late report is no outage.
   const Duration tolerated_age = max_normal_interruption + unit_interval_;
   const Duration input_age = report_time_ - input_time_;
+  const bool may_hold_output = output_.has_bursty_stage && output_.excess_lag <= max_normal_lag &&
+                               replicas_.can_commit && !has_backlog();
   // Input that has just begun must first pass the stages.
-  const Duration start_delay = progress_time_ == output_time_ ? 0us : output_.declared_delay;
+  const Duration start_delay =
+      progress_time_ == output_time_ && !may_hold_output ? 0us : output_.declared_delay;
   const bool is_output_overdue = report_time_ - progress_time_ > tolerated_age + start_delay;
   const bool has_input_stopped =
       input_age > (is_output_overdue ? max_normal_lag + unit_interval_ : tolerated_age);
@@ -97,6 +100,8 @@ void ChannelHealth::update_problems(Instant now) {
 }
 
 Duration ChannelHealth::get_lost_time() const {
+  // A short block may contain only the end of one burst.
+  if (output_.has_bursty_stage) return drift_detectors_[1].get_lost_time();
   return std::max(drift_detectors_[0].get_lost_time(), drift_detectors_[1].get_lost_time());
 }
 

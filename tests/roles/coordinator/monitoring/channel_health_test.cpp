@@ -53,6 +53,20 @@ TEST_F(ChannelHealthTest, FailoversBurstsAndClockDriftAreNoProblem) {
   EXPECT_THAT(seen_problems_, IsEmpty());
 }
 
+TEST_F(ChannelHealthTest, BurstyStageStallsNothingWhileEveryTrackKeepsItsDeclaredLatency) {
+  output_.declared_delay = 11s;
+  output_.has_bursty_stage = true;
+  for (int sentence = 0; sentence < 20; ++sentence) {
+    report_for(5s, 0);
+    report_for(500ms, 11);
+    report_for(2500ms, 1);
+  }
+  EXPECT_THAT(seen_problems_, IsEmpty());
+  output_.excess_lag = 2s;
+  report_for(2500ms, 0);
+  EXPECT_THAT(health_.get_problems(), ElementsAre(stalled));
+}
+
 TEST_F(ChannelHealthTest, LostUplinkIsAttributedToThePublisherAlone) {
   output_.declared_delay = 3s;
   report_for(2500ms, 0, false);
