@@ -90,10 +90,11 @@ class Track {
   void detach_leases();
 
   /// Viewers of an earlier incarnation are waiting, so the first units cannot take a slow stage's whole
-  /// latency.
+  /// latency. A bursty stage is unlikely to answer in that time at all.
   void mark_continuation() {
     if (get_watermark() < Position{lane_.count})
-      schedule_.set_inherited_delay(0us, LeaseTiming::max_stall / 3);
+      schedule_.set_inherited_delay(
+          0us, is_bursty() ? LeaseTiming::downstream_margin : LeaseTiming::max_stall / 3);
   }
   void adopt_first_delay(const Track& sibling) { schedule_.adopt_first_delay(sibling.schedule_); }
   /// The decisions before the previous call are committed.
