@@ -52,3 +52,7 @@ shorter pause causes no discontinuity.
 `double_failures` missed 2 s in 1 of 1,500 seeds (581, with 2,016 ms). The first explanation was the 400 KB of reference frames on links
 of 6 MB/s. The trace showed another part: the successor waited 567 ms for a translation that declares and needs 2.5 s. A successor now waits
 100 ms per stage for a [bursty](bursty-stages.md) track, and the first bundle of that seed arrives 286 ms sooner.
+
+Afterwards, seeds 1 to 4,000 of `double_failures` and of the default profile passed. One run each of `double_failure`, `slow_disks` and `storage_faults`
+passed on real processes. `lagging_quorum` failed its one run, at the lowest priority on a shared machine: the failover took 635 ms, but 8 s later both
+remaining mergers were overloaded at once, with a gap of 2,960 ms. The cause was not established.
