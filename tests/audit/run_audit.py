@@ -14,12 +14,14 @@ from pathlib import Path
 
 import failover_scenario
 import fleet_scenario
+import majority_scenario
 import noisy_scenario
 import shortage_scenario
 from checker import Checker
 from cluster import CHANNEL_CAPACITY, CONFIG, Cluster
 from failover_scenario import FailoverScenario
 from fleet_scenario import FleetScenario
+from majority_scenario import MajorityScenario
 from media_scenario import MediaScenario
 from noisy_scenario import NoisyScenario
 from record import Record
@@ -74,6 +76,8 @@ def main() -> int:
                         help="replaces nodes continuously under load, with default settings")
     parser.add_argument("--failover", action="store_const", dest="scenario_class", const=FailoverScenario,
                         help="adds lanes, fails leaders together with lease holders, and loses two disks")
+    parser.add_argument("--majority", action="store_const", dest="scenario_class", const=MajorityScenario,
+                        help="fails two replicas with the active coordinator, then removes two and three")
     parser.add_argument("--noisy", action="store_const", dest="scenario_class", const=NoisyScenario,
                         help="fails nodes beside stuttering ones, then rolls one back and erases another")
     parser.add_argument("--shortage", action="store_const", dest="scenario_class", const=ShortageScenario,
@@ -86,6 +90,7 @@ def main() -> int:
     merger_count, config = {
         FleetScenario: (fleet_scenario.MERGER_COUNT, ""),
         FailoverScenario: (failover_scenario.MERGER_COUNT, failover_scenario.LANES_CONFIG),
+        MajorityScenario: (majority_scenario.MERGER_COUNT, CONFIG),
         NoisyScenario: (noisy_scenario.MERGER_COUNT, failover_scenario.LANES_CONFIG),
         ShortageScenario: (shortage_scenario.MERGER_COUNT, shortage_scenario.CONFIG),
     }.get(arguments.scenario_class, ((4, 5, 3)[arguments.seed % 3], CONFIG))
