@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from itertools import combinations, groupby, pairwise
 
 from check_publishers import ACKNOWLEDGED, SourceHistory, Violation
-from check_stalls import MAX_RESUME_S, list_capture_times
+from check_stalls import MAX_RESUME_S, list_capture_times, measure_overlap_s
 from protocol import (AUDIO, SUSPENDED, VIDEO, ChannelSuspension, EndOfStream, Error, ErrorCode, Progress,
                       WatchAccepted, WatchRequest)
 from record import Client, Interval, Record
@@ -17,10 +17,6 @@ MAX_RESUMPTION_DELAY_S = 6
 MIN_SERVED_SHARE = 0.7
 # Covers a reconnect, and the second by which the channels' keyframes differ.
 TOLERANCE_S = 1.5
-
-
-def measure_overlap_s(first: Interval, second: Interval) -> float:
-    return max(0, min(first.end, second.end) - max(first.start, second.start))
 
 
 def find_shortage_end_time(client: Client) -> float | None:

@@ -11,6 +11,10 @@ MAX_RESUME_S = 2.0
 PROCESSING_TIME_S = 0.15
 
 
+def measure_overlap_s(first: Interval, second: Interval) -> float:
+    return max(0, min(first.end, second.end) - max(first.start, second.start))
+
+
 def list_capture_times(record: Record, channel: str) -> dict[UnitKey, float]:
     """A session sends its first unit when it is captured, and captures the others in real time."""
     times: dict[UnitKey, float] = {}
@@ -48,11 +52,11 @@ def check_stalls(record: Record, client: Client, interval: Interval, suspensions
         return
     longest: dict[str, tuple[float, float]] = {}
     for name, wait in list_waits(record, client, interval):
+        duration_s = record.measure_duration_s(wait)
         # The added delay of the units on both sides of a suspension is still limited.
-        if name.endswith("gap") and any(each.start <= wait.end and wait.start <= each.end
-                                        for each in suspensions):
-            continue
-        longest[name] = max(longest.get(name, (0, 0)), (record.measure_duration_s(wait), wait.start))
+        if name.endswith("gap"):
+            duration_s -= sum(measure_overlap_s(wait, each) for each in suspensions)
+        longest[name] = max(longest.get(name, (0, 0)), (duration_s, wait.start))
     for name, (duration_s, start) in longest.items():
         longest_s[name] = max(longest_s.get(name, 0), round(duration_s, 3))
         if duration_s > MAX_RESUME_S:

@@ -90,7 +90,8 @@ class ShortageCheckerTest(unittest.TestCase):
 
     def test_only_a_suspension_excuses_a_gap(self) -> None:
         record = make_record()
-        for suspension, has_stall in ((Interval(7, 14), False), (Interval(20, 27), True)):
+        for suspension, has_stall in ((Interval(7, 14), False), (Interval(7, 9), True),
+                                      (Interval(20, 27), True)):
             violations = check_stalls(record, record.viewers[1], Interval(0, DURATION_S), [suspension], {})
             self.assertEqual(any("video gap" in evidence for _, evidence in violations), has_stall)
 

@@ -11,7 +11,6 @@ class OverlappingFaultsTest : public ScriptedRunTest, public testing::WithParamI
   void start_fleet(uint64_t fleet_seed) {
     plan = create_run_plan(fleet_seed, FaultProfile::churn);
     plan.seed = GetParam();
-    plan.forbids_stalls = false;
     plan.workloads.resize(1);
     plan.workloads.front().request.name = "news";
     start_run();

@@ -71,11 +71,18 @@ struct Recording {
 };
 
 /// HLS fills a suspension with one earlier picture, which may be a flash.
-void remove_repeated_flash(ClipAnalysis& analysis) {
-  const auto repeated = std::ranges::find_if(analysis.flash_times, [&](const auto& flash) {
-    return std::ranges::none_of(analysis.beep_times,
-                                [&](const auto& beep) { return std::chrono::abs(flash - beep) <= max_skew; });
-  });
+void remove_repeated_flash(ClipAnalysis& analysis, const Recording& native) {
+  if (analysis.flash_times.empty() || native.analysis.flash_times.empty()) return;
+  const Duration hls_offset = analysis.flash_times.front() - native.analysis.flash_times.front();
+  const std::vector<Unit>& frames = native.playable_units.video;
+  const auto is_in_suspension = [&](SourceTime flash_time) {
+    const SourceTime time = flash_time - hls_offset;
+    return std::ranges::adjacent_find(frames, [&](const Unit& before, const Unit& after) {
+             return after.timestamp - before.timestamp > 500ms && before.timestamp + 1ms < time &&
+                    time < after.timestamp - 1ms;
+           }) != frames.end();
+  };
+  const auto repeated = std::ranges::find_if(analysis.flash_times, is_in_suspension);
   if (repeated != analysis.flash_times.end()) analysis.flash_times.erase(repeated);
 }
 
@@ -190,7 +197,7 @@ class RealMediaTest : public testing::Test {
       }
       ClipAnalysis analysis = analyze_clip(units);
       for (auto count = std::ranges::count(recording.suspension_reasons, ""); count > 0; --count)
-        remove_repeated_flash(analysis);
+        remove_repeated_flash(analysis, recording);
       EXPECT_EQ(analysis.errors, "");
       EXPECT_GE(analysis.flash_times.size(), 3);
       EXPECT_EQ(analysis.flash_times.size(), recording.analysis.flash_times.size());
