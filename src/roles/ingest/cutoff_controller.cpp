@@ -42,11 +42,11 @@ Duration estimate_lead_time(const LatenessSample& sample) {
 }
 
 /// Returns the mean speeds of the late channels. The latest tenth may have a cause of its own, such as a
-/// publisher's burst, and does not count.
+/// publisher's burst, and does not count. That is one channel of three to twelve.
 LatenessSample summarize_samples(std::vector<LatenessSample> samples) {
   if (samples.empty()) return {};
   std::ranges::sort(samples, {}, &LatenessSample::lateness);
-  samples.resize(samples.size() - samples.size() / 10);
+  samples.resize(samples.size() - (samples.size() + 7) / 10);
   LatenessSample summary{samples.back().lateness, 0, 0};
   std::erase_if(samples,
                 [&](const LatenessSample& sample) { return sample.lateness < summary.lateness / 2; });

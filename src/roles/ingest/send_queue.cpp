@@ -19,6 +19,12 @@ bool can_send(const LeaderStream& stream) {
   return stream.has_deferred_units() && stream.count_units_in_flight() < max_stream_in_flight_count;
 }
 
+/// The oldest unit goes first, but all units of a burst have the same age. So a stream with units in flight
+/// yields to those without, which would otherwise wait for the whole burst.
+std::pair<bool, Duration> get_send_priority(const LeaderStream* stream) {
+  return {stream->count_units_in_flight() == 0, stream->get_deferred_time()};
+}
+
 }  // namespace
 
 void SendQueue::record_acknowledgement(size_t in_flight_count, Duration delay, Duration round_trip_time) {
@@ -50,7 +56,7 @@ void SendQueue::send_units() {
       static_cast<double>(2 * batch_size * (conditions_.has_cutoff ? std::max<size_t>(served_count, 1) : 1));
   const auto limit = static_cast<size_t>(std::max(limit_, min_limit_));
   while (!waiting.empty() && in_flight_count + batch_size <= limit) {
-    const auto next = std::ranges::max_element(waiting, {}, &LeaderStream::get_deferred_time);
+    const auto next = std::ranges::max_element(waiting, {}, get_send_priority);
     in_flight_count += (*next)->send_deferred_units(batch_size, in_flight_count);
     if (!can_send(**next)) waiting.erase(next);
   }

@@ -129,6 +129,16 @@ TEST_F(InputPacingTest, LowestChannelsEndAtOnceWhileAMergerCannotLogSuspensions)
   EXPECT_LT(max_backlog, max_output_delay);
 }
 
+TEST_F(InputPacingTest, BurstOfANewChannelDoesNotHoldBackTheOthers) {
+  Publisher publisher(client_host, {.addresses = {addresses[0]}, .channel = make_request("new")}, {});
+  for (uint64_t sequence = 0; sequence < 250; ++sequence) {
+    for (const Source source : all_sources) ASSERT_TRUE(publisher.publish(make_unit(source, sequence)));
+  }
+  run_merger(900, 4s);
+  EXPECT_EQ(state.logs[ChannelId{channel_count + 1}].units.size(), 500);
+  EXPECT_LT(max_backlog / 1ms, 300);
+}
+
 TEST_F(InputPacingTest, PauseAndItsBacklogSuspendNothing) {
   run_merger(0, 2500ms);
   run_merger(700, 20s);
