@@ -82,6 +82,16 @@ TEST_F(OverloadTest, ShortDelayPostponesAStartWithoutRefusingIt) {
   EXPECT_EQ(mergers_[0]->load.queueing_delay, 0ms);
 }
 
+TEST_F(OverloadTest, DelayedMergerPostponesNoStartWhileOthersCanTakeIt) {
+  start_cluster(6);
+  mergers_[0]->load.queueing_delay = 40ms;
+  simulation_.run_for(1s);
+  const Instant start_time = ingest_->host.now();
+  ASSERT_TRUE(open_channels(12).empty());
+  EXPECT_LT(ingest_->host.now() - start_time, 1s);
+  EXPECT_EQ(count_replicas(*mergers_[0]), 0);
+}
+
 TEST_F(OverloadTest, StarvedMergersMeasureEightChannelsBeforeTheyGetMore) {
   start_cluster(3);
   for (TestNode* merger : mergers_) merger->load = {.queueing_delay = 5ms, .is_starved = true};

@@ -8,12 +8,6 @@
 namespace tracksplit {
 namespace {
 
-int64_t count_allowed_starts(const ClusterState& state, const NodeEntry& node) {
-  const NodeStatus& status = state.get_status(node.id);
-  return std::max<int64_t>(
-      status.history.count_allowed_starts(state.count_channels(node)) - status.usage.starting_count, 0);
-}
-
 /// Leaders choose the processors, so a pool waits only if most of its nodes do.
 NodeId find_delayed_processor(const ClusterState& state, Role role) {
   std::vector<NodeId> delayed;
@@ -37,6 +31,12 @@ NodeId find_briefly_delayed_disk(const ClusterState& state) {
 }
 
 }  // namespace
+
+int64_t count_allowed_starts(const ClusterState& state, const NodeEntry& node) {
+  const NodeStatus& status = state.get_status(node.id);
+  return std::max<int64_t>(
+      status.history.count_allowed_starts(state.count_channels(node)) - status.usage.starting_count, 0);
+}
 
 NodeId find_unmeasured_node(const ClusterState& state, const ChannelConfig& config, NodeId ingest) {
   if (check_ingest_capacity(state, ingest)) return NodeId::none;

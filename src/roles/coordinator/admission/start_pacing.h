@@ -6,6 +6,9 @@
 
 namespace tracksplit {
 
+/// Returns how many channels `node` can get before it has measured those that it has.
+int64_t count_allowed_starts(const ClusterState& state, const NodeEntry& node);
+
 /// Returns a node that must report its load before a channel of `config` starts, or none if admission can
 /// decide now. `ingest` is none for a channel without a publisher.
 NodeId find_unmeasured_node(const ClusterState& state, const ChannelConfig& config, NodeId ingest);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "roles/coordinator/admission/admission.h"
+#include "roles/coordinator/admission/start_pacing.h"
 
 namespace tracksplit {
 namespace {
@@ -36,6 +37,8 @@ struct Candidate {
   const NodeEntry* node;
   const MergerUsage* usage;
   int64_t incoming_count = 0;
+  /// A new channel would wait for this merger's load reports, and so would all the starts behind it.
+  bool delays_start = false;
 };
 
 /// Keeps the candidates for which `get_key` is smallest.
@@ -72,7 +75,7 @@ const Candidate& choose_member(const ClusterState& state, std::vector<Candidate>
                       has_avoided_member && candidate.node->is_avoided,
                       candidate.incoming_count / max_zone_incoming_count,
                       count_members_in_zone(state, members, NodeId::none, candidate.node->zone),
-                      candidate.incoming_count / incoming_batch_size);
+                      candidate.incoming_count / incoming_batch_size, candidate.delays_start);
   });
   int64_t min_weight = std::numeric_limits<int64_t>::max();
   for (const Candidate& candidate : candidates)
@@ -94,7 +97,7 @@ NodeId choose_leader(const ClusterState& state, const std::vector<Candidate>& ca
     if (ingest_entry != nullptr && candidate.node->zone == ingest_entry->zone)
       leader_weight -= weight / 2 + leader_weight * zone_slack_percent / 100;
     return std::tuple(is_likely_overloaded(state.get_status(candidate.node->id)), candidate.node->is_avoided,
-                      leader_weight, candidate.usage->demand.weight);
+                      candidate.delays_start, leader_weight, candidate.usage->demand.weight);
   };
   return std::ranges::min(candidates, {}, get_rank).node->id;
 }
@@ -163,7 +166,9 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
       if (predecessor != nullptr && can_shorten_retention(state, node, resource))
         fully_reserved.push_back({&node, &state.get_status(id).usage});
     } else {
-      eligible.push_back({&node, &state.get_status(id).usage});
+      eligible.push_back({.node = &node,
+                          .usage = &state.get_status(id).usage,
+                          .delays_start = predecessor == nullptr && count_allowed_starts(state, node) == 0});
     }
   }
   // Two disks keep the promise, so a broadcast that is under way does not wait for a third merger.
