@@ -30,7 +30,7 @@ struct LeaseTiming {
   static constexpr Duration max_stall = 1400ms;
   /// An audio stage that declares more cannot be told from a failed one in time. See Track::is_bursty().
   static constexpr Duration max_steady_latency = 2s;
-  /// Between two offers if no processor has room.
+  /// Between two offers if no processor has capacity.
   static constexpr Duration offer_interval = default_timing.get_retry_delay();
   /// Between two leases that a track may not need: hedges on weak evidence, standbys and duplicates.
   static constexpr Duration speculation_interval = default_timing.get_stall_timeout();

@@ -374,9 +374,9 @@ ProcessorHandle ProcessorPlacement::choose_move_target(const ProcessorView& hold
   return count_offer(target, request);
 }
 
-ProcessorHandle ProcessorPlacement::choose_relief_target(const ProcessorView& holder,
-                                                         PlacementRequest request, Duration claim_delay,
-                                                         Instant now) {
+ProcessorHandle ProcessorPlacement::choose_backlog_move_target(const ProcessorView& holder,
+                                                               PlacementRequest request, Duration claim_delay,
+                                                               Instant now) {
   request.allows_suspect = false;
   const ProcessorHandle target = find_best(request, now);
   if (target == nullptr || !holder.load || !accepts_optional_move(*target, now)) return nullptr;

@@ -108,8 +108,8 @@ class ProcessorPlacement {
   ProcessorHandle choose_move_target(const ProcessorView& holder, PlacementRequest request, Instant now);
   /// Returns where to move a lane whose frames queue on `holder`, or null. A processor is a target only
   /// `claim_delay` after it has drained its own backlog.
-  ProcessorHandle choose_relief_target(const ProcessorView& holder, PlacementRequest request,
-                                       Duration claim_delay, Instant now);
+  ProcessorHandle choose_backlog_move_target(const ProcessorView& holder, PlacementRequest request,
+                                             Duration claim_delay, Instant now);
   bool should_shed(const ProcessorView& holder) const {
     return holder.is_draining() || holder.entry.is_avoided ||
            (move_budget_ > 0 && &holder == shedding_processor_);

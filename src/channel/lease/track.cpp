@@ -154,9 +154,10 @@ void Track::observe_input(Instant now) {
 bool Track::send_input(Instant now) {
   if (has_bursty_input_) observe_input(now);
   const auto& units = buffers_.get_units()[source_];
-  // A candidate does not hold the buffers back.
+  // A candidate does not prevent trimming the buffers, so it may lose input that it still needs.
   if (candidate_ && candidate_->has_lost_input(units.get_first())) end_candidate();
-  // Nor does a lane with the frames of other lanes, which a congested link may not have taken yet.
+  // A lane's holder does not prevent trimming the frames of other lanes, so on a congested link they may be
+  // trimmed before they are sent.
   if (holder_ && holder_->has_lost_input(units.get_first()))
     end_holder("its input is no longer buffered", now);
   const Position end = buffers_.get_input_end(index_);
@@ -364,7 +365,7 @@ bool Track::offer_candidate(Reservation reservation, Instant now, MoveReason mov
   const bool is_move = move_reason != MoveReason::none || state_ == TrackState::moving;
   if (holder_ && (!is_move || move_reason == MoveReason::displacement))
     excluded.push_back(holder_->get_node());
-  // The channel's languages go to different processors, so that one failure touches one output.
+  // The channel's languages go to different processors, so that one failure affects one output.
   std::vector<NodeId> siblings;
   if (std::ranges::count(channel.outputs, index_, &OutputConfig::audio_track) != 0) {
     for (const OutputConfig& output : channel.outputs) {
@@ -395,8 +396,8 @@ bool Track::offer_candidate(Reservation reservation, Instant now, MoveReason mov
   } else if (move_reason == MoveReason::shedding) {
     processor = get_placement().choose_move_target(holder_->get_processor(), request, now);
   } else {
-    processor = get_placement().choose_relief_target(holder_->get_processor(), request,
-                                                     queue_.get_claim_delay(), now);
+    processor = get_placement().choose_backlog_move_target(holder_->get_processor(), request,
+                                                           queue_.get_claim_delay(), now);
   }
   if (processor == nullptr) {
     excluded_.clear();

@@ -50,7 +50,7 @@ struct TrackContext : LeaseEnvironment {
 /// The holder is the lease of the track's latest grant. The candidate is a second lease, with a higher epoch,
 /// whose results count only once it is granted.
 enum class TrackState : uint8_t {
-  /// No lease: no processor has room, or a retry is not due.
+  /// No lease: no processor has capacity, or a retry is not due.
   unassigned,
   /// Only a candidate, which has not yet delivered the unit at the watermark.
   starting,
@@ -164,7 +164,7 @@ class Track {
   /// Returns where the holder's input stops while an optional move is on time, so that no frame is analysed
   /// twice.
   std::optional<Position> find_holder_input_end(Instant now) const;
-  /// It has no symptom, and no backlog either.
+  /// The holder has no symptom, and no backlog either.
   bool is_holder_on_time(Instant now) const;
   bool is_lagging(const Lease& lease, Instant now) const;
   /// When the unit at the watermark falls back.
@@ -197,12 +197,12 @@ class Track {
   /// Does nothing unless `version` is that of the pending change.
   void reject_parameters(uint32_t version, std::string reason);
 
-  // Making room in a full pool: track_eviction.cpp
+  // Freeing capacity in a full pool: track_eviction.cpp
   /// For a request that fits on no processor as it is. The target's processor may be null.
   Target choose_full_processor(const PlacementRequest& request, Instant now);
   /// True if a later choose_full_processor() is likely to succeed, so that units need not fall back yet.
   bool expects_eviction(Instant now) const;
-  /// True for a candidate without input whose processor will not have room for it.
+  /// True for a candidate without input whose processor will not have capacity for it.
   bool is_candidate_blocked(Instant now) const;
 
   // Changing state: track.cpp
@@ -216,9 +216,9 @@ class Track {
   void cancel_hedge();
   void start_move(MoveReason reason, Instant now);
   void maintain_standby(Instant now);
-  /// Ensures a candidate that processes the undecided units. Returns false if no processor has room.
+  /// Ensures a candidate that processes the undecided units. Returns false if no processor has capacity.
   bool start_successor(Instant now);
-  /// Replaces the candidate, unless no processor has room. For a move, the new one must improve on the
+  /// Replaces the candidate, unless no processor has capacity. For a move, the new one must improve on the
   /// holder.
   bool offer_candidate(Reservation reservation, Instant now, MoveReason move_reason = MoveReason::none);
   void end_holder(std::string cause, Instant now);

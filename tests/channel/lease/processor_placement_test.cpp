@@ -91,14 +91,14 @@ TEST_F(ProcessorPlacementTest, SaturatedProcessorShedsOnlyToOneThatKeepsUp) {
 TEST_F(ProcessorPlacementTest, QueueingLaneMovesToAProcessorWithFewerLanesAndNoBacklog) {
   const ProcessorHandle holder = add_lanes(2);
   const ProcessorHandle other = add_lanes(2);
-  EXPECT_EQ(placement.choose_relief_target(*holder, lane, 0ms, now), nullptr);
+  EXPECT_EQ(placement.choose_backlog_move_target(*holder, lane, 0ms, now), nullptr);
   holder->load->reserved = {3 * lane_microcores, 3};
   other->load->is_saturated = true;
-  EXPECT_EQ(placement.choose_relief_target(*holder, lane, 0ms, now), nullptr);
+  EXPECT_EQ(placement.choose_backlog_move_target(*holder, lane, 0ms, now), nullptr);
   other->load->is_saturated = false;
   other->last_saturation_time = now - 50ms;
-  EXPECT_EQ(placement.choose_relief_target(*holder, lane, 100ms, now), nullptr);
-  EXPECT_EQ(placement.choose_relief_target(*holder, lane, 0ms, now), other);
+  EXPECT_EQ(placement.choose_backlog_move_target(*holder, lane, 100ms, now), nullptr);
+  EXPECT_EQ(placement.choose_backlog_move_target(*holder, lane, 0ms, now), other);
 }
 
 }  // namespace

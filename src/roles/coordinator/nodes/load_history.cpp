@@ -49,7 +49,8 @@ void LoadHistory::add_report(Role role, const NodeLoad& load, int64_t channel_co
   is_full_ = channel_count >= get_initial_start_count() &&
              (load.disk.lacks_bandwidth || (load.is_starved && load.queueing_delay >= limit / 2));
   is_full_ = is_full_ || load.has_cutoff;
-  // Otherwise a replica would leave each disk that it moves to, and start another copy.
+  // A disk that copies history is allowed a higher sync delay. Otherwise a replica would leave each disk that
+  // it moves to, and start another copy.
   const Duration sync_delay =
       load.disk.sync_delay - (load.disk.is_copying_history ? stalled_sync_delay / 2 : 0us);
   const Duration interval = now - std::exchange(last_report_time_, now).value_or(now);

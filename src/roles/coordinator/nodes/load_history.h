@@ -37,7 +37,7 @@ class LoadHistory {
   /// In each of its last `report_count` reports, the node got less CPU time or disk bandwidth than it needed.
   /// A paused node sends no reports.
   bool has_shortage(int report_count = 1) const { return shortage_report_count_ >= report_count; }
-  /// It had one in the last 10 s, so it may have one again with a little more work.
+  /// The node had a shortage in the last 10 s, so it may have one again with a little more work.
   bool has_recent_shortage() const { return recent_shortages_.any(); }
   /// The disk holds its channels back, so they should leave it now.
   bool has_disk_delay() const { return is_disk_stalled_ || has_sustained_disk_delay(); }
