@@ -64,6 +64,10 @@ void EventLog::handle_commit() {
 }
 
 EventPage EventLog::list_events(const EventQuery& query) const {
+  const uint64_t cursor = query.cursor.value_or(0);
+  // A successor of this coordinator may have issued the cursor. After a rollback, the next event shows the
+  // gap.
+  if (cursor > (committed_.empty() ? 0 : committed_.back().id)) return {.next_cursor = cursor};
   const ptrdiff_t max_count = std::min(query.max_count, max_event_page_size);
   const auto limit = query.end_id == 0
                          ? committed_.end()
@@ -72,7 +76,6 @@ EventPage EventLog::list_events(const EventQuery& query) const {
       query.cursor ? std::ranges::upper_bound(committed_.begin(), limit, *query.cursor, {}, &ClusterEvent::id)
                    : limit - std::min(max_count, limit - committed_.begin());
   const auto end = first + std::min(max_count, limit - first);
-  const uint64_t cursor = query.cursor.value_or(0);
   const uint64_t previous_id = first == committed_.begin() ? 0 : std::prev(first)->id;
   return {.events = {first, end},
           .next_cursor = first == end ? previous_id : std::prev(end)->id,

@@ -54,6 +54,17 @@ TEST_F(EventLogTest, RetentionIsBoundedAndAnExpiredCursorReportsAGap) {
   EXPECT_TRUE(log_.list_events({.cursor = cursor}).has_gap);
 }
 
+TEST_F(EventLogTest, DeposedCoordinatorKeepsTheCursorOfItsSuccessor) {
+  commit_events(5);
+  const EventLog deposed_log = load_log();
+  commit_events(5, 2s);
+  const uint64_t cursor = log_.list_events({}).next_cursor;
+  const EventPage page = deposed_log.list_events({.cursor = cursor});
+  EXPECT_TRUE(page.events.empty());
+  EXPECT_EQ(page.next_cursor, cursor);
+  EXPECT_FALSE(page.has_gap);
+}
+
 TEST_F(EventLogTest, CursorFromBeforeARollbackGetsTheNewEventsAndAGap) {
   commit_events(5);
   const auto old_store = store_;
