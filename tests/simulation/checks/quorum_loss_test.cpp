@@ -436,6 +436,26 @@ TEST_F(QuorumLossTest, ASpareMergerCopiesALogWithoutAQuorum) {
   finish_run();
 }
 
+TEST_F(QuorumLossTest, ALogWithoutAMajoritySurvivesTheLossOfEachHolderInTurn) {
+  plan.cluster.node_counts[Role::merger] = 8;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  erase_disks({replicas[1], replicas[2]});
+  run_for(5s);
+  const Directory& directory = *get_cluster().list_nodes(Role::edge).front()->process->directory;
+  ASSERT_TRUE(directory.find_channel(ChannelId{1})->has_lost_majority);
+  const EntryId last_entry = replicas[0]->data.disk.replicas.at(ChannelId{1}).get_last_entry();
+  for (int round = 0; round < 3; ++round) {
+    erase_disks({get_cluster().find_node(directory.find_channel(ChannelId{1})->last_copy)});
+    run_for(5s);
+    const SimulatedNode* holder = get_cluster().find_node(directory.find_channel(ChannelId{1})->last_copy);
+    ASSERT_NE(holder, nullptr) << "round=" << round;
+    ASSERT_EQ(holder->data.disk.replicas.at(ChannelId{1}).get_last_entry(), last_entry) << "round=" << round;
+  }
+  EXPECT_GT(count_bundles({ChannelId{1}, first_salvage_bundle}), 0);
+  finish_run();
+}
+
 TEST_F(QuorumLossTest, RestartsBeforeAWipeAndAfterItsRepairExcuseNoSalvage) {
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();

@@ -80,6 +80,7 @@ void ReplicaMover::plan_moves(bool is_link_state_known) {
   }
   MoveCounts move_counts;
   for (const auto& [id, channel] : state_.get_view().get_channels()) {
+    if (channel.has_lost_majority && channel.config) duplicate_last_copy(channel);
     if (!is_movable(channel)) continue;
     adopt_leader(channel);
     evacuate_leader(channel, move_counts);
@@ -112,6 +113,12 @@ bool ReplicaMover::is_changing_member(const ChannelEntry& channel) const {
 
 bool ReplicaMover::is_running(NodeId merger) const {
   return state_.get_node_state(merger) != NodeState::lost && state_.get_status(merger).is_connected;
+}
+
+int64_t ReplicaMover::count_running_holders(const ChannelEntry& channel) const {
+  const auto is_merger_running = [this](NodeId merger) { return is_running(merger); };
+  return std::ranges::count_if(channel.replicas, is_merger_running) +
+         std::ranges::count_if(channel.retiring, is_merger_running);
 }
 
 void ReplicaMover::adopt_leader(const ChannelEntry& channel) {
@@ -168,14 +175,11 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   if (member == channel.replicas.end()) return;
   const NodeId leaving = has_failed(channel.replicas.back()) ? channel.replicas.back() : *member;
 
-  const auto count_running = [this](const std::vector<NodeId>& mergers) {
-    return std::ranges::count_if(mergers, [this](NodeId merger) { return is_running(merger); });
-  };
   // Without a quorum no change can commit, and the members that return must find their placement unchanged.
   // A single remaining holder that has been examined without a loss of the majority is a sole voter.
   const bool has_sole_voter =
       list_remaining_holders(channel, state_.get_view().get_nodes()) == std::vector{channel.last_copy};
-  const bool has_one_holder = count_running(channel.replicas) + count_running(channel.retiring) < 2;
+  const bool has_one_holder = count_running_holders(channel) < 2;
   // Once the broadcast has moved on, a new holder copies the acknowledged units that were never output.
   const bool needs_copy = has_one_holder && !has_sole_voter && channel.is_interrupted &&
                           channel.state == ChannelState::stopping && channel.last_copy != NodeId::none &&
@@ -191,6 +195,14 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
 
   const NodeId target = choose_replacement(state_, channel, leaving, incoming_counts_);
   if (target != NodeId::none) move_replica(channel, leaving, target);
+}
+
+void ReplicaMover::duplicate_last_copy(const ChannelEntry& channel) {
+  const auto failed =
+      std::ranges::find_if(channel.replicas, [this](NodeId merger) { return has_failed(merger); });
+  if (failed == channel.replicas.end() || count_running_holders(channel) != 1) return;
+  const NodeId target = choose_replacement(state_, channel, *failed, incoming_counts_);
+  if (target != NodeId::none) move_replica(channel, *failed, target);
 }
 
 void ReplicaMover::leave_avoided_mergers(const ChannelEntry& channel, MoveCounts& move_counts) {
