@@ -101,6 +101,8 @@ All three mergers share that disk, so a stall reaches every quorum; on separate 
 series ran after `peak_churn` and the quiet one did not, so only the last experiment separates the host from the order.
 Neither the syncs nor the bytes were cut further: results are half of the bytes and [cannot be recomputed](processed-payloads.md).
 
+Longer batch intervals are in f7c7fc5 and 217c93b. They were not adopted, because one dense run had a worse median delay.
+
 ## Not tried
 
 Mergers exchange 59 pure TCP acknowledgements, because an append and its reply take different connections.

@@ -140,5 +140,5 @@ URL and the current second, so adding it again within that second gave "member n
 
 The launcher chose ports below 32768 and assumed that no outgoing connection takes those. With the ephemeral range set to 10240 to 32767
 and 3,500 outgoing connections, 4 of 6 starts hung, and etcd logged "address already in use". The launcher now keeps each port bound
-until it exits, and 6 of 6 start. The range of the two machines was not recorded, so this is their likely cause and not a proven one.
+until it exits, and 6 of 6 start. Machines of the same image as the two that hung have the range 16384 to 32767.
 A coordinator now also logs etcd's last line when it exits.

@@ -51,3 +51,10 @@ the leader follows the new placement; otherwise the copy can become the last cop
 
 The first two versions of the test passed without the coordinator's change. In one, a paused follower read the missing entries from its socket. In
 the other, the coordinator noticed the failures 400 ms apart and placed a replica in between.
+
+## Keeping the copy on two disks
+
+The audit then removed two of a log's mergers, and failed its two remaining holders 13 s apart. Acknowledged units were lost in three of three
+runs, because the coordinator changed no placement after `has_lost_majority`. It now adds a holder whenever exactly one runs. With that,
+`run_audit.py --majority` passes on the seeds 12005 and 12006, which had failed. Two holders are kept and not three, because the log only waits for its
+retention to end.
