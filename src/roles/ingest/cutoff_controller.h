@@ -19,7 +19,7 @@ class CutoffController {
   struct Conditions {
     /// By its own measurement.
     bool is_overloaded = false;
-    /// Other nodes seem to have room, and a move is better than a suspension.
+    /// Other nodes seem to have capacity, and a move is better than a suspension.
     bool can_move_channels = false;
   };
 

@@ -32,7 +32,7 @@ void MergerFitness::update_mergers() {
                            (status.was_evacuated || (reason != nullptr && is_starved(status)));
     if (std::exchange(status.ineligibility_reason, reason) == nullptr && reason != nullptr) {
       state_.record_event(
-          fmt::format("channels leave merger {:?} if others have room: {} exhausted", node.name, reason));
+          fmt::format("channels leave merger {:?} if others have capacity: {} exhausted", node.name, reason));
     }
   }
 }
