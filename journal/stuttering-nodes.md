@@ -42,3 +42,44 @@ Neither gain was measured alone. The gap of 626 ms was not seen again. It came a
 [Attribution](delay-attribution.md), [zones](zones.md), [packet loss](packet-loss.md) and [a second path](second-path.md) have their own entries.
 
 **Not done.** RTMP and SRT encoders stay on an avoided ingest, because those protocols have no redirect.
+
+## Alternating on 100 machines
+
+The same load and 116 two-core machines as above, in the order of the rows. The 16 generators got the machines with the fewest pauses in a
+10 s probe. A tenth of the nodes were paused by injection, except in the last row of the first series. The last column counts the machines
+that their host paused for over 0.5% of the run, and gives the worst share.
+
+| Condition | Code | Added p50 / p99 / p99.9, ms | Longest gap, ms | Channels per core | Violations | Paused machines |
+| --- | --- | --- | --- | --- | --- | --- |
+| A zone cut off for 25 s | eeb0ffe* | 20 / 91 / 374 | 1,467; 1,947 with two replicas lost | 26.1 | 0 | 5; 1.1% |
+| | 92903f1 | 29 / 163 / 1,464 | 4,334; 5,223 | 27.5 | 443 stalls | 8; 1.0% |
+| 0.1% packet loss | eeb0ffe* | 19 / 60 / 160 | 1,213 | 28.5 | 0 | 6; 3.5% |
+| | 92903f1 | 20 / 108 / 183 | 513 | 25.7 | 0 | 2; 1.7% |
+| Replacement | 92903f1 | 24 / 133 / 394 | 2,152 | 25.1 | 14 stalls | 6; 3.8% |
+| | eeb0ffe* | 16 / 46 / 101 | 382 | 29.6 | 1 stall | 3; 3.6% |
+| | 92903f1 | 23 / 127 / 246 | 556 | 25.0 | 0 | 7; 2.0% |
+| | eeb0ffe* | 18 / 99 / 201 | 887 | 28.2 | 0 | 8; 7.5% |
+| | 92903f1 | 21 / 117 / 202 | 423 | 25.0 | 0 | 4; 2.0% |
+| | eeb0ffe* | 16 / 56 / 148 | 406 | 29.5 | 0 | 7; 2.4% |
+| Replacement, no injected pauses | eeb0ffe* | 15 / 56 / 161 | 477 | 28.5 | 0 | 7; 2.6% |
+| Replacement, second series | 880ad57 | 18 / 69 / 118 | 408 | 28.9 | 0 | 3; 1.5% |
+| | 92903f1 | 22 / 116 / 215 | 432 | 25.1 | 0 | 4; 5.9% |
+| | 880ad57 | 16 / 46 / 93 | 517 | 29.7 | 0 | 3; 0.9% |
+| | 92903f1 | 21 / 112 / 187 | 428 | 25.6 | 0 | 2; 2.7% |
+| | 880ad57 | 19 / 68 / 248 | 513 | 28.8 | 0 | 3; 5.5% |
+| | 92903f1 | 20 / 116 / 197 | 585 | 25.3 | 0 | 7; 1.3% |
+
+\* 15c7330 with the change of eeb0ffe.
+
+Avoiding nodes roughly halves the p99. **It does not shorten the longest gap**, which is the worst of 2,500 viewers and 100 s. The roofline of
+that gap is one frame interval plus the time to suspect a node and hedge, about 160 ms on a quiet machine.
+
+- The gaps of 406, 477, 513, 517 and 887 ms came at no injected failure. In the first three, the worst channels all had their publisher on one
+  generator machine, which suggests that machine or its link. That of 408 ms was a cold replay after a video processor's replacement.
+- The gap of 1,213 ms hit six channels when one of their mergers was replaced. A second one won its elections only a second later, so they
+  continued on new incarnations.
+- The one stall was a first frame that came after 2,085 ms. In that run, [starts waited for up to 4.7 s](start-bursts.md); why this channel's
+  election was also slow is not known. After the change to placement the slowest start took 0.5 to 0.8 s, against 0.7 to 4.7 s before.
+- In the zone runs, the five replaced mergers were removed with `node remove` after the partition. An earlier run on 14bd547, without that, had 538 stalls and
+  724 missing units; [a copy without a quorum](last-copy.md#a-copy-without-a-quorum) and
+  [a faster takeover](coordinator-election.md#a-lost-quorum-during-a-takeover) came from it.
