@@ -180,3 +180,38 @@ Each run had an idle machine of 8 slower cores. They predate the fix of the disk
   ingests disagreed about the cutoff for 5 s.
 - **`ingest_capacity_loss`** suspends nothing on a fast machine, where 0.03 cores carry 60 channels in large batches, so it misses its expected ends.
 - The coordinator's `load_history`, `merger_fitness` and `start_pacing` remain, with their own thresholds, and so do the separate flags of `MergerLag`.
+
+### Attempts after 15c7330, none of them on main
+
+`simulate` stops after about 20 failed seeds, which made the first comparisons look equal. The table counts all of seeds 1 to 192 of
+`--profile shortages`, run six at a time. Any change alters every later event of a run, so a difference of a few seeds proves little.
+
+| Change | Failed | Stalls | Needless suspensions |
+| --- | --- | --- | --- |
+| None | 34 | 19 | 15 |
+| A: work leaves an overloaded merger only if two mergers have idle time, not one | 30 | 15 | 15 |
+| B: no work leaves a merger with a recent shortage while all others have one too, or a disk delay | 31 | 16 | 15 |
+| B and C: a decrease keeps `min(0.85 * capacity + 0.75, capacity)` channels, rounded down | 28 | 19 | 9 |
+| A, B and C | 22 | 11 | 11 |
+| B, C, and no second decrease until 333 ms after the first has drained | 28 | 19 | 9 |
+| A, C and D: on a limited disk, decide at 1.7 s of lateness, or at 1.9 s with the time in flight | 26 | 16 | 9 |
+| B, C, D, and a first raise that follows from the mean speed of the catch-up | 26 | 18 | 8 |
+| A, C, D and E: a disk that lacks bandwidth gets the load limit of an overloaded merger, and is not evacuated as a slow disk | 22 | 12 | 10 |
+| The same, and pacing continues after a merger's flags clear, until the backlog is gone | 24 | 14 | 10 |
+
+A, C and E without D is the next candidate, because E merges two rules. That combination has not been built or tested.
+
+- **Moves between equally limited mergers** precede the stalls of seeds 17, 32, 37, 69 and 80. The rule for slow disks evacuates a merger
+  without asking whether another has room, and one merger that looks idle is enough for the load limit.
+- **Seed 22** falls from 7 channels to 4, 3 and 1 within 1.2 s, while its time in flight grows from 0.4 to 0.9 s. The suspect was the floor of
+  32 units in flight per channel, which starts with a cutoff. Halving it left 20 failures in 96 seeds, as before, and removing it gave 20 in 85.
+- **No successor for a backlog without spare mergers** gave 21 failures in 85 seeds.
+- **`short_shortages`** passed one of three real runs on a shared machine. Its disks carry about 0.4 of the load, so the lateness reaches 1.4 s, against
+  a threshold of 1.6 s less the lead time. In one failed run the channels had not all resumed before the next shortage, and each later one suspended again.
+  With A, C and D it passed three of three, but `disk_capacity_loss` failed both of its runs, with just over 2 s of delay. D is the likely cause of both
+  results, so a later decision only trades one scenario for the other.
+- **`partial_capacity_loss`** passed one real run unchanged, and fails 3 of 12 simulated seeds. In seed 8 the first successors start 1.3 s after the fault, and
+  the channels that stay behind reach the threshold. Seeds 3 to 8 were repeated with three changes, in runs that a timeout ended early.
+  Requesting a successor by lateness instead of deferred time still suspended in one seed and stalled in another. Waiting 300 ms longer while mergers
+  have room replaced the suspensions by a stall of 2.02 s. Counting a merger that merely lags as spare changed nothing.
+- **`slow_disks`** failed one run without any of these changes, at a load average of about 95.
