@@ -1,3 +1,4 @@
+#include "adapters/directory/orphans.h"
 #include "adapters/stage/synthetic_work.h"
 #include "protocol/peer/stream_messages.h"
 #include "roles/coordinator/pipelines/builtin_pipelines.h"
@@ -454,6 +455,28 @@ TEST_F(QuorumLossTest, ALogWithoutAMajoritySurvivesTheLossOfEachHolderInTurn) {
   }
   EXPECT_GT(count_bundles({ChannelId{1}, first_salvage_bundle}), 0);
   finish_run();
+}
+
+TEST_F(QuorumLossTest, AHolderThatNeverReceivedTheLogIsNoLastCopy) {
+  plan.cluster.node_counts[Role::merger] = 8;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  for (SimulatedNode* merger : get_cluster().list_nodes(Role::merger)) {
+    if (merger != replicas[0]) get_network().partition(merger->host, replicas[0]->host);
+  }
+  erase_disks({replicas[1], replicas[2]});
+  run_for(5s);
+  const Directory& directory = *get_cluster().list_nodes(Role::edge).front()->process->directory;
+  const auto list_holders = [&] {
+    return list_remaining_holders(*directory.find_channel(ChannelId{1}), directory.get_nodes());
+  };
+  ASSERT_EQ(list_holders().size(), 2);
+  erase_disks({replicas[0]});
+  get_network().heal_partitions();
+  run_for(5s);
+  EXPECT_TRUE(list_holders().empty());
+  EXPECT_EQ(directory.find_channel(ChannelId{1})->last_copy, NodeId::none);
+  EXPECT_EQ(directory.find_channel(ChannelId{1})->state, ChannelState::ended);
 }
 
 TEST_F(QuorumLossTest, RestartsBeforeAWipeAndAfterItsRepairExcuseNoSalvage) {

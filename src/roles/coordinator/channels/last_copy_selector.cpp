@@ -58,6 +58,9 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
   }
   // A less current copy must not end the output while a more current one may return.
   if (channel.has_lost_majority && !has_all_reports) return;
+  if (has_all_reports && best_report != nullptr && best_report->last_index == LogIndex{} &&
+      channel.state != ChannelState::live && has_lost_holder(channel, nodes))
+    return remove_holders(channel, holders);
   // Only a replica itself knows that it cannot vote, so every holder of the most current log is asked.
   const auto reports_no_quorum = [&](NodeId merger) {
     return *find_report(channel, merger) ==
@@ -80,6 +83,16 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
       fmt::format("channel {:?} incarnation={} has lost a majority of its mergers; {:?} serves its last copy",
                   channel.name, to_integer(channel.id), state_.get_view().find_node(last_copy)->name));
   if (has_pending_output(channel)) state_.interrupt_channel(channel.id, ChannelState::stopping);
+}
+
+void LastCopySelector::remove_holders(ChannelEntry channel, const std::vector<NodeId>& holders) {
+  std::vector<NodeId> lost_mergers = channel.replicas;
+  std::ranges::copy(channel.retiring, std::back_inserter(lost_mergers));
+  std::erase_if(lost_mergers, [&](NodeId merger) { return contains_node(holders, merger); });
+  const ChannelId id = channel.id;
+  channel.last_copy = NodeId::none;
+  state_.put_channel(std::move(channel));
+  state_.set_placement(id, {lost_mergers.front()}, {});
 }
 
 void LastCopySelector::expire_reports() {
