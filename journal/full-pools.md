@@ -76,3 +76,10 @@ The first two rows need 97.4% of the cores, and 99% while a node is away, so the
 A stage uses less than it declares whenever a picture has no faces, a speaker is silent or a publisher pauses. Admitting channels
 into that time would make live ones fall behind when it ends, which promise 5 forbids. The processors' `work_utilization` and
 `reserved_microcores` show an operator when to lower a declaration.
+
+## The 140 machines after mixed packing
+
+One run of `tools/fleet/heavy_video.toml` on 655bc50, with 16 processors replaced, had no violation and a longest gap of 871 ms. But 3,128 of
+3,752,068 delivered units fell back, which is **0.08% against a target of 0.01%**; eb2744c had 0.003% on other machines. These figures are from the
+shards' logs, because their records were not collected. The processors' median steal time was 2.7%, the worst 24%, and the coordinator's log has 86 entries for
+missed deadlines. Whether the machines or the changes to packing cause the difference is not known; that needs both versions on the same machines.

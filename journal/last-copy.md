@@ -58,3 +58,7 @@ The audit then removed two of a log's mergers, and failed its two remaining hold
 runs, because the coordinator changed no placement after `has_lost_majority`. It now adds a holder whenever exactly one runs. With that,
 `run_audit.py --majority` passes on the seeds 12005 and 12006, which had failed. Two holders are kept and not three, because the log only waits for its
 retention to end.
+
+The next audit found a wrong answer in that change. When both holders failed 0.5 s apart, the new one fetched nothing, became the last copy, and
+ended the output at once without an error. The coordinator now removes the holders when all that remain are empty, so viewers are told that every copy
+is lost. A partial copy is still served: telling it from a complete one needs the log's last entry in the directory.

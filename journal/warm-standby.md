@@ -57,3 +57,9 @@ had no violation with either setting. In those where only processors fail, the s
 Cold replay stays the default. With cheap decoding the standby gains nothing, and at 2.5 ms per frame cold replay is
 within the 500 ms target. The switch is for sources whose group takes over 300 ms to decode, on a pool with twice the
 capacity. It applies to all channels that a merger leads; selecting the most-watched ones was not built.
+
+## Idle processors that seemed overloaded
+
+Under the address sanitizer, four runs of cluster tests were refused their first channel for "sustained high pressure" on idle video processors. The first
+was wrongly put down to a busy machine, and the spare programs' start-up, at 0.14 s of CPU time, was not the cause either. A spare program made every load
+report read the status file of each process in the session, which under CTest has hundreds. Each parent is now read once.

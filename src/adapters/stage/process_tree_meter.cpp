@@ -42,16 +42,21 @@ std::chrono::nanoseconds ProcessTreeMeter::take_cpu_time() {
 
 void ProcessTreeMeter::add_children() {
   const pid_t session_id = getsid(0);
+  const auto known_parent_ids = std::exchange(parent_ids_, {});
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
     const std::string name = entry->path().filename();
     pid_t process_id = 0;
     std::from_chars(name.data(), name.data() + name.size(), process_id);
-    // The session is much cheaper to read than the parent.
-    if (process_id != 0 && !cpu_times_.contains(process_id) && getsid(process_id) == session_id &&
-        cpu_times_.contains(read_parent_id(entry->path()))) {
-      add_process(process_id);
+    if (process_id == 0 || cpu_times_.contains(process_id)) continue;
+    pid_t& parent_id = parent_ids_[process_id];
+    if (const auto known = known_parent_ids.find(process_id); known != known_parent_ids.end()) {
+      parent_id = known->second;
+    } else if (getsid(process_id) == session_id) {
+      // The session is much cheaper to read than the parent.
+      parent_id = read_parent_id(entry->path());
     }
+    if (cpu_times_.contains(parent_id)) add_process(process_id);
   }
 }
 

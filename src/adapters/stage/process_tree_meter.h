@@ -20,6 +20,9 @@ class ProcessTreeMeter {
 
   /// At the last call of take_cpu_time.
   std::map<pid_t, std::chrono::nanoseconds> cpu_times_;
+  /// Of all other processes at the last scan. Reading them at every scan would block the event loop on a
+  /// machine with hundreds of processes.
+  std::map<pid_t, pid_t> parent_ids_;
 };
 
 }  // namespace tracksplit
