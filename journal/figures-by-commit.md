@@ -516,3 +516,61 @@ Three alternating rounds on an idle machine with 32 cores. Scenarios other than 
 | 3 | 95c0272 | `packed_processors` | PASS | 15.36 / 59.52 / 88.32 | 148.12 |
 | 3 | 95c0272 | `peak_churn` | FAIL | 7.76 / 27.68 / 44.48 | 301.46 |
 | 3 | 95c0272 | `steady` | FAIL | 5.92 / 128.64 / 158.08 | 125.91 |
+
+# 15c7330 against adf20e1
+
+Three alternating rounds on 32 AMD EPYC cores, one scenario at a time. The virtual cores waited for the host 1 to 5 s per round.
+No run had a violation or a fallback. Missed limits are bold.
+
+| Scenario | Code | Verdict | Added p50, ms | p99, ms | p99.9, ms | Longest gap, ms | Channels per core |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `silent_nodes` | adf20e1 | FAIL, FAIL, FAIL | 6.4, 6.3, 6.0 | 140.2, 145.9, 112.0 | **450.6, 445.4, 435.2** | **637.3, 608.9, 634.5** | 28.6, 30.1, 30.9 |
+| | 15c7330 | PASS, PASS, PASS | 7.1, 7.3, 7.7 | 12.6, 13.2, 16.7 | 62.7, 64.6, 65.9 | 162.7, 157.0, 191.5 | 25.7, 25.1, 23.6 |
+| `silent_video` | adf20e1 | FAIL, FAIL, FAIL | 6.4, 6.1, 6.0 | 11.0, 10.6, 10.5 | **340.5, 422.4, 558.1** | **697.0, 789.2, 837.5** | 27.2, 27.7, 29.6 |
+| | 15c7330 | PASS, PASS, PASS | 6.4, 6.9, 6.6 | 10.6, 11.4, 11.0 | 18.5, 20.2, 29.8 | 141.6, 282.4, 153.8 | 26.4, 24.8, 26.1 |
+| `silent_video_full` | adf20e1 | FAIL, FAIL, FAIL | 6.3, 6.0, 5.9 | 10.5, 11.7, 12.1 | **320.0, 553.0, 563.2** | **724.5, 791.3, 807.0** | 27.2, 29.2, 28.9 |
+| | 15c7330 | PASS, PASS, PASS | 6.0, 6.3, 6.2 | 10.0, 10.6, 10.6 | 87.7, 51.2, 72.6 | 330.8, 317.4, 316.6 | 28.6, 26.0, 27.3 |
+| `mixed_video` | 15c7330 | PASS, FAIL, PASS | 7.4, 6.9, 7.4 | 98.6, **153.6**, 112.6 | 139.5, 189.4, 137.0 | 166.1, 143.3, 159.8 | 6.2, 6.6, 6.1 |
+| `heavy_video` | 15c7330 | PASS, PASS, PASS | 10.6, 9.9, 10.1 | 72.0, 54.7, 47.4 | 203.5, 156.2, 137.6 | 305.7, 211.6, 223.0 | 3.3, 3.8, 3.7 |
+| `packed_processors` | 15c7330 | PASS, PASS, PASS | 17.3, 15.8, 15.8 | 65.9, 65.3, 59.2 | 80.0, 87.7, 90.2 | 126.0, 166.3, 141.1 | 9.4, 9.0, 9.2 |
+| `stuttering_nodes` | 15c7330 | FAIL, PASS, PASS | 7.2, 7.4, 7.4 | 11.9, 12.2, 12.1 | **44.2**, 14.6, 14.7 | 133.8, 139.2, 137.5 | 29.3, 27.5, 28.2 |
+
+- Stage work took 18.7 of the video processors' 24 cores in `mixed_video`, 18.5 to 18.6 in `heavy_video` and 21.1 in `packed_processors`.
+- In the failed run of `mixed_video`, all 414 late frames were in the hop `processing`. In that of `stuttering_nodes`, all 64 were in `commit`.
+- The acknowledgement p99 of the two `silent_video` scenarios is 39 to 40 ms, against 7 to 8 ms at adf20e1.
+
+# 6b5d4eb against 92903f1
+
+Three alternating rounds on 32 AMD EPYC cores, with the scenarios back to back in this order. `browser_fanout` used TLS. The virtual
+cores waited for the host 78, 207 and 4 s in the rounds of 92903f1, and 112, 34 and 12 s in those of 6b5d4eb. No run had a fallback.
+
+| Scenario | Code | Verdict | Violations | Added p50, ms | p99, ms | p99.9, ms | Longest gap, ms | Channels per core |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak_churn` | 92903f1 | FAIL, FAIL, PASS | 0, 0, 0 | 9.1, 10.7, 8.0 | **89.6, 42.9**, 23.7 | 248.3, 190.7, 50.2 | 297.5, 344.8, 330.7 | 28.0, 26.3, 28.9 |
+| | 6b5d4eb | FAIL, FAIL, PASS | 0, 0, 0 | 8.6, 9.1, 8.7 | **25.8, 27.7**, 23.4 | 47.7, 52.8, 54.1 | 342.5, 313.1, 270.4 | 28.9, 28.0, 28.2 |
+| `steady` | 92903f1 | FAIL, FAIL, FAIL | 0, 0, 0 | 6.4, 7.0, 6.3 | **77.4, 506.9, 145.3** | **125.4, 727.0, 230.4** | 108.6, 628.5, 271.6 | 67.4, 66.2, 74.4 |
+| | 6b5d4eb | FAIL, FAIL, FAIL | 0, 0, **336** | 5.9, 6.2, 6.2 | **186.9, 233.0, 1075.2** | **229.1, 325.1, 1505.3** | 271.0, 300.6, 1275.5 | 75.2, 77.4, 76.5 |
+| `all_channels` | 92903f1 | FAIL, FAIL, FAIL | 0, **16**, 0 | **65.0, 57.3, 21.4** | 289.3, 606.7, 161.3 | 419.8, 1085.4, 253.4 | 427.3, 744.5, 385.9 | 177.7, 172.7, 165.3 |
+| | 6b5d4eb | FAIL, FAIL, FAIL | 0, **2289**, 0 | **41.0, 53.4, 32.0** | 711.7, 560.6, 311.0 | 988.2, 839.7, 473.6 | **1024.5, 1222.4**, 643.4 | 174.7, 176.8, 171.6 |
+| `fanout` | 92903f1 | PASS, PASS, PASS | 0, 0, 0 | 18.1, 17.8, 17.6 | 31.4, 30.7, 30.2 | 37.6, 42.9, 35.4 | 67.0, 77.5, 66.0 | 14.9, 15.4, 15.8 |
+| | 6b5d4eb | PASS, PASS, PASS | 0, 0, 0 | 20.5, 17.6, 18.6 | 36.3, 29.4, 31.2 | 42.6, 36.5, 40.0 | 76.3, 75.4, 84.4 | 16.1, 18.2, 16.7 |
+| `browser_fanout` | 92903f1 | FAIL, FAIL, FAIL | 0, 0, 0 | 23.0, 21.8, 22.7 | **43.8, 42.6, 45.1** | 66.9, 65.6, 69.4 | 103.0, 99.8, 99.4 | 12.1, 12.7, 12.3 |
+| | 6b5d4eb | FAIL, FAIL, FAIL | 0, 0, 0 | 25.3, 21.3, 22.2 | **51.2, 40.8, 41.6** | 73.9, 61.4, 62.1 | 130.8, 95.5, 92.0 | 12.6, 14.6, 13.8 |
+
+| Figure | 92903f1 | 6b5d4eb |
+| --- | --- | --- |
+| `steady`: acknowledgement p99, ms | **72.3, 422.4, 135.7** | **201.0, 230.4, 875.5** |
+| `all_channels`: acknowledgement p99, ms | 270.1, 450.6, 155.5 | 670.7, 558.1, 323.8 |
+| `all_channels`: gap after the video processor's SIGKILL, ms | 250, 270, 208 | 515, 560, 375 |
+| `all_channels`: entries in `failures` | **1, 1**, 0 | **1, 1, 1** |
+| `fanout`: viewers per core | 2528, 2601, 2622 | 2409, 2556, 2471 |
+| `browser_fanout`: viewers per core | **1147, 1187, 1162** | **1095, 1215, 1171** |
+| `browser_fanout`: generator lag p99, ms | 15.0, 14.0, 14.6 | 17.4, 15.2, 15.8 |
+
+- The violations of 6b5d4eb are `needless_suspension` and `wrong_survivor`: it suspended 223 of 250 channels in `steady`, and 1,492 of
+  2,000 in `all_channels`. Those of 92903f1 are `stall`.
+- The text of the `failures` entries was not recorded, so neither a crashed node nor a lagging log audit is ruled out.
+- `peak_churn` wrote 30 to 34 GB, and `steady` then 16 to 19 GB in 35 s. In `steady`, at least 96% of the late frames of 6b5d4eb were in
+  the hops `commit` and `input`, with six cores busy. That suggests disk stalls, but the mean write took only 0.2 ms, sync latency was
+  not recorded, and `steady` did not run alone.
+- In `all_channels`, 80 to 84% of the late frames were in `input`, with 23 cores busy. In `peak_churn`, 93 to 95% were in `processing`.
