@@ -140,7 +140,7 @@ acknowledged unit after all three original replicas were destroyed. The scenario
 | --- | --- | --- |
 | 12004 to 12006, 12009 | After `node remove` of two replicas, a log was never copied again. Two further failures, 13 s apart, lost acknowledged units | Fixed in 5d17587 |
 | 12004, 12009 | After a pause of the active coordinator, a reader of the events got a false `has_gap` and repeated events | Fixed in 068eef5 |
-| 12004, 12108 | Both holders of such a log fail 0.5 s apart. Since 5d17587, a spare that could not fetch the log then serves as its last copy: the output is empty, the salvage differs from the earlier one, and there is no error | **Open** |
+| 12004, 12108 | Both holders of such a log fail 0.5 s apart. Since 5d17587, a spare that could not fetch the log then serves as its last copy: the output is empty, the salvage differs from the earlier one, and there is no error | Fixed in ba6cc15 for an empty holder |
 
 In the last case the loss itself is beyond the promise, but the answer should be "every copy is lost", as it was before. A holder must not become the
 last copy before it has completed its fetch. Step 3 can hit both holders of a log of step 2, and the checker does not excuse that loss, so CTest does not run the scenario.
@@ -153,7 +153,7 @@ Twelve runs on 655bc50, at a load of 59 to 110 on 32 shared cores. None was repe
 | `--fleet`, `--noisy` | 12101, 12102 | No violation; longest gaps of 1.27 and 0.48 s |
 | `--shortage` | 12103 | **One channel had an added delay of 2.17 s.** The cause was not traced |
 | `--majority` | 12005, 12011 (both `--round-count 0`), 12107, 12109 | No violation |
-| `--majority` | 12004, 12108 | **The open defect above** |
+| `--majority` | 12004, 12108 | **The empty holder above** |
 
 ### Review of the checks that changed since 0.2.0
 
@@ -168,3 +168,26 @@ Twelve runs on 655bc50, at a load of 59 to 110 on 32 shared cores. None was repe
 | `LargeTrackNeedsANodeAfterAFailure` replaced a test of reserved space | Right: small tracks now move away, which `MixedPoolTest` checks | Unchanged |
 | The HLS checks select one rendition | As strict for the best one. No test was found in which hls.js switches renditions | Unchanged |
 | The load shedder's tests were deleted | Pauses, CPU steal and recovery moved to `InputPacingTest`. The sweep of remaining capacities, stalled or full disks, sync latency, the burst after an edge's failure and recently starved spares have no direct successor | Unchanged |
+
+## The repetition on commit 8643f59
+
+Seven runs, two at a time, at a load of about 30 to 80 on shared cores. None was repeated. Six had no violation, and none had a wrong answer.
+
+| Scenario | Seeds | Result |
+| --- | --- | --- |
+| `--majority` | 12004 | **Four `unexpected_end` violations, from one documented loss of both disks.** Longest gap of 1.94 s |
+| `--majority` | 12108, 12201 | No violation; longest gaps of 1.87 and 1.94 s |
+| Default, `--failover`, `--media` | 12202, 12203, 12204 | No violation; at most 241, 190 and 443 ms after a processor fault |
+| `--shortage` | 12205 | No violation; an added delay of at most 1.75 s. Four suspended channels ended with a reason |
+
+In seed 12004, step 2 left incarnation 6 with two holders, and step 3 partitioned both permanently, 0.5 s apart. Three spares were
+assigned afterwards, too late to fetch the log. None served as its last copy: after `node remove`, the viewer of each language got the error
+"every copy of incarnation=6 is lost". That confirms ba6cc15 on real nodes. The incarnation's 320 bundles were readable after step 2, which
+is why the checker reports no `missing_unit`. Seed 12108 lost no log this time, since a seed does not fix the timing, so it does not test the fix.
+
+These limits remain:
+
+- A partial copy whose sources are lost still ends early without an error, as the guarantees state. No run showed that case.
+- The error for a lost log has the code `cursor_expired`, which the protocol's table of errors describes only as older than the retention.
+- The failure of two replicas with the active coordinator leaves a margin of only 60 ms to the limit of 2 s.
+- The added delay of 2.17 s in `--shortage --seed 12103` is still not traced. That seed, `--fleet`, `--noisy` and `--credentials` did not run on this commit.
