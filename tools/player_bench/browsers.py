@@ -7,7 +7,6 @@ import signal
 import socket
 import subprocess
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import Any
 from urllib.error import HTTPError, URLError
@@ -195,5 +194,13 @@ def start_browser(name: str, profile_directory: Path) -> Browser:
 
 
 def wait_for_page(browser: Browser, expression: str) -> Any:
-    result: object = wait_until(partial(browser.evaluate_expression, expression), expression)
-    return result
+    def evaluate_condition() -> object:
+        try:
+            return browser.evaluate_expression(expression)
+        except RuntimeError as error:
+            # A navigation aborts the evaluation; the next poll runs in the new document.
+            if "navigated or closed" in str(error) or "context was destroyed" in str(error):
+                return None
+            raise
+
+    return wait_until(evaluate_condition, expression)
