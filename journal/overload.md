@@ -215,3 +215,4 @@ A, C and E without D is the next candidate, because E merges two rules. That com
   Requesting a successor by lateness instead of deferred time still suspended in one seed and stalled in another. Waiting 300 ms longer while mergers
   have room replaced the suspensions by a stall of 2.02 s. Counting a merger that merely lags as spare changed nothing.
 - **`slow_disks`** failed one run without any of these changes, at a load average of about 95.
+- **`lagging_quorum`** failed there too, with 121 needless suspensions and 18 refusals.
