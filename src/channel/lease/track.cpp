@@ -302,10 +302,9 @@ void Track::start_move(MoveReason reason, Instant now) {
   const bool is_drain = holder_->get_processor().is_draining();
   const bool is_optional = !is_drain && reason != MoveReason::displacement;
   if (is_optional && !context_.budget.may_start(OptionalWork::move)) return;
-  const bool is_required = is_drain || reason == MoveReason::displacement;
   if (is_drain && is_slow_to_start_ && candidate_) {
     candidate_->reserve_capacity(Reservation::failover, 0, config_.cost_microcores);
-  } else if (!offer_candidate(is_required ? Reservation::failover : Reservation::optional_move, now,
+  } else if (!offer_candidate(is_optional ? Reservation::optional_move : Reservation::failover, now,
                               reason)) {
     return;
   }
