@@ -69,11 +69,13 @@ void ChannelLifecycle::open_channel(const ChannelRequest& request, ChannelId los
     start.config =
         expand_request(keeps_reservation ? combine_reservations(request, latest->config->request) : request,
                        state_.get_policy().pipelines, state_.get_policy().retention);
-    if (!keeps_reservation) start.unsplit_config = start.config;
-    start.config = keeps_reservation
-                       ? split_into_lanes(start.config, get_lane_counts(*latest->config))
-                       : choose_lanes(start.config, compute_pool_capacity(state_, Source::video), {});
-    if (keeps_reservation) inherit_parameters(start.config, *latest->config);
+    if (keeps_reservation) {
+      start.config = split_into_lanes(start.config, get_lane_counts(*latest->config));
+      inherit_parameters(start.config, *latest->config);
+    } else {
+      start.unsplit_config = start.config;
+      start.config = choose_lanes(start.config, compute_pool_capacity(state_, Source::video), {});
+    }
     if (start.is_continuation && latest != nullptr) inherit_operator_settings(start.config, *latest);
   } catch (const std::invalid_argument& error) {
     return on_open(Error{.code = ErrorCode::invalid_request, .message = error.what()});
