@@ -94,23 +94,22 @@ FeedPool::Statistics FeedPool::get_statistics() const {
 }
 
 bool FeedPool::handle_frame(Link& link, const Frame& frame) {
+  const auto handle_message = [&]<class Message>(const Message& message) {
+    Route* route = find_route(link, message.stream);
+    if (route == nullptr) return;
+    if constexpr (std::is_same_v<Message, CloseStream>) {
+      handle_close(*route, message.error);
+    } else {
+      if constexpr (std::is_same_v<Message, SubscribeAccepted>) {
+        route->relay_accept_deadline.reset();
+        if (route->is_tracking_leader) leaders_.confirm_leader(message.stream.channel);
+      }
+      route->feed->handle_message(message);
+      if (!route->feed->is_incomplete()) close_subscription(*route);
+    }
+  };
   return dispatch_frame<EncodedAudioPart, EncodedVideoPart, SubscribeAccepted, OutputSuspension, OutputEnded,
-                        CloseStream>(frame,
-                                     [&]<class Message>(const Message& message) {
-                                       Route* route = find_route(link, message.stream);
-                                       if (route == nullptr) return;
-                                       if constexpr (std::is_same_v<Message, CloseStream>) {
-                                         handle_close(*route, message.error);
-                                       } else {
-                                         if constexpr (std::is_same_v<Message, SubscribeAccepted>) {
-                                           route->relay_accept_deadline.reset();
-                                           if (route->is_tracking_leader)
-                                             leaders_.confirm_leader(message.stream.channel);
-                                         }
-                                         route->feed->handle_message(message);
-                                         if (!route->feed->is_incomplete()) close_subscription(*route);
-                                       }
-                                     }) ||
+                        CloseStream>(frame, handle_message) ||
          leaders_.handle_frame(link, frame);
 }
 
