@@ -13,8 +13,7 @@ constexpr int min_duration_ratio = 3;
 }  // namespace
 
 bool BandwidthDetector::add_commit(size_t size, Duration duration) {
-  const double rate =
-      static_cast<double>(size) / std::chrono::duration<double>(std::max(duration, 1us)).count();
+  const double rate = static_cast<double>(size) / to_seconds(std::max(duration, 1us));
   if (rate > bytes_per_second_ * max_rate_ratio || rate * max_rate_ratio < bytes_per_second_) {
     bytes_per_second_ = rate;
     min_duration_ = duration;
