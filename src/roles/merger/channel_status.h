@@ -8,7 +8,7 @@ namespace tracksplit {
 
 struct StatusDocument;
 
-/// Describes a channel for operators. `now` is the observed time.
+/// Describes a channel for operators.
 nlohmann::json describe_channel(const HostedChannel& channel, const Directory& directory,
                                 const Runtime& runtime);
 
