@@ -82,11 +82,12 @@ size_t get_first_listed_index(const Rendition& rendition) {
 void write_segment(std::string& text, const Segment& segment, std::string_view suffix, bool lists_parts) {
   const auto output = std::back_inserter(text);
   fmt::format_to(output, "#EXT-X-PROGRAM-DATE-TIME:{}\n", format_date(segment.parts.front().span.start));
-  for (const Rendition::Part& part : segment.parts) {
-    const double duration = to_seconds(part.span.end - part.span.start);
-    if (!lists_parts) continue;
-    fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}\n", duration, part.get_id(),
-                   suffix, part.content.is_independent ? ",INDEPENDENT=YES" : "");
+  if (lists_parts) {
+    for (const Rendition::Part& part : segment.parts) {
+      const double duration = to_seconds(part.span.end - part.span.start);
+      fmt::format_to(output, "#EXT-X-PART:DURATION={:.5f},URI=\"part-{}.{}\"{}\n", duration, part.get_id(),
+                     suffix, part.content.is_independent ? ",INDEPENDENT=YES" : "");
+    }
   }
   if (!segment.is_complete) return;
   fmt::format_to(output, "#EXTINF:{:.5f},\nsegment-{}.{}\n", to_seconds(segment.get_duration()),
