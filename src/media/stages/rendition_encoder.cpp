@@ -41,9 +41,9 @@ RenditionEncoder::RenditionEncoder(StageParameters& parameters) : best_encoder_(
 }
 
 RenditionEncoder::Result RenditionEncoder::encode_picture(AVFrame& picture, int frame_rate) {
+  const PictureDescription description = describe_picture(picture);
   // A new description restarts the best encoder, and the others must start with it.
-  if (std::exchange(description_, describe_picture(picture)) != describe_picture(picture))
-    picture.pict_type = AV_PICTURE_TYPE_I;
+  if (std::exchange(description_, description) != description) picture.pict_type = AV_PICTURE_TYPE_I;
   auto lower_payload =
       std::async(std::launch::async, [&] { return encode_lower_renditions(picture, frame_rate); });
   Result result;
