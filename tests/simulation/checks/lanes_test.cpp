@@ -33,10 +33,7 @@ class LanesTest : public ScriptedRunTest {
     });
   }
 
-  SimulatedNode& get_holder(TrackIndex track) {
-    return *std::ranges::find(get_cluster().get_nodes(), hosts.at(track),
-                              [](const SimulatedNode& node) { return node.host.get_name(); });
-  }
+  SimulatedNode& get_holder(TrackIndex track) { return get_node_by_name(hosts.at(track)); }
 
   void expect_recovery(const std::set<TrackIndex>& expected_moves, Duration max_gap) {
     run_for(3s);

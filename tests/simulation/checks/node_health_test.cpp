@@ -114,9 +114,7 @@ class DelayAttributionTest : public NodeHealthTest {
     const nlohmann::json tracks = query_channel_status().at("tracks");
     const auto track = std::find_if(tracks.begin(), tracks.end(),
                                     [](const auto& item) { return item.at("name") == "denoise"; });
-    const std::vector<SimulatedNode*> nodes = get_cluster().list_nodes(Role::audio_processor);
-    return **std::ranges::find(nodes, track->at("processor").get<std::string>(),
-                               [](const SimulatedNode* node) { return node->host.get_name(); });
+    return get_node_by_name(track->at("processor").get<std::string>());
   }
 };
 

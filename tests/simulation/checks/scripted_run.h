@@ -29,6 +29,10 @@ class ScriptedRunTest : public testing::Test {
   void run_for(Duration duration) { run->get_simulation().run_for(duration); }
   SimulatedCluster& get_cluster() { return run->get_cluster(); }
   SimulatedNetwork& get_network() { return run->get_simulation().get_network(); }
+  SimulatedNode& get_node_by_name(const std::string& name) {
+    return *std::ranges::find(get_cluster().get_nodes(), name,
+                              [](const SimulatedNode& node) { return node.host.get_name(); });
+  }
   ChannelWorkload& get_workload() { return run->get_workloads().front(); }
   const ChannelWorkload::ViewerRecord& get_live_viewer() {
     return *std::ranges::find(get_workload().get_viewers(), false, &ChannelWorkload::ViewerRecord::is_pinned);

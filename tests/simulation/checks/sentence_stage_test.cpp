@@ -53,10 +53,7 @@ class SentenceStageTest : public ScriptedRunTest, public testing::WithParamInter
 
   static TrackIndex get_sentence_track() { return GetParam().is_upstream ? denoise_track : translate_track; }
 
-  SimulatedNode& get_processor(TrackIndex track) {
-    return *std::ranges::find(get_cluster().get_nodes(), processor_names.at(track),
-                              [](const SimulatedNode& node) { return node.host.get_name(); });
-  }
+  SimulatedNode& get_processor(TrackIndex track) { return get_node_by_name(processor_names.at(track)); }
 
   void run_into_sentence(Duration offset) {
     for (Duration elapsed{}; run->get_simulation().get_time() - result_time < offset; elapsed += 10ms) {

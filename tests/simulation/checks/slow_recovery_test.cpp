@@ -21,8 +21,7 @@ class SlowRecoveryTest : public ScriptedRunTest {
         holder_name = sender.get_name();
     });
     run_for(extra_time);
-    return *std::ranges::find(get_cluster().get_nodes(), holder_name,
-                              [](const SimulatedNode& node) { return node.host.get_name(); });
+    return get_node_by_name(holder_name);
   }
 
   std::string holder_name;
