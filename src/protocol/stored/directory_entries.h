@@ -115,6 +115,9 @@ struct ChannelEntry {
   bool exceeds_reservation = false;
   /// With `has_per_language_captions`, the outputs whose captions are in the source language all the same.
   std::vector<std::string> source_caption_outputs;
+  /// With `has_lost_majority`, the last entry of `last_copy`, from which viewers got the end of the output.
+  Term final_term{};
+  LogIndex final_index{};
 
   /// Whether a viewer of `earlier`, an incarnation of the same name, can move here without a step back in
   /// time.

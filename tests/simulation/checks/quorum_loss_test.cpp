@@ -479,6 +479,30 @@ TEST_F(QuorumLossTest, AHolderThatNeverReceivedTheLogIsNoLastCopy) {
   EXPECT_EQ(directory.find_channel(ChannelId{1})->state, ChannelState::ended);
 }
 
+TEST_F(QuorumLossTest, APartialCopyDoesNotReplaceALostLastCopy) {
+  plan.cluster.node_counts[Role::merger] = 8;
+  start_run();
+  const std::vector<SimulatedNode*> replicas = list_replicas();
+  erase_disks({replicas[1], replicas[2]});
+  run_for(5s);
+  const Directory& directory = *get_cluster().list_nodes(Role::edge).front()->process->directory;
+  std::vector<NodeId> spares =
+      list_remaining_holders(*directory.find_channel(ChannelId{1}), directory.get_nodes());
+  ASSERT_EQ(directory.find_channel(ChannelId{1})->last_copy, replicas[0]->data.id);
+  std::erase(spares, replicas[0]->data.id);
+  ASSERT_EQ(spares.size(), 1);
+  SimulatedNode& spare = *get_cluster().find_node(spares.front());
+  SimulatedCluster::kill_node(spare);
+  std::deque<LogEntry>& entries = spare.data.disk.replicas.at(ChannelId{1}).entries;
+  ASSERT_GT(entries.size(), 1);
+  entries.resize(entries.size() / 2);
+  erase_disks({replicas[0]});
+  get_cluster().start_node(spare);
+  run_for(5s);
+  EXPECT_EQ(directory.find_channel(ChannelId{1})->last_copy, NodeId::none);
+  EXPECT_TRUE(list_remaining_holders(*directory.find_channel(ChannelId{1}), directory.get_nodes()).empty());
+}
+
 TEST_F(QuorumLossTest, RestartsBeforeAWipeAndAfterItsRepairExcuseNoSalvage) {
   start_run();
   const std::vector<SimulatedNode*> replicas = list_replicas();

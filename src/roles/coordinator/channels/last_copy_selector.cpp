@@ -14,6 +14,15 @@ bool has_pending_output(const ChannelEntry& channel) {
   return channel.state == ChannelState::live || channel.state == ChannelState::stopping;
 }
 
+/// Whether the best of the remaining `holders` lacks entries that only a lost merger had.
+bool is_incomplete_copy(const OrphanReport& report, const ChannelEntry& channel,
+                        const std::vector<NodeId>& holders) {
+  if (channel.state == ChannelState::live) return false;
+  return report.last_index == LogIndex{} || (!contains_node(holders, channel.last_copy) &&
+                                             std::pair(report.last_term, report.last_index) <
+                                                 std::pair(channel.final_term, channel.final_index));
+}
+
 }  // namespace
 
 void LastCopySelector::handle_report(NodeId merger, const ChannelReport& report) {
@@ -58,8 +67,8 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
   }
   // A less current copy must not end the output while a more current one may return.
   if (channel.has_lost_majority && !has_all_reports) return;
-  if (has_all_reports && best_report != nullptr && best_report->last_index == LogIndex{} &&
-      channel.state != ChannelState::live && has_lost_holder(channel, nodes))
+  if (has_all_reports && best_report != nullptr && has_lost_holder(channel, nodes) &&
+      is_incomplete_copy(*best_report, channel, holders))
     return remove_holders(channel, holders);
   // Only a replica itself knows that it cannot vote, so every holder of the most current log is asked.
   const auto reports_no_quorum = [&](NodeId merger) {
@@ -72,11 +81,18 @@ void LastCopySelector::check_channel(const ChannelEntry& channel) {
   // A live log with several holders is probably in an election, which a last copy would only prolong for
   // edges.
   if (channel.state == ChannelState::live && holders.size() > 1 && !loses_majority) last_copy = NodeId::none;
-  if (last_copy == channel.last_copy && !loses_majority) return;
+  const bool has_new_end = (channel.has_lost_majority || loses_majority) && best_report != nullptr &&
+                           std::pair(best_report->last_term, best_report->last_index) !=
+                               std::pair(channel.final_term, channel.final_index);
+  if (last_copy == channel.last_copy && !loses_majority && !has_new_end) return;
 
   ChannelEntry updated = channel;
   updated.last_copy = last_copy;
   updated.has_lost_majority |= loses_majority;
+  if (has_new_end) {
+    updated.final_term = best_report->last_term;
+    updated.final_index = best_report->last_index;
+  }
   state_.put_channel(std::move(updated));
   if (!loses_majority) return;
   state_.record_event(

@@ -23,8 +23,8 @@ class LastCopySelector {
 
   /// Returns null unless the report is from the current connection of `merger` and the current placement.
   const OrphanReport* find_report(const ChannelEntry& channel, NodeId merger) const;
-  /// Leaves only a lost merger in the placement. `holders` never received the log, and would serve an empty
-  /// output as if it were complete.
+  /// Leaves only a lost merger in the placement. `holders` never received all of the log, and would serve a
+  /// part of the output as if it were complete.
   void remove_holders(ChannelEntry channel, const std::vector<NodeId>& holders);
 
   ClusterState& state_;
