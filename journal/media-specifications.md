@@ -13,7 +13,7 @@ assumptions with the documents.
 
 Known deviations: the low-latency profile asks for HTTP/2, which is left to a proxy. A video part inside a short outage is
 empty instead of `GAP=YES` ([hls-segments.md](hls-segments.md)). The fragments use positive composition offsets, and the
-header does not claim the `cmfc` brand. No hardware encoder, OBS or Apple player was available.
+header does not claim the `cmfc` brand. No hardware encoder or Apple player was available.
 
 ## Encoders
 

@@ -195,7 +195,7 @@ TEST_F(SecuredGatewayTest, SrtNeedsTheSignatureAsItsPassphrase) {
   }
   EXPECT_TRUE(connections.empty());
   EXPECT_EQ(publish("news?token=claims -passphrase secret-signature"), "");
-  EXPECT_TRUE(run_until([&] { return units.video.size() == 120; }));
+  EXPECT_TRUE(run_until([&] { return units.video.size() == 120; })) << "frame_count=" << units.video.size();
   EXPECT_EQ(request.token, "claims.secret-signature");
 }
 
