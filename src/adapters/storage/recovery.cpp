@@ -96,7 +96,8 @@ class LogReplayer {
                                     decode<ReplicaDescriptor>(Bytes::copy_from(record.body)));
     truncate_structural_entries(replica, replica.index->get_end_index());
     auto& entries = replica.structural_entries;
-    entries.erase(entries.begin(), entries.upper_bound(replica.index->get_expired_index()));
+    // A later descriptor may move the base back into an extent that is still stored.
+    entries.erase(entries.begin(), entries.lower_bound(replica.index->get_first_stored_index()));
   }
 
   static void apply_entries(Replica& replica, const RecordView& record) {

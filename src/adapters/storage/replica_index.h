@@ -86,6 +86,10 @@ class ReplicaIndex {
     return fragments.empty() ? get_base_index() : fragments.front().base.last_removed.index;
   }
   LogIndex get_end_index() const { return end_index_; }
+  /// The first index of any extent. It may have expired, because an extent is dropped only as a whole.
+  LogIndex get_first_stored_index() const {
+    return extents_.empty() ? end_index_ : extents_.front().first_index;
+  }
 
  private:
   /// Returns the offset in extents_ of the first extent that ends after `index`.
