@@ -574,3 +574,13 @@ cores waited for the host 78, 207 and 4 s in the rounds of 92903f1, and 112, 34 
   the hops `commit` and `input`, with six cores busy. That suggests disk stalls, but the mean write took only 0.2 ms, sync latency was
   not recorded, and `steady` did not run alone.
 - In `all_channels`, 80 to 84% of the late frames were in `input`, with 23 cores busy. In `peak_churn`, 93 to 95% were in `processing`.
+
+# 0809dcf against adf20e1
+
+Three alternating rounds on 32 cores, without a violation or a fallback. 0809dcf passed all nine runs, and adf20e1 none.
+
+| Scenario | Longest gap, ms | At adf20e1 | Added p99.9, ms | At adf20e1 |
+| --- | --- | --- | --- | --- |
+| `silent_nodes` | 169, 176, 161 | 701, 639, 616 | 62, 66, 71 | 696, 433, 445 |
+| `silent_video` | 239, 237, 144 | 780, 707, 794 | 52, 21, 21 | 492, 397, 384 |
+| `silent_video_full` | 329, 346, 319 | 749, 743, 776 | 83, 99, 55 | 566, 358, 443 |

@@ -15,3 +15,7 @@ Rounding up is kept, but alone it left 3 of 4 runs failing. The trace showed sev
 
 **Still failing.** At half the quota, three further runs admitted only the first four channels and had violations; the one that was traced suspended
 channels before the burst. The ten runs on slow machines were not repeated after the second change.
+
+**The stricter limit may refuse too early.** One run of `brief_contention` refused 2 of its 20 channels before the contention began, while gaps were already
+255 ms. Restoring the lenient limit below 24 channels was tried and dropped: `starved_mergers` then failed six of six parallel runs, against none. `brief_contention`
+passed 12 of 12 either way, so its failure is neither reproduced nor fixed.
