@@ -36,6 +36,7 @@ void ChannelHealth::add_report(const OutputActivity& output, Instant now) {
   if (!output.has_seen_picture && output.picture_fault == PictureFault::none)
     output_.picture_fault = previous.picture_fault;
   if (!output.has_seen_audio) output_.is_audio_missing |= previous.is_audio_missing;
+  viewer_count_ = output.viewer_count;
   report_time_ = now;
   is_reported_ = true;
 }

@@ -65,8 +65,8 @@ class ChannelHealth {
 
   /// Null unless a leader has reported lately.
   const OutputActivity* get_output() const { return is_reported_ ? &output_ : nullptr; }
-  /// As last reported. Viewers stay connected while the channel has no leader.
-  uint32_t get_viewer_count() const { return output_.viewer_count; }
+  /// As last reported, because viewers stay connected without a leader; empty before the first report.
+  std::optional<uint32_t> get_viewer_count() const { return viewer_count_; }
   const std::optional<PublisherActivity>& get_publisher() const { return publisher_; }
   NodeId get_ingest() const { return publisher_ ? ingest_ : NodeId::none; }
   /// The time since the output last advanced, as of the last update; empty before it has.
@@ -86,6 +86,7 @@ class ChannelHealth {
   bool has_edge_ = true;
   OutputActivity output_;
   bool is_reported_ = false;
+  std::optional<uint32_t> viewer_count_;
   /// Each starts at the construction time.
   Instant report_time_;
   Instant input_time_;

@@ -44,8 +44,7 @@ void add_figures(json& description, const ClusterState& state, const ChannelEntr
     description["ingest"] = get_node_name(state, health.get_ingest());
   }
   if (const auto age = health.get_output_age()) description["output_age_ms"] = *age / 1ms;
-  if (health.get_output() != nullptr || health.get_output_age())
-    description["viewer_count"] = health.get_viewer_count();
+  if (const auto viewer_count = health.get_viewer_count()) description["viewer_count"] = *viewer_count;
   const OutputActivity* output = health.get_output();
   if (output == nullptr) return;
   description["video_kbps"] = output->kbps.video;
@@ -106,7 +105,7 @@ void add_channel_gauges(StatusDocument& status, const ClusterState& state, const
     for (const ChannelProblem problem : monitor.list_problems(channel))
       ++problem_counts.at(to_integer(problem));
     if (const ChannelHealth* health = monitor.find_health(channel))
-      viewer_count += health->get_viewer_count();
+      viewer_count += health->get_viewer_count().value_or(0);
   }
   const auto add_gauges = [&](const auto& names, const auto& counts) {
     for (size_t index = 0; index < names.size(); ++index)

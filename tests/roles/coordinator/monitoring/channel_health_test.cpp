@@ -67,6 +67,15 @@ TEST_F(ChannelHealthTest, BurstyStageStallsNothingWhileEveryTrackKeepsItsDeclare
   EXPECT_THAT(health_.get_problems(), ElementsAre(stalled));
 }
 
+TEST_F(ChannelHealthTest, ViewerCountOutlastsALeaderThatReportedNoOutput) {
+  ChannelHealth health(33ms, now_);
+  EXPECT_EQ(health.get_viewer_count(), std::nullopt);
+  health.add_report(OutputActivity{.viewer_count = 1}, now_);
+  health.update_problems(now_ + 10s);
+  EXPECT_EQ(health.get_output(), nullptr);
+  EXPECT_EQ(health.get_viewer_count(), 1U);
+}
+
 TEST_F(ChannelHealthTest, LostUplinkIsAttributedToThePublisherAlone) {
   output_.declared_delay = 3s;
   report_for(2500ms, 0, false);
