@@ -69,21 +69,20 @@ ClusterClient::ClusterClient(Runtime& runtime, std::vector<std::string> coordina
 ClusterClient::~ClusterClient() = default;
 
 void ClusterClient::fetch_coordinator_names() {
-  query_statuses(coordinator_addresses_, "", [this](const Answers& answers) {
-    store_coordinator_names(answers);
-    const auto is_unnamed = [this](const std::string& address) {
-      return coordinator_names_[address].is_null();
-    };
-    if (std::ranges::any_of(coordinator_addresses_, is_unnamed))
-      start_operation(status_timeout, [this](Operation&) { fetch_coordinator_names(); });
+  for (const std::string& address : coordinator_addresses_) fetch_coordinator_name(address);
+}
+
+void ClusterClient::fetch_coordinator_name(const std::string& address) {
+  query_statuses({address}, "", [this, address](const Answers& answers) {
+    if (!store_coordinator_name(address, answers.statuses.front()))
+      start_operation(default_timing.get_retry_delay(),
+                      [this, address](Operation&) { fetch_coordinator_name(address); });
   });
 }
 
-void ClusterClient::store_coordinator_names(const Answers& answers) {
-  for (size_t index = 0; index < answers.statuses.size(); ++index) {
-    if (const json& status = answers.statuses[index]; status.is_object())
-      coordinator_names_[coordinator_addresses_[index]] = status.value("name", "");
-  }
+bool ClusterClient::store_coordinator_name(const std::string& address, const json& status) {
+  if (status.is_object()) coordinator_names_[address] = status.value("name", "");
+  return status.is_object();
 }
 
 void ClusterClient::get_cluster(const Handler& on_result) {
@@ -218,13 +217,13 @@ void ClusterClient::query_statuses(const std::vector<std::string>& addresses, co
 void ClusterClient::query_leader(const std::string& channel, const Handler& on_result,
                                  LeaderHandler on_leader) {
   const auto on_answers = [this, channel, on_result, on_leader = std::move(on_leader)](Answers answers) {
-    store_coordinator_names(answers);
     json coordinators = json::array();
     std::vector<std::string> states;
     std::vector<std::string> leader_addresses;
     for (size_t index = 0; index < answers.statuses.size(); ++index) {
       const json& status = answers.statuses[index];
       const std::string& address = coordinator_addresses_[index];
+      store_coordinator_name(address, status);
       coordinators.push_back(describe_coordinator(address, coordinator_names_[address], status));
       const std::string state = coordinators.back()["state"];
       states.push_back(fmt::format("{} is {}", address, state));

@@ -56,7 +56,9 @@ class ClusterClient {
   /// Stops waiting for the other nodes shortly after the active coordinator has answered.
   void query_statuses(const std::vector<std::string>& addresses, const std::string& channel,
                       std::function<void(Answers)> on_done);
-  void store_coordinator_names(const Answers& answers);
+  void fetch_coordinator_name(const std::string& address);
+  /// Returns false if the coordinator did not answer.
+  bool store_coordinator_name(const std::string& address, const nlohmann::json& status);
   /// Passes the status of the active coordinator, with `coordinators` added, or fails `on_result`.
   void query_leader(const std::string& channel, const Handler& on_result, LeaderHandler on_leader);
   /// `status` is the active coordinator's; `findings` are those of the ingests.
