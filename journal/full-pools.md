@@ -82,4 +82,15 @@ into that time would make live ones fall behind when it ends, which promise 5 fo
 One run of `tools/fleet/heavy_video.toml` on 655bc50, with 16 processors replaced, had no violation and a longest gap of 871 ms. But 3,128 of
 3,752,068 delivered units fell back, which is **0.08% against a target of 0.01%**; eb2744c had 0.003% on other machines. These figures are from the
 shards' logs, because their records were not collected. The processors' median steal time was 2.7%, the worst 24%, and the coordinator's log has 86 entries for
-missed deadlines. Whether the machines or the changes to packing cause the difference is not known; that needs both versions on the same machines.
+missed deadlines.
+
+Both versions then ran once each on the same machines. The difference was the machines', not the packing's:
+
+| Code | Mean and worst steal time | Added p50 / p99.9, ms | Longest gap, ms | Fallback | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 8773a96 | 3.7%, 25% | 686 / 1,121 | 1,034 | **0.096%** | 0 |
+| 92903f1 | 3.8%, 29% | 737 / 1,121 | 956 | **0.10%** | 0 |
+
+These machines are at their roofline. Of 280 cores, the model needs 225 and decoding in eight lanes 12. The processors used 249 in all, and
+the host took 10. That leaves 21 cores for the tunnels, the kernel and the nodes that were being replaced. Only the 12
+cores of the processors' own overhead could still be saved.
