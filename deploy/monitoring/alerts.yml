@@ -51,6 +51,12 @@ groups:
         labels: {severity: warning, promise: "5"}
         annotations:
           summary: "Admission refuses channels; the publisher's error names the exhausted resource."
+      # A suspended channel ends after 10 s, so the alert fires at once and outlasts the suspension.
+      - alert: TracksplitChannelsSuspended
+        expr: max_over_time(tracksplit_suspended_channels[5m]) > 0
+        labels: {severity: critical, promise: "5"}
+        annotations:
+          summary: "An overloaded node has suspended channels; the events of 'tracksplit status' name it. Add capacity."
       - alert: TracksplitChannelsWithoutQuorum
         expr: tracksplit_no_quorum_channels > 0
         for: 10s

@@ -16,6 +16,7 @@ tests:
       - {series: tracksplit_no_quorum_channels, values: 0x20 1x20}
       - {series: tracksplit_no_edge_channels, values: 0x20 1x20}
       - {series: tracksplit_stalled_channels, values: 0x20 1x20}
+      - {series: tracksplit_suspended_channels, values: 0x35 1 0x5}
       - {series: tracksplit_no_input_channels, values: 0x20 1x20}
       - {series: tracksplit_falling_behind_channels, values: 0x20 1x20}
       - {series: tracksplit_no_picture_channels, values: 0x20 1x20}
@@ -45,6 +46,7 @@ tests:
           - {labels: '{alertname="TracksplitChannelsWithoutQuorum"}', value: 1}
           - {labels: '{alertname="TracksplitChannelsWithoutEdge"}', value: 1}
           - {labels: '{alertname="TracksplitChannelsStalled"}', value: 1}
+          - {labels: '{alertname="TracksplitChannelsSuspended"}', value: 1}
           - {labels: '{alertname="TracksplitChannelsWithoutInput"}', value: 1}
           - {labels: '{alertname="TracksplitChannelsFallingBehind"}', value: 1}
           - {labels: '{alertname="TracksplitChannelsWithoutPicture"}', value: 1}
