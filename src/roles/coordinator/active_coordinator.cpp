@@ -6,11 +6,11 @@
 #include "base/core/check.h"
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/reservation_change.h"
-#include "roles/coordinator/admission/start_pacing.h"
 #include "roles/coordinator/channels/access_control.h"
 #include "roles/coordinator/channels/quorum_loss.h"
 #include "roles/coordinator/metadata/stored_directory.h"
 #include "roles/coordinator/nodes/node_health.h"
+#include "roles/coordinator/placement/evacuation.h"
 
 namespace tracksplit {
 namespace {
@@ -368,7 +368,6 @@ void ActiveCoordinator::advance_time() {
   monitor_.check_cluster();
   lifecycle_->check_timeouts(!registry_.is_in_grace_period());
   parameter_changes_.check_timeouts();
-  fitness_.update_mergers();
   mover_.plan_moves(!registry_.is_in_grace_period());
   free_disk_space();
 }

@@ -8,7 +8,6 @@
 #include "roles/coordinator/metadata/directory_recovery.h"
 #include "roles/coordinator/monitoring/cluster_monitor.h"
 #include "roles/coordinator/nodes/node_registry.h"
-#include "roles/coordinator/placement/merger_fitness.h"
 #include "roles/coordinator/placement/replica_mover.h"
 
 namespace tracksplit {
@@ -69,7 +68,6 @@ class ActiveCoordinator {
   ClusterMonitor monitor_;
   NodeRegistry registry_;
   std::optional<ChannelLifecycle> lifecycle_;
-  MergerFitness fitness_{state_};
   ParameterChanges parameter_changes_{state_};
   ReplicaMover mover_;
   DiskSpaceShedder disk_space_shedder_{state_};

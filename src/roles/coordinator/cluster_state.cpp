@@ -88,6 +88,20 @@ int64_t ClusterState::count_channels(const NodeEntry& node) const {
   return node.role == Role::ingest ? get_status(node.id).load.item_count : pools_.video.track_count;
 }
 
+int64_t ClusterState::count_allowed_starts(const NodeEntry& node) const {
+  const NodeStatus& status = get_status(node.id);
+  return std::max<int64_t>(
+      status.signal.count_allowed_starts(count_channels(node)) - status.usage.starting_count, 0);
+}
+
+void ClusterState::count_start(NodeId node) {
+  if (view_.find_node(node) != nullptr) get_status(node).signal.count_start();
+}
+
+bool ClusterState::is_overloaded(NodeId node) const {
+  return get_status(node).load.has_cutoff || get_status(node).signal.is_overloaded();
+}
+
 NodeState ClusterState::get_node_state(NodeId node) const {
   const NodeEntry* entry = view_.find_node(node);
   return entry == nullptr ? NodeState::lost : entry->state;

@@ -6,7 +6,7 @@
 #include "protocol/peer/activity_messages.h"
 #include "protocol/stored/cluster_event.h"
 #include "roles/coordinator/cluster_policy.h"
-#include "roles/coordinator/nodes/load_history.h"
+#include "roles/coordinator/nodes/load_signal.h"
 #include "roles/coordinator/nodes/stutter_history.h"
 
 namespace tracksplit {
@@ -43,8 +43,11 @@ struct NodeStatus {
   Instant repair_time;
   /// Mergers: why leaderships and replicas must move elsewhere although it runs, or null.
   const char* ineligibility_reason = nullptr;
-  /// Channels have left this merger because of a recent shortage, so it looks more idle than it is.
+  /// Channels have left this merger because of a recent overload, so it looks more idle than it is.
   bool was_evacuated = false;
+  /// The load that an overloaded merger may keep until `weight_limit_end_time`.
+  int64_t weight_limit = 0;
+  Instant weight_limit_end_time;
   /// When it last registered after it had been down.
   std::optional<Instant> return_time;
   /// From the node's latest RegisterNode.
@@ -53,7 +56,7 @@ struct NodeStatus {
   /// When `load` arrived, and the latest report with a `sync_delay` of at least slow_sync_delay.
   Instant report_time = Instant::min();
   Instant slow_sync_time = Instant::min();
-  LoadHistory history;
+  LoadSignal signal;
   /// Mergers: empty until one has reported on its current connection.
   std::optional<StorageActivity> storage;
   MergerUsage usage;
@@ -111,9 +114,12 @@ class ClusterState {
   }
   /// The channels that cause the load of `node`; for a processor, those of its whole pool.
   int64_t count_channels(const NodeEntry& node) const;
-  bool is_overloaded(NodeId node) const {
-    return get_status(node).load.has_cutoff || get_status(node).history.get_overload().is_sustained();
-  }
+  /// Returns how many channels `node` can get before it has measured those that it has.
+  int64_t count_allowed_starts(const NodeEntry& node) const;
+  /// `node`, if it is in the view, is about to receive the units of one more channel.
+  void count_start(NodeId node);
+  /// The node suspends channels, or its overload has lasted. Only then does load refuse a channel.
+  bool is_overloaded(NodeId node) const;
   bool is_avoided(NodeId id) const {
     const NodeEntry* node = view_.find_node(id);
     return node != nullptr && node->is_avoided;

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "roles/coordinator/channels/quorum_loss.h"
 #include "roles/coordinator/control_plane_fixture.h"
+#include "roles/coordinator/nodes/node_registry.h"
 
 namespace tracksplit {
 namespace {
@@ -82,6 +84,18 @@ TEST_F(OverloadTest, ShortDelayPostponesAStartWithoutRefusingIt) {
   EXPECT_EQ(mergers_[0]->load.queueing_delay, 0ms);
 }
 
+TEST_F(OverloadTest, BriefEvacuationPostponesAStartWithoutRefusingIt) {
+  start_cluster(3);
+  for (const auto& [name, load] : {std::pair("disk", NodeLoad{.disk = {.sync_delay = 600ms}}),
+                                   std::pair("cpu", NodeLoad{.queueing_delay = 40ms, .is_starved = true})}) {
+    mergers_[0]->load = load;
+    timer.emplace(ingest_->host, 1500ms, [this] { mergers_[0]->load = {}; });
+    simulation_.run_for(1s);
+    EXPECT_TRUE(std::holds_alternative<ChannelId>(open_channel(make_request(name)))) << name;
+    simulation_.run_for(3s);
+  }
+}
+
 TEST_F(OverloadTest, DelayedMergerPostponesNoStartWhileOthersCanTakeIt) {
   start_cluster(6);
   mergers_[0]->load.queueing_delay = 40ms;
@@ -132,6 +146,52 @@ TEST_F(OverloadTest, WorkDoesNotMoveToMergersThatWereJustStarved) {
   EXPECT_EQ(get_status()["counters"]["leader_move_count"], 0);
   simulation_.run_for(4s);
   EXPECT_GT(get_status()["counters"]["leader_move_count"], 0);
+}
+
+TEST_F(OverloadTest, WorkStaysOnLimitedDisksWhileTheOthersCarryHalfAsMuch) {
+  start_loaded_cluster(4, 30);
+  ASSERT_EQ(count_replicas(*mergers_[1]), 30);
+  ASSERT_EQ(count_replicas(*mergers_[2]), 30);
+  mergers_[1]->load.disk = mergers_[2]->load.disk = {.sync_delay = 300ms, .lacks_bandwidth = true};
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_status()["counters"]["leader_move_count"], 0);
+  EXPECT_EQ(get_status()["counters"]["replica_move_count"], 0);
+  EXPECT_THAT(std::get<Error>(open_channel(make_request("late"))).message, HasSubstr("merger disk speed"));
+}
+
+TEST_F(OverloadTest, LeadersMoveToASingleReceiverOnlyAfterALastingOverload) {
+  start_cluster(3);
+  ASSERT_TRUE(open_channels(30).empty());
+  mergers_[1]->load = mergers_[2]->load = {.queueing_delay = 40ms, .is_starved = true};
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_status()["counters"]["leader_move_count"], 0);
+  simulation_.run_for(2s);
+  EXPECT_EQ(count_leaders(*mergers_[0]), 30);
+}
+
+TEST_F(OverloadTest, LateChannelOfASeverelyOverloadedLeaderGetsASuccessorOnlyIfOthersHaveCapacity) {
+  start_cluster(3);
+  const ChannelEntry channel = get_entry(start_channel("news"));
+  DirectoryUpdate snapshot{.channels = {channel}};
+  for (const auto& [id, node] : get_view().get_nodes()) snapshot.nodes.push_back(node);
+  ClusterState state(policy_, snapshot);
+  NodeRegistry registry(state);
+  for (const NodeId merger : channel.replicas) state.get_status(merger).is_connected = true;
+  const auto report_overload = [&](size_t index) {
+    registry.handle_load(channel.replicas[index], {.queueing_delay = 40ms, .is_starved = true});
+  };
+  const auto gets_successor = [&](size_t leader_index) {
+    state.get_status(channel.id).leader = channel.replicas[leader_index];
+    return !check_quorum_loss(state, {.id = channel.id, .is_only_stalled = true}, true);
+  };
+  report_overload(0);
+  EXPECT_FALSE(gets_successor(0));
+  report_overload(0);
+  EXPECT_TRUE(gets_successor(0));
+  EXPECT_FALSE(gets_successor(1));
+  report_overload(1);
+  report_overload(0);
+  EXPECT_FALSE(gets_successor(0));
 }
 
 TEST_F(OverloadTest, EvacuatedMergerGetsNoChannelUntilItsShortageIsOld) {

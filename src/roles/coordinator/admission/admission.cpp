@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/core/timing.h"
-#include "roles/coordinator/admission/start_pacing.h"
+#include "roles/coordinator/placement/placement.h"
 
 namespace tracksplit {
 namespace {
@@ -55,6 +55,28 @@ std::optional<Error> check_shared_cores(const ClusterState& state, int64_t added
       fmt::format("needed_cores={:.3f} max_stage_cores={:.3f}", needed_cores, *limit));
 }
 
+/// Leaders choose the processors, so a pool waits only if most of its nodes do.
+NodeId find_unmeasured_processor(const ClusterState& state) {
+  for (const Source pool : all_sources) {
+    NodeList nodes = list_processors(state, pool, NodeState::up);
+    const size_t ready_count =
+        std::erase_if(nodes, [&](const NodeEntry* node) { return state.count_allowed_starts(*node) > 0; });
+    if (nodes.size() > ready_count) return nodes.front()->id;
+  }
+  return NodeId::none;
+}
+
+/// Such a merger takes no replica, but it is too early to refuse a channel because of it.
+NodeId find_briefly_overloaded_merger(const ClusterState& state) {
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    const NodeStatus& status = state.get_status(id);
+    if (status.ineligibility_reason != nullptr && status.signal.is_severely_overloaded() &&
+        !state.is_overloaded(id))
+      return id;
+  }
+  return NodeId::none;
+}
+
 }  // namespace
 
 ProcessorCapacity compute_pool_capacity(const ClusterState& state, Source pool) {
@@ -102,6 +124,44 @@ std::optional<Error> check_ingest_capacity(const ClusterState& state, NodeId ing
       fmt::format("ingest {:?} is overloaded, and no other has capacity", node->name));
 }
 
+const NodeEntry* find_spare_ingest(const ClusterState& state) {
+  const NodeEntry* best = nullptr;
+  int64_t best_count = 0;
+  for (const auto& [id, node] : state.get_view().get_nodes()) {
+    if (node.role != Role::ingest || !state.is_available(id) ||
+        state.get_status(id).signal.was_recently_high())
+      continue;
+    if (const int64_t count = state.count_allowed_starts(node); count > best_count) {
+      best = &node;
+      best_count = count;
+    }
+  }
+  return best;
+}
+
+NodeId find_unmeasured_node(const ClusterState& state, const ChannelConfig& config, NodeId ingest) {
+  if (check_ingest_capacity(state, ingest)) return NodeId::none;
+  const auto must_wait = [&](NodeId id) {
+    const NodeEntry* node = state.get_view().find_node(id);
+    return node != nullptr && state.get_status(id).is_connected && state.count_allowed_starts(*node) == 0;
+  };
+  if (must_wait(ingest)) return ingest;
+  if (check_processor_capacity(state, config)) return NodeId::none;
+  const auto placement = choose_replicas(state, compute_replica_demand(config), ingest);
+  const auto* replicas = std::get_if<std::vector<NodeId>>(&placement);
+  if (replicas == nullptr) return find_briefly_overloaded_merger(state);
+  const auto merger = std::ranges::find_if(*replicas, must_wait);
+  return merger != replicas->end() ? *merger : find_unmeasured_processor(state);
+}
+
+const char* name_overloaded_resource(const NodeStatus& merger) {
+  if (merger.load.disk.is_congested) return "merger disk";
+  const ResourceLoad& disk = merger.signal.get_disk();
+  return disk.is_overloaded() || disk.get_level() > merger.signal.get_cpu().get_level()
+             ? "merger disk speed"
+             : "merger CPU (measured queueing delay)";
+}
+
 const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& merger,
                                     const ReplicaDemand& demand,
                                     const std::optional<ReplicaDemand>& released) {
@@ -117,7 +177,7 @@ const char* find_exhausted_resource(const ClusterState& state, const NodeEntry& 
   if (exceeds(disk_size, merger.max_disk_bytes) ||
       std::cmp_greater(disk_size, status.load.disk.capacity.value_or(UINT64_MAX)))
     return "merger disk";
-  return state.is_overloaded(merger.id) ? overloaded_merger_resource : status.ineligibility_reason;
+  return state.is_overloaded(merger.id) ? name_overloaded_resource(status) : status.ineligibility_reason;
 }
 
 Error make_capacity_refusal(std::string_view resource, std::string_view detail) {

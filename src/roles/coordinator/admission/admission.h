@@ -13,7 +13,14 @@ std::optional<Error> check_processor_capacity(const ClusterState& state, const C
 /// If `ingest` is overloaded, returns a redirect to one that is not, or the refusal.
 std::optional<Error> check_ingest_capacity(const ClusterState& state, NodeId ingest);
 
-inline constexpr const char* overloaded_merger_resource = "merger CPU (measured queueing delay)";
+/// Returns the ingest that can take the most further publishers, or null if none can take one.
+const NodeEntry* find_spare_ingest(const ClusterState& state);
+
+/// Returns a node that must report its load before a channel of `config` starts, or none if admission can
+/// decide now. `ingest` is none for a channel without a publisher.
+NodeId find_unmeasured_node(const ClusterState& state, const ChannelConfig& config, NodeId ingest);
+
+const char* name_overloaded_resource(const NodeStatus& merger);
 
 /// Returns the name of the resource that `merger` lacks for a replica of `demand`, or null. The replica is an
 /// additional one unless it replaces `released`.

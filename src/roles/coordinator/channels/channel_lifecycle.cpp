@@ -2,14 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "adapters/directory/control_link.h"
 #include "base/core/reservation.h"
 #include "base/core/timing.h"
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/admission/lanes.h"
 #include "roles/coordinator/admission/reservation_change.h"
-#include "roles/coordinator/admission/start_pacing.h"
 #include "roles/coordinator/channels/access_control.h"
 #include "roles/coordinator/channels/parameter_changes.h"
+#include "roles/coordinator/channels/quorum_loss.h"
 #include "roles/coordinator/pipelines/request_expansion.h"
 #include "roles/coordinator/placement/placement.h"
 
@@ -107,7 +108,7 @@ void ChannelLifecycle::handle_report(const ChannelReport& report) {
   if (report.is_started || (report.exhausted_pool && channel.follows_interruption)) {
     state_.set_channel_state(report.channel, report.is_ended ? ChannelState::ended : ChannelState::live);
     ++counters_.admitted_channel_count;
-    count_start(state_, channel.replicas);
+    for (const NodeId merger : channel.replicas) state_.count_start(merger);
     interrupt_predecessors(channel);
     if (channel.is_stopped) stop_channel(channel.id, stopped_channel_message);
     finish_start(name, report.channel);
@@ -133,6 +134,7 @@ void ChannelLifecycle::extend_timeline(ChannelEntry channel, const ChannelReport
 void ChannelLifecycle::cancel_successor(const ChannelEntry& channel) {
   const auto start = starts_.find(channel.name);
   if (start == starts_.end() || start->second.lost_incarnation != channel.id) return;
+  if (is_leader_overloaded(state_, channel)) return;
   // A leader also reports for a second after it has lost its followers, and while they commit too slowly.
   const auto is_failing = [this](NodeId merger) {
     if (state_.get_node_state(merger) == NodeState::lost) return true;
@@ -283,8 +285,9 @@ std::optional<Error> ChannelLifecycle::admit_start(Start& start) {
   const ChannelId id = state_.add_channel(start.config, std::get<std::vector<NodeId>>(std::move(placement)));
   ChannelEntry channel = *state_.get_view().find_channel(id);
   if (latest != nullptr) channel.priority = latest->priority;
-  count_start(state_, {start.ingest});
-  count_processor_start(state_);
+  for (const auto& [node_id, node] : state_.get_view().get_nodes()) {
+    if (node_id == start.ingest || is_processor(node.role)) state_.count_start(node_id);
+  }
   if (predecessor != nullptr) {
     channel.timeline_start = predecessor->timeline_start;
     channel.follows_interruption = follows_interruption;

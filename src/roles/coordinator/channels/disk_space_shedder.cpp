@@ -31,8 +31,7 @@ bool can_move_replica(const ClusterState& state, const ChannelEntry& channel, No
   return std::ranges::any_of(state.get_view().get_nodes(), [&](const auto& item) {
     const auto& [id, node] = item;
     return node.role == Role::merger && state.is_available(id) && !contains_node(channel.replicas, id) &&
-           !state.get_status(id).history.has_recent_shortage() &&
-           !is_machine_taken(state, channel.replicas, source, node) &&
+           !state.get_status(id).was_evacuated && !is_machine_taken(state, channel.replicas, source, node) &&
            find_exhausted_resource(state, node, demand) == nullptr;
   });
 }

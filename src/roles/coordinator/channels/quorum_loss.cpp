@@ -40,6 +40,12 @@ bool may_delay_failover(const ClusterState& state, const NodeStatus& status) {
 
 }  // namespace
 
+bool is_leader_overloaded(const ClusterState& state, const ChannelEntry& channel) {
+  const NodeId leader = state.get_status(channel.id).leader;
+  return state.is_available(leader) && !state.is_eligible(leader) &&
+         state.get_status(leader).signal.get_cpu().get_level() == LoadLevel::severe;
+}
+
 std::optional<Error> check_quorum_loss(const ClusterState& state, const LostIncarnation& lost,
                                        bool is_link_state_known) {
   const auto may_be_running = [&](NodeId merger) {
@@ -79,7 +85,7 @@ std::optional<Error> check_quorum_loss(const ClusterState& state, const LostInca
     return std::nullopt;
   if (!is_report_confirmed)
     return make_unavailable_error("a merger that the ingest cannot reach may be running");
-  if (failing_count < (channel->has_two_voters ? 1U : 2U))
+  if (failing_count < (channel->has_two_voters ? 1U : 2U) && !is_leader_overloaded(state, *channel))
     return make_unavailable_error("a majority of the channel's mergers is fit");
   return std::nullopt;
 }

@@ -4,6 +4,7 @@
 
 #include "base/core/timing.h"
 #include "roles/coordinator/channels/quorum_loss.h"
+#include "roles/coordinator/placement/evacuation.h"
 
 namespace tracksplit {
 namespace {
@@ -99,7 +100,9 @@ void NodeRegistry::handle_disconnect(NodeId id, Duration silence) {
   const bool has_drained = state_.get_node_state(id) == NodeState::draining;
   status.repair_time = state_.now() + (has_drained ? 0us : state_.get_policy().repair_delay - silence);
   status.load = {};
-  status.history = {};
+  status.signal = {};
+  status.ineligibility_reason = nullptr;
+  status.was_evacuated = false;
   status.storage.reset();
 }
 
@@ -109,9 +112,11 @@ void NodeRegistry::handle_load(NodeId id, const NodeLoad& load) {
   NodeStatus& status = state_.get_status(id);
   status.stutter.add_report(load);
   status.load = load;
-  status.report_time = state_.now();
+  const Instant previous_time = std::exchange(status.report_time, state_.now());
   if (load.disk.sync_delay >= slow_sync_delay) status.slow_sync_time = state_.now();
-  status.history.add_report(node->role, load, state_.count_channels(*node), state_.now());
+  status.signal.add_report(node->role, load, state_.count_channels(*node),
+                           state_.now() - std::max(previous_time, status.disconnect_time));
+  if (node->role == Role::merger) update_eligibility(state_, *node);
 }
 
 const NodeEntry* NodeRegistry::find_node_by_name(const std::string& name) const {

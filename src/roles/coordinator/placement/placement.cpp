@@ -5,7 +5,6 @@
 #include <set>
 
 #include "roles/coordinator/admission/admission.h"
-#include "roles/coordinator/admission/start_pacing.h"
 
 namespace tracksplit {
 namespace {
@@ -29,8 +28,7 @@ constexpr int64_t max_zone_incoming_count = 32;
 
 /// One report is too little to move work away from a merger, but enough to prefer another.
 bool is_likely_overloaded(const NodeStatus& status) {
-  return status.was_evacuated ||
-         (status.history.has_shortage() && status.load.queueing_delay >= max_queueing_delay / 2);
+  return status.was_evacuated || status.signal.get_level() == LoadLevel::severe;
 }
 
 struct Candidate {
@@ -107,7 +105,7 @@ NodeId choose_leader(const ClusterState& state, const std::vector<Candidate>& ca
 bool can_shorten_retention(const ClusterState& state, const NodeEntry& merger,
                            std::string_view exhausted_resource) {
   return exhausted_resource == "merger disk" && merger.max_disk_bytes == 0 &&
-         !state.is_overloaded(merger.id) && !state.get_status(merger.id).history.has_disk_delay();
+         !state.is_overloaded(merger.id) && !state.get_status(merger.id).signal.is_severely_overloaded();
 }
 
 /// With fewer machines than replicas, as in a local cluster, sharing one cannot be avoided.
@@ -168,7 +166,7 @@ std::variant<std::vector<NodeId>, Error> choose_replicas(const ClusterState& sta
     } else {
       eligible.push_back({.node = &node,
                           .usage = &state.get_status(id).usage,
-                          .delays_start = predecessor == nullptr && count_allowed_starts(state, node) == 0});
+                          .delays_start = predecessor == nullptr && state.count_allowed_starts(node) == 0});
     }
   }
   // Two disks keep the promise, so a broadcast that is under way does not wait for a third merger.
@@ -234,7 +232,7 @@ NodeId choose_replacement(const ClusterState& state, const ChannelEntry& channel
   std::erase(members, leaving);
   const Candidate& chosen = choose_member(state, candidates, members, demand.weight);
   // The copies cost the target time too, and it may be nearly as loaded as the source.
-  const bool is_load_move = leaving != NodeId::none && state.get_status(leaving).history.has_shortage();
+  const bool is_load_move = leaving != NodeId::none && lacks_throughput(state.get_status(leaving).load);
   const bool is_busy = chosen.incoming_count >= (is_load_move ? 1 : max_planned_incoming_count) ||
                        state.get_status(chosen.node->id).was_evacuated;
   return can_wait && is_busy ? NodeId::none : chosen.node->id;

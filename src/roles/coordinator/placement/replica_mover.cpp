@@ -164,7 +164,7 @@ void ReplicaMover::evacuate_replica(const ChannelEntry& channel) {
   // so a voter that keeps up with the leader stays until it has the history.
   const auto may_leave = [&](NodeId merger) {
     return merger != status.leader && is_evacuating(merger) &&
-           !(state_.is_available(merger) && state_.get_status(merger).history.has_disk_delay() &&
+           !(state_.is_available(merger) && state_.get_status(merger).signal.get_disk().was_recently_high() &&
              contains_node(status.backfilling_voters, merger));
   };
   // An inactive member is replaced before an evacuating one, which still votes.

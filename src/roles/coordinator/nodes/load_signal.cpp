@@ -1,0 +1,91 @@
+#include "roles/coordinator/nodes/load_signal.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "adapters/directory/control_link.h"
+
+namespace tracksplit {
+namespace {
+
+using enum LoadLevel;
+
+/// A node may get this many channels before it reports their load. They need about a tenth of a core.
+constexpr int64_t max_initial_start_count = 24;
+/// A node whose load was recently high may not have a tenth of a core.
+constexpr int64_t min_initial_start_count = 8;
+/// Leaves headroom for the bursts of a failover.
+constexpr Duration max_admission_delay = max_queueing_delay * 2 / 5;
+/// Work threads that are this busy have a queue that does not empty.
+constexpr float max_processor_pressure = 0.95F;
+/// A unit and its result are synced one after the other, so viewers notice a slower disk.
+constexpr Duration max_sync_delay = max_output_delay / 10;
+
+LoadLevel classify_cpu(Role role, const NodeLoad& load, Duration max_delay) {
+  if (load.is_starved && load.queueing_delay >= std::max(max_delay, max_queueing_delay * 2 / 3))
+    return severe;
+  // A starved loop whose events hardly wait can carry more channels in larger batches.
+  if (load.is_starved && max_delay == max_admission_delay) max_delay /= 2;
+  if (load.queueing_delay >= max_delay || load.has_cutoff ||
+      (is_processor(role) && load.pressure >= max_processor_pressure))
+    return overloaded;
+  return load.is_starved || load.queueing_delay >= max_queueing_delay / 3 ? high : low;
+}
+
+LoadLevel classify_disk(const DiskLoad& disk, Duration sync_delay, int64_t channel_count) {
+  if (disk.is_congested || sync_delay >= stalled_sync_delay) return severe;
+  const bool has_long_syncs = sync_delay >= max_sync_delay / 2;
+  if (disk.lacks_bandwidth && (channel_count >= min_initial_start_count || has_long_syncs))
+    return disk.is_copying_history ? overloaded : severe;
+  if (sync_delay >= max_sync_delay) return overloaded;
+  return disk.lacks_bandwidth || has_long_syncs ? high : low;
+}
+
+}  // namespace
+
+void ResourceLoad::add_level(LoadLevel level, int64_t interval_count) {
+  previous_level_ = std::exchange(level_, level);
+  (high_samples_ <<= 1)[0] = get_confirmed_level() >= high;
+  for (int64_t index = 0; index < interval_count; ++index)
+    (overloaded_samples_ <<= 1)[0] = level >= overloaded;
+  const size_t count = overloaded_samples_.count();
+  is_overloaded_ =
+      is_overloaded_ ? count * 3 > overloaded_samples_.size() : count * 6 >= overloaded_samples_.size() * 5;
+}
+
+void LoadSignal::add_report(Role role, const NodeLoad& load, int64_t channel_count, Duration interval) {
+  // With few channels, a delay is more likely the noise of a shared machine.
+  const int64_t min_channel_count = load.is_starved ? min_initial_start_count : max_initial_start_count;
+  const Duration max_delay = channel_count < min_channel_count ? max_queueing_delay : max_admission_delay;
+  // A disk that copies history is allowed a higher sync delay. Otherwise a replica would leave each disk that
+  // it moves to, and start another copy.
+  const Duration sync_delay =
+      load.disk.sync_delay - (load.disk.is_copying_history ? stalled_sync_delay / 2 : 0us);
+  // An overloaded node reports less often. One pause must still not count as a lasting overload.
+  const auto interval_count = std::clamp<int64_t>(interval / load_report_interval, 1, 3);
+  cpu_.add_level(classify_cpu(role, load, max_delay), interval_count);
+  disk_.add_level(classify_disk(load.disk, sync_delay, channel_count), interval_count);
+  is_severely_overloaded_ = load.disk.is_congested || sync_delay >= stalled_sync_delay;
+  for (const ResourceLoad* resource : {&cpu_, &disk_})
+    is_severely_overloaded_ |= resource->get_level() == severe && resource->get_confirmed_level() >= high;
+
+  // The pressure of a processor comes in bursts, and its reservations already limit its channels.
+  defers_starts_ = get_level() >= overloaded && !is_processor(role);
+  // The headroom falls at once and rises gradually. Otherwise one low sample would admit another channel.
+  const double headroom = std::max(1 - to_seconds(load.queueing_delay) / to_seconds(max_delay), 0.0);
+  headroom_ = std::min(headroom, std::midpoint(headroom_, headroom));
+  start_counts_ = {0, start_counts_[0], start_counts_[1]};
+}
+
+int64_t LoadSignal::count_allowed_starts(int64_t channel_count) const {
+  if (is_overloaded() || defers_starts_) return 0;
+  const int64_t unmeasured_count = std::accumulate(start_counts_.begin(), start_counts_.end(), int64_t{0});
+  const int64_t measured_count = std::max<int64_t>(channel_count - unmeasured_count, 0);
+  const int64_t initial_count = cpu_.was_recently_high() ? min_initial_start_count : max_initial_start_count;
+  const auto window = static_cast<double>(std::max(initial_count - measured_count, measured_count));
+  return std::max<int64_t>(static_cast<int64_t>(std::ceil(window * headroom_ * headroom_)) - unmeasured_count,
+                           0);
+}
+
+}  // namespace tracksplit

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+
+#include "protocol/stored/directory_entries.h"
+
+namespace tracksplit {
+
+/// A few syncs of this length add up to a stall, so one report is enough.
+inline constexpr Duration stalled_sync_delay = max_output_delay / 4;
+
+/// What one report says of one resource. At `severe`, the node's channels fall behind.
+enum class LoadLevel : uint8_t { low, high, overloaded, severe };
+
+/// Whether the node's delays grow with its load, unlike those of a slow or full disk.
+inline bool lacks_throughput(const NodeLoad& load) {
+  return load.is_starved || load.disk.lacks_bandwidth || load.has_cutoff;
+}
+
+/// The recent levels of a node's CPU or disk.
+class ResourceLoad {
+ public:
+  /// The report covers `interval_count` times load_report_interval.
+  void add_level(LoadLevel level, int64_t interval_count);
+
+  LoadLevel get_level() const { return level_; }
+  /// The level that both of the last two reports reach. One report may show only a pause.
+  LoadLevel get_confirmed_level() const { return std::min(level_, previous_level_); }
+  /// Starts when most reports of the last 3 s show it, and ends when few do.
+  bool is_overloaded() const { return is_overloaded_; }
+  /// The level is not low, or was confirmed not to be in the last 10 s.
+  bool was_recently_high() const { return level_ != LoadLevel::low || high_samples_.any(); }
+
+ private:
+  LoadLevel level_ = LoadLevel::low;
+  LoadLevel previous_level_ = LoadLevel::low;
+  std::bitset<3s / load_report_interval> overloaded_samples_;
+  std::bitset<10s / load_report_interval> high_samples_;
+  bool is_overloaded_ = false;
+};
+
+/// What a node's load reports say about its capacity. Admission and moves both follow from it.
+class LoadSignal {
+ public:
+  void add_report(Role role, const NodeLoad& load, int64_t channel_count, Duration interval);
+  /// The node gets one more channel, whose load the next reports do not show yet.
+  void count_start() { ++start_counts_.front(); }
+
+  const ResourceLoad& get_cpu() const { return cpu_; }
+  const ResourceLoad& get_disk() const { return disk_; }
+  LoadLevel get_level() const { return std::max(cpu_.get_level(), disk_.get_level()); }
+  bool is_overloaded() const { return cpu_.is_overloaded() || disk_.is_overloaded(); }
+  bool was_recently_high() const { return cpu_.was_recently_high() || disk_.was_recently_high(); }
+  /// The node's channels would be late before its overload has lasted for 3 s.
+  bool is_severely_overloaded() const { return is_severely_overloaded_; }
+  /// Returns how many channels the node can get before it has measured those that it has. It may double its
+  /// `channel_count` while nothing waits, and fewer the longer its events wait.
+  int64_t count_allowed_starts(int64_t channel_count) const;
+
+ private:
+  ResourceLoad cpu_;
+  ResourceLoad disk_;
+  bool is_severely_overloaded_ = false;
+  bool defers_starts_ = false;
+  /// The unused share of the tolerated queueing delay.
+  double headroom_ = 1;
+  /// Per report, the latest first. A channel's load shows in the third report after its admission.
+  std::array<int64_t, 3> start_counts_{};
+};
+
+}  // namespace tracksplit
