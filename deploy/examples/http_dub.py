@@ -29,6 +29,11 @@ class Translation(NamedTuple):
     samples: bytes = b""
 
 
+class Request(NamedTuple):
+    timestamp_us: int
+    translation: Future[Translation]
+
+
 def request_translation(url: str, text: str, language: str) -> Translation:
     """The service answers {"text", "language"} with {"text", "wav"}, a 16-bit mono file in Base64."""
     body = json.dumps({"text": text, "language": language}).encode()
@@ -52,14 +57,15 @@ def translate_sentence(url: str, text: str, language: str) -> Translation:
     return Translation(text)
 
 
-def encode_answer(timestamp_us: int, translations: list[Translation]) -> bytes:
+def encode_answer(timestamp_us: int, translations: list[Translation], replay_from_us: int | None) -> bytes:
     sentences: list[dict[str, object]] = []
     for text, sample_rate, samples in translations:
         sentences.append({"text": text})
         if samples:
             sample_count = len(samples) // SAMPLE_SIZE
             sentences[-1]["speech"] = {"sample_rate": sample_rate, "sample_count": sample_count}
-    line = json.dumps({"timestamp_us": timestamp_us, "sentences": sentences}) + "\n"
+    answer = {"timestamp_us": timestamp_us, "sentences": sentences, "replay_from_us": replay_from_us}
+    line = json.dumps(answer) + "\n"
     return line.encode() + b"".join(translation.samples for translation in translations)
 
 
@@ -69,7 +75,7 @@ def main() -> None:
     url, language = start["parameters"]["url"], start["language"]
     # Every block is answered at once. Requests run beside that, and their results keep the sentences' order.
     executor = ThreadPoolExecutor(MAX_PENDING_COUNT)
-    pending: deque[Future[Translation]] = deque()
+    pending: deque[Request] = deque()
     with open(ANSWER_DESCRIPTOR, "wb") as answers:
         answers.write(b'{"mode": "speak"}\n')
         answers.flush()
@@ -79,13 +85,16 @@ def main() -> None:
             requests.read(SAMPLE_SIZE * block["channel_count"] * block["sample_count"])
             for sentence in block["sentences"]:
                 if sentence["is_final"] and len(pending) < MAX_PENDING_COUNT:
-                    pending.append(executor.submit(translate_sentence, url, sentence["text"], language))
+                    translation = executor.submit(translate_sentence, url, sentence["text"], language)
+                    pending.append(Request(block["timestamp_us"], translation))
                 elif sentence["is_final"]:
                     print(f"skipped a sentence: pending_count={len(pending)}", file=sys.stderr)
-            translations = []
-            while pending and pending[0].done():
-                translations.append(pending.popleft().result())
-            answers.write(encode_answer(block["timestamp_us"], translations))
+            # One sentence per answer, so that each has its own replay point.
+            is_done = bool(pending) and pending[0].translation.done()
+            translations = [pending.popleft().translation.result()] if is_done else []
+            # After a failure, the next lease gets the input again from the oldest unanswered sentence.
+            replay_from_us = pending[0].timestamp_us if pending else None
+            answers.write(encode_answer(block["timestamp_us"], translations, replay_from_us))
             answers.flush()
 
 

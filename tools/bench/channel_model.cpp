@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "adapters/stage/synthetic_payload.h"
+#include "base/core/output_delay.h"
 
 namespace tracksplit::bench {
 namespace {
@@ -50,7 +51,13 @@ ChannelModel::ChannelModel(const Scenario& scenario, const ChannelGroup& group, 
   restart_frame_sizes_ = compute_frame_sizes(get_restart_frame_rate());
   packet_size_ = round_payload_size(compute_byte_count(group.kbps.audio, group.audio_packet_duration));
   track_keys_.resize(group.languages.size());
+  const StageConfig denoise = make_synthetic_stage_config(scenario.work.denoise);
   for (size_t language = 0; language < track_keys_.size(); ++language) {
+    const StageConfig translate =
+        is_translated(language) ? make_synthetic_stage_config(scenario.work.translate) : StageConfig{};
+    sentence_delays_.push_back(
+        compute_sentence_delay(denoise.max_latency + translate.max_latency,
+                               std::max(denoise.max_replay_time, translate.max_replay_time)));
     for (size_t stage = 0; stage < stage_count; ++stage) {
       track_keys_[language][stage] =
           derive_track_key(scenario.seed, name_, get_track_name(static_cast<Stage>(stage), language));
@@ -137,6 +144,7 @@ uint64_t ChannelModel::get_track_key(Stage stage, size_t language_index) const {
 }
 
 std::string ChannelModel::get_track_name(Stage stage, size_t language_index) const {
+  if (stage == Stage::translate && !is_translated(language_index)) stage = Stage::denoise;
   const std::string name(stage_names[to_integer(stage)]);
   return stage == Stage::translate ? name + "." + group_.languages[language_index] : name;
 }
@@ -178,6 +186,7 @@ Duration ChannelModel::get_due_time(Source source, uint64_t sequence) const {
 }
 
 Duration ChannelModel::compute_work_time(Stage stage, size_t language_index, uint64_t sequence) const {
+  if (stage == Stage::translate && !is_translated(language_index)) return 0us;
   const WorkSpec& spec = scenario_.work;
   const SyntheticWork& work =
       *std::array{&spec.video, &spec.denoise, &spec.translate, &spec.captions}[to_integer(stage)];
@@ -188,7 +197,9 @@ Duration ChannelModel::compute_work_time(Stage stage, size_t language_index, uin
 FrameTimes ChannelModel::compute_frame_times(uint64_t sequence, size_t language_index) const {
   const WorkSpec& work = scenario_.work;
   const Duration nominal = get_nominal_time(Source::video, sequence);
-  FrameTimes times{get_due_time(Source::video, sequence), nominal + group_.playout_delay};
+  FrameTimes times{get_due_time(Source::video, sequence),
+                   nominal + std::max(group_.playout_delay, get_sentence_delay(language_index))};
+  times.due = std::max(times.due, nominal + group_.audio_send_lag);
 
   const Duration video_range = group_.send_jitter + get_delay_range(work.video);
   for (uint64_t frame = find_first_blocking_unit(Source::video, sequence, video_range); frame <= sequence;
@@ -197,12 +208,14 @@ FrameTimes ChannelModel::compute_frame_times(uint64_t sequence, size_t language_
     times.ideal_release = std::max(times.ideal_release, finished);
   }
 
+  // The delay covers the work of the audio stages.
+  if (get_sentence_delay(language_index) > 0us) return times;
   const SourceTime end =
       get_pairing_end(get_timestamp(Source::video, sequence), get_unit_duration(Source::video, sequence));
   const uint64_t last_packet = std::min<uint64_t>(
       (end - 1us - get_timestamp(Source::audio, 0)) / group_.audio_packet_duration, unit_counts_.audio - 1);
-  const Duration audio_range =
-      group_.send_jitter + get_delay_range(work.denoise) + get_delay_range(work.translate);
+  const Duration audio_range = group_.send_jitter + get_delay_range(work.denoise) +
+                               (is_translated(language_index) ? get_delay_range(work.translate) : 0us);
   Duration denoised{};
   for (uint64_t packet = find_first_blocking_unit(Source::audio, last_packet, audio_range);
        packet <= last_packet; ++packet) {
@@ -211,7 +224,6 @@ FrameTimes ChannelModel::compute_frame_times(uint64_t sequence, size_t language_
     times.ideal_release =
         std::max(times.ideal_release, denoised + compute_work_time(Stage::translate, language_index, packet));
   }
-  times.due = std::max(times.due, nominal + group_.audio_send_lag);
   return times;
 }
 

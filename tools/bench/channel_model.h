@@ -67,6 +67,11 @@ class ChannelModel {
   Duration get_nominal_time(Source source, uint64_t sequence) const;
   /// When the unit is due to be sent, with jitter and lag.
   Duration get_due_time(Source source, uint64_t sequence) const;
+  bool is_translated(size_t language_index) const {
+    return group_.languages[language_index] != original_language;
+  }
+  /// The constant delay of an output with a sentence stage, or zero.
+  Duration get_sentence_delay(size_t language_index) const { return sentence_delays_[language_index]; }
   FrameTimes compute_frame_times(uint64_t sequence, size_t language_index) const;
 
   /// Outages must be added in time order and must not overlap.
@@ -98,6 +103,7 @@ class ChannelModel {
   const ChannelGroup& group_;
   uint32_t index_;
   std::string name_;
+  std::vector<Duration> sentence_delays_;
   Duration start_;
   Duration stop_;
   PerSource<uint64_t> unit_counts_;

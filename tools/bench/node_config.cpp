@@ -24,6 +24,7 @@ toml::table make_work_table(const SyntheticWork& work, Source source) {
     table.insert("sentence_duration_ms", to_milliseconds(work.sentence_duration));
     table.insert("sentence_interval_ms", to_milliseconds(work.sentence_interval));
   }
+  if (work.has_sentences()) table.insert("sentence_latency_ms", to_milliseconds(work.sentence_latency));
   if (source == Source::video) table.insert("decode_cpu_us", work.decode_cpu.count());
   return table;
 }
@@ -52,6 +53,10 @@ std::string make_node_config(const Scenario& scenario, const std::string& base_p
                           {"denoise", make_work_table(scenario.work.denoise, Source::audio)},
                           {"captions", make_work_table(scenario.work.captions, Source::audio)},
                           {"translate", make_work_table(scenario.work.translate, Source::audio)}});
+  for (const ChannelGroup& group : scenario.channels) {
+    if (std::ranges::count(group.languages, original_language) != 0)
+      get_section(config, "work").insert_or_assign("original_output", true);
+  }
   std::ostringstream text;
   text << toml::toml_formatter(config, toml::format_flags::none) << '\n';
   read_config(ConfigTable::parse_text(text.str(), "node configuration of the scenario"));

@@ -29,8 +29,10 @@ Duration find_last_due_time(const RunPlan& plan) {
   Duration time = plan.scenario.duration;
   for (const ChannelModel& channel : plan.channels) {
     const ChannelGroup& group = channel.get_group();
-    time = std::max(time,
-                    channel.get_stop_time() + std::chrono::abs(group.audio_send_lag) + group.playout_delay);
+    Duration delay = group.playout_delay;
+    for (size_t index = 0; index < group.languages.size(); ++index)
+      delay = std::max(delay, channel.get_sentence_delay(index));
+    time = std::max(time, channel.get_stop_time() + std::chrono::abs(group.audio_send_lag) + delay);
     if (channel.get_outages().empty()) continue;
     const PublisherOutage& outage = channel.get_outages().back();
     time = std::max(time, channel.is_abandoned() ? outage.start + publisher_timeout : outage.end);

@@ -88,6 +88,8 @@ void SourceChecker::check_content(const OutputUnit& output, Stage stage) {
                     channel_.get_track_name(stage, language_index_), unit.sequence, epochs[0].term,
                     epochs[0].counter, epochs[1].term, epochs[1].counter, problem);
   };
+  if (stage == Stage::translate && output.epochs.size() == 1 && channel_.is_translated(language_index_))
+    report(Violation::unmarked_fallback, "does not list its translation");
   const bool is_rendered = stage == Stage::video && epochs[0] != Epoch{};
   if (matches(epochs)) {
     if (is_rendered && output.fallback_reason != FallbackReason::none)

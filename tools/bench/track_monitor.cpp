@@ -17,7 +17,9 @@ std::span<const OutputUnit> get_stage_units(const Bundle& bundle, Stage stage) {
 }
 
 Epoch get_epoch(const OutputUnit& unit, Stage stage) {
-  return get_stage_epoch(unit, stage == Stage::video || stage == Stage::denoise ? 0 : 1);
+  // The original output ends with `denoise`.
+  const bool is_original = stage == Stage::translate && unit.epochs.size() == 1;
+  return get_stage_epoch(unit, stage == Stage::video || stage == Stage::denoise || is_original ? 0 : 1);
 }
 
 }  // namespace
@@ -83,7 +85,9 @@ bool TrackMonitor::advance_recovery(PendingRecovery& recovery, const Bundle& bun
 }
 
 void TrackMonitor::record_recovery(const PendingRecovery& recovery, Duration now) {
-  const Duration start = recovery.notice->time;
+  // A delayed output shows the successor's results only after its delay.
+  const Duration start = std::min(recovery.notice->time + channel_.get_sentence_delay(language_index_),
+                                  std::max(now, recovery.notice->time));
   raise_maximum(recorder_.measurements.faults[recovery.notice->fault_index].recovery,
                 recovery.is_interrupted ? now - start - channel_.get_downtime(start, now) : 0us);
 }

@@ -33,10 +33,15 @@ static_assert(sizeof(ExternalInputHeader) == 24);
 /// Precedes each output payload. The answer to a decode-only unit is discarded.
 struct ExternalOutputHeader {
   uint32_t payload_size = 0;
-  /// unit_flags::stage_result and external_error_flag.
+  /// unit_flags::stage_result or external_error_flag. A sentence stage adds unit_flags::continued and its
+  /// replay count.
   uint32_t flags = 0;
 };
 static_assert(sizeof(ExternalOutputHeader) == 8);
+
+/// Bits 8 to 23 of an answer's flags are DecisionRecord::replay_count.
+inline constexpr int external_replay_count_shift = 8;
+inline constexpr uint32_t external_replay_count_mask = 0xffff << external_replay_count_shift;
 
 /// The payload is an error message, and the stage has failed.
 inline constexpr uint32_t external_error_flag = 0x80000000;

@@ -15,7 +15,7 @@ namespace {
 
 /// A process closes its descriptors shortly before its exit status becomes readable.
 constexpr Duration exit_status_delay = 10ms;
-constexpr uint32_t allowed_result_flags = unit_flags::stage_result;
+constexpr uint32_t sentence_flags = unit_flags::continued | external_replay_count_mask;
 
 class ExternalStage final : public Stage {
  public:
@@ -29,6 +29,7 @@ class ExternalStage final : public Stage {
         lane_(offer.track.get_lane()),
         has_annotations_(offer.track.analyser),
         max_answer_size_(offer.track.lane ? max_annotation_size : max_payload_size),
+        allowed_flags_(unit_flags::stage_result | (offer.track.stage.has_sentences() ? sentence_flags : 0)),
         is_keyframe_required_(offer.track.source == Source::video && !offer.track.lane),
         write_timer_(runtime_.create_timer([this] { write_input(); })),
         progress_timer_(runtime_.create_timer([this] { check_progress(); })),
@@ -133,8 +134,7 @@ class ExternalStage final : public Stage {
     if (flags == external_error_flag) {
       return fail_stage(fmt::format("failed: {:?}", payload.as_text().substr(0, max_stage_error_size)));
     }
-    if ((flags & ~allowed_result_flags) != 0)
-      return fail_stage(fmt::format("sent invalid flags={:#x}", flags));
+    if ((flags & ~allowed_flags_) != 0) return fail_stage(fmt::format("sent invalid flags={:#x}", flags));
     if (pending_units_.empty()) return fail_stage("sent more answers than it has received units");
     const PendingUnit unit = pending_units_.front();
     pending_units_.pop_front();
@@ -150,7 +150,8 @@ class ExternalStage final : public Stage {
     listener_.handle_result({.position = unit.position,
                              .flags = static_cast<uint8_t>(flags),
                              .checksum = checksum,
-                             .payload = std::move(payload)});
+                             .payload = std::move(payload),
+                             .replay_count = static_cast<uint16_t>(flags >> external_replay_count_shift)});
   }
 
   void check_progress() {
@@ -183,6 +184,7 @@ class ExternalStage final : public Stage {
   const Lane lane_;
   const bool has_annotations_;
   const size_t max_answer_size_;
+  const uint32_t allowed_flags_;
   /// Either a process of its own, or a session with a server.
   std::unique_ptr<StageProgram> program_;
   StageServer* server_ = nullptr;
@@ -220,6 +222,7 @@ std::string format_start_line(const OfferLease& offer) {
       {"parameters", parameters}};
   if (const auto& lane = offer.track.lane) start["lane"] = {{"index", lane->index}, {"count", lane->count}};
   if (offer.track.analyser) start["has_annotations"] = true;
+  if (offer.track.stage.has_sentences()) start["has_sentences"] = true;
   return start.dump() + '\n';
 }
 

@@ -12,12 +12,13 @@ namespace tracksplit {
 class ProgramLauncher;
 class StageServer;
 
+/// See WorkResult.
 struct StageResult {
   Position position{};
-  /// Any of unit_flags::stage_result.
   uint8_t flags = 0;
   uint32_t checksum = 0;
   Bytes payload;
+  uint16_t replay_count = 0;
 };
 
 /// The processing of one lease. It lives on the runtime's thread and never blocks it: the work itself runs in

@@ -175,9 +175,23 @@ class SyntheticStage final : public Stage {
     task->result.flags = task->input.flags & unit_flags::keyframe;
     if (task->input.has_flag(unit_flags::withheld)) task->result.flags |= unit_flags::repeated;
     if (is_video_ && !std::exchange(has_started_output_, true)) task->result.flags |= unit_flags::keyframe;
+    if (work_.has_sentences()) mark_sentence(*task, slowdown);
     // Allocated on the thread that frees it, which keeps the allocator's fast path.
     task->result.payload = Bytes::allocate(task->input.payload.size());
     return task;
+  }
+
+  void mark_sentence(UnitTask& task, double slowdown) const {
+    const Duration offset = get_sentence_offset(work_, task.input.timestamp);
+    if (offset + task.input.get_duration() < work_.sentence_duration) {
+      task.result.flags |= unit_flags::continued;
+    } else if (offset < work_.sentence_duration) {
+      task.delay += scale_duration(work_.sentence_latency, slowdown);
+    } else {
+      // A successor gets the pause before its sentence again, as a recognizer would for the noise level.
+      const int64_t count = (offset - work_.sentence_duration) / std::max(task.input.get_duration(), 1us) + 1;
+      task.result.replay_count = std::min<int64_t>(count, max_replay_unit_count);
+    }
   }
 
   void start_unit_task(std::unique_ptr<UnitTask> task) {

@@ -27,6 +27,7 @@ constexpr std::array duration_fields{
     DurationField{"startup_us", &SyntheticWork::startup},
     DurationField{"sentence_duration_us", &SyntheticWork::sentence_duration},
     DurationField{"sentence_interval_us", &SyntheticWork::sentence_interval},
+    DurationField{"sentence_latency_us", &SyntheticWork::sentence_latency},
 };
 
 constexpr Duration max_field_value = 24h;
@@ -57,26 +58,32 @@ bool is_in_burst(const SyntheticWork& work, uint64_t track_key, SourceTime times
   return std::max(first_start_us, slot_us - draw_gap_us(Draw::last_burst, slot - 1)) > offset_us;
 }
 
-Duration compute_sentence_delay(const SyntheticWork& work, SourceTime timestamp) {
-  if (work.sentence_duration == 0us) return 0us;
-  const Duration interval = std::max(work.sentence_interval, work.sentence_duration);
-  const Duration offset = (timestamp.time_since_epoch() % interval + interval) % interval;
-  return std::max(work.sentence_duration - offset, 0us);
+Duration compute_hold_time(const SyntheticWork& work, SourceTime timestamp) {
+  if (work.sentence_duration == 0us || work.has_sentences()) return 0us;
+  return std::max(work.sentence_duration - get_sentence_offset(work, timestamp), 0us);
 }
 
 }  // namespace
+
+Duration get_sentence_offset(const SyntheticWork& work, SourceTime timestamp) {
+  const Duration interval = std::max(work.sentence_interval, work.sentence_duration);
+  return (timestamp.time_since_epoch() % interval + interval) % interval;
+}
 
 StageConfig make_synthetic_stage_config(const SyntheticWork& work) {
   nlohmann::json parameters{{"seed", work.seed}};
   for (const auto& field : duration_fields) {
     if (work.*field.member != 0us) parameters[std::string(field.key)] = (work.*field.member).count();
   }
+  const Duration answer_time = work.cpu + work.delay + work.jitter +
+                               (work.has_bursts() ? work.burst_delay : 0us) +
+                               (work.has_sentences() ? work.sentence_latency : 0us);
   return {.kind = std::string(synthetic_stage_kind),
           .parameters = parameters.dump(),
           .cpu_per_unit = work.cpu,
-          .max_latency = work.cpu + work.delay + work.jitter + work.sentence_duration +
-                         (work.has_bursts() ? work.burst_delay : 0us),
-          .decode_cpu_per_unit = work.decode_cpu};
+          .max_latency = answer_time + work.sentence_duration,
+          .decode_cpu_per_unit = work.decode_cpu,
+          .max_replay_time = work.has_sentences() ? work.startup + answer_time : 0us};
 }
 
 SyntheticWork parse_synthetic_work(const std::string& parameters) {
@@ -101,7 +108,7 @@ SyntheticWork parse_synthetic_work(const std::string& parameters) {
 }
 
 Duration compute_synthetic_delay(const SyntheticWork& work, uint64_t track_key, SourceTime timestamp) {
-  Duration delay = work.delay + compute_sentence_delay(work, timestamp);
+  Duration delay = work.delay + compute_hold_time(work, timestamp);
   if (work.jitter > 0us) {
     const double share = draw_uniform(track_key, Draw::jitter, timestamp.time_since_epoch().count());
     delay += std::chrono::duration_cast<Duration>(work.jitter * share);

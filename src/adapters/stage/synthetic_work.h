@@ -33,8 +33,12 @@ struct SyntheticWork {
   Duration sentence_duration{};
   /// At least `sentence_duration` is used.
   Duration sentence_interval{};
+  /// If nonzero, this is a sentence stage. It answers a sentence's units at once as `continued`, except for
+  /// the last, which takes this much longer, as a service would.
+  Duration sentence_latency{};
 
   bool has_bursts() const { return burst_mean_interval > 0us && burst_duration > 0us; }
+  bool has_sentences() const { return sentence_duration > 0us && sentence_latency > 0us; }
   bool operator==(const SyntheticWork&) const = default;
 };
 
@@ -50,5 +54,8 @@ SyntheticWork parse_synthetic_work(const std::string& parameters);
 /// Returns the delay, jitter and burst delay of the unit at `timestamp`, without `work.cpu`, in constant
 /// time. `track_key` comes from derive_track_key.
 Duration compute_synthetic_delay(const SyntheticWork& work, uint64_t track_key, SourceTime timestamp);
+
+/// Returns the time since the latest sentence began. `work.sentence_duration` must not be zero.
+Duration get_sentence_offset(const SyntheticWork& work, SourceTime timestamp);
 
 }  // namespace tracksplit

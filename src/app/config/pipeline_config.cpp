@@ -52,6 +52,7 @@ PipelineStage read_stage(const ConfigTable& table) {
       table.reject_key("cpu_us", "is required");
     if (!table.read("max_latency_ms", stage.config.max_latency, 1ms, max_stage_time))
       table.reject_key("max_latency_ms", "is required");
+    table.read("max_replay_ms", stage.config.max_replay_time, 0us, max_stage_time);
     table.read("cpu_per_megapixel_us", stage.cpu_per_megapixel, 0us, max_stage_time);
     table.read("max_megapixels_per_second", stage.max_megapixels_per_second);
     if (stage.source == Source::video) read_analyser_costs(table, stage);
@@ -88,11 +89,14 @@ PipelineConfig read_pipeline(const ConfigTable& table) {
 }
 
 PipelineConfig read_synthetic_pipeline(const ConfigTable& work) {
-  return make_synthetic_pipeline(
+  PipelineConfig pipeline = make_synthetic_pipeline(
       {.video = read_synthetic_stage(work.get_table("video"), Source::video),
        .denoise = read_synthetic_stage(work.get_table("denoise"), Source::audio),
        .captions = read_synthetic_stage(work.get_table("captions"), Source::audio),
        .translate = read_synthetic_stage(work.get_table("translate"), Source::audio)});
+  if (bool has_original = false; work.read("original_output", has_original) && has_original)
+    pipeline.original_output = "denoise";
+  return pipeline;
 }
 
 }  // namespace
@@ -107,6 +111,7 @@ void read_synthetic_work(const ConfigTable& table, Source source, SyntheticWork&
   table.read("burst_mean_interval_s", work.burst_mean_interval);
   table.read("sentence_duration_ms", work.sentence_duration, 0us, max_stage_time);
   table.read("sentence_interval_ms", work.sentence_interval);
+  if (source == Source::audio) table.read("sentence_latency_ms", work.sentence_latency, 0us, max_stage_time);
   table.read("startup_ms", work.startup, 0us, max_stage_time);
   if (source == Source::video) table.read("decode_cpu_us", work.decode_cpu, 0us, max_stage_time);
 }

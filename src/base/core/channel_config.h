@@ -86,7 +86,11 @@ struct StageConfig {
   uint8_t min_lane_count = 1;
   /// The version of the ParameterChange that set `parameters`; zero for the pipeline's own.
   uint32_t parameters_version = 0;
+  /// Audio: the time in which a new lease starts and answers the units that its predecessor left undecided.
+  /// Nonzero declares a sentence stage, whose results may have unit_flags::continued and a replay_count.
+  Duration max_replay_time{};
 
+  bool has_sentences() const { return max_replay_time > 0us; }
   bool operator==(const StageConfig&) const = default;
 };
 

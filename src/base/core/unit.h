@@ -33,6 +33,8 @@ inline constexpr uint8_t withheld = 8;
 inline constexpr uint8_t untranslated = 16;
 /// The unit's own picture is missing, and it repeats an earlier one.
 inline constexpr uint8_t repeated = 32;
+/// The next result belongs to the same sentence, so both are decided together. Viewers never get this flag.
+inline constexpr uint8_t continued = 64;
 /// The flags that a publisher may set.
 inline constexpr uint8_t published = keyframe | repeated;
 /// The flags that a stage may set on its result.
@@ -43,6 +45,8 @@ inline constexpr size_t max_payload_size = 4 * 1024 * 1024;
 /// Of an analyser's result for one frame.
 inline constexpr size_t max_annotation_size = 64 * 1024;
 inline constexpr Duration max_unit_duration = 10s;
+/// The most units that a sentence stage can ask to have replayed, about 40 s of audio.
+inline constexpr uint16_t max_replay_unit_count = 2048;
 /// Bounds timestamps so that sums of a few of them cannot overflow.
 inline constexpr Duration max_timestamp_magnitude{int64_t{1} << 60};
 /// The largest source-time distance between paired audio and video.

@@ -12,7 +12,7 @@ class FallbackSchedule {
  public:
   FallbackSchedule(const ChannelConfig& config, TrackIndex index, const LeaseTiming& timing);
 
-  /// The declared latency of the track's stage and of those before it.
+  /// The declared latency of the track's stage and of those before it, with one replay of a sentence stage.
   Duration get_declared_delay() const { return declared_delay_; }
   /// From admission to decision, for the latest processed unit.
   Duration get_current_delay() const { return current_delay_; }
@@ -41,12 +41,16 @@ class FallbackSchedule {
   }
 
   /// For a unit whose result may still arrive: the declared latencies and one failover.
-  Duration get_deadline() const { return declared_delay_ + timing_.get_failover_budget() + upstream_margin_; }
+  Duration get_deadline() const {
+    return declared_delay_ + (is_output_delayed_ ? LeaseTiming::max_stall : timing_.get_failover_budget()) +
+           upstream_margin_;
+  }
   /// The same, but no later than the output must resume, however much latency the stages declare.
   Duration get_stall_deadline() const;
   /// For a unit that nobody will process in time. Keeping the current delay makes the output steady: faster
   /// fallback would have to stall for the stage's whole latency when processing resumes.
   Duration get_passthrough_delay() const {
+    if (is_output_delayed_) return get_deadline();
     return std::min(current_delay_, get_max_passthrough_delay()) + upstream_margin_ +
            LeaseTiming::downstream_margin;
   }
@@ -64,6 +68,8 @@ class FallbackSchedule {
   Duration playout_delay_{};
   /// False for a track that only captions depend on.
   bool can_stall_output_ = false;
+  /// The delay of every output that depends on the track covers get_deadline().
+  bool is_output_delayed_ = false;
   bool is_measured_ = false;
 };
 

@@ -100,7 +100,7 @@ void Lease::start_processing(Position first_position) {
   TRACKSPLIT_CHECK(first_position >= next_position_);
   set_phase(Phase::processing);
   probe_time_.reset();
-  first_position_ = result_end_ = lane_.find_next(first_position);
+  first_position_ = arrival_end_ = result_end_ = lane_.find_next(first_position);
   slots_ = SlidingWindow<Slot, Position>(first_position_);
 }
 
@@ -125,8 +125,8 @@ bool Lease::send_input(const Input& input, Instant now) {
     start_processing(input.watermark);
   }
   if (!has_input_) [[unlikely]] {
-    next_position_ = input.buffers.find_decode_start(
-        input.track.source, std::min(is_processing ? first_position_ : input.watermark, input.end));
+    next_position_ = input.buffers.find_replay_start(
+        key_.track, std::min(is_processing ? first_position_ : input.watermark, input.end));
   }
   for (; next_position_ < input.end; ++next_position_) {
     const bool is_replay = input.end - next_position_ > max_live_backlog;
@@ -147,30 +147,48 @@ bool Lease::send_input(const Input& input, Instant now) {
     probe_time_ = now;
     send(ProbeLease{key_});
   }
-  if (is_processing && input.is_final && !std::exchange(is_flushed_, true)) send(FlushLease{key_});
+  if (is_processing && input.is_final && !std::exchange(is_flushed_, true)) {
+    send(FlushLease{key_});
+    end_last_sentence();
+  }
   return true;
 }
 
 std::optional<Duration> Lease::store_result(WorkResult result, Instant now) {
   const Position position = result.position;
-  if (position < result_end_ || !slots_.contains(position) || !lane_.contains(position)) return std::nullopt;
+  if (position < arrival_end_ || !slots_.contains(position) || !lane_.contains(position)) return std::nullopt;
   Slot& slot = slots_[position];
-  slot.result = {.track = key_.track,
-                 .flags = static_cast<uint8_t>(result.flags & unit_flags::stage_result),
-                 .checksum = result.checksum,
-                 .position = position,
-                 .epoch = key_.epoch,
-                 .payload = std::move(result.payload)};
-  if (position == result_end_) {
+  slot.result = {
+      .track = key_.track,
+      .flags = static_cast<uint8_t>(result.flags & (unit_flags::stage_result | unit_flags::continued)),
+      .checksum = result.checksum,
+      .position = position,
+      .epoch = key_.epoch,
+      .payload = std::move(result.payload),
+      .replay_count = std::min(result.replay_count, max_replay_unit_count)};
+  if (position == arrival_end_) {
     first_sampled_position_ = std::min(first_sampled_position_, slots_.get_end());
-    while (slots_.contains(result_end_) && slots_[result_end_].result.epoch != Epoch{})
-      result_end_ += lane_.count;
+    while (slots_.contains(arrival_end_) && slots_[arrival_end_].result.epoch != Epoch{}) {
+      const bool is_continued = (slots_[arrival_end_].result.flags & unit_flags::continued) != 0;
+      arrival_end_ += lane_.count;
+      if (!is_continued) result_end_ = arrival_end_;
+    }
+    end_last_sentence();
     const Duration elapsed = now - std::exchange(last_progress_time_, now);
     const Duration backlog = now - find_oldest_send_time().value_or(now);
     backlog_allowance_ = std::clamp(backlog_allowance_ - elapsed / max_catch_up_ratio, 0us, backlog);
   }
   if (position < first_sampled_position_) return std::nullopt;
   return now - slot.send_time;
+}
+
+void Lease::end_last_sentence() {
+  if (is_flushed_ && arrival_end_ >= slots_.get_end()) result_end_ = arrival_end_;
+}
+
+void Lease::split_sentence(Instant min_send_time) {
+  if (!slots_.contains(arrival_end_) || slots_[arrival_end_].send_time >= min_send_time)
+    result_end_ = arrival_end_;
 }
 
 std::optional<Position> Lease::find_keyframe(Position position) {

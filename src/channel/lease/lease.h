@@ -97,7 +97,10 @@ class Lease {
 
   /// Returns the result's latency, unless it is unexpected or has also waited for a start-up or a replay.
   std::optional<Duration> store_result(WorkResult result, Instant now);
-  /// Null unless this result and all earlier ones have arrived.
+  /// Makes the results that have arrived available although their sentence has not ended, unless the next one
+  /// has been outstanding since before `min_send_time`.
+  void split_sentence(Instant min_send_time);
+  /// Null unless this result, all earlier ones and the rest of its sentence have arrived.
   DecisionRecord* find_result(Position position) {
     return position >= slots_.get_first() && position < result_end_ ? &slots_[position].result : nullptr;
   }
@@ -134,6 +137,7 @@ class Lease {
   }
   void update_reservation(const ReserveLease& request);
   void set_phase(Phase phase);
+  void end_last_sentence();
   void attach_analysis(const Input& input, Work& work) const;
 
   LeaseEffects& effects_;
@@ -152,6 +156,8 @@ class Lease {
   Position next_position_{};
   Position first_position_{};
   /// The first position of `lane_` without a result.
+  Position arrival_end_{};
+  /// The same, but not beyond the start of an incomplete sentence.
   Position result_end_{};
   /// The first position that was sent after the first result.
   Position first_sampled_position_ = std::numeric_limits<Position>::max();

@@ -30,8 +30,9 @@ Track::Track(TrackContext& context, TrackIndex index, Duration pending_span, Ins
   }
   // The buffers may begin at the keyframe, and then lack the previous decision.
   if (watermark >= buffers_.get_units()[source_].get_first() + lane_.count) {
-    is_last_decision_fallback_ =
-        buffers_.get_decision(index, watermark - lane_.count).fallback_reason != FallbackReason::none;
+    const DecisionRecord& decision = buffers_.get_decision(index, watermark - lane_.count);
+    is_last_decision_fallback_ = decision.fallback_reason != FallbackReason::none;
+    is_sentence_open_ = (decision.flags & unit_flags::continued) != 0;
   }
   const TrackLease& grant = context.state.get_lease(index);
   last_node_ = grant.processor;
@@ -40,6 +41,7 @@ Track::Track(TrackContext& context, TrackIndex index, Duration pending_span, Ins
 
   const CandidateRecord& inherited = grant.inherited_candidate;
   std::optional<Position> first_position = inherited.first_position;
+  if (has_sentences() && first_position && first_position < watermark) return;
   if (first_position) first_position = std::max(*first_position, get_resume_position());
   candidate_ = resume_lease(inherited.epoch, inherited.processor, first_position, now);
   if (!candidate_) return;
@@ -196,6 +198,7 @@ void Track::handle_tick(Instant now) {
     return;
   }
   if (has_bursty_input_) observe_input(now);
+  if (has_sentences()) split_long_sentences(now);
   if (candidate_) supervise_candidate(now);
   if (holder_) supervise_holder(now);
   if (state_ == TrackState::unassigned) find_processor(now);
@@ -206,6 +209,13 @@ void Track::handle_tick(Instant now) {
     if (lease != nullptr) lease->set_rank(context_.rank);
   }
   log_candidate();
+}
+
+void Track::split_long_sentences(Instant now) {
+  for (Lease* lease : {holder_.get(), candidate_.get()}) {
+    if (lease != nullptr && now - lease->find_oldest_send_time().value_or(now) >= config_.stage.max_latency)
+      lease->split_sentence(now - context_.timing.get_lag_timeout());
+  }
 }
 
 void Track::supervise_candidate(Instant now) {
@@ -246,6 +256,10 @@ void Track::supervise_holder(Instant now) {
     if (has_recovered || is_candidate_passed()) cancel_hedge();
   } else if (symptom != Symptom::none) {
     start_hedge(symptom, now);
+  } else if (is_sentence_open_ ||
+             (has_sentences() && state_ == TrackState::moving && is_candidate_passed())) {
+    // A move starts, or starts again, at the end of a sentence.
+    if (state_ == TrackState::moving) end_candidate();
   } else if (state_ == TrackState::moving) {
     // Without input, no result will ever show that the candidate has caught up.
     const Position watermark = get_watermark();
@@ -291,7 +305,8 @@ void Track::cancel_hedge() {
   state_ = TrackState::serving;
   // A standby that has consumed input cannot become idle again, so it is normally replaced by a new one. It
   // runs on as a duplicate if a failure during the new standby's start-up would cause a fallback.
-  if (viewer_count_ == 0 && startup_time_ <= context_.timing.get_failover_budget()) return end_candidate();
+  if (has_sentences() || (viewer_count_ == 0 && startup_time_ <= context_.timing.get_failover_budget()))
+    return end_candidate();
   candidate_->reserve_capacity(Reservation::duplicate, std::bit_floor(viewer_count_),
                                config_.cost_microcores);
 }
@@ -308,12 +323,15 @@ void Track::start_move(MoveReason reason, Instant now) {
                               reason)) {
     return;
   }
-  if (candidate_->get_phase() == Lease::Phase::idle) {
-    candidate_->start_warming();
-  }
+  if (candidate_->get_phase() == Lease::Phase::idle) prepare_move_target();
   if (is_optional) context_.budget.record_start(OptionalWork::move);
   next_offer_time_ = now + LeaseTiming::offer_interval;
   state_ = TrackState::moving;
+}
+
+void Track::prepare_move_target() {
+  // The output's delay covers a replay, during which the holder's results are kept but not decided.
+  has_sentences() ? candidate_->start_processing(get_watermark()) : candidate_->start_warming();
 }
 
 void Track::maintain_standby(Instant now) {

@@ -106,7 +106,8 @@ class Track {
   /// Its stage may hold units for seconds, as for a sentence. Earlier latencies then predict nothing, so only
   /// the declared latency and the processor's heartbeats show a failure.
   bool is_bursty() const {
-    return source_ == Source::audio && config_.stage.max_latency > LeaseTiming::max_steady_latency;
+    return has_sentences() ||
+           (source_ == Source::audio && config_.stage.max_latency > LeaseTiming::max_steady_latency);
   }
   /// One of the tracks before it is bursty.
   bool has_bursty_input() const { return has_bursty_input_; }
@@ -149,6 +150,8 @@ class Track {
   Position get_resume_position() const;
   /// Its results are one bitstream, which another lease can continue only from a keyframe.
   bool is_renderer() const { return index_ == video_track; }
+  /// Two of its leases may answer differently, so a candidate can take over only at its own first position.
+  bool has_sentences() const { return config_.stage.has_sentences(); }
   /// Starting a slow stage costs more than its frames lose in a queue.
   bool is_movable_lane() const { return config_.lane && !is_slow_to_start_; }
   Instant get_admission_time(Position position) const { return context_.admission_times[source_][position]; }
@@ -175,10 +178,11 @@ class Track {
   // Deciding units: track_decisions.cpp
   void decide_results(Instant now);
   void decide_fallbacks(Instant now);
+  void log_fallback(FallbackReason reason);
   /// True if the candidate's result at the watermark is preferred to the holder's: the holder is leaving or
   /// behind, and a change here needs no reference frames.
   bool is_at_cutover(Instant now) const;
-  /// True for video whose first result was not used, so that it can take over only at its next keyframe.
+  /// True if its first result was not used, so that it can take over only at a keyframe, or never.
   bool is_candidate_passed() const;
   bool is_candidate_awaited(Instant now) const;
   /// Returns where the candidate's results must start for it to take over at the watermark, if it can.
@@ -210,11 +214,14 @@ class Track {
                                       Instant now);
   /// Units that a bursty stage has held get the time for a failover on this track, too.
   void observe_input(Instant now);
+  /// A sentence that outlasts the declared latency, as when the publisher stalls in it, is no failure.
+  void split_long_sentences(Instant now);
   void supervise_holder(Instant now);
   void supervise_candidate(Instant now);
   void start_hedge(Symptom symptom, Instant now);
   void cancel_hedge();
   void start_move(MoveReason reason, Instant now);
+  void prepare_move_target();
   void maintain_standby(Instant now);
   /// Ensures a candidate that processes the undecided units. Returns false if no processor has capacity.
   bool start_successor(Instant now);
@@ -238,6 +245,8 @@ class Track {
   FallbackReason fallback_reason_ = FallbackReason::none;
   FallbackReason last_fallback_reason_ = FallbackReason::none;
   bool is_last_decision_fallback_ = false;
+  /// The last decision is in the middle of a sentence.
+  bool is_sentence_open_ = false;
   bool has_accepted_lease_ = false;
   bool has_bursty_input_ = false;
   /// A new lease would cause a long gap or a fallback, so the track keeps a standby.

@@ -73,6 +73,7 @@ void Track::decide_results(Instant now) {
       grant_candidate(*start, now);
       continue;
     }
+    is_sentence_open_ = (result->flags & unit_flags::continued) != 0;
     context_.effects.records.emplace_back(std::move(*result));
     decided_end_ = watermark + lane_.count;
     holder_->drop_results_before(decided_end_);
@@ -96,19 +97,25 @@ void Track::decide_fallbacks(Instant now) {
           candidate_ || retry_delay_ > 0us ? FallbackReason::deadline : FallbackReason::no_processor;
     }
     const Position watermark = get_watermark();
-    context_.effects.records.emplace_back(
-        DecisionRecord{.track = index_, .fallback_reason = fallback_reason_, .position = watermark});
-    decided_end_ = watermark + lane_.count;
-    is_last_decision_fallback_ = true;
-    schedule_.set_min_stall_deadline(0us);
-    last_fallback_reason_ = fallback_reason_;
-    ++fallback_count_;
-    ++context_.counters.fallback_count;
+    log_fallback(fallback_reason_);
     if (candidate_ && candidate_->is_ready() && watermark >= candidate_->get_first_position()) {
       schedule_.extend_passthrough_delay(get_result_interval());
     }
     decide_results(now);
   }
+}
+
+void Track::log_fallback(FallbackReason reason) {
+  const Position watermark = get_watermark();
+  context_.effects.records.emplace_back(
+      DecisionRecord{.track = index_, .fallback_reason = reason, .position = watermark});
+  decided_end_ = watermark + lane_.count;
+  is_last_decision_fallback_ = true;
+  is_sentence_open_ = false;
+  schedule_.set_min_stall_deadline(0us);
+  last_fallback_reason_ = reason;
+  ++fallback_count_;
+  ++context_.counters.fallback_count;
 }
 
 bool Track::is_at_cutover(Instant now) const {
@@ -121,23 +128,27 @@ bool Track::is_at_cutover(Instant now) const {
   if (state_ == TrackState::hedging) {
     return is_renderer() && watermark == candidate_->get_first_position() && !is_holder_on_time(now);
   }
+  if (has_sentences()) return watermark == candidate_->get_first_position();
   return !is_renderer() || watermark == candidate_->get_first_position() ||
          buffers_.get_units().video[watermark].unit.has_flag(unit_flags::keyframe);
 }
 
 bool Track::is_candidate_passed() const {
-  return is_renderer() && !has_duplicate() && candidate_->get_phase() == Lease::Phase::processing &&
+  return (is_renderer() || has_sentences()) && !has_duplicate() &&
+         candidate_->get_phase() == Lease::Phase::processing &&
          candidate_->get_first_position() < get_watermark();
 }
 
 bool Track::is_candidate_awaited(Instant now) const {
-  const Duration replay_time = state_ == TrackState::hedging ? LeaseTiming::max_replay_time : 0us;
+  const Duration replay_time =
+      state_ == TrackState::hedging ? LeaseTiming::max_replay_time : config_.stage.max_replay_time;
   return candidate_->find_result(get_watermark()) == nullptr &&
          now - replay_time < get_late_time(*candidate_, now) && now < get_fallback_time(now);
 }
 
 std::optional<Position> Track::find_candidate_start() {
   const Position watermark = get_watermark();
+  if (has_sentences() && holder_ && is_candidate_passed()) return std::nullopt;
   if (!is_renderer()) {
     candidate_->drop_results_before(watermark);
     return candidate_->find_result(watermark) != nullptr ? std::optional(watermark) : std::nullopt;
@@ -189,6 +200,11 @@ void Track::grant_candidate(Position start, Instant now) {
     context_.recent_moves.push_back({index_, previous_node, candidate_->get_node(), last_lease_end_, now});
   }
 
+  // The rest of the old lease's sentence is lost, and one fallback marks that.
+  if (is_sentence_open_) {
+    log_fallback(FallbackReason::deadline);
+    start = get_watermark();
+  }
   GrantRecord grant{index_, candidate_->get_epoch(), candidate_->get_node(), get_watermark()};
   for (Position position = start; position < grant.first_position; ++position) {
     DecisionRecord& result = *candidate_->find_result(position);

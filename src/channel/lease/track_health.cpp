@@ -51,8 +51,9 @@ bool Track::is_lagging(const Lease& lease, Instant now) const {
   const Duration timeout = lease.get_phase() == Lease::Phase::warming ? LeaseTiming::max_retry_delay / 2
                                                                       : context_.timing.get_lag_timeout();
   // Each failed attempt gives the next one more time, so that even a very long replay completes.
-  return lease.is_lagging(
-      config_.stage.max_latency + timeout + (&lease == holder_.get() ? 0us : retry_delay_), now);
+  return lease.is_lagging(config_.stage.max_latency + timeout +
+                              (&lease == holder_.get() ? 0us : retry_delay_ + config_.stage.max_replay_time),
+                          now);
 }
 
 bool Track::is_connecting(const ProcessorView& processor, Instant now) const {
@@ -126,7 +127,9 @@ Instant Track::get_fallback_time(Instant now) const {
 
 Position Track::choose_first_position(Instant now) const {
   const Position end = buffers_.get_input_end(index_);
-  const Duration latency = std::min(latency_.get_stage_latency(), schedule_.get_current_delay());
+  const Duration latency = has_sentences()
+                               ? config_.stage.max_replay_time
+                               : std::min(latency_.get_stage_latency(), schedule_.get_current_delay());
   const Instant min_admission_time = now + latency - schedule_.get_stall_deadline();
   Position position = get_watermark();
   if (position >= end ||

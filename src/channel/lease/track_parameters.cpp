@@ -29,7 +29,7 @@ void Track::start_parameter_move(Instant now) {
   if (now < next_offer_time_) return;
   next_offer_time_ = now + LeaseTiming::offer_interval;
   state_ = TrackState::moving;
-  if (offer_candidate(Reservation::failover, now)) return candidate_->start_warming();
+  if (offer_candidate(Reservation::failover, now)) return prepare_move_target();
   state_ = TrackState::serving;
 }
 

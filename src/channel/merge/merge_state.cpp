@@ -37,7 +37,11 @@ MergeState::MergeState(const ChannelConfig& config, LogIndex first_index, LogInd
       leases_(std::move(snapshot.leases)),
       next_index_(first_index),
       checkpoint_index_(checkpoint_index),
-      checkpoint_bundle_(outputs_.get_slowest_bundle()) {}
+      checkpoint_bundle_(outputs_.get_slowest_bundle()) {
+  for (size_t track = 0; track < config.tracks.size(); ++track) {
+    if (config.tracks[track].stage.has_sentences()) sentence_tracks_.push_back(track);
+  }
+}
 
 void MergeState::apply_record(const Record& record, std::vector<Release>& releases) {
   const LogIndex index = next_index_++;
@@ -90,7 +94,12 @@ void MergeState::drop_released_units() {
         std::min(outputs_.get_first_needed_position(source), buffers_.get_min_watermark(source));
     const bool is_history_needed =
         needed < buffers_.get_units()[source].get_end() || !input_.is_history_obsolete(source);
-    buffers_.drop_before(source, is_history_needed ? buffers_.find_decode_start(source, needed) : needed);
+    Position first = is_history_needed ? buffers_.find_decode_start(source, needed) : needed;
+    if (source == Source::audio) {
+      for (const TrackIndex track : sentence_tracks_)
+        first = std::min(first, buffers_.find_replay_start(track, buffers_.get_watermark(track)));
+    }
+    buffers_.drop_before(source, first);
   }
 }
 

@@ -70,6 +70,7 @@ class MergeState {
   LogIndex next_index_;
   LogIndex checkpoint_index_;
   BundleIndex checkpoint_bundle_;
+  std::vector<TrackIndex> sentence_tracks_;
 };
 
 }  // namespace tracksplit

@@ -95,6 +95,15 @@ Position TrackBuffers::find_decode_start(Source source, Position position) const
   return position;
 }
 
+Position TrackBuffers::find_replay_start(TrackIndex track, Position position) const {
+  const Position decode_start = find_decode_start(config_.tracks[track].source, position);
+  const auto& decisions = decisions_[track];
+  if (position <= decisions.get_first() || position > decisions.get_end()) return decode_start;
+  const uint64_t count =
+      std::min<uint64_t>(decisions[position - 1].replay_count, position - decisions.get_first());
+  return std::min(decode_start, position - count);
+}
+
 Unit TrackBuffers::get_input(TrackIndex track, Position position) const {
   const TrackConfig& config = config_.tracks[track];
   return config.input ? get_output(*config.input, position).unit : units_[config.source][position].unit;
@@ -166,7 +175,7 @@ OutputUnit TrackBuffers::get_output(TrackIndex track, Position position) const {
   }
   const uint8_t inherited_flags =
       output.unit.flags & (unit_flags::fallback | unit_flags::untranslated | unit_flags::repeated);
-  output.unit.flags = inherited_flags | decision.flags;
+  output.unit.flags = inherited_flags | (decision.flags & ~unit_flags::continued);
   output.unit.presentation_offset_us = 0;
   output.unit.checksum = decision.checksum;
   output.unit.payload = decision.payload;

@@ -50,6 +50,8 @@ class TrackBuffers {
   Position get_input_end(TrackIndex track) const;
   /// Where a decoder must start in order to process `position`.
   Position find_decode_start(Source source, Position position) const;
+  /// Where a lease of `track` must start in order to process `position`, as its stage has asked for.
+  Position find_replay_start(TrackIndex track, Position position) const;
 
   Unit get_input(TrackIndex track, Position position) const;
   /// `position` must be below get_input_end(track). Empty for a track that reads no analyser.

@@ -6,6 +6,8 @@
 #include "base/core/check.h"
 #include "protocol/peer/disk_load.h"
 
+#include "base/core/output_delay.h"
+
 namespace tracksplit {
 namespace {
 
@@ -217,7 +219,7 @@ void ReplicaLog::expire_oldest_checkpoint(Instant now) {
   // channel.
   const Duration age = get_checkpoint(trimmed_checkpoint_index_).output_time - first_kept.output_time +
                        (now - commit_times_.back().value);
-  if (age >= config_.request.playout_delay + min_retention) advance_base(first_kept.replay_from - 1);
+  if (age >= compute_max_viewer_delay(config_) + min_retention) advance_base(first_kept.replay_from - 1);
 }
 
 void ReplicaLog::advance_base(LogIndex last_removed_index) {

@@ -124,6 +124,7 @@ void HlsStream::start_outputs() {
   renditions_.reserve(max_rendition_count + 2 * description_.languages.size() + 1);
   video_renditions_.clear();
   early_bundles_.clear();
+  aligner_ = OutputAligner(description_.output_delays);
   add_video_rendition(first_index_);
   output_renditions_.assign(description_.languages.size(), {});
   for (size_t index = 0; index < description_.languages.size(); ++index) {
@@ -148,7 +149,16 @@ void HlsStream::start_outputs() {
     add_rendition(Kind::audio, "audio-" + language, language);
     connections_.push_back(open_connection(
         {.channel = channel_name_, .language = language, .cursor = Cursor{incarnation_, first_index_}},
-        [this, index](const Frame& frame) { handle_output_frame(index, frame); }));
+        [this, index](const Frame& frame) { align_output_frame(index, frame); }));
+  }
+}
+
+void HlsStream::align_output_frame(size_t output_index, const Frame& frame) {
+  if (description_.output_delays.empty()) return handle_output_frame(output_index, frame);
+  aligner_.add_frame(output_index, frame);
+  while (const auto next = aligner_.take_frame()) {
+    // The aligner may hold frames that follow the end of their output.
+    if (connections_[next->first] != nullptr) handle_output_frame(next->first, next->second);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <shared_mutex>
 
 #include "base/net/runtime.h"
+#include "media/hls/output_aligner.h"
 #include "media/hls/playlist.h"
 #include "protocol/peer/packager_messages.h"
 
@@ -56,6 +57,7 @@ class HlsStream {
   void handle_probe_message(const Bundle& bundle);
   void handle_probe_message(const WatchEnded&);
   void start_outputs();
+  void align_output_frame(size_t output_index, const Frame& frame);
   void handle_output_frame(size_t output_index, const Frame& frame);
   void add_bundle(size_t output_index, const Bundle& bundle);
   /// Returns the bundle in each rendition that has been seen, best first, and starts the new ones.
@@ -73,6 +75,7 @@ class HlsStream {
   ChannelId probed_incarnation_ = ChannelId::none;
   ChannelId incarnation_ = ChannelId::none;
   FeedDescription description_;
+  OutputAligner aligner_;
   std::string cluster_tag_;
   /// The latest bundle when the stream started.
   BundleIndex live_index_ = 0;

@@ -12,7 +12,7 @@ find_program(FLATC_PROGRAM flatc REQUIRED)
 add_library(tracksplit_stages STATIC
   aac_codec.cpp audio_block.cpp audio_model.cpp data_element.cpp ffmpeg.cpp hum_filter.cpp model_process.cpp
   noise_estimator.cpp noise_suppressor.cpp sentence.cpp sentence_stream.cpp stage_main.cpp stage_parameters.cpp
-  transcript.cpp voice_over.cpp)
+  replay_tracker.cpp transcript.cpp voice_over.cpp)
 target_link_libraries(tracksplit_stages PUBLIC
   tracksplit_aac tracksplit_net nlohmann_json::nlohmann_json PkgConfig::stage_ffmpeg)
 

@@ -2,37 +2,98 @@
 
 #include <algorithm>
 
+#include "adapters/stage/external_protocol.h"
 #include "media/stages/aac_codec.h"
+#include "media/stages/replay_tracker.h"
 #include "media/stages/sentence_stream.h"
 #include "media/stages/voice_over.h"
 
 namespace tracksplit {
 namespace {
 
+/// Passes sentences from the input packets through a model to the result packets.
+class ModelDriver {
+ public:
+  ModelDriver(std::unique_ptr<AudioModel> model, bool has_sentences, ResultWriter write_result)
+      : model_(std::move(model)),
+        has_sentences_(has_sentences),
+        write_result_(std::move(write_result)),
+        writer_(!model_->get_traits().changes_audio) {}
+
+  AudioModel& get_model() const { return *model_; }
+  bool has_sentences() const { return has_sentences_; }
+
+  /// Returns the packet without its fragment.
+  Bytes read_unit(const Unit& unit) {
+    Bytes packet = unit.payload;
+    timestamp_ = unit.timestamp;
+    tracker_.add_unit(timestamp_, reader_.is_in_sentence());
+    if (auto sentence = reader_.extract_sentence(packet, timestamp_)) input_sentences_.push_back(*sentence);
+    return packet;
+  }
+  /// Of the latest unit.
+  SourceTime get_timestamp() const { return timestamp_; }
+
+  std::vector<Sentence> process_block(AudioBlock& block) {
+    std::vector<Sentence> sentences = std::exchange(input_sentences_, {});
+    model_->process_block(block, timestamp_, sentences);
+    tracker_.observe_model(sentences, model_->get_replay_time());
+    return sentences;
+  }
+
+  void add_sentences(const std::vector<Sentence>& sentences) {
+    for (const Sentence& sentence : sentences) writer_.add_sentence(sentence);
+  }
+
+  /// What the stage holds besides the model and the fragments.
+  struct PendingSpeech {
+    bool is_audible = false;
+    SourceTime replay_time = no_replay;
+    /// The units that have been read after the result's own.
+    size_t lookahead_count = 0;
+  };
+  /// Returns whether the next result is decided together with this one.
+  bool write_result(Bytes packet, const PendingSpeech& speech) {
+    packet = writer_.embed_fragment(std::move(packet));
+    uint32_t flags = 0;
+    if (has_sentences_) {
+      const SourceTime time = std::min(
+          {speech.replay_time, writer_.get_replay_time(), reader_.is_in_sentence() ? timestamp_ : no_replay});
+      flags = tracker_.count_units(time, speech.lookahead_count) << external_replay_count_shift;
+      if (speech.is_audible || writer_.is_in_sentence()) flags |= unit_flags::continued;
+    }
+    write_result_(packet, flags);
+    return (flags & unit_flags::continued) != 0;
+  }
+
+ private:
+  std::unique_ptr<AudioModel> model_;
+  bool has_sentences_;
+  ResultWriter write_result_;
+  SentenceReader reader_;
+  SentenceWriter writer_;
+  ReplayTracker tracker_;
+  SourceTime timestamp_;
+  std::vector<Sentence> input_sentences_;
+};
+
 /// Gives the unchanged packets the sentences of a model.
 class AnnotatingStage final : public MediaStage {
  public:
-  AnnotatingStage(std::unique_ptr<AudioModel> model, ResultWriter write_result)
-      : model_(std::move(model)), write_result_(std::move(write_result)) {}
+  explicit AnnotatingStage(ModelDriver driver) : driver_(std::move(driver)) {}
 
   void process_unit(const Unit& unit) override {
-    Bytes packet = unit.payload;
-    std::vector<Sentence> sentences;
-    if (auto sentence = reader_.extract_sentence(packet, unit.timestamp)) sentences.push_back(*sentence);
+    const Bytes packet = driver_.read_unit(unit);
     AudioBlock block = decoder_.decode_block(packet);
-    model_->process_block(block, unit.timestamp, sentences);
-    for (const Sentence& sentence : sentences) writer_.add_sentence(sentence);
-    if (!unit.has_flag(unit_flags::decode_only)) write_result_(writer_.embed_fragment(packet), 0);
+    driver_.add_sentences(driver_.process_block(block));
+    if (!unit.has_flag(unit_flags::decode_only)) driver_.write_result(packet, {});
   }
 
-  void finish_stream() override { model_->finish_stream(); }
+  void finish_stream() override { driver_.get_model().finish_stream(); }
 
  private:
-  const std::unique_ptr<AudioModel> model_;
-  const ResultWriter write_result_;
+  ModelDriver driver_;
   AacDecoder decoder_;
-  SentenceReader reader_;
-  SentenceWriter writer_{true};
 };
 
 /// Encodes the samples and the speech of a model. The result of a unit decodes to the same span of time as
@@ -40,26 +101,22 @@ class AnnotatingStage final : public MediaStage {
 /// plus the model's delay. Of HE-AAC the model gets the core, and the upper band stays as it is.
 class FilteringStage final : public MediaStage {
  public:
-  FilteringStage(std::unique_ptr<AudioModel> model, StageParameters& parameters, ResultWriter write_result)
-      : model_(std::move(model)),
-        write_result_(std::move(write_result)),
+  FilteringStage(ModelDriver driver, StageParameters& parameters)
+      : driver_(std::move(driver)),
         kbps_per_channel_(parameters.take_integer("kbps_per_channel", 64, 8, 256)) {}
 
   void process_unit(const Unit& unit) override {
-    Bytes packet = unit.payload;
-    std::vector<Sentence> sentences;
-    if (auto sentence = reader_.extract_sentence(packet, unit.timestamp)) sentences.push_back(*sentence);
-    SplitAacFrame frame = splitter_.split_frame(packet);
+    SplitAacFrame frame = splitter_.split_frame(driver_.read_unit(unit));
     if (!unit.has_flag(unit_flags::decode_only)) upper_bands_.push_back(std::move(frame.upper_band));
     AudioBlock block = decoder_.decode_block(frame.core);
     if (!encoder_ || !encoder_->accepts_block(block)) {
       write_outstanding_results();
       encoder_.emplace(block.sample_rate, static_cast<int>(block.channels.size()), kbps_per_channel_);
-      packet_uses_.assign(AacEncoder::priming_packet_count + model_->get_traits().delay_block_count,
-                          PacketUse::discard);
+      packet_uses_.assign(
+          AacEncoder::priming_packet_count + driver_.get_model().get_traits().delay_block_count,
+          PacketUse::discard);
     }
-    timestamp_ = unit.timestamp;
-    encode_block(std::move(block), std::move(sentences),
+    encode_block(std::move(block),
                  unit.has_flag(unit_flags::decode_only) ? PacketUse::discard : PacketUse::result);
   }
 
@@ -67,21 +124,27 @@ class FilteringStage final : public MediaStage {
 
   void finish_stream() override {
     write_outstanding_results();
-    model_->finish_stream();
+    driver_.get_model().finish_stream();
   }
 
  private:
   /// What an encoded packet is for: priming, decode-only input and padding have no result.
   enum class PacketUse : uint8_t { result, discard };
 
-  void encode_block(AudioBlock block, std::vector<Sentence> sentences, PacketUse use) {
+  void encode_block(AudioBlock block, PacketUse use) {
     packet_uses_.push_back(use);
-    model_->process_block(block, timestamp_, sentences);
-    voice_over_.mix_speech(block, timestamp_, sentences);
-    for (const Sentence& sentence : sentences) writer_.add_sentence(sentence);
+    std::vector<Sentence> sentences = driver_.process_block(block);
+    // Speech in a replay would be discarded, and consecutive sentences are decided separately.
+    const bool may_start = !driver_.has_sentences() || (use == PacketUse::result && !is_sentence_open_);
+    voice_over_.mix_speech(block, driver_.get_timestamp(), sentences, may_start);
+    driver_.add_sentences(sentences);
     encoder_->encode_block(block, [this](std::span<const uint8_t> packet) {
       if (packet_uses_.front() == PacketUse::result) {
-        write_result_(writer_.embed_fragment(join_bands(packet, upper_bands_.front())), 0);
+        is_sentence_open_ =
+            driver_.write_result(join_bands(packet, upper_bands_.front()),
+                                 {.is_audible = voice_over_.get_idle_block_count() < packet_uses_.size(),
+                                  .replay_time = voice_over_.get_replay_time(),
+                                  .lookahead_count = upper_bands_.size() - 1});
         upper_bands_.pop_front();
       }
       packet_uses_.pop_front();
@@ -91,20 +154,16 @@ class FilteringStage final : public MediaStage {
   /// Substitutes silence for the packets that the outstanding results look ahead to.
   void write_outstanding_results() {
     while (std::ranges::count(packet_uses_, PacketUse::result) > 0)
-      encode_block(encoder_->make_silent_block(), {}, PacketUse::discard);
+      encode_block(encoder_->make_silent_block(), PacketUse::discard);
   }
 
-  const std::unique_ptr<AudioModel> model_;
-  const ResultWriter write_result_;
+  ModelDriver driver_;
   const int kbps_per_channel_;
-  SentenceReader reader_;
   BandSplitter splitter_;
   AacDecoder decoder_;
   VoiceOver voice_over_;
   std::optional<AacEncoder> encoder_;
-  SentenceWriter writer_{false};
-  /// Of the latest unit.
-  SourceTime timestamp_;
+  bool is_sentence_open_ = false;
   /// One entry for each packet that the encoder has yet to emit.
   std::deque<PacketUse> packet_uses_;
   /// One entry for each outstanding result.
@@ -116,10 +175,10 @@ class FilteringStage final : public MediaStage {
 int run_audio_model(const AudioModelFactory& create_model) {
   return run_stage_program(
       Source::audio, [&](StageStart& start, ResultWriter write_result) -> std::unique_ptr<MediaStage> {
-        std::unique_ptr<AudioModel> model = create_model(start);
-        if (!model->get_traits().changes_audio)
-          return std::make_unique<AnnotatingStage>(std::move(model), std::move(write_result));
-        return std::make_unique<FilteringStage>(std::move(model), start.parameters, std::move(write_result));
+        ModelDriver driver(create_model(start), start.has_sentences, std::move(write_result));
+        if (!driver.get_model().get_traits().changes_audio)
+          return std::make_unique<AnnotatingStage>(std::move(driver));
+        return std::make_unique<FilteringStage>(std::move(driver), start.parameters);
       });
 }
 

@@ -22,6 +22,9 @@ class AudioModel {
   /// Replaces the samples, and the sentences of the input stage that have arrived with them, by its own. Slow
   /// work belongs on another thread, and its sentences in a later call.
   virtual void process_block(AudioBlock& block, SourceTime timestamp, std::vector<Sentence>& sentences) = 0;
+  /// The time of the oldest input whose final sentence process_block has not returned yet. A sentence stage's
+  /// successor gets the input from there again.
+  virtual SourceTime get_replay_time() const { return no_replay; }
   /// No block follows. Throws if work on another thread has failed.
   virtual void finish_stream() {}
 };

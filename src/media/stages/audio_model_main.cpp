@@ -34,6 +34,7 @@ class ProgramModel final : public AudioModel {
   }
 
   Traits get_traits() const override { return traits_; }
+  SourceTime get_replay_time() const override { return replay_time_; }
 
   void process_block(AudioBlock& block, SourceTime timestamp, std::vector<Sentence>& sentences) override {
     const int64_t timestamp_us = timestamp.time_since_epoch().count();
@@ -45,6 +46,10 @@ class ProgramModel final : public AudioModel {
           fmt::format("the model answered timestamp_us={} instead of expected_timestamp_us={}",
                       answer["timestamp_us"].dump(), timestamp_us));
     }
+    const nlohmann::json& replay_from = answer["replay_from_us"];
+    if (!replay_from.is_null() && !replay_from.is_number_integer())
+      throw std::runtime_error(fmt::format("replay_from_us={} is not an integer", replay_from.dump()));
+    replay_time_ = replay_from.is_null() ? no_replay : SourceTime(Duration(replay_from.get<int64_t>()));
     if (is_filter_) read_block(block);
     for (const nlohmann::json& object : answer["sentences"]) {
       sentences.push_back(parse_sentence(object, timestamp));
@@ -105,6 +110,7 @@ class ProgramModel final : public AudioModel {
   bool is_filter_ = false;
   /// Of the mono samples that the other modes get.
   int sample_rate_ = 0;
+  SourceTime replay_time_ = no_replay;
   Resampler resampler_;
 };
 

@@ -27,6 +27,9 @@ struct Speech {
   bool operator==(const Speech&) const = default;
 };
 
+/// The replay time of a stage that has finished all of its input.
+inline constexpr SourceTime no_replay = SourceTime::max();
+
 /// The annotation that audio stages pass to each other.
 struct Sentence : TimedText {
   /// If false, the next sentence is a longer version of this one.
@@ -35,6 +38,8 @@ struct Sentence : TimedText {
   std::vector<TimedText> words;
   /// To be spoken over the audio, which also sets the times. It is not passed on.
   Speech speech;
+  /// The input from this time on produces the sentence again. It is not passed on.
+  SourceTime replay_time = no_replay;
 
   bool operator==(const Sentence&) const = default;
 };

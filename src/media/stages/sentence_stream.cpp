@@ -43,6 +43,12 @@ Bytes SentenceWriter::embed_fragment(Bytes packet) {
   return *result;
 }
 
+SourceTime SentenceWriter::get_replay_time() const {
+  SourceTime time = no_replay;
+  for (const Sentence& sentence : sentences_) time = std::min(time, sentence.replay_time);
+  return time;
+}
+
 std::optional<Sentence> SentenceReader::extract_sentence(Bytes& packet, SourceTime timestamp) {
   std::optional<Sentence> sentence;
   if (std::optional<Transcript> transcript = extract_transcript(packet)) {

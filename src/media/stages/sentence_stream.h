@@ -19,6 +19,9 @@ class SentenceWriter {
   void add_sentence(const Sentence& sentence);
   /// Returns `packet` with the next fragment, if there is one and it fits.
   Bytes embed_fragment(Bytes packet);
+  bool is_in_sentence() const { return fragment_index_ != 0; }
+  /// The earliest of the sentences that it holds.
+  SourceTime get_replay_time() const;
 
  private:
   const bool adds_transcripts_;
@@ -33,6 +36,7 @@ class SentenceReader {
   /// Removes its fragment from `packet`, and returns the sentence that this completes. Malformed and
   /// incomplete ones are skipped, because the packet may be a publisher's own or follow a fallback.
   std::optional<Sentence> extract_sentence(Bytes& packet, SourceTime timestamp);
+  bool is_in_sentence() const { return !json_.empty(); }
 
  private:
   std::string json_;

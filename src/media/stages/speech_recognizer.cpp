@@ -17,6 +17,8 @@ constexpr size_t resumption_chunk_count = 10;
 constexpr int chunks_per_partial_text = 10;
 /// Speech without a pause is cut here, which bounds the lag of a translation and the size of the search.
 constexpr int max_chunks_per_utterance = 80;
+/// The decoder reports speech only some time after its start, and then uses the audio before it too.
+constexpr Duration speech_detection_time = 400ms;
 
 using Decoder = std::unique_ptr<ps_decoder_t, decltype(&ps_free)>;
 
@@ -111,6 +113,7 @@ void SpeechRecognizer::stop_recognition() {
 
 std::vector<Sentence> SpeechRecognizer::take_sentences() {
   const std::lock_guard lock(mutex_);
+  replay_time_ = recognized_end_;
   return std::exchange(sentences_, {});
 }
 
@@ -133,6 +136,7 @@ void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
     std::optional<Sentence> sentence = read_hypothesis(*decoder, origin, is_final);
     const std::lock_guard lock(mutex_);
     if (sentence) sentences_.push_back(std::move(*sentence));
+    if (is_final) recognized_end_ = origin + decoded_duration;
   };
   ps_start_stream(decoder.get());
   ps_start_utt(decoder.get());
@@ -149,8 +153,10 @@ void SpeechRecognizer::recognize_until_stopped(const std::stop_token& stop) {
     decoded_duration += Duration(1s) * std::ssize(chunk->samples) / model_sample_rate;
     ps_process_raw(decoder.get(), chunk->samples.data(), chunk->samples.size(), FALSE, FALSE);
     const bool is_speech = ps_get_in_speech(decoder.get()) != 0;
-    if (!is_speech && utterance_chunk_count == 0) continue;
-    if (!is_speech || ++utterance_chunk_count == max_chunks_per_utterance) {
+    if (!is_speech && utterance_chunk_count == 0) {
+      const std::lock_guard lock(mutex_);
+      recognized_end_ = std::max(recognized_end_, chunk->timestamp - speech_detection_time);
+    } else if (!is_speech || ++utterance_chunk_count == max_chunks_per_utterance) {
       end_utterance();
     } else if (utterance_chunk_count % chunks_per_partial_text == 0) {
       report_text(false);

@@ -22,6 +22,8 @@ class SpeechRecognizer {
   void add_audio(const AudioBlock& block, SourceTime timestamp);
   /// An utterance yields about one sentence per second while it grows, and a final one with its words.
   std::vector<Sentence> take_sentences();
+  /// Where the audio begins whose final sentence has not been taken.
+  SourceTime get_replay_time() const { return replay_time_; }
   /// Waits for the model to load, and throws if the recognizer has failed.
   void stop_recognition();
 
@@ -44,11 +46,14 @@ class SpeechRecognizer {
   const size_t max_queued_chunk_count_;
   Resampler resampler_;
   Chunk partial_chunk_;
+  SourceTime replay_time_ = no_replay;
   std::mutex mutex_;
   std::condition_variable_any change_signal_;
   std::deque<Chunk> chunks_;
   /// Bounded by `chunks_`, if they are taken after each block.
   std::vector<Sentence> sentences_;
+  /// The audio before it is silence, or has its final sentence.
+  SourceTime recognized_end_ = SourceTime::min();
   std::exception_ptr error_;
   std::jthread thread_;
 };

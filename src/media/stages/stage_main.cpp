@@ -110,7 +110,7 @@ class AnswerSequencer {
     ++decode_only_counts_.back();
   }
 
-  void write_result(std::span<const uint8_t> payload, uint8_t flags) {
+  void write_result(std::span<const uint8_t> payload, uint32_t flags) {
     const std::scoped_lock lock(mutex_);
     if (decode_only_counts_.empty()) throw std::logic_error("the stage has more results than live units");
     write_answer(payload, flags);
@@ -119,7 +119,7 @@ class AnswerSequencer {
   }
 
  private:
-  void write_answer(std::span<const uint8_t> payload, uint8_t flags) {
+  void write_answer(std::span<const uint8_t> payload, uint32_t flags) {
     if (!answers_.write_answer(payload, flags)) throw std::runtime_error("cannot write to standard output");
   }
 
@@ -135,7 +135,8 @@ void serve_lease(Source source, const MediaStageFactory& create_stage, AnswerStr
   const bool has_annotations = start_line.value("has_annotations", false);
   StageStart start{.language = start_line.at("language"),
                    .parameters = StageParameters(start_line.at("parameters")),
-                   .is_analyser = start_line.contains("lane")};
+                   .is_analyser = start_line.contains("lane"),
+                   .has_sentences = start_line.value("has_sentences", false)};
   const std::unique_ptr<MediaStage> stage =
       create_stage(start, std::bind_front(&AnswerSequencer::write_result, &sequencer));
   start.parameters.reject_unused_keys();

@@ -20,10 +20,12 @@ struct StageStart {
   StageParameters parameters;
   /// The lease is a lane of a stage whose results another video stage reads as annotations.
   bool is_analyser = false;
+  /// See StageConfig::max_replay_time.
+  bool has_sentences = false;
 };
 
-/// Sends the result of the oldest unanswered live unit.
-using ResultWriter = std::function<void(std::span<const uint8_t> payload, uint8_t flags)>;
+/// Sends the result of the oldest unanswered live unit, with the flags of ExternalOutputHeader.
+using ResultWriter = std::function<void(std::span<const uint8_t> payload, uint32_t flags)>;
 
 /// A serial, stateful transformation of one track. Any exception fails the lease with its message.
 class MediaStage {

@@ -17,6 +17,7 @@ class TranscribeModel final : public AudioModel {
     sentences = recognizer_.take_sentences();
   }
 
+  SourceTime get_replay_time() const override { return recognizer_.get_replay_time(); }
   void finish_stream() override { recognizer_.stop_recognition(); }
 
  private:

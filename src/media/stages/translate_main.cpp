@@ -32,15 +32,16 @@ class TranslateModel final : public AudioModel {
     return {.delay_block_count = suppressor_ ? NoiseSuppressor::delay_block_count : 0};
   }
 
-  void process_block(AudioBlock& block, SourceTime, std::vector<Sentence>& sentences) override {
+  void process_block(AudioBlock& block, SourceTime timestamp, std::vector<Sentence>& sentences) override {
     if (suppressor_) suppressor_->suppress_noise(block);
     for (Sentence& sentence : std::exchange(sentences, {})) {
-      if (sentence.is_final) queue_.add_text(std::move(sentence.text));
+      if (sentence.is_final) queue_.add_text(std::move(sentence.text), timestamp);
     }
     if (auto translation = queue_.take_translation(Duration(1s) * samples_per_packet / block.sample_rate))
       sentences.push_back(std::move(*translation));
   }
 
+  SourceTime get_replay_time() const override { return queue_.get_replay_time(); }
   void finish_stream() override { queue_.finish_translation(); }
 
  private:

@@ -19,8 +19,10 @@ TranslationQueue::TranslationQueue(TranslatorConfig config, StageParameters& par
   start_translation("hello");
 }
 
-void TranslationQueue::add_text(std::string text) {
-  if (texts_.size() < max_waiting_count) texts_.push_back(std::move(text));
+void TranslationQueue::add_text(std::string text, SourceTime arrival_time) {
+  if (texts_.size() >= max_waiting_count) return;
+  texts_.push_back(std::move(text));
+  arrival_times_.push_back(arrival_time);
 }
 
 std::optional<Sentence> TranslationQueue::take_translation(Duration duration) {
@@ -33,6 +35,7 @@ std::optional<Sentence> TranslationQueue::take_translation(Duration duration) {
       return std::nullopt;
     }
     sentence = translation_.get();
+    if (!is_self_test_) arrival_times_.pop_front();
     if (std::exchange(is_self_test_, false) || sentence->speech.samples.empty()) sentence.reset();
   }
   if (!texts_.empty()) {

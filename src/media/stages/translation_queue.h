@@ -14,7 +14,9 @@ class TranslationQueue {
   TranslationQueue(TranslatorConfig config, StageParameters& parameters);
 
   /// Skips `text` if too many sentences are waiting.
-  void add_text(std::string text);
+  void add_text(std::string text, SourceTime arrival_time);
+  /// The `arrival_time` of the first text whose translation has not been taken.
+  SourceTime get_replay_time() const { return arrival_times_.empty() ? no_replay : arrival_times_.front(); }
   /// The audio has advanced by `duration`. Audio that is far ahead of real time waits for a translation until
   /// that is `max_lag_ms` old; other audio never waits. Throws if a translation has failed.
   std::optional<Sentence> take_translation(Duration duration);
@@ -28,6 +30,8 @@ class TranslationQueue {
   const std::chrono::seconds max_lead_;
   SpeechTranslator translator_;
   std::deque<std::string> texts_;
+  /// Of the translation in progress and of `texts_`.
+  std::deque<SourceTime> arrival_times_;
   std::future<Sentence> translation_;
   bool is_self_test_ = true;
   std::chrono::steady_clock::time_point translation_start_time_;

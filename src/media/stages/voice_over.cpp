@@ -16,10 +16,13 @@ Duration get_duration(size_t sample_count, int sample_rate) {
 
 }  // namespace
 
-void VoiceOver::mix_speech(AudioBlock& block, SourceTime timestamp, std::vector<Sentence>& sentences) {
+void VoiceOver::mix_speech(AudioBlock& block, SourceTime timestamp, std::vector<Sentence>& sentences,
+                           bool may_start) {
   if (std::exchange(sample_rate_, block.sample_rate) != block.sample_rate) samples_.clear();
   queue_sentences(sentences);
-  if (samples_.empty() && !waiting_sentences_.empty()) sentences.push_back(start_sentence(timestamp));
+  if (may_start && samples_.empty() && !waiting_sentences_.empty())
+    sentences.push_back(start_sentence(timestamp));
+  idle_block_count_ = samples_.empty() ? idle_block_count_ + 1 : 0;
   const float gain_step = 1 / (gain_ramp_seconds * block.sample_rate);
   for (size_t index = 0; index < samples_per_packet; ++index) {
     const bool is_speaking = !samples_.empty() || !waiting_sentences_.empty();

@@ -21,6 +21,13 @@ struct ChannelDescription {
   std::vector<std::string> edges;
 };
 
+/// Precedes ChannelDescription if some outputs run behind the others.
+struct OutputDelays {
+  static constexpr MessageType type = 34;
+  /// In the order of ChannelDescription::outputs.
+  std::vector<uint32_t> delays_ms;
+};
+
 struct TrackHeader {
   static constexpr MessageType type = 31;
   Source source = Source::video;

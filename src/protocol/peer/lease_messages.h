@@ -130,12 +130,15 @@ struct SharedWork {
 /// Results of a lease may arrive in any order.
 struct WorkResult {
   static constexpr MessageType type = 405;
+  static constexpr size_t base_field_count = 5;
   LeaseKey lease;
   Position position{};
-  /// Any of unit_flags::stage_result.
+  /// Any of unit_flags::stage_result and unit_flags::continued.
   uint8_t flags = 0;
   uint32_t checksum = 0;
   Bytes payload;
+  /// See DecisionRecord.
+  uint16_t replay_count = 0;
 };
 
 /// Asks for LeaseWarm once all earlier decode-only units have been consumed.

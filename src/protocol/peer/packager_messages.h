@@ -16,9 +16,11 @@ struct FeedDescription {
   std::vector<std::string> languages;
   std::string source_language;
   bool has_per_language_captions = false;
-  /// The first bundle of the output that the edge has not released.
+  /// The first bundle that the edge has not released, of the output or else of the most delayed one.
   BundleIndex released_end = 0;
   std::vector<std::string> source_caption_outputs;
+  /// See SubscribeAccepted.
+  std::vector<Duration> output_delays;
 };
 
 /// What operators have stopped or revoked.

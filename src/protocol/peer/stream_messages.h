@@ -135,11 +135,14 @@ struct MergerLag {
 /// Subscribes to all outputs of a channel. A link may hold several subscriptions to one channel.
 struct Subscribe {
   static constexpr MessageType type = 320;
+  static constexpr size_t base_field_count = 3;
   StreamKey stream;
   /// Empty starts at the latest join point.
   std::optional<BundleIndex> first_bundle;
   /// The subscriber needs no bundle from this index on, and closes the stream when it has the earlier ones.
   std::optional<BundleIndex> end_bundle;
+  /// Optional, by output: the subscriber has the parts before this bundle. The lowest is `first_bundle`.
+  std::vector<BundleIndex> next_bundles;
 };
 
 /// The viewers that a live subscription serves, also through relays. Sent when that number has changed, at
@@ -153,11 +156,17 @@ inline constexpr Duration audience_report_interval = 1s;
 
 struct SubscribeAccepted {
   static constexpr MessageType type = 321;
+  static constexpr size_t base_field_count = 4;
   StreamKey stream;
   BundleIndex first_bundle = 0;
   MediaFormat format = MediaFormat::synthetic;
   /// In the order of AudioPart::output_index.
   std::vector<std::string> languages;
+  /// By output: what it adds to VideoPart::hold_time. Empty if no output is delayed.
+  std::vector<Duration> output_delays;
+  /// If the subscription starts early for a delayed output: the bundle after the latest join point. New
+  /// viewers wait until the edge has reached it.
+  BundleIndex backlog_end = 0;
 };
 
 /// Sent once per bundle, in order, before the bundle's first AudioPart.
@@ -170,7 +179,8 @@ struct VideoPartOf {
   bool is_join_point = false;
   /// The frames are the raw input of a privacy stage.
   bool is_private = false;
-  /// How long the edge holds the bundle to reach the channel's playout delay.
+  /// How long the edge holds the bundle to reach the channel's playout delay. With output delays, it is
+  /// negative if that time has passed.
   Duration hold_time{};
   Body body;
 };

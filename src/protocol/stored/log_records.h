@@ -90,6 +90,7 @@ struct GrantRecord {
 
 /// The one outcome of a unit on a track. A fallback has the zero epoch and no payload, and ends the lease.
 struct DecisionRecord {
+  static constexpr size_t base_field_count = 7;
   TrackIndex track = 0;
   FallbackReason fallback_reason = FallbackReason::none;
   uint8_t flags = 0;
@@ -97,6 +98,8 @@ struct DecisionRecord {
   Position position{};
   Epoch epoch;
   Bytes payload;
+  /// A lease that starts at the next position first gets this many units as decode-only.
+  uint16_t replay_count = 0;
 };
 
 struct EndRecord {

@@ -59,6 +59,15 @@ BundleCache::BundleCache(BundleIndex first_index, size_t output_count, MediaForm
       first_index_(first_index),
       outputs_(output_count, {first_index, first_index, first_index == 0 ? 0 : no_join_point}) {}
 
+void BundleCache::set_output_delays(const std::vector<Duration>& delays, BundleIndex backlog_end) {
+  if (!delays.empty() && delays.size() != outputs_.size()) {
+    throw ProtocolError(
+        fmt::format("delay_count={} differs from output_count={}", delays.size(), outputs_.size()));
+  }
+  output_delays_ = delays;
+  backlog_end_ = backlog_end;
+}
+
 bool BundleCache::add_video(const EncodedVideoPart& part, Instant now) {
   if (part.index < get_video_end()) return false;
   if (part.index > get_video_end()) {
@@ -69,9 +78,11 @@ bool BundleCache::add_video(const EncodedVideoPart& part, Instant now) {
               .frame_prefixes = std::vector<Bytes>(outputs_.size())};
   split_video(entry, part);
   byte_count_ += entries_.emplace_back(std::move(entry)).get_video_size();
-  for (Output& output : outputs_) {
+  for (size_t index = 0; index < outputs_.size() && part.is_join_point; ++index) {
     // The cache's first join point applies before its release, because new viewers have no earlier one.
-    if (part.is_join_point && output.join_point == no_join_point) output.join_point = part.index;
+    if (outputs_[index].join_point == no_join_point ||
+        (part.index < backlog_end_ && get_release_time(entries_.back(), index) <= now))
+      outputs_[index].join_point = part.index;
   }
   return true;
 }
@@ -120,18 +131,20 @@ bool BundleCache::release_bundles(size_t output_index, Instant now) {
   const BundleIndex previous_end = output.released_end;
   for (; output.released_end < output.received_end; ++output.released_end) {
     Entry& entry = entries_[output.released_end - first_index_];
-    if (entry.release_time > now) break;
+    if (get_release_time(entry, output_index) > now) break;
     entry.last_release_time = now;
-    if (entry.is_join_point) output.join_point = output.released_end;
+    if (entry.is_join_point) output.join_point = std::max(output.join_point, output.released_end);
   }
   return output.released_end != previous_end;
 }
 
 std::optional<Instant> BundleCache::get_next_release_time() const {
   std::optional<Instant> result;
-  for (const Output& output : outputs_) {
+  for (size_t index = 0; index < outputs_.size(); ++index) {
+    const Output& output = outputs_[index];
     if (output.released_end == output.received_end) continue;
-    result = std::min(result.value_or(Instant::max()), get_entry(output.released_end).release_time);
+    result =
+        std::min(result.value_or(Instant::max()), get_release_time(get_entry(output.released_end), index));
   }
   return result;
 }
@@ -208,6 +221,7 @@ BundleIndex BundleCache::get_complete_end() const {
 }
 
 std::optional<BundleIndex> BundleCache::find_join_point(size_t output_index) const {
+  if (get_video_end() < backlog_end_) return std::nullopt;
   const BundleIndex join_point = outputs_[output_index].join_point;
   return join_point != no_join_point && join_point >= first_index_ ? std::optional(join_point) : std::nullopt;
 }

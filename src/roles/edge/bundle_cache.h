@@ -51,6 +51,10 @@ class BundleCache {
   };
 
   BundleCache(BundleIndex first_index, size_t output_count, MediaFormat format);
+  /// Takes the fields of SubscribeAccepted, before the first part.
+  void set_output_delays(const std::vector<Duration>& delays, BundleIndex backlog_end);
+  /// Empty if no output is delayed.
+  const std::vector<Duration>& get_output_delays() const { return output_delays_; }
 
   /// These return false for a duplicate, and throw ProtocolError for a part that skips an index.
   bool add_video(const EncodedVideoPart& part, Instant now);
@@ -99,6 +103,9 @@ class BundleCache {
     BundleIndex join_point = no_join_point;
   };
 
+  Instant get_release_time(const Entry& entry, size_t output_index) const {
+    return entry.release_time + (output_delays_.empty() ? 0us : output_delays_[output_index]);
+  }
   /// Fills in the entry's video.
   void split_video(Entry& entry, const EncodedVideoPart& part);
 
@@ -107,6 +114,8 @@ class BundleCache {
   BundleIndex first_index_;
   std::deque<Entry> entries_;
   std::vector<Output> outputs_;
+  std::vector<Duration> output_delays_;
+  BundleIndex backlog_end_ = 0;
   size_t byte_count_ = 0;
 };
 

@@ -27,6 +27,11 @@ Subscribe Feed::make_subscription(uint64_t serial) const {
     subscription.end_bundle = range_->end;
   }
   if (cache_) subscription.first_bundle = cache_->get_complete_end();
+  if (cache_ && !cache_->get_output_delays().empty()) {
+    // Otherwise the other outputs would wait for seconds of parts that the cache already has.
+    for (size_t index = 0; index < languages_.size(); ++index)
+      subscription.next_bundles.push_back(cache_->get_received_end(index));
+  }
   return subscription;
 }
 
@@ -42,6 +47,10 @@ void Feed::handle_message(const SubscribeAccepted& accepted) {
   }
   if (cache_) return handle_message(OutputSuspension{});
   cache_.emplace(accepted.first_bundle, output_count, accepted.format);
+  cache_->set_output_delays(accepted.output_delays, accepted.backlog_end);
+  for (size_t index = 0; index < accepted.output_delays.size(); ++index) {
+    if (accepted.output_delays[index] > 0us) delayed_suspension_reasons_.try_emplace(index);
+  }
   format_ = accepted.format;
   languages_ = accepted.languages;
   notify_all_readers();
@@ -69,7 +78,29 @@ void Feed::handle_message(const EncodedAudioPart& part) {
 }
 
 void Feed::handle_message(const OutputSuspension& suspension) {
-  if (std::exchange(suspension_reason_, suspension.reason) != suspension.reason) notify_all_readers();
+  if (std::exchange(suspension_reason_, suspension.reason) == suspension.reason) return;
+  for (const auto& [index, reason] : delayed_suspension_reasons_)
+    suspension_changes_.emplace(runtime_.now() + cache_->get_output_delays()[index],
+                                std::pair(index, suspension.reason));
+  apply_delayed_suspensions();
+}
+
+void Feed::apply_delayed_suspensions() {
+  auto change = suspension_changes_.begin();
+  for (; change != suspension_changes_.end() && change->first <= runtime_.now();
+       change = suspension_changes_.erase(change))
+    delayed_suspension_reasons_[change->second.first] = change->second.second;
+  if (change != suspension_changes_.end()) {
+    if (!suspension_timer_)
+      suspension_timer_ = runtime_.create_timer([this] { apply_delayed_suspensions(); });
+    suspension_timer_->start_at(change->first);
+  }
+  notify_all_readers();
+}
+
+const std::string& Feed::get_suspension_reason(size_t output_index) const {
+  const auto found = delayed_suspension_reasons_.find(output_index);
+  return found != delayed_suspension_reasons_.end() ? found->second : suspension_reason_;
 }
 
 void Feed::handle_message(const OutputEnded& ended) {

@@ -86,6 +86,8 @@ class Feed {
   bool has_salvage() const { return has_salvage_; }
   /// See ChannelSuspension.
   const std::string& get_suspension_reason() const { return suspension_reason_; }
+  /// The same, as of the output's delay ago.
+  const std::string& get_suspension_reason(size_t output_index) const;
   /// More bundles are expected, so the feed needs a subscription.
   bool is_incomplete() const;
   const std::optional<Error>& get_error() const { return error_; }
@@ -101,6 +103,7 @@ class Feed {
   void notify_all_readers();
   void handle_progress();
   void release_bundles();
+  void apply_delayed_suspensions();
 
   Runtime& runtime_;
   ChannelId channel_;
@@ -117,6 +120,11 @@ class Feed {
   bool is_interrupted_ = false;
   bool has_salvage_ = false;
   std::string suspension_reason_;
+  /// By output, if it is delayed.
+  std::map<size_t, std::string> delayed_suspension_reasons_;
+  /// Their future values.
+  std::multimap<Instant, std::pair<size_t, std::string>> suspension_changes_;
+  std::unique_ptr<Timer> suspension_timer_;
   std::optional<Error> error_;
   FeedStatus status_;
   Instant last_progress_time_;

@@ -34,7 +34,7 @@ class RelayServer::Subscriber final : public FeedReader {
       const std::optional<BundleIndex> first_index = find_first_index(*cache);
       if (!first_index && !feed_.is_ended()) return;
       if (first_index < cache->get_first_index()) return close("the relay does not cache first_bundle");
-      accept(*first_index);
+      accept(*cache, *first_index);
     }
     if (std::ranges::min(next_audio_) < cache->get_first_index()) return close("the subscriber is too slow");
 
@@ -42,11 +42,13 @@ class RelayServer::Subscriber final : public FeedReader {
       // Audio goes out as soon as it can, so that a backlog does not put all video first.
       send_audio(*cache);
       const BundleCache::Entry& entry = cache->get_entry(next_video_);
-      link_.send(EncodedVideoPart{.stream = subscription_.stream,
-                                  .index = next_video_,
-                                  .is_join_point = entry.is_join_point,
-                                  .hold_time = std::max(entry.release_time - server_.runtime_.now(), 0us),
-                                  .body = {entry.get_video(all_renditions)}});
+      const Duration hold_time = entry.release_time - server_.runtime_.now();
+      link_.send(EncodedVideoPart{
+          .stream = subscription_.stream,
+          .index = next_video_,
+          .is_join_point = entry.is_join_point,
+          .hold_time = cache->get_output_delays().empty() ? std::max(hold_time, 0us) : hold_time,
+          .body = {entry.get_video(all_renditions)}});
     }
     send_audio(*cache);
     const std::string& reason = feed_.get_suspension_reason();
@@ -79,11 +81,16 @@ class RelayServer::Subscriber final : public FeedReader {
     return index;
   }
 
-  void accept(BundleIndex first_index) {
+  void accept(const BundleCache& cache, BundleIndex first_index) {
     next_video_ = first_index;
     next_audio_.assign(feed_.get_languages().size(), first_index);
-    link_.send(
-        SubscribeAccepted{subscription_.stream, first_index, feed_.get_format(), feed_.get_languages()});
+    SubscribeAccepted accepted{subscription_.stream, first_index, feed_.get_format(), feed_.get_languages(),
+                               cache.get_output_delays()};
+    for (size_t output = 0; output < accepted.output_delays.size(); ++output) {
+      if (const auto join_point = cache.find_join_point(output); join_point > first_index)
+        accepted.backlog_end = std::max(accepted.backlog_end, *join_point + 1);
+    }
+    link_.send(accepted);
   }
 
   void send_audio(const BundleCache& cache) {

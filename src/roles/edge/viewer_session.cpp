@@ -221,7 +221,7 @@ bool ViewerSession::read_feed() {
     if (!is_accepted_ && !accept_request()) {
       return state_ == State::watching && status.is_abandoned && move_to_successor();
     }
-    if (writer_.is_suspended()) writer_.announce_suspension(*feed_);
+    if (writer_.is_suspended()) writer_.announce_suspension(*feed_, output_index_);
     TRACKSPLIT_CHECK(is_admitted_ && is_accepted_ && write_group_ == nullptr);
     const bool has_sent = writer_.send_bundles(*feed_, output_index_, *next_bundle_);
     if (writer_.is_blocked()) return false;
@@ -230,7 +230,7 @@ bool ViewerSession::read_feed() {
     if (write_group_ != nullptr) return false;
     if (feed_->get_range() && *next_bundle_ >= feed_->get_range()->end) return true;
     if (*next_bundle_ < cache->get_received_end(output_index_)) return false;
-    writer_.announce_suspension(*feed_);
+    writer_.announce_suspension(*feed_, output_index_);
     if (feed_->is_ended()) {
       if (find_successor() != nullptr) return move_to_successor();
       if (feed_->is_interrupted() && may_continue()) return false;

@@ -32,6 +32,9 @@ void ViewerWriter::send_channel_description(const Feed& feed, const std::string&
     description.source_language = channel->source_language;
   for (const std::string& language : feed.get_languages())
     description.outputs.push_back({language, feed.get_cache()->is_untranslated(description.outputs.size())});
+  OutputDelays delays;
+  for (const Duration delay : feed.get_cache()->get_output_delays()) delays.delays_ms.push_back(delay / 1ms);
+  if (!delays.delays_ms.empty()) send_message(delays);
   send_message(description);
   if (feed.get_format() == MediaFormat::h264_aac)
     connection_.send_encoded(FragmentCache::get_default_audio_header());
@@ -41,16 +44,22 @@ void ViewerWriter::send_channel_description(const Feed& feed, const std::string&
 void ViewerWriter::send_feed_description(const Feed& feed, size_t output_index) {
   const ChannelEntry* channel = context_.directory.find_channel(feed.get_channel());
   if (channel == nullptr || std::exchange(is_feed_described_, true)) return;
+  const BundleCache& cache = *feed.get_cache();
+  const std::vector<Duration>& delays = cache.get_output_delays();
+  if (!delays.empty()) output_index = std::ranges::max_element(delays) - delays.begin();
+  // A new feed may not have released the delayed output's first bundles yet.
+  const BundleIndex min_end = delays.empty() ? 0 : cache.find_join_point(output_index).value_or(0) + 1;
   send_message(FeedDescription{.cluster_id = context_.directory.get_cluster_id(),
                                .languages = feed.get_languages(),
                                .source_language = channel->source_language,
                                .has_per_language_captions = channel->has_per_language_captions,
-                               .released_end = feed.get_cache()->get_released_end(output_index),
-                               .source_caption_outputs = channel->source_caption_outputs});
+                               .released_end = std::max(cache.get_released_end(output_index), min_end),
+                               .source_caption_outputs = channel->source_caption_outputs,
+                               .output_delays = delays});
 }
 
-void ViewerWriter::announce_suspension(const Feed& feed) {
-  const std::string& reason = feed.get_suspension_reason();
+void ViewerWriter::announce_suspension(const Feed& feed, size_t output_index) {
+  const std::string& reason = feed.get_suspension_reason(output_index);
   if (std::exchange(is_suspended_, !reason.empty()) == reason.empty())
     send_message(ChannelSuspension{reason});
 }

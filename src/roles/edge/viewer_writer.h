@@ -25,7 +25,7 @@ class ViewerWriter {
   /// Sends released bundles and advances `next_bundle` over them. Returns whether it sent any.
   bool send_bundles(Feed& feed, size_t output_index, BundleIndex& next_bundle);
   /// Sends ChannelSuspension if the channel was suspended or has resumed since the previous call.
-  void announce_suspension(const Feed& feed);
+  void announce_suspension(const Feed& feed, size_t output_index);
   void send_heartbeat_if_due();
 
   void clear_blocked() { is_blocked_ = false; }

@@ -13,9 +13,9 @@ constexpr size_t max_member_count = 256;
 constexpr size_t max_write_size = 1024 * 1024;
 constexpr size_t prefetch_distance = 8;
 
-bool is_healthy(const Feed& feed) {
-  return !feed.get_range() && !feed.get_error() && !feed.is_ended() && feed.get_suspension_reason().empty() &&
-         feed.get_status() == FeedStatus{};
+bool is_healthy(const Feed& feed, size_t output_index) {
+  return !feed.get_range() && !feed.get_error() && !feed.is_ended() &&
+         feed.get_suspension_reason(output_index).empty() && feed.get_status() == FeedStatus{};
 }
 
 bool has_backlog(const Connection& connection) {
@@ -40,7 +40,7 @@ WriteGroup::WriteGroup(WriteGroupPool& pool, Feed& feed, size_t output_index, Vi
 
 void WriteGroup::handle_feed_change() {
   const BundleCache& cache = *feed_.get_cache();
-  if (!is_healthy(feed_) || next_bundle_ < cache.get_first_index())
+  if (!is_healthy(feed_, output_index_) || next_bundle_ < cache.get_first_index())
     return release_members(std::exchange(entries_, {}));
   const BundleIndex end = cache.get_released_end(output_index_);
   if (next_bundle_ == end) return send_heartbeats();
@@ -125,7 +125,7 @@ void WriteGroup::release_members(const std::vector<Entry>& entries) {
 
 WriteGroup* WriteGroupPool::add_member(WriteGroup::Member& member, Connection& connection, Feed& feed,
                                        size_t output_index, ViewerProtocol protocol, bool is_adaptive) {
-  if (!is_healthy(feed) || has_backlog(connection)) return nullptr;
+  if (!is_healthy(feed, output_index) || has_backlog(connection)) return nullptr;
   std::list<WriteGroup>& groups = groups_[&feed];
   auto group = std::ranges::find_if(groups, [&](const WriteGroup& candidate) {
     return candidate.output_index_ == output_index && candidate.protocol_ == protocol &&

@@ -9,6 +9,7 @@ ChannelLeader::ChannelLeader(LeaseContext& context, ReplicaDriver& driver, Playo
       clock_(clock),
       state_(std::move(state)),
       inherited_index_(driver.get_log().get_last_index()),
+      delayed_output_count_(count_delayed_outputs(state_.get_config())),
       output_meter_(state_.get_config().request, context.histograms),
       attribution_(state_, context.late_frames),
       outputs_(runtime_, driver.get_log(), driver.get_work_budget(), clock,
@@ -44,7 +45,7 @@ void ChannelLeader::append(Record record) {
   // it releases a bundle.
   if (const auto* logged = std::get_if<UnitRecord>(&record)) {
     output_meter_.observe_unit(logged->unit, runtime_.now());
-    attribution_.observe_unit(logged->unit, input_.get_ingest(), runtime_.now());
+    if (has_undelayed_output()) attribution_.observe_unit(logged->unit, input_.get_ingest(), runtime_.now());
   } else if (!std::holds_alternative<DecisionRecord>(record)) {
     if (std::holds_alternative<TimestampOffsetRecord>(record)) attribution_.restart_baselines();
     replica_.request_commit();
@@ -64,18 +65,25 @@ void ChannelLeader::apply_replica_entries() {
 
 void ChannelLeader::apply_record(const Record& record) {
   const LogIndex index = state_.get_next_index();
-  const SourceTime output_time = state_.get_outputs().slowest_time;
+  const SourceTime slowest_time = state_.get_outputs().slowest_time;
+  std::optional<SourceTime> fastest_time;
   state_.apply_record(record, releases_);
   for (Release& release : releases_) {
     if (std::holds_alternative<EndRelease>(release)) finish_index_ = index;
-    if (const auto* video = std::get_if<VideoRelease>(&release)) output_meter_.observe_frame(*video);
+    if (const auto* video = std::get_if<VideoRelease>(&release)) {
+      output_meter_.observe_frame(*video);
+      fastest_time = video->timestamp;
+    }
     outputs_.enqueue_releases(index, std::move(release));
     replica_.request_commit();
   }
   releases_.clear();
-  if (state_.get_outputs().slowest_time == output_time) return;
-  output_meter_.observe_release(index, state_.get_outputs().slowest_time);
-  attribution_.observe_release(index, state_.get_outputs().slowest_time, runtime_.now());
+  // A delayed output is released in bursts, which viewers do not notice.
+  if (delayed_output_count_ > 0 ? !fastest_time : state_.get_outputs().slowest_time == slowest_time) return;
+  const SourceTime output_time =
+      delayed_output_count_ > 0 ? *fastest_time : state_.get_outputs().slowest_time;
+  output_meter_.observe_release(index, output_time);
+  if (has_undelayed_output()) attribution_.observe_release(index, output_time, runtime_.now());
 }
 
 bool ChannelLeader::process_input(bool can_admit) {

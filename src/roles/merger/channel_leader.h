@@ -56,6 +56,7 @@ class ChannelLeader {
   void append(Record record);
   /// Applies the membership changes that the replica has appended by itself.
   void apply_replica_entries();
+  bool has_undelayed_output() const { return delayed_output_count_ < state_.get_config().outputs.size(); }
   void apply_record(const Record& record);
 
   Runtime& runtime_;
@@ -66,6 +67,7 @@ class ChannelLeader {
   LogIndex inherited_index_;
   std::optional<LogIndex> finish_index_;
   std::vector<Release> releases_;
+  const size_t delayed_output_count_;
   OutputMeter output_meter_;
   DelayAttribution attribution_;
   LeaseMeter lease_meter_;

@@ -51,7 +51,7 @@ void HostedChannel::update_entry(const ChannelEntry& entry) {
 
 void HostedChannel::observe_arrivals(const Append& message) {
   const ChannelConfig& config = replica_.get_log().get_config();
-  if (config.request.playout_delay == 0us) return;
+  if (!clock_.is_needed(config)) return;
   for (const LogEntry& entry : decode_entries(message.suffix.entries)) {
     clock_.observe_record(config, entry.record, replica_context_.runtime.now());
   }
@@ -75,8 +75,8 @@ void HostedChannel::continue_rebuild() {
   const StoredLog& log = driver_.get_log();
   led_term_ = replica_.get_term();
   if (rebuild_ == nullptr) {
-    rebuild_ = LogReplay::create(log, std::numeric_limits<BundleIndex>::max(), log.get_last_index(),
-                                 handlers_.request_flush);
+    rebuild_ = LogReplay::create(log, std::array{std::numeric_limits<BundleIndex>::max()},
+                                 log.get_last_index(), handlers_.request_flush);
     // After a restart, each edge's subscription would otherwise read the same entries from disk again.
     if (rebuild_ != nullptr) rebuild_->fill_cache(driver_.get_log());
   }

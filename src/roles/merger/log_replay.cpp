@@ -7,11 +7,25 @@ constexpr size_t rebuild_chunk_size = 512 * 1024;
 /// A replay for an edge ends after a few seconds of bundles, and discards the rest of its last chunk.
 constexpr size_t subscription_chunk_size = rebuild_chunk_size / 2;
 
+std::optional<LogIndex> find_start_checkpoint(const StoredLog& log, std::span<const BundleIndex> next_bundles,
+                                              LogIndex max_index) {
+  const auto [lowest, highest] = std::ranges::minmax(next_bundles);
+  while (true) {
+    const std::optional<LogIndex> index = log.find_checkpoint(highest, max_index);
+    if (!index || *index == LogIndex{} || log.get_checkpoint(*index).next_bundle <= lowest) return index;
+    const auto snapshot = decode<ChannelSnapshot>(log.get_checkpoint(*index).snapshot);
+    if (std::ranges::equal(snapshot.outputs.outputs, next_bundles, std::less_equal(),
+                           &OutputCursor::next_bundle))
+      return index;
+    max_index = *index - 1;
+  }
+}
+
 }  // namespace
 
-std::unique_ptr<LogReplay> LogReplay::create(const StoredLog& log, BundleIndex first_bundle,
+std::unique_ptr<LogReplay> LogReplay::create(const StoredLog& log, std::span<const BundleIndex> next_bundles,
                                              LogIndex max_index, std::function<void()> on_readable) {
-  const std::optional<LogIndex> index = log.find_checkpoint(first_bundle, max_index);
+  const std::optional<LogIndex> index = find_start_checkpoint(log, next_bundles, max_index);
   if (!index) return nullptr;
   const ChannelConfig& config = log.get_config();
   return std::make_unique<LogReplay>(

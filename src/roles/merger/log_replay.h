@@ -11,10 +11,10 @@ class LogReplay {
  public:
   enum class Status : uint8_t { complete, in_progress, failed };
 
-  /// Starts early enough to release `first_bundle`, through a checkpoint at or before `max_index`.
+  /// Starts early enough to release each output's next bundle, through a checkpoint at or before `max_index`.
   /// `on_readable` runs when a disk read has finished. Returns null if retention has removed that bundle.
-  static std::unique_ptr<LogReplay> create(const StoredLog& log, BundleIndex first_bundle, LogIndex max_index,
-                                           std::function<void()> on_readable);
+  static std::unique_ptr<LogReplay> create(const StoredLog& log, std::span<const BundleIndex> next_bundles,
+                                           LogIndex max_index, std::function<void()> on_readable);
 
   LogReplay(const StoredLog& log, MergeState state, std::function<void()> on_readable)
       : log_(log), state_(std::move(state)), on_readable_(std::move(on_readable)) {}

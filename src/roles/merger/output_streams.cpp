@@ -22,6 +22,7 @@ OutputStreams::OutputStreams(Runtime& runtime, const StoredLog& log, WorkBudget&
       budget_(budget),
       clock_(clock),
       last_join_bundle_(last_join_bundle),
+      max_output_delay_(compute_max_output_delay(log.get_config())),
       request_flush_(std::move(request_flush)) {}
 
 OutputStreams::~OutputStreams() {
@@ -31,8 +32,27 @@ OutputStreams::~OutputStreams() {
   }
 }
 
+BundleIndex OutputStreams::find_delayed_join_bundle() const {
+  BundleIndex bundle = last_join_bundle_;
+  if (max_output_delay_ == 0us) return bundle;
+  constexpr BundleIndex any_bundle = std::numeric_limits<BundleIndex>::max();
+  for (auto index = log_.find_checkpoint(any_bundle, log_.get_commit_index()); index;
+       index = log_.find_checkpoint(any_bundle, *index - 1)) {
+    if (*index == LogIndex{}) return 0;
+    const auto snapshot = decode<ChannelSnapshot>(log_.get_checkpoint(*index).snapshot);
+    if (!log_.find_checkpoint(snapshot.outputs.last_join_bundle, *index)) break;
+    bundle = std::min(bundle, snapshot.outputs.last_join_bundle);
+    const auto& sources = snapshot.input.sources;
+    const auto time = std::max(sources.video.last_timestamp, sources.audio.last_timestamp);
+    if (time &&
+        clock_.compute_hold_time(*time, compute_max_viewer_delay(log_.get_config()), runtime_.now()) == 0us)
+      break;
+  }
+  return bundle;
+}
+
 void OutputStreams::open(Link& link, const Subscribe& request) {
-  const BundleIndex first_bundle = request.first_bundle.value_or(last_join_bundle_);
+  const BundleIndex first_bundle = request.first_bundle ? *request.first_bundle : find_delayed_join_bundle();
   subscriptions_.push_back(
       {.link = &link,
        .stream = request.stream,
@@ -40,6 +60,12 @@ void OutputStreams::open(Link& link, const Subscribe& request) {
        .next_video = first_bundle,
        .next_audio = std::vector(log_.get_config().outputs.size(), first_bundle),
        .is_start_optional = !request.first_bundle});
+  Subscription& subscription = subscriptions_.back();
+  if (request.next_bundles.size() == subscription.next_audio.size() &&
+      std::ranges::min(request.next_bundles) == request.first_bundle) {
+    subscription.next_audio = request.next_bundles;
+    subscription.next_video = std::ranges::max(request.next_bundles);
+  }
 }
 
 void OutputStreams::close(const Link& link, const StreamKey& stream) {
@@ -100,6 +126,7 @@ void OutputStreams::publish_read_only(const std::vector<Release>& salvage, std::
                !log_.find_checkpoint(first_salvage_bundle, log_.get_commit_index())) {
       // The other replicas were lost while this one received the head, so only the salvage remains.
       subscription.next_video = first_salvage_bundle;
+      std::ranges::fill(subscription.next_audio, first_salvage_bundle);
       accept(subscription);
       send_end(subscription, {.is_interrupted = end->is_interrupted, .has_salvage = true});
     } else if (catch_up(subscription, log_.get_commit_index()) && end && !subscription.is_closed) {
@@ -126,7 +153,7 @@ void OutputStreams::send(Subscription& subscription, const Release& release) {
     const Duration delay = log_.get_config().request.playout_delay;
     link.send(VideoPartOf<const BundleVideo*>{
         subscription.stream, video->bundle, video->is_join_point, video->is_private,
-        clock_.compute_hold_time(video->timestamp, delay, runtime_.now()), &video->video});
+        clock_.compute_hold_time(video->timestamp, delay, runtime_.now(), max_output_delay_), &video->video});
   } else {
     send_end(subscription, {.is_interrupted = std::get<EndRelease>(release).is_interrupted});
   }
@@ -141,14 +168,20 @@ void OutputStreams::send_end(Subscription& subscription, OutputEnded message) {
 
 void OutputStreams::accept(Subscription& subscription) {
   if (std::exchange(subscription.is_accepted, true)) return;
-  SubscribeAccepted accepted{subscription.stream, subscription.next_video, log_.get_config().request.format};
-  for (const OutputConfig& output : log_.get_config().outputs) accepted.languages.push_back(output.language);
+  const ChannelConfig& config = log_.get_config();
+  SubscribeAccepted accepted{subscription.stream, std::ranges::min(subscription.next_audio),
+                             config.request.format};
+  for (const OutputConfig& output : config.outputs) {
+    accepted.languages.push_back(output.language);
+    if (max_output_delay_ > 0us) accepted.output_delays.push_back(compute_output_delay(config, output));
+  }
+  if (max_output_delay_ > 0us && subscription.is_start_optional && accepted.first_bundle < last_join_bundle_)
+    accepted.backlog_end = last_join_bundle_ + 1;
   subscription.link->send(accepted);
 }
 
 bool OutputStreams::start_replay(Subscription& subscription, LogIndex commit_index) {
-  subscription.replay =
-      LogReplay::create(log_, std::ranges::min(subscription.next_audio), commit_index, request_flush_);
+  subscription.replay = LogReplay::create(log_, subscription.next_audio, commit_index, request_flush_);
   if (subscription.replay == nullptr && subscription.is_start_optional && !subscription.is_accepted) {
     const auto index = log_.find_checkpoint(std::numeric_limits<BundleIndex>::max(), commit_index);
     if (!index) return false;

@@ -56,6 +56,8 @@ class OutputStreams {
     std::unique_ptr<LogReplay> replay;
   };
 
+  /// Returns a join point that the most delayed output has passed.
+  BundleIndex find_delayed_join_bundle() const;
   void send(Subscription& subscription, const Release& release);
   void accept(Subscription& subscription);
   static void send_end(Subscription& subscription, OutputEnded message);
@@ -69,6 +71,7 @@ class OutputStreams {
   const PlayoutClock& clock_;
   /// Only committed entries advance it: another leader may decide the same bundle as no join point.
   BundleIndex last_join_bundle_;
+  const Duration max_output_delay_;
   std::function<void()> request_flush_;
   SlidingWindow<std::pair<LogIndex, Release>> uncommitted_;
   std::vector<Subscription> subscriptions_;

@@ -107,7 +107,8 @@ void LeaseRunner::send_result(const StageResult& result) {
                          .position = result.position,
                          .flags = result.flags,
                          .checksum = result.checksum,
-                         .payload = result.payload});
+                         .payload = result.payload,
+                         .replay_count = result.replay_count});
 }
 
 void LeaseRunner::handle_decoded(size_t unit_count) {

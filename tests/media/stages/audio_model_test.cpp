@@ -93,7 +93,7 @@ for index, line in enumerate(sys.stdin.buffer):
   }
 
   const ClipDirectory clips;
-  const OfferLease offer = make_stage_offer("model", Source::audio);
+  OfferLease offer = make_stage_offer("model", Source::audio);
 };
 
 TEST_F(AudioModelTest, FilterReplacesSamplesWithoutAShift) {
@@ -177,6 +177,53 @@ TEST_F(AudioModelTest, BundledTranslationHasSubtitlesInItsLanguage) {
   EXPECT_THAT(list_captions(process_units(
                   make_stage_offer("translate", Source::audio, {{"max_lag_ms", 120'000}}), input)),
               ElementsAre(testing::ContainsRegex("^[Ll]a casa es roja\\.$")));
+}
+
+TEST_F(AudioModelTest, SuccessorOfAnyDecisionSpeaksTheRemainingSentencesOnce) {
+  offer.track.stage.max_replay_time = 1s;
+  // Each translation takes 20 blocks, and its speech lasts 200 ms.
+  install_model(R"({"mode": "speak"})", R"(pending = pending if index else []
+    pending += [(index + 20, block["timestamp_us"], each["text"]) for each in block["sentences"]]
+    answer["sentences"] = []
+    if pending and pending[0][0] <= index:
+        speech = {"sample_rate": 8000, "sample_count": 1600}
+        answer["sentences"], data = [{"text": pending.pop(0)[2][0], "speech": speech}], b"\0\100\0\0\0\300\0\0" * 400
+    answer["replay_from_us"] = pending[0][1] if pending else None)");
+  const std::vector<Unit> input =
+      write_sentences(generate_silence(3), {{{std::string(600, 'a')}}, {{std::string(600, 'b')}}, {{"c"}}});
+  const auto run_lease = [&](size_t replay_index, size_t first_index) {
+    StageHarness harness(clips.get_path(""), offer);
+    for (size_t index = replay_index; index < input.size(); ++index) {
+      Unit unit = input[index];
+      if (index < first_index) unit.flags |= unit_flags::decode_only;
+      harness.stage->submit(Position{index}, unit);
+    }
+    harness.stage->flush();
+    EXPECT_TRUE(harness.wait_for_results(input.size() - first_index)) << harness.failure.value_or("");
+    return harness.results;
+  };
+  const std::vector<StageResult> results = run_lease(0, 0);
+  ASSERT_EQ(results.size(), input.size());
+  const auto is_continued = [&](size_t index) { return (results[index].flags & unit_flags::continued) != 0; };
+  size_t sentence_count = 0;
+  for (size_t end = 2; end < 80; ++end) {
+    const bool ends_sentence = is_continued(end - 2) && !is_continued(end - 1);
+    sentence_count += ends_sentence ? 1 : 0;
+    if (!ends_sentence && end != 2 && end != 5 && end != 12) continue;
+    std::vector<Unit> output = input;
+    for (size_t index = 0; index < end; ++index) output[index].payload = results[index].payload;
+    for (const StageResult& result : run_lease(end - results[end - 1].replay_count, end))
+      output[to_integer(result.position)].payload = result.payload;
+    std::string text;
+    for (const Sentence& sentence : read_sentences(output)) text += sentence.text;
+    EXPECT_EQ(text, "abc") << end;
+    const std::vector<float> samples = clips.decode_audio(output);
+    const auto loud_count =
+        std::ranges::count_if(samples, [](float sample) { return std::abs(sample) > 0.02; });
+    // Zero crossings and fades take a tenth of the 600 ms.
+    EXPECT_NEAR(loud_count / 48.0, 540, 20) << end;
+  }
+  EXPECT_EQ(sentence_count, 3);
 }
 
 TEST_F(AudioModelTest, FailureNamesItsCause) {

@@ -1,6 +1,7 @@
 #include "simulation/cluster/cluster_run.h"
 
 #include "adapters/stage/synthetic_work.h"
+#include "base/core/output_delay.h"
 #include "bench/scenario.h"
 #include "protocol/peer/lease_messages.h"
 #include "simulation/cluster/scripted_faults.h"
@@ -288,7 +289,9 @@ void ClusterRun::check_stalls(const ChannelWorkload& workload) {
                                                            : config.tracks[*track].stage.max_latency;
     }
     const Duration added_delay =
-        viewer.longest_delay - std::max({audio_latency, video_latency, config.request.playout_delay});
+        viewer.longest_delay -
+        std::max({audio_latency, video_latency,
+                  config.request.playout_delay + compute_output_delay(config, config.outputs[output_index])});
     const Duration open_gap =
         viewer.is_suspended || workload.lacks_capacity()
             ? 0us

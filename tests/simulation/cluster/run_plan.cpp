@@ -284,9 +284,32 @@ void draw_shortage_plan(Random& random, RunPlan& plan) {
   if (!plan.forbids_stalls) plan.faults = draw_faults(random, FaultProfile::mixed);
 }
 
+RunPlan create_sentence_plan(uint64_t seed) {
+  using enum FaultProfile;
+  Random random(seed);
+  RunPlan plan = create_run_plan(seed, draw_one_of(random, {mergers, mixed, churn, double_failures}));
+  const auto draw_stage = [&](double sentence_probability) {
+    if (!random.draw_boolean(sentence_probability)) return make_synthetic_stage_config({.delay = 20ms});
+    return make_synthetic_stage_config({.delay = 20ms,
+                                        .jitter = draw_one_of(random, {0ms, 30ms}),
+                                        .startup = draw_one_of(random, {0ms, 0ms, 900ms}),
+                                        .sentence_duration = draw_one_of(random, {1s, 3s}),
+                                        .sentence_interval = draw_one_of(random, {3s, 4s}),
+                                        .sentence_latency = draw_one_of(random, {200ms, 1500ms})});
+  };
+  plan.cluster.policy.pipelines = {
+      make_synthetic_pipeline({draw_stage(0), draw_stage(0.3), draw_stage(0.3), draw_stage(1)})};
+  // The output's delay adds to the retention.
+  if (plan.forbids_stalls) plan.cluster.disk.capacity *= 2;
+  // A lost quorum leaves the undecided sentences to the salvage, so live viewers have a gap of their length.
+  plan.forbids_stalls = plan.profile == churn;
+  return plan;
+}
+
 }  // namespace
 
 RunPlan create_run_plan(uint64_t seed, std::optional<FaultProfile> profile) {
+  if (profile == FaultProfile::sentences) return create_sentence_plan(seed);
   Random random(~seed);
   using enum FaultProfile;
   RunPlan plan{.seed = seed,

@@ -27,12 +27,14 @@ enum class FaultProfile : uint8_t {
   shortages,
   /// The same shortages, together with every other fault.
   shortages_and_faults,
+  /// A run of another profile whose audio stages work in sentences.
+  sentences,
 };
 
 /// Indexed by FaultProfile.
-inline constexpr std::array<std::string_view, 9> fault_profile_names{
-    "processors", "mergers",         "mixed",     "disk_losses",         "wipes_and_rollbacks",
-    "churn",      "double_failures", "shortages", "shortages_and_faults"};
+inline constexpr std::array<std::string_view, 10> fault_profile_names{
+    "processors", "mergers",         "mixed",     "disk_losses",          "wipes_and_rollbacks",
+    "churn",      "double_failures", "shortages", "shortages_and_faults", "sentences"};
 
 /// Everything about a run that its seed decides in advance.
 struct RunPlan {

@@ -5,6 +5,8 @@
 #include "roles/coordinator/admission/admission.h"
 #include "roles/coordinator/placement/placement.h"
 
+#include "base/core/output_delay.h"
+
 namespace tracksplit {
 namespace {
 
@@ -14,7 +16,7 @@ constexpr Duration replay_duration = 3s;
 /// Returns the bytes that a replica of `channel` keeps on a disk that is low on space.
 int64_t compute_min_size(const ChannelEntry& channel) {
   if (!channel.config) return 0;
-  const Duration duration = channel.config->request.playout_delay + min_retention + replay_duration;
+  const Duration duration = compute_max_viewer_delay(*channel.config) + min_retention + replay_duration;
   return compute_replica_demand(*channel.config).kbps * (duration / 1ms) / 8;
 }
 
@@ -90,7 +92,7 @@ void DiskSpaceShedder::expire_ended_channels(const Sizes& limits, const Sizes& n
         !affects_quorum(channel, is_blocked))
       continue;
     const Duration age = state_.now() - state_.get_status(id).state_time;
-    if (age < channel.config->request.playout_delay + min_retention) {
+    if (age < compute_max_viewer_delay(*channel.config) + min_retention) {
       for (const NodeId merger : channel.replicas) {
         if (full_times_.contains(merger)) full_times_[merger] = state_.now();
       }

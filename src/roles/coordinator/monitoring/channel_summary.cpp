@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "base/core/output_delay.h"
+
 namespace tracksplit {
 namespace {
 
@@ -52,7 +54,7 @@ void add_figures(json& description, const ClusterState& state, const ChannelEntr
   if (output->picture_size != PictureSize{}) description["picture_size"] = output->picture_size.format();
   if (health.is_output_advancing()) {
     const Duration delay = output->delay + (publisher ? publisher->backlog : 0us);
-    description["delay_ms"] = std::max(delay, channel.config->request.playout_delay) / 1ms;
+    description["delay_ms"] = std::max(delay, compute_max_viewer_delay(*channel.config)) / 1ms;
   }
 }
 

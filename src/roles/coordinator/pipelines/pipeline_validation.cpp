@@ -34,6 +34,8 @@ void validate_stages(const PipelineConfig& pipeline) {
                       max_stage_latency.count());
     require_condition(stage.source == Source::audio || !stage.is_per_language,
                       "video stage \"{}\" cannot run per language", stage.name);
+    require_condition(stage.source == Source::audio || !stage.config.has_sentences(),
+                      "video stage \"{}\" cannot have max_replay_ms", stage.name);
     require_condition(stage.is_per_language || stage.supported_languages.empty(),
                       "stage \"{}\" has supported_languages but does not run per language", stage.name);
     require_condition(

@@ -5,6 +5,8 @@
 #include "roles/coordinator/admission/lanes.h"
 #include "roles/coordinator/pipelines/pipeline_validation.h"
 
+#include "base/core/output_delay.h"
+
 namespace tracksplit {
 namespace {
 
@@ -145,9 +147,7 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
   validate_track_count(pipeline, languages.size());
 
   const PipelineConfig& default_pipeline = select_pipeline("", request.format, pipelines);
-  // Viewers read a bundle only after the playout delay.
   ChannelConfig config{.request = request,
-                       .retention = retention + request.playout_delay,
                        .source_language = pipeline.source_language,
                        .defaults = {default_pipeline.name, default_pipeline.languages}};
   std::map<std::string, TrackIndex> first_tracks;
@@ -191,6 +191,8 @@ ChannelConfig expand_request(const ChannelRequest& request, const std::vector<Pi
     if (subtitle_tracks.contains(index)) output.caption_track = subtitle_tracks[index];
   }
   add_video_tracks(config, pipeline, request.get_picture_size());
+  // Viewers read a bundle only after their output's delay.
+  config.retention = retention + compute_max_viewer_delay(config);
   return config;
 }
 
