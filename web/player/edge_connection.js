@@ -10,7 +10,7 @@ import { decodeMessage, Rendition } from './messages.js';
  * @typedef {Extract<Message, {type: 'bundle'}> & {videoPrefix: VideoPrefix, audioHeader: TrackHeader, rendition: number,
  *   time?: number}} Bundle
  *   `time` is that of its frame, or else of its first packet.
- * @typedef {Exclude<Message, {type: 'header' | 'filler' | 'rendition' | 'bundle'}> | Bundle | {type: 'silence'} |
+ * @typedef {Exclude<Message, {type: 'header' | 'filler' | 'delays' | 'rendition' | 'bundle'}> | Bundle | {type: 'silence'} |
  *   {type: 'failure'}} EdgeEvent
  */
 
@@ -30,6 +30,8 @@ export class EdgeConnection {
 
   #socket;
   #onEvent;
+  /** For the next description. @type {number[]} */
+  #delaysMs = [];
   #allowanceMs;
   #link;
   #isAwaitingKeyframe;
@@ -100,6 +102,11 @@ export class EdgeConnection {
         if (message.type === 'header' && !message.isVideo) this.#audioHeader = message;
         else this.#videoPrefix.push(message);
         return null;
+      case 'delays':
+        this.#delaysMs = message.delaysMs;
+        return null;
+      case 'description':
+        return { ...message, delaysMs: this.#delaysMs.splice(0) };
       case 'rendition':
         this.#rendition = message.rendition;
         return null;

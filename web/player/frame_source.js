@@ -54,6 +54,8 @@ export class FrameSource {
   #timeline = null;
   /** @type {string | undefined} */
   #describedLanguage;
+  /** By language. @type {Map<string | undefined, number>} */
+  #delaysMs = new Map();
   /** @type {Problem | null} */
   #problem = null;
   #isDiscontinuous = false;
@@ -112,6 +114,9 @@ export class FrameSource {
 
   applySettings() {
     this.#captions.isShown = this.#settings.showsCaptions;
+    // An output with another delay is at another position, so the stream cannot continue at its cursor.
+    const delayMs = this.#delaysMs.get(this.#settings.language || this.languages[0]?.name);
+    if (delayMs !== undefined && delayMs !== this.#delaysMs.get(this.#describedLanguage)) return this.#listener.onRestart();
     this.#client.selectLanguage(this.#settings.language ?? '');
   }
 
@@ -135,7 +140,8 @@ export class FrameSource {
   };
 
   /** @param {ChannelDescription} description */
-  #handleDescription({ language, sourceLanguage, outputs }) {
+  #handleDescription({ language, sourceLanguage, outputs, delaysMs }) {
+    this.#delaysMs = new Map(outputs.map(({ name }, index) => [name, delaysMs[index] ?? 0]));
     this.#describedLanguage = language;
     const languages = outputs.map(({ name, isUntranslated }) => {
       if (name === 'original') return { name, spokenLanguage: sourceLanguage || 'und' };

@@ -124,7 +124,10 @@ export function decodeMessage(buffer) {
         sourceLanguage: reader.readString(),
         outputs: reader.readList(() => ({ name: reader.readString(), isUntranslated: reader.readU8() === 1 })),
         edges: reader.readList(() => reader.readString()),
+        delaysMs: /** @type {number[]} */ ([]),
       });
+    case 34:
+      return /** @type {const} */ ({ type: 'delays', delaysMs: reader.readList(() => reader.readU32()) });
     case 31:
       return /** @type {const} */ ({
         type: 'header',
