@@ -15,6 +15,8 @@ constexpr size_t batch_buffer_size = AlignedBuffer::huge_page_size;
 constexpr size_t max_free_buffer_count = 3;
 constexpr Duration slow_commit_threshold = default_timing.silence_timeout;
 constexpr Duration buffering_duration = default_timing.get_stall_timeout();
+/// Covers the votes and the first commits of a term.
+constexpr Duration expedited_duration = default_timing.get_retry_delay();
 /// Covers the next commit.
 constexpr Duration bandwidth_shortage_duration = 4 * slow_commit_threshold;
 
@@ -26,10 +28,13 @@ BatchWriter::BatchWriter(const WriteAheadLogOptions& options, SegmentPool& pool,
                          std::function<void()> on_synced)
     : segment_size_(options.segment_size),
       min_commit_interval_(options.min_commit_interval),
+      small_commit_interval_(options.small_commit_interval),
+      small_commit_size_(options.small_commit_size),
       pool_(pool),
       on_synced_(std::move(on_synced)),
       end_address_(make_address(first_segment.sequence, 0)),
       segment_(first_segment),
+      last_start_time_(read_clock() - std::max(min_commit_interval_, small_commit_interval_)),
       synced_address_(end_address_),
       thread_(start_disk_thread("wal-commit", [this] { run_commits(); })) {}
 
@@ -48,6 +53,18 @@ LogAddress BatchWriter::add_record(const RecordHeader& header, std::span<const B
   cursor += sizeof header;
   for (const Bytes& slice : body) cursor = std::copy_n(slice.data(), slice.size(), cursor);
   return end_address_ - size;
+}
+
+void BatchWriter::request_commit() {
+  std::unique_lock lock(mutex_);
+  const bool needs_wakeup = is_idle_ || is_commit_urgent();
+  lock.unlock();
+  if (needs_wakeup) condition_.notify_one();
+}
+
+void BatchWriter::expedite_commits() {
+  const std::lock_guard lock(mutex_);
+  expedited_end_time_ = read_clock() + expedited_duration;
 }
 
 void BatchWriter::extend_buffered_writes() { buffering_end_time_ = read_clock() + buffering_duration; }
@@ -93,21 +110,32 @@ void BatchWriter::open_batch(size_t record_size) {
   }
 }
 
+bool BatchWriter::is_commit_urgent() const {
+  if (pending_batches_.empty()) return false;
+  return pending_batches_.size() > 1 || pending_batches_.front().size >= small_commit_size_ ||
+         last_start_time_ < expedited_end_time_;
+}
+
+void BatchWriter::take_due_batches(std::vector<Batch>& batches) {
+  std::unique_lock lock(mutex_);
+  condition_.wait_until(lock, last_start_time_ + small_commit_interval_,
+                        [this] { return is_stopping_ || is_commit_urgent(); });
+  is_idle_ = true;
+  condition_.wait(lock, [this] { return is_stopping_ || !pending_batches_.empty(); });
+  is_idle_ = false;
+  if (pending_batches_.empty()) return;
+  lock.unlock();
+  std::this_thread::sleep_until(last_start_time_ + min_commit_interval_);
+  lock.lock();
+  batches.swap(pending_batches_);
+  last_start_time_ = read_clock();
+}
+
 void BatchWriter::run_commits() {
   std::vector<Batch> batches;
-  Instant next_commit_time;
   while (true) {
-    {
-      std::unique_lock lock(mutex_);
-      condition_.wait(lock, [this] { return is_stopping_ || !pending_batches_.empty(); });
-      if (pending_batches_.empty()) return;
-      // Sleeping only when records wait saves a wake-up after each commit of a lightly used log.
-      lock.unlock();
-      std::this_thread::sleep_until(next_commit_time);
-      lock.lock();
-      batches.swap(pending_batches_);
-    }
-    next_commit_time = read_clock() + min_commit_interval_;
+    take_due_batches(batches);
+    if (batches.empty()) return;
     for (auto first = batches.begin(); first != batches.end();) {
       const auto end = std::find_if(first + 1, batches.end(),
                                     [](const Batch& batch) { return get_offset(batch.address) == 0; });

@@ -19,8 +19,10 @@ class BatchWriter {
   LogAddress add_record(const RecordHeader& header, std::span<const Bytes> body);
   /// Makes the next record start a new segment.
   void close_segment() { is_segment_closed_ = true; }
-  /// Wakes the commit thread. Calling it once after many records puts them in one batch.
-  void request_commit() { condition_.notify_one(); }
+  /// Wakes the commit thread if necessary. Calling it once after many records puts them in one batch.
+  void request_commit();
+  /// Suspends `small_commit_interval` for the duration of an election.
+  void expedite_commits();
 
   /// For the next second, writes stay in the page cache. That doubles the commit thread's CPU time, but a
   /// replica is read back several times faster (journal/log-reads.md).
@@ -53,6 +55,10 @@ class BatchWriter {
 
   uint8_t* reserve_record(size_t size);
   void open_batch(size_t record_size);
+  /// The pending records need not wait for `small_commit_interval`. Requires mutex_.
+  bool is_commit_urgent() const;
+  /// Waits until the next commit is due and moves its batches to `batches`, which stays empty at a stop.
+  void take_due_batches(std::vector<Batch>& batches);
   void run_commits();
   /// Writes and syncs batches of one segment. Returns false if the log closes before a segment is available.
   bool commit_batches(std::span<Batch> batches, bool is_last_of_round);
@@ -60,6 +66,8 @@ class BatchWriter {
 
   const size_t segment_size_;
   const Duration min_commit_interval_;
+  const Duration small_commit_interval_;
+  const size_t small_commit_size_;
   SegmentPool& pool_;
   const std::function<void()> on_synced_;
 
@@ -79,6 +87,10 @@ class BatchWriter {
   std::condition_variable condition_;
   std::vector<Batch> pending_batches_;
   std::vector<AlignedBuffer> free_buffers_;
+  Instant last_start_time_;
+  Instant expedited_end_time_;
+  /// The commit thread waits without a timeout.
+  bool is_idle_ = false;
   bool is_stopping_ = false;
 
   std::atomic<Instant> buffering_end_time_{Instant()};

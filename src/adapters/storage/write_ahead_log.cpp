@@ -84,6 +84,8 @@ WriteTicket WriteAheadLog::reset_replica(ChannelId channel, const ChannelConfig&
 WriteTicket WriteAheadLog::write_state(ChannelId channel, const ReplicaState& state) {
   ReplicaIndex& replica = get_replica(channel);
   TRACKSPLIT_CHECK(state.base.last_removed.index >= replica.get_base_index());
+  const ReplicaState& old_state = replica.get_descriptor().state;
+  if (state.term != old_state.term || state.voted_for != old_state.voted_for) writer_.expedite_commits();
   write_descriptor(channel, replica, {state, replica.get_descriptor().config});
   return writer_.get_end_address();
 }
@@ -211,8 +213,7 @@ LogAddress WriteAheadLog::write_record(const RecordHeader& header, std::span<con
     has_entries_in_open_segment_ = false;
   }
   has_entries_in_open_segment_ |= header.entry_count != 0;
-  // Only the first record of a batch can find the commit thread idle.
-  if (address % block_size == sizeof(BatchHeader)) commit_timer_->start_at(runtime_.now());
+  if (!commit_timer_->is_running()) commit_timer_->start_at(runtime_.now());
   return address;
 }
 

@@ -33,6 +33,7 @@ void read_policy(const ConfigTable& table, ClusterPolicy& policy) {
 void read_storage(const ConfigTable& table, WriteAheadLogOptions& options) {
   read_mebibytes(table, "segment_size_mib", options.segment_size, 1, 128);
   table.read("min_commit_interval_ms", options.min_commit_interval, 0us, 1s);
+  table.read("small_commit_interval_ms", options.small_commit_interval, 0us, 1s);
   read_mebibytes(table, "max_unsynced_mib", options.max_unsynced_size, 1, 1 << 16);
   read_mebibytes(table, "min_free_mib", options.min_free_size, 0, 1 << 30);
 }

@@ -110,6 +110,7 @@ class LogFixture : public testing::Test {
   WriteAheadLogOptions options{.directory = directory.get_path() / "log",
                                .segment_size = 64 << 10,
                                .min_commit_interval = 0us,
+                               .small_commit_interval = 0us,
                                .min_free_size = 0};
   std::unique_ptr<WriteAheadLog> log;
 };

@@ -262,6 +262,37 @@ TEST_F(WriteAheadLogTest, IsCongestedWhileTooManyBytesAreUnsynced) {
   EXPECT_FALSE(log->is_congested());
 }
 
+class SmallCommitTest : public WriteAheadLogTest {
+ protected:
+  /// Leaves one small entry waiting for an interval that outlasts the test.
+  void hold_small_entry() {
+    options.small_commit_interval = options.erase_delay = 1h;
+    options.small_commit_size = 8000;
+    reopen_log();
+    wait_for_sync(append_entries(first_channel, LogIndex{1}, make_entries(1, 1, 10'000)));
+    const WriteTicket ticket = append_entries(first_channel, LogIndex{2}, make_entries(2, 1, 100));
+    const Instant end = loop.now() + 20ms;
+    wait_until([&] { return loop.now() >= end; });
+    EXPECT_LT(log->get_synced_ticket(), ticket);
+  }
+};
+
+TEST_F(SmallCommitTest, ALargeWriteEndsTheWait) {
+  hold_small_entry();
+  wait_for_sync(append_entries(first_channel, LogIndex{3}, make_entries(3, 1, 10'000)));
+}
+
+TEST_F(SmallCommitTest, ANewTermEndsTheWait) {
+  hold_small_entry();
+  wait_for_sync(log->write_state(first_channel, make_state(Term{2})));
+}
+
+TEST_F(SmallCommitTest, ClosingTheLogEndsTheWait) {
+  hold_small_entry();
+  reopen_log();
+  EXPECT_EQ(read_all_entries(first_channel, LogIndex{1}).size(), 2);
+}
+
 TEST_F(WriteAheadLogTest, RunsInItsOwnSegmentsBelowMinFreeSize) {
   EXPECT_GT(log->measure_load().capacity, 100 * options.segment_size);
   options.min_free_size = UINT64_MAX;
