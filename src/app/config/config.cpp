@@ -48,6 +48,7 @@ void read_event_loops(const ConfigTable& root, std::map<Role, EventLoopOptions>&
   for (const auto& [role, name] : tables) {
     if (role != Role::coordinator && role != Role::edge) loops[role].batch_interval = 500us;
     root.get_table(name).read("batch_interval_ms", loops[role].batch_interval, 0us, 20ms);
+    loops[role].idle_batch_interval = loops[role].batch_interval * 3 / 2;
   }
   EventLoopOptions& edge = loops[Role::edge];
   edge.priority = CorePriority::foreground;

@@ -10,6 +10,7 @@
 #include "base/core/process_usage.h"
 #include "base/core/time_slice.h"
 #include "base/core/timing.h"
+#include "base/net/batch_pacer.h"
 #include "base/net/handshake_pool.h"
 #include "base/net/loop_meter.h"
 #include "base/net/signal_router.h"
@@ -69,20 +70,20 @@ struct EventLoop::Impl {
       wake_time = std::min(wake_time, idle_start + probe_wait_time);
 
     Duration planned_wait{};
-    const Duration batch_wait = now + options.batch_interval - idle_start;
-    const bool is_batching = options.is_polling || meter.get_utilization() >= options.min_batch_utilization;
-    if (batch_wait > 0us && is_batching && !tcp.has_unread_input) {
+    const Duration batch_wait = now + pacer.get_interval(meter.get_utilization()) - idle_start;
+    if (batch_wait > 0us && !tcp.has_unread_input) {
       std::this_thread::sleep_for(batch_wait);
       planned_wait = batch_wait;
       idle_start += batch_wait;
     }
     const Duration timeout = options.is_polling ? 0us : std::max(wake_time, idle_start) - idle_start;
     tcp.has_unread_input = poller.wait(timeout);
-    has_had_events = poller.has_events();
+    has_had_events = poller.get_ready_count() != 0;
     const CoreClaim core(options.priority);
     core.yield_to_foreground();
     advance_clocks(planned_wait + timeout);
     record_lateness(now - (idle_start + timeout));
+    pacer.add_iteration(now, poller.get_ready_count());
 
     overrun_time = now + overrun_interval;
     poller.dispatch_events([&] {
@@ -170,6 +171,7 @@ struct EventLoop::Impl {
   Instant now = read_clock();
   Instant observed_time = now;
   LoopMeter meter{now, read_thread_cpu_time};
+  BatchPacer pacer{options, now};
 };
 
 EventLoop::EventLoop(const EventLoopOptions& options) : impl_(std::make_unique<Impl>(*this, options)) {}

@@ -15,6 +15,9 @@ struct EventLoopOptions {
   /// journal/merger-cpu.md.
   Duration batch_interval{};
   float min_batch_utilization = 0.1F;
+  /// Replaces `batch_interval` while the loop is mostly idle but has events more often than this. Such a loop
+  /// spends most of its CPU time on wake-ups, and has no queueing delay; see journal/cost-per-frame.md.
+  Duration idle_batch_interval{};
   /// Sleeps for `batch_interval` instead of ever blocking in epoll, so that no sender on this machine pays
   /// for waking the loop. Off because it never idles; it is for load generators (journal/edge-send-path.md).
   bool is_polling = false;

@@ -28,7 +28,7 @@ class Poller {
 
   /// Returns true if more descriptors may be ready than one dispatch handles.
   bool wait(Duration timeout);
-  bool has_events() const { return ready_count_ != 0; }
+  size_t get_ready_count() const { return ready_count_; }
   void dispatch_events(const std::function<void()>& after_each = [] {});
 
  private:
