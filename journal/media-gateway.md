@@ -37,3 +37,12 @@ to a stream without B-frames.
 After that change, the largest Spanish skew over RTMP and SRT, with and without B-frames, and with a video
 processor, an audio processor and the leader each paused and killed, was 0.31 ms. The fuzzers ran 711,000 (RTMP)
 and 896,000 (MPEG-TS) inputs in 100 s each under ASan and UBSan, without a finding.
+
+## The end of an SRT stream
+
+SRT tests lost their last frames in about one run of six on a contended core, and almost never otherwise. The first guess was that ffmpeg exits
+before it has sent them, because its non-blocking socket does not linger. Making it linger turned the rare failure into a certain one, with no frame at all.
+
+libsrt reports a clean close at once, while it still holds the packets of the last `latency` for their delivery time, and the gateway closed the socket on that
+report. Usually ffmpeg had exited without sending the close, so the tests passed by the idle timeout. The gateway now reads a closed socket until
+its buffer is empty, and the tests' ffmpeg always lingers. 96 of 96 contended runs pass. Turning timed delivery off was not tried, because it also ends the dropping of late packets.

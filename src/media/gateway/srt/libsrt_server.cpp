@@ -2,6 +2,8 @@
 #include <srt/srt.h>
 
 #include <array>
+#include <chrono>
+#include <map>
 #include <mutex>
 #include <set>
 #include <stdexcept>
@@ -30,6 +32,14 @@ int check_srt_call(int result) {
   if (system_error > 0)
     throw std::system_error(system_error, std::generic_category(), srt_getlasterror_str());
   throw std::runtime_error(srt_getlasterror_str());
+}
+
+/// Returns 0 for an invalid socket.
+int get_option(SRTSOCKET socket, SRT_SOCKOPT option) {
+  int value = 0;
+  int size = sizeof value;
+  srt_getsockflag(socket, option, &value, &size);
+  return value;
 }
 
 /// libsrt counts its users.
@@ -97,6 +107,8 @@ class LibsrtServer final : public SrtServer {
   }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   static int check_caller(void* server, SRTSOCKET socket, int, const sockaddr*, const char* stream_id) {
     const std::optional<std::string> passphrase =
         static_cast<LibsrtServer*>(server)->handlers_.find_passphrase(stream_id == nullptr ? "" : stream_id);
@@ -124,6 +136,8 @@ class LibsrtServer final : public SrtServer {
       for (int index = 0; index < count; ++index) {
         events[index].fd == listener_ ? accept_caller() : read_socket(events[index].fd);
       }
+      for (auto next = drain_deadlines_.begin(); next != drain_deadlines_.end();)
+        read_socket((next++)->first);
       for (const SRTSOCKET socket : take_close_requests()) remove_socket(socket);
     }
   }
@@ -145,13 +159,15 @@ class LibsrtServer final : public SrtServer {
   }
 
   void read_socket(SRTSOCKET socket) {
+    const Clock::time_point start_time = Clock::now();
     std::string data;
     std::array<char, SRT_LIVE_MAX_PLSIZE> message;
     bool is_open = true;
     while (data.size() < max_read_size) {
       const int size = srt_recvmsg(socket, message.data(), message.size());
       if (size <= 0) {
-        is_open = size == SRT_ERROR && srt_getlasterror(nullptr) == SRT_EASYNCRCV;
+        const int error = size == SRT_ERROR ? srt_getlasterror(nullptr) : SRT_SUCCESS;
+        is_open = error == SRT_EASYNCRCV || (error == SRT_ECONNLOST && keep_draining(socket, start_time));
         break;
       }
       data.append(message.data(), size);
@@ -160,8 +176,19 @@ class LibsrtServer final : public SrtServer {
     if (!is_open) remove_socket(socket);
   }
 
+  /// libsrt reports a caller's close at once, but releases its last packets only after the latency.
+  bool keep_draining(SRTSOCKET socket, Clock::time_point read_time) {
+    if (get_option(socket, SRTO_RCVDATA) == 0) return false;
+    // A closed socket is always ready, so poll_sockets() reads it without an event.
+    srt_epoll_remove_usock(poller_, socket);
+    // A lost packet would block the later ones forever.
+    const std::chrono::milliseconds timeout(2 * get_option(socket, SRTO_RCVLATENCY));
+    return read_time < drain_deadlines_.try_emplace(socket, read_time + timeout).first->second;
+  }
+
   void remove_socket(SRTSOCKET socket) {
     if (sockets_.erase(socket) == 0) return;
+    drain_deadlines_.erase(socket);
     srt_epoll_remove_usock(poller_, socket);
     srt_close(socket);
     handlers_.on_close(socket);
@@ -172,6 +199,8 @@ class LibsrtServer final : public SrtServer {
   SRTSOCKET listener_;
   int poller_;
   std::set<SRTSOCKET> sockets_;
+  /// Of the sockets that their callers have closed.
+  std::map<SRTSOCKET, Clock::time_point> drain_deadlines_;
   std::mutex mutex_;
   std::set<SRTSOCKET> close_requests_;
   std::jthread thread_;

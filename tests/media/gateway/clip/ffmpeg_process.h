@@ -5,6 +5,7 @@
 
 #include <boost/process/args.hpp>
 #include <boost/process/child.hpp>
+#include <boost/process/env.hpp>
 #include <boost/process/exe.hpp>
 #include <boost/process/io.hpp>
 #include <boost/process/search_path.hpp>
@@ -37,6 +38,7 @@ class FfmpegProcess {
  public:
   explicit FfmpegProcess(const std::string& arguments)
       : child_(boost::process::search_path("ffmpeg"), split_arguments("-nostdin -y -v error " + arguments),
+               boost::process::env["LD_PRELOAD"] = SRT_LINGER_SHIM,
                boost::process::std_out > output_.path.c_str(),
                boost::process::std_err > errors_.path.c_str()) {}
 
