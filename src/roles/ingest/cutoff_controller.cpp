@@ -11,8 +11,10 @@ namespace {
 
 /// The units in flight delay the channels that stay for one more commit after a decrease.
 constexpr Duration max_lateness = max_output_delay * 4 / 5;
-/// The node logs the suspensions before it gains from them, which costs as much as this much of its load.
-constexpr Duration suspension_cost = 100ms;
+/// An event loop has larger batches in flight than a disk, and logs the suspensions before it gains from
+/// them.
+constexpr Duration min_loop_lead_time = 225ms;
+constexpr Duration min_disk_lead_time = 100ms;
 /// A node that serves nothing for longer has paused or failed, and fewer channels would not help.
 constexpr Duration max_progress_interval = default_timing.get_reply_timeout();
 /// The channels that stay need the rest of the capacity to catch up.
@@ -28,40 +30,45 @@ size_t count_served(const std::vector<ChannelRank>& ranks, const ChannelRank& cu
   return std::ranges::lower_bound(ranks, cutoff) - ranks.begin();
 }
 
-/// Rounds up only from three quarters, because a node that carries no less than its capacity never catches
-/// up.
-size_t scale_count(size_t count, double factor) {
-  return static_cast<size_t>(static_cast<double>(count) * factor + 0.25);
+/// `capacity` is in channels. The result rounds in favor of a small count, but stays below `capacity`, at
+/// which the node would never catch up.
+size_t count_kept(double capacity) {
+  return static_cast<size_t>(std::min(capacity * kept_capacity_share + 0.75, capacity * 0.97));
 }
 
 /// Returns by how much more than usual the lateness grows between a decrease and its effect.
 Duration estimate_lead_time(const LatenessSample& sample) {
-  const double speed = std::max(sample.speed, min_speed);
-  return std::max({std::chrono::round<Duration>(suspension_cost * (1 / speed - 3)),
-                   sample.in_flight_time - max_commit_queue_time, Duration{}});
+  const auto loop_lead_time = std::chrono::round<Duration>(min_loop_lead_time * (2 - sample.speed));
+  if (!sample.waits_for_disk) return loop_lead_time;
+  return std::min(std::max(sample.in_flight_time - max_commit_queue_time, min_disk_lead_time),
+                  loop_lead_time);
 }
 
-/// Returns the mean speeds of the late channels. The latest tenth may have a cause of its own, such as a
-/// publisher's burst, and does not count. That is one channel of three to twelve.
+/// Returns the longest times and the mean speeds of the late channels. Those of the latest tenth that are far
+/// behind the rest have a cause of their own, such as a publisher's burst, and do not count. That tenth is
+/// one channel of three to twelve.
 LatenessSample summarize_samples(std::vector<LatenessSample> samples) {
   if (samples.empty()) return {};
-  std::ranges::sort(samples, {}, &LatenessSample::lateness);
-  samples.resize(samples.size() - (samples.size() + 7) / 10);
-  LatenessSample summary{samples.back().lateness, 0, 0};
-  std::erase_if(samples,
-                [&](const LatenessSample& sample) { return sample.lateness < summary.lateness / 2; });
+  std::ranges::sort(samples, std::greater(), &LatenessSample::lateness);
+  const Duration common_lateness = samples[(samples.size() + 7) / 10].lateness;
+  std::erase_if(samples, [&](const LatenessSample& sample) {
+    return sample.lateness < common_lateness / 2 || sample.lateness > common_lateness + max_commit_queue_time;
+  });
+  LatenessSample summary{.lateness = samples.front().lateness};
+  std::erase_if(samples, std::mem_fn(&LatenessSample::is_blocked));
   for (const LatenessSample& sample : samples) {
     summary.in_flight_time = std::max(summary.in_flight_time, sample.in_flight_time);
-    summary.speed += sample.speed / static_cast<double>(samples.size());
-    summary.recent_speed += sample.recent_speed / static_cast<double>(samples.size());
+    summary.waits_for_disk |= sample.waits_for_disk;
+    summary.speed += (sample.speed - 1) / static_cast<double>(samples.size());
+    summary.recent_speed += (sample.recent_speed - 1) / static_cast<double>(samples.size());
   }
   return summary;
 }
 
 }  // namespace
 
-void CutoffController::record_progress(Instant observed_time) {
-  has_stalled_ |= observed_time - std::exchange(progress_time_, observed_time) > max_progress_interval;
+void CutoffController::record_progress(Instant now) {
+  has_stalled_ |= now - std::exchange(progress_time_, now) > max_progress_interval;
 }
 
 void CutoffController::set_announced_cutoff(const ChannelRank& cutoff, Instant now) {
@@ -70,25 +77,32 @@ void CutoffController::set_announced_cutoff(const ChannelRank& cutoff, Instant n
   announced_cutoff_ = cutoff;
 }
 
-void CutoffController::update_proposal(Instant now, Instant observed_time, const Conditions& conditions,
+void CutoffController::update_proposal(Instant now, const Conditions& conditions,
                                        const ListRanks& list_ranks) {
   const double active_share =
       static_cast<double>(samples_.size()) /
       static_cast<double>(std::max<size_t>(samples_.size() + std::exchange(waiting_count_, 0), 1));
-  const LatenessSample sample = summarize_samples(std::exchange(samples_, {}));
-  if (std::exchange(has_stalled_, false) || observed_time - progress_time_ > max_progress_interval)
-    stall_end_time_ = now + LatenessMeter::window;
+  LatenessSample sample = summarize_samples(std::exchange(samples_, {}));
+  if ((std::exchange(has_stalled_, false) || now - progress_time_ > max_progress_interval) &&
+      !conditions.is_running)
+    stall_end_time_ = now;
+  // A speed that covers a stall says nothing about the capacity.
+  if (now - stall_end_time_ < LatenessMeter::window) sample.speed = sample.recent_speed;
   if (conditions.is_overloaded) overload_time_ = now;
-  min_lateness_ = now <= drain_end_time_ ? sample.lateness : std::min(min_lateness_, sample.lateness);
-  if (sample.lateness <= max_commit_queue_time)
-    return raise_proposal(conditions.is_overloaded, now, list_ranks);
+  min_lateness_ = now <= std::max(drain_end_time_, stall_end_time_)
+                      ? sample.lateness
+                      : std::min(min_lateness_, sample.lateness);
+  // The speed at which the channels catch up shows the spare capacity, which the ingests share.
+  if (raise_time_ < decrease_time_) raise_share_ = std::clamp((sample.speed - 1) / 2, raise_share_, 1.0);
+  if (sample.lateness <= max_commit_queue_time) {
+    // A lateness that already grows shows that the previous step was too large.
+    if (sample.speed >= 1 - min_raise_share) raise_proposal(conditions.is_overloaded, now, list_ranks);
+    return;
+  }
   late_time_ = now;
   if (sample.in_flight_time > max_progress_interval && now - decrease_time_ < max_output_delay)
     drain_end_time_ = std::max(drain_end_time_, now);
-  if (now < stall_end_time_) return;
-  // The speed at which the channels catch up shows the spare capacity, which the ingests share.
-  if (is_speed_current(now) && raise_time_ < decrease_time_)
-    raise_share_ += ((sample.speed - 1) / 2 - raise_share_) / 4;
+  if (now - stall_end_time_ < LatenessMeter::window / 3) return;
 
   const bool is_urgent = is_deadline_near(sample, conditions.can_move_channels, now);
   if (!is_urgent && !has_raise_failed(sample, now)) return;
@@ -100,21 +114,20 @@ void CutoffController::update_proposal(Instant now, Instant observed_time, const
   const double speed =
       is_speed_current(now) ? std::max(sample.speed, min_speed) : std::max(sample.recent_speed, 0.6);
   const ChannelRank& cutoff =
-      ranks[std::clamp<size_t>(scale_count(count, active_share * speed * kept_capacity_share), 1, count - 1)];
+      ranks[std::clamp<size_t>(count_kept(static_cast<double>(count) * active_share * speed), 1, count - 1)];
   lower_proposal(is_urgent ? cutoff : std::max(cutoff, carried_cutoffs_[0]), now);
 }
 
 bool CutoffController::is_deadline_near(const LatenessSample& sample, bool can_move_channels,
                                         Instant now) const {
-  if (sample.recent_speed >= max_speed) return false;
   const Duration lost_time = sample.lateness - min_lateness_;
-  if (!is_speed_current(now)) return lost_time > max_commit_queue_time / 2 && sample.lateness >= max_lateness;
+  if (sample.recent_speed >= max_speed || lost_time <= max_commit_queue_time / 2) return false;
+  if (!is_speed_current(now)) return sample.lateness >= max_lateness;
   if (sample.speed >= max_speed) return false;
   // An overload that has already suspended channels is not a brief one, so waiting would not pay. But batches
   // make the lateness vary while the channels catch up.
   if (get_cutoff() != no_cutoff)
-    return sample.lateness >= max_lateness * 3 / 4 &&
-           lost_time > (sample.lateness >= max_lateness ? max_commit_queue_time / 2 : max_commit_queue_time);
+    return sample.lateness >= (lost_time > max_commit_queue_time ? max_lateness * 3 / 4 : max_lateness);
   return sample.lateness + (can_move_channels ? 0us : estimate_lead_time(sample)) >= max_lateness;
 }
 
@@ -144,7 +157,8 @@ void CutoffController::raise_proposal(bool is_overloaded, Instant now, const Lis
   const std::vector<ChannelRank> ranks = list_ranks();
   const size_t count = count_served(ranks, proposal_);
   const double share = has_recovered ? 1 : std::max(raise_share_, (is_overloaded ? 1 : 3) * min_raise_share);
-  const size_t raised_count = count + std::max<size_t>(scale_count(count, share), 1);
+  const size_t raised_count =
+      count + static_cast<size_t>(std::max(static_cast<double>(count) * share + 0.25, 1.0));
   proposal_ = raised_count < ranks.size() ? ranks[raised_count] : no_cutoff;
   raise_time_ = now;
   raise_share_ = 0;

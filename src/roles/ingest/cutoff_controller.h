@@ -21,6 +21,8 @@ class CutoffController {
     bool is_overloaded = false;
     /// Other nodes seem to have capacity, and a move is better than a suspension.
     bool can_move_channels = false;
+    /// The node is known not to have paused, however long its progress takes.
+    bool is_running = false;
   };
 
   /// Call it for each served channel before update_proposal.
@@ -28,17 +30,18 @@ class CutoffController {
   /// Call it instead for a channel that the cutoff allows, but that waits for its keyframe.
   void add_waiting_channel() { ++waiting_count_; }
   /// A unit has passed the node.
-  void record_progress(Instant observed_time);
+  void record_progress(Instant now);
   /// `cutoff` is the smallest proposal of all ingests.
   void set_announced_cutoff(const ChannelRank& cutoff, Instant now);
   /// Call it several times per second.
-  void update_proposal(Instant now, Instant observed_time, const Conditions& conditions,
-                       const ListRanks& list_ranks);
+  void update_proposal(Instant now, const Conditions& conditions, const ListRanks& list_ranks);
 
   const ChannelRank& get_proposal() const { return proposal_; }
   ChannelRank get_cutoff() const { return std::min(proposal_, announced_cutoff_); }
-  /// No channel is suspended, and none has just resumed.
-  bool is_idle() const { return get_cutoff() == no_cutoff && carried_cutoffs_[0] == no_cutoff; }
+  /// No channel was late in the update at `now`, none is suspended, and none has just resumed.
+  bool is_idle(Instant now) const {
+    return late_time_ < now && get_cutoff() == no_cutoff && carried_cutoffs_[0] == no_cutoff;
+  }
 
  private:
   /// The speeds no longer cover the channels that the last decrease has suspended.
@@ -55,15 +58,13 @@ class CutoffController {
   std::array<ChannelRank, 2> carried_cutoffs_{no_cutoff, no_cutoff};
   std::vector<LatenessSample> samples_;
   size_t waiting_count_ = 0;
-  /// In observed time.
   Instant progress_time_;
   bool has_stalled_ = false;
-  /// Until then, speeds also cover a stall.
   Instant stall_end_time_;
   Instant decrease_time_;
   /// When the node had served what was in flight at the last decrease.
   Instant drain_end_time_;
-  /// The smallest lateness since then.
+  /// The smallest lateness since then, and since the last stall.
   Duration min_lateness_{};
   Instant raise_time_;
   /// When the proposal last fell, or channels were last late.

@@ -15,6 +15,9 @@ struct LatenessSample {
   double recent_speed = 1;
   /// The part of `lateness` that a unit has spent beyond the ingest.
   Duration in_flight_time{};
+  /// The channel's leader acknowledges nothing, so only `lateness` is meaningful.
+  bool is_blocked = false;
+  bool waits_for_disk = false;
 };
 
 /// Derives the speeds of one channel from its successive latenesses.
@@ -23,8 +26,10 @@ class LatenessMeter {
   /// Several commits of an overloaded merger, and yet early enough to suspend channels in time.
   static constexpr Duration window = 2 * max_commit_queue_time;
 
-  LatenessSample add_lateness(Duration lateness, Instant now) {
-    history_.push_back({now, lateness});
+  /// `served_time` is the total source time of the units that have passed. The units of a burst have the same
+  /// age, so their lateness grows even while they pass faster than real time.
+  LatenessSample add_lateness(Duration lateness, Instant now, Duration served_time = {}) {
+    history_.push_back({now, lateness, served_time});
     while (history_.size() > 2 && now - history_[1].time >= window) history_.pop_front();
     return {lateness, compute_speed(window), compute_speed(window / 3)};
   }
@@ -33,6 +38,7 @@ class LatenessMeter {
   struct Entry {
     Instant time;
     Duration lateness{};
+    Duration served_time{};
   };
 
   double compute_speed(Duration duration) const {
@@ -40,7 +46,10 @@ class LatenessMeter {
     const auto first = std::find_if(history_.rbegin(), history_.rend(),
                                     [&](const Entry& entry) { return last.time - entry.time >= duration; });
     if (first == history_.rend()) return 1;
-    return 1 - (last.lateness - first->lateness) / std::chrono::duration<double>(last.time - first->time);
+    const Duration elapsed = last.time - first->time;
+    const Duration progress =
+        std::max(elapsed - (last.lateness - first->lateness), last.served_time - first->served_time);
+    return to_seconds(progress) / to_seconds(elapsed);
   }
 
   std::deque<Entry> history_;

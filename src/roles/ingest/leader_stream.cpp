@@ -1,4 +1,7 @@
 #include "roles/ingest/leader_stream.h"
+
+#include <cmath>
+
 #include "base/core/check.h"
 
 namespace tracksplit {
@@ -15,7 +18,7 @@ void LeaderStream::open(Link& link, uint64_t serial) {
   is_suspension_due_ = !suspension_reason_.empty() || discarded_end_.video > settled_end_.video ||
                        discarded_end_.audio > settled_end_.audio;
   is_end_due_ = is_end_sent_;
-  sends_.clear();
+  send_times_.clear();
   flush_messages();
 }
 
@@ -32,7 +35,7 @@ void LeaderStream::send_unit(Unit unit) {
   InputUnit message{key_, std::move(unit)};
   if (link_ != nullptr) {
     if (queue_ == nullptr) {
-      send_to_leader(message, 0);
+      send_to_leader(message);
     } else {
       deferred_units_.push_back(message.unit);
       queue_->schedule_send();
@@ -81,7 +84,7 @@ void LeaderStream::set_queue(SendQueue* queue) {
   flush_messages();
 }
 
-void LeaderStream::send_to_leader(const InputUnit& message, size_t in_flight_count) {
+void LeaderStream::send_to_leader(const InputUnit& message) {
   const Unit& unit = message.unit;
   if (unit.sequence > sent_end_[unit.source]) {
     // The units in between were discarded.
@@ -92,7 +95,7 @@ void LeaderStream::send_to_leader(const InputUnit& message, size_t in_flight_cou
   link_->send(message);
   sent_end_[unit.source] = unit.sequence + 1;
   forwarded_end_[unit.source] = std::max(forwarded_end_[unit.source], unit.sequence + 1);
-  sends_.push_back({runtime_.now(), in_flight_count});
+  send_times_.push_back(runtime_.now());
 }
 
 void LeaderStream::send_suspension(const PerSource<uint64_t>& end_sequence, const std::string& reason) {
@@ -104,18 +107,29 @@ void LeaderStream::send_suspension(const PerSource<uint64_t>& end_sequence, cons
 void LeaderStream::flush_messages() {
   if (link_ == nullptr) return;
   if (queue_ != nullptr && has_deferred_units()) return queue_->schedule_send();
-  send_deferred_units(deferred_units_.size(), 0);
+  send_deferred_units(deferred_units_.size());
 }
 
-size_t LeaderStream::send_deferred_units(size_t max_count, size_t in_flight_count) {
+size_t LeaderStream::send_deferred_units(size_t max_count) {
   const size_t count = std::min(max_count, deferred_units_.size());
   for (size_t index = 0; index < count; ++index, deferred_units_.pop_front())
-    send_to_leader({key_, std::move(deferred_units_.front())},
-                   queue_ == nullptr ? 0 : in_flight_count + count);
+    send_to_leader({key_, std::move(deferred_units_.front())});
   if (has_deferred_units()) return count;
   if (std::exchange(is_suspension_due_, false)) send_suspension(discarded_end_, suspension_reason_);
   if (std::exchange(is_end_due_, false)) link_->send(EndInput{key_, end_reason_});
   return count;
+}
+
+double LeaderStream::get_unit_rate() const {
+  double unit_rate = 0;
+  for (const Source source : all_sources) {
+    if (rates_[source].is_present()) unit_rate += 1.0s / rates_[source].unit_interval;
+  }
+  return unit_rate;
+}
+
+size_t LeaderStream::count_units_in(Duration duration) const {
+  return std::max<size_t>(std::lround(get_unit_rate() * to_seconds(duration)), 1);
 }
 
 Duration LeaderStream::get_deferred_time() const {
@@ -140,19 +154,20 @@ void LeaderStream::apply_progress(const PublishProgress& progress) {
   session_.resumed_incarnation = key_.channel;
   const size_t previous_count = window_.size();
   for (const Source source : all_sources) {
-    while (window_.pop_below(source, progress.next_sequence[source])) unit_times_[source].pop_front();
+    while (const auto unit = window_.pop_below(source, progress.next_sequence[source])) {
+      unit_times_[source].pop_front();
+      served_times_[source] += unit->get_duration();
+    }
     settled_end_[source] = std::max(settled_end_[source], progress.next_sequence[source]);
     sent_end_[source] = std::max(sent_end_[source], settled_end_[source]);
   }
   // An earlier leader or ingest may have delivered units that are deferred here.
   const size_t unsent_count = std::erase_if(
       deferred_units_, [&](const Unit& unit) { return unit.sequence < progress.next_sequence[unit.source]; });
-  for (size_t count = previous_count - window_.size() - unsent_count; count > 0 && !sends_.empty();
-       --count, sends_.pop_front()) {
-    const Send& send = sends_.front();
-    if (queue_ != nullptr && send.in_flight_count != 0)
-      queue_->record_acknowledgement(send.in_flight_count, runtime_.now() - send.time,
-                                     link_->get_round_trip_time());
+  for (size_t count = previous_count - window_.size() - unsent_count; count > 0 && !send_times_.empty();
+       --count, send_times_.pop_front()) {
+    if (queue_ != nullptr)
+      queue_->record_acknowledgement(runtime_.now() - send_times_.front(), link_->get_round_trip_time());
   }
   if (queue_ != nullptr) queue_->schedule_send();
   flush_messages();

@@ -15,6 +15,7 @@ class LeaderStream {
       : runtime_(runtime),
         key_{channel},
         session_(request.session),
+        rates_(request.channel.rates),
         has_timestamp_offset_(request.lost_incarnation != ChannelId::none),
         is_backup_(is_backup),
         is_continuation_(is_continuation) {}
@@ -40,18 +41,27 @@ class LeaderStream {
   void send_end(std::string reason = "");
   /// Units wait for `queue` to send them, unless it is null. Closing the stream resets it.
   void set_queue(SendQueue* queue);
-  /// Returns the number of units sent. `in_flight_count` is that of the whole queue.
-  size_t send_deferred_units(size_t max_count, size_t in_flight_count);
+  const SendQueue* get_queue() const { return queue_; }
+  /// Returns the number of units sent.
+  size_t send_deferred_units(size_t max_count);
   /// How long the oldest deferred unit has waited, and the oldest unacknowledged one.
   Duration get_deferred_time() const;
   Duration get_lateness() const;
+  /// The total source time of the acknowledged units.
+  Duration get_served_time() const { return std::max(served_times_.video, served_times_.audio); }
   bool has_deferred_units() const { return !deferred_units_.empty(); }
-  size_t count_units_in_flight() const { return sends_.size(); }
+  size_t count_units_in_flight() const { return send_times_.size(); }
+  /// The units per second that the publisher has declared.
+  double get_unit_rate() const;
+  /// Returns how many units make up `duration` at that rate, and at least 1.
+  size_t count_units_in(Duration duration) const;
   /// The stream waits for a failover, not for its SendQueue.
   bool is_stalled() const {
     return link_ == nullptr || get_in_flight_time() > default_timing.get_stall_timeout();
   }
-  Duration get_in_flight_time() const { return sends_.empty() ? 0us : runtime_.now() - sends_.front().time; }
+  Duration get_in_flight_time() const {
+    return send_times_.empty() ? 0us : runtime_.now() - send_times_.front();
+  }
   /// Lets the stream end after the units that the leader already has.
   void discard_deferred_units() { deferred_units_.clear(); }
   void apply_progress(const PublishProgress& progress);
@@ -70,7 +80,7 @@ class LeaderStream {
   }
   /// There is no leader, or it owes an InputProgress.
   bool is_awaiting_progress() const {
-    return link_ == nullptr || !is_answered_ || !sends_.empty() || is_end_sent_;
+    return link_ == nullptr || !is_answered_ || !send_times_.empty() || is_end_sent_;
   }
 
  private:
@@ -78,19 +88,15 @@ class LeaderStream {
     uint64_t sequence = 0;
     Instant time;
   };
-  struct Send {
-    Instant time;
-    /// Zero if the stream was not paced.
-    size_t in_flight_count = 0;
-  };
 
-  void send_to_leader(const InputUnit& message, size_t in_flight_count);
+  void send_to_leader(const InputUnit& message);
   void flush_messages();
   void send_suspension(const PerSource<uint64_t>& end_sequence, const std::string& reason);
 
   const Runtime& runtime_;
   StreamKey key_;
   PublisherSession session_;
+  PerSource<SourceRate> rates_;
   bool has_timestamp_offset_;
   bool is_backup_;
   bool is_continuation_;
@@ -99,11 +105,12 @@ class LeaderStream {
   UnitWindow window_;
   /// The units of `window_` that `link_` has not been sent yet.
   std::deque<Unit> deferred_units_;
-  /// The units of `window_` that it has been sent.
-  std::deque<Send> sends_;
+  /// Of the units of `window_` that it has been sent.
+  std::deque<Instant> send_times_;
   SendQueue* queue_ = nullptr;
   /// When each unit of `window_` was added.
   PerSource<std::deque<UnitTime>> unit_times_;
+  PerSource<Duration> served_times_;
   /// The sequence numbers after the last unit that is settled, that `link_` has been sent, that any leader
   /// has been sent, and that is discarded.
   PerSource<uint64_t> settled_end_;

@@ -11,11 +11,7 @@ constexpr Duration recovery_time = 3 * max_output_delay;
 }  // namespace
 
 bool OverloadControl::handle_message(NodeId merger, const MergerLag& message) {
-  Node& node = nodes_[merger];
-  // After a deep loss of CPU time, the work in flight delays every acknowledgement. Only this then shows that
-  // the merger has not paused.
-  if (message.is_overrunning && node.controller.is_idle()) record_progress(merger);
-  return std::exchange(node.lag, message) != message;
+  return std::exchange(nodes_[merger].lag, message) != message;
 }
 
 bool OverloadControl::handle_message(NodeId merger, const MergerCutoff& message) {
@@ -55,7 +51,7 @@ void OverloadControl::add_waiting_channel(NodeId node) {
 
 void OverloadControl::record_progress(NodeId node) {
   if (const auto found = nodes_.find(node); found != nodes_.end())
-    found->second.controller.record_progress(runtime_.get_observed_time());
+    found->second.controller.record_progress(runtime_.now());
 }
 
 void OverloadControl::update_cutoffs() {
@@ -73,8 +69,11 @@ void OverloadControl::update_cutoffs() {
       nodes_.size() > 1 && directory_.is_coordinator_reachable() &&
       std::ranges::count_if(directory_.get_nodes(), is_spare) >= std::ptrdiff_t{replication_factor};
   for (auto& [id, node] : nodes_) {
-    node.controller.update_proposal(runtime_.now(), runtime_.get_observed_time(),
-                                    {is_overloaded(id), id != directory_.get_self_id() && has_spare_mergers_},
+    const bool is_self = id == directory_.get_self_id();
+    node.controller.update_proposal(runtime_.now(),
+                                    {.is_overloaded = is_overloaded(id),
+                                     .can_move_channels = !is_self && has_spare_mergers_,
+                                     .is_running = is_self && runtime_.is_starved()},
                                     [this, node_id = id] { return list_ranks(node_id); });
     const ChannelRank& proposal = node.controller.get_proposal();
     if (Link* link = links_.find_dialed(id);
@@ -83,7 +82,7 @@ void OverloadControl::update_cutoffs() {
   }
   std::erase_if(nodes_, [this](const auto& item) {
     const auto& [id, node] = item;
-    return (node.lag == MergerLag{} && node.controller.is_idle()) ||
+    return (node.lag == MergerLag{} && node.controller.is_idle(runtime_.now())) ||
            (id != directory_.get_self_id() && links_.find_dialed(id) == nullptr);
   });
 }
@@ -93,7 +92,9 @@ SendQueue* OverloadControl::find_queue(NodeId leader, const std::vector<NodeId>&
   SendQueue& queue = queues_.try_emplace(leader, runtime_).first->second;
   SendQueue::Conditions conditions;
   for (const NodeId merger : mergers) {
-    conditions.is_disk_limited |= nodes_.at(merger).lag.lacks_disk_bandwidth;
+    const MergerLag& lag = nodes_.at(merger).lag;
+    conditions.lag.lacks_disk_bandwidth |= lag.lacks_disk_bandwidth;
+    conditions.lag.is_overrunning |= lag.is_overrunning;
     conditions.has_cutoff |= get_cutoff(merger) != no_cutoff;
   }
   queue.set_conditions(conditions);

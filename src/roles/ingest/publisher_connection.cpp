@@ -406,8 +406,13 @@ void PublisherConnection::report_lateness(Duration iteration_time) {
   context_.overload.add_sample(context_.directory.get_self_id(), read_sample);
   // The time that a failover takes says nothing about the capacity.
   if (!stream_->is_answered()) commit_meter_ = {};
-  LatenessSample sample = commit_meter_.add_lateness(stream_->get_lateness(), now);
+  LatenessSample sample =
+      commit_meter_.add_lateness(stream_->get_lateness(), now, stream_->get_served_time());
   sample.in_flight_time = stream_->get_in_flight_time();
+  if (const SendQueue* queue = stream_->get_queue()) {
+    sample.is_blocked = queue->is_blocked();
+    sample.waits_for_disk = queue->waits_for_disk();
+  }
   if (limiting_mergers_.empty() || stream_->get_link() == nullptr ||
       (stream_->is_stalled() && std::ranges::none_of(limiting_mergers_, [this](NodeId merger) {
          return context_.overload.has_long_queue(merger);
@@ -562,20 +567,15 @@ void PublisherConnection::close() {
 std::optional<PublisherActivity> PublisherConnection::describe_activity() const {
   const bool is_standby = is_backup_ && state_ != State::accepted && !is_resuming();
   if (is_closed() || !stream_ || is_standby) return std::nullopt;
-  double unit_rate = 0;
-  for (const Source source : all_sources) {
-    if (const SourceRate& rate = request_.channel.rates[source]; rate.is_present())
-      unit_rate += 1.0s / rate.unit_interval;
-  }
   // One unit of each source is merely on its way.
   const double waiting_count =
       static_cast<double>(stream_->count_unacknowledged_units()) - all_sources.size();
   PublisherActivity activity{.channel = stream_->get_key().channel,
                              .address = connection_->get_remote_address()};
   if (stream_->is_awaiting_progress()) {
-    activity.backlog =
-        std::max(outage_monitor_.get_time_without_progress(),
-                 std::chrono::duration_cast<Duration>(1s * waiting_count / std::max(unit_rate, 1.0)));
+    activity.backlog = std::max(
+        outage_monitor_.get_time_without_progress(),
+        std::chrono::duration_cast<Duration>(1s * waiting_count / std::max(stream_->get_unit_rate(), 1.0)));
   }
   // The gateway publishes every encoder as a backup.
   if (is_backup_ && context_.options.describe_encoder) {

@@ -5,18 +5,27 @@
 #include "protocol/stored/directory_entries.h"
 #include "roles/ingest/leader_stream.h"
 
+// journal/overload.md has the measurements behind these values.
+
 namespace tracksplit {
 namespace {
 
-/// The units of a channel that share one commit. Most of a merger's CPU time is per commit, but a large batch
-/// puts its channel ahead of the others.
-constexpr size_t max_batch_size = 16;
-constexpr size_t min_batch_size = 4;
+/// The source time of the units of a channel that share one commit. Most of a merger's CPU time is per
+/// commit, but a large batch puts its channel ahead of the others.
+constexpr Duration max_batch_duration = max_output_delay / 10;
+constexpr Duration min_batch_duration = max_batch_duration / 4;
 /// A leader admits a publisher's burst only slowly, which must not use up the limit of the others.
-constexpr size_t max_stream_in_flight_count = 3 * max_batch_size;
+constexpr Duration max_stream_in_flight_duration = 3 * max_batch_duration;
+/// The unused part of the limit covers this much input, which a sudden loss of capacity therefore admits.
+constexpr Duration headroom_duration = min_batch_duration;
+/// About the time for which a leader holds a unit back to share a commit.
+constexpr Duration min_in_flight_duration = 30ms;
+/// The other queues see the same spare capacity, and the results of a unit cost their time only later.
+constexpr double increase_gain = 1.0 / 3;
 
 bool can_send(const LeaderStream& stream) {
-  return stream.has_deferred_units() && stream.count_units_in_flight() < max_stream_in_flight_count;
+  return stream.has_deferred_units() &&
+         stream.count_units_in_flight() < stream.count_units_in(max_stream_in_flight_duration);
 }
 
 /// The oldest unit goes first, but all units of a burst have the same age. So a stream with units in flight
@@ -25,41 +34,57 @@ std::pair<bool, Duration> get_send_priority(const LeaderStream* stream) {
   return {stream->count_units_in_flight() == 0, stream->get_deferred_time()};
 }
 
+/// A target below the fixed latency of a commit lets the limit collapse although the mergers have capacity.
+/// That latency is long on a contended machine, and short on a disk whose commits grow with their size.
+Duration get_target_delay(const MergerLag& lag) {
+  if (lag.is_overrunning) return max_commit_queue_time * 3 / 4;
+  return lag.lacks_disk_bandwidth ? max_commit_queue_time / 4 : max_commit_queue_time;
+}
+
 }  // namespace
 
-void SendQueue::record_acknowledgement(size_t in_flight_count, Duration delay, Duration round_trip_time) {
+void SendQueue::record_acknowledgement(Duration delay, Duration round_trip_time) {
+  acknowledgement_time_ = runtime_.now();
+  if (!limit_) return;
   // A queue that is further behind tolerates more delay, and so takes capacity from those of other ingests.
   const Duration target_delay =
-      (max_output_delay + std::min(max_backlog_, max_output_delay)) / 12 + 2 * round_trip_time;
-  const double estimate = static_cast<double>(in_flight_count * target_delay / std::max(delay, 1000us));
-  // The other queues see the same spare capacity, and the results of a unit cost their time only later. So
-  // the limit grows by at most a quarter per round trip.
-  limit_ = std::max(std::min(estimate, limit_ + 0.25), min_limit_);
+      get_target_delay(conditions_.lag) + std::min(max_backlog_, max_output_delay) / 16 + 2 * round_trip_time;
+  // Over one round trip, a decrease scales the limit by target_delay / delay, and an increase at most doubles
+  // it.
+  const double change = to_seconds(target_delay) / to_seconds(std::max(delay, 1000us)) - 1;
+  limit_ = std::max(*limit_ + std::min({change, change * increase_gain, 1.0}), min_limit_);
 }
 
 void SendQueue::send_units() {
+  // Batches save no disk bandwidth.
+  const Duration batch_duration =
+      conditions_.lag.lacks_disk_bandwidth ? min_batch_duration : max_batch_duration;
+  size_t max_batch_size = 1;
   size_t in_flight_count = 0;
-  size_t served_count = 0;
+  double unit_rate = 0;
   std::vector<LeaderStream*> waiting;
   max_backlog_ = {};
   for (LeaderStream* stream : streams_) {
     // A channel without a quorum must not hold back the others.
     if (stream->is_stalled()) continue;
     in_flight_count += stream->count_units_in_flight();
-    served_count += stream->is_suspended() ? 0 : 1;
+    unit_rate += stream->is_suspended() ? 0 : stream->get_unit_rate();
+    max_batch_size = std::max(max_batch_size, stream->count_units_in(batch_duration));
     max_backlog_ = std::max(max_backlog_, stream->get_deferred_time());
     if (can_send(*stream)) waiting.push_back(stream);
   }
-  // A smaller limit cannot shorten the fixed part of a commit, which is long on a starved event loop.
-  const size_t batch_size = conditions_.is_disk_limited ? min_batch_size : max_batch_size;
-  min_limit_ =
-      static_cast<double>(2 * batch_size * (conditions_.has_cutoff ? std::max<size_t>(served_count, 1) : 1));
-  const auto limit = static_cast<size_t>(std::max(limit_, min_limit_));
-  while (!waiting.empty() && in_flight_count + batch_size <= limit) {
+  const auto batch_size = static_cast<double>(max_batch_size);
+  min_limit_ = std::max(
+      2 * batch_size,
+      unit_rate * to_seconds(conditions_.has_cutoff ? max_commit_queue_time : min_in_flight_duration));
+  const double headroom = unit_rate * to_seconds(headroom_duration) + batch_size;
+  const double limit = std::max(limit_.value_or(headroom), min_limit_);
+  while (!waiting.empty() && static_cast<double>(in_flight_count) + batch_size <= limit) {
     const auto next = std::ranges::max_element(waiting, {}, get_send_priority);
-    in_flight_count += (*next)->send_deferred_units(batch_size, in_flight_count);
+    in_flight_count += (*next)->send_deferred_units((*next)->count_units_in(batch_duration));
     if (!can_send(**next)) waiting.erase(next);
   }
+  limit_ = std::min(limit, static_cast<double>(in_flight_count) + headroom);
 }
 
 }  // namespace tracksplit

@@ -1,21 +1,24 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
+#include "base/core/timing.h"
 #include "base/net/runtime.h"
+#include "protocol/peer/stream_messages.h"
 
 namespace tracksplit {
 
 class LeaderStream;
 
 /// Schedules an ingest's paced streams to one leader. It keeps in flight only what the mergers commit within
-/// max_commit_queue_time. An acknowledgement needs two loops and two disks, so it measures the slowest of
+/// a target delay. An acknowledgement needs two loops and two disks, so it measures the slowest of
 /// them. The oldest unit goes first, which shares a brief overload equally.
 class SendQueue {
  public:
   struct Conditions {
-    /// Batches then save nothing.
-    bool is_disk_limited = false;
+    /// The union of the mergers' announcements.
+    MergerLag lag;
     /// The mergers are then expected to carry the channels that are left.
     bool has_cutoff = false;
   };
@@ -29,8 +32,13 @@ class SendQueue {
   void set_conditions(const Conditions& conditions) { conditions_ = conditions; }
   /// Sends what the limit allows, at the end of this iteration.
   void schedule_send() { timer_->start_at(runtime_.now()); }
-  /// A unit that was sent with `in_flight_count` in flight has been acknowledged after `delay`.
-  void record_acknowledgement(size_t in_flight_count, Duration delay, Duration round_trip_time);
+  /// A unit has been acknowledged `delay` after it was sent.
+  void record_acknowledgement(Duration delay, Duration round_trip_time);
+  /// The leader has acknowledged nothing lately.
+  bool is_blocked() const { return runtime_.now() - acknowledgement_time_ > default_timing.silence_timeout; }
+  bool waits_for_disk() const {
+    return conditions_.lag.lacks_disk_bandwidth && !conditions_.lag.is_overrunning;
+  }
 
  private:
   void send_units();
@@ -39,10 +47,11 @@ class SendQueue {
   std::unique_ptr<Timer> timer_;
   std::vector<LeaderStream*> streams_;
   Conditions conditions_;
-  /// Of the units in flight.
-  double limit_ = 0;
+  /// Of the units in flight. It has no value until the first pass has seen the streams.
+  std::optional<double> limit_;
   double min_limit_ = 0;
   Duration max_backlog_{};
+  Instant acknowledgement_time_;
 };
 
 }  // namespace tracksplit
